@@ -8,6 +8,7 @@
 //! *receipt*, takes over from that before the clean-up, and stays for good.
 
 use std::{
+    collections::HashSet,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
@@ -26,7 +27,7 @@ use logstep_store::{
 
 use super::{
     checksums::{LIST, List},
-    inspection,
+    inspection, named,
 };
 
 /// Where a sealed folder is, as far as this host can see. A cache may be behind.
@@ -96,7 +97,9 @@ pub fn is_withdrawn(state: &Anchor, sealed: &Sealed) -> Result<bool> {
 
 /// Refuses an output that was put in place, and now has a file missing or of the wrong size.
 pub fn check_is_whole(state: &Anchor, sealed: &Sealed) -> Result<()> {
-    let Some(damage) = find_damage(state, sealed)? else { return Ok(()) };
+    let Some(damage) = find_damage(state, sealed)? else {
+        return check_has_no_impostor(state, sealed);
+    };
     // Without the sealed list, `--overwrite` cannot tell the folder from another job's.
     let first = match locate(state, sealed)? {
         Whereabouts::Altered => "move the folder away, and ",
@@ -108,6 +111,48 @@ pub fn check_is_whole(state: &Anchor, sealed: &Sealed) -> Result<()> {
         sealed.output.display(),
         logstep_api::shell_word(&sealed.output)
     )
+}
+
+/// Refuses an output with an extra file that a pattern for its own would match, such as `part-*` or
+/// `cohort/*.vcf.gz`. A restore may bring back those of an earlier output.
+fn check_has_no_impostor(state: &Anchor, sealed: &Sealed) -> Result<()> {
+    let output = &sealed.output;
+    let pattern_of = |name: &str| match name.rsplit_once('/') {
+        Some((folder, file)) => {
+            format!("{folder}/*.{}", file.split_once('.').unwrap_or_default().1)
+        }
+        None => name.trim_end_matches(|it: char| it.is_ascii_digit()).to_owned(),
+    };
+    let find = || {
+        let list = List::read_sealed(&Folder::new(output, Arc::default()), sealed.list)?;
+        let patterns = HashSet::<_>::from_iter(list.0.keys().map(|it| pattern_of(it)));
+        let subfolders = named::subfolders(list.0.keys().map(String::as_str));
+        for folder in subfolders.into_iter().chain([Path::new("")]) {
+            let is_impostor = |name: &str| {
+                let name = folder.join(name).display().to_string();
+                !list.0.contains_key(&name) && patterns.contains(&pattern_of(&name))
+            };
+            let path = output.join(folder);
+            if let Some(extra) =
+                files::list(&path, is_impostor).with_context(|| unreadable(&path))?.pop()
+            {
+                return Ok(Some(extra));
+            }
+        }
+        anyhow::Ok(None)
+    };
+    let is_in_place = || locate(state, sealed).map(|it| it == Whereabouts::InPlace);
+    match is_in_place()?.then(find) {
+        Some(Ok(Some(extra))) => bail!(
+            "{} would pass for a file of the output, but this job did not write it: move it elsewhere. \
+             `logstep verify {}` names every such file",
+            extra.display(),
+            output.display()
+        ),
+        // The user is free to move the output away meanwhile.
+        Some(Err(error)) if is_in_place()? => Err(error),
+        _ => Ok(()),
+    }
 }
 
 /// What has happened to an output that was put in place, unless it is still whole.

@@ -377,14 +377,21 @@ fn check_is_unchanged(
     if may_take_in_an_output(spec, launch) && check_by_output(spec, launch.id, commit_log)? {
         return Ok(());
     }
-    match plan(spec).inspect(|_| tick()) {
+    let checked = match plan(spec).inspect(|_| tick()) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
             refuse(&spec.state, used::changes_since_finished(spec, launch.id)?)?;
             check_files(spec, launch.id, commit_log, &planned, tick)
         }
         Ok(planned) => check_finished(spec, launch.id, commit_log, &planned),
-        Err(error) => check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error),
-    }
+        Err(error) => {
+            return check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error);
+        }
+    };
+    // Once files are gone, the job may list other work in their place. Only its output can be held against that.
+    let differences = differences_in(checked)?;
+    let stands = || matches!(check_by_output(spec, launch.id, commit_log), Ok(true));
+    ensure!(differences.is_empty() || stands(), refusal(&spec.state, differences));
+    Ok(())
 }
 
 fn may_take_in_an_output(spec: &JobSpec, launch: &Launch) -> bool {

@@ -17,6 +17,7 @@ mod finished;
 mod freeze;
 pub mod history;
 pub mod look;
+mod lost_inputs;
 pub mod out_folder;
 pub mod overwrite;
 pub mod peers;

@@ -23,6 +23,7 @@ use super::{
     command::check_build,
     edits,
     finished::{check_by_output, check_finished},
+    lost_inputs::{self, Holder},
     {history::History, planned::Discard},
 };
 
@@ -63,6 +64,12 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
     if reasons.is_empty() {
         reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
     }
+    if !reasons.is_empty() && output::is_output(&spec.output, sealed.list)? {
+        let (saved, all) = (commit_log.ledger(*records)?, (0..u64::MAX).into());
+        saved
+            .iter()
+            .try_for_each(|it| lost_inputs::check(spec, planned, it, &all, Holder::Output))?;
+    }
     // A finished job has no saved work left but its output. It is for the job to take in what it can of that.
     let account = format!(
         "the finished job in {}, since {}",
@@ -76,7 +83,7 @@ fn assess_unfinished(
     spec: &JobSpec,
     mut saved: Ledger,
     &History { commit_log, records, .. }: &History,
-    Planned { plan, dependencies: new, .. }: &Planned,
+    planned @ Planned { plan, dependencies: new, .. }: &Planned,
 ) -> Result<Option<Discard>> {
     let (state, bad) = (&spec.state, &commit_log.bad_tasks(records)?);
     let old = relocation::dependencies_of(saved.launch(), state, new)?;
@@ -115,6 +122,7 @@ fn assess_unfinished(
     )?;
     tasks.add(&edits.stale);
     reasons.extend(edits.differences);
+    lost_inputs::check(spec, planned, &saved, &tasks, Holder::State)?;
     let count = |ledger: &Ledger| ledger.progress(Progress::default()).saved_tasks;
     let (all, left) = (count(&saved), count(&without(&tasks)?));
     let account = format!(

@@ -63,6 +63,7 @@ pub fn check_none_lies_in(
     };
     parallel::map(inputs, |it| check(it.name.as_ref())).into_iter().collect::<Result<()>>()?;
     scripts.iter().try_for_each(|script| check(script))?;
+    check_found(job, sources, check)?;
     let check_item =
         |_, item: Item| item.files.iter().try_for_each(|it| check(&job.path_of(&it.0)));
     let check_source = |&source: &(u32, &Source)| listing::list(job, source, check_item).map(drop);
@@ -107,9 +108,23 @@ pub fn check_none_is_read(
             _ => Ok(readers),
         }
     };
-    let sources = Vec::from_iter((0..).zip(sources).filter(|_| !doomed.is_empty()));
+    let sources = if doomed.is_empty() { &[] } else { sources };
+    check_found(job, sources, check)?;
+    let sources = Vec::from_iter((0..).zip(sources));
     let readers = parallel::map_on(THREADS, &sources, check_source);
     Ok(readers.into_iter().collect::<Result<Vec<_>>>()?.iter().collect())
+}
+
+/// Makes a `check` of each file that the `sources` stand for. A listing lacks those that earlier work replaces.
+fn check_found(
+    job: &dyn Job,
+    sources: &[Source],
+    check: impl Fn(&Path) -> Result<()> + Sync,
+) -> Result<()> {
+    if sources.is_empty() {
+        return Ok(());
+    }
+    job.find_inputs(&|found| found.files.iter().try_for_each(|it| check(&found.path_of(it))))
 }
 
 /// The folders of an old output.

@@ -8,11 +8,12 @@
 use std::{
     collections::{HashMap, HashSet},
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Error, Result};
 use logstep_api::{FileStamp, Item, Job, NoFiles, Source};
+use logstep_io::fs;
 use logstep_protocol::saved::listing::{Expected, Listing, Totals};
 use logstep_state::{
     errors::{is_not_found, system_errors},
@@ -37,6 +38,14 @@ pub fn list_checked(
     let Some(Expected { listing, tasks: settled }) = expected else {
         return super::list(job, source, add);
     };
+    if settled.covers(&listing.task_range().into())
+        && digest_of(job, source.1)? == listing.source_digest
+        && are_all_gone(job, listing, state)?
+        && matches!(lists_earlier_work(job, source), Ok(true))
+    {
+        // The job had that to choose from, and chose the files. An error comes again below.
+        return list_as_before(listing, state, add);
+    }
     let is_settled = |tasks: &Range<u64>| settled.meets(&tasks.clone().into());
     let mut old = pages::items(listing, state)
         .filter(|item| item.as_ref().map_or(true, |(tasks, _)| is_settled(tasks)));
@@ -74,12 +83,7 @@ pub fn list_checked(
                 && settled.covers(&listing.task_range().into())
                 && digest_of(job, source.1)? == listing.source_digest =>
         {
-            // Saved work stands as it was read, so the new listing is the old one.
-            for item in pages::items(listing, state) {
-                let (tasks, item) = item.with_context(|| format!("{error:#}"))?;
-                add(tasks, item)?;
-            }
-            return Ok(listing.totals);
+            return list_as_before(listing, state, add).with_context(|| format!("{error:#}"));
         }
         totals => totals?,
     };
@@ -100,6 +104,61 @@ pub fn list_checked(
         None => refuse(state, vanished(listing, &files, state)?),
     }?;
     Ok(totals)
+}
+
+/// Saved work stands as it was read, so the new listing is the old one.
+fn list_as_before(
+    listing: &Listing,
+    state: &Path,
+    mut add: impl FnMut(Range<u64>, Item) -> Result<()>,
+) -> Result<Totals> {
+    for item in pages::items(listing, state) {
+        let (tasks, item) = item?;
+        add(tasks, item)?;
+    }
+    Ok(listing.totals)
+}
+
+/// Each file of a `listing` that its tasks have read as an input, and whether it is gone. A listing that is lost
+/// has none.
+pub fn look_for_files(
+    job: &dyn Job,
+    listing: &Listing,
+    state: &Path,
+) -> impl Iterator<Item = Result<(PathBuf, bool)>> {
+    let look = move |(name, _): &(PathBuf, _)| {
+        let path = job.path_of(name);
+        let found =
+            fs::unless_absent(fs::metadata(&path)).with_context(|| fs::unreadable(&path))?;
+        Ok((path, found.is_none()))
+    };
+    let items = pages::items(listing, state).take_while(|it| !it.as_ref().is_err_and(is_lost));
+    items.flat_map(move |item| match item {
+        Ok((_, item)) if job.checksum_of(&item).is_some() => Vec::new(),
+        Ok((_, item)) => item.files.iter().map(look).collect(),
+        Err(error) => vec![Err(error)],
+    })
+}
+
+/// Whether the job lists [earlier work](Job::checksum_of) for a source.
+pub fn lists_earlier_work(job: &dyn Job, source: (u32, &Source)) -> Result<bool> {
+    let mut is_earlier_work = false;
+    super::list(job, source, |_, item| {
+        is_earlier_work |= job.checksum_of(&item).is_some();
+        Ok(())
+    })?;
+    Ok(is_earlier_work)
+}
+
+fn are_all_gone(job: &dyn Job, listing: &Listing, state: &Path) -> Result<bool> {
+    let mut has_files = false;
+    for file in look_for_files(job, listing, state) {
+        if let (_, false) = file? {
+            return Ok(false);
+        }
+        has_files = true;
+    }
+    Ok(has_files)
 }
 
 /// Names the files that this host finds in a source, and that are not in its `old` listing as they are

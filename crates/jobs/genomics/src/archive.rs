@@ -19,7 +19,7 @@ mod tests;
 
 pub use self::{
     catalogue::{Archived, Candidate, Catalogue},
-    choice::{Choice, choose},
+    choice::{Choice, WITHOUT_THEM, choose},
     chunk::Chunk,
     contents::{Contents, excerpts_vouch_for},
     extent::Extent,

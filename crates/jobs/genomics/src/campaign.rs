@@ -26,7 +26,7 @@ use anyhow::{Context as _, anyhow};
 use logstep_align::Index;
 use logstep_api::{
     Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions,
-    Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
+    Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List,
 };
 
 use self::{
@@ -289,8 +289,7 @@ impl Job for Campaign {
             return Ok(Vec::new());
         }
         let Rows { sets, candidates } = postcard::from_bytes(&source.data)?;
-        // Even an empty set says why the output that `--overwrite` would replace does not fit.
-        let candidates = Some(candidates).filter(|it| !it.is_empty());
+        let candidates = candidates.essence();
         Ok(postcard::to_stdvec(&(Vec::from_iter(sets.iter().map(RowSet::essence)), candidates))?)
     }
 
@@ -355,14 +354,11 @@ impl Job for Campaign {
                 if archived.cram.is_some() && self.options.deliver.is_some() {
                     archived.check_is_whole(&self.study(cx)?.in_slot(sample, cx)?.name, 0)?;
                 }
-                if candidates.is_own(&archived)
-                    && RowSet::files_left(&sets, &self.folders)?.is_empty()
-                {
-                    let (sample, output) =
-                        (&self.study(cx)?.in_slot(sample, cx)?.name, archived.output.display());
-                    print_line(&format!(
-                        "logstep: warning: the files of sample {sample} are gone, so its evidence in {output} stands for them"
-                    ));
+                if RowSet::files_left(&sets, &self.folders)?.is_empty() {
+                    candidates.warn_of_gone_files(
+                        &self.study(cx)?.in_slot(sample, cx)?.name,
+                        &archived,
+                    )?;
                 }
                 let contents =
                     archived.checked_contents(&sets, &self.folders, cx.trust(), Some(cx))?;
@@ -401,7 +397,8 @@ impl Job for Campaign {
     }
 
     fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
-        self.joint(cx)?.finish(whole, &[self.input_options(), self.settings()].concat())
+        let settings = [self.input_options(), self.settings()].concat();
+        self.joint(cx)?.finish(whole, (&settings, &plan::editions_in(cx.plan_data())?))
     }
 
     fn warnings_in(&self, note: &[u8], slot: u32, cx: &Context) -> Result<Option<Vec<String>>> {

@@ -49,6 +49,9 @@ pub struct Candidate {
     pub has_unwanted_cram: bool,
     /// The same for windows beyond the targets.
     pub has_unwanted_windows: bool,
+    /// Why it cannot be taken, though it still says what the sample's files were.
+    #[serde(skip)]
+    pub unfit: Option<String>,
     pub(super) likeness: Likeness,
     /// Whether its sheet had the sample's rows letter for letter.
     pub(super) is_spelt_alike: bool,
@@ -153,6 +156,7 @@ impl Catalogue {
                 lacks_cram: needs_cram && cram.is_none(),
                 has_unwanted_cram,
                 has_unwanted_windows: self.is_wider,
+                unfit: None,
                 likeness,
                 is_spelt_alike,
                 has_same_libraries: *libraries == sample.libraries,
@@ -164,6 +168,11 @@ impl Catalogue {
 }
 
 impl Candidate {
+    #[must_use]
+    pub fn unfit_for(self, reason: Option<String>) -> Self {
+        Self { unfit: reason, ..self }
+    }
+
     /// Whether it was made from the rows that the sample has now.
     pub fn has_same_rows(&self) -> bool {
         self.likeness != Likeness::Name

@@ -2,12 +2,23 @@
 //!
 //! Evidence stands for a sample only if it was made from every file that is there now. The reads
 //! stand for it only if none is gone that one of its rows once named. If neither does, it is refused.
+//!
+//! Among evidence from the same rows, that from the most files wins. Two that each have a file which the other
+//! lacks are *rivals*, as after a mix-up, and are refused unless one was made in the other's stead.
+
+use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Trust, print_line};
 
-use super::{Archived, Candidate, catalogue::Likeness, contents::Recogniser, format_1};
+use super::{
+    Archived, Candidate, catalogue::Likeness, contents::Recogniser, format_1, provenance::Recorded,
+};
 use crate::sheet::{Digest, Folders, Inventory, Lane, LaneFile, RowSet};
+
+/// The way on for a sample that has lost files for good.
+pub const WITHOUT_THEM: &str = "To call it from the files that are there, name them one by one in \
+                                the sheet, or with other wildcards";
 
 pub enum Choice {
     Evidence(Archived),
@@ -19,6 +30,8 @@ struct Compared<'c> {
     candidate: &'c Candidate,
     /// The files that it was made from.
     files: Inventory,
+    /// See [`Recogniser::fingerprints`].
+    fingerprints: Option<HashSet<u64>>,
     /// Those that are there. Each has a version from `files` if it holds what that did.
     left: Inventory,
     /// The same of the sample's lanes, if none has lost a file.
@@ -46,6 +59,8 @@ pub fn choose(
     };
     let compare = |candidate| {
         let candidate: &Candidate = candidate;
+        // Files need not be read only to be aligned in any case.
+        let trust = &Trust { dates: trust.dates || candidate.unfit.is_some(), ..trust.clone() };
         let recogniser = Recogniser::new(&candidate.archived, folders.root(), trust);
         Compared::new(candidate, &recogniser.context("--reuse")?, &files, lanes.as_deref().ok())
             .with_context(|| {
@@ -69,6 +84,10 @@ pub fn choose(
             print_line(&format!("logstep: warning: {why}, so it is aligned again"));
             return lanes.map(Choice::Reads);
         }
+        // Evidence of format 1 names no file.
+        if files.files() > 0 {
+            RowSet::check_lanes_allow(sets, files.files(), &candidate.archived.output, folders)?;
+        }
         let mut archived = candidate.archived.clone();
         // The next reuse must know the patterns as they are spelt now, to see if they lose files.
         if !candidate.is_spelt_alike && chosen.is_unchanged() {
@@ -85,6 +104,7 @@ pub fn choose(
         ensure!(!has_lost, old.candidate.neither_is_whole(&sample));
     }
     let why = match unchanged.next() {
+        Some(Compared { candidate: Candidate { unfit: Some(why), .. }, .. }) => why,
         Some(_) => {
             "that has no CRAM file with its names for the sample and the lanes, or has lost its checksums.tsv"
         }
@@ -101,6 +121,7 @@ fn choose_by_files<'a, 'c>(
     sample: &str,
 ) -> Result<Option<&'a Compared<'c>>> {
     let fitting = Vec::from_iter(all.iter().copied().filter(|it| it.files.includes(&it.left)));
+    let fitting = without_superseded(&fitting)?;
     let Some(fullest) = fitting.iter().max_by_key(|it| it.files.files()) else {
         if let Some(old) = all.iter().find(|it| !it.left.includes_names_of(&it.files)) {
             bail!(old.candidate.neither_is_whole(sample));
@@ -108,21 +129,30 @@ fn choose_by_files<'a, 'c>(
         return Ok(None);
     };
     let Compared { files, left, .. } = fullest;
-    if let Some(rival) = fitting.iter().find(|other| !files.includes(&other.files)) {
+    let gone = files.files() - left.files();
+    if let Some(rival) = fitting.iter().find(|other| gone > 0 && !fullest.includes(other)) {
         bail!(
-            "{} and {} have evidence from different files for {sample}, and those are gone. Make an \
-             output without that sample from one of them, and reuse that in its place",
+            "{} and {} have evidence from different files for {sample}, and those are gone. Restore \
+             the right files, or take away the wrong evidence: leave it out of --reuse, or move it \
+             elsewhere if this job would replace it. If you need its other samples, first reuse \
+             them in a new output, with a sheet that lacks this one",
             rival.candidate.output(),
             fullest.candidate.output()
         );
     }
 
-    let gone = files.files() - left.files();
-    let mut equals = fitting.iter().copied().filter(|other| other.files.includes(files));
+    let mut equals = fitting.iter().copied().filter(|other| other.files.files() == files.files());
     let will_do = |Compared { candidate, .. }: &&Compared| {
         candidate.will_do(candidate.has_same_lanes_in_its_rows())
     };
     let Some(chosen) = equals.find(will_do) else {
+        if let Some(why) = fullest.candidate.unfit.as_ref().filter(|_| gone > 0) {
+            bail!(
+                "{gone} files of {sample} are gone, and what {} has of them cannot be reused, since \
+                 {why}. Restore the files. {WITHOUT_THEM}",
+                fullest.candidate.output()
+            );
+        }
         ensure!(
             gone == 0,
             "{} has no CRAM file for {sample} with its names for the sample and the lanes, or has lost \
@@ -133,7 +163,7 @@ fn choose_by_files<'a, 'c>(
         return Ok(None);
     };
     let output = chosen.candidate.output();
-    if let Some(lesser) = fitting.iter().find(|other| !other.files.includes(files)) {
+    if let Some(lesser) = fitting.iter().find(|other| other.files.files() < files.files()) {
         let lesser = lesser.candidate.output();
         print_line(&format!(
             "logstep: warning: {sample} is taken from {output}, which has more of it than {lesser}"
@@ -144,6 +174,22 @@ fn choose_by_files<'a, 'c>(
         ));
     }
     Ok(Some(chosen))
+}
+
+/// Leaves out any evidence that a job has passed over for a rival. It can have done so only for the files that
+/// were there then.
+fn without_superseded<'a, 'c>(all: &[&'a Compared<'c>]) -> Result<Vec<&'a Compared<'c>>> {
+    let mut standing = Vec::new();
+    'candidates: for &old in all {
+        for new in all.iter().filter(|new| !new.includes(old) && !old.includes(new)) {
+            let [old, new] = [old, new].map(|it| &it.candidate.archived.output);
+            if Recorded::read(new)?.was_compared_with(old)? {
+                continue 'candidates;
+            }
+        }
+        standing.push(old);
+    }
+    Ok(standing)
 }
 
 impl<'c> Compared<'c> {
@@ -175,7 +221,26 @@ impl<'c> Compared<'c> {
         }
         let has_same_lanes = digest == Some(reads)
             && (recogniser.tells_files_apart() || candidate.has_same_lanes_in_its_rows());
-        Ok(Self { candidate, files, left, digest, has_same_lanes })
+        Ok(Self {
+            candidate,
+            files,
+            fingerprints: recogniser.fingerprints(),
+            left,
+            digest,
+            has_same_lanes,
+        })
+    }
+
+    /// Whether it was made from every file that the `other` was.
+    fn includes(&self, other: &Self) -> bool {
+        match (&self.fingerprints, &other.fingerprints) {
+            (Some(ours), Some(theirs)) => ours.is_superset(theirs),
+            // Evidence of format 1 names no file.
+            _ if other.files.files() == 0 => {
+                self.candidate.archived.receipt.reads == other.candidate.archived.receipt.reads
+            }
+            _ => self.files.includes(&other.files),
+        }
     }
 
     /// Whether each file is in its old library. Files may have changed places under the same rows.
@@ -205,8 +270,7 @@ impl Candidate {
     fn neither_is_whole(&self, sample: &str) -> String {
         format!(
             "{sample} has new or changed files, or other rows, and files that {} was made from are gone, so \
-             neither is the whole sample. Restore those, or undo the change. To call it from the \
-             files that are there, name them one by one in the sheet, or with other wildcards",
+             neither is the whole sample. Restore those, or undo the change. {WITHOUT_THEM}",
             self.output()
         )
     }

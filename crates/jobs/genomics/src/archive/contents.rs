@@ -200,6 +200,17 @@ impl<'a> Recogniser<'a> {
         &self.inventory
     }
 
+    /// A hash of the name, size and checksum of each of those, if all have one. Unlike a version, it outlasts a
+    /// new date, and tells apart files of one date.
+    pub fn fingerprints(&self) -> Option<HashSet<u64>> {
+        let (records, sums) = (&self.contents.records, self.contents.sums()?);
+        let files = records.chunk_by(|a, b| a.file() == b.file()).zip(sums);
+        let hash = |(records, (_, crc)): (&[Record], (u64, String))| {
+            xxh3_64_with_seed(crc.as_bytes(), records[0].outline)
+        };
+        Some(files.map(hash).collect()).filter(|_| !records.is_empty())
+    }
+
     /// Whether each of those has a version of its own, so that a digest of versions shows how they were used.
     pub fn tells_files_apart(&self) -> bool {
         self.shared.is_empty()

@@ -172,7 +172,11 @@ impl Manifest {
                 _ => Some(change),
             }
         };
-        let differences = Vec::from_iter(study.provenance.iter().filter_map(difference));
+        let mut differences = Vec::from_iter(study.provenance.iter().filter_map(difference));
+        let dropped =
+            self.made_with.iter().filter(|(name, _)| !study.provenance.contains_key(*name));
+        differences
+            .extend(dropped.map(|(name, then)| format!("{name} was {then}, and is now none")));
         ensure!(
             differences.is_empty(),
             "its evidence would not give the answer of a run from scratch: {}. Make them agree, or \

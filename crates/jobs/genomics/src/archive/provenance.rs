@@ -1,16 +1,24 @@
-//! `evidence/provenance.json`: what the output was made from, for people. Nothing reads it back.
+//! `evidence/provenance.json`: what the output was made from. It is mostly for people.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+};
 
-use anyhow::Result;
-use logstep_api::Setting;
+use anyhow::{Context, Result};
+use logstep_api::{EVIDENCE_MANIFEST, FileStamp, Setting};
+use logstep_io::fs::{unless_absent, unreadable};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{FOLDER, Maker};
 use crate::{
     digests::CallerVersion,
     study::{Sample, Study},
 };
+
+const NAME: &str = "provenance.json";
 
 /// The samples share so many names of files, since one process collects them. But each may have a few.
 const MOST_NAMED: usize = 1 << 18;
@@ -23,8 +31,8 @@ const NAMES_A_PAIR: usize = 128;
 /// release 0.1.0 knows of none.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Inputs {
-    count: usize,
-    bytes: u64,
+    pub count: usize,
+    pub bytes: u64,
     /// By path. Where there are very many, the first.
     files: Vec<Input>,
 }
@@ -46,6 +54,8 @@ struct Provenance<'a> {
     /// The options, and the digests of the reference and of the code.
     settings: BTreeMap<&'a String, &'a String>,
     samples: Vec<Origin<'a>>,
+    /// The outputs whose evidence the job had to choose from.
+    compared_with: &'a [Edition],
 }
 
 #[derive(Serialize)]
@@ -53,6 +63,60 @@ struct Origin<'a> {
     sample: &'a str,
     caller_version: String,
     inputs: Inputs,
+}
+
+/// Tells one making of an output from any other, even with the same bytes. A move keeps it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition(String);
+
+/// As much of the file as later jobs go by.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Recorded {
+    settings: BTreeMap<String, String>,
+    samples: Vec<RecordedSample>,
+    compared_with: BTreeSet<Edition>,
+}
+
+#[derive(Deserialize)]
+struct RecordedSample {
+    sample: String,
+    inputs: Inputs,
+}
+
+impl Edition {
+    pub fn of(output: &Path) -> Result<Self> {
+        let path = output.join(EVIDENCE_MANIFEST);
+        let read = logstep_io::fs::fresh_metadata(&path).and_then(|it| Ok((it, fs::read(&path)?)));
+        let (metadata, text) = read.with_context(|| unreadable(&path))?;
+        let date = FileStamp::from(metadata).modified_ns;
+        Ok(Self(format!("{:016x}", xxh3_64_with_seed(&text, date as u64))))
+    }
+}
+
+impl Recorded {
+    /// That of an `output`. It is empty, and so vouches for nothing, if the file is gone or damaged.
+    pub fn read(output: &Path) -> Result<Self> {
+        let path = output.join(FOLDER).join(NAME);
+        let text = unless_absent(fs::read(&path)).with_context(|| unreadable(&path))?;
+        Ok(text.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default())
+    }
+
+    /// Whether the job that made it had the evidence of an `earlier` output to choose from.
+    pub fn was_compared_with(&self, earlier: &Path) -> Result<bool> {
+        Ok(self.compared_with.contains(&Edition::of(earlier)?))
+    }
+
+    /// Whether that job was given `--reuse`.
+    pub fn had_reuse(&self) -> bool {
+        let none = Setting::of_paths("--reuse", None::<&PathBuf>);
+        self.settings.get(&none.name).is_some_and(|it| *it != none.value)
+    }
+
+    /// Each sample's name and files.
+    pub fn into_inputs(self) -> BTreeMap<String, Inputs> {
+        self.samples.into_iter().map(|it| (it.sample, it.inputs)).collect()
+    }
 }
 
 impl Inputs {
@@ -78,7 +142,7 @@ impl Inputs {
 /// The file's name and bytes. The `inputs` are by their place among the `samples`.
 pub fn file(
     study: &Study,
-    options: &[Setting],
+    (options, compared_with): (&[Setting], &[Edition]),
     samples: &[(&Sample, &Maker)],
     mut inputs: BTreeMap<u32, Inputs>,
 ) -> Result<(String, Vec<u8>)> {
@@ -95,6 +159,7 @@ pub fn file(
         command: words.map(|word| word.to_string_lossy().into_owned()).collect(),
         settings: options.chain(&study.provenance).collect(),
         samples: origins.collect(),
+        compared_with,
     };
-    Ok((format!("{FOLDER}/provenance.json"), serde_json::to_vec_pretty(&provenance)?))
+    Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&provenance)?))
 }

@@ -7,19 +7,19 @@ use std::{
     collections::{BTreeSet, HashMap, HashSet},
     fs, io,
     path::{Path, PathBuf},
+    slice,
     sync::PoisonError,
 };
 
 use anyhow::{Context as _, bail, ensure};
 use logstep_api::{Context, Delivered, Delivery, Result, checksums::List, parallel};
+use logstep_io::fs::{unless_absent, unreadable};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{
-    Campaign, finished, joint::SampleNote, plan, replaced::Replaced, reuse::unless_trouble,
-};
+use super::{Campaign, finished, joint::SampleNote, plan, replaced, reuse::unless_trouble};
 use crate::{
     Options,
-    archive::{self, Candidate, Catalogue, Chunk, Manifest},
+    archive::{self, Candidate, Catalogue, Choice, Chunk, Manifest},
     cram, digests, qc,
     sheet::{RowSet, is_absence},
     study::{self, Provenance, Sample, Study},
@@ -27,6 +27,16 @@ use crate::{
 
 /// The file that has a folder's [`settings`].
 const SETTINGS: &str = "evidence/settings.json";
+
+/// What a folder is held against, besides its sample's files.
+struct Others {
+    /// The evidence of `--reuse`, and of the output that is to be replaced.
+    catalogue: Catalogue,
+    /// Whether some that `--reuse` names are gone. They may have had files that are gone too.
+    has_lost_outputs: bool,
+    /// See [`Delivery::note_own`].
+    own: BTreeSet<String>,
+}
 
 impl Delivery for Campaign {
     fn destination(&self) -> &Path {
@@ -72,17 +82,22 @@ impl Delivery for Campaign {
         let samples = study.samples.iter().zip(sets.chunk_by(|a, b| a.sample() == b.sample()));
         let samples: HashMap<_, _> = samples.map(|it| (it.0.name.as_str(), it)).collect();
         let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        let reused = match found.iter().all(|it| it.is_from_saved_work) {
-            true => Vec::new(),
-            false => outputs_to_reuse(&study, &self.options, &own)?,
+        let (named, replaced) = match found.iter().all(|it| it.is_from_saved_work) {
+            true => Default::default(),
+            false => {
+                (outputs_to_reuse(&study, &self.options, &own)?, self.options.replaces.clone())
+            }
         };
-        // A finished job can do without what it has reused.
-        let reused = unless_trouble(Catalogue::open(&reused, None))?.ok();
+        let mut outputs = finished::those_left(named.clone())?;
+        let has_lost_outputs = outputs.len() < named.len();
+        if unless_trouble(Catalogue::open(replaced.as_slice(), None))?.is_ok() {
+            outputs.extend(replaced);
+        }
+        let others = Others { catalogue: Catalogue::open(&outputs, None)?, has_lost_outputs, own };
         let check = |folder: &Delivered| {
             let &(sample, sets) =
                 samples.get(folder.name).context("the sheet has changed just now")?;
-            let is_reused = reused.as_ref().is_none_or(|it| !it.find(sample, false).is_empty());
-            self.check_folder(*folder, sample, sets, &study, is_reused)
+            self.check_folder(*folder, sample, sets, &study, &others)
         };
         parallel::map(found, check).into_iter().collect()
     }
@@ -90,11 +105,15 @@ impl Delivery for Campaign {
     fn compare(&self, slot: u32, old: &Path, new: &Path, cx: &Context) -> Result<Option<String>> {
         let (study, options) = (self.study(cx)?, &self.options);
         let sample = study.in_slot(slot, cx)?;
+        let both = || Ok([evidence_in(old, sample, options)?, evidence_in(new, sample, options)?]);
+        let both = unless_trouble(both())?;
+        both.iter().try_for_each(|both| self.check_is_no_step_back(both))?;
         let compare = || {
             check_settings(old, sample, study, options)?;
-            let (old, new) =
-                (evidence_in(old, sample, options)?, evidence_in(new, sample, options)?);
+            let [old, new] = both?;
             old.maker.check("it", options)?;
+            // Once its files are gone, a sample is found by its rows.
+            ensure!(old.has_same_rows() || options.replaces.is_none(), "its rows are not the same");
             ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
             Ok(())
         };
@@ -107,55 +126,122 @@ impl Delivery for Campaign {
 }
 
 impl Campaign {
-    /// How a folder differs from what would be delivered for a `sample` that has these `sets` of rows. Its
-    /// files may be gone if it `is_reused`.
+    /// How a folder differs from what would be delivered for a `sample` that has these `sets` of rows. Under
+    /// `--overwrite`, it fails if the folder may have better evidence than its replacement would.
     fn check_folder(
         &self,
         Delivered { name, is_from_saved_work }: Delivered,
         sample: &Sample,
         sets: &[RowSet],
         study: &Study,
-        is_reused: bool,
+        others: &Others,
     ) -> Result<Option<String>> {
-        let (folder, mut options) = (self.destination().join(name), self.options.clone());
-        options.reuse.retain(|_| is_reused);
-        let options = &options;
+        let (folder, options) = (self.destination().join(name), &self.options);
         let evidence = match unless_trouble(evidence_in(&folder, sample, options))? {
             Ok(evidence) => evidence,
-            Err(flaw) => {
-                let [cram, _] = cram::names(name).map(|it| folder.join(self.rename(&it)));
-                let is_doomed = options.replaces.is_some() && !options.cram && cram.try_exists()?;
-                ensure!(
-                    !is_doomed,
-                    "--overwrite would delete {}: move it, or give --cram",
-                    cram.display()
-                );
-                return Ok(Some(flaw.root_cause().to_string()));
-            }
+            Err(flaw) => return Ok(Some(flaw.root_cause().to_string())),
         };
         let fits = check_settings(&folder, sample, study, options)
             .and(evidence.maker.check("it", options));
-        let unfit = unless_trouble(fits)?.err().map(|difference| format!("{difference:#}"));
-        let candidates = vec![evidence];
-        let difference = match unfit {
-            None if !is_from_saved_work => {
-                finished::change_in(sample, sets, candidates.clone(), options, &self.folders)?
+        let mut difference =
+            unless_trouble(fits)?.err().map(|difference| format!("{difference:#}"));
+        let is_to_be_replaced = options.replaces.is_some();
+        if difference.is_some() && is_to_be_replaced {
+            let fitting = unless_trouble(Catalogue::open(slice::from_ref(&folder), Some(study)))?;
+            let found =
+                fitting.map_or(vec![evidence.clone()], |it| it.find_by_name(sample, options.cram));
+            let left = RowSet::files_left(sets, &self.folders)?.len();
+            if unless_trouble(evidence.archived.inventory())?.is_ok() {
+                found.iter().try_for_each(|it| replaced::check_nothing_is_dropped(it, left))?;
             }
-            unfit => unfit,
-        };
-        if difference.is_some() && options.replaces.is_some() {
-            // This refuses to replace what may be all that is left of some reads.
-            let is_named = is_reused || is_from_saved_work;
-            let fitting = unless_trouble(Catalogue::open(&[folder], Some(study)))?;
-            let candidates = fitting.map_or(candidates, |it| it.find_by_name(sample, options.cram));
-            Replaced { candidates, ..Replaced::default() }.choose(
-                sets,
-                &self.folders,
-                &options.trust,
-                is_named,
-            )?;
+        }
+        if !is_from_saved_work && (difference.is_none() || is_to_be_replaced) {
+            let needs_cram = options.cram && difference.is_none();
+            let is_chosen = match self.is_chosen(&folder, (sample, sets), needs_cram, others) {
+                Err(refusal) if is_to_be_replaced && Manifest::is_in(&folder)? => {
+                    return Err(refusal);
+                }
+                is_chosen => is_chosen,
+            };
+            difference = difference.or(finished::change_in(sample, &folder, is_chosen)?);
         }
         Ok(difference)
+    }
+
+    /// Whether the choice for a `sample` falls on its evidence in a delivered `folder`. It fails if the job,
+    /// which takes nothing from there unasked, would choose less.
+    fn is_chosen(
+        &self,
+        folder: &Path,
+        (sample, sets): (&Sample, &[RowSet]),
+        needs_cram: bool,
+        Others { catalogue, has_lost_outputs, own }: &Others,
+    ) -> Result<bool> {
+        let Self { options, folders, .. } = self;
+        let readable = |candidates| {
+            let (mut found, _) =
+                replaced::Replaced { candidates, ..Default::default() }.examine()?;
+            found.retain(|it| it.unfit.is_none());
+            anyhow::Ok(found)
+        };
+        let delivered = Catalogue::open(&[folder.to_owned()], None)?;
+        let held = delivered.find_by_name(sample, needs_cram);
+        let Some(evidence) = readable(delivered.find_by_name(sample, false))?.pop() else {
+            return Ok(false);
+        };
+        // Saved work may have taken the place of the others. It is compared once it is ready.
+        if own.contains(&sample.name) {
+            return finished::is_chosen(
+                held,
+                Vec::new(),
+                !options.reuse.is_empty(),
+                sets,
+                options,
+                folders,
+            );
+        }
+        let others = readable(catalogue.find(sample, needs_cram))?;
+        if !finished::is_chosen(held, others.clone(), *has_lost_outputs, sets, options, folders)? {
+            return Ok(false);
+        }
+        let files = evidence.archived.inventory()?.files();
+        if RowSet::files_left(sets, folders)?.len() < files
+            && let Ok(Choice::Evidence(other)) =
+                unless_trouble(archive::choose(&others, sets, folders, &options.trust))?
+        {
+            ensure!(
+                other.inventory()?.files() >= files,
+                "{} has more of sample {} than {}, and those files are gone. Add --reuse {}, or move that \
+                 folder elsewhere",
+                folder.display(),
+                sample.name,
+                other.output.display(),
+                self.destination().display()
+            );
+        }
+        Ok(true)
+    }
+
+    /// Refuses to replace an `old` folder by a `new` one from the same rows, unless the new has all its files, or
+    /// is from the files that are there. Another job may have delivered it since this one was planned.
+    fn check_is_no_step_back(&self, [old, new]: &[Candidate; 2]) -> Result<()> {
+        let Ok(theirs) = unless_trouble(old.archived.contents())? else { return Ok(()) };
+        let ours = new.archived.contents()?;
+        if !old.has_same_rows() || ours.includes(&theirs) != Some(false) {
+            return Ok(());
+        }
+        for file in ours.inputs() {
+            let path = self.folders.root().join(file.path);
+            let found = unless_absent(fs::metadata(&path)).with_context(|| unreadable(&path))?;
+            ensure!(
+                found.is_some_and(|it| it.len() == file.bytes),
+                "{} has evidence from files that this job has not read, and {} is gone or has changed, so \
+                 either may be the right one. If this job's is, move that folder elsewhere",
+                old.archived.output.display(),
+                path.display()
+            );
+        }
+        Ok(())
     }
 }
 
@@ -238,12 +324,13 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
     let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let old: Provenance =
         serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))?;
-    let difference = |(name, now): (String, String)| {
-        let then = old.get(&name).map_or("unknown", String::as_str);
+    let new = settings(sample, study, options)?;
+    let difference = |name: &String| {
+        let [then, now] = [&old, &new].map(|it| it.get(name).map_or("not set", String::as_str));
         (then != now).then(|| format!("{name} was {then}, and is now {now}"))
     };
-    let differences =
-        Vec::from_iter(settings(sample, study, options)?.into_iter().filter_map(difference));
+    let names = BTreeSet::from_iter(old.keys().chain(new.keys()));
+    let differences = Vec::from_iter(names.into_iter().filter_map(difference));
     ensure!(differences.is_empty(), differences.join("; "));
     Ok(())
 }
@@ -253,20 +340,19 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
     if old.maker == new.maker && old.archived.cram != new.archived.cram {
         return Ok(false);
     }
-    if old.archived.receipt.checksum() == new.archived.receipt.checksum() {
-        return Ok(true);
-    }
+    let is_identical = old.archived.receipt.checksum() == new.archived.receipt.checksum();
     let sums = (old.archived.contents()?.sums(), new.archived.contents()?.sums());
-    let (Some(mut then), Some(mut now)) = sums else { return Ok(false) };
-    if old.maker == new.maker {
+    let (Some(mut then), Some(mut now)) = sums else { return Ok(is_identical) };
+    if !old.has_same_rows() {
+        if old.maker != new.maker && !is_identical {
+            return Ok(false);
+        }
         // The files may have other names, since what was made of them shows how they were used.
         then.sort();
         now.sort();
-    } else if !old.has_same_rows() {
-        return Ok(false);
     }
-    if then != now {
-        return Ok(false);
+    if then != now || is_identical {
+        return Ok(then == now);
     }
     let read = |Candidate { archived, .. }: &Candidate| {
         let mut windows = Xxh3::new();

@@ -3,18 +3,23 @@
 //! The listings of the job cannot always do that: they may name evidence that has been deleted or
 //! replaced since.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use logstep_api::{Changed, parallel, print_line};
+use logstep_io::fs::unreadable;
 
 use super::{
+    delivery::outputs_to_reuse,
     replaced::Replaced,
     reuse::{Candidates, unless_trouble},
 };
 use crate::{
     Options,
-    archive::{Candidate, Catalogue, Choice},
+    archive::{Candidate, Catalogue, Choice, Manifest, provenance::Recorded},
     sheet::{Folders, RowSet, Sheet},
     study::{Sample, Study},
 };
@@ -22,7 +27,8 @@ use crate::{
 /// Samples that are checked at once. On a network file system each mostly waits.
 const THREADS: usize = 8;
 
-/// Fails with [`Changed`] unless the evidence in `output` stands for every sample of the sheet.
+/// Fails with [`Changed`] unless the evidence in `output` is what the job would choose for every sample of
+/// the sheet.
 pub fn check_samples(
     (sheet, study): (&Sheet, &Study),
     options: &Options,
@@ -32,12 +38,21 @@ pub fn check_samples(
     let outputs = [PathBuf::from(output)];
     let catalogue = unless_trouble(Catalogue::open(&outputs, Some(study)))?;
     let catalogue = catalogue.map_err(|why| Changed(vec![why.root_cause().to_string()]))?;
+    let recorded = Recorded::read(output)?;
+    let mut uncompared = Vec::new();
+    for named in those_left(outputs_to_reuse(study, options, &BTreeSet::new())?)? {
+        uncompared.extend((!recorded.was_compared_with(&named)?).then_some(named));
+    }
+    let uncompared = Catalogue::open(&uncompared, None)?;
+    // What `--reuse` has let pass, or would, is no change.
+    let may_lose_files = recorded.had_reuse() || !options.reuse.is_empty();
     let check = |sample: &Sample, sets: &[RowSet]| {
         let found = catalogue.find_by_name(sample, options.cram);
         if found.is_empty() {
             return Ok(Some(format!("sample {} is new", sample.name)));
         }
-        change_in(sample, sets, found, options, folders)
+        let named = uncompared.find(sample, options.cram);
+        change_in(sample, output, is_chosen(found, named, may_lose_files, sets, options, folders))
     };
     let all_sets = sheet.row_sets();
     let sets = all_sets.chunk_by(|a, b| a.sample() == b.sample());
@@ -46,10 +61,10 @@ pub fn check_samples(
     let changes: Vec<_> = found.into_iter().filter_map(Result::transpose).collect::<Result<_>>()?;
     ensure!(changes.is_empty(), Changed(changes));
 
-    let is_gone = |(_, sets): &(_, &[RowSet])| {
-        RowSet::files_left(sets, folders).is_ok_and(|it| it.is_empty())
-    };
-    let gone = samples.iter().zip(parallel::map_on(THREADS, &samples, is_gone)).filter(|it| it.1);
+    let is_gone = |(_, sets): &(_, &[RowSet])| Ok(RowSet::files_left(sets, folders)?.is_empty());
+    let are_gone =
+        parallel::map_on(THREADS, &samples, is_gone).into_iter().collect::<Result<Vec<_>>>()?;
+    let gone = samples.iter().zip(are_gone).filter(|it| it.1);
     if let [first, others @ ..] = &Vec::from_iter(gone.map(|((sample, _), _)| &sample.name))[..] {
         let others =
             if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
@@ -60,32 +75,49 @@ pub fn check_samples(
     Ok(())
 }
 
-/// How a `sample` that has these `sets` of rows has changed since the evidence that was `found` for it.
+/// Those of some `outputs` that are still there. A finished job can do without what it has reused.
+pub fn those_left(outputs: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
+    let left = |output: &PathBuf| Ok(Manifest::is_in(output)?.then(|| output.clone()));
+    parallel::map(&outputs, left).into_iter().filter_map(Result::transpose).collect()
+}
+
+/// Whether the choice among some evidence that is `held` already, and any `others`, falls on the first. The
+/// sample has these `sets` of rows. Unless it `may_lose_files`, they must all be there or all be gone.
+pub fn is_chosen(
+    held: Vec<Candidate>,
+    others: Vec<Candidate>,
+    may_lose_files: bool,
+    sets: &[RowSet],
+    Options { trust, .. }: &Options,
+    folders: &Folders,
+) -> Result<bool> {
+    let mut named = Vec::new();
+    for other in others {
+        let path = other.archived.path();
+        named.extend(path.try_exists().with_context(|| unreadable(&path))?.then_some(other));
+    }
+    if may_lose_files && named.is_empty() {
+        named.clone_from(&held);
+    }
+    let candidates =
+        Candidates { named, own: Replaced { candidates: held, ..Replaced::default() } };
+    match candidates.choose(sets, folders, trust)? {
+        Choice::Evidence(chosen) if candidates.is_own(&chosen) => {
+            chosen.checked_contents(sets, folders, trust, None).map(|_| true)
+        }
+        _ => Ok(false),
+    }
+}
+
+/// How a `sample` has changed since an `output` was made, given whether its evidence there [`is_chosen`].
 pub fn change_in(
     sample: &Sample,
-    sets: &[RowSet],
-    found: Vec<Candidate>,
-    options: &Options,
-    folders: &Folders,
+    output: &Path,
+    is_chosen: Result<bool>,
 ) -> Result<Option<String>> {
-    let output = found.first().map(|it| it.archived.output.clone()).unwrap_or_default();
-    // What `--reuse` has let pass, such as files that are gone, is no change.
-    let candidates = match options.reuse.is_empty() {
-        true => Candidates {
-            own: Replaced { candidates: found, ..Replaced::default() },
-            ..Candidates::default()
-        },
-        false => Candidates { named: found, ..Candidates::default() },
-    };
     let changed = format!("sample {} has changed since {} was made", sample.name, output.display());
-    let stands = candidates.choose(sets, folders, &options.trust).and_then(|choice| match choice {
-        Choice::Evidence(archived) => {
-            archived.checked_contents(sets, folders, &options.trust, None).map(|_| true)
-        }
-        Choice::Reads(_) => Ok(false),
-    });
-    Ok(match unless_trouble(stands)? {
-        Ok(stands) => (!stands).then_some(changed),
+    Ok(match unless_trouble(is_chosen)? {
+        Ok(is_chosen) => (!is_chosen).then_some(changed),
         Err(error) => Some(format!("{changed}: {error:#}")),
     })
 }

@@ -16,7 +16,7 @@ use crate::{
     annotation::Filter,
     archive::{
         Maker, Manifest, Receipt,
-        provenance::{self, Inputs},
+        provenance::{self, Edition, Inputs},
     },
     bcftools, copies,
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
@@ -113,7 +113,11 @@ impl Joint<'_> {
         Ok(())
     }
 
-    pub fn finish(&self, whole: &WrittenPart, settings: &[Setting]) -> Result<Finish> {
+    pub fn finish(
+        &self,
+        whole: &WrittenPart,
+        settings: (&[Setting], &[Edition]),
+    ) -> Result<Finish> {
         let all = Note::merge(std::slice::from_ref(whole))?;
         ensure!(all.receipts.len() == self.study.samples.len(), "some samples have no evidence");
         let mut report = all.summary.report(self.study, self.genome);

@@ -9,7 +9,7 @@ use logstep_api::{Input, Layout, Plan, Setting, Source};
 use super::{Caller, Campaign, finished, reuse, work::Rows};
 use crate::{
     Options,
-    archive::Catalogue,
+    archive::{Catalogue, provenance::Edition},
     bcftools, cram, digests, index,
     sheet::{Folders, Sheet},
     study::{self, Provenance, Study, TARGETS},
@@ -23,14 +23,15 @@ pub fn make(
     own: &BTreeSet<String>,
 ) -> Result<Plan> {
     let (mut plan, sheet, study) = without_sources(reference, sheet, options, warn)?;
-    plan.sources = sources(&sheet, &study, options, own)?;
+    let outputs = reuse::Outputs::open(&study, options, own)?;
+    plan.sources = sources(&sheet, &study, options, outputs.find(&study.samples)?)?;
     plan.group_names.clone_from(&sheet.samples);
     let (mut offsets, mut rows) = (Vec::new(), Vec::new());
     for own in plan.sources.chunk_by(|a, b| a.group == b.group).filter(|_| options.may_reuse()) {
         offsets.extend((rows.len() as u64).to_le_bytes());
         rows.extend_from_slice(&own[0].data);
     }
-    plan.data = postcard::to_stdvec(&(offsets, rows, &study))?;
+    plan.data = postcard::to_stdvec(&(offsets, rows, &study, &outputs.editions))?;
     if options.cram {
         plan.inputs.extend(lane_names(&study, &plan.sources)?);
     }
@@ -40,6 +41,11 @@ pub fn make(
 /// The study in a plan's `data`.
 pub fn study_in(data: &[u8]) -> Result<Study> {
     Ok(postcard::from_bytes::<(&[u8], &[u8], _)>(data)?.2)
+}
+
+/// Those of the outputs that `--reuse` names, as the plan has found them.
+pub fn editions_in(data: &[u8]) -> Result<Vec<Edition>> {
+    Ok(postcard::from_bytes::<(&[u8], &[u8], Study, _)>(data)?.3)
 }
 
 /// The rows of a `sample` that may be reused. Its item does without them, since an edit of the sheet may
@@ -150,9 +156,8 @@ fn sources(
     sheet: &Sheet,
     study: &Study,
     options: &Options,
-    own: &BTreeSet<String>,
+    candidates: Vec<reuse::Candidates>,
 ) -> Result<Vec<Source>> {
-    let candidates = reuse::Outputs::open(study, options, own)?.find(&study.samples)?;
     let replaces_its_input =
         options.reuse.iter().any(|it| super::delivery::is_destination(it, options));
     let (mut sets, mut sources) = (sheet.row_sets().into_iter().peekable(), Vec::new());

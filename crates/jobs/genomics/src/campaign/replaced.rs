@@ -1,21 +1,20 @@
 //! A sample's evidence in the output that `--overwrite` is to replace.
 //!
-//! The user has not named that output, and expects a run from scratch. So its evidence is taken only if
-//! such a run would make the same, or could not be made. But the output is about to be deleted, and may
-//! be all that is left of some reads. Whatever would lose those is refused.
+//! The user has not named that output, and expects a run from scratch. So whatever is wrong with it costs only
+//! an alignment, as long as no file is gone. The refusals in here spare the user a needless run. What guards the
+//! deletion is [`losses`](crate::archive::losses).
 
-use std::{collections::HashSet, ffi::OsString, fs};
+use std::{collections::HashSet, ffi::OsString, fs, path::PathBuf};
 
-use anyhow::{Result, bail, ensure};
-use logstep_api::{Context, Trust};
+use anyhow::{Result, ensure};
+use logstep_api::Context;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::reuse::unless_trouble;
 use crate::{
     Options,
-    archive::{self, Archived, Candidate, Choice},
-    sheet::{Folders, RowSet},
+    archive::{Candidate, Choice, provenance::Recorded},
 };
 
 /// What that output has for one sample.
@@ -26,6 +25,16 @@ pub struct Replaced {
     pub unfit: Option<String>,
     /// Its files of up to so many bytes are read before they are chosen, in case they are damaged.
     pub most_read: u64,
+    /// Set if the output has the sample, but has lost its manifest.
+    pub unlisted: Option<Unreadable>,
+}
+
+/// Evidence that cannot say which files it was made from.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unreadable {
+    pub output: PathBuf,
+    /// The name that it was made under.
+    pub sample: String,
 }
 
 /// The samples whose files in that output an earlier launch has failed on.
@@ -67,85 +76,65 @@ impl Suspects {
 }
 
 impl Replaced {
-    /// The evidence that stands for the sample which has these `sets` of rows, if any does. If the sample
-    /// `is_named` by `--reuse` too, that decides what lost files mean.
-    pub fn choose(
-        &self,
-        sets: &[RowSet],
-        folders: &Folders,
-        trust: &Trust,
-        is_named: bool,
-    ) -> Result<Option<Archived>> {
-        let (mut usable, mut unfit) = (Vec::new(), self.unfit.clone());
-        let left = match self.candidates[..] {
-            [] => return Ok(None),
-            _ => RowSet::files_left(sets, folders)?.len(),
-        };
-        for candidate in &self.candidates {
-            let Ok(files) = unless_trouble(candidate.archived.inventory())? else { continue };
-            let whole = candidate.archived.check_is_whole(&candidate.sample, self.most_read);
-            if let Err(loss) = unless_trouble(whole)? {
-                unfit = Some(format!("{loss:#}"));
+    /// The candidates, each with any reason why it cannot be taken, and apart from them those that cannot be read.
+    pub fn examine(&self) -> Result<(Vec<Candidate>, Vec<Unreadable>)> {
+        let (mut readable, mut unreadable) = (Vec::new(), Vec::from_iter(self.unlisted.clone()));
+        for candidate @ Candidate { archived, sample, .. } in &self.candidates {
+            if unless_trouble(archived.inventory().and_then(|_| archived.contents()))?.is_ok() {
+                let flaw = unless_trouble(archived.check_is_whole(sample, self.most_read))?.err();
+                let unfit = flaw.map(|it| format!("{it:#}")).or(self.unfit.clone());
+                readable.push(candidate.clone().unfit_for(unfit));
+            } else if candidate.has_same_rows() {
+                unreadable
+                    .push(Unreadable { output: archived.output.clone(), sample: sample.clone() });
             }
-            // Evidence of format 1 names no file, and has had one at least.
-            let gone = files.files().max(1).saturating_sub(left);
-            if gone > 0 && candidate.has_same_rows() {
-                check_nothing_is_lost(candidate, gone)?;
-                if is_named {
-                    return Ok(None);
-                }
-                check_may_stand(candidate, gone, unfit.as_deref(), sets, folders)?;
-            }
-            usable.push(candidate.clone());
         }
-        // Files need not be read only to be aligned in any case.
-        let trust = Trust { dates: trust.dates || unfit.is_some(), ..trust.clone() };
-        match unless_trouble(archive::choose(&usable, sets, folders, &trust))? {
-            Ok(Choice::Evidence(archived)) if unfit.is_none() => Ok(Some(archived)),
-            Err(error) if !is_named => Err(error),
-            _ => Ok(None),
-        }
+        Ok((readable, unreadable))
     }
 }
 
-/// Refuses to delete a CRAM file, or some windows, that are all that is left of so many files that are `gone`.
-fn check_nothing_is_lost(candidate: &Candidate, gone: usize) -> Result<()> {
+impl Unreadable {
+    /// Refuses a `choice` that the output's provenance shows to be less than it, or that may be its rival. So
+    /// many of the sample's files are `left`.
+    pub fn check_yields_to(&self, choice: &Choice, left: usize) -> Result<()> {
+        let was =
+            Recorded::read(&self.output)?.into_inputs().remove(&self.sample).unwrap_or_default();
+        let yields = match choice {
+            Choice::Evidence(archived) if archived.inventory()?.files() > left => {
+                let files = archived.contents()?.inputs();
+                (files.len(), files.iter().map(|it| it.bytes).sum()) == (was.count, was.bytes)
+            }
+            _ => left >= was.count,
+        };
+        let (sample, output) = (&self.sample, self.output.display());
+        ensure!(
+            yields,
+            "files of sample {sample} are gone, and its evidence in {output} is lost or damaged. Restore \
+             either. To call it from what is left, move {output} elsewhere"
+        );
+        Ok(())
+    }
+}
+
+/// Refuses to drop a CRAM file, or some windows, of a sample that has lost files. So many are `left`.
+pub fn check_nothing_is_dropped(candidate: &Candidate, left: usize) -> Result<()> {
+    if !candidate.has_same_rows()
+        || !(candidate.has_unwanted_cram || candidate.has_unwanted_windows)
+    {
+        return Ok(());
+    }
+    // Evidence of format 1 names no file, and has had one at least.
+    let gone = candidate.archived.inventory()?.files().max(1).saturating_sub(left);
     let (sample, output) = (&candidate.sample, candidate.archived.output.display());
     ensure!(
-        !candidate.has_unwanted_cram,
+        gone == 0 || !candidate.has_unwanted_cram,
         "{gone} files of sample {sample} are gone, and --overwrite would delete its CRAM file in \
          {output}, which has their reads. Give --cram, or choose another --output with --reuse {output}"
     );
     ensure!(
-        !candidate.has_unwanted_windows,
+        gone == 0,
         "{gone} files of sample {sample} are gone, and --overwrite would delete its evidence beyond \
          these targets in {output}. Choose another --output with --reuse {output}"
-    );
-    Ok(())
-}
-
-/// Refuses unless evidence that was made from so many files that are `gone` plainly stands for the sample.
-fn check_may_stand(
-    candidate: &Candidate,
-    gone: usize,
-    unfit: Option<&str>,
-    sets: &[RowSet],
-    folders: &Folders,
-) -> Result<()> {
-    const WITHOUT: &str = "To call it from the files that are there, name them one by one in the \
-                           sheet, or with other wildcards";
-    let (sample, output) = (&candidate.sample, candidate.archived.output.display());
-    let loss = format!(
-        "{gone} files of sample {sample} are gone, and --overwrite would delete what {output} has of them"
-    );
-    if let Some(why) = unfit {
-        bail!("{loss}. That cannot be reused, since {why}. Restore the files. {WITHOUT}");
-    }
-    // A purge or a missing mount looks just like the deletion of a bad lane.
-    let lanes = sets.iter().try_for_each(|set| set.lanes(folders).map(drop));
-    ensure!(
-        unless_trouble(lanes)?.is_err(),
-        "{loss}. Restore them, or keep the sample as it is with --reuse {output}. {WITHOUT}"
     );
     Ok(())
 }

@@ -3,17 +3,20 @@
 
 use std::{collections::BTreeSet, io};
 
-use anyhow::{Context as _, Result};
-use logstep_api::{Context, Trust, print_line};
+use anyhow::{Context as _, Result, ensure};
+use logstep_api::{Context, Trust, parallel, print_line};
 use serde::{Deserialize, Serialize};
 
 use super::{
     delivery, plan,
-    replaced::{Replaced, Suspects},
+    replaced::{self, Replaced, Suspects, Unreadable},
 };
 use crate::{
     Options,
-    archive::{self, Archived, Candidate, Catalogue, Choice, Maker, Receipt, Section},
+    archive::{
+        self, Archived, Candidate, Catalogue, Choice, Maker, Receipt, Section, WITHOUT_THEM,
+        provenance::{Edition, Recorded},
+    },
     cram::{ArchivedCram, Checksums},
     sheet::{Digest, Folders, RowSet, is_absence},
     study::{Sample, Study},
@@ -26,6 +29,10 @@ pub struct Outputs<'a> {
     replaced: Option<Catalogue>,
     /// How the options or the reference differ from those of that one, if they do.
     misfit: Option<String>,
+    /// The samples of that one, if it has lost its manifest.
+    unlisted: BTreeSet<String>,
+    /// Those of the named ones.
+    pub editions: Vec<Edition>,
 }
 
 /// What those have for one sample.
@@ -49,14 +56,21 @@ pub struct ReusedCram {
 impl<'a> Outputs<'a> {
     /// An output that the user has named must fit. The one that is replaced need not.
     pub fn open(study: &Study, options: &'a Options, own: &BTreeSet<String>) -> Result<Self> {
-        let named =
-            Catalogue::open(&delivery::outputs_to_reuse(study, options, own)?, Some(study))?;
+        let outputs = delivery::outputs_to_reuse(study, options, own)?;
+        // These come first, so that an output which is replaced meanwhile does not count as compared.
+        let editions = parallel::map(&outputs, |it| Edition::of(it));
+        let named = Catalogue::open(&outputs, Some(study))?;
+        let editions = editions.into_iter().collect::<Result<_>>()?;
         let open = |study| unless_trouble(Catalogue::open(options.replaces.as_slice(), study));
         let (replaced, misfit) = match open(Some(study))? {
             Ok(replaced) => (Some(replaced), None),
             Err(why) => (open(None)?.ok(), Some(why.root_cause().to_string())),
         };
-        Ok(Self { options, named, replaced, misfit })
+        let unlisted = match (&options.replaces, &replaced) {
+            (Some(output), None) => Recorded::read(output)?.into_inputs().into_keys().collect(),
+            _ => BTreeSet::new(),
+        };
+        Ok(Self { options, named, replaced, misfit, unlisted, editions })
     }
 
     /// The candidates of each sample.
@@ -75,7 +89,15 @@ impl<'a> Outputs<'a> {
             let other_maker = other_maker.map(|why| why.to_string());
             passed_over = passed_over.or(other_maker.clone());
             let unfit = self.misfit.clone().or(other_maker);
-            let own = Replaced { candidates, unfit, most_read: suspects.most_read(&sample.name) };
+            let unlisted =
+                self.options.replaces.clone().zip(self.unlisted.get(&sample.name).cloned());
+            let unlisted = unlisted.map(|(output, sample)| Unreadable { output, sample });
+            let own = Replaced {
+                candidates,
+                unfit,
+                most_read: suspects.most_read(&sample.name),
+                unlisted,
+            };
             all.push(Candidates { named, own });
         }
         if let Some(why) = passed_over {
@@ -101,12 +123,67 @@ impl Candidates {
         self.named.is_empty() && self.own.candidates.is_empty()
     }
 
-    /// Chooses for the sample that has these `sets` of rows.
+    /// What saved work depends on. Digests of this are stored.
+    pub fn essence(&self) -> Option<impl Serialize> {
+        let Self { named, own: Replaced { candidates, unfit, most_read, .. } } = self;
+        // Even an empty set says why the output that `--overwrite` would replace does not fit.
+        (!self.is_empty()).then_some((named, candidates, unfit, most_read))
+    }
+
+    /// The one choice, for the sample that has these `sets` of rows. Among equals it takes the job's own.
     pub fn choose(&self, sets: &[RowSet], folders: &Folders, trust: &Trust) -> Result<Choice> {
-        match self.own.choose(sets, folders, trust, !self.named.is_empty())? {
-            Some(archived) => Ok(Choice::Evidence(archived)),
-            None => archive::choose(&self.named, sets, folders, trust),
+        let (own, unreadable) = self.own.examine()?;
+        if own.is_empty() && unreadable.is_empty() {
+            return archive::choose(&self.named, sets, folders, trust);
         }
+        let left = RowSet::files_left(sets, folders)?.len();
+        own.iter().try_for_each(|it| replaced::check_nothing_is_dropped(it, left))?;
+        let choice = archive::choose(&[&own[..], &self.named].concat(), sets, folders, trust)?;
+        unreadable.iter().try_for_each(|it| it.check_yields_to(&choice, left))?;
+        if let Choice::Evidence(chosen) = &choice {
+            self.check_loss_is_accepted(chosen, left, sets, folders)?;
+        }
+        Ok(choice)
+    }
+
+    /// A purge or a missing mount looks just like the deletion of a bad lane. So if the files that are `left`
+    /// could be called by themselves, evidence from more of them takes `--reuse`.
+    fn check_loss_is_accepted(
+        &self,
+        chosen: &Archived,
+        left: usize,
+        sets: &[RowSet],
+        folders: &Folders,
+    ) -> Result<()> {
+        let files = chosen.inventory()?.files();
+        let mut accepted = left;
+        for named in self.named.iter().filter(|it| files > left && it.has_same_rows()) {
+            accepted = accepted.max(named.archived.inventory()?.files());
+        }
+        let lanes = || unless_trouble(sets.iter().try_for_each(|set| set.lanes(folders).map(drop)));
+        let (sample, output) = (&self.find(chosen)?.sample, chosen.output.display());
+        ensure!(
+            files <= accepted || lanes()?.is_err(),
+            "{} files of sample {sample} are gone, and --overwrite would delete what {output} has of \
+             them. Restore them, or keep the sample as it is with --reuse {output}. {WITHOUT_THEM}",
+            files - left
+        );
+        Ok(())
+    }
+
+    /// Says what the user may not expect of the evidence that was `chosen` for a `sample` with no file left.
+    pub fn warn_of_gone_files(&self, sample: &str, chosen: &Archived) -> Result<()> {
+        let (then, output) = (&self.find(chosen)?.sample, chosen.output.display());
+        let gone = format!("logstep: warning: the files of sample {sample} are gone");
+        if then != sample {
+            print_line(&format!(
+                "{gone}, and it has the rows that {then} had in {output}. So it is taken for {then} \
+                 under a new name"
+            ));
+        } else if self.is_own(chosen) {
+            print_line(&format!("{gone}, so its evidence in {output} stands for them"));
+        }
+        Ok(())
     }
 
     /// Whether the evidence that has been chosen is that of the job's own output.
@@ -116,11 +193,15 @@ impl Candidates {
 
     /// The maker of the evidence that has been chosen.
     pub fn maker_of(&self, chosen: &Archived) -> Result<&Maker> {
+        Ok(&self.find(chosen)?.maker)
+    }
+
+    fn find(&self, chosen: &Archived) -> Result<&Candidate> {
         let is_chosen = |Candidate { archived, .. }: &&Candidate| {
             (&archived.output, &archived.receipt) == (&chosen.output, &chosen.receipt)
         };
         let found = self.own.candidates.iter().chain(&self.named).find(is_chosen);
-        Ok(&found.context("the plan lacks the evidence that was listed")?.maker)
+        found.context("the plan lacks the evidence that was listed")
     }
 }
 

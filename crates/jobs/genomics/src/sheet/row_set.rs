@@ -122,6 +122,31 @@ impl RowSet {
         Ok(Self::files_left(sets, folders)?.is_empty())
     }
 
+    /// Refuses to let `what` stand for some `sets`, if its count of `files` contradicts their `lanes` cells.
+    pub fn check_lanes_allow(
+        sets: &[Self],
+        files: usize,
+        what: &Path,
+        folders: &Folders,
+    ) -> Result<()> {
+        let rows = || sets.iter().flat_map(|set| &set.rows);
+        let Some(counted) = rows().find(|row| row.lanes.is_some()) else { return Ok(()) };
+        let mut least = 0;
+        for row in rows() {
+            let found = folders.expand(&row.files[0].text, DeadLinks::Skip)?.len();
+            least += row.lanes.map_or(found.max(1), |it| it.get()) * row.files.len();
+        }
+        let is_exact = rows().all(|row| row.lanes.is_some() || row.is_plain());
+        ensure!(
+            files == least || files > least && !is_exact,
+            "{}: by its `lanes` the sample has {least} files, and {} was made from {files}. Check that every \
+             file system is mounted, and that all lanes have come",
+            counted.files[0].place,
+            what.display()
+        );
+        Ok(())
+    }
+
     /// The ways to spell each pattern of `sets`.
     pub fn aliases(sets: &[Self], folders: &Folders) -> Result<Vec<Alias>> {
         let folder = origin::canonical(folders.root())?;

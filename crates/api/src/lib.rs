@@ -127,7 +127,7 @@ pub trait Job: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// Whether a job of this kind may have made a folder with these files. `--overwrite` deletes no other.
+    /// Whether a job of this kind may have made an output with these files. `--overwrite` replaces no other.
     fn recognises(&self, folder: &checksums::List) -> bool {
         !folder.0.contains_key(EVIDENCE_MANIFEST)
     }
@@ -137,6 +137,18 @@ pub trait Job: Send + Sync + 'static {
     /// fails. The default suits a job that can make any output again.
     fn losses(&self, _old: &[PathBuf], _new: &Path) -> Result<BTreeMap<PathBuf, String>> {
         Ok(BTreeMap::new())
+    }
+
+    /// For a job with such [losses](Self::losses), when `--overwrite` discards the saved work of some named groups:
+    /// the files, by name, that make an output of those groups' own. It is given the [`Plan::data`] that they
+    /// were made under, and their [notes](Context::note_output), by their places in that plan. If it
+    /// gives none, the work is deleted.
+    fn describe_discarded(
+        &self,
+        _plan_data: &[u8],
+        _notes: &[(u32, Vec<u8>)],
+    ) -> Result<Vec<(String, Vec<u8>)>> {
+        Ok(Vec::new())
     }
 
     /// Fails unless a resume may keep groups whose first stage was the work of a build with these

@@ -16,6 +16,7 @@ pub mod access;
 pub mod assembly;
 mod begun;
 pub mod delivery;
+pub mod discarded;
 mod inspection;
 mod joining;
 pub mod layout;

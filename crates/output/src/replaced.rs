@@ -176,7 +176,9 @@ fn reasons_to_keep(job: &dyn Job, old: &[PathBuf], new: &Path) -> Vec<Option<Str
         if is_there(&folder.join(DOOMED_LIST))? || entries_in(folder)?.is_empty() {
             return Ok(None);
         }
-        ensure!(job.recognises(&list_of(folder)?), "another kind of job has made it");
+        let list = list_of(folder)?;
+        let was_delivered = job.delivery().is_some_and(|it| it.could_have_delivered(&list));
+        ensure!(was_delivered || job.recognises(&list), "another kind of job has made it");
         let losses = losses.as_ref().map_err(|it| anyhow::Error::msg(it.clone()))?;
         Ok(losses.get(folder).map(|loss| {
             format!("it has {loss}, which nothing in {} is known to replace", new.display())

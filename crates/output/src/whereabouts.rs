@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context as _, Result, bail};
 use logstep_io::fs::{self, File, unreadable};
 use logstep_protocol::message::record::Sealed;
-use logstep_state::files::{LEAVING, WITHDRAWN};
+use logstep_state::files::{self, LEAVING, WITHDRAWN};
 use logstep_store::{
     anchor::Anchor,
     run::{Error, Folder},

@@ -122,6 +122,9 @@ pub fn prepare(
     let sight = planned.sight(&out, None)?;
     frozen.warn();
     if let Some(discard) = &discard {
+        if sealed.is_none() {
+            lost_inputs::keep_files(spec, &folders, outset.records, &discard.tasks)?;
+        }
         let way_back = match superseded.last() == Some(&outset.records) {
             true => ". Until the new output is in place, `logstep undo` takes that back",
             false => "",

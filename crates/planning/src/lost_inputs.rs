@@ -1,13 +1,18 @@
-//! Refusing to do saved work again from less than it was made of.
+//! Saved work whose inputs may be gone.
 //!
-//! A source's files may be archived once its tasks are saved. `--overwrite` would then take whatever is left of
-//! them, or older work in their place, for the whole.
+//! A source's files may be archived once its tasks are saved. So `--overwrite` must neither take what is left of
+//! them for the whole, nor delete unseen what was made of them.
 
 use anyhow::{Result, ensure};
+use logstep_api::{Stage, parallel};
 use logstep_inputs::listing::changes::{digest_of, lists_earlier_work, look_for_files};
-use logstep_protocol::saved::{ledger::Ledger, listing::Listing};
-use logstep_state::JobSpec;
-use logstep_store::ranges::RangeSet;
+use logstep_output::{discarded, replaced::Tag};
+use logstep_protocol::{
+    message::record::Record,
+    saved::{ledger::Ledger, listing::Listing},
+};
+use logstep_state::{JobSpec, commit_log::CommitLog, files::Folders, manifests, panics, plans};
+use logstep_store::{ranges::RangeSet, run::Error};
 
 use super::Planned;
 
@@ -61,5 +66,46 @@ pub fn check(
     };
     // Other jobs' files are taken off their folders on purpose.
     let listings = Vec::from_iter(saved.listings().filter(|_| saved.shape().has_named_groups()));
-    logstep_api::parallel::map(&listings, check).into_iter().collect()
+    parallel::map(&listings, check).into_iter().collect()
+}
+
+/// [Keeps](discarded) the files of the groups that lose these `tasks` of the first `records`, and that have not
+/// been delivered.
+pub fn keep_files(spec: &JobSpec, folders: &Folders, records: u64, tasks: &RangeSet) -> Result<()> {
+    let log = CommitLog::open(&spec.state, "planner");
+    let Some(saved) = log.ledger(records)?.filter(|it| it.shape().has_named_groups()) else {
+        return Ok(());
+    };
+    let groups =
+        saved.shape().groups_fed_by(Stage::FIRST, &tasks.within(&saved.consumed(Stage::FIRST)));
+    let groups = groups.minus(saved.delivered());
+    let files = match manifests::appended_by(&groups, &saved, folders) {
+        // One lost manifest must not cost the files that others name.
+        Err(Error::Damaged { .. }) => {
+            let each =
+                groups.iter().map(|group| manifests::appended_by(&group.into(), &saved, folders));
+            each.filter(|it| !matches!(it, Err(Error::Damaged { .. })))
+                .collect::<Result<Vec<_>, _>>()?
+                .concat()
+        }
+        files => files?,
+    };
+    if files.is_empty() {
+        return Ok(());
+    }
+
+    let places = plans::read_dependencies(&spec.state, saved.launch())?.slots.places();
+    let noted = files.iter().filter(|it| !it.note.is_empty());
+    let notes = Vec::from_iter(
+        noted.filter_map(|it| Some(((*places.get(it.group as usize)?)?, it.note.clone()))),
+    );
+    let data = plans::read_data(&spec.state, saved.launch())?;
+    let more = panics::catch("describe_discarded", || spec.job.describe_discarded(&data, &notes))?;
+    for record in log.backwards(records).take_while(|_| !more.is_empty()) {
+        if let Record::Epoch(last) = record? {
+            let tag = Tag { log: last.launch.log, epoch: last.view.epoch };
+            return discarded::keep(&files, more, folders, &tag.beside(&spec.output));
+        }
+    }
+    Ok(())
 }

@@ -147,6 +147,17 @@ pub fn read_node_plan(state: &Path, launch: u64) -> Result<NodePlan> {
     read_head(&path_of(state, launch, "blueprint"))
 }
 
+/// The job's own [data](logstep_api::Plan::data) in a launch's plan.
+pub fn read_data(state: &Path, launch: u64) -> Result<Vec<u8>> {
+    let path = path_of(state, launch, "blueprint");
+    let read = || {
+        let bytes = fs::read(&path)?;
+        let (node_plan, rest): (NodePlan, _) = decode(&bytes)?;
+        anyhow::Ok(rest.get(..node_plan.data_bytes).context("it is cut short")?.to_vec())
+    };
+    read().with_context(|| format!("cannot read the plan {}", path.display()))
+}
+
 /// Opens the node plan in a host's folder of shared files, with the two sections that follow it.
 pub fn open_node_plan(shared_dir: &Path) -> Result<(NodePlan, [Section; 2])> {
     let path = shared_dir.join(SHARED_NAME);

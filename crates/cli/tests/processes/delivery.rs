@@ -45,6 +45,12 @@ fn assert_nothing_is_copied(job: &Job) {
     job.sh("set -e; for file in dir/*/P*; do test $file -ef out/samples/${file##*/}; done");
 }
 
+/// Checks that the folder of a `sample`, which had other reads than any has now, is kept whole. Removes it.
+#[track_caller]
+fn remove_replaced(job: &Job, sample: &str) {
+    job.sh(&format!("logstep verify dir/_replaced/*/{sample} && rm -r dir/_replaced"));
+}
+
 /// All that shows whether the files below a folder have been touched.
 fn facts(job: &Job, folder: &str) -> String {
     job.sh(&format!("find {folder}/ -type f -printf '%p %i %s %T@\\n' | sort"))
@@ -115,6 +121,9 @@ fn a_folder_of_other_inputs_or_settings_is_refused_at_the_start_and_replaced_on_
         }
         assert_eq!(job.count("epoch"), 0);
         job.run("--nodes 2 --overwrite").assert_success();
+        if edit.starts_with("cp") {
+            remove_replaced(&job, "P0002");
+        }
         run_afresh(&job);
         assert_as_fresh(&job);
     }
@@ -267,6 +276,7 @@ fn a_job_that_reuses_its_own_destination_resumes() {
     for options in ["--nodes 1 --overwrite", "--nodes 1"] {
         job.run(options).assert_success();
     }
+    remove_replaced(&job, "P0002");
 
     job.sh("rm -r out reads");
     job.run("--nodes 1 --overwrite").assert_success();
@@ -385,6 +395,7 @@ fn two_jobs_share_a_destination_until_one_replaces_a_folder_of_the_other() {
          {other} --output other --deliver dir --nodes 1 --overwrite"
     ));
     job.run("--nodes 1").assert_refused(&["dir/P0001 was made from other inputs", "--overwrite"]);
+    remove_replaced(&job, "P0001");
     job.run("--nodes 1 --overwrite").assert_success();
     assert_as_fresh(&job);
 }
@@ -497,6 +508,12 @@ fn a_finished_job_whose_reads_are_gone_takes_no_other_jobs_folder_for_its_own() 
     run_afresh(&job);
     job.sh(&format!("{CALL} --nodes 1 --output out --deliver other && rm -r reads"));
     job.run("--nodes 1").assert_refused(&["has not delivered", "dir/P0002"]);
+    job.run("--nodes 1 --overwrite").assert_refused(&[
+        "dir/P0002",
+        "from different files",
+        "move it",
+    ]);
+    job.sh("mv dir/P0002 wrong");
     job.run("--nodes 1 --overwrite").assert_success();
     assert_as_fresh(&job);
 }

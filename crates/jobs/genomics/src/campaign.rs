@@ -26,7 +26,7 @@ use anyhow::{Context as _, anyhow};
 use logstep_align::Index;
 use logstep_api::{
     Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions,
-    Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List,
+    Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
 };
 
 use self::{
@@ -265,11 +265,21 @@ impl Job for Campaign {
     }
 
     fn recognises(&self, folder: &List) -> bool {
-        folder.0.contains_key(logstep_api::EVIDENCE_MANIFEST)
+        folder.0.contains_key(logstep_api::EVIDENCE_MANIFEST) && !self.could_have_delivered(folder)
     }
 
     fn losses(&self, old: &[PathBuf], new: &Path) -> Result<BTreeMap<PathBuf, String>> {
         crate::archive::losses::of(old, new)
+    }
+
+    fn describe_discarded(
+        &self,
+        plan_data: &[u8],
+        notes: &[(u32, Vec<u8>)],
+    ) -> Result<Vec<(String, Vec<u8>)>> {
+        // Another build's plan and notes may not decode. Without a manifest, all is kept.
+        let empty = |_| (logstep_api::EVIDENCE_MANIFEST.to_owned(), Vec::new());
+        Ok(vec![replaced::manifest_of_saved(plan_data, notes).unwrap_or_else(empty)])
     }
 
     fn check_maker(&self, makers: &[Setting]) -> Result<()> {

@@ -258,9 +258,9 @@ impl<'c> Compared<'c> {
 }
 
 impl Candidate {
-    /// Whether it has any CRAM file that is wanted, given whether each read keeps its read group.
+    /// Whether it is fit, and has any CRAM file that is wanted, given whether each read keeps its read group.
     fn will_do(&self, has_same_lanes: bool) -> bool {
-        !self.lacks_cram && (self.archived.cram.is_none() || has_same_lanes)
+        self.unfit.is_none() && !self.lacks_cram && (self.archived.cram.is_none() || has_same_lanes)
     }
 
     fn has_same_lanes_in_its_rows(&self) -> bool {

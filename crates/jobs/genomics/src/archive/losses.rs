@@ -54,10 +54,10 @@ pub fn of(old: &[PathBuf], new: &Path) -> Result<BTreeMap<PathBuf, String>> {
     let new = Holder::open(new)?;
     let (mut holders, mut losses) = (Vec::new(), BTreeMap::<_, Loss>::new());
     for path in old {
-        match Holder::open(path) {
-            Ok(holder) => holders.push(holder),
-            Err(_) => _ = losses.insert(path.clone(), Loss::of_all_in(path)?),
-        }
+        let holder = Holder::open(path).ok();
+        let described = holder.as_ref().map_or(&[][..], |it| it.manifest.samples());
+        losses.insert(path.clone(), Loss::of_all_but(described, path)?);
+        holders.extend(holder);
     }
 
     let namesakes = HashMap::<_, _>::from_iter(new.samples().map(|it| (&it.entry.sample, it)));
@@ -151,25 +151,26 @@ impl<'a> AtStake<'a> {
 }
 
 impl Loss {
-    /// That of a `folder` whose manifest cannot be read. Its table of QC still names the samples.
-    fn of_all_in(folder: &Path) -> Result<Self> {
+    /// That of the files in a `folder` which are of no `described` sample, as when its manifest cannot be read.
+    fn of_all_but(described: &[Entry], folder: &Path) -> Result<Self> {
         let list = logstep_io::fs::unless_absent(fs::read(folder.join(LIST)))
             .with_context(|| format!("cannot read {}", folder.display()))?;
         // The engine deletes nothing that no list names.
         let mut names = list.and_then(|it| List::decode(&it)).unwrap_or_default().0;
+        for Entry { sample, receipt, cram, .. } in described {
+            names.remove(&receipt.name());
+            if let (Some(_), [cram, _]) = (cram, cram::names(sample)) {
+                names.remove(&cram);
+                names.remove(cram::delivered_name(&cram));
+            }
+        }
         names.retain(|name, _| may_exist(&folder.join(name)));
         let crams = names.keys().filter_map(|it| cram::delivered_name(it).strip_suffix(".cram"));
         let mut loss = Self { crams: crams.map(str::to_owned).collect(), ..Self::default() };
         if names.keys().any(|it| it.starts_with(FOLDER) && it.ends_with(".evidence")) {
-            let table = fs::read_to_string(folder.join("qc.tsv"));
-            loss.evidence = match &table {
-                Ok(table) => table
-                    .lines()
-                    .skip(1)
-                    .filter_map(|it| Some(it.split_once('\t')?.0.into()))
-                    .collect(),
-                Err(_) => BTreeSet::new(),
-            };
+            let table = fs::read_to_string(folder.join("qc.tsv")).unwrap_or_default();
+            let samples = table.lines().skip(1).filter_map(|row| row.split('\t').next());
+            loss.evidence.extend(samples.map(str::to_owned));
             if loss.evidence.is_empty() {
                 loss.evidence.insert("its samples".into());
             }

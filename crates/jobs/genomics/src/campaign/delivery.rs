@@ -141,8 +141,11 @@ impl Campaign {
             Ok(evidence) => evidence,
             Err(flaw) => return Ok(Some(flaw.root_cause().to_string())),
         };
-        let fits = check_settings(&folder, sample, study, options)
-            .and(evidence.maker.check("it", options));
+        let fits = check_settings(&folder, sample, study, options).and(if is_from_saved_work {
+            Ok(())
+        } else {
+            evidence.maker.check("it", options)
+        });
         let mut difference =
             unless_trouble(fits)?.err().map(|difference| format!("{difference:#}"));
         let is_to_be_replaced = options.replaces.is_some();

@@ -84,13 +84,15 @@ pub fn those_left(outputs: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
 /// Whether the choice among some evidence that is `held` already, and any `others`, falls on the first. The
 /// sample has these `sets` of rows. Unless it `may_lose_files`, they must all be there or all be gone.
 pub fn is_chosen(
-    held: Vec<Candidate>,
+    mut held: Vec<Candidate>,
     others: Vec<Candidate>,
     may_lose_files: bool,
     sets: &[RowSet],
     Options { trust, .. }: &Options,
     folders: &Folders,
 ) -> Result<bool> {
+    // Nothing is dropped by asking.
+    held.iter_mut().for_each(|it| (it.has_unwanted_cram, it.has_unwanted_windows) = (false, false));
     let mut named = Vec::new();
     for other in others {
         let path = other.archived.path();

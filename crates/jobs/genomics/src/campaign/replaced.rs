@@ -6,15 +6,15 @@
 
 use std::{collections::HashSet, ffi::OsString, fs, path::PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result, ensure};
 use logstep_api::Context;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::reuse::unless_trouble;
+use super::{joint::SampleNote, plan, reuse::unless_trouble};
 use crate::{
     Options,
-    archive::{Candidate, Choice, provenance::Recorded},
+    archive::{Candidate, Choice, Manifest, provenance::Recorded},
 };
 
 /// What that output has for one sample.
@@ -137,4 +137,17 @@ pub fn check_nothing_is_dropped(candidate: &Candidate, left: usize) -> Result<()
          these targets in {output}. Choose another --output with --reuse {output}"
     );
     Ok(())
+}
+
+/// The name and the bytes of a manifest for samples that were saved with these `notes`, by their columns in a plan.
+pub fn manifest_of_saved(plan_data: &[u8], notes: &[(u32, Vec<u8>)]) -> Result<(String, Vec<u8>)> {
+    let (study, mut samples) = (plan::study_in(plan_data)?, Vec::new());
+    for (column, note) in notes {
+        if let SampleNote::Evidence(all) = postcard::from_bytes(note)? {
+            let (_, receipt, maker) = *all;
+            let sample = study.samples.get(*column as usize).context("the plan lacks a sample")?;
+            samples.push((sample, (receipt, maker)));
+        }
+    }
+    Manifest::write(&study, samples)
 }

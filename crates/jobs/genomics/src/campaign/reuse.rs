@@ -127,6 +127,7 @@ impl Candidates {
     pub fn essence(&self) -> Option<impl Serialize> {
         let Self { named, own: Replaced { candidates, unfit, most_read, .. } } = self;
         // Even an empty set says why the output that `--overwrite` would replace does not fit.
+        let unfit = unfit.as_ref().filter(|_| !candidates.is_empty());
         (!self.is_empty()).then_some((named, candidates, unfit, most_read))
     }
 

@@ -1,0 +1,191 @@
+//! One choice among a sample's evidence, wherever that lies: the fuller wins, and rivals are refused.
+
+use crate::{
+    harness::Job,
+    last_copy::{MEND_C, SPOIL_C, SWAP, call, project},
+};
+
+const HOLD_BACK: &str = "mkdir late; mv reads/A/00002* late";
+const TOP_UP: &str = "mv late/* reads/A";
+
+/// What comes before a batch, and what puts it right.
+const CORRECTIONS: [(&str, &str); 2] = [(SWAP, SWAP), (HOLD_BACK, TOP_UP)];
+
+/// Has an outdated `batch`, and the right answer in `fresh`.
+fn after((mistake, correction): (&str, &str)) -> Job {
+    let job = project().args(["--cram"]);
+    job.sh(mistake);
+    call(&job, "--cram --output batch");
+    job.sh(correction);
+    call(&job, "--cram --output fresh");
+    job
+}
+
+#[track_caller]
+fn assert_is_right(job: &Job) {
+    job.sh("set -e; for it in A B; do cmp fresh/samples/$it.cram out/samples/$it.cram; done");
+    let own_qc =
+        |output: &str| job.sh(&format!("grep '^[AB]' {output}/qc.tsv | cut -f 1-6 | sort"));
+    assert_eq!(own_qc("out"), own_qc("fresh"));
+}
+
+#[test]
+fn a_release_never_goes_back_to_the_batch_that_it_has_corrected() {
+    for correction in CORRECTIONS {
+        let job = after(correction).args(["--reuse", "batch", "--deliver", "dir"]);
+        job.run("").assert_success();
+        job.sh("rm -r reads");
+        job.run("").assert_success();
+        for sheet in ["A B", "B A"] {
+            job.sh(&format!("sh sheet {sheet}"));
+            job.run("--overwrite").assert_success();
+            assert_is_right(&job);
+            job.sh("cmp fresh/samples/A.cram dir/A/A.cram");
+        }
+    }
+}
+
+#[test]
+fn nor_does_an_unfinished_one() {
+    for correction in CORRECTIONS {
+        let job = after(correction).args(["--reuse", "batch", "--keep-going"]);
+        job.sh(SPOIL_C);
+        job.run("").assert_refused(&["truncated"]);
+        job.sh("rm -r reads/A reads/B; sh sheet A B; cp -r batch copy");
+        job.run("--overwrite --reuse copy").assert_refused(&["files that it has read are gone"]);
+        job.run("--overwrite").assert_success();
+        assert_is_right(&job);
+    }
+}
+
+#[test]
+fn a_finished_release_follows_a_batch_that_has_been_topped_up() {
+    let job = after((HOLD_BACK, TOP_UP));
+    job.sh("rm -r reads");
+    job.run("--reuse batch").assert_success();
+    job.run("--reuse fresh").assert_refused(&["--overwrite"]);
+    job.run("--reuse fresh --overwrite").assert_success();
+    assert_is_right(&job);
+}
+
+#[test]
+fn a_finished_release_and_a_corrected_batch_are_rivals() {
+    let job = after((SWAP, SWAP)).args(["--overwrite"]);
+    job.sh("rm -r reads");
+    job.run("--reuse batch").assert_success();
+    job.run("--reuse fresh").assert_refused(&["out and fresh have evidence from different files"]);
+    job.sh("rm -r batch; cp -a fresh batch");
+    job.run("--reuse batch").assert_refused(&["out and batch have", "move it elsewhere"]);
+    job.sh("mv out wrong");
+    job.run("--reuse batch").assert_success();
+    assert_is_right(&job);
+}
+
+#[test]
+fn rivals_are_told_apart_though_their_files_had_one_name_size_and_date() {
+    let job = project();
+    job.sh("set -e; for file in reads/[AB]/*; do
+                gzip -dc $file | awk 'NR % 4 == 1 { $0 = \"@\" NR } 1' >plain; mv plain $file
+            done; touch -d 2020-01-01 reads/*/*");
+    call(&job, "--output one");
+    job.sh(SWAP);
+    call(&job, "--output other");
+    job.sh("rm -r reads");
+    job.run("--reuse one --reuse other").assert_refused(&["evidence from different files"]);
+}
+
+#[test]
+fn a_delivered_folder_is_not_replaced_by_less_or_by_a_rival() {
+    for (correction, refusal) in CORRECTIONS.into_iter().zip(["different files", "Add --reuse dir"])
+    {
+        let job = after(correction).args(["--deliver", "dir", "--overwrite", "--gvcf"]);
+        call(&job, "--cram --output other --deliver dir");
+        job.sh("rm -r reads");
+        job.run("--reuse batch").assert_refused(&["dir/A", refusal]);
+        job.run(if correction.1 == TOP_UP { "--reuse batch --reuse dir" } else { "--reuse dir" })
+            .assert_success();
+        assert_is_right(&job);
+    }
+}
+
+#[test]
+fn a_delivered_folder_follows_mates_that_have_been_swapped() {
+    let job = project().args(["--deliver", "dir", "--overwrite"]);
+    job.write("sheet.csv", "patient,sample,lane,fastq_1,fastq_2\nA,A,1,x.fq,y.fq\n");
+    job.sh("reads() { gzip -dc reads/A/00000_$1* | head -80 | sed '1~4s,[/ ].*,,'; }; reads R1 >x.fq; reads R2 >y.fq");
+    for swap in
+        ["true", "sed -i s/x.fq,y.fq/y.fq,x.fq/ sheet.csv", "mv x.fq z; mv y.fq x.fq; mv z y.fq"]
+    {
+        job.sh(&format!("rm -rf fresh*; {swap}"));
+        job.run("").assert_success();
+        call(&job, "--output fresh --deliver fresh-dir");
+        job.sh("diff -r fresh-dir dir");
+    }
+}
+
+#[test]
+fn lost_evidence_does_not_hide_that_lanes_are_gone() {
+    for loss in
+        ["rm out/evidence/*/*.evidence", "rm out/evidence/manifest.json", "rm -r out/evidence"]
+    {
+        let job = project().args(["--cram", "--overwrite"]);
+        job.run("").assert_success();
+        job.sh(&format!("cp -r out fresh; {loss}; {HOLD_BACK}"));
+        job.run("").assert_refused(&["are gone", "move", "elsewhere"]);
+        job.sh(TOP_UP);
+        job.run("").assert_success();
+        assert_is_right(&job);
+    }
+}
+
+#[test]
+fn a_saved_sample_is_not_called_again_from_some_of_its_lanes() {
+    let job = project().args(["--cram", "--keep-going"]);
+    call(&job, "--cram --output fresh");
+    job.sh(SPOIL_C);
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("{HOLD_BACK}; {MEND_C}"));
+    job.run("--overwrite").assert_refused(&["are gone, such as reads/A/00002_R1"]);
+    job.sh("rm reads/A/*");
+    job.run("--overwrite").assert_success();
+    assert_is_right(&job);
+}
+
+#[test]
+fn a_finished_job_needs_no_reuse_to_excuse_the_lanes_that_were_gone_when_it_ran() {
+    let job = project();
+    call(&job, "--output batch");
+    job.sh(HOLD_BACK);
+    for options in ["--reuse batch", "", "--overwrite"] {
+        job.run(options).assert_success();
+    }
+    assert_eq!(job.count("epoch"), 1);
+}
+
+#[test]
+fn evidence_from_fewer_lanes_than_the_sheet_counts_is_refused() {
+    let job = project();
+    job.sh(&format!("{HOLD_BACK}; sh sheet A; sed -i '1s/$/,lanes/;2s/$/,2/' sheet.csv"));
+    job.run("").assert_success();
+    for chore in ["sed -i 's/,2$/,3/' sheet.csv", "rm -r reads"] {
+        job.sh(chore);
+        for options in ["", "--overwrite", "--overwrite --reuse out"] {
+            job.run(options).assert_refused(&[]);
+        }
+        job.run("--overwrite").assert_refused(&["`lanes`"]);
+    }
+    job.sh("sed -i 's/,3$/,2/' sheet.csv");
+    call(&job, "--output new --reuse out");
+}
+
+#[test]
+fn a_rerun_refuses_a_shard_of_an_earlier_output_but_no_file_of_the_users() {
+    let job = project().args(["--shards", "2"]);
+    job.run("").assert_success();
+    job.sh("touch out/notes out/cohort/00000.vcf.gz.md5");
+    job.run("").assert_success();
+    job.sh("rm out/notes out/cohort/*.md5; cp out/cohort/00001.vcf.gz out/cohort/00002.vcf.gz");
+    for options in ["", "--overwrite"] {
+        job.run(options).assert_refused(&["out/cohort/00002.vcf.gz"]);
+    }
+}

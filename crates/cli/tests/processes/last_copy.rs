@@ -1,0 +1,261 @@
+//! No chore makes `--overwrite` delete all that is left of some reads.
+
+use rustix::io::Errno;
+
+use crate::harness::{
+    Job, Signal,
+    file_faults::{Calls, Fault},
+    wait_until,
+};
+
+pub const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv --threads 1";
+
+/// Three patients with three lanes each, in `reads/A` to `reads/C`. `sh sheet A B=C` writes a sheet of A, and of
+/// B with the files in `reads/C`.
+pub fn project() -> Job {
+    let job = Job::new().args(CALL.split(' '));
+    job.write(
+        "sheet",
+        r#"{ echo patient,sample,lane,fastq_1,fastq_2
+             for it; do
+                 echo "${it%=*},${it%=*},1,reads/${it#*=}/*_R1.fq.gz,reads/${it#*=}/*_R2.fq.gz"
+             done; } >sheet.csv"#,
+    );
+    job.sh("set -e; logstep simulate --output . --patients 3 --genome-size 20k --depth 15 --task-pairs 300
+        logstep index ref.fa; sh sheet A B C; cd reads; rm -f */0000[3-9]*; mv P0001 A; mv P0002 B; mv P0003 C");
+    job
+}
+
+/// Runs a command that has to succeed, and gives what it says.
+#[track_caller]
+pub fn call(job: &Job, options: &str) -> String {
+    job.sh(&format!("{CALL} {options} 2>&1"))
+}
+
+pub const SWAP: &str = "mv reads/A x; mv reads/B reads/A; mv x reads/B";
+pub const SPOIL_C: &str =
+    "cp -p reads/C/00000_R2.fq.gz whole; truncate -s -8 reads/C/00000_R2.fq.gz";
+pub const MEND_C: &str = "cp -p whole reads/C/00000_R2.fq.gz";
+
+#[track_caller]
+fn assert_says(said: &str, words: &[&str]) {
+    assert!(words.iter().all(|it| said.contains(it)), "no {words:?} in:\n{said}");
+}
+
+fn kept(job: &Job) -> String {
+    job.sh("find . -name '*.replaced-*' -prune -o -name _replaced -prune")
+}
+
+#[test]
+fn a_dropped_sample_is_kept_and_named_until_the_user_removes_it() {
+    for options in ["--nodes 2", "--serial"] {
+        let (job, options) = (project(), format!("--cram --overwrite --output 'o ut' {options}"));
+        call(&job, &options);
+        job.sh("cp -r 'o ut' before; chmod 700 'o ut'; rm -r reads/A reads/B; sh sheet C");
+        for _ in ["replacing", "again"] {
+            assert_says(
+                &call(&job, &options),
+                &["the CRAM file of A, B, and the evidence of A, B"],
+            );
+        }
+        assert_eq!(job.sh("diff -r before *.replaced-* && stat -c %a *.replaced-*"), "700\n");
+        let said = call(&job, &options);
+        job.sh(said.split("remove it: ").nth(1).unwrap().lines().next().unwrap());
+        assert!(!call(&job, &options).contains("is kept") && kept(&job).is_empty());
+    }
+}
+
+#[test]
+fn what_is_kept_can_be_reused_and_goes_once_the_output_has_it_again() {
+    let job = project().args(["--cram", "--overwrite"]);
+    job.run("").assert_success();
+    job.sh("cp -r out before; rm -r reads; sh sheet C");
+    job.run("").assert_success();
+    job.sh("sh sheet A B C");
+    job.run(&format!("--reuse {}", kept(&job))).assert_success();
+    job.sh("diff -r -x provenance.json -x checksums.tsv before out");
+    assert_eq!(kept(&job), "");
+}
+
+#[test]
+fn nothing_is_kept_after_a_top_up_a_corrected_mix_up_a_new_name_or_other_settings() {
+    let job = project().args(["--cram", "--overwrite", "--deliver", "dir"]);
+    let chores = [
+        ("mkdir late; mv reads/A/00002* late", ""),
+        ("mv late/* reads/A", ""),
+        (SWAP, ""),
+        ("sh sheet D=A B C", ""),
+        ("touch reads/*/*", "--keep-duplicates"),
+        ("rm out/evidence/*/*.evidence dir/B/B.cram", "--keep-duplicates --serial"),
+    ];
+    for (chore, options) in chores {
+        job.sh(chore);
+        job.run(options).assert_success();
+        assert_eq!(kept(&job), "", "after `{chore}`");
+    }
+}
+
+#[test]
+fn a_cram_outlives_a_purge_of_its_lanes_in_the_course_of_the_run() {
+    let job = project();
+    job.run("--cram").assert_success();
+    job.sh("cp -r out before");
+    let host = job.start_faulty(Calls::first("rename", "*/out"), Fault::Stop, "--overwrite");
+    wait_until("it is about to publish", || job.matching_calls() > 0);
+    job.sh("rm -r reads");
+    let mut host = host;
+    wait_until("it ends", || {
+        host.signal_all(Signal::CONT);
+        host.has_exited()
+    });
+    host.wait().assert_success();
+    job.sh("diff -r before out.replaced-*");
+}
+
+#[test]
+fn evidence_beyond_the_new_targets_is_kept() {
+    let job = project();
+    job.run("").assert_success();
+    job.write("panel.bed", "chr1\t1000\t2000\n");
+    assert_says(
+        &call(&job, "--output out --overwrite --targets panel.bed"),
+        &["evidence of A, B, C"],
+    );
+}
+
+#[test]
+fn an_old_output_that_cannot_be_read_is_kept() {
+    let job = project().args(["--cram", "--overwrite"]);
+    job.run("").assert_success();
+    job.sh("cp -r out before");
+    let manifest = Calls::all("open64", "*replaced*/manifest.json");
+    job.start_faulty(manifest, Fault::Error(Errno::IO), "--gvcf").wait().assert_success();
+    job.sh("diff -r before out.replaced-*");
+    job.run("--gvcf").assert_success();
+    assert_eq!(kept(&job), "");
+}
+
+#[test]
+fn a_kill_while_an_old_output_is_moved_into_view_loses_none_of_it() {
+    let job = project().args(["--cram", "--overwrite"]);
+    for number in [1, 4, 7] {
+        job.sh("rm -rf out* before; sh sheet A B");
+        job.run("").assert_success();
+        job.sh("cp -r out before; sh sheet A");
+        let step = Calls { name: "rename", path: "*.replaced/*", numbers: number..=number };
+        assert!(!job.start_faulty(step, Fault::Kill, "").wait().status.success());
+        assert_says(&call(&job, "--cram --output out"), &["the CRAM file of B"]);
+        job.sh("diff -r before out.replaced-*");
+    }
+}
+
+#[test]
+fn a_delivered_cram_outlives_a_later_batch_with_a_top_up() {
+    for options in ["--nodes 2", "--serial"] {
+        let job = project();
+        job.sh("mkdir reads/late; mv reads/A/00002* reads/late");
+        call(&job, "--cram --deliver dir --output batch1");
+        job.sh("cp -r dir/A before; rm -r reads/A batch1*; sh sheet A=late");
+        let said =
+            call(&job, &format!("--cram --deliver dir --output batch2 --overwrite {options}"));
+        assert_says(&said, &["dir/_replaced/", "the CRAM file of A"]);
+        job.sh("diff -r before dir/_replaced/*/A && logstep verify dir && sh sheet B");
+        let said = call(&job, "--cram --deliver dir --reuse dir --output batch3");
+        assert_says(&said, &["another job has replaced the folders of A"]);
+    }
+}
+
+#[test]
+fn delivered_crams_outlive_a_swap_of_their_names() {
+    let job = project();
+    call(&job, "--cram --deliver dir --output batch");
+    call(&job, "--reuse batch --output release");
+    job.sh("cp -r dir before; rm -r reads batch* before/C; sh sheet A=B B=A");
+    let said = call(&job, "--reuse release --deliver dir --output fixed --overwrite");
+    assert_says(&said, &["it has the rows that B had in release"]);
+    job.sh("diff -r before dir/_replaced/*");
+}
+
+#[test]
+fn no_command_replaces_what_another_kind_of_job_has_made() {
+    let job = project();
+    let stream = "logstep stream --input sheet.csv --threads 1";
+    job.sh(&format!("{CALL} --cram --deliver dir --output results/A && {stream} --output lines"));
+    let facts = || job.sh("find dir lines results/A -type f -printf '%p %i\\n' | sort");
+    let before = facts();
+    for (command, refusal) in [
+        (format!("{stream} --output results/A"), "another kind of job"),
+        (format!("{stream} --output results/A --serial"), "another kind of job"),
+        (format!("{CALL} --output lines"), "another kind of job"),
+        (format!("{CALL} --output lines --serial"), "another kind of job"),
+        (format!("{CALL} --output dir/A --cram --serial"), "another kind of job"),
+        (format!("{CALL} --output solo --cram --deliver results"), "no folder that --deliver"),
+    ] {
+        assert_says(&job.sh(&format!("! {command} --overwrite 2>&1")), &[refusal]);
+    }
+    assert_eq!(facts(), before);
+}
+
+#[test]
+fn a_cram_that_the_sheet_names_stays_though_its_sample_is_reused() {
+    let job = project();
+    call(&job, "--cram --deliver dir --output batch");
+    for (cram, options) in [
+        ("dir/A", "--output again --deliver dir"),
+        ("batch/samples", "--output batch --reuse again"),
+    ] {
+        job.write("sheet.csv", format!("patient,sample,lane,cram\nA,A,1,{cram}/A.cram\n"));
+        call(&job, "--output again --overwrite");
+        let said = job.sh(&format!("! {CALL} {options} --overwrite 2>&1"));
+        assert_says(&said, &["would delete the input"]);
+    }
+}
+
+#[test]
+fn a_saved_sample_of_an_unfinished_job_is_kept_when_its_row_is_dropped() {
+    let job = project().args(["--cram", "--keep-going"]);
+    call(&job, "--cram --serial --output fresh");
+    job.sh(SPOIL_C);
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("{MEND_C}; rm -r reads/A; sh sheet B C"));
+    assert_says(&call(&job, "--cram --output out --overwrite"), &["the CRAM file of A"]);
+    job.sh("logstep verify out.replaced-* && sh sheet A B C");
+    job.run(&format!("--overwrite --reuse {}", kept(&job))).assert_success();
+    job.sh("diff -r -x evidence -x checksums.tsv fresh out");
+}
+
+#[test]
+fn a_discarded_cram_of_several_waves_is_kept_in_pieces() {
+    let job =
+        Job::new().args(CALL.split(' ')).args(["--cram", "--keep-going", "--memory", "16MiB"]);
+    job.sh(&format!(
+        "set -e; logstep simulate --output . --patients 1 --genome-size 1M --depth 30; logstep index ref.fa
+         cp samples.csv sheet.csv; {CALL} --cram --serial --output fresh
+         gzip -dc reads/*/00000_R1* | head -4000 | gzip >good.fq.gz; head -c -8 good.fq.gz >bad.fq.gz
+         echo B,B,1,bad.fq.gz, >>sheet.csv"
+    ));
+    job.run("").assert_refused(&["truncated"]);
+    job.sh("rm -r reads; sed -i /P0001/d sheet.csv; cp good.fq.gz bad.fq.gz");
+    job.run("--overwrite").assert_success();
+    job.sh("cat out.replaced-*/samples/P0001.cram/* | cmp - fresh/samples/P0001.cram");
+}
+
+#[test]
+fn undo_brings_back_the_delivered_folders_and_takes_away_those_of_the_mistake() {
+    let job = project().args(["--keep-going", "--deliver", "dir"]);
+    call(&job, "--cram --serial --output fresh --deliver fresh-dir");
+    job.sh(&format!(
+        "{SPOIL_C}; cp -p reads/B/00000_R1.fq.gz b; truncate -s -8 reads/B/00000_R1.fq.gz"
+    ));
+    job.run("--cram").assert_refused(&["truncated"]);
+    job.sh("cp -r dir before; cp -p b reads/B/00000_R1.fq.gz");
+    for mistake in ["--overwrite", "--overwrite --keep-duplicates"] {
+        job.run(mistake).assert_refused(&["truncated"]);
+    }
+    job.sh("set -e; test -d dir/B -a ! -e dir/A/A.cram; logstep undo out; logstep undo out
+            diff -r -x _replaced before dir");
+    job.sh(&format!("{MEND_C}; rm -r reads/A"));
+    job.run("--cram").assert_success();
+    job.sh("diff -r -x evidence -x checksums.tsv fresh-dir dir");
+    assert_eq!(kept(&job), "");
+}

@@ -77,6 +77,12 @@ impl Destination {
     }
 }
 
+/// Gives the folder `to` the group, mode and ACLs of the folder `from`.
+pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    let Some((old, new)) = access_of(&from.join("."))?.zip(access_of(to)?) else { return Ok(()) };
+    fs::set_access(to, &new.replacing(&old))
+}
+
 /// What a folder that is published at `place` will pass on.
 pub fn legacy_at(place: &Path) -> io::Result<Legacy> {
     match access_of(place)?.filter(Access::is_folder) {

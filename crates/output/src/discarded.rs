@@ -13,7 +13,7 @@ use logstep_protocol::{
 use logstep_state::files::{self, Folders};
 use logstep_store::run::{Error, Folder};
 
-use super::{checksums::List, make_folder, sync_rename, write_file, write_list};
+use super::{access, checksums::List, make_folder, sync_rename, write_file, write_list};
 
 const README: (&str, &str) = (
     "README.txt",
@@ -50,7 +50,7 @@ pub fn keep(
 
     let kept = kept.with_added_extension(format!("{:08x}", sum.crc as u32));
     let renamed = fs::create_private_dir(private.path())
-        .and_then(|()| fs::copy_access(private.path(), draft.path()))
+        .and_then(|()| access::copy(private.path(), draft.path()))
         .and_then(|()| files::rename(draft.path(), &kept));
     files::delete_all(&[draft, private].map(|it| it.path().to_owned()));
     match renamed {

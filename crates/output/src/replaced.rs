@@ -31,6 +31,7 @@ use logstep_store::{
 };
 
 use super::{
+    access,
     checksums::{LIST, List},
     replacement::{MARKER, TIMESTAMP, entries_of},
     whereabouts::parent,
@@ -157,7 +158,9 @@ pub(super) fn empty_trash(job: &dyn Job, trash: &Path, kept: &Path, output: &Pat
 
 /// Moves a delivered `folder` to a `shelf`, durably.
 pub fn shelve(folder: &Path, shelf: &Path) -> Result<()> {
-    let place = shelf.join(name_of(folder));
+    let (place, root) = (shelf.join(name_of(folder)), parent(shelf));
+    // Whoever may deliver may need a shelf.
+    let _ = fs::create_private_dir(root).and_then(|()| access::copy(parent(root), root));
     fs::create_dir_all(shelf)
         .and_then(|()| shelf.ancestors().skip(1).take(2).try_for_each(sync_dir))
         .and_then(|()| files::rename(folder, &place))
@@ -210,7 +213,7 @@ fn move_contents(from: &Path, to: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
         made => made?,
     }
-    fs::copy_access(from, to)?;
+    access::copy(from, to)?;
     sync_dir(parent(to))?;
     for entry in entries {
         files::rename(&entry, &to.join(entry.file_name().unwrap_or_default()))?;

@@ -66,7 +66,11 @@ pub fn check_none_lies_in(
     check_found(job, sources, check)?;
     let check_item =
         |_, item: Item| item.files.iter().try_for_each(|it| check(&job.path_of(&it.0)));
-    let check_source = |&source: &(u32, &Source)| listing::list(job, source, check_item).map(drop);
+    let check_source = |&source: &(u32, &Source)| match listing::list(job, source, check_item) {
+        // Its work may be saved.
+        Err(error) if error.chain().any(|it| it.is::<NoFiles>()) => Ok(()),
+        listed => listed.map(drop),
+    };
     parallel::map_on(THREADS, &Vec::from_iter((0..).zip(sources)), check_source)
         .into_iter()
         .collect()

@@ -189,3 +189,38 @@ fn a_rerun_refuses_a_shard_of_an_earlier_output_but_no_file_of_the_users() {
         job.run(options).assert_refused(&["out/cohort/00002.vcf.gz"]);
     }
 }
+
+#[test]
+fn a_resumed_overwrite_keeps_its_saved_samples_once_their_lanes_are_archived() {
+    for (mistake, correction) in [CORRECTIONS[0], CORRECTIONS[1], ("sh sheet B", "true")] {
+        let job = project().args(["--cram", "--keep-going", "--overwrite", "--deliver", "dir"]);
+        job.sh(&format!("sh sheet A B; {mistake}"));
+        job.run("").assert_success();
+        job.sh(&format!("{correction}; sh sheet A B C"));
+        call(&job, "--cram --output fresh");
+        job.sh(SPOIL_C);
+        job.run("").assert_refused(&["truncated"]);
+        job.sh(&format!("{MEND_C}; rm -r reads/A reads/B"));
+        job.run("").assert_success();
+        assert_is_right(&job);
+        job.sh("cmp fresh/samples/A.cram dir/A/A.cram");
+    }
+}
+
+#[test]
+fn a_new_sample_does_not_inherit_the_evidence_of_one_that_has_left_its_folder() {
+    let job = project();
+    call(&job, "--output batch");
+    job.sh("mv reads/A reads/kept; sh sheet A=kept D=A");
+    job.run("--reuse batch").assert_refused(&["sample D are gone", "may have been used again"]);
+}
+
+#[test]
+fn a_delivered_file_that_has_rotted_gives_way_to_a_sound_one() {
+    let job = project().args(["--cram", "--overwrite", "--deliver", "dir"]);
+    job.run("").assert_success();
+    job.sh("set -e; rm out/samples/A.cram; touch -r dir/A/A.cram date
+            printf rot | dd of=dir/A/A.cram bs=1 seek=5000 conv=notrunc; touch -r date dir/A/A.cram");
+    job.run("").assert_success();
+    job.sh("logstep verify dir");
+}

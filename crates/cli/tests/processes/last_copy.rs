@@ -100,10 +100,9 @@ fn a_cram_outlives_a_purge_of_its_lanes_in_the_course_of_the_run() {
     let job = project();
     job.run("--cram").assert_success();
     job.sh("cp -r out before");
-    let host = job.start_faulty(Calls::first("rename", "*/out"), Fault::Stop, "--overwrite");
+    let mut host = job.start_faulty(Calls::first("rename", "*/out"), Fault::Stop, "--overwrite");
     wait_until("it is about to publish", || job.matching_calls() > 0);
     job.sh("rm -r reads");
-    let mut host = host;
     wait_until("it ends", || {
         host.signal_all(Signal::CONT);
         host.has_exited()

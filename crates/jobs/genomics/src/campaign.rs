@@ -365,9 +365,12 @@ impl Job for Campaign {
                     archived.check_is_whole(&self.study(cx)?.in_slot(sample, cx)?.name, 0)?;
                 }
                 if RowSet::files_left(&sets, &self.folders)?.is_empty() {
-                    candidates.warn_of_gone_files(
-                        &self.study(cx)?.in_slot(sample, cx)?.name,
+                    let study = self.study(cx)?;
+                    candidates.check_without_files(
+                        &study.in_slot(sample, cx)?.name,
                         &archived,
+                        study,
+                        cx,
                     )?;
                 }
                 let contents =

@@ -151,12 +151,37 @@ impl Courier<'_> {
                 let compare = || self.delivery.compare(parcel.slot, place, new, self.cx);
                 match panics::catch("compare", compare)? {
                     Some(difference) => describe_misfit(place, &difference),
-                    None => return Ok(false),
+                    None => match self.find_damage(place, new)? {
+                        Some(damage) => damage,
+                        None => return Ok(false),
+                    },
                 }
             }
         };
         ensure!(self.overwrite, "{problem}. {REMEDY}");
         check_has_only_its_own(place).map(|()| true)
+    }
+
+    /// Reads those files of the folder in a `place` that the `new` one has sound copies of, before that is dropped.
+    fn find_damage(&self, place: &Path, new: &Path) -> Result<Option<String>> {
+        let folder = Folder::new(place, Arc::default());
+        let inode = |path: PathBuf| {
+            let found = files::describe(&path).with_context(|| unreadable(&path))?;
+            anyhow::Ok(found.map(|it| it.identity.0))
+        };
+        let progress = |_: &[u8]| {
+            self.cx.note_progress();
+            if self.cx.is_cancelled() { Err(Error::Cancelled) } else { Ok(()) }
+        };
+        for (name, sum) in List::read(&folder)?.0.0 {
+            if inode(place.join(&name))? != inode(new.join(&name))? {
+                match folder.open(&name).and_then(|it| it.verify(0, sum, progress)) {
+                    Err(damage @ Error::Damaged { .. }) => return Ok(Some(damage.to_string())),
+                    checked => checked?,
+                }
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -104,7 +104,8 @@ pub fn choose(
         ensure!(!has_lost, old.candidate.neither_is_whole(&sample));
     }
     let why = match unchanged.next() {
-        Some(Compared { candidate: Candidate { unfit: Some(why), .. }, .. }) => why,
+        // `--overwrite` has said why, once for all samples.
+        Some(it) if it.candidate.unfit.is_some() => return Ok(Choice::Reads(lanes)),
         Some(_) => {
             "that has no CRAM file with its names for the sample and the lanes, or has lost its checksums.tsv"
         }
@@ -148,8 +149,9 @@ fn choose_by_files<'a, 'c>(
     let Some(chosen) = equals.find(will_do) else {
         if let Some(why) = fullest.candidate.unfit.as_ref().filter(|_| gone > 0) {
             bail!(
-                "{gone} files of {sample} are gone, and what {} has of them cannot be reused, since \
+                "{gone} files of sample {} are gone, and what {} has of them cannot be reused, since \
                  {why}. Restore the files. {WITHOUT_THEM}",
+                fullest.candidate.sample,
                 fullest.candidate.output()
             );
         }

@@ -113,6 +113,11 @@ impl Recorded {
         self.settings.get(&none.name).is_some_and(|it| *it != none.value)
     }
 
+    /// Whether it was given `--mix-callers`.
+    pub fn has_mixed_callers(&self) -> bool {
+        self.settings.get("--mix-callers").is_some_and(|it| it == "true")
+    }
+
     /// Each sample's name and files.
     pub fn into_inputs(self) -> BTreeMap<String, Inputs> {
         self.samples.into_iter().map(|it| (it.sample, it.inputs)).collect()

@@ -51,6 +51,13 @@ pub fn check_samples(
         if found.is_empty() {
             return Ok(Some(format!("sample {} is new", sample.name)));
         }
+        // An upgrade alone is no change.
+        if options.replaces.is_some()
+            && recorded.has_mixed_callers()
+            && let Err(why) = found[0].maker.check(&format!("sample {}", sample.name), options)
+        {
+            return Ok(Some(why.to_string()));
+        }
         let named = uncompared.find(sample, options.cram);
         change_in(sample, output, is_chosen(found, named, may_lose_files, sets, options, folders))
     };

@@ -172,19 +172,42 @@ impl Candidates {
         Ok(())
     }
 
-    /// Says what the user may not expect of the evidence that was `chosen` for a `sample` with no file left.
-    pub fn warn_of_gone_files(&self, sample: &str, chosen: &Archived) -> Result<()> {
+    /// Takes note that evidence was `chosen` for a `sample` with no file left, by its rows alone. If it was made
+    /// under another name, that name must be free, or have been corrected too.
+    pub fn check_without_files(
+        &self,
+        sample: &str,
+        chosen: &Archived,
+        study: &Study,
+        cx: &Context,
+    ) -> Result<()> {
         let (then, output) = (&self.find(chosen)?.sample, chosen.output.display());
-        let gone = format!("logstep: warning: the files of sample {sample} are gone");
-        if then != sample {
-            print_line(&format!(
-                "{gone}, and it has the rows that {then} had in {output}. So it is taken for {then} \
-                 under a new name"
-            ));
-        } else if self.is_own(chosen) {
-            print_line(&format!("{gone}, so its evidence in {output} stands for them"));
+        let gone = format!("the files of sample {sample} are gone");
+        if then == sample {
+            if self.is_own(chosen) {
+                print_line(&format!(
+                    "logstep: warning: {gone}, so its evidence in {output} stands for them"
+                ));
+            }
+            return Ok(());
         }
+        let doubt = format!("{gone}, and it has the rows that {then} had in {output}");
+        if let Some(column) = study.samples.iter().position(|it| it.name == *then) {
+            let theirs = plan::rows_to_reuse(cx.plan_data(), column.try_into()?)?.candidates;
+            ensure!(
+                theirs.all().any(|it| it.has_same_rows() && it.sample != *then),
+                "{doubt}. But {then} is in the sheet too, so that path may have been used again. Restore the \
+                 files of {sample}. If it is {then} under a new name, first run the job without the other {then}"
+            );
+        }
+        print_line(&format!(
+            "logstep: warning: {doubt}. So it is taken for {then} under a new name"
+        ));
         Ok(())
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Candidate> {
+        self.own.candidates.iter().chain(&self.named)
     }
 
     /// Whether the evidence that has been chosen is that of the job's own output.
@@ -201,7 +224,7 @@ impl Candidates {
         let is_chosen = |Candidate { archived, .. }: &&Candidate| {
             (&archived.output, &archived.receipt) == (&chosen.output, &chosen.receipt)
         };
-        let found = self.own.candidates.iter().chain(&self.named).find(is_chosen);
+        let found = self.all().find(is_chosen);
         found.context("the plan lacks the evidence that was listed")
     }
 }

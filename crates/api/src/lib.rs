@@ -19,6 +19,8 @@ mod context;
 mod delivery;
 mod environment;
 mod errors;
+#[doc(hidden)]
+pub mod excerpts;
 mod handover;
 mod input_file;
 mod listing;
@@ -65,7 +67,7 @@ pub use output::{Finish, Layout, Part, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
-pub use plan::{Input, Plan, Proportions, Setting};
+pub use plan::{Input, Novelty, Plan, Proportions, Setting};
 pub use receipt::{Progress, Receipt, Settled, Trust, Verdict};
 use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
@@ -207,6 +209,12 @@ pub trait Job: Send + Sync + 'static {
         false
     }
 
+    /// Whether an `old` item, whose files have moved with the project, has the same data as the `new` one but for
+    /// that move. It matters only if an item's data depend on where its files lie.
+    fn is_alike_after_move(&self, old: &Item, new: &Item) -> bool {
+        old.data == new.data
+    }
+
     /// For a job that release 0.1.0 has begun: whether the checksum of `excerpts` that it took of one of an
     /// [`Item`]'s files shows that all of the file is unchanged.
     #[doc(hidden)]
@@ -223,6 +231,13 @@ pub trait Job: Send + Sync + 'static {
     /// Estimates its sizes for `--dry-run`, if it can. It may read a little of the input.
     fn proportions(&self, _plan: &Plan) -> Result<Option<Proportions>> {
         Ok(None)
+    }
+
+    /// Whether a thread surely reduces several megabytes of pairs in a second. If not, each stage begins with a small
+    /// wave that times it, so that finished calls are saved within `--save-every`. The map's output must then
+    /// be saved first.
+    fn is_reducer_quick(&self) -> bool {
+        false
     }
 
     /// What reducing a group of the first stage costs whatever its size, in bytes of pairs that would take as

@@ -66,6 +66,21 @@ pub struct Plan {
     /// [`Context::plan_data`]: super::Context::plan_data
     #[serde(skip)]
     pub data: Vec<u8>,
+    #[doc(hidden)]
+    #[serde(skip)]
+    pub novelties: Vec<Novelty>,
+}
+
+/// Something that a plan's groups depend on, and that release 0.1.0 ignored. That release's work is then
+/// refused by name, and never discarded.
+#[doc(hidden)]
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Novelty {
+    pub cause: String,
+    /// How to keep that work.
+    pub remedy: &'static str,
+    /// Whether a finished job's output cannot be taken in either.
+    pub outdates_output: bool,
 }
 
 /// About how many bytes a job makes of each byte of its input. `--dry-run` foretells storage's traffic
@@ -132,6 +147,7 @@ impl Plan {
             checksums: BTreeMap::new(),
             layout: Layout::Parts,
             data: Vec::new(),
+            novelties: Vec::new(),
         }
     }
 

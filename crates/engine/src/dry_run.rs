@@ -24,15 +24,13 @@ use logstep_launcher::{
     options::ClusterOptions,
     resources::{PROGRAM_BYTES, Resources},
 };
-use logstep_planning::{
-    self as planning, Discard, Planned, history::History, overwrite, safeguards,
-};
+use logstep_planning::{self as planning, Discard, Planned, history::History, overwrite};
 use logstep_protocol::{
     budget::Budget,
     saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_state::{JobSpec, commit_log::CommitLog, ownership, panics, secret, warn};
-use logstep_store::{ranges::RangeSet, storage::sync_dir};
+use logstep_store::storage::sync_dir;
 
 use self::forecast::{Cluster, Workload};
 
@@ -50,20 +48,35 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         ownership::check_is_free(state)?;
     }
     planning::note_own_deliveries(spec)?;
-    let plan = panics::catch("plan", || spec.job.plan())?;
+    let commit_log = CommitLog::open(state, "dry-run");
+    let history = History::read(&commit_log, commit_log.count()?, &spec.output)?;
+    let stands = planning::would_stand(spec, &history)?;
+    let plan = match panics::catch("plan", || spec.job.plan()) {
+        Err(_) if stands => return Ok(writeln!(std::io::stdout(), "The job is finished.")?),
+        plan => plan?,
+    };
     let (frozen, looked) = Frozen::look(&*spec.job);
     looked?;
     frozen.warn();
     let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
     let mut planned = planning::complete(spec, plan)?;
-    let ledger = saved_work(spec, &mut planned)?;
+    let ledger = if stands {
+        // Its sources may not be those that were listed, and nothing of them is left to read.
+        let saved = commit_log.ledger(history.records)?;
+        planned.plan.tasks = saved.as_ref().map_or(0, |it| it.known_tasks().len());
+        planned.plan.sources.clear();
+        saved
+    } else {
+        saved_work(spec, &history, &mut planned)?
+    };
     let Planned { plan, dependencies, shared, .. } = planned;
     let Size { tasks, bytes: input } = match &plan.sources[..] {
         [] => Size { tasks: plan.tasks, bytes: dependencies.input_bytes(&shared) },
         sources => checks::all(&*spec.job, sources, ledger.as_ref(), state)?,
     };
     let saved = ledger.map_or(0, |ledger| ledger.progress(Progress::default()).saved_tasks);
-    let place = state.ancestors().find(|dir| fs::is_dir(dir)).unwrap_or(state);
+    // A folder that cannot be looked at fails the trial.
+    let place = state.ancestors().find(|dir| fs::try_is_dir(dir).unwrap_or(true)).unwrap_or(state);
     let (commit_time, striping) = try_file_system(place)?;
     let free = rustix::fs::statvfs(place).map(|space| space.f_bavail * space.f_frsize)?;
 
@@ -125,34 +138,13 @@ pub fn run(spec: &JobSpec) -> Result<()> {
 }
 
 /// Makes the checks that a launch would, and gives the saved work.
-fn saved_work(spec: &JobSpec, planned: &mut Planned) -> Result<Option<Ledger>> {
-    let commit_log = CommitLog::open(&spec.state, "dry-run");
-    let history = History::read(&commit_log, commit_log.count()?, &spec.output)?;
-    let discard = spec.options.overwrite.then(|| overwrite::assess(spec, &history, planned));
-    let discards = match (discard.transpose()?.flatten(), &history.finished) {
-        (Some(Discard { tasks, account }), _) => {
-            warn(&[format!("--overwrite would discard {account}")]);
-            tasks
-        }
-        (None, Some((launch, _)))
-            if (history.has_replaced || spec.options.overwrite)
-                && planning::check_by_output(spec, *launch, &commit_log)? =>
-        {
-            // Its sources are not those that were listed, and nothing of them is left to read.
-            let saved = commit_log.ledger(history.records)?;
-            planned.plan.tasks = saved.as_ref().map_or(0, |it| it.known_tasks().len());
-            planned.plan.sources.clear();
-            return Ok(saved);
-        }
-        (None, Some((launch, _))) => {
-            planning::check_finished(spec, *launch, &commit_log, planned)?;
-            return commit_log.ledger(history.records);
-        }
-        (None, None) => RangeSet::default(),
-    };
+fn saved_work(spec: &JobSpec, history: &History, planned: &mut Planned) -> Result<Option<Ledger>> {
     overwrite::check_output(spec, history.old_output)?;
-    safeguards::check_inputs_outlive(spec, history.old_output, planned)?;
-    let saved = planned.resume(spec, &history, &discards)?;
+    let (discard, saved) = planning::examine(spec, history, planned, spec.options.overwrite)?;
+    if let Some(Discard { account, .. }) = &discard {
+        warn(&[format!("--overwrite would discard {account}")]);
+    }
+    planning::check_none_is_at_stake(spec, history, planned, discard.is_some())?;
     warn(&planning::deliveries::admit(spec, planned, saved.as_ref(), spec.options.overwrite)?);
     Ok(saved)
 }

@@ -129,7 +129,12 @@ pub fn run(workload: impl Workload, node: impl AsyncFnOnce(Bootstrap)) -> ExitCo
                 // Kills the job's commands if this process dies. It needs a shell, but without one
                 // there are no commands either.
                 let _killer = process::guard_descendants();
-                run_to_end(start::run(workload.clone()))
+                let began = logstep_state::date::unix_ms();
+                let status = run_to_end(start::run(workload.clone()));
+                if let Some(spec) = workload.job().filter(|_| status == ExitCode::FAILURE) {
+                    planning::undo::note_failure(spec, began);
+                }
+                status
             }),
         });
     status.unwrap_or_else(|error| exit_status(failure(&error)))

@@ -1,12 +1,14 @@
 //! The extra duty of the node of rank 0: it runs the [`Coordinator`], and has the [`Committer`]
 //! carry out its effects on storage.
 
+mod bad_task_note;
 mod committer;
 mod epoch_writer;
 mod latency_probe;
 
 use std::{mem, sync::Arc, time::Duration};
 
+use bad_task_note::BadTaskNote;
 use committer::Committer;
 use epoch_writer::EpochWriter;
 use latency_probe::LatencyProbe;
@@ -37,6 +39,7 @@ pub struct Leader {
     /// How long before this epoch all nodes were last lost.
     since_crash: Option<Duration>,
     state: State,
+    bad_task_note: BadTaskNote,
     /// The resources used since the last record.
     usage: Usage,
     /// When the current state's clock started.
@@ -84,6 +87,7 @@ impl Leader {
         let startup =
             Startup::new(&opening.view, &mut node_state.memory.lock(), opening.losses.gaps());
         let (epoch, since_crash) = (opening.view.epoch, opening.losses.since_crash);
+        let bad_task_note = BadTaskNote::new(opening.launch.id, epoch);
         let (uplink, anchor) = (node_state.uplink.clone(), node_state.files.anchor.clone());
         let state =
             State::Loading(startup, EpochWriter::new(uplink, anchor, opening, position + 1));
@@ -94,6 +98,7 @@ impl Leader {
             epoch,
             since_crash,
             state,
+            bad_task_note,
             usage,
             started,
             presence,
@@ -131,7 +136,10 @@ impl Leader {
             }
             State::Leading(leading) => {
                 leading.coordinator.handle_host_status(host_status);
-                leading.decide(report, &mut self.usage, &self.node_state, now)
+                let decided = leading.decide(report, &mut self.usage, &self.node_state, now);
+                let bad = leading.coordinator.tasks_with_bad_input();
+                self.bad_task_note.update(bad, &self.node_state.files.anchor);
+                decided
             }
             State::Changing => unreachable!("a change of state was left unfinished"),
         };
@@ -206,9 +214,9 @@ impl Leader {
         let served = self.runtime.get().filter(|runtime| !runtime.is_storage_local);
         let task_bytes = served.map_or(0, |runtime| runtime.plan.task_bytes);
         let [groups, tasks] = spec.options.save_every.limits(ledger.shape().has_named_groups());
-        let since_crash = self.since_crash;
+        let (since_crash, is_reducer_quick) = (self.since_crash, spec.job.is_reducer_quick());
         let (save_every, keep_going) =
-            (SaveLimits { groups, tasks, since_crash }, spec.options.keep_going);
+            (SaveLimits { groups, tasks, since_crash, is_reducer_quick }, spec.options.keep_going);
         self.started = Instant::now();
         let group_overhead = self.runtime.get().map_or(0, |runtime| runtime.group_overhead);
         let settings = Settings { save_every, keep_going, task_bytes, group_overhead };

@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use logstep_protocol::message::record::{EpochRecord, Launch, SharedFile};
 use logstep_state::{
     JobSpec,
-    commit_log::CommitLog,
+    commit_log::{CommitLog, first_epoch},
     heartbeat::Heartbeat,
     life::{self, Door},
     plans,
@@ -15,6 +15,7 @@ use logstep_state::{
 };
 use logstep_store::{
     anchor::Anchor,
+    ranges::RangeSet,
     storage::{patiently, refresh},
 };
 use logstep_timing::FALTERING;
@@ -80,6 +81,66 @@ pub fn check_has_ended(
     Ok(())
 }
 
+/// Both, for a command that starts no hosts.
+pub fn check_none_is_at_stake(
+    spec: &JobSpec,
+    history: &History,
+    planned: &Planned,
+    discards: bool,
+) -> Result<()> {
+    let Some(opening) = at_stake(spec, history, planned, discards || planned.drops_parts)? else {
+        return Ok(());
+    };
+    check_has_ended(spec, history.commit_log.anchor(), (&opening, history.records), |_| false)
+}
+
+/// Refuses a command that an `--overwrite` has superseded, if it `discards` all that the newer one has saved.
+/// It may be that of a host which has started late, or of a job that was requeued. A user who does want it back
+/// gets its work back too, by `undo`.
+pub fn check_is_not_superseded(
+    spec: &JobSpec,
+    history: &History,
+    discards: &RangeSet,
+) -> Result<()> {
+    let History { commit_log, records, superseded, .. } = history;
+    let was_given = |records| {
+        anyhow::Ok(
+            launch_before(commit_log, records)?.is_some_and(|it| !has_other_options(spec, &it)),
+        )
+    };
+    if superseded.is_empty() || discards.is_empty() || was_given(*records)? {
+        return Ok(());
+    }
+    let saved = commit_log.ledger(*records)?.map(|it| it.settled_tasks()).unwrap_or_default();
+    if saved.is_empty() || !discards.covers(&saved) {
+        return Ok(());
+    }
+    for &records in superseded {
+        ensure!(
+            !was_given(records)?,
+            "an --overwrite has replaced this command by another, which has saved work in {}. To go back to this \
+             one, first run `logstep undo` on that folder",
+            spec.state.display()
+        );
+    }
+    Ok(())
+}
+
+/// Whether this is another command than that of the last launch.
+pub fn differs_from_last(spec: &JobSpec, history: &History, planned: &Planned) -> Result<bool> {
+    let last = launch_before(history.commit_log, history.records)?;
+    last.map_or(Ok(false), |last| is_another_command(spec, planned, &last))
+}
+
+fn launch_before(commit_log: &CommitLog, records: u64) -> Result<Option<Launch>> {
+    Ok(first_epoch(commit_log.backwards(records))?.map(|it| it.launch))
+}
+
+fn has_other_options(spec: &JobSpec, launch: &Launch) -> bool {
+    !changed_settings(&launch.settings, &settings(spec), |_| true).is_empty()
+        || launch.input_options != spec.job.input_options()
+}
+
 /// Whether its settings or shared files differ from those of a `launch`. Files that have come into
 /// an input folder do not count.
 fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Result<bool> {
@@ -95,8 +156,7 @@ fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Res
             !changed_settings(&old.settings, &planned.dependencies.settings, |_| true).is_empty()
         })
     };
-    Ok(!changed_settings(&launch.settings, &settings(spec), |_| true).is_empty()
-        || launch.input_options != spec.job.input_options()
+    Ok(has_other_options(spec, launch)
         || !planned.shared.iter().all(was_shared)
         || (planned.dependencies.digest()? != launch.basis && has_other_planned_settings()))
 }

@@ -13,10 +13,10 @@ use logstep_inputs::{
 };
 use logstep_io::{fs, time::Instant};
 use logstep_output::{self as output, Fate, Whereabouts};
-use logstep_protocol::message::record::{Launch, Sealed};
+use logstep_protocol::message::record::{EpochRecord, Launch, Sealed};
 use logstep_state::{
     JobSpec,
-    commit_log::CommitLog,
+    commit_log::{CommitLog, first_epoch},
     errors::{is_not_found, outlast_trouble, wrong_mount_in},
     files, makers, panics, plans,
     refusal::{differences_in, refusal, refuse},
@@ -31,6 +31,7 @@ use logstep_timing::OUTAGE;
 
 use super::{
     command::check_is_same_job,
+    history::History,
     planned::{Planned, complete, plan},
     rerun::{self, Look, Pass, Purpose, Tick, is_storage_failure},
     roll_call::RollCall,
@@ -365,6 +366,40 @@ pub fn finish(
         _ => error,
     });
     Ok(fate? == Fate::Published)
+}
+
+/// For `--dry-run`: whether the job is finished, and this command would leave it so. It refuses what
+/// [`finish`] would, and writes nothing.
+pub fn would_stand(spec: &JobSpec, history: &History) -> Result<bool> {
+    let History { commit_log, records, finished: Some((_, sealed)), .. } = history else {
+        return Ok(false);
+    };
+    let Some(EpochRecord { launch, .. }) = &first_epoch(commit_log.backwards(*records))? else {
+        return Ok(false);
+    };
+    let check = || {
+        check_is_same_job(spec, launch)?;
+        check_is_unchanged(spec, launch, commit_log, &|| {})?;
+        warn(&super::deliveries::check_finished(spec, launch.id)?);
+        output::check_is_whole(commit_log.anchor(), sealed)?;
+        let is_gone = matches!(
+            output::locate(commit_log.anchor(), sealed)?,
+            Whereabouts::Removed | Whereabouts::Lost
+        );
+        ensure!(
+            !is_gone,
+            "{} has been removed: restore it, or give --overwrite",
+            sealed.output.display()
+        );
+        Ok(())
+    };
+    if !spec.options.overwrite {
+        return check().map(|()| true);
+    }
+    // Planning finds the cause of a refusal again.
+    Ok(spec.job.uncompared().is_none()
+        && makers::reasons_to_reduce_again(&*spec.job, &launch.settings).is_empty()
+        && check().is_ok())
 }
 
 /// As [`check_finished`], with a new plan, unless the job goes by its output.

@@ -20,8 +20,6 @@ pub struct History<'a> {
     pub finished: Option<(u64, Sealed)>,
     /// The output that the job has made before, if it has made one.
     pub old_output: Option<OldOutput>,
-    /// Whether the last launch was to replace an output.
-    pub has_replaced: bool,
     /// See [`Launch::superseded`](logstep_protocol::message::record::Launch::superseded).
     pub superseded: Vec<u64>,
     /// The state folder that the last launch ran in.
@@ -36,7 +34,6 @@ impl<'a> History<'a> {
             records,
             finished: None,
             old_output: None,
-            has_replaced: false,
             superseded: Vec::new(),
             state_mark: None,
         };
@@ -51,7 +48,6 @@ impl<'a> History<'a> {
                     let (log, epoch) = (launch.log, view.epoch);
                     let own = sealed.as_ref().map(|it| OldOutput { log, epoch, list: it.list });
                     history.old_output = own.or(launch.replaces);
-                    history.has_replaced = launch.replaces.is_some();
                     history.state_mark = launch.state_mark;
                     if sealed.is_none() {
                         history.superseded = launch.superseded;

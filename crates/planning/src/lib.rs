@@ -28,6 +28,7 @@ pub mod safeguards;
 mod shared_folders;
 mod survey;
 pub mod undo;
+mod upgrade;
 mod vanished;
 
 use std::sync::Arc;
@@ -53,11 +54,11 @@ use self::{
 };
 pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
-    earlier_run::is_still_running,
-    finished::{Doubts, Unpublished, check_by_output, check_completion, check_finished, finish},
+    earlier_run::{check_none_is_at_stake, is_still_running},
+    finished::{Doubts, Unpublished, check_completion, finish, would_stand},
     planned::{Discard, Planned, complete, name_shared_files, note_own_deliveries, plan},
     rerun::{Disputed, Unchecked},
-    survey::is_needless,
+    survey::{examine, is_needless},
 };
 
 /// So many tables of mounts, the commonest, are heard before a launch. Any others are heard as it runs.

@@ -12,7 +12,7 @@ use logstep_protocol::{
     saved::{ledger::Ledger, progress::Progress},
 };
 use logstep_state::{
-    JobSpec, makers,
+    JobSpec, bad_tasks, makers,
     refusal::{differences_in, listed},
     relocation, resume,
 };
@@ -85,7 +85,7 @@ fn assess_unfinished(
     &History { commit_log, records, .. }: &History,
     planned @ Planned { plan, dependencies: new, .. }: &Planned,
 ) -> Result<Option<Discard>> {
-    let (state, bad) = (&spec.state, &commit_log.bad_tasks(records)?);
+    let (state, bad) = (&spec.state, &bad_tasks::read(commit_log, records)?);
     let old = relocation::dependencies_of(saved.launch(), state, new)?;
     // A resume drops these in any case.
     saved.redo(&edits::repaired(spec, &plan.sources, &saved, bad)?);

@@ -19,7 +19,7 @@ use logstep_protocol::{
     shape::Shape,
 };
 use logstep_state::{
-    JobSpec,
+    JobSpec, bad_tasks,
     commit_log::CommitLog,
     makers, panics,
     plans::{self, Dependencies},
@@ -83,7 +83,7 @@ impl Planned {
         &History { commit_log, records, .. }: &History,
         discards: &RangeSet,
     ) -> Result<Option<Ledger>> {
-        let (sources, bad) = (&self.plan.sources, commit_log.bad_tasks(records)?);
+        let (sources, bad) = (&self.plan.sources, bad_tasks::read(commit_log, records)?);
         self.distrusts_cursors = !(bad.damaged.is_empty() && discards.is_empty());
         let mut ledger = commit_log.ledger(records)?;
         if let Some(ledger) = &mut ledger {
@@ -179,7 +179,7 @@ pub fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         let mut input = Input::file(&path, stamp, 0..plan.tasks);
         let checksum = plan.checksums.get(file).cloned();
         if let Some(Checksum { crc32, .. }) = checksum {
-            input.version = format!("{} bytes with checksum {crc32:08x}", stamp.bytes);
+            input.version = format!("{}{}{crc32:08x}", stamp.bytes, plans::WITH_CHECKSUM);
         } else {
             input.version = format!("{} bytes", stamp.bytes);
             stamps.insert(input.name.clone(), stamp);
@@ -202,6 +202,7 @@ pub fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         watched_tasks: None,
         guesses: Vec::new(),
         deliveries: None,
+        excerpts: BTreeMap::new(),
     };
     Ok(Planned {
         plan,

@@ -6,7 +6,10 @@ use anyhow::{Result, bail, ensure};
 use logstep_collective::view::Epoch;
 use logstep_inputs::listing::checks::{self, Preview, Size};
 use logstep_output::{self as output, Whereabouts};
-use logstep_protocol::message::record::{EpochRecord, FolderMark, OldOutput, Sight};
+use logstep_protocol::{
+    message::record::{EpochRecord, FolderMark, OldOutput, Sight},
+    saved::ledger::Ledger,
+};
 use logstep_state::{
     JobSpec, cleanup,
     commit_log::CommitLog,
@@ -20,7 +23,7 @@ use super::{
     out_folder::{check_parts_are_in, out_folder},
     overwrite,
     planned::{Planned, plan},
-    safeguards, vanished,
+    safeguards, upgrade, vanished,
 };
 
 /// Why no launch is needed, if `--overwrite` saw a change at its first look that planning does not.
@@ -33,7 +36,7 @@ pub(super) struct Survey {
     /// The last epoch of the launch that it would undo, if that has not ended.
     pub undoes: Option<EpochRecord>,
     pub replaces: Option<OldOutput>,
-    /// See [`History::superseded`]. It has this launch too, if that discards unfinished work.
+    /// See [`History::superseded`]. It has this launch too, if `undo` is to take that back.
     pub superseded: Vec<u64>,
     /// The state folder that the last launch ran in.
     pub last_mark: Option<FolderMark>,
@@ -51,6 +54,38 @@ pub(super) struct Survey {
 /// Whether an error of [`prepare`](super::prepare) says only that the job is complete as it is.
 pub fn is_needless(refusal: &anyhow::Error) -> bool {
     refusal.to_string().ends_with(NOTHING_TO_OVERWRITE)
+}
+
+/// Holds a plan against the job's `history`, and writes nothing. Gives what a launch would discard, and the
+/// saved work that it would go on from.
+pub fn examine(
+    spec: &JobSpec,
+    history: &History,
+    planned: &mut Planned,
+    may_overwrite: bool,
+) -> Result<(Option<Discard>, Option<Ledger>)> {
+    upgrade::check_keeps_work(spec, history, planned)?;
+    let discard = may_overwrite.then(|| overwrite::assess(spec, history, planned));
+    let mut discard = discard.transpose()?.flatten();
+    if history.finished.is_some() && discard.is_none() {
+        ensure!(!may_overwrite, NOTHING_TO_OVERWRITE);
+        bail!(
+            "the job in {} is finished, but could not be checked: run the same command again",
+            spec.state.display()
+        );
+    }
+    safeguards::check_inputs_outlive(spec, history.old_output, planned)?;
+    let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
+    earlier_run::check_is_not_superseded(spec, history, &discards)?;
+    let saved = planned.resume(spec, history, &discards)?;
+    match vanished::find(spec, history, planned)? {
+        gone if may_overwrite && !gone.is_empty() => {
+            let account = format!("no saved task, but {}", listed(gone).join("; "));
+            discard.get_or_insert(Discard { tasks: RangeSet::default(), account });
+        }
+        gone => refuse(&spec.state, gone)?,
+    }
+    Ok((discard, saved))
 }
 
 /// Plans the job, and checks the plan against the work that the first `records` have saved.
@@ -81,29 +116,11 @@ pub(super) fn survey(
     })?;
     deliveries::restore(spec)?;
     let mut planned = plan(spec)?;
-    let discard = may_overwrite.then(|| overwrite::assess(spec, &history, &planned));
-    let mut discard = discard.transpose()?.flatten();
-    if history.finished.is_some() && discard.is_none() {
-        ensure!(!may_overwrite, NOTHING_TO_OVERWRITE);
-        bail!(
-            "the job in {} is finished, but could not be checked: run the same command again",
-            state.display()
-        );
-    }
-    safeguards::check_inputs_outlive(spec, history.old_output, &planned)?;
-    let discards = discard.as_ref().map(|it| it.tasks.clone()).unwrap_or_default();
+    let (discard, saved) = examine(spec, &history, &mut planned, may_overwrite)?;
     let out = out_folder(output, anchor)?;
-    let saved = planned.resume(spec, &history, &discards)?;
+    saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
     let drops_work = discard.is_some() || planned.drops_parts;
     let undoes = earlier_run::at_stake(spec, &history, &planned, drops_work)?;
-    saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
-    match vanished::find(spec, &history, &planned)? {
-        gone if may_overwrite && !gone.is_empty() => {
-            let account = format!("no saved task, but {}", listed(gone).join("; "));
-            discard.get_or_insert(Discard { tasks: RangeSet::default(), account });
-        }
-        gone => refuse(state, gone)?,
-    }
     let Planned { plan, dependencies, shared, .. } = &planned;
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
@@ -113,7 +130,12 @@ pub(super) fn survey(
     let sight = planned.sight(&out, discard.as_ref())?;
     let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));
     let mut superseded = history.superseded.clone();
-    superseded.extend((sealed.is_none() && !discards.is_empty()).then_some(records));
+    // An `undo` must not reach past this launch to an older one, though this may discard nothing.
+    let shields_older = may_overwrite
+        && !superseded.is_empty()
+        && (drops_work || earlier_run::differs_from_last(spec, &history, &planned)?);
+    let discards_tasks = discard.as_ref().is_some_and(|it| !it.tasks.is_empty());
+    superseded.extend((shields_older || discards_tasks).then_some(records));
     let (replaces, last_mark) = (history.old_output, history.state_mark);
     Ok(Survey {
         planned,

@@ -10,11 +10,8 @@ use anyhow::{Context, Result};
 use logstep_api::parallel;
 use logstep_inputs::names::{self, file::Reader};
 use logstep_io::fs;
-use logstep_protocol::{
-    message::record::{Launch, Record},
-    saved::ledger::Ledger,
-};
-use logstep_state::{JobSpec, errors::system_errors, relocation};
+use logstep_protocol::{message::record::Launch, saved::ledger::Ledger};
+use logstep_state::{JobSpec, commit_log::first_epoch, errors::system_errors, relocation};
 
 use super::{Planned, history::History};
 
@@ -24,10 +21,7 @@ pub fn find(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Vec<
     if history.finished.is_some() || options.is_empty() {
         return Ok(Vec::new());
     }
-    let launches = history.commit_log.backwards(history.records).map(|record| {
-        record.map(|it| if let Record::Epoch(epoch) = it { Some(epoch.launch) } else { None })
-    });
-    let last = launches.filter_map(Result::transpose).next().transpose()?;
+    let last = first_epoch(history.commit_log.backwards(history.records))?.map(|it| it.launch);
     let Some(last) =
         last.filter(|last| relocation::names_inputs_alike(last, &spec.state, &options))
     else {

@@ -355,6 +355,11 @@ impl Coordinator {
         self.health.poll_findings()
     }
 
+    /// The tasks that have failed for good, or have found their input damaged.
+    pub fn tasks_with_bad_input(&self) -> BadTasks {
+        self.health.tasks_with_bad_input()
+    }
+
     /// How far the job has come, which tells a commit that is made again from the next.
     pub fn milestone(&self) -> Milestone {
         self.health.milestone()
@@ -495,9 +500,18 @@ impl Coordinator {
             let slice = Slice { bytes, is_for_leavers, spared };
             self.saves.start(write_id, self.next.sequence, held.clone(), slice.clone());
             self.next.commands.push(Command::Save(write_id, slice));
-        } else if let Course::Stopping { halt, .. } = &self.course {
+        } else if let Course::Stopping { halt, .. } = &self.course
+            && !(*halt == Halt::Stopped && self.is_wave_about_to_end(now))
+        {
             self.halt(halt.clone());
         }
+    }
+
+    /// Whether reducers are at work, and a moment's wait should save all that they have done.
+    fn is_wave_about_to_end(&self, now: Duration) -> bool {
+        matches!(&self.activity, Activity::Wave(wave) if wave.has_reducers_work())
+            && self.levels.silent == 0
+            && self.pacing.is_wave_on_time(now)
     }
 
     /// The tasks that the wave under way will soon make durable, in far fewer bytes than a save would.

@@ -24,7 +24,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use self::schema::{FORMAT_9, FORMAT_10};
 use crate::{
-    message::record::Record,
+    message::record::{BadTasks, Record},
     saved::{
         files::{AppendedFile, SavedPart, SavedPiece},
         intake::Intake,
@@ -59,7 +59,7 @@ macro_rules! stored {
     };
 }
 
-stored!(Record, Directory, SavedPiece, AppendedFile, SavedPart, Intake);
+stored!(Record, Directory, SavedPiece, AppendedFile, SavedPart, Intake, BadTasks);
 
 impl Stored for (Range<u64>, Item) {
     const NAME: &'static str = "NumberedItem";

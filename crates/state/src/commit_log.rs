@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_protocol::{
-    message::record::{BadTasks, Halt, Record, Sealed},
+    message::record::{EpochRecord, Halt, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
     snapshot::Recovery,
     stored,
@@ -157,22 +157,6 @@ impl CommitLog {
         Ok(false)
     }
 
-    /// The tasks that have failed for good since the last phase among the first `records`.
-    pub fn bad_tasks(&self, records: u64) -> Result<BadTasks> {
-        let mut bad = BadTasks::default();
-        for record in self.backwards(records) {
-            match record? {
-                Record::Halt(Halt::BadTasks { tasks, .. }) => {
-                    bad.all.add(&tasks.all);
-                    bad.damaged.add(&tasks.damaged);
-                }
-                Record::Phase(_) => break,
-                _ => {}
-            }
-        }
-        Ok(bad)
-    }
-
     /// What the first `records` add up to, if they saved anything. Only those since the last
     /// snapshot are read.
     pub fn ledger(&self, records: u64) -> Result<Option<Ledger>> {
@@ -214,6 +198,16 @@ impl CommitLog {
             Record::Epoch(_) | Record::Halt(_) => Ok(false),
         }
     }
+}
+
+/// The first of some `records` that opens an epoch.
+pub fn first_epoch(records: impl Iterator<Item = Result<Record>>) -> Result<Option<EpochRecord>> {
+    for record in records {
+        if let Record::Epoch(opening) = record? {
+            return Ok(Some(opening));
+        }
+    }
+    Ok(None)
 }
 
 /// Gives `None` in the place of the error for a record that is damaged or missing.

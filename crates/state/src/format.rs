@@ -7,7 +7,6 @@ use logstep_protocol::{
     message::record::Record,
     saved::{
         files::{AppendedFile, SavedPart, SavedPiece},
-        intake::Intake,
         manifest::Directory,
     },
     stored::examples,
@@ -34,7 +33,6 @@ fn every_shape_of_a_released_type_is_read() {
     examples::read::<SavedPart>();
     examples::read::<(String, RangeSet)>();
     examples::read::<(Range<u64>, Item)>();
-    examples::read::<Intake>();
     examples::read::<NodePlan>();
     examples::read::<Dependencies>();
 }

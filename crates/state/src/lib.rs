@@ -7,6 +7,7 @@
 )]
 #![expect(missing_docs, reason = "public only to the engine's other crates")]
 
+pub mod bad_tasks;
 pub mod cleanup;
 pub mod commit_log;
 pub mod date;

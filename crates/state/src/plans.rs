@@ -29,6 +29,9 @@ use crate::slots::Slots;
 /// The node plan's name among the shared files.
 pub const SHARED_NAME: &str = ".logstep-plan";
 
+/// In the version of a shared file, these words stand before the checksum of all of it.
+pub const WITH_CHECKSUM: &str = " bytes with checksum ";
+
 /// What every node needs of the plan. It travels as a shared file, followed by the job's own data,
 /// and then by its sources.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +82,9 @@ pub struct Dependencies {
     pub guesses: Vec<Setting>,
     #[serde(default)]
     pub deliveries: Option<Deliveries>,
+    /// The checksums that version 0.1.0 took of a few bytes of each input, by its name.
+    #[serde(default)]
+    pub excerpts: BTreeMap<String, u32>,
 }
 
 /// The [makers](Setting::maker) of earlier launches that differ from a launch's own, each with the
@@ -133,6 +139,14 @@ pub fn write(
     Ok(SharedFile { name: SHARED_NAME.to_owned(), stamp, path, checksum: None, copy_crc32: None })
 }
 
+/// The launches that have been planned in a state folder.
+pub fn launches(state: &Path) -> Result<Vec<u64>> {
+    let folder = state.join("plans");
+    let paths = crate::files::list(&folder, |name| name.ends_with(".blueprint"));
+    let id = |path: &PathBuf| u64::from_str_radix(path.file_stem()?.to_str()?, 16).ok();
+    Ok(paths.with_context(|| fs::unreadable(&folder))?.iter().filter_map(id).collect())
+}
+
 pub fn read_dependencies(state: &Path, launch: u64) -> Result<Dependencies> {
     read_head(&basis_path(state, launch))
 }
@@ -184,6 +198,11 @@ fn open_patiently(link: &Path) -> io::Result<File> {
 }
 
 impl Dependencies {
+    /// Whether these are release 0.1.0's, whose groups had no names, and the `new` ones have names.
+    pub fn predates_slots_of(&self, new: &Self) -> bool {
+        self.slots == Slots::default() && new.slots != Slots::default()
+    }
+
     /// Equal only for plans that a finished job does not tell apart.
     pub fn digest(&self) -> Result<u64> {
         Ok(xxh3_64(&postcard::to_stdvec(&(&self.shape, &self.settings, &self.inputs))?))

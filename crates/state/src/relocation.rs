@@ -6,17 +6,21 @@
 
 use std::{
     borrow::Borrow,
-    collections::HashSet,
+    collections::{BTreeMap, HashMap, HashSet},
+    ffi::OsStr,
     hash::Hash,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
-use logstep_api::Setting;
+use logstep_api::{Input, Setting};
 use logstep_io::fs;
 use logstep_protocol::message::record::{Launch, Sealed};
 
-use super::plans::{self, Dependencies};
+use super::{
+    errors::is_trouble,
+    plans::{self, Dependencies},
+};
 
 /// The name of the setting whose value is the output's path.
 pub const OUTPUT: &str = "--output";
@@ -51,6 +55,20 @@ impl Relocation {
         Ok(Self::since(&plans::read_node_plan(state, launch)?.out, state))
     }
 
+    /// From each other place where a launch of this job has been planned.
+    pub fn all(state: &Path) -> Result<Vec<Self>> {
+        let mut all = Vec::new();
+        for launch in plans::launches(state)? {
+            match Self::since_launch(state, launch) {
+                Ok(it) if it.from != it.to && !all.contains(&it) => all.push(it),
+                Err(error) if is_trouble(&error) => return Err(error),
+                // A plan may have been cut short before any record named it.
+                _ => {}
+            }
+        }
+        Ok(all)
+    }
+
     /// Since a `launch` was recorded.
     pub fn since_record(launch: &Launch, state: &Path) -> Self {
         let plan = launch.shared.iter().find(|file| file.name == plans::SHARED_NAME);
@@ -72,6 +90,16 @@ impl Relocation {
         {
             *name = moved;
         }
+    }
+
+    fn follow_keys<T>(
+        &self,
+        stored: BTreeMap<String, T>,
+        wanted: &HashSet<&str>,
+    ) -> BTreeMap<String, T> {
+        let mut entries = Vec::from_iter(stored);
+        entries.iter_mut().for_each(|(name, _)| self.follow(name, wanted));
+        entries.into_iter().collect()
     }
 
     fn follow_output(&self, stored: &mut [Setting], new: &[Setting]) {
@@ -114,18 +142,36 @@ pub fn dependencies_of(launch: u64, state: &Path, new: &Dependencies) -> Result<
         let relocation = Relocation::since_launch(state, launch)?;
         relocation.follow_output(&mut old.settings, &new.settings);
         old.inputs.iter_mut().for_each(|it| relocation.follow(&mut it.name, &names));
-        let mut stamps = Vec::from_iter(old.stamps);
-        stamps.iter_mut().for_each(|(name, _)| relocation.follow(name, &names));
-        old.stamps = stamps.into_iter().collect();
+        follow_checksums(&mut old.inputs, &new.inputs, &names);
+        old.stamps = relocation.follow_keys(old.stamps, &names);
+        old.excerpts = relocation.follow_keys(old.excerpts, &names);
     }
     Ok(old)
 }
 
+/// Gives each of the `old` inputs that is no longer `wanted` the name of a `new` one with its checksum and its
+/// file name, if there is one. A workflow manager may stage an index in another folder for each attempt.
+fn follow_checksums(old: &mut [Input], new: &[Input], wanted: &HashSet<&str>) {
+    let content =
+        |it: &Input| (Path::new(&it.name).file_name().map(OsStr::to_owned), it.version.clone());
+    let summed = new.iter().filter(|it| it.version.contains(plans::WITH_CHECKSUM));
+    let places: HashMap<_, _> = summed.map(|it| (content(it), &it.name)).collect();
+    for input in old.iter_mut().filter(|it| !wanted.contains(&*it.name)) {
+        if let Some(name) = places.get(&content(input)) {
+            input.name.clone_from(name);
+        }
+    }
+}
+
 /// A seal with the paths of this `state` folder's project, and never those of one that it is a copy of.
-/// Without a command to name the `output`, that has come along if it is there.
+/// Without a command to name the `output`, that has come along if the state folder is named after it, or if it
+/// is not known to be absent.
 pub fn seal_of(sealed: &Sealed, state: &Path, output: Option<&Path>) -> Sealed {
     let relocation = Relocation::since(sealed.staging.parent().unwrap_or(state), state);
-    let is_wanted = |moved: &PathBuf| output.map_or_else(|| fs::exists(moved), |it| it == moved);
+    let has_come = |moved: &Path| {
+        moved.with_added_extension("state") == state || fs::try_exists(moved).unwrap_or(true)
+    };
+    let is_wanted = |moved: &PathBuf| output.map_or_else(|| has_come(moved), |it| it == moved);
     let mut own = sealed.clone();
     own.staging = relocation.of(&sealed.staging).unwrap_or(own.staging);
     own.output = relocation.of(&sealed.output).filter(is_wanted).unwrap_or(own.output);

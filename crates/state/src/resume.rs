@@ -75,7 +75,9 @@ pub fn check_finished_but_for_tasks(state: &Path, launch: u64, new: &Dependencie
     let everything = 0..u64::MAX;
     let for_all = |input: &Input| Input { tasks: everything.clone(), ..input.clone() };
     old.inputs.retain(|was| new.inputs.iter().any(|is| is.name == was.name));
-    let [was, is] = [&old, new].map(|plan| plan.inputs.iter().map(for_all).collect::<Vec<_>>());
+    let [was, mut is] = [&old, new].map(|plan| plan.inputs.iter().map(for_all).collect::<Vec<_>>());
+    // What an earlier release did not look at is no change.
+    is.retain(|is| !old.predates_slots_of(new) || was.iter().any(|was| was.name == is.name));
     let mut differences = changed_settings(&old.settings, &new.settings, |_| true);
     differences.extend(changed_inputs(&was, &is, &everything.clone().into()));
     refuse(state, differences)

@@ -191,7 +191,36 @@ fn the_nextflow_modules_scripts_work_and_a_second_attempt_finds_the_firsts_resul
             stat -c '%i %y' calls/cohort.vcf.gz calls/qc.tsv"
         ))
     };
-    assert_eq!(attempt("first"), attempt("second"));
+    // Without `-resume`, the index is made again too, in another work folder.
+    let first = attempt("first");
+    job.sh("mv index elsewhere && ln -s elsewhere index");
+    assert_eq!(first, attempt("second"));
+}
+
+#[test]
+fn a_moved_campaign_whose_sheet_has_absolute_paths_keeps_its_work_and_sees_an_edit() {
+    let job = Job::new();
+    job.sh(r#"logstep simulate --output old --patients 3 --genome-size 20k --depth 5 && cd old && logstep index ref.fa
+        call() {
+            echo patient,sample,lane,fastq_1,fastq_2 >sheet.csv
+            for it in P0001 P0002 P0003; do echo "$it,$it,1,$PWD/reads/$it/*_R1.fq.gz,$PWD/reads/$it/*_R2.fq.gz"; done >>sheet.csv
+            logstep call --reference ref.fa --samples sheet.csv --output out --keep-going
+        }
+        bad=reads/P0003/00000_R1.fq.gz; mv $bad sound; head -c -100 sound >$bad
+        ! call && mv sound $bad && cd .. && mv old new && cd new || exit
+        saved=reads/P0001/00000_R1.fq.gz; cp $saved sound; printf xx | dd of=$saved bs=1 seek=4 conv=notrunc
+        call 2>&1 | grep "$saved was" && mv sound $saved && call && grep -E '"tasks_run": ?1,' out.state/report.json"#);
+}
+
+#[test]
+fn an_index_in_a_new_work_folder_costs_no_saved_task() {
+    let job = Job::new();
+    job.sh("logstep simulate --output . --patients 3 --genome-size 20k --depth 5
+        for work in a b; do mkdir $work && cp ref.fa $work && logstep index $work/ref.fa; done
+        lane=reads/P0003/00000_R1.fq.gz; mv $lane sound; head -c -100 sound >$lane
+        call() { logstep call --reference $1/ref.fa --samples samples.csv --output out --overwrite --keep-going; }
+        ! call a && mv sound $lane && rm -r a && call b");
+    assert_eq!(job.reported("tasks_run"), 1.0);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod launching;
 mod links;
 mod output;
 mod pauses;
+mod saved;
 mod seeds;
 mod state;
 mod storage;

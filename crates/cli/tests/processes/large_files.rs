@@ -194,7 +194,8 @@ fn damage_that_is_repaired_before_any_task_has_noticed_it_is_not_committed() {
 fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
     let _turn = machine::take_turn(8);
     let job = campaign_with_hidden_damage();
-    for loss in ["true", "rm -r out.state/scratch"] {
+    // Without its last record, the log is that of a job which was killed before it could fail.
+    for loss in ["true", "rm -r out.state/scratch", "rm $(ls out.state/log/[0-9]* | tail -n 1)"] {
         job.reset();
         job.sh("cp R1.damaged R1; touch -r R1.sound R1");
         job.run("--nodes 2 --threads 1 --save-every 1ms")

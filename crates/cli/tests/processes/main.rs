@@ -65,6 +65,7 @@ mod sheet_edits;
 mod sick_hosts;
 mod silence;
 mod slow_hosts;
+mod slow_reducers;
 mod stalls;
 mod starting;
 mod state_folder;

@@ -1,4 +1,4 @@
-//! A finished job's command, run again on hosts that cannot all check its inputs.
+//! A finished job's command, run again by hosts that cannot all check its inputs, or as a dry run.
 
 use crate::harness::{Exit, Job, machine};
 
@@ -33,6 +33,22 @@ fn a_host_without_the_reads_mount_does_not_call_a_stale_output_complete() {
     alone.assert_refused(&["does not find all", "have been heard"]);
     for options in ["--start-wait 2s", "--start-wait 2s --overwrite"] {
         run_without(&job, ["other", "reads"], options).iter().for_each(|it| it.assert_code(1));
+    }
+}
+
+#[test]
+fn a_dry_run_gives_the_verdict_of_the_real_one() {
+    let job =
+        Job::new().args(["logstep", "call", "--reference", "ref.fa", "--samples", "samples.csv"]);
+    job.sh("logstep simulate --output . --patients 3 --genome-size 20k --depth 5 && logstep index ref.fa &&
+            cp reads/P0003/00000_R1.fq.gz . && truncate -s -100 reads/P0003/00000_R1.fq.gz");
+    job.run("--keep-going").assert_code(1);
+    for (change, code) in
+        [("mv 00000_R1.fq.gz reads/P0003 && rm -r reads/P0001", 0), ("true", 0), ("rm -r out", 1)]
+    {
+        job.sh(change);
+        job.run("--dry-run").assert_code(code);
+        job.run("").assert_code(code);
     }
 }
 

@@ -100,3 +100,49 @@ fn the_discarded_work_goes_once_the_new_output_is_in_place() {
     assert_eq!(job.sh("find out.state -name '*.pack' -o -name '*.manifest'"), "");
     assert!(job.sh("! logstep undo out 2>&1").contains("is finished"));
 }
+
+#[test]
+fn the_overwrite_of_a_finished_job_is_undone_though_undo_is_killed() {
+    let (job, hosts) = half_done(1);
+    job.allow_all();
+    job.finish(hosts);
+    let attempts = job.attempts().len();
+    for (word, unwritten) in [("first", 0), ("second", 1), ("third", 2)] {
+        let mistake = overwrite(&job, &[], word);
+        job.sh("logstep undo out && touch go");
+        mistake.wait().assert_code(1);
+        job.sh("rm go");
+        if unwritten > 0 {
+            job.sh(&format!(
+                "rm $(ls out.state/log/[0-9]* | tail -n {unwritten}) && logstep undo out"
+            ));
+        }
+        assert_eq!(job.status()["state"], "complete");
+        job.finish([job.start(SMALL)]);
+        assert_eq!(job.attempts().len(), attempts);
+        assert!(job.sh("! logstep undo out 2>&1").contains("is finished"));
+    }
+}
+
+#[test]
+fn an_undo_that_may_be_meant_for_a_refused_overwrite_takes_back_no_older_one() {
+    let (mut job, hosts) = half_done(1);
+    hosts.into_iter().for_each(Host::kill);
+    overwrite(&job, &[], "intended").kill();
+    job.set("--input", "mistyped");
+    job.run(&format!("{SMALL} --overwrite")).assert_refused(&["mistyped"]);
+    assert!(job.sh("! logstep undo out 2>&1").contains("was refused"));
+    assert_eq!(job.count("saved_tasks"), 2);
+    job.sh("logstep undo out");
+    assert!(job.count("saved_tasks") > 5);
+}
+
+#[test]
+fn a_late_host_with_the_earlier_command_does_not_replace_the_newer_job() {
+    let (job, hosts) = half_done(1);
+    hosts.into_iter().for_each(Host::kill);
+    overwrite(&job, &[], "newer").kill();
+    job.allow_all();
+    job.run(&format!("{SMALL} --overwrite")).assert_refused(&["has replaced this command", "undo"]);
+    assert_eq!(job.count("saved_tasks"), 2);
+}

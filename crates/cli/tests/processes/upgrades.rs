@@ -218,3 +218,44 @@ fn a_kill_at_any_step_of_an_old_campaigns_first_launch_costs_no_finished_sample(
         }
     }
 }
+
+/// That release ignored these columns, so its state folder is the same with them.
+#[test]
+fn an_unfinished_campaign_with_a_column_that_is_new_is_refused_by_name_and_not_discarded() {
+    let Some(project) = Project::restore("call") else { return };
+    let call = format!("{CALL} --cram --gvcf --mix-callers --overwrite --output half");
+    project.sh("sed -i '1s/$/,new/; 2,$s/$/,ILLUMINA/' samples.csv");
+    for column in ["library", "platform"] {
+        let said =
+            project.sh(&format!("sed -i '1s/[a-z]*$/{column}/' samples.csv && ! {call} 2>&1"));
+        assert!(said.contains(&format!("column `{column}`")), "{said}");
+    }
+    project.sh(&format!("sed -i '1s/$/_before/' samples.csv && {call}"));
+    assert_eq!(project.tasks_run("half.state"), 2);
+}
+
+#[test]
+fn trust_dates_keeps_the_work_of_a_touched_input_and_not_of_an_edited_one() {
+    let Some(project) = Project::restore("stream") else { return };
+    let stream = format!("{STREAM} --output half --trust-dates");
+    project.sh(&format!("sed -i 1s/^1/2/ input && ! {stream}"));
+    project.sh(&format!("sed -i 1s/^2/1/ input && {stream}"));
+    assert_eq!(project.tasks_run("half.state"), 4);
+
+    // The lane no longer has its checksum, as BGZF has none of all its text. Only the option excuses that.
+    let project = Project { folder: "call", ..project };
+    let call = format!("{CALL} --cram --gvcf --mix-callers --output half");
+    project.sh("printf x | dd of=reads/P0001/00000_R1.fq.gz bs=1 seek=4100 conv=notrunc");
+    project.sh(&format!("! {call} && {call} --trust-dates"));
+    assert_eq!(project.tasks_run("half.state"), 2);
+}
+
+#[test]
+fn a_campaign_that_was_begun_without_deliveries_gets_them_by_reuse() {
+    let Some(project) = Project::restore("call") else { return };
+    let call = format!("{CALL} --cram --gvcf --mix-callers");
+    project
+        .sh(&format!("! {call} --output half --deliver each --overwrite && {call} --output half"));
+    assert_eq!(project.tasks_run("half.state"), 2);
+    project.sh(&format!("{call} --reuse half --output new --deliver each && logstep verify each"));
+}

@@ -18,6 +18,7 @@ use logstep_protocol::saved::listing::{Expected, Listing, Totals};
 use logstep_state::{
     errors::{is_not_found, system_errors},
     refusal::{refusal, refuse},
+    relocation::Relocation,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -50,11 +51,12 @@ pub fn list_checked(
     let mut old = pages::items(listing, state)
         .filter(|item| item.as_ref().map_or(true, |(tasks, _)| is_settled(tasks)));
     let mut damage = None;
+    let mut moves = Moves { state, all: None };
     let mut compare = |new: Option<&Numbered>| {
         if damage.is_some() || settled.is_empty() {
             return None;
         }
-        match old.next().transpose() {
+        match old.next().map(|old| moves.follow(job, old?, new)).transpose() {
             Ok(old) => difference(job, old.as_ref(), new),
             Err(error) => {
                 damage = Some(error);
@@ -159,6 +161,40 @@ fn are_all_gone(job: &dyn Job, listing: &Listing, state: &Path) -> Result<bool> 
         has_files = true;
     }
     Ok(has_files)
+}
+
+/// The moves of a project, which are read only once some file has another path.
+struct Moves<'a> {
+    state: &'a Path,
+    all: Option<Vec<Relocation>>,
+}
+
+impl Moves<'_> {
+    /// Gives an `old` item the paths of the `new`, if those are where its files have come along to.
+    fn follow(
+        &mut self,
+        job: &dyn Job,
+        mut old: Numbered,
+        new: Option<&Numbered>,
+    ) -> Result<Numbered> {
+        let Some((_, new)) = new else { return Ok(old) };
+        let mut has_moved = false;
+        for ((was, _), (is, _)) in
+            old.1.files.iter_mut().zip(&new.files).filter(|(a, b)| a.0 != b.0)
+        {
+            let all = match &self.all {
+                Some(all) => all,
+                None => self.all.insert(Relocation::all(self.state)?),
+            };
+            if all.iter().any(|it| it.of(was).as_ref() == Some(is)) {
+                (*was, has_moved) = (is.clone(), true);
+            }
+        }
+        if has_moved && job.is_alike_after_move(&old.1, new) {
+            old.1.data.clone_from(&new.data);
+        }
+        Ok(old)
+    }
 }
 
 /// Names the files that this host finds in a source, and that are not in its `old` listing as they are

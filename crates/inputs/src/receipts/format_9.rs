@@ -1,10 +1,15 @@
 //! Lanes that release 0.1.0 has listed. It took no receipts, but a checksum of a few excerpts of each file.
 //! The end of a gzip file has the checksum of all its text, so the job may be able to vouch for it by those.
 
-use std::{collections::HashMap, ops::Range, path::PathBuf};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    path::PathBuf,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use logstep_api::{FileStamp, Receipt, Verdict, parallel};
+use logstep_io::fs::unreadable;
 use logstep_protocol::{
     saved::{intake::Reading, ledger::Ledger},
     stored::Stored,
@@ -29,16 +34,19 @@ impl Stored for NumberedItem {
 }
 
 /// Gives real receipts to those `readings` that have none, are in doubt, and that the job vouches for. It
-/// does so only if they come to at most so many bytes.
+/// does so only if they come to at most so many bytes. `of_inputs` has the excerpts of that release's plan.
+///
+/// Under `--trust-dates` a file's size and excerpts are enough, since there is no checksum to settle a doubt.
 pub fn vouch(
     spec: &JobSpec,
-    ledger: &Ledger,
+    (ledger, of_inputs): (&Ledger, BTreeMap<String, u32>),
     readings: &mut [Reading],
     most_bytes: u64,
 ) -> Result<()> {
     // Only that release has left inodes out of its stamps.
     let is_old = |stamp: &FileStamp| stamp.inode == 0 && stamp.changed_ns != 0;
-    let mut excerpts = HashMap::new();
+    let mut excerpts =
+        HashMap::<PathBuf, _>::from_iter(of_inputs.into_iter().map(|(name, it)| (name.into(), it)));
     if readings.iter().any(|it| is_old(&it.receipt.stamp)) {
         let items =
             ledger.listings().flat_map(|it| pages::items_as::<NumberedItem>(it, &spec.state));
@@ -56,12 +64,19 @@ pub fn vouch(
     let in_doubt = parallel::map_on(THREADS, readings, is_in_doubt);
     let in_doubt =
         Vec::from_iter(readings.iter_mut().zip(in_doubt).filter(|it| it.1).map(|it| it.0));
-    if in_doubt.iter().map(|it| it.receipt.stamp.bytes).sum::<u64>() > most_bytes {
+    if !trust.dates && in_doubt.iter().map(|it| it.receipt.stamp.bytes).sum::<u64>() > most_bytes {
         return Ok(());
     }
     let receipts = parallel::map_on(THREADS, &in_doubt, |Reading { file, .. }| {
         outlast_trouble(|| {
-            let receipt = Receipt::of_file(&job.path_of(file))?;
+            let path = job.path_of(file);
+            if trust.dates {
+                let now = FileStamp::of(&path)?;
+                let found = logstep_api::excerpts::of(&path, now.bytes)
+                    .with_context(|| unreadable(&path))?;
+                return Ok((found == excerpts[file]).then(|| Receipt::without_sum(now)));
+            }
+            let receipt = Receipt::of_file(&path)?;
             Ok(job.excerpts_vouch_for(file, excerpts[file])?.then_some(receipt))
         })
     });

@@ -247,7 +247,7 @@ fn by_stamps_alone(
             item.files.iter().for_each(|(file, stamp)| add(file, *stamp, readers.clone().into()));
         }
     }
-    format_9::vouch(spec, ledger, &mut readings, MOST_BYTES)?;
+    format_9::vouch(spec, (ledger, planned.excerpts), &mut readings, MOST_BYTES)?;
     Ok(readings)
 }
 

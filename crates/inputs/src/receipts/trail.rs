@@ -7,8 +7,9 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use logstep_api::{Input, parallel};
+use logstep_io::fs;
 use logstep_protocol::{
     message::record::Record,
     saved::{
@@ -20,7 +21,7 @@ use logstep_state::{
     commit_log::{CommitLog, unless_lost},
     relocation::Relocation,
 };
-use logstep_store::{anchor::Anchor, ranges::RangeSet};
+use logstep_store::{anchor::Anchor, ranges::RangeSet, storage::patiently};
 
 use super::store;
 
@@ -38,6 +39,8 @@ pub struct Trail {
     loaded: VecDeque<(Source, Option<Vec<Reading>>)>,
     /// The names of the inputs, which may have moved with the project.
     inputs: Arc<HashSet<String>>,
+    /// From each place where the project has lain.
+    moves: Vec<Relocation>,
     /// The files whose earlier readings a [`Review`] has replaced.
     renewed: HashSet<PathBuf>,
     /// The tasks whose receipts have been lost so far, or were never taken.
@@ -124,6 +127,7 @@ impl Trail {
         unread.retain(|source| !source.tasks.is_empty());
         let inputs = Arc::new(inputs.iter().map(|it| it.name.clone()).collect());
         Ok(Self {
+            moves: Relocation::all(state.home())?,
             state,
             unread,
             loaded: VecDeque::new(),
@@ -156,12 +160,16 @@ impl Trail {
             self.unexplained.add(&intake.tasks.within(&tasks));
             Vec::new()
         });
+        for reading in readings.iter_mut().filter(|it| relocation.of(&it.file).is_some()) {
+            let mut name = reading.file.display().to_string();
+            relocation.follow(&mut name, &self.inputs);
+            reading.file = name.into();
+        }
+        if !self.moves.is_empty() {
+            let followed = parallel::map(&readings, |it| self.at_each_place(it));
+            readings = followed.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        }
         readings.retain_mut(|reading| {
-            if relocation.of(&reading.file).is_some() {
-                let mut name = reading.file.display().to_string();
-                relocation.follow(&mut name, &self.inputs);
-                reading.file = name.into();
-            }
             reading.tasks = reading.tasks.within(&tasks);
             !reading.tasks.is_empty() && !self.renewed.contains(&reading.file)
         });
@@ -169,5 +177,20 @@ impl Trail {
             self.renewed.extend(readings.iter().map(|reading| reading.file.clone()));
         }
         Ok(Some(Batch { readings, is_current }))
+    }
+
+    /// A source's file may be listed at its old path, or where it has moved with the project. So its reading
+    /// holds for each of those that exists.
+    fn at_each_place(&self, reading: &Reading) -> Result<Vec<Reading>> {
+        let file = &reading.file;
+        let mut found = Vec::new();
+        if file.is_absolute() && !self.inputs.contains(&*file.to_string_lossy()) {
+            for file in self.moves.iter().filter_map(|it| it.of(file)).chain([file.clone()]) {
+                if patiently(|| fs::try_exists(&file)).with_context(|| fs::unreadable(&file))? {
+                    found.push(Reading { file, ..reading.clone() });
+                }
+            }
+        }
+        Ok(if found.is_empty() { vec![reading.clone()] } else { found })
     }
 }

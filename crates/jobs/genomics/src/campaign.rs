@@ -5,6 +5,7 @@ mod delivery;
 mod finished;
 mod finisher;
 mod joint;
+mod novelties;
 mod plan;
 mod proportions;
 mod relay;
@@ -329,8 +330,20 @@ impl Job for Campaign {
         }
     }
 
+    fn is_reducer_quick(&self) -> bool {
+        true
+    }
+
     fn takes_receipts(&self) -> bool {
         true
+    }
+
+    fn is_alike_after_move(&self, old: &Item, new: &Item) -> bool {
+        let [old, new] = [old, new].map(|it| match Work::of_item(it.clone(), 0) {
+            Ok(Work::Lane(lane, _)) => lane.data_without_place().ok(),
+            _ => None,
+        });
+        old.is_some() && old == new
     }
 
     fn excerpts_vouch_for(&self, file: &Path, excerpts: u32) -> Result<bool> {

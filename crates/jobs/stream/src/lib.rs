@@ -250,6 +250,10 @@ impl Job for Stream {
         splitter.finish()
     }
 
+    fn is_reducer_quick(&self) -> bool {
+        self.options.reduce.is_none()
+    }
+
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let mut source = |sink: Sink| lines::join(pairs, sink, cx);
         let sink = &mut |bytes: &[u8]| Ok(out.write_all(bytes)?);

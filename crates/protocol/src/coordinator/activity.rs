@@ -269,6 +269,8 @@ impl Coordinator {
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, map_left, now);
             let mut wave = wave.sized_by(self.pacing.limit(stage, self.futile_epochs(), now), each);
+            wave.limit_for_saving =
+                Some(self.pacing.limit_for_saving(stage, self.members.threads(), &self.ledger));
             wave.group_overhead = self.group_overhead;
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));

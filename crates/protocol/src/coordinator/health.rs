@@ -24,6 +24,7 @@ use tasks::FailedTasks;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{HostStatus, Memory, lost_reducers::Suspicion, scheduler::Scheduler};
+use crate::message::record::BadTasks;
 use crate::{
     judge::{Fault, Holdup, Judge},
     members::Members,
@@ -343,6 +344,10 @@ impl Health {
     /// Those of them that have found damage in their input.
     pub fn damaged_tasks(&self) -> RangeSet {
         self.tasks.damaged()
+    }
+
+    pub fn tasks_with_bad_input(&self) -> BadTasks {
+        self.tasks.with_bad_input()
     }
 
     /// Why the job has to fail, if it does. `is_idle` says that all other work is done.

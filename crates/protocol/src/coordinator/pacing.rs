@@ -4,15 +4,18 @@
 //! one under way, and one that lasts longer than the time between two losses would never end. So where
 //! hosts are lost often, both are kept much shorter than that time.
 //!
+//! What reducers have done is saved only as their wave ends, so `--save-every` limits waves too. A user's
+//! reducer may take any time for a byte, so its first wave is a small one, by which the next is sized.
+//!
 //! While there is mapping to do, a small wave is left to as few nodes as can reduce it in good time. So
 //! the files grow with the work, and not with hosts times waves.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use logstep_api::Stage;
-use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, ROUND};
+use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, OUTAGE, ROUND};
 
-use crate::losses::Gaps;
+use crate::{losses::Gaps, saved::ledger::Ledger};
 
 /// A node this full of unsaved pairs, in percent, calls for a wave.
 const CROWDED: u8 = 40;
@@ -44,6 +47,15 @@ const EPOCHS_A_GUESS: u32 = 4;
 /// which grow with the cluster and would otherwise have waves shrink without end.
 const PLANNINGS_A_WAVE: u32 = 4;
 
+/// About this many waves should fit in `--save-every`, since each may take longer than was planned.
+const WAVES_A_SAVE: u32 = 4;
+
+/// No wave is limited to less than one in this many of the bytes that are left, which is about one sample of a survey.
+const SMALLEST_SHARE: u64 = 1024;
+
+/// A quick reducer gets through at least so many bytes in a second of one thread.
+const QUICK_RATE: f64 = (8 << 20) as f64;
+
 /// How long finished work may stay unsaved.
 #[derive(Clone, Copy, Debug)]
 pub struct SaveLimits {
@@ -53,12 +65,16 @@ pub struct SaveLimits {
     pub tasks: Duration,
     /// How long before this epoch all nodes were lost, if they ever were.
     pub since_crash: Option<Duration>,
+    /// See [`Job::is_reducer_quick`](logstep_api::Job::is_reducer_quick).
+    pub is_reducer_quick: bool,
 }
 
 /// How the waves and saves that this node has led have gone, in this epoch and earlier ones.
 #[derive(Debug, Default)]
 pub struct Timings {
     waves: BTreeMap<Stage, Timing>,
+    /// The shortest wave of each stage. That may be all fixed costs, such as a reducer's start.
+    quickest: BTreeMap<Stage, Duration>,
     /// Of the last wave that ended.
     planning: Duration,
     /// The bytes that a thread reduced in a second, in the last wave of each stage.
@@ -82,6 +98,8 @@ pub struct Pacing {
     last_wave: Option<Duration>,
     /// The same for any stage.
     wave_start: Duration,
+    /// When it is late, if it was sized by the time that an earlier wave of a slow reducer took.
+    wave_deadline: Option<Duration>,
     /// Whether it has left work for the next.
     is_behind: bool,
     /// When the slice that is under way began, and what each node may write in it.
@@ -110,7 +128,7 @@ pub struct Load {
 
 impl From<Duration> for SaveLimits {
     fn from(limit: Duration) -> Self {
-        Self { groups: limit, tasks: limit, since_crash: None }
+        Self { groups: limit, tasks: limit, since_crash: None, is_reducer_quick: true }
     }
 }
 
@@ -121,6 +139,7 @@ impl Pacing {
             gaps,
             last_wave: None,
             wave_start: Duration::ZERO,
+            wave_deadline: None,
             is_behind: false,
             slice: None,
             times,
@@ -142,6 +161,10 @@ impl Pacing {
 
     pub fn handle_wave_start(&mut self, stage: Stage, now: Duration) {
         self.wave_start = now;
+        let is_timed =
+            !self.save_every.is_reducer_quick && self.times.quickest.contains_key(&stage);
+        self.wave_deadline =
+            is_timed.then(|| now + OUTAGE.min(WAVES_A_SAVE * self.time_between_saves(stage)));
         if stage == Stage::FIRST {
             self.last_wave = Some(now);
         }
@@ -155,6 +178,7 @@ impl Pacing {
     pub fn handle_wave_end(&mut self, load: Load, planning: Duration, now: Duration) {
         let took = now - self.wave_start;
         self.times.waves.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
+        self.times.quickest.entry(load.stage).and_modify(|it| *it = took.min(*it)).or_insert(took);
         let thread_seconds = took.saturating_sub(planning).as_secs_f64() * load.threads as f64;
         if load.bytes > 0 && thread_seconds > 0.0 {
             self.times.rates.insert(load.stage, load.bytes as f64 / thread_seconds);
@@ -183,7 +207,7 @@ impl Pacing {
     /// After a crash of all, the time since then stands for that life.
     pub fn is_save_due(&self, waited: Option<Duration>, hosts: usize, now: Duration) -> bool {
         let half_life = self.share_of_a_gap(2, now).map(|it| it.saturating_mul(hosts as u32));
-        let SaveLimits { groups, tasks, since_crash } = self.save_every;
+        let SaveLimits { groups, tasks, since_crash, .. } = self.save_every;
         let after_a_crash = since_crash.map(|before| groups.max(before.saturating_add(now) / 2));
         let to_be_cut = self.share_of_a_gap(1, now).map(|gap| groups.max(GAPS_A_GROUP * gap));
         waited >= [Some(tasks), half_life, after_a_crash, to_be_cut].into_iter().flatten().min()
@@ -222,6 +246,41 @@ impl Pacing {
         let bytes = self.times.waves.get(&stage).and_then(|it| it.bytes_in(time));
         let shares = FIRST_SHARE * u64::from(1 + futile_epochs / EPOCHS_A_GUESS);
         Some(bytes.map_or(Limit::OneIn(shares), Limit::Bytes))
+    }
+
+    /// The limit that `--save-every` sets to the next wave, among so many `threads`.
+    ///
+    /// A new leader goes by the `ledger`. If each began with a small wave, a reducer that kills leaders would take
+    /// hundreds of epochs to reach its key.
+    pub fn limit_for_saving(&self, stage: Stage, threads: u64, ledger: &Ledger) -> Limit {
+        let logged = ledger
+            .last_wave()
+            .filter(|it| it.0 == stage)
+            .map(|(_, bytes, took)| Timing { bytes, took });
+        let (time, last) =
+            (self.time_between_saves(stage), self.times.waves.get(&stage).copied().or(logged));
+        let is_quick = self.save_every.is_reducer_quick;
+        match last.and_then(|it| it.bytes_in(time)) {
+            // A small wave would make a quick reducer seem slow.
+            Some(bytes) if !is_quick || last.is_some_and(|it| it.took > time / 2) => {
+                Limit::Bytes(bytes)
+            }
+            _ if is_quick => {
+                Limit::Bytes((QUICK_RATE * time.as_secs_f64() * threads as f64) as u64)
+            }
+            _ => Limit::OneIn(SMALLEST_SHARE),
+        }
+    }
+
+    /// Whether the wave under way is known to be short, and is not late yet.
+    pub fn is_wave_on_time(&self, now: Duration) -> bool {
+        self.wave_deadline.is_some_and(|deadline| now < deadline)
+    }
+
+    fn time_between_saves(&self, stage: Stage) -> Duration {
+        let quickest = self.times.quickest.get(&stage).copied().unwrap_or_default();
+        let worthwhile = (PLANNINGS_A_WAVE * self.times.planning).max(2 * quickest);
+        (self.save_every.tasks / WAVES_A_SAVE).max(worthwhile).clamp(ROUND, FOR_EVER)
     }
 
     /// How much one thread can reduce long before the next wave is due, and before the map ends. That
@@ -285,7 +344,7 @@ impl Limit {
     /// leave a small remainder.
     pub fn of(self, left: u64) -> u64 {
         let bytes = match self {
-            Self::Bytes(bytes) => bytes.max(left / 1024),
+            Self::Bytes(bytes) => bytes.max(left / SMALLEST_SHARE),
             Self::OneIn(parts) => left / parts,
         };
         if bytes >= left - left / 4 { u64::MAX } else { bytes }
@@ -364,7 +423,12 @@ mod tests {
     fn pairs_are_saved_sooner_the_shorter_the_life_of_a_host() {
         let first_save = |losses, since_crash: Option<u64>| {
             let since_crash = since_crash.map(seconds);
-            let limits = SaveLimits { groups: seconds(60), tasks: seconds(1800), since_crash };
+            let limits = SaveLimits {
+                groups: seconds(60),
+                tasks: seconds(1800),
+                since_crash,
+                is_reducer_quick: true,
+            };
             let pacing = Pacing::new(limits, losses, Timings::default());
             (0..9999).find(|&waited| pacing.is_save_due(Some(seconds(waited)), 16, Duration::ZERO))
         };

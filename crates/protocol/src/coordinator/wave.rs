@@ -54,6 +54,8 @@ pub struct Wave {
     pub answers: Option<Answers>,
     /// What reducing each group of the first stage costs beyond its bytes.
     pub group_overhead: u64,
+    /// What keeps it within `--save-every`.
+    pub limit_for_saving: Option<Limit>,
     step: Kind,
     scope: Scope,
     /// Whether it covers only part of a group. That may be the group's last part.
@@ -94,6 +96,16 @@ enum Kind {
     Write(Box<Reduced>),
 }
 
+/// The bytes that give each of so many `threads` a key, where keys are so few that the `sketch` has about all
+/// of them. A smaller wave would end no sooner.
+fn a_key_for_each(threads: u64, sketch: &Sketch) -> u64 {
+    const FEW: usize = 256;
+    match sketch.weights().count() < FEW {
+        true => sketch.weights().take(threads as usize).fold(0, u64::saturating_add),
+        false => 0,
+    }
+}
+
 impl Wave {
     /// Starts a wave over some complete groups. After the survey it may narrow to the first few of
     /// them, or to part of one.
@@ -130,6 +142,7 @@ impl Wave {
             Self {
                 answers: None,
                 group_overhead: 0,
+                limit_for_saving: None,
                 step: Kind::Survey,
                 scope,
                 partial: false,
@@ -297,6 +310,11 @@ impl Wave {
         }
     }
 
+    /// Whether reducers may have finished some of its keys.
+    pub fn has_reducers_work(&self) -> bool {
+        matches!(self.step, Kind::Reduce(..) | Kind::Write(_))
+    }
+
     /// Narrows the wave to the keys that fit in memory: whole groups if at least one fits, and
     /// otherwise part of the first. Returns the next step.
     fn narrow(&mut self, survey: &Survey, ledger: &Ledger, members: &Members) -> Step {
@@ -307,7 +325,9 @@ impl Wave {
         let [capacity, heavy] =
             [threads, fewest_threads.into()].map(|it| survey.room.saturating_mul(it));
         self.step = Kind::Sample(heavy);
-        let limit = self.bytes_allowed(survey, ledger);
+        let for_saving = self.bytes_allowed(self.limit_for_saving, survey, ledger);
+        let for_saving = for_saving.max(a_key_for_each(threads, &survey.sketch));
+        let limit = self.bytes_allowed(self.limit, survey, ledger).min(for_saving);
         if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(capacity), heavy) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
@@ -348,10 +368,10 @@ impl Wave {
             .then(|| splitters::without_idle_cuts(sketch, group_of))
     }
 
-    /// What its limit comes to. That cuts a group only if it is begun, is the whole stage, is far too large,
+    /// What a `limit` comes to. That cuts a group only if it is begun, is the whole stage, is far too large,
     /// or has taken so long to map that its tasks are being saved.
-    fn bytes_allowed(&self, survey: &Survey, ledger: &Ledger) -> u64 {
-        let Some(limit) = self.limit else { return u64::MAX };
+    fn bytes_allowed(&self, limit: Option<Limit>, survey: &Survey, ledger: &Ledger) -> u64 {
+        let Some(limit) = limit else { return u64::MAX };
         let (shape, stage) = (ledger.shape(), self.scope.stage);
         let first = shape.keys_of(stage, &self.scope.groups.clone().take(1));
         let first = survey.sketch.filter(|key| first.contains(key)).weight();

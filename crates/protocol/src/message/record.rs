@@ -109,7 +109,7 @@ pub struct Launch {
     /// What planning has made of earlier launches' receipts. Only the launch's first record has it.
     #[serde(default)]
     pub review: Option<Review>,
-    /// How many records the log had before each launch that has discarded unfinished work. The files of
+    /// How many records the log had before each launch that `undo` can take back. The files of
     /// those ledgers are kept until the output is in place.
     #[serde(default)]
     pub superseded: Vec<u64>,

@@ -10,7 +10,10 @@ pub mod fixtures;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
@@ -19,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     saved::{
         entry::{Entry, Loss, SavedWave},
+        files::WaveMeasures,
         listing::{Expected, Listing},
         manifest::{Manifest, ManifestId},
         progress::{GroupProgress, Progress},
@@ -43,6 +47,9 @@ pub struct Ledger {
     /// The groups that have been [delivered](logstep_api::Delivery). The user may have taken their folders away.
     #[serde(default)]
     delivered: RangeSet,
+    /// The stage, the bytes and the time of this launch's last wave.
+    #[serde(default)]
+    last_wave: Option<(Stage, u64, Duration)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -69,6 +76,7 @@ impl Ledger {
             finished: false,
             phases: 0,
             delivered: RangeSet::default(),
+            last_wave: None,
         }
     }
 
@@ -78,7 +86,7 @@ impl Ledger {
     pub fn resumed_by(mut self, launch: u64, shape: Shape) -> Self {
         self.listings.retain(|&source, _| source < shape.sources());
         match self.has_work() {
-            true => Self { launch, shape, ..self },
+            true => Self { launch, shape, last_wave: None, ..self },
             false => {
                 Self { phases: self.phases, listings: self.listings, ..Self::new(launch, shape) }
             }
@@ -98,6 +106,11 @@ impl Ledger {
     /// The launch whose plan the work is numbered by.
     pub fn launch(&self) -> u64 {
         self.launch
+    }
+
+    /// The stage, the bytes and the time of this launch's last wave, by which a new leader sizes the next.
+    pub fn last_wave(&self) -> Option<(Stage, u64, Duration)> {
+        self.last_wave
     }
 
     /// The job's numbering.
@@ -266,7 +279,12 @@ impl Ledger {
                 // A wave may have reduced some of these tasks while they were being written.
                 self.release(Stage::FIRST)
             }
-            Entry::Reduced(wave) => self.advance(*wave),
+            Entry::Reduced(wave) => {
+                let WaveMeasures { planning, shuffling, reducing, bytes, .. } = wave.measures;
+                let took = planning.saturating_add(shuffling).saturating_add(reducing);
+                self.last_wave = Some((wave.stage, bytes, took));
+                self.advance(*wave)
+            }
             Entry::Discarded(loss) => {
                 self.discard(&loss);
                 Vec::new()

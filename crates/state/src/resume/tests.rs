@@ -21,6 +21,7 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
     let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(end) }).unwrap();
     Dependencies {
         deliveries: None,
+        excerpts: <_>::default(),
         slots: <_>::default(),
         earlier_makers: Vec::new(),
         shape,

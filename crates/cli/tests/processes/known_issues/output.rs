@@ -24,7 +24,14 @@ fn damage_between_the_last_check_and_the_rename_is_not_published() {
 
 /// A job that was killed at its first call of this kind in the staging folder.
 fn killed_at(name: &str, path: &str, input: &[u8]) -> Job {
-    let job = Job::paced(input, 4);
+    // With a reducer of its own, it would have saved its map output too.
+    let task_size = input.len().div_ceil(4).to_string();
+    let job = Job::grouping(input).args([
+        "--task-size",
+        &task_size,
+        "--map",
+        "echo $LOGSTEP_TASK >>ran; cat",
+    ]);
     let _killed = job.start_faulty(Calls::first(name, path), Fault::Kill, "--nodes 2").wait();
     job.assert_no_output();
     job

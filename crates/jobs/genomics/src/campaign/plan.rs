@@ -102,10 +102,13 @@ pub fn without_sources(
     (study.index_kind, study.alt_contigs) = (manifest.kind(), listed);
     let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
     study.provenance = provenance(&inputs, &study, options)?;
-    inputs.extend(study.shun_second_copies(unlisted)?);
+    let second_copies = study.shun_second_copies(unlisted)?;
+    let novelties = super::novelties::of(&study, second_copies.is_some());
+    inputs.extend(second_copies);
 
     let plan = Plan {
         stages: 3,
+        novelties,
         inputs,
         shared: index::files(reference, manifest.kind()),
         checksums: manifest.checksums(reference),

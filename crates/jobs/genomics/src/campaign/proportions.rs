@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use flate2::bufread::MultiGzDecoder;
-use logstep_api::{Item, Proportions, Source};
+use logstep_api::{Item, NoFiles, Proportions, Source};
 
 use super::work::{Rows, Work};
 use crate::{
@@ -45,7 +45,11 @@ pub fn estimate(sources: &[Source], folders: &Folders, options: &Options) -> Res
     let mut lanes = Vec::new();
     for source in sources.iter().step_by(sources.len().div_ceil(LANES).max(1)) {
         let rows: Rows = postcard::from_bytes(&source.data)?;
-        let items = rows.list(0, folders, options)?;
+        let items = match rows.list(0, folders, options) {
+            // Its sample may be saved. That is for the listing to judge.
+            Err(error) if error.is::<NoFiles>() => continue,
+            items => items?,
+        };
         let bytes = items.iter().map(Item::bytes).sum::<u64>() as f64;
         if let Some(first) = items.into_iter().next() {
             lanes.push((bytes, of_item(first, folders.root(), options)?));

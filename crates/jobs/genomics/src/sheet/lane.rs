@@ -58,6 +58,11 @@ impl Lane {
         Ok(Item { files: self.files, tasks, sequence: (tasks > 1).then_some(Width::Wide), data })
     }
 
+    /// The data of its item, but for how the sheet spells the folder of its pattern.
+    pub fn data_without_place(self) -> Result<Vec<u8>> {
+        Ok(Self { source: self.source.without_spelling(), ..self }.into_item(None)?.data)
+    }
+
     /// Its files, each with its row.
     pub fn found(&self) -> Vec<LaneFile> {
         self.files.iter().map(|file| LaneFile { file: file.clone(), source: self.source }).collect()

@@ -74,6 +74,12 @@ pub(super) struct Pattern {
     tail_steps: usize,
 }
 
+impl Source {
+    pub(super) fn without_spelling(self) -> Self {
+        Self { pattern: self.pattern.map(|it| Pattern { spelling: 0, ..it }), ..self }
+    }
+}
+
 /// A hash of a pattern as an earlier sheet may have spelt it, and one of it as this sheet does.
 pub type Alias = [u64; 2];
 

@@ -10,6 +10,7 @@ use logstep_store::ranges::RangeSet;
 use logstep_timing::{OUTAGE, RETRY, ROUND};
 
 use super::{Orphans, failing::FailingHosts};
+use crate::message::record::BadTasks;
 use crate::{
     coordinator::scheduler::Scheduler,
     members::{MemberHost, Members},
@@ -266,6 +267,11 @@ impl FailedTasks {
 
     pub fn damaged(&self) -> RangeSet {
         self.damaged.within(&self.bad)
+    }
+
+    /// The bad ones, and any others of which an attempt has found damage.
+    pub fn with_bad_input(&self) -> BadTasks {
+        BadTasks { all: self.bad.plus(&self.damaged), damaged: self.damaged.clone() }
     }
 
     pub fn watched(&self) -> &RangeSet {

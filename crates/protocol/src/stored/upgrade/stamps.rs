@@ -21,7 +21,11 @@ pub(super) fn of_inputs(dependencies: &mut Value) -> Option<()> {
     let (identities, mut stamps) = (field(dependencies, "identities")?.as_map()?.clone(), vec![]);
     let identities: std::collections::HashMap<_, _> =
         identities.iter().filter_map(|(name, it)| name.as_text().zip(it.as_array())).collect();
+    let mut all_excerpts = Vec::new();
     for input in field(dependencies, "inputs")?.as_array_mut()? {
+        if let Some(excerpts) = excerpts_in(field(input, "version")?.as_text()?) {
+            all_excerpts.push((field(input, "name")?.clone(), excerpts.into()));
+        }
         let Some((version, modified_ns)) = split(field(input, "version")?.as_text()?) else {
             continue;
         };
@@ -37,7 +41,12 @@ pub(super) fn of_inputs(dependencies: &mut Value) -> Option<()> {
         set(input, "version", version.into());
     }
     set(dependencies, "stamps", Value::Map(stamps));
+    set(dependencies, "excerpts", Value::Map(all_excerpts));
     Some(())
+}
+
+fn excerpts_in(version: &str) -> Option<u32> {
+    u32::from_str_radix(version.split_once(", with excerpts ")?.1.get(..8)?, 16).ok()
 }
 
 /// The version and the date in `N bytes, modified DATE, with excerpts X`, and any more that follows.

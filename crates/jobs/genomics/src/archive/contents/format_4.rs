@@ -5,7 +5,6 @@
 //! change time at which the file was read, so only a file with another change time is read again.
 
 use std::{
-    collections::BTreeSet,
     fs::File,
     io,
     os::unix::{ffi::OsStrExt, fs::FileExt},
@@ -13,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Damage, FileStamp, Receipt, Sum, Summer};
+use logstep_api::{Damage, FileStamp, Receipt, Sum, Summer, excerpts};
 use logstep_compressed::{Format, Reader};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
@@ -24,7 +23,6 @@ use crate::{
 };
 
 const PIECE_BYTES: u64 = 4 << 20;
-const EXCERPT_BYTES: u64 = 4 << 10;
 
 /// Unless it `is_thorough`, a file that has its old version is not read.
 pub(super) fn recognise(
@@ -42,7 +40,7 @@ pub(super) fn recognise(
     }
     let read = || {
         let file = File::open(&path)?;
-        let version = version_of(&file, &path, stamp)?;
+        let version = version_of(&path, stamp)?;
         if evidence.inventory.has(version) {
             return Ok(
                 if is_known(xxh3_64_with_seed(&version.bytes(), stamp.changed_ns as u64), evidence)
@@ -75,8 +73,8 @@ pub fn excerpts_vouch_for(path: &Path, excerpts: u32) -> Result<bool> {
     let read = || {
         let (file, mut reader) = (File::open(path)?, Reader::open(path)?);
         let size = file.metadata()?.len();
-        let are_all_of_it = size <= 3 * EXCERPT_BYTES;
-        if excerpts_of(&file, size)? != excerpts {
+        let are_all_of_it = size <= excerpts::ALL_BYTES;
+        if excerpts::of(path, size)? != excerpts {
             return Ok(false);
         }
         if reader.format() == Format::Plain {
@@ -104,19 +102,8 @@ pub fn excerpts_vouch_for(path: &Path, excerpts: u32) -> Result<bool> {
     }
 }
 
-/// The CRC of the first, the middle and the last few bytes.
-fn excerpts_of(file: &File, size: u64) -> io::Result<u32> {
-    let (mut sum, last) = (crc32fast::Hasher::new(), size.saturating_sub(EXCERPT_BYTES));
-    let mut excerpt = vec![0; EXCERPT_BYTES.min(size) as usize];
-    for start in BTreeSet::from([0, last / 2, last]) {
-        file.read_exact_at(&mut excerpt, start)?;
-        sum.update(&excerpt);
-    }
-    Ok(sum.finalize())
-}
-
-fn version_of(file: &File, path: &Path, stamp: FileStamp) -> io::Result<Version> {
-    let excerpts = excerpts_of(file, stamp.bytes)?;
+fn version_of(path: &Path, stamp: FileStamp) -> io::Result<Version> {
+    let excerpts = excerpts::of(path, stamp.bytes)?;
     let stamp = xxh3_64_with_seed(&stamp.modified_ns.to_le_bytes(), stamp.bytes);
     let content = xxh3_64_with_seed(&excerpts.to_le_bytes(), stamp);
     Ok(Version::from_hash(xxh3_64_with_seed(

@@ -1,0 +1,52 @@
+use crate::harness::{
+    Job,
+    file_faults::{Calls, Fault},
+    wait_until,
+};
+
+#[test]
+#[should_panic(expected = "the newer job was replaced")]
+fn a_late_lone_host_does_not_replace_a_newer_job_that_has_finished() {
+    let mut job = Job::grouping(b"a\n").args(["--overwrite", "--map", ""]);
+    for word in ["old", "new", "old"] {
+        job.set("--map", &format!("sed s/a/{word}/"));
+        let _ = job.run("");
+    }
+    assert!(job.sh("cat out/part-*") == "new\n", "the newer job was replaced");
+}
+
+#[test]
+#[should_panic(expected = "finished reducers were not saved")]
+fn reducers_that_turn_slow_are_saved_in_time() {
+    let input: String = (0..200).map(|key| format!("{key:03}\t{key:0300}\n")).collect();
+    let reduce = r#"while read -r line; do
+        case $line in 199*) [ -e go ] || { sleep 5; touch late; sleep 600; };; esac
+        echo "$line"; echo >>reduced
+    done"#;
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce, "--threads", "1"]);
+    let host = job.start("--save-every 1s");
+    wait_until("the last key has taken five seconds", || job.path("late").exists());
+    host.kill();
+    job.sh("rm reduced; touch go");
+    job.finish([job.start("")]);
+    assert!(job.sh("cat reduced").len() == 1, "finished reducers were not saved");
+}
+
+#[test]
+#[should_panic(expected = "a damaged record bars the saved work")]
+fn a_job_resumes_though_a_record_of_its_log_is_damaged() {
+    let job = Job::numbered(4, "[ $LOGSTEP_TASK != 3 ] || [ -e go ] || exit 1", "");
+    job.run("--keep-going").assert_code(1);
+    job.sh("touch go; truncate -s 20 $(ls out.state/log/[0-9]* | tail -n 2 | head -n 1)");
+    assert!(job.run("").status.success(), "a damaged record bars the saved work");
+}
+
+#[test]
+#[should_panic(expected = "the saved work took --overwrite")]
+fn a_job_that_was_killed_before_its_rename_takes_an_edit_as_an_unfinished_one_does() {
+    let mut job = Job::numbered(4, "", "");
+    let _killed = job.start_faulty(Calls::first("rename", "*.staging*"), Fault::Kill, "").wait();
+    job.assert_no_output();
+    job.set("--reduce", "cat");
+    assert!(job.run("").status.success(), "the saved work took --overwrite");
+}

@@ -1,0 +1,15 @@
+# A late host with the earlier command replaced the newer job
+
+**Showed.** By the design: a host that started after an `--overwrite`, with the command that this had replaced, discarded the newer work in turn.
+
+**Found by.** A review, at 96c0ee4b.
+
+**Cause.** `--overwrite` applied to whatever launch a host found as it started.
+
+**Fix.** A command that an unfinished `--overwrite` has superseded may not discard all that the newer one has saved. The refusal names `undo`, which also brings the earlier work back.
+
+**Open.** Once the newer job has finished, a late command of one host, or of most of a list, still replaces it. It is the same command, on the same storage, as that of a user who has changed a workflow's rule back. Refusing it would fail that rule.
+
+**Test.** `undoing::a_late_host_with_the_earlier_command_does_not_replace_the_newer_job`. Expected to fail: `known_issues::saved::a_late_lone_host_does_not_replace_a_newer_job_that_has_finished`.
+
+**Cost.** Going back to the earlier command takes `undo` first.

@@ -1,0 +1,20 @@
+# Finished reducers were not saved, whatever `--save-every` said
+
+**Showed.** A Python job with `save_every="1s"` was killed after 500 of 600 reduce calls. All 500 ran again. A stop lost them too.
+
+**Found by.** An independent test, at 96c0ee4b.
+
+**Cause.** What reducers have done is saved as their wave ends, and only memory limited a wave until hosts were being lost.
+
+**Fix.** A wave aims at a quarter of `--save-every`, and at least a second. A user's reducer first gets a thousandth of the bytes, which times it. Built-in reducers are taken to manage 8 MiB a second, and need no such wave.
+A stop waits for a timed wave that is not late, for at most 30 s.
+
+Waves are at least twice as long as the quickest, which may be all a reducer's start. Where keys are few, each thread gets one.
+
+**Tried first.** Each new leader began with a small wave of its own. A reducer that kills leaders then crept towards its key by three keys an epoch, so the ledger now has the last wave's time. On paper: ending a late wave and starting again smaller. That costs quick jobs nothing, but repeats calls where nothing has failed.
+
+**Open.** A wave is sized by the one before, so one whose keys are far slower than those outlasts the limit. Ending it early would take saving ranges that are not a prefix of the keys, which the ledger cannot hold.
+
+**Test.** `slow_reducers.rs`, and `bad_tasks::a_reducer_that_always_hangs_fails_or_crashes_fails_the_job`. Expected to fail: `known_issues::saved::reducers_that_turn_slow_are_saved_in_time`.
+
+**Cost.** A job with a reducer of its own now always writes its map output to storage, and has more waves and more parts. A reducer that takes long to start is started about ten times as often.

@@ -143,7 +143,7 @@ impl<'a> Worker<'a> {
             }
             Err(error) => {
                 cx.log(Some(TaskId(first)), &format!("the attempt failed: {error:#}"));
-                watched.fail_task(first, input(), &error);
+                watched.fail_task(first, input(), successors_of(first, runtime, cx), &error);
                 None
             }
         }
@@ -177,6 +177,16 @@ impl<'a> Worker<'a> {
         let done = tasks.clone().take(count);
         Ok(Output { local_runs: out.finish(&done)?, done, counters, receipts })
     }
+}
+
+/// How many tasks are known to follow this one in its sequence.
+fn successors_of(task: u64, runtime: &JobRuntime, cx: &Context) -> u64 {
+    let shape = &runtime.plan.shape;
+    if shape.sources() == 0 {
+        return shape.sequences().successors_of(task);
+    }
+    let item = cx.item_of(TaskId(task)).ok().filter(|(item, _)| item.sequence.is_some());
+    item.map_or(0, |(item, index)| item.tasks.saturating_sub(index + 1))
 }
 
 fn run_task(

@@ -282,7 +282,8 @@ impl Monitor {
         let (cx, input, is_trial, is_watched) = call.map_or_else(Default::default, |it| {
             (Some(it.cx.clone()), it.input, it.is_trial, it.is_watched)
         });
-        let attempt = Attempt { serial, work, input, is_trial, is_watched, milestone };
+        let attempt =
+            Attempt { input, is_trial, is_watched, ..Attempt::new(serial, work, milestone) };
         if is_known_to_host {
             self.host.tell(ToHost::CallStarted(attempt.clone()));
         }
@@ -444,9 +445,17 @@ impl Watched {
         self.fail_as(|it| it.work = Work::Reduce(KeyRange::ALL), origin, message);
     }
 
-    /// Reports that the first task of a batch, with this input, has failed or timed out.
-    pub fn fail_task(self, task: u64, input: Option<String>, error: &anyhow::Error) {
-        let amend = |it: &mut Attempt| (it.work, it.input) = (Work::Map(task.into()), input);
+    /// Reports that the first task of a batch has failed or timed out. See [`Attempt`] for its details.
+    pub fn fail_task(
+        self,
+        task: u64,
+        input: Option<String>,
+        successors: u64,
+        error: &anyhow::Error,
+    ) {
+        let amend = |it: &mut Attempt| {
+            (it.work, it.input, it.successors) = (Work::Map(task.into()), input, successors)
+        };
         self.fail_as(amend, origin_of(error), format!("{error:#}"));
     }
 

@@ -162,9 +162,7 @@ mod tests {
     fn a_crash_counts_against_only_the_latest_of_its_nodes_commits() {
         let mut history = AttemptHistory::default();
         for (serial, work) in (0..).zip([Work::Commit, Work::Commit, Work::Map(7.into())]) {
-            let (input, is_trial, is_watched, milestone) = Default::default();
-            history
-                .handle_start(0, Attempt { serial, work, input, is_trial, is_watched, milestone });
+            history.handle_start(0, Attempt::new(serial, work, <_>::default()));
         }
         let node = NodeId { host: HostId(0), serial: 0 };
         let crashes =
@@ -179,7 +177,7 @@ mod tests {
                 (AttemptHistory::default(), Work::Map(7.into()), <_>::default());
             history.handle_start(
                 0,
-                Attempt { serial: 1, work, input: None, is_trial, is_watched: true, milestone },
+                Attempt { is_trial, is_watched: true, ..Attempt::new(1, work, milestone) },
             );
             assert_eq!(history.handle_end(0, 1, true), is_trial);
         }

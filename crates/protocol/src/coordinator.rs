@@ -179,6 +179,7 @@ impl Coordinator {
             levels: Levels::default(),
             next: NextOrders { sequence: 1, commands: Vec::new(), write_id: WriteId::default() },
         };
+        coordinator.handle_bad_groups(startup.bad_groups);
         coordinator.settle();
         coordinator
     }
@@ -194,6 +195,7 @@ impl Coordinator {
         {
             memory.lost_reducers.handle_epoch_end(self.members, scope, splitters);
         }
+        memory.bad_groups = self.deliveries.bad_groups;
         memory.window = self.map.throttle.retire(now);
         memory.second_attempts = self.map.scheduler.second_attempts;
     }

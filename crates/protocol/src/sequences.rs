@@ -53,6 +53,12 @@ impl Sequences {
         &self.tasks
     }
 
+    /// How many tasks follow this one in its sequence. Only the longest sequences are known so well.
+    pub fn successors_of(&self, task: u64) -> u64 {
+        let own = self.limited.iter().find(|(tasks, _)| tasks.contains(&task));
+        own.map_or(0, |(tasks, _)| tasks.end - task - 1)
+    }
+
     /// Chooses pending tasks for `threads` free threads: the lowest, but the `urgent` ones first.
     pub(crate) fn choose(
         &self,

@@ -387,6 +387,7 @@ impl TaskQueue {
         standing: &StandingOrders,
     ) {
         self.retries.extend(retries);
+        self.give_back(&standing.recalled);
         self.watched = standing.watched.clone();
         self.standing = match self.standing {
             _ if standing.drained.contains(rank) => Standing::Drained,
@@ -487,10 +488,19 @@ impl TaskQueue {
 
     /// Gives back the retries that are not trials.
     fn return_retries(&mut self) {
-        let counting = self.retries.iter().filter(|retry| retry.mode != Mode::Trial);
-        let tasks = counting.map(|retry| retry.task..retry.task.saturating_add(1));
-        self.news.returned.add(&tasks.collect());
+        self.news.returned.add(&self.tasks_to_retry());
         self.retries.retain(|retry| retry.mode == Mode::Trial);
+    }
+
+    /// Gives back those of these tasks that it has yet to finish, and has any that run cancelled.
+    fn give_back(&mut self, tasks: &RangeSet) {
+        self.news.returned.add(&self.unfinished().plus(&self.tasks_to_retry()).within(tasks));
+        self.revoke(tasks);
+    }
+
+    fn tasks_to_retry(&self) -> RangeSet {
+        let counting = self.retries.iter().filter(|retry| retry.mode != Mode::Trial);
+        counting.map(|retry| retry.task..retry.task.saturating_add(1)).collect()
     }
 
     /// The next retry to run. Trials run one at a time, since each is needed only if the one before

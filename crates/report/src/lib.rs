@@ -363,6 +363,7 @@ impl Reader {
                 return;
             }
             Entry::Delivered(_) => return,
+            Entry::Discarded(loss) if loss.files.is_empty() => return,
             Entry::Discarded(loss) => EventKind::Repair { files: loss.files },
             Entry::Reduced(wave) => {
                 let measures = wave.measures;

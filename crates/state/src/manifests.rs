@@ -91,8 +91,8 @@ pub fn entry_for(
     check_job: impl FnOnce() -> Result<()>,
 ) -> Result<Entry> {
     let (entry, bytes) = Entry::of(change, epoch);
-    if let Entry::Discarded(Loss { files, .. }) = entry {
-        return Ok(Entry::Discarded(locate(files, ledger, folders)?));
+    if let Change::Discarded(files) = change {
+        return Ok(Entry::Discarded(locate(files.clone(), ledger, folders)?));
     }
     if let Some(name) = entry.manifest().map(Manifest::file) {
         let file = folders.manifests.write_from(name.clone(), 0)?;

@@ -11,6 +11,7 @@ mod access;
 mod answers;
 mod appending;
 mod bad_input;
+mod bad_samples;
 mod bad_tasks;
 mod bam_input;
 mod bench;

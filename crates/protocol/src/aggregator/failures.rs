@@ -92,6 +92,7 @@ mod tests {
                 input: None,
                 is_trial: false,
                 is_watched: false,
+                successors: 0,
                 milestone,
             },
             node: NodeId { host: HostId(1 << 63 | u64::from(host)), serial: 0 },

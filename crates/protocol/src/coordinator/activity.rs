@@ -157,9 +157,7 @@ impl Coordinator {
                 self.activity = Activity::Concluding;
             }
             (_, Answer::Damaged(damage)) => self.handle_damage(&damage),
-            (_, Answer::BadGroups(groups)) => {
-                groups.into_iter().for_each(|(slot, cause)| self.set_aside(slot, cause))
-            }
+            (_, Answer::BadGroups(groups)) => self.handle_bad_groups(groups),
             (Activity::Wave(wave), answer) => self.advance_wave(wave, answer, now),
             (Activity::Verifying(_), Answer::Verified(opinions)) => {
                 let Findings { confirmed, faults } = damage::weigh(&opinions, &self.members);
@@ -258,13 +256,15 @@ impl Coordinator {
     }
 
     fn start_wave(&mut self, now: Duration) {
-        let is_map_over = self.map.is_over(self.health.bad_tasks());
+        let is_map_over = self.is_map_over();
         let (waited, map_left) = (self.longest_wait(now), self.map.time_left(&self.members));
         let is_due = is_map_over
             || self.deliveries.is_wave_due(now)
             || self.map.is_listed() && self.pacing.is_tapering(map_left, now)
             || self.pacing.is_wave_due(waited, self.levels.fullest, now);
-        if let Some((stage, groups)) = self.ripe_groups(is_due) {
+        if let Some((stage, group)) = self.bad_group_in_the_way() {
+            self.commits.push(Change::Abandoned { stage, group });
+        } else if let Some((stage, groups)) = self.ripe_groups(is_due) {
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, map_left, now);
@@ -279,6 +279,11 @@ impl Coordinator {
         {
             self.stop(failure, now);
         }
+    }
+
+    /// Whether every task is done that can be.
+    pub(super) fn is_map_over(&self) -> bool {
+        self.map.is_over(&self.health.tasks_that_cannot_run())
     }
 
     /// How many epochs before this one have saved nothing, if only waves are left to save anything.
@@ -324,7 +329,7 @@ impl Coordinator {
     /// node again.
     fn must_save_first(&self, now: Duration) -> bool {
         self.health.expects_crash(now)
-            && self.map.is_over(self.health.bad_tasks())
+            && self.is_map_over()
             && !self.map.scheduler.held().is_empty()
     }
 
@@ -359,6 +364,16 @@ impl Coordinator {
             .groups_within(stage, &made)
             .minus(&self.ledger.reduced(stage))
             .minus(&self.unusable_in(stage))
+    }
+
+    /// A group that was set aside when it was reduced in part, and that keeps others from their waves. A stage
+    /// has only one such group at a time.
+    pub(super) fn bad_group_in_the_way(&self) -> Option<(Stage, u64)> {
+        self.ledger.shape().stages().find_map(|stage| {
+            let (group, _) = self.ledger.open(stage)?;
+            let is_bad = self.unusable_in(stage).contains(group);
+            (is_bad && !self.complete_groups(stage).is_empty()).then_some((stage, group))
+        })
     }
 
     /// The groups to reduce now: the rest of one that is begun, or else, if a wave `is_due`, those

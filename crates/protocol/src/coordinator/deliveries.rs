@@ -37,6 +37,8 @@ pub struct Deliveries {
     ended: Duration,
     set_aside: RangeSet,
     causes: Vec<String>,
+    /// Those of the groups that reducers have found bad, each with its cause. It may take many waves to find that again.
+    pub bad_groups: Vec<(u32, String)>,
     /// The tasks whose input has changed under them.
     stale_tasks: RangeSet,
 }
@@ -80,7 +82,7 @@ impl Deliveries {
 impl Coordinator {
     /// Has each of these groups delivered as soon as it is finished.
     pub fn deliver(&mut self, wanted: RangeSet, keep_going: bool) {
-        self.deliveries = Deliveries { wanted, keep_going, ..Deliveries::default() };
+        (self.deliveries.wanted, self.deliveries.keep_going) = (wanted, keep_going);
     }
 
     /// The groups whose files are complete, and whose sources this launch has found unchanged.
@@ -102,8 +104,9 @@ impl Coordinator {
     pub(super) fn is_last_delivery_held(&self) -> bool {
         self.health.host_status.doubts_the_inputs
             && !self.undelivered().is_empty()
-            && self.map.is_over(self.health.bad_tasks())
+            && self.is_map_over()
             && self.ripe_groups(true).is_none()
+            && self.bad_group_in_the_way().is_none()
     }
 
     /// Starts a delivery if one is due, and says whether the job's own output must wait.
@@ -166,7 +169,12 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn set_aside(&mut self, slot: u32, cause: String) {
+    pub(super) fn handle_bad_groups(&mut self, groups: Vec<(u32, String)>) {
+        groups.iter().for_each(|(slot, cause)| self.set_aside(*slot, cause.clone()));
+        self.deliveries.bad_groups.extend(groups);
+    }
+
+    fn set_aside(&mut self, slot: u32, cause: String) {
         self.deliveries.set_aside.add(&u64::from(slot).into());
         self.deliveries.causes.push(cause);
     }

@@ -2,9 +2,10 @@
 //!
 //! One failure is never enough to blame anything. The work is done again elsewhere, and the outcome
 //! shows whether the work or the host was at fault. [`tasks`] retries map tasks, with the help of
-//! [`orphans`], and [`failing`] finds the hosts on which they fail. [`steps`] does both for waves, saves and
+//! [`orphans`] and [`breaks`], and [`failing`] finds the hosts on which they fail. [`steps`] does both for waves, saves and
 //! commits. A host that they find at fault goes to the [`Judge`]. This module decides when to act on its verdict.
 
+mod breaks;
 mod failing;
 mod orphans;
 mod steps;
@@ -341,7 +342,12 @@ impl Health {
         self.tasks.bad()
     }
 
-    /// Those of them that have found damage in their input.
+    /// The bad tasks, and those that are [stranded](breaks).
+    pub fn tasks_that_cannot_run(&self) -> RangeSet {
+        self.tasks.bad().plus(self.tasks.stranded())
+    }
+
+    /// The bad tasks that have found damage in their input.
     pub fn damaged_tasks(&self) -> RangeSet {
         self.tasks.damaged()
     }
@@ -436,6 +442,8 @@ impl Health {
         self.orphans.handle_done(done);
         self.tasks.settle(done, self.orphans.suspects(), failing, members, now);
         scheduler.withhold(&self.tasks.failed());
+        scheduler.bad = self.tasks.bad().clone();
+        self.orders.standing.recalled = scheduler.dealt_among(self.tasks.stranded());
         // A task may have had its last try. One more could end this epoch before that is acted on.
         let retries = match self.awaits_histories {
             true => Vec::new(),

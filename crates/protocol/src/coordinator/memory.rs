@@ -21,6 +21,8 @@ pub struct Memory {
     pub(super) orphans: Orphans,
     pub(super) lost_reducers: LostReducers,
     pub(super) second_attempts: SecondAttempts,
+    /// The groups that reducers have found bad, each with its cause.
+    pub(super) bad_groups: Vec<(u32, String)>,
     /// The throttle's.
     pub(super) window: Option<f64>,
 }

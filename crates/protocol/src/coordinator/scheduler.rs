@@ -37,8 +37,10 @@ pub struct Scheduler {
     begun: RangeSet,
     /// To be dealt.
     pending: RangeSet,
-    /// Failed tasks that no node has. They wait for [`Self::take_withheld`].
+    /// Failed or stranded tasks that no node has. They wait for [`Self::take_withheld`].
     withheld: RangeSet,
+    /// Tasks that have failed for good, so that their groups cannot be completed in this launch.
+    pub bad: RangeSet,
     /// Tasks of which more than one attempt may be under way.
     contested: RangeSet,
     pub second_attempts: SecondAttempts,
@@ -64,6 +66,7 @@ impl Scheduler {
             held: RangeSet::default(),
             ages: Ages::default(),
             withheld: RangeSet::default(),
+            bad: RangeSet::default(),
             contested: RangeSet::default(),
             second_attempts,
             accepted: RangeSet::default(),
@@ -93,7 +96,12 @@ impl Scheduler {
 
     /// Tasks that some node is running or has queued.
     pub fn dealt(&self) -> RangeSet {
-        self.tasks.minus(&self.done).minus(&self.pending).minus(&self.withheld)
+        self.dealt_among(&self.tasks)
+    }
+
+    /// The same, among some of the known tasks.
+    pub fn dealt_among(&self, tasks: &RangeSet) -> RangeSet {
+        tasks.minus(&self.done).minus(&self.pending).minus(&self.withheld)
     }
 
     pub fn held(&self) -> &RangeSet {
@@ -143,8 +151,9 @@ impl Scheduler {
         self.done = saved.plus(&self.held);
     }
 
-    /// Keeps these tasks from being dealt, once no node has them.
+    /// Keeps just these tasks from being dealt, once no node has them.
     pub fn withhold(&mut self, tasks: &RangeSet) {
+        self.pending.add(&self.withheld.minus(tasks).minus(&self.done));
         self.withheld = self.withheld.plus(&self.pending.within(tasks)).within(tasks);
         self.pending.remove(tasks);
     }
@@ -175,6 +184,8 @@ impl Scheduler {
         let demand = if closed { Demand::default() } else { self.demand };
         let groups = shape.groups_fed_by(Stage::FIRST, &self.accepted.plus(&self.contested));
         self.begun.add(&shape.units_of(Stage::FIRST, &groups));
+        let postponed = self.postponed(shape);
+        self.pending.remove(&postponed);
         let now = sequences.choose(&self.pending, &self.begun, &self.done, demand.now);
         self.pending.remove(&now);
         // If tasks are long, keep the last ones out of the queues, so that they go to whichever
@@ -194,11 +205,19 @@ impl Scheduler {
         // Tasks of sequences are never in the reserve, since a node that is out of touch could not
         // get their cursors.
         let reserve = reserve.minus(sequences.tasks());
+        self.pending.add(&postponed);
 
         let decided = self.contested.within(&self.done);
         self.contested.remove(&decided);
         let pace = Pace { pause, task_time, supply, ..Pace::default() };
         Assignment { accepted: mem::take(&mut self.accepted), now, ahead, reserve, decided, pace }
+    }
+
+    /// The pending tasks of groups that have a bad one, for as long as any other group has tasks to deal.
+    fn postponed(&self, shape: &Shape) -> RangeSet {
+        let groups = shape.groups_fed_by(Stage::FIRST, &self.bad);
+        let tasks = self.pending.within(&shape.units_of(Stage::FIRST, &groups));
+        if tasks == self.pending { RangeSet::default() } else { tasks }
     }
 
     /// The `count` pending tasks that will be dealt last. A node that is out of touch can run them

@@ -32,6 +32,7 @@ pub struct Startup {
     pub(super) timings: Timings,
     pub(super) second_attempts: SecondAttempts,
     pub(super) window: Option<f64>,
+    pub(super) bad_groups: Vec<(u32, String)>,
     unsaved: Unsaved,
     requested_halt: Option<Halt>,
 }
@@ -59,6 +60,7 @@ impl Startup {
             timings: mem::take(&mut memory.timings),
             second_attempts,
             window: memory.window,
+            bad_groups: memory.bad_groups.clone(),
             unsaved: Unsaved::Unknown,
             requested_halt: None,
         }

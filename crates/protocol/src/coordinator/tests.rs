@@ -163,14 +163,7 @@ fn missing(file: &str) -> Damage {
 fn error(host: u64, work: Work) -> Failure {
     let milestone = Milestone::default();
     Failure {
-        attempt: Attempt {
-            serial: 0,
-            work,
-            input: None,
-            is_trial: false,
-            is_watched: false,
-            milestone,
-        },
+        attempt: Attempt::new(0, work, milestone),
         node: NodeId { host: HostId(host), serial: 0 },
         host_name: format!("n{host}"),
         epoch: Epoch(1),

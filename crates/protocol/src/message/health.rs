@@ -102,6 +102,8 @@ pub struct Attempt {
     pub work: Work,
     /// The input of a map task, once the job has been asked for it.
     pub input: Option<String>,
+    /// How many tasks follow it in its sequence, if it is a map task that has ended in an error.
+    pub successors: u64,
     /// Whether it is a [`Mode::Trial`].
     pub is_trial: bool,
     /// Whether it is a map task that has failed before, or was running when a node was lost.
@@ -207,6 +209,8 @@ pub struct HealthOrders {
 pub struct StandingOrders {
     /// Tasks that are not to be batched, so that a crash shows which one caused it.
     pub watched: RangeSet,
+    /// Tasks that are to be cancelled and given back, since their sequence has broken before them.
+    pub recalled: RangeSet,
     /// Ranks that are to ask for no tasks, since those of their hosts keep failing, or hang.
     pub drained: RangeSet,
     /// Ranks that are to leave the last tasks to the others, since theirs are slow.
@@ -307,11 +311,16 @@ impl fmt::Display for Attempt {
 }
 
 impl Attempt {
+    /// One of which nothing more is known.
+    pub fn new(serial: u64, work: Work, milestone: Milestone) -> Self {
+        let (input, successors, is_trial, is_watched) = Default::default();
+        Self { serial, work, input, successors, is_trial, is_watched, milestone }
+    }
+
     /// One that the leader has found to have failed, and that no node has told of. Its `number` counts
     /// down from the top, so as not to collide with the serials that nodes give out.
     pub(crate) fn unreported(number: u64, work: Work, milestone: Milestone) -> Self {
-        let serial = u64::MAX - number;
-        Self { serial, work, input: None, is_trial: false, is_watched: false, milestone }
+        Self::new(u64::MAX - number, work, milestone)
     }
 }
 

@@ -27,7 +27,7 @@ pub enum Entry {
     Listed(Vec<Listing>),
     /// A range of keys is reduced.
     Reduced(Box<SavedWave>),
-    /// Some files are damaged, and what was in them is to be made again.
+    /// Some work is to be done again, since its files are damaged or it was [abandoned](Change::Abandoned).
     Discarded(Loss),
     /// The folders of these groups are in place, and durable. Each comes with the CRC of its list of checksums.
     Delivered(Vec<(u32, u64)>),
@@ -72,8 +72,8 @@ pub struct Loss {
 }
 
 impl Entry {
-    /// The entry for a change of `epoch`, and the content of its manifest if it has one. A [`Loss`]
-    /// is returned with only its files: the caller reads manifests to fill in the rest.
+    /// The entry for a change of `epoch`, and the content of its manifest if it has one. The [`Loss`]
+    /// of damaged files is returned with only those: the caller reads manifests to fill in the rest.
     pub fn of(change: &Change, epoch: Epoch) -> (Self, Vec<u8>) {
         let encode = |write_id, runs, appended, parts| {
             let encoded = Manifest::encode(ManifestId { epoch, write_id }, runs, appended, parts);
@@ -100,6 +100,12 @@ impl Entry {
             }
             Change::Listed(listings) => (Self::Listed(listings.clone()), Vec::new()),
             Change::Delivered(groups) => (Self::Delivered(groups.clone()), Vec::new()),
+            &Change::Abandoned { stage, group } => {
+                // What a group's reducers make is one unit of the next stage.
+                let mut units = vec![RangeSet::default(); stage.next().0.into()];
+                units.push(group.into());
+                (Self::Discarded(Loss { units, ..Loss::default() }), Vec::new())
+            }
             Change::Discarded(files) => {
                 (Self::Discarded(Loss { files: files.clone(), ..Loss::default() }), Vec::new())
             }

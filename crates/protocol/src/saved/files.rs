@@ -41,6 +41,13 @@ pub enum Change {
     Reduced(Box<Reduced>),
     /// These files are damaged, and what was in them is to be made again.
     Discarded(Vec<String>),
+    /// What waves have made of a group that is reduced in part is given up, so that other groups can have theirs.
+    Abandoned {
+        /// Any but the last.
+        stage: Stage,
+        /// The group.
+        group: u64,
+    },
     /// The folders of these groups are in place, and durable. Each comes with the CRC of its list of checksums.
     Delivered(Vec<(u32, u64)>),
 }
@@ -175,7 +182,9 @@ impl Change {
         match self {
             Self::Mapped { intake, .. } => intake.clone(),
             Self::Reduced(wave) => wave.intake.clone(),
-            Self::Listed(_) | Self::Discarded(_) | Self::Delivered(_) => Intake::default(),
+            Self::Listed(_) | Self::Discarded(_) | Self::Abandoned { .. } | Self::Delivered(_) => {
+                Intake::default()
+            }
         }
     }
 
@@ -184,7 +193,9 @@ impl Change {
         let (runs, wave) = match self {
             Self::Mapped { saved_runs, .. } => (Some(saved_runs), None),
             Self::Reduced(wave) => (Some(&wave.saved_runs), Some(wave)),
-            Self::Listed(_) | Self::Discarded(_) | Self::Delivered(_) => (None, None),
+            Self::Listed(_) | Self::Discarded(_) | Self::Abandoned { .. } | Self::Delivered(_) => {
+                (None, None)
+            }
         };
         let runs = runs.into_iter().flat_map(SavedRuns::files).map(|(file, _)| file);
         runs.chain(wave.into_iter().flat_map(|wave| {

@@ -9,7 +9,7 @@ use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{OUTAGE, RETRY, ROUND};
 
-use super::{Orphans, failing::FailingHosts};
+use super::{Orphans, breaks::Breaks, failing::FailingHosts};
 use crate::message::record::BadTasks;
 use crate::{
     coordinator::scheduler::Scheduler,
@@ -53,6 +53,7 @@ pub struct FailedTasks {
     bad: RangeSet,
     /// Those of them that have found damage in their input.
     damaged: RangeSet,
+    breaks: Breaks,
     /// Those whose errors all came within one [`OUTAGE`], and when the last of them was given up.
     hasty: (RangeSet, Duration),
     /// Tasks that have been among those, and have been given new attempts.
@@ -91,6 +92,7 @@ impl FailedTasks {
             return;
         };
         if !self.bad.contains(task) {
+            self.breaks.handle_failure(task, &failure);
             let is_one_of_many = self.unsettled.range(..task).nth(TOLD_IN_FULL).is_some();
             let failure = if is_one_of_many { failure.in_brief() } else { failure };
             let new_case = || Case { first_failure: now, ..Case::default() };
@@ -134,13 +136,16 @@ impl FailedTasks {
         self.verdicts.retain(|&task, _| !done.contains(task));
         self.bad = self.bad.minus(done);
         self.watched = self.watched.minus(done);
+        self.breaks.settle(done);
 
         // If tasks used to succeed and now all fail, or one meets I/O errors, the cause may be a passing
         // outage, such as the file server's. Allow more attempts then.
-        let all_fail = self.unsettled() >= members.threads().max(8);
+        let all_fail =
+            self.unsettled().saturating_add(self.stranded().len()) >= members.threads().max(8);
         let is_outage = |case: &Case| {
             // A new leader has seen no success yet, but the hosts remember theirs.
             all_fail
+                && !case.has_found_damage()
                 && match self.last_success {
                     Some(success) => success < case.first_failure + ROUND,
                     None => case.failures.iter().any(|it| it.has_worked),
@@ -156,7 +161,7 @@ impl FailedTasks {
         };
         for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
             self.bad.add(&task.into());
-            if case.failures.iter().any(|failure| failure.origin == Origin::Damage) {
+            if case.has_found_damage() {
                 self.damaged.add(&task.into());
             } else if case.may_be_one_outage(now) && !self.reprieved.contains(task) {
                 self.hasty.0.add(&task.into());
@@ -196,7 +201,8 @@ impl FailedTasks {
     ) -> Vec<(Rank, Retry)> {
         let (hosts, mut retries, mut risky) = (members.hosts(), Vec::new(), RangeSet::default());
         for (&task, case) in &mut self.unsettled {
-            if now < case.next_attempt || !scheduler.take_withheld(task) {
+            let is_due = now >= case.next_attempt && !self.breaks.stranded().contains(task);
+            if !is_due || !scheduler.take_withheld(task) {
                 continue;
             }
             self.turn += 1;
@@ -249,16 +255,26 @@ impl FailedTasks {
     /// Whether the task is likelier to be at fault than the host.
     pub fn has_failed_elsewhere(&self, task: u64, host: HostId) -> bool {
         let elsewhere = |case: &Case| case.failures_on(host) < case.failures.len();
-        self.bad.contains(task) || self.unsettled.get(&task).is_some_and(elsewhere)
+        self.bad.contains(task)
+            || self.stranded().contains(task)
+            || self.unsettled.get(&task).is_some_and(elsewhere)
     }
 
     /// The tasks that are not to be dealt in the ordinary way.
     pub fn failed(&self) -> RangeSet {
-        self.bad.plus(&self.unsettled.keys().map(|&task| task..task.saturating_add(1)).collect())
+        let unsettled = self.unsettled.keys().map(|&task| task..task.saturating_add(1));
+        self.bad.plus(self.stranded()).plus(&unsettled.collect())
     }
 
+    /// How many have failed, and are to be tried again.
     pub fn unsettled(&self) -> u64 {
-        self.unsettled.values().filter(|case| !case.failures.is_empty()).count() as u64
+        let failed = self.unsettled.iter().filter(|(_, case)| !case.failures.is_empty());
+        failed.filter(|&(&task, _)| !self.stranded().contains(task)).count() as u64
+    }
+
+    /// See [`Breaks`].
+    pub fn stranded(&self) -> &RangeSet {
+        self.breaks.stranded()
     }
 
     pub fn bad(&self) -> &RangeSet {
@@ -293,6 +309,10 @@ impl FailedTasks {
 }
 
 impl Case {
+    fn has_found_damage(&self) -> bool {
+        self.failures.iter().any(|it| it.origin == Origin::Damage)
+    }
+
     fn hangs(&self) -> usize {
         self.failures.iter().filter(|it| it.origin == Origin::Idle).count()
     }

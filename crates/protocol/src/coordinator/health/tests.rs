@@ -171,6 +171,33 @@ fn a_task_that_has_failed_within_moments_starts_afresh_once_if_the_job_goes_on_f
 }
 
 #[test]
+fn the_rest_of_a_broken_sequence_is_recalled_until_the_task_at_the_break_succeeds() {
+    let cases = [
+        (Origin::Damage, 7..8, 8..20),
+        (Origin::Unknown, 7..8, 0..0),
+        (Origin::Unknown, 7..9, 9..20),
+    ];
+    for (origin, failed, stranded) in cases {
+        let (mut bench, stranded) = (Bench::new(), RangeSet::from(stranded));
+        let failure = |task: u64| {
+            let mut failure = bench.failure(0, Work::Map(task.into()), Cause::Error);
+            (failure.origin, failure.attempt.successors) = (origin, 19 - task);
+            failure
+        };
+        let failures = failed.clone().map(failure).collect();
+        bench.report(failures);
+        assert_eq!(bench.health.standing.recalled, stranded);
+
+        let claims = Claims { returned: stranded.clone(), ..Claims::default() };
+        bench.tick(claims, HealthReport::default());
+        assert!(bench.scheduler.pending().is_empty());
+        bench
+            .tick(Claims { finished: failed.into(), ..Claims::default() }, HealthReport::default());
+        assert_eq!(*bench.scheduler.pending(), stranded);
+    }
+}
+
+#[test]
 fn silence_counts_only_from_when_storage_answers_again() {
     let mut bench = Bench::new();
     bench.health.host_status.is_storage_stalled = true;

@@ -1,0 +1,47 @@
+//! Under `--keep-going`, a bad sample costs only itself, however large it is.
+
+use crate::{
+    delivery::{assert_as_fresh, campaign_of, run_afresh},
+    harness::{Job, machine},
+};
+
+fn failed_attempts(job: &Job) -> usize {
+    job.sh("logstep logs out.state").matches("the attempt failed").count()
+}
+
+#[test]
+fn one_verdict_covers_the_rest_of_a_lane_that_is_cut_short() {
+    let _turn = machine::take_turn(4);
+    let job = campaign_of("--patients 3 --genome-size 300k --depth 30 --task-pairs 1000000")
+        .args(["--task-size", "32KiB"]);
+    let lane = "reads/P0001/00000_R2.fq.gz";
+    job.sh(&format!("cp {lane} whole; truncate -s 400000 {lane}"));
+    for host in job.start_hosts(&[1, 1], "--threads 2 --keep-going") {
+        host.wait().assert_refused(&[lane, "truncated"]);
+    }
+    assert_eq!(job.sh("ls -A dir"), "P0002\nP0003\n");
+    // Over sixty slices follow the cut.
+    assert!((4..60).contains(&failed_attempts(&job)), "{}", failed_attempts(&job));
+
+    job.sh(&format!("cp whole {lane}"));
+    job.run("--threads 4").assert_success();
+    job.sh("logstep call --reference ref.fa --samples sheet.csv --task-size 32KiB --serial --output fresh &&
+            cmp fresh/cohort.vcf.gz out/cohort.vcf.gz");
+}
+
+#[test]
+fn a_sample_that_is_found_bad_in_the_last_of_several_waves_holds_back_nobody() {
+    let _turn = machine::take_turn(4);
+    let job = campaign_of("--patients 3 --genome-size 2M --depth 20 --task-pairs 20000");
+    job.sh("for mate in 1 2; do cp reads/P0001/00000_R$mate.fq.gz copy_R$mate.fq.gz; done
+            sed -i '2a P0001,P0001,copy,copy_R1.fq.gz,copy_R2.fq.gz' sheet.csv");
+    for _launch in 0..2 {
+        job.run("--nodes 1 --threads 1 --memory 16MiB --keep-duplicates --keep-going")
+            .assert_refused(&["have the same reads"]);
+        assert_eq!(job.sh("ls -A dir"), "P0002\nP0003\n");
+    }
+    job.sh("cp samples.csv sheet.csv");
+    run_afresh(&job);
+    job.run("--threads 4 --overwrite").assert_success();
+    assert_as_fresh(&job);
+}

@@ -9,6 +9,7 @@ mod index;
 mod inputs;
 mod launching;
 mod links;
+mod memory;
 mod output;
 mod pauses;
 mod saved;

@@ -323,3 +323,60 @@ fn a_cram_of_one_deep_region_with_which_every_idle_thread_would_help() {
     job.sh("cat serial/samples/*.cram | md5sum >expected");
     assert_fits(&job, "--nodes 1 --threads 8");
 }
+
+#[test]
+fn a_deep_spot_whose_reads_come_in_very_many_lanes() {
+    let call = "logstep call --reference ref.fa --samples sheet.csv --cram";
+    let answer =
+        "samtools view -T ../ref.fa samples/s.cram >../sam && cut -f 4 ../sam | sort -cn &&
+        cut -f 1,4,10 ../sam | sort";
+    let job = Job::new().args(call.split(' ')).answered_by(answer);
+    let rng = &mut fastrand::Rng::with_seed(1);
+    let bases: String = (0..20_000).map(|_| rng.choice(['A', 'C', 'G', 'T']).unwrap()).collect();
+    let complement = |base| b"TGCA"["ACGT".find(base).unwrap()] as char;
+    let mut expected = String::new();
+    for lane in 0..2000 {
+        let mut mates = [String::new(), String::new()];
+        for pair in 0..100 {
+            let first = rng.usize(10_000..10_200);
+            for (mate, start) in [first, first + rng.usize(250..350)].into_iter().enumerate() {
+                let read = &bases[start..start + 150];
+                expected += &format!("r{lane}:{pair}\t{}\t{read}\n", start + 1);
+                let read = if mate == 0 {
+                    read.into()
+                } else {
+                    String::from_iter(read.chars().rev().map(complement))
+                };
+                let qualities = String::from_iter((0..150).map(|_| rng.char('5'..='I')));
+                mates[mate] += &format!("@r{lane}:{pair}\n{read}\n+\n{qualities}\n");
+            }
+        }
+        (1..).zip(mates).for_each(|(mate, text)| job.write(&format!("{lane}_R{mate}.fq"), text));
+    }
+    job.write("ref.fa", format!(">chr1\n{bases}\n"));
+    job.write("sheet.csv", "patient,sample,lane,fastq_1,fastq_2\np,s,1,*_R1.fq,*_R2.fq\n");
+    job.write("expected", expected);
+    job.sh("sort -o expected expected && logstep index ref.fa");
+    assert_fits(&job, "--nodes 1 --threads 1");
+    job.sh(&format!(
+        "{call} --serial --output serial && cmp serial/samples/s.cram out/samples/s.cram"
+    ));
+}
+
+#[test]
+fn copy_numbers_spill_into_the_state_folder_and_not_into_a_hosts_own() {
+    if !machine::have_root() {
+        return;
+    }
+    let _turn = machine::take_turn(4);
+    let job =
+        Job::new().args("logstep call --reference ref.fa --samples samples.csv --cnv".split(' '));
+    job.sh(
+        "logstep simulate --output . --patients 1 --genome-size 20M --depth 4 --task-pairs 50000
+        logstep index --no-minibwa ref.fa",
+    );
+    let cramped =
+        r#"for it in /tmp /dev/shm; do mount -t tmpfs -o size=64k none $it; done; exec "$@""#;
+    let cramped = ["unshare", "--mount", "sh", "-c", cramped, "sh"];
+    job.start_under(&cramped, "--nodes 1 --threads 4 --memory 32MiB").wait().assert_success();
+}

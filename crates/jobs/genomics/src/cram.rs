@@ -19,6 +19,7 @@ mod files;
 mod header;
 mod outlet;
 mod section;
+mod shelf;
 mod tee;
 mod value;
 mod writer;

@@ -7,7 +7,6 @@ mod candidate;
 mod census;
 mod heteroplasmy;
 mod model;
-mod spool;
 mod unreliable;
 mod variant;
 
@@ -20,7 +19,6 @@ use logstep_api::Values;
 pub use self::{
     candidate::{Call, Candidate, Class, Genotypes},
     model::call_builtin,
-    spool::Spool,
     unreliable::{Bed, Reason, Verdict},
     variant::Variant,
 };
@@ -32,6 +30,7 @@ use crate::{
     allele::{Allele, Kind},
     evidence::{Evidence, Locus, NOT_PLAIN, Site},
     grid::{self, Blocks},
+    spool::Spool,
     study::Study,
 };
 

@@ -34,6 +34,7 @@ mod qc;
 pub mod sheet;
 mod sieve;
 pub mod slice;
+mod spool;
 mod study;
 mod text;
 mod vcf;

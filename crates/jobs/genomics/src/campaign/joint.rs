@@ -82,7 +82,7 @@ impl Joint<'_> {
             Caller::Bcftools => bcftools::call,
         };
         let mut genotyper =
-            Genotyper::new(self.genome, self.study, model, cx.scratch_bytes(), cx.shared_dir());
+            Genotyper::new(self.genome, self.study, model, cx.scratch_bytes(), cx.scratch_dir());
         let mut output =
             Output { joint: self, records: vcf::Writer::new(out), note: Note::default() };
         while let Some(mut values) = pairs.next_key()? {

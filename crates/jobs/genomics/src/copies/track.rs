@@ -18,8 +18,8 @@ use super::{
 };
 use crate::{
     evidence::{Depth, Evidence},
-    genotype::Spool,
     grid::{EvidenceKey, WINDOW, window_start},
+    spool::Spool,
     study::{Inheritance, Study},
 };
 
@@ -60,7 +60,7 @@ struct Bin {
 
 impl<'a> Track<'a> {
     pub fn new(genome: &'a Genome, study: &'a Study, column: u32, cx: &'a Context) -> Self {
-        let closed = Spool::new(cx.scratch_bytes() / 2, cx.shared_dir());
+        let closed = Spool::new(cx.scratch_bytes() / 2, cx.scratch_dir());
         let (curve, open) = (GcCurve::new(), Tract::default());
         Self { genome, study, column, curve, closed, tracts: 0, open }
     }

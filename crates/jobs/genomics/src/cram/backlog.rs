@@ -8,11 +8,15 @@ use anyhow::{Context, Result};
 use super::{
     batch::{Batch, Entry, Slot},
     duplicates::{self, Candidate, Rivals},
+    shelf::{Mate, Shelf},
     value::{self, DAMAGED, Records},
 };
 
 /// A batch is cut when any of these has been added since the last.
 const MOST: Load = Load { records: 20_000, bases: 3 << 20, bytes: 2 << 20 };
+
+/// If the second mates that start after all values so far take more than this, they are shelved.
+const MOST_BYTES_AHEAD: usize = 2 << 20;
 
 /// The records that are in no batch yet.
 #[derive(Default)]
@@ -71,6 +75,23 @@ impl Backlog {
         Ok(())
     }
 
+    /// Takes back some shelved mates, if any start no later than `start`.
+    #[inline(always)]
+    pub fn take_back(&mut self, shelf: &mut Shelf, start: u64) -> Result<bool> {
+        let due = shelf.first_offset().filter(|offset| self.held.origin + offset <= start);
+        let Some(offset) = due else { return Ok(false) };
+        self.rivals.offset = offset as i32;
+        shelf.take_first(|Mate { part, start, is_duplicate }| {
+            let entry = self.held.push(part, start, is_duplicate);
+            self.held.slots.push(Slot::new(offset, entry, 1));
+            self.added.records += 1;
+            self.added.bases += Records::read(part, start).context(DAMAGED)?.placements[1].length;
+            self.added.bytes += part.len();
+            Ok(())
+        })?;
+        Ok(true)
+    }
+
     #[inline(always)]
     pub fn is_full(&self) -> bool {
         let Load { records, bases, bytes } = self.added;
@@ -81,7 +102,7 @@ impl Backlog {
     ///
     /// In a pile of over 10,000 reads or so, some go before their last rivals can have come. So some
     /// duplicates are left unflagged there, and the memory is bounded.
-    pub fn cut(&mut self, is_last: bool, batch: &mut Batch) {
+    pub fn cut(&mut self, is_last: bool, batch: &mut Batch, shelf: &mut Shelf) -> Result<()> {
         // No value that is still to come starts before this offset.
         let (slots, offset) = (&mut self.held.slots, self.rivals.offset as u64);
         radsort::sort_by_key(slots, |slot| slot.offset() as u32);
@@ -96,8 +117,10 @@ impl Backlog {
 
         batch.clear(self.held.origin);
         std::mem::swap(batch, &mut self.held);
+        shelve_if_many(batch, count, offset, shelf)?;
         self.keep_rest(batch, count);
         self.added = Load::default();
+        Ok(())
     }
 
     /// Takes back all but the first `count` records of `batch`.
@@ -127,4 +150,23 @@ impl Backlog {
             entries[number].is_duplicate = self.rivals.have_beaten(bid);
         }
     }
+}
+
+/// Moves to the `shelf` the records of a batch that start after `offset`, and whose first mates are among its
+/// first `count` or in an earlier batch. Their entries have been judged.
+fn shelve_if_many(batch: &mut Batch, count: usize, offset: u64, shelf: &mut Shelf) -> Result<()> {
+    let bytes = |slots: &[Slot]| slots.iter().map(|it| batch.part(it.entry()).len()).sum::<usize>();
+    let rest = &batch.slots[count..];
+    let (behind, ahead) = rest.split_at(rest.partition_point(|slot| slot.offset() <= offset));
+    if bytes(ahead) <= MOST_BYTES_AHEAD {
+        return Ok(());
+    }
+    let first_whole = behind.iter().filter(|it| it.which() == 0).map(|it| it.entry()).min();
+    let (mut alone, whole): (Vec<Slot>, Vec<Slot>) =
+        ahead.iter().partition(|slot| first_whole.is_none_or(|first| slot.entry() < first));
+    alone.sort_unstable();
+    shelf.put(batch, &alone)?;
+    batch.slots.truncate(count + behind.len());
+    batch.slots.extend(whole);
+    Ok(())
 }

@@ -13,6 +13,7 @@ use super::{
     backlog::Backlog,
     batch::Batch,
     section::Section,
+    shelf::Shelf,
     value::{self, DAMAGED},
     writer::Writer,
 };
@@ -31,14 +32,21 @@ const TURN_BYTES: usize = 8 << 10;
 
 /// Gives the caller its values of a bin, and meanwhile appends the bin's records to the file.
 pub struct Tee<'t, 's, 'p, 'a> {
-    cram: &'t Cram<'t>,
-    crew: &'t Crew,
     values: &'t mut Values<'p, 'a>,
     regions: Regions,
     /// Nothing in a bin of reads that have no position.
     region: Option<u32>,
-    section: &'t mut Section<'s>,
     space: &'t mut Workspace,
+    cutter: Cutter<'t, 's>,
+}
+
+/// Cuts batches from the backlog, and appends them to the file.
+struct Cutter<'t, 's> {
+    cram: &'t Cram<'t>,
+    crew: &'t Crew,
+    is_placed: bool,
+    section: &'t mut Section<'s>,
+    shelf: Shelf<'t>,
     /// The batches that idle threads will encode. Their memory goes when their places do.
     waiting: Vec<((Batch, Writer), Place<'t>)>,
 }
@@ -64,13 +72,17 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
     ) -> Self {
         let regions = cram.options.caller.regions();
         space.backlog.begin(region.map_or(0, |region| regions.span(region).start));
-        Self { cram, crew, values, regions, region, section, space, waiting: Vec::new() }
+        let shelf = Shelf::new(cram.cx.scratch_bytes() / 4, cram.cx.scratch_dir());
+        let (is_placed, waiting) = (region.is_some(), Vec::new());
+        let cutter = Cutter { cram, crew, is_placed, section, shelf, waiting };
+        Self { values, regions, region, space, cutter }
     }
 
     /// Encodes the last reads.
     pub fn finish(mut self) -> Result<()> {
         while self.next_read()?.is_some() {}
-        self.cut(true)
+        self.cutter.take_back_mates(self.space, u64::MAX)?;
+        self.cutter.cut(self.space, true)
     }
 
     /// Gives the backlog its parts of the next values, and keeps the caller's.
@@ -79,7 +91,7 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
         while self.space.for_caller.len() < TURN_BYTES
             && let Some(pair) = self.values.next_pair()?
         {
-            let Workspace { backlog, for_caller, untaken, .. } = self.space;
+            let Workspace { for_caller, untaken, .. } = self.space;
             let (part, read) = value::parts(pair.value).context(DAMAGED)?;
             if !read.is_empty() {
                 untaken.push_back((pair.order, for_caller.len()..for_caller.len() + read.len()));
@@ -87,29 +99,43 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
             }
             if !part.is_empty() {
                 let start = self.region.map_or(0, |it| self.regions.start(it, pair.order));
-                backlog.add(part, start, !self.cram.options.keep_duplicates)?;
-                if backlog.is_full() {
-                    self.cut(false)?;
+                self.cutter.take_back_mates(self.space, start)?;
+                self.space.backlog.add(part, start, !self.cutter.cram.options.keep_duplicates)?;
+                if self.space.backlog.is_full() {
+                    self.cutter.cut(self.space, false)?;
                 }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Cutter<'_, '_> {
+    /// Gives the backlog all shelved mates that start no later than `start`.
+    #[inline(always)]
+    fn take_back_mates(&mut self, space: &mut Workspace, start: u64) -> Result<()> {
+        while space.backlog.take_back(&mut self.shelf, start)? {
+            if space.backlog.is_full() {
+                self.cut(space, false)?;
             }
         }
         Ok(())
     }
 
     /// Cuts a batch. If a thread is idle, it waits for that. Otherwise it is encoded, with all that wait.
-    fn cut(&mut self, is_last: bool) -> Result<()> {
-        let (Cram { header, options, cx, .. }, is_placed) = (self.cram, self.region.is_some());
+    fn cut(&mut self, space: &mut Workspace, is_last: bool) -> Result<()> {
+        let (Cram { header, options, cx, .. }, is_placed) = (self.cram, self.is_placed);
         let new = || (Batch::default(), Writer::new(options.cram_version));
         let affordable = cx.threads() * cx.scratch_bytes().min(BYTES_A_BATCH) / BYTES_A_BATCH;
         if !is_last && let Some(place) = self.crew.recruit(affordable) {
             let mut work = new();
-            self.space.backlog.cut(false, &mut work.0);
+            space.backlog.cut(false, &mut work.0, &mut self.shelf)?;
             self.waiting.push((work, place));
             return Ok(());
         }
 
-        let own = self.space.own.get_or_insert_with(new);
-        self.space.backlog.cut(is_last, &mut own.0);
+        let own = space.own.get_or_insert_with(new);
+        space.backlog.cut(is_last, &mut own.0, &mut self.shelf)?;
         let encode =
             |(batch, writer): &mut (Batch, Writer)| writer.encode(batch, is_placed, header);
         thread::scope(|scope| {

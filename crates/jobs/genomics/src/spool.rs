@@ -1,13 +1,17 @@
 //! A list of values that is read many times, and moves to a file if it outgrows its memory.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{BufReader, Read, Seek, SeekFrom, Write},
     ops::Range,
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Each value is followed by a checksum of it and its number, which is checked if it comes from the file.
+const CHECKSUM_BYTES: usize = 8;
 
 /// The older values are in the file, if there is one.
 pub struct Spool<'a> {
@@ -32,6 +36,7 @@ impl<'a> Spool<'a> {
             self.spill().with_context(|| format!("cannot spill to {}", self.folder.display()))?;
         }
         self.memory.extend_from_slice(value);
+        self.memory.extend(checksum(self.borders.len() - 1, value));
         self.borders.push(self.borders[self.values_in_file] + self.memory.len());
         Ok(())
     }
@@ -48,15 +53,18 @@ impl<'a> Spool<'a> {
             let (mut reader, mut value) = (BufReader::with_capacity(64 << 10, file), Vec::new());
             for number in numbers.start..first_in_memory {
                 value.resize(self.borders[number + 1] - self.borders[number], 0);
-                reader.read_exact(&mut value).with_context(|| {
-                    format!("cannot read back a spill in {}", self.folder.display())
-                })?;
-                take(number, &value)?;
+                let unreadable =
+                    || format!("cannot read back a spill in {}", self.folder.display());
+                reader.read_exact(&mut value).with_context(unreadable)?;
+                let (value, stored) = value.split_at(value.len() - CHECKSUM_BYTES);
+                ensure!(stored == checksum(number, value), "{}: it is damaged", unreadable());
+                take(number, value)?;
             }
         }
         let place = |number: usize| self.borders[number] - self.borders[self.values_in_file];
-        (first_in_memory..numbers.end)
-            .try_for_each(|number| take(number, &self.memory[place(number)..place(number + 1)]))
+        (first_in_memory..numbers.end).try_for_each(|number| {
+            take(number, &self.memory[place(number)..place(number + 1) - CHECKSUM_BYTES])
+        })
     }
 
     pub fn clear(&mut self) {
@@ -68,7 +76,10 @@ impl<'a> Spool<'a> {
     fn spill(&mut self) -> Result<()> {
         let file = match self.file.take() {
             Some(file) => file,
-            None => tempfile::tempfile_in(self.folder)?,
+            None => {
+                let _ = fs::create_dir(self.folder);
+                tempfile::tempfile_in(self.folder)?
+            }
         };
         let file = self.file.insert(file);
         file.seek(SeekFrom::End(0))?;
@@ -79,9 +90,24 @@ impl<'a> Spool<'a> {
     }
 }
 
+fn checksum(number: usize, value: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    xxh3_64_with_seed(value, number as u64).to_le_bytes()
+}
+
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use super::*;
+
+    #[test]
+    fn a_damaged_spill_is_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut spool = Spool::new(10, folder.path());
+        (0..3).for_each(|_| spool.push(b"a value of some length").unwrap());
+        spool.file.as_ref().unwrap().write_all_at(b"A", 0).unwrap();
+        assert!(spool.for_each(0..3, |_, _| Ok(())).unwrap_err().to_string().contains("damaged"));
+    }
 
     #[test]
     fn values_beyond_the_limit_come_back_in_order_every_time() {

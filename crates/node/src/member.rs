@@ -283,15 +283,17 @@ impl Member<'_> {
         if !claims.finished.is_empty() {
             node_state.uplink.measure_memory();
         }
+        // The answers come first. The last may lead to the seal, after which no usage is recorded.
+        let (save, step) = (self.save.take(), self.steps.take().map(Answers::one));
         let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         add_counters(&mut usage.counters, mem::take(&mut self.counters));
         let mut report = Report {
             claims,
             seen: self.seen,
             silent: RangeSet::default(),
-            save: self.save.take(),
+            save,
             saving: self.save.under_way.into(),
-            step: self.steps.take().map(Answers::one),
+            step,
             listed: self.lister.take_results(),
             fullest,
 

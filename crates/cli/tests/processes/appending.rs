@@ -34,7 +34,8 @@ fn each_byte_is_written_once_and_read_once() {
     job.finish(job.start_hosts(&[3, 2, 3], "--threads 2 --memory 1GiB"));
     let output = job.reported("output_bytes");
     for traffic in ["storage_written_bytes", "storage_read_bytes"] {
-        assert!((1.0..1.05).contains(&(job.reported(traffic) / output)), "{traffic}");
+        let (times, epochs) = (job.reported(traffic) / output, job.reported("epochs"));
+        assert!((1.0..1.05).contains(&times), "{traffic}: {times} times, in {epochs} epochs");
     }
 }
 

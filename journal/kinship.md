@@ -19,3 +19,20 @@ That allows for the number of SNPs, but not for linkage: over a few hundred kilo
 X is left out, since a man's would count as homozygous.
 
 A parent and a sibling have the same kinship. Telling them apart takes the count of opposite homozygotes, which no linear sketch keeps, so `--ped` accepts either.
+
+## Only where both have reads
+
+The sketch above was that of 0.2.0. It took a site without reads for `0/0`, so [exomes came out unrelated](bugs/call-exome-kinship.md). The errors in this table are reckoned, not measured.
+
+| Option | Verdict |
+| --- | --- |
+| Count only targeted sites | Does nothing without `--targets`, or for two kits |
+| Sketch the coverage too, and take off each sample's share of unshared sites | Assumes that SNPs are as dense in exons as beside them. An error of about 0.06 where a tenth is unshared |
+| Sketch the product of one sample's SNPs and the other's coverage | An error of about 0.15 where half is unshared |
+| **KING's exact sums, over a sample of windows** | Chosen |
+
+All samples order the windows alike, and each keeps its first, with their SNPs and a bit for every 32 bases that have 8 reads. That is about 12,000 SNPs of a genome, or 3,000 of an exome.
+A genome and an exome share only a few hundred of those, unless `--targets` is given. A pair with too few gets no verdict.
+
+It costs much more than the sketch: up to 300 KB a sample, which goes to one key for each 256 samples, and a merge of two such lists for each pair. We reckon that at about a CPU minute for 1,000 samples.
+At 100,000 it is 60 to 120 MB for each sample in the last shuffle, and some hundred core-hours.

@@ -21,6 +21,12 @@ process LOGSTEP_INDEX {
     """
     mkdir index
     cp -L "${fasta}" index/reference
+    # Nextflow stages a link to the FASTA file alone. Its list of ALT contigs lies beside some target of that.
+    source="${fasta}"
+    until [ -e "\$source.alt" ] || [ -L "\$source.alt" ] || [ ! -L "\$source" ]; do
+        source=\$(cd "\$(dirname "\$source")" && realpath -s "\$(readlink "\$source")")
+    done
+    if [ -e "\$source.alt" ] || [ -L "\$source.alt" ]; then cp -L "\$source.alt" index/reference.alt; fi
     RAYON_NUM_THREADS=${cpus} logstep index index/reference
     """
 }

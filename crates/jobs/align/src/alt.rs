@@ -43,7 +43,9 @@ impl AltContigs {
             found => found.and_then(|_| fs::read(&path)),
         };
         let text = text.with_context(|| format!("cannot read {}", path.display()))?;
-        let lines = text.split(|&byte| byte == b'\n').filter(|line| !line.starts_with(b"@"));
+        let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text);
+        let lines =
+            text.split(|byte| b"\r\n".contains(byte)).filter(|line| !line.starts_with(b"@"));
         let names: HashSet<_> =
             lines.filter_map(|line| line.split(u8::is_ascii_whitespace).next()).collect();
         let listed = genome.contigs().filter(|contig| names.contains(contig.name));
@@ -61,7 +63,8 @@ impl AltContigs {
         self.masked.extend(spans);
     }
 
-    pub(crate) fn is_masked(&self, position: u64) -> bool {
+    /// Whether `position` is read as `N`, whatever the reference has.
+    pub fn is_masked(&self, position: u64) -> bool {
         self.masked.iter().any(|span| span.contains(&position))
     }
 

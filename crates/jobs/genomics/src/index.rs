@@ -3,6 +3,7 @@
 //! A manifest, written last, vouches for the aligner's files and says what they were made from.
 //! It has their checksums, which the engine checks as it loads them.
 
+mod alt;
 mod dictionary;
 mod fasta;
 mod roles;
@@ -11,7 +12,6 @@ use std::{
     collections::BTreeMap,
     fs::{self, File, Permissions},
     io::{self, BufRead, BufReader, Write},
-    ops::Range,
     os::unix::fs::PermissionsExt,
     panic,
     path::{Path, PathBuf},
@@ -20,12 +20,13 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::{AltContigs, Genome, Index, IndexKind, builder, with_suffix};
-use logstep_api::{Checksum, FileStamp, print_line};
+use logstep_api::{Checksum, FileStamp};
 use logstep_io::fs::{access, if_present, set_access, unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 pub(crate) use self::{
+    alt::{Unlisted, read_alt_contigs},
     dictionary::Dictionary,
     roles::{Role, Roles},
 };
@@ -52,8 +53,8 @@ pub struct Manifest {
     pub contigs: usize,
     /// The number of bases.
     pub bases: u64,
-    /// What the contigs' titles say. The first indexes of this format lack it.
-    #[serde(default)]
+    /// What the contigs' titles say. Releases up to 0.2.0 knew fewer titles, and kept them under `roles`.
+    #[serde(default, rename = "roles_by_title")]
     roles: Option<Roles>,
 }
 
@@ -177,33 +178,6 @@ pub(crate) fn pack_letters(path: &Path) -> Result<(Genome, Dictionary)> {
     Ok((Genome::open(&prefix)?, dictionary))
 }
 
-/// Reads `REF.fa.alt`. Also gives the contigs that stand in for it if it is missing: those that are
-/// named or titled as ALT contigs. If it is there, any of them that it lacks get a warning.
-pub(crate) fn read_alt_contigs(
-    reference: &Path,
-    genome: &Genome,
-    roles: &Roles,
-) -> Result<(AltContigs, Vec<Range<u64>>)> {
-    let (listed, list) = (AltContigs::read(reference, genome)?, AltContigs::path(reference));
-    let mut overlooked = roles.spans(genome, Role::Alt);
-    overlooked.retain(|span| !listed.contains(span.start));
-    if !list.try_exists().with_context(|| format!("cannot read {}", list.display()))? {
-        return Ok((listed, overlooked));
-    }
-    if let Some(first) = overlooked.first() {
-        print_line(&format!(
-            "logstep: warning: {} has ALT contigs that {} does not list ({} in all, such as {}). \
-             Variants are missed wherever they resemble the primary assembly. Add their names to \
-             it, one a line.",
-            reference.display(),
-            list.display(),
-            overlooked.len(),
-            genome.contig_at(first.start).name.escape_ascii(),
-        ));
-    }
-    Ok((listed, Vec::new()))
-}
-
 /// The files that the nodes will probably need. It is a guess, for the budget of memory alone.
 pub fn likely_files(reference: &Path) -> Vec<PathBuf> {
     let manifest = fs::read(with_suffix(reference, MANIFEST)).unwrap_or_default();
@@ -221,15 +195,9 @@ pub(crate) fn remedy(reference: &Path) -> String {
 }
 
 impl Manifest {
-    /// What the titles in `reference` say. If it has not kept them, and they matter, they are read.
+    /// What the titles in `reference` say. If it has not kept them, they are read.
     pub(crate) fn roles(&self, reference: &Path) -> Result<Roles> {
-        let has_accessions =
-            || anyhow::Ok(roles::is_accession(Genome::open(reference)?.contig(0).name));
-        Ok(match &self.roles {
-            Some(roles) => roles.clone(),
-            None if has_accessions()? => fasta::load(reference)?.1,
-            None => Roles::default(),
-        })
+        self.roles.clone().map_or_else(|| fasta::roles(reference), Ok)
     }
 
     /// What each file of the index beside `reference` must hold.

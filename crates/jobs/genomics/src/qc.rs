@@ -97,6 +97,11 @@ impl Summary {
             Report::new(&study.samples, &metrics, &warnings, self.hot_spots.table(genome));
         report.kinship = self.kinships.tsv(&study.samples);
         report.warnings.extend(study.samples.iter().zip(&profiles).filter_map(warnings::of_twins));
+        report.warnings.extend(warnings::of_unchecked_parents(
+            &study.samples,
+            &profiles,
+            &self.kinships,
+        ));
         report
     }
 }

@@ -21,7 +21,7 @@ pub use self::{
 use crate::{
     Options,
     archive::Extent,
-    index::Roles,
+    index::{Roles, Unlisted},
     sheet::{Paths, Sex, Sheet},
 };
 
@@ -100,8 +100,8 @@ impl Study {
         let targets =
             options.targets.as_deref().map(read_targets).transpose().context("--targets")?;
         let par = options.par.as_deref().map(bed::read).transpose().context("--par")?;
-        let (karyotype, doubt) = Karyotype::new(genome, roles, par.as_deref(), &sheet.sexes);
-        warnings.extend(doubt);
+        let (karyotype, doubts) = Karyotype::new(genome, roles, par.as_deref(), &sheet.sexes)?;
+        warnings.extend(doubts);
 
         let mut people = BTreeMap::new();
         let sample = |(index, paths): (usize, Paths)| Sample {
@@ -117,8 +117,8 @@ impl Study {
         };
         let mut samples: Vec<_> = sheet.paths()?.into_iter().enumerate().map(sample).collect();
         if let Some(path) = &options.ped {
-            pedigree::read(path, &mut samples)
-                .with_context(|| format!("--ped {}", path.display()))?;
+            let doubts = pedigree::read(path, &mut samples);
+            warnings.extend(doubts.with_context(|| format!("--ped {}", path.display()))?);
         }
         let extent = targets.as_ref().map(|it| Extent::of(it, karyotype.mitochondrion()));
         let mut study = Self { samples, karyotype, targets, extent, ..Self::default() };
@@ -152,17 +152,22 @@ impl Study {
         Ok(settings)
     }
 
-    /// Keeps reads off Y's pseudo-autosomal regions, and off the ALT contigs that are `unlisted` for
-    /// want of a list. Gives what tasks then depend on.
+    /// Keeps reads off Y's pseudo-autosomal regions, and off the ALT contigs that are `unlisted`.
+    /// Gives what tasks then depend on.
     ///
     /// These mostly follow from the reference, which the provenance names already.
-    pub fn shun_second_copies(&mut self, unlisted: Vec<Range<u64>>) -> Result<Option<Input>> {
+    pub fn shun_second_copies(&mut self, unlisted: Unlisted) -> Result<Option<Input>> {
         let on_y = &self.karyotype.par_on_y;
         if self.karyotype.owes_par_on_y && !par::is_empty(on_y) {
             self.provenance.insert("Y's copy of --par".into(), describe(on_y)?);
         }
-        let copies: Intervals = on_y.iter().chain(unlisted.clone()).collect();
-        self.alt_contigs.add(unlisted);
+        if !unlisted.is_implied {
+            let spans = Intervals::from_iter(unlisted.spans.clone());
+            self.provenance
+                .insert("the set of ALT contigs known by name".into(), describe(&spans)?);
+        }
+        let copies: Intervals = on_y.iter().chain(unlisted.spans.clone()).collect();
+        self.alt_contigs.add(unlisted.spans);
         self.alt_contigs.mask(on_y.iter());
         let input =
             Input::of_all_tasks("the set of unlisted ALT contigs and Y's PARs", describe(&copies)?);

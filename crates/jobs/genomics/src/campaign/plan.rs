@@ -87,7 +87,8 @@ pub fn without_sources(
     let manifest = index::check(reference)?;
     let named = [reference, sheet].map(Path::to_owned);
     let sheet = Sheet::read(sheet)?;
-    let (genome, roles) = (Genome::open(reference)?, manifest.roles(reference)?);
+    let (genome, mut roles) = (Genome::open(reference)?, manifest.roles(reference)?);
+    let (listed, unlisted) = index::read_alt_contigs(reference, &genome, &mut roles)?;
     let (mut study, warnings) = Study::new(&sheet, &genome, &roles, options)?;
     warnings.iter().for_each(|warning| warn(warning));
 
@@ -98,7 +99,6 @@ pub fn without_sources(
         cram::describe_files(&sheet, options.cram_version, &mut study)?;
     }
 
-    let (listed, unlisted) = index::read_alt_contigs(reference, &genome, &roles)?;
     (study.index_kind, study.alt_contigs) = (manifest.kind(), listed);
     let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
     study.provenance = provenance(&inputs, &study, options)?;

@@ -18,6 +18,21 @@ pub fn load(path: &Path) -> Result<(GenomeWriter, Roles)> {
     read(file).with_context(|| format!("{} is not a usable FASTA file", path.display()))
 }
 
+/// What the titles say of a file that has been found sound.
+pub fn roles(path: &Path) -> Result<Roles> {
+    let read = || {
+        let (mut file, mut roles, mut number) = (open(path)?, Roles::default(), 0);
+        while file.skip_until(b'>')? > 0 {
+            let mut title = Vec::new();
+            file.by_ref().take(PIECE_BYTES).read_until(b'\n', &mut title)?;
+            roles.note(number, title.trim_ascii_end());
+            number += 1;
+        }
+        anyhow::Ok(roles)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// Positions in BCF, BAM and CRAM are signed numbers of 32 bits.
 const LONGEST_CONTIG: u64 = i32::MAX as u64;
 

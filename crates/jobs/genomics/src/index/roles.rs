@@ -1,11 +1,12 @@
 //! Which contigs of a reference are X, Y, the mitochondrion and ALT contigs.
 //!
-//! Most references say so in their contigs' names. NCBI's have accessions for names, and say so in
+//! Most references say so in their contigs' names. NCBI's and GENCODE's have accessions for names, and say so in
 //! the rest of each FASTA title.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use logstep_align::{Contig, Genome};
+use anyhow::{Result, bail};
+use logstep_align::{AltContigs, Contig, Genome};
 use serde::{Deserialize, Serialize};
 
 /// What sets a contig apart from an autosome.
@@ -19,6 +20,9 @@ pub enum Role {
     Mitochondrion,
     /// Another version of a stretch of a chromosome.
     Alt,
+    /// The same, by the Genome Reference Consortium's own name or by Ensembl's title. Release 0.2.0 did not
+    /// know these, so its evidence was made without regard to them.
+    GrcAlt,
 }
 
 /// The roles that a reference's titles give, by the contigs' numbers.
@@ -31,11 +35,34 @@ impl Roles {
         self.0.extend(Role::of_title(title).map(|role| (number, role)));
     }
 
-    /// The positions of each contig that has this role. Names count before titles.
+    /// Takes the `listed` contigs for ALT contigs, whatever their names say.
+    pub(crate) fn defer_to(&mut self, listed: &AltContigs, genome: &Genome) {
+        let numbers = listed.spans().iter().map(|span| genome.contig_at(span.start).number);
+        self.0.extend(numbers.map(|number| (number, Role::Alt)));
+    }
+
+    /// The positions of each contig that has this role.
     pub(crate) fn spans(&self, genome: &Genome, role: Role) -> Vec<Range<u64>> {
-        let by_name = genome.contigs().filter(|contig| Role::of_name(contig.name) == Some(role));
-        let by_title = genome.contigs().filter(|it| self.0.get(&it.number) == Some(&role));
-        by_name.chain(by_title).map(|Contig { span, .. }| span).collect()
+        let role_of = |contig: &Contig| match self.0.get(&contig.number).copied() {
+            Some(Role::Alt) => Some(Role::Alt),
+            by_title => Role::of_name(contig.name).or(by_title),
+        };
+        genome.contigs().filter(|it| role_of(it) == Some(role)).map(|it| it.span).collect()
+    }
+
+    /// The positions of X, Y or the mitochondrion, or none. Reads would be divided between two of a kind.
+    pub(crate) fn chromosome(&self, genome: &Genome, role: Role) -> Result<Range<u64>> {
+        let spans = self.spans(genome, role);
+        if let [first, second, ..] = &spans[..] {
+            let [first, second] =
+                [first, second].map(|it| genome.contig_at(it.start).name.escape_ascii());
+            bail!(
+                "the reference's contigs {first} and {second} are the same chromosome ({role:?}). Take one \
+                 out, or write its name into the list of ALT contigs, which is named as the reference \
+                 with .alt added"
+            );
+        }
+        Ok(spans.into_iter().next().unwrap_or_default())
     }
 }
 
@@ -48,6 +75,9 @@ impl Role {
             || ["hla-", "chr_hschr", "chr_hg"].iter().any(|prefix| name.starts_with(prefix))
         {
             return Some(Self::Alt);
+        }
+        if is_grc_alt(&name) {
+            return Some(Self::GrcAlt);
         }
         let without_version = |part| str::split(part, '.').next();
         let accessions = || name.split('|').filter_map(without_version);
@@ -63,8 +93,17 @@ impl Role {
     fn of_title(title: &[u8]) -> Option<Self> {
         let title = String::from_utf8_lossy(title).to_ascii_lowercase();
         let (name, description) = title.split_once([' ', '\t'])?;
+        let last_word = description.split_whitespace().next_back()?;
+        if description.starts_with("dna")
+            && ["hap", "patch_fix", "patch_novel"].contains(&last_word)
+        {
+            return Some(Self::GrcAlt);
+        }
         if !is_accession(name.as_bytes()) {
             return None;
+        }
+        if description.trim() == last_word && is_grc_alt(last_word) {
+            return Some(Self::GrcAlt);
         }
         let alt_words = ["alternate locus", "patch of type", "fix patch", "novel patch"];
         if alt_words.iter().any(|words| description.contains(words)) {
@@ -79,6 +118,15 @@ impl Role {
             }
         })
     }
+}
+
+/// Whether a name in lower case is like `HSCHR6_MHC_COX_CTG1`, `HG151_NOVEL_TEST` or `MG51_PATCH`. Scaffolds
+/// of the primary assembly are like `HSCHR1_CTG1_UNLOCALIZED` or `HSCHRUN_RANDOM_CTG1`.
+fn is_grc_alt(name: &str) -> bool {
+    let has = |words: [&str; 2]| words.iter().any(|word| name.contains(word));
+    let starts = |words: [&str; 2]| words.iter().any(|word| name.starts_with(word));
+    starts(["hschr", "mmchr"]) && !has(["unlocali", "random"]) && !starts(["hschrun", "mmchrun"])
+        || starts(["hg", "mg"]) && has(["_patch", "_novel"])
 }
 
 /// Whether a name is like `NC_000023.11`, `CM000685.2` or `gi|568815575|ref|NC_000023.11|`.
@@ -112,7 +160,8 @@ mod tests {
             (Some(Alt), &["chr6_GL000250v2_alt", "chr6_cox_hap2", "HLA-A*01:01"]),
             (Some(Alt), &["CHR_HSCHR6_MHC_COX", "chrX_KI270880v1_alt"]),
             (None, &["chr6", "chrY_KI270740v1_random", "chrUn_JTFH01000001v1_decoy", "hs37d5"]),
-            (None, &["NC_000022.11", "X.1"]),
+            (None, &["NC_000022.11", "X.1", "HSCHRUN_RANDOM_CTG1", "HG002_chr1"]),
+            (Some(GrcAlt), &["HSCHR6_MHC_COX_CTG1", "HG142_HG150_NOVEL_TEST", "HG998_2_PATCH_1"]),
         ];
         for (role, names) in cases {
             names
@@ -131,6 +180,11 @@ mod tests {
             (Some(Alt), "NW_009646201.1 Homo sapiens chromosome 9 genomic patch of type FIX, GRC"),
             (None, "NT_187395.1 Homo sapiens chromosome Y unlocalized genomic scaffold, GRCh38"),
             (None, "NC_060925.1 Homo sapiens chromosome 1, alternate assembly T2T-CHM13v2.0"),
+            (Some(GrcAlt), "GL000251.2 HSCHR6_MHC_COX_CTG1"),
+            (Some(GrcAlt), "KN196472.1 HG986_PATCH"),
+            (Some(GrcAlt), "ALT_CTG1_1_1 dna:scaffold scaffold:GRCz11:ALT_CTG1_1_1:1:9:1 HAP"),
+            (None, "KI270706.1 HSCHR1_CTG1_UNLOCALIZED"),
+            (None, "KI270728.1 dna:scaffold scaffold:GRCh38:KI270728.1:1:1872759:1 REF"),
             (None, "scaffold7 may belong to chromosome X"),
         ];
         for (role, title) in cases {

@@ -9,11 +9,11 @@ use anyhow::{Context, Result};
 use logstep_api::{Emit, Values};
 use serde::{Deserialize, Serialize};
 
-use super::fingerprint::{BUCKETS, Fingerprint};
+use super::fingerprint::{Comparison, Fingerprint};
 use crate::{grid::EvidenceKey, study::Sample};
 
 /// The samples of a group.
-const GROUP: u32 = 512;
+const GROUP: u32 = 256;
 
 /// Halfway between the kinship of one person and that of a parent and child.
 pub const SAME_PERSON: f64 = 0.375;
@@ -33,7 +33,7 @@ pub struct Pair {
     pub samples: [usize; 2],
     /// 0.5 for one person, 0.25 for a parent and child, and about 0 for strangers.
     pub kinship: f64,
-    /// The heterozygous SNPs of the one that has fewer.
+    /// The heterozygous SNPs of the one that has fewer, where both are covered.
     pub heterozygous: u64,
     is_declared: bool,
 }
@@ -50,11 +50,10 @@ pub fn share(
     genome_size: u64,
     out: &mut dyn Emit,
 ) -> Result<()> {
-    // The more pairs there are, the longer the stretch that two strangers share by chance.
-    if samples < 2 || fingerprint.heterozygous < 20 + 5 * u64::from(pairs_among(samples).ilog2()) {
+    fingerprint.compact();
+    if samples < 2 || fingerprint.heterozygous() < least_heterozygous(samples) {
         return Ok(());
     }
-    fingerprint.compact();
     let (bytes, groups) = (postcard::to_stdvec(&fingerprint)?, (samples as u32).div_ceil(GROUP));
     for other in 0..groups {
         let [first, second] = [other.min(column / GROUP), other.max(column / GROUP)];
@@ -62,6 +61,12 @@ pub fn share(
         out.emit_ordered(&key.encode(), column.into(), &bytes)?;
     }
     Ok(())
+}
+
+/// The sites that a verdict needs. The more pairs there are, the longer the stretch that two strangers
+/// share by chance.
+fn least_heterozygous(samples: usize) -> u64 {
+    20 + 5 * u64::from(pairs_among(samples).ilog2())
 }
 
 fn pairs_among(samples: usize) -> usize {
@@ -73,21 +78,23 @@ impl Kinships {
     pub fn of_tile(tile: u32, values: &mut Values, samples: &[Sample]) -> Result<Self> {
         let groups = (samples.len() as u32).div_ceil(GROUP);
         let (first, second) = (tile / groups, tile % groups);
-        let (mut held, mut all) = (Group::new(samples.len().min(GROUP as usize)), Self::default());
+        let (mut held, mut all) = (Vec::<(usize, Fingerprint)>::new(), Self::default());
         let by_chance = deviations_by_chance(samples.len());
         while let Some(value) = values.next_pair()? {
             let (column, fingerprint) = (value.order as usize, postcard::from_bytes(value.value)?);
             let sample = samples.get(column).context("a fingerprint has no sample")?;
             if column as u32 / GROUP == second {
-                let pairs = held.compare(column, &fingerprint).filter_map(|pair| {
-                    let is_declared = sample.is_declared_kin_of(pair.samples[0], samples);
-                    (is_declared || pair.is_related(by_chance))
-                        .then_some(Pair { is_declared, ..pair })
+                let pairs = held.iter().filter_map(|(earlier, theirs)| {
+                    let is_declared = sample.is_declared_kin_of(*earlier, samples);
+                    let pair =
+                        Pair::new([*earlier, column], theirs.compare(&fingerprint), is_declared);
+                    let is_known = pair.heterozygous >= least_heterozygous(samples.len());
+                    (is_known && (is_declared || pair.is_related(by_chance))).then_some(pair)
                 });
                 all.0.extend(Self(pairs.collect()).closest().0);
             }
             if column as u32 / GROUP == first {
-                held.add(column, &fingerprint);
+                held.push((column, fingerprint));
             }
         }
         Ok(all)
@@ -133,70 +140,19 @@ fn deviations_by_chance(samples: usize) -> f64 {
 }
 
 impl Pair {
-    /// That of the kinship: the sketch's own, and that of having only so many SNPs.
+    fn new(samples: [usize; 2], sums: Comparison, is_declared: bool) -> Self {
+        let Comparison { distance, heterozygous: [first, second] } = sums;
+        let kinship = 0.5 - distance as f64 / (2 * (first + second)) as f64;
+        Self { samples, kinship, heterozygous: first.min(second), is_declared }
+    }
+
+    /// That of the kinship, from having only so many SNPs.
     pub fn standard_error(&self) -> f64 {
-        (0.5 / BUCKETS as f64 + 0.5 / self.heterozygous as f64).sqrt()
+        (0.5 / self.heterozygous as f64).sqrt()
     }
 
     fn is_related(&self, deviations: f64) -> bool {
         self.kinship >= SECOND_DEGREE
             && self.kinship >= SAME_PERSON.min(deviations * self.standard_error())
-    }
-}
-
-/// The fingerprints of a group, laid out so that another is compared with all of them at once.
-struct Group {
-    /// For each bucket, every member's sum.
-    sums: Vec<i16>,
-    capacity: usize,
-    members: Vec<Member>,
-}
-
-struct Member {
-    column: usize,
-    heterozygous: u64,
-    /// The sum of its buckets' squares.
-    squares: i64,
-}
-
-impl Member {
-    fn new(column: usize, &Fingerprint { ref terms, heterozygous }: &Fingerprint) -> Self {
-        let squares = terms.iter().map(|&(_, sum)| i64::from(sum).pow(2)).sum();
-        Self { column, heterozygous, squares }
-    }
-}
-
-impl Group {
-    fn new(capacity: usize) -> Self {
-        Self { sums: vec![0; BUCKETS * capacity], capacity, members: Vec::new() }
-    }
-
-    fn add(&mut self, column: usize, fingerprint: &Fingerprint) {
-        for &(bucket, sum) in &fingerprint.terms {
-            self.sums[usize::from(bucket) * self.capacity + self.members.len()] = sum;
-        }
-        self.members.push(Member::new(column, fingerprint));
-    }
-
-    /// Pairs the sample in `column` with each member.
-    fn compare(&self, column: usize, fingerprint: &Fingerprint) -> impl Iterator<Item = Pair> {
-        let mut products = vec![0i32; self.members.len()];
-        for &(bucket, ours) in &fingerprint.terms {
-            let theirs = &self.sums[usize::from(bucket) * self.capacity..];
-            for (product, &theirs) in products.iter_mut().zip(theirs) {
-                *product = product.wrapping_add(i32::from(ours) * i32::from(theirs));
-            }
-        }
-        let own = Member::new(column, fingerprint);
-        self.members.iter().zip(products).map(move |(member, product)| {
-            let distance = own.squares + member.squares - 2 * i64::from(product);
-            let both = own.heterozygous + member.heterozygous;
-            Pair {
-                samples: [member.column, column],
-                kinship: 0.5 - distance as f64 / (2 * both) as f64,
-                heterozygous: own.heterozygous.min(member.heterozygous),
-                is_declared: false,
-            }
-        })
     }
 }

@@ -28,7 +28,7 @@ impl Profile {
         let origin = grid::window_start(window);
         self.depths.add(origin, evidence, study, genome);
         if study.karyotype.at(origin + WINDOW as u64 / 2) == Inheritance::Autosomal {
-            self.fingerprint.add(origin, evidence);
+            self.fingerprint.add(window, evidence, study);
         }
     }
 

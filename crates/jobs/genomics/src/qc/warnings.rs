@@ -1,5 +1,7 @@
 //! What is doubtful about a sample.
 
+use std::collections::HashSet;
+
 use super::{
     Profile,
     kinship::{FIRST_DEGREE, Kinships, Pair, SAME_PERSON},
@@ -36,11 +38,8 @@ pub fn of_all(
                        at about 4x or more";
         own.push(Warning { label: "no_copy_numbers".into(), message: message.into() });
     }
-    let is_deep = |pair: &Pair| {
-        pair.samples.iter().all(|&it| profiles[it].depths.typical() >= RECOGNISABLE_DEPTH)
-    };
     let is_mismatch = |pair: &&Pair| match pair.samples.map(|it| samples[it].person) {
-        [first, second] if first == second => is_deep(pair) && pair.kinship < SAME_PERSON,
+        [first, second] if first == second => is_deep(pair, profiles) && pair.kinship < SAME_PERSON,
         _ => pair.kinship >= SAME_PERSON,
     };
     // Each counts only its first match, so ten copies of one person give nine pairs.
@@ -51,7 +50,8 @@ pub fn of_all(
             warnings[second].push(of_identity(&samples[first], kinship));
         }
     }
-    for pair @ &Pair { samples: [first, second], .. } in kinships.0.iter().filter(|it| is_deep(it))
+    for pair @ &Pair { samples: [first, second], .. } in
+        kinships.0.iter().filter(|it| is_deep(it, profiles))
     {
         for (child, parent) in [(first, &samples[second]), (second, &samples[first])] {
             if samples[child].parents.contains(&parent.person) {
@@ -70,6 +70,29 @@ fn of_parent(Sample { name, .. }: &Sample, pair @ &Pair { kinship, .. }: &Pair) 
             "the pedigree gives sample {name} as its parent, but their kinship is {kinship:.2}, not 0.25"
         ),
     })
+}
+
+/// Names the children of whose parents in the pedigree the genomes can say nothing.
+pub fn of_unchecked_parents(
+    samples: &[Sample],
+    profiles: &[Profile],
+    kinships: &Kinships,
+) -> Option<String> {
+    let judged = kinships.0.iter().filter(|pair| is_deep(pair, profiles));
+    let checked = HashSet::<_>::from_iter(judged.map(|it| it.samples.map(|it| samples[it].person)));
+    let is_checked = |a, b| checked.contains(&[a, b]) || checked.contains(&[b, a]);
+    let mut children =
+        samples.iter().filter(|it| it.parents.iter().any(|&parent| !is_checked(it.person, parent)));
+    let example = &children.next()?.name;
+    Some(format!(
+        "--ped: a parent could not be checked for {} of the samples, such as {example}. That takes \
+         {RECOGNISABLE_DEPTH}x in both, over some dozens of heterozygous SNPs",
+        1 + children.count()
+    ))
+}
+
+fn is_deep(pair: &Pair, profiles: &[Profile]) -> bool {
+    pair.samples.iter().all(|&it| profiles[it].depths.typical() >= RECOGNISABLE_DEPTH)
 }
 
 /// It has no label in `qc.tsv`, which must be the same under `--reuse`, where no lane is read.

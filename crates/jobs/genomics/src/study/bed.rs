@@ -10,13 +10,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use derive_more::Display;
 use logstep_align::Genome;
 
 use super::Intervals;
 use crate::text;
 
 /// One line.
-#[derive(Debug)]
+#[derive(Debug, Display)]
+#[display("{contig}:{}-{}", span.start.saturating_add(1), span.end)]
 pub struct Feature {
     pub contig: String,
     pub span: Range<u64>,
@@ -76,8 +78,7 @@ pub fn read_targets(
         }
     }
     let (targets, shown): (Intervals, _) = (spans.into_iter().collect(), path.display());
-    if let Some(Feature { contig, span }) = outside.first() {
-        let example = format!("{contig}:{}-{}", span.start + 1, span.end);
+    if let Some(example) = outside.first() {
         if targets.iter().next().is_none() {
             bail!(
                 "no interval of {shown} lies in the reference: it has {example}, and the \
@@ -100,7 +101,9 @@ impl Feature {
         place(self.span.start)..place(self.span.end)
     }
 
+    /// One of no length marks the place of an insertion, and stands for the bases on both sides.
     fn padded(self, bases: u64) -> Self {
+        let bases = bases.max(self.span.is_empty().into());
         let span = self.span.start.saturating_sub(bases)..self.span.end.saturating_add(bases);
         Self { span, ..self }
     }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use anyhow::Result;
 use logstep_align::{Contig, Genome};
 use serde::{Deserialize, Serialize};
 
@@ -67,17 +68,24 @@ impl Karyotype {
         roles: &Roles,
         par: Option<&[Feature]>,
         sexes: &[Sex],
-    ) -> (Self, Option<String>) {
-        let find = |role| roles.spans(genome, role).into_iter().next().unwrap_or_default();
-        let [x, y, mitochondrion] = [Role::X, Role::Y, Role::Mitochondrion].map(find);
-        let given = |role, chromosome: &Range<u64>| {
-            let is_on_it = |line: &&Feature| {
-                let name = line.contig.as_bytes();
-                Role::of_name(name) == Some(role) || name == genome.contig_at(chromosome.start).name
-            };
-            let lines = par.into_iter().flatten().filter(is_on_it);
-            lines.map(|line| line.within(chromosome)).collect()
+    ) -> Result<(Self, Vec<String>)> {
+        let find = |role| roles.chromosome(genome, role);
+        let (x, y, mitochondrion) = (find(Role::X)?, find(Role::Y)?, find(Role::Mitochondrion)?);
+        let is_on = |line: &Feature, role, chromosome: &Range<u64>| {
+            let name = line.contig.as_bytes();
+            Role::of_name(name) == Some(role)
+                || !chromosome.is_empty() && name == genome.contig_at(chromosome.start).name
         };
+        let lines = || par.into_iter().flatten();
+        let given = |role, chromosome| {
+            lines()
+                .filter(|it| is_on(it, role, chromosome))
+                .map(|it| it.within(chromosome))
+                .collect()
+        };
+        let unused = lines()
+            .find(|it| it.span.is_empty() || !is_on(it, Role::X, &x) && !is_on(it, Role::Y, &y))
+            .map(|it| format!("--par has lines that are no stretch of X or Y, such as {it}"));
         let given = Par { on_x: given(Role::X, &x), on_y: given(Role::Y, &y) };
         let by_reference = Par::find(genome, &x, &y, Par::default());
         let owes_par_on_y = par::is_empty(&by_reference.on_y) && !par::is_empty(&given.on_x);
@@ -105,7 +113,10 @@ impl Karyotype {
             )),
         };
         let autosomes = autosomes(genome, roles);
-        (Self { x, par: on_x, y, par_on_y: on_y, owes_par_on_y, mitochondrion, autosomes }, doubt)
+        Ok((
+            Self { x, par: on_x, y, par_on_y: on_y, owes_par_on_y, mitochondrion, autosomes },
+            doubt.into_iter().chain(unused).collect(),
+        ))
     }
 
     /// Cuts a span of one contig where its inheritance changes.
@@ -151,7 +162,7 @@ fn autosomes(genome: &Genome, roles: &Roles) -> Intervals {
     if genome.contigs().any(|contig| is_numbered(&contig)) {
         return genome.contigs().filter(is_numbered).map(|contig| contig.span).collect();
     }
-    let others = [Role::X, Role::Y, Role::Mitochondrion, Role::Alt];
+    let others = [Role::X, Role::Y, Role::Mitochondrion, Role::Alt, Role::GrcAlt];
     let others: Intervals = others.into_iter().flat_map(|it| roles.spans(genome, it)).collect();
     let spans = || genome.contigs().map(|it| it.span).filter(|it| !others.contains(it.start));
     let longest = spans().map(|span| span.end - span.start).max().unwrap_or(0);

@@ -53,7 +53,7 @@ So over half comes from each task's own estimate, whose deviation varied from 95
 They now count the marks of the whole pairs first, which leaves 670 records and 5 genotypes, with no size forced.
 
 **Without `--keep-duplicates`, FASTQ and a sorted BAM still differ** in 12,194 records and 216 genotypes, since the first of two equally good duplicates is kept. Neither answer is the better.
-Four bits of the name's hash in a read's order should remove most of that, for about half a byte a read in the shuffle. We have not tried it.
+Four bits of the name's hash in a read's order should remove most of that, for about half a byte a read in the shuffle. [Much the same was done later.](order-of-reads.md)
 
 ## CRAM without a second copy of the reference
 

@@ -104,6 +104,6 @@ Alignments are scored as minibwa scores them, and mapping qualities run from 0 t
 are given up sooner than minibwa would: those from a satellite array, which get one of its copies and a
 low quality, and those none of whose seeds is in the genome, which are unmapped. Before that, k-mers near the
 reads' own are looked up too, which places about 98% of the pairs of a haplotype that is 10% from the reference.
-If over a tenth of a task's first reads have no place, as in saliva, that search is shorter, and places 95%.
+Up to 0.2.0, that search was shorter if over a tenth of a task's first reads had no place, and placed 95%. [It is now the same for all.](order-of-reads.md)
 
 With `--no-fast-path`, 0.1.0 took about seven times the CPU, and about one genotype in a thousand differed, mostly in repeats.

@@ -14,12 +14,12 @@ use logstep_caller::{
     downsampler::Downsampler,
     duplicates::Duplicates,
     evidence::{Evidence, Findings},
-    grid::WINDOW,
+    grid::{Regions, WINDOW},
     pileup::{Pileup, REGIONS},
 };
 use logstep_reads::{
     Read,
-    read::{Aligned, Envelope, Fragment, packed},
+    read::{Aligned, Envelope, Fragment, Rank, packed},
 };
 
 /// The best of so many rounds counts.
@@ -79,11 +79,12 @@ fn shuffle(index: &Index, pairs: &[[Read; 2]]) -> Result<Vec<Region>> {
             Some(Aligned { read: pair[number], hit, mate, number: Some(number) })
         };
         let (Some(first), Some(second)) = (aligned(0), aligned(1)) else { continue };
+        let rank = Rank::of([Some(&first), Some(&second)]);
         for (segment, envelope) in fragment.pair([&first, &second]).into_iter().flatten() {
             let mut value = Vec::new();
             let Some(read) = packer.pack(segment, envelope, &mut value)? else { continue };
             for region in REGIONS.needing(&read.span) {
-                let order = REGIONS.order(region, read.span.start, read.mean_quality);
+                let order = REGIONS.order(region, read.span.start, rank);
                 regions.entry(region).or_default().push((order, value.clone()));
             }
         }
@@ -109,7 +110,7 @@ fn weigh(genome: &Genome, regions: &[Region]) -> Result<Vec<Vec<u8>>> {
                 let (start, value) = (REGIONS.start(*number, order), rest.split_off(..length));
                 let (envelope, body) = Envelope::open(value.unwrap_or_default(), start)?;
                 let start = start.wrapping_sub(origin) as i32;
-                if duplicates.is_new(start, envelope.molecule) {
+                if duplicates.is_new(start, envelope, Regions::rank(order)) {
                     downsampler.add(start, envelope, body, &mut keep)?;
                 }
             }

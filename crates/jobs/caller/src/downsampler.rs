@@ -15,7 +15,7 @@ use anyhow::Result;
 use logstep_align::Simd;
 
 use crate::{
-    evidence::Thinning,
+    evidence::{Thinning, heteroplasmy},
     pile::{Kept, Label},
     read::Envelope,
 };
@@ -42,6 +42,8 @@ pub type Cut = fn(&[u8], Range<u16>) -> Result<Option<(Range<u16>, Vec<u8>)>>;
 
 /// Takes one region's reads by ascending start.
 pub struct Downsampler {
+    /// Its positions in the region. Many more of its reads are let through.
+    pub mitochondrion: Range<i32>,
     cut: Cut,
     waiting: Vec<Waiting>,
     /// The bodies of the waiting reads.
@@ -97,7 +99,7 @@ const GROWTH: usize = 256;
 impl Downsampler {
     pub fn new(cut: Cut) -> Self {
         let (waiting, bodies, held_over, parts, depths, ticket) = Default::default();
-        Self { cut, waiting, bodies, held_over, parts, depths, ticket }
+        Self { mitochondrion: 0..0, cut, waiting, bodies, held_over, parts, depths, ticket }
     }
 
     /// Takes the next read, and may hand `keep` some earlier ones.
@@ -121,7 +123,7 @@ impl Downsampler {
         self.depths.add(BEFORE, start..start + i32::from(label.length));
 
         self.ticket = self.ticket.wrapping_add(0x9e37_79b9);
-        let tolerance = (u64::from(DEPTH_LIMIT) << 32) / u64::from(self.ticket.max(1));
+        let tolerance = (u64::from(self.limit_at(start)) << 32) / u64::from(self.ticket.max(1));
         let tolerance = u32::try_from(tolerance).unwrap_or(u32::MAX);
         let place = self.bodies.len()..self.bodies.len() + body.len();
         self.bodies.extend_from_slice(body);
@@ -134,6 +136,12 @@ impl Downsampler {
         self.release(i32::MAX, keep)?;
         self.ticket = 0;
         Ok(std::mem::take(&mut self.depths.thinning))
+    }
+
+    /// The depth that is let through where a read has this `start`.
+    #[inline(always)]
+    fn limit_at(&self, start: i32) -> u32 {
+        if self.mitochondrion.contains(&start) { heteroplasmy::DEPTH_LIMIT } else { DEPTH_LIMIT }
     }
 
     /// Drops the reads that have lost, and hands over the others that start before `border`.
@@ -171,6 +179,9 @@ impl Downsampler {
     fn judge(&mut self, index: usize, keep: &mut impl FnMut(Kept) -> Result<()>) -> Result<()> {
         let Waiting { start, label, tolerance, ref body } = self.waiting[index];
         let (body, length) = (&self.bodies[body.clone()], label.length);
+        let limit = self.limit_at(start);
+        // The reads that one which stays at this depth stands for.
+        let stands_for = |depth: u32| depth.max(limit) as f32 / limit as f32;
         let could_stand_for = stands_for(tolerance);
         if self.depths.peak <= tolerance || self.depths.is_even(start, label) {
             let depth = self.depths.mean(start, label);
@@ -326,12 +337,6 @@ fn bound_on_depth(changes: &[i32]) -> u32 {
 
 fn mean(depths: &[u32]) -> u32 {
     (depths.iter().map(|&depth| u64::from(depth)).sum::<u64>() / depths.len() as u64) as u32
-}
-
-/// The reads that one which stays at this `depth` stands for.
-#[inline]
-fn stands_for(depth: u32) -> f32 {
-    depth.max(DEPTH_LIMIT) as f32 / DEPTH_LIMIT as f32
 }
 
 /// The stretches in which a read of this `tolerance` stays, in order and apart, each with its depth.

@@ -1,12 +1,60 @@
-//! Remembers the molecules of the last few hundred bases.
+//! Tells the reads that stand for their molecules from their copies.
 
-use crate::read::Molecule;
+use crate::read::{Envelope, Mate, Rank};
 
-/// Tells the first read of each molecule from its copies.
+/// Judges one region's reads. As in a CRAM file's flags, fragments are copies if they have the same two ends,
+/// and a read without a mate is also a copy of any pair that starts as it does.
+pub struct Duplicates {
+    /// By molecule, and by each end of a pair.
+    winners: Recent<Winner>,
+}
+
+/// The fragment that stands for a molecule: the first to come, and so the best of those that start first.
+#[derive(Clone, Copy, Default)]
+struct Winner {
+    rank: Rank,
+    /// A bit for each end of the molecule whose read has come.
+    ends: u8,
+}
+
+const BOTH_ENDS: u8 = 0b11;
+
+impl Default for Duplicates {
+    fn default() -> Self {
+        // A copy's last read starts within this of the first, wherever some copy's mates can be merged.
+        Self { winners: Recent::new(Memory { bases: 600, molecules: 30_000 }) }
+    }
+}
+
+impl Duplicates {
+    /// Whether a read stands for its end of its molecule. Reads must come by start, and then best first.
+    #[inline(always)]
+    pub fn is_new(&mut self, start: i32, envelope: Envelope, rank: Rank) -> bool {
+        let (own, mate) = envelope.molecule.ends();
+        let Some(mate) = mate else { return self.winners.meet(start, own).0 };
+        let ends =
+            if envelope.mate == Mate::Merged { BOTH_ENDS } else { 1 << u8::from(own < mate) };
+        let (is_first, winner) = self.winners.meet(start, own.wrapping_add(mate));
+        let is_new = is_first || winner.rank == rank && winner.ends & ends == 0;
+        if is_new {
+            *winner = Winner { rank, ends: winner.ends | ends };
+            self.winners.meet(start, own);
+            self.winners.meet(start, mate);
+        }
+        is_new
+    }
+
+    /// Makes ready for the next region.
+    pub fn clear(&mut self) {
+        self.winners.clear();
+    }
+}
+
+/// Remembers something of each molecule of the last few hundred bases.
 ///
 /// It is a hash table with chains, as in deflate. Entries are numbered as they come, so the oldest are
 /// forgotten without a touch to the table.
-pub struct Duplicates<Note = ()> {
+pub struct Recent<Note> {
     /// The number of the latest entry with each hash.
     latest: Box<[u16; 1 << HASH_BITS]>,
     /// Each molecule, the number of the one before it with the same hash, and what is noted of it.
@@ -30,14 +78,7 @@ pub struct Memory {
 
 const HASH_BITS: u32 = 14;
 
-impl Default for Duplicates {
-    fn default() -> Self {
-        // Duplicates start apart by what was trimmed or clipped from them, which is less than this.
-        Self::new(Memory { bases: 300, molecules: 14_000 })
-    }
-}
-
-impl<Note: Copy + Default> Duplicates<Note> {
+impl<Note: Copy + Default> Recent<Note> {
     /// One that has met no molecule.
     pub fn new(memory: Memory) -> Self {
         Self {
@@ -50,13 +91,7 @@ impl<Note: Copy + Default> Duplicates<Note> {
         }
     }
 
-    /// Whether no earlier read was of `molecule`. Starts must ascend.
-    #[inline(always)]
-    pub fn is_new(&mut self, start: i32, molecule: Molecule) -> bool {
-        self.meet(start, molecule.id()).0
-    }
-
-    /// The same for the molecule of this `id`, and what its reads have noted of it.
+    /// Whether the molecule of this `id` is new, and what its reads have noted of it. Starts must ascend.
     #[inline(always)]
     pub fn meet(&mut self, start: i32, id: u64) -> (bool, &mut Note) {
         let (since, Memory { bases, molecules }) = (*self.since.get_or_insert(start), self.memory);
@@ -105,7 +140,8 @@ mod tests {
 
     #[test]
     fn a_copy_nearby_is_found_and_one_far_back_is_forgotten_even_as_numbers_wrap() {
-        let mut duplicates = Duplicates { first: u16::MAX - 5000, ..Duplicates::default() };
+        let memory = Memory { bases: 300, molecules: 14_000 };
+        let mut duplicates = Recent::<()> { first: u16::MAX - 5000, ..Recent::new(memory) };
         let (mut rng, mut seen) = (fastrand::Rng::with_seed(1), HashMap::new());
         let bases = duplicates.memory.bases;
         for start in (0..100_000).map(|read| read / 20) {

@@ -2,6 +2,8 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use crate::read::Rank;
+
 /// The positions in a window.
 pub const WINDOW: usize = 1024;
 
@@ -39,15 +41,22 @@ impl Regions {
 
     /// Sorts a region's reads by their start, and those of one start best first.
     #[inline]
-    pub fn order(self, region: u32, start: u64, mean_quality: u8) -> u64 {
+    pub fn order(self, region: u32, start: u64, rank: Rank) -> u64 {
         let offset = start + LONGEST_SPAN + self.padding - self.span(region).start;
-        offset << 4 | u64::from(15 - (mean_quality / 3).min(15))
+        offset << Rank::BITS | u64::from(Rank::BEST.0 - rank.0)
+    }
+
+    /// The rank of the read with this [`order`](Self::order).
+    #[inline]
+    pub fn rank(order: u64) -> Rank {
+        Rank(!order as u16 & Rank::BEST.0)
     }
 
     /// The start of the read with this [`order`](Self::order).
     #[inline]
     pub fn start(self, region: u32, order: u64) -> u64 {
-        ((order >> 4) + self.span(region).start).saturating_sub(LONGEST_SPAN + self.padding)
+        ((order >> Rank::BITS) + self.span(region).start)
+            .saturating_sub(LONGEST_SPAN + self.padding)
     }
 }
 
@@ -55,4 +64,11 @@ impl Regions {
 #[inline]
 pub fn window_start(window: u32) -> u64 {
     u64::from(window) * WINDOW as u64
+}
+
+/// A `span` of the genome, as the region at `origin` counts positions.
+pub fn counted_from(origin: u64, span: &Range<u64>) -> Range<i32> {
+    let [start, end] = [span.start, span.end]
+        .map(|it| (it as i64 - origin as i64).clamp(i32::MIN.into(), i32::MAX.into()) as i32);
+    start..end
 }

@@ -15,6 +15,7 @@ mod breakpoint;
 mod candidates;
 mod diplotypes;
 mod divergence;
+mod dosage;
 pub mod duplication;
 mod event;
 mod proposals;

@@ -2,6 +2,7 @@
 
 mod reference;
 mod spelling;
+mod strays;
 
 use std::ops::Range;
 
@@ -51,6 +52,8 @@ pub struct Pile {
     depths: Vec<i16>,
     /// The most that any read reaches to the left of its start, and to the right.
     reach: [i32; 2],
+    /// See [`judge_strays`](Self::judge_strays).
+    usual_strays: Option<usize>,
 }
 
 /// One read, or two mates merged.
@@ -136,7 +139,7 @@ impl Pile {
         Ok(self.reads.last().filter(|_| !lists[0].is_empty()))
     }
 
-    /// Fetches the reference, whose position 0 is `origin` of the genome, and counts the depth.
+    /// Fetches the reference, whose position 0 is `origin` of the genome, counts the depth, and judges the strays.
     pub fn settle(&mut self, genome: &Genome, origin: u64) {
         let (Some(first), Some(last)) = (self.reads.first(), self.reads.last()) else { return };
         let start = first.span.start - Reference::MARGIN;
@@ -152,6 +155,7 @@ impl Pile {
             self.depths[(span.end - start) as usize] -= 1;
         }
         accumulate(&mut self.depths);
+        self.judge_strays();
     }
 
     /// Takes no matching base to be better than `quality`.
@@ -161,6 +165,7 @@ impl Pile {
 
     pub fn clear(&mut self) {
         self.reads.clear();
+        self.usual_strays = None;
         self.drop_before(i32::MAX);
     }
 
@@ -303,6 +308,13 @@ impl Read {
     #[inline]
     pub fn extent(&self) -> Range<i32> {
         self.span.start - i32::from(self.clips[0])..self.span.end + i32::from(self.clips[1])
+    }
+
+    /// For each side on which it is clipped within `window`, the bases by which that clip leaves it.
+    pub fn clips_outside(&self, window: &Range<i32>) -> [i32; 2] {
+        let Range { start, end } = self.extent();
+        [(self.span.start, window.start - start), (self.span.end, end - window.end)]
+            .map(|(edge, bases)| if window.contains(&edge) { bases.max(0) } else { 0 })
     }
 
     /// Where its aligned bases end on one side.

@@ -2,8 +2,10 @@
 //!
 //! Idle threads of the node join in. Batches are cut by the input alone and take turns to be
 //! emitted, so the pairs are the same however many threads made them.
+//!
+//! A task learns nothing from its reads, so what becomes of a pair depends on that pair alone, and not on
+//! its name, its lane or its place there. See `journal/order-of-reads.md`.
 
-mod insert;
 mod router;
 mod splits;
 
@@ -13,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Sensitivity, Simd};
+use logstep_align::{Aligner, Alignments, Index, InsertSize, Query, Simd};
 use logstep_api::Context;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -25,6 +27,9 @@ use crate::{
 
 /// The report's counter for each [`Method`](logstep_align::Method).
 const METHOD_COUNTERS: [&str; 3] = ["reads_by_proof", "reads_by_search", "reads_by_minibwa"];
+
+/// Fits any short-read library loosely.
+const INSERT: InsertSize = InsertSize { mean: 400, deviation: 250, least: 1, most: 1500 };
 
 /// Hashes of the names and bases of a task's reads.
 #[derive(Clone, Copy)]
@@ -70,13 +75,9 @@ impl<'a> Task<'a> {
     pub fn run(self, crew: &Crew) -> Result<Option<Hashes>> {
         let _place = crew.join();
         let mut worker = Worker::new(self.index);
-        let paired = lock(&self.outlet).router.is_paired();
-        let mut more = self.step(&mut worker, paired.then_some(insert::UNKNOWN));
+        let insert = lock(&self.outlet).router.is_paired().then_some(INSERT);
+        let mut more = self.step(&mut worker, insert);
         let has_reads = more;
-        let insert = paired.then(|| insert::estimate(&worker.hits, worker.batch.len()));
-        let sensitivity =
-            if worker.has_many_foreign_reads() { Sensitivity::Medium } else { Sensitivity::High };
-        worker.aligner.set_sensitivity(sensitivity);
 
         let (task, threads) = (&self, self.cx.threads());
         thread::scope(|scope| {
@@ -84,7 +85,6 @@ impl<'a> Task<'a> {
                 if let Some(place) = crew.recruit(threads) {
                     scope.spawn(move || {
                         let (_place, mut helper) = (place, Worker::new(task.index));
-                        helper.aligner.set_sensitivity(sensitivity);
                         while !crew.is_crowded(threads) && task.step(&mut helper, insert) {}
                     });
                 }
@@ -176,18 +176,12 @@ impl<'a> Worker<'a> {
         }
     }
 
-    /// Whether a tenth of the batch has no place, as in saliva. The most sensitive search would then
-    /// add a fifth to a campaign's CPU time, or more.
-    fn has_many_foreign_reads(&self) -> bool {
-        let reads = self.batch.len();
-        10 * (0..reads).filter(|&read| self.hits.get(read).is_none()).count() > reads
-    }
-
     /// Aligns the batch, and returns the nanoseconds of CPU time that the aligner took.
     fn align(&mut self, insert: Option<InsertSize>, finds_splits: bool) -> u64 {
         let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
+        // Archives and converters rename reads, so their bases break ties.
         let queries: Vec<_> =
-            reads.map(|read| Query { name: read.name, bases: read.bases }).collect();
+            reads.map(|read| Query { name: read.bases, bases: read.bases }).collect();
         let before = thread_cpu_ns();
         self.aligner.align(&queries, insert, &mut self.hits);
         if finds_splits {

@@ -51,8 +51,8 @@ pub fn weigh(
     let reference =
         Reference::new(&slice.bases, shared_dir).context("cannot hand bcftools the reference")?;
     let mut command = reference.bcftools();
-    // The sieve has limited the depth, without bcftools' bunching.
-    command.args(["mpileup", "-a", "DP,ADF,ADR", "-d", "100000", "-L", "100000", "-f"]);
+    // The sieve has limited the depth, without bcftools' bunching. -A keeps reads whose mates are astray.
+    command.args(["mpileup", "-A", "-a", "DP,ADF,ADR", "-d", "100000", "-L", "100000", "-f"]);
     command.arg(&reference.path).arg("-");
     let (their_input, input) = io::pipe()?;
     let (mpileup, output) = Bcftools::start(command, their_input.into())?;

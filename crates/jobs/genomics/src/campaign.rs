@@ -167,8 +167,7 @@ impl Campaign {
             let router =
                 Router::new(lane.sample, paired, &self.options, index.genome(), circle, out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
-            let mut router = router.with_cram(self.options.cram.then(emitter).transpose()?);
-            router.has_typical_reads = reads.are_typical();
+            let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
             let reads = &mut LaneReads::new(reads, lane, slice);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
             has_reads |= hashes.is_some();
@@ -204,7 +203,7 @@ impl Campaign {
     }
 
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
-        let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+        let (genome, study) = (self.index(cx)?.unmasked_genome(), self.study(cx)?);
         Ok(Joint { genome, dictionary: self.dictionary(cx)?, study, options: &self.options })
     }
 
@@ -407,7 +406,7 @@ impl Job for Campaign {
         if stage == Stage::FIRST {
             return self.weigh(pairs, out, cx);
         }
-        let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+        let (genome, study) = (self.index(cx)?.unmasked_genome(), self.study(cx)?);
         let (options, crew) = (&self.options, &self.weighers);
         let finisher =
             Finisher { genome, dictionary: self.dictionary(cx)?, study, options, crew, cx };

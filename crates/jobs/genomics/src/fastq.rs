@@ -32,11 +32,6 @@ pub const LONGEST_READ: usize = 30_000;
 pub(crate) trait Reads: Send {
     /// Replaces `batch` with the next reads. It is left empty at the end.
     fn fill(&mut self, batch: &mut Batch) -> Result<()>;
-
-    /// Whether they are like the rest of their lane. Otherwise they say nothing about its library.
-    fn are_typical(&self) -> bool {
-        true
-    }
 }
 
 /// Reads one file of single reads, or two of mates.

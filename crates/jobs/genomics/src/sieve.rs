@@ -1,11 +1,20 @@
 //! Drops duplicates and thins deep piles, in one pass and in bounded memory.
 //!
-//! What it keeps depends only on the order of a region's reads, which depends only on the input.
+//! What it keeps depends on what a region's reads are, and not on their order in the input.
+
+mod ties;
+
+use std::ops::Range;
 
 use anyhow::Result;
 use logstep_api::Values;
-use logstep_caller::{downsampler::Downsampler, duplicates::Duplicates};
+use logstep_caller::{
+    downsampler::{Cut, Downsampler},
+    duplicates::Duplicates,
+    grid::counted_from,
+};
 
+use self::ties::Ties;
 use crate::{
     Caller,
     evidence::Thinning,
@@ -18,6 +27,8 @@ use crate::{
 /// Sifts one region after another.
 pub struct Sieve {
     regions: Regions,
+    mitochondrion: Range<u64>,
+    ties: Ties,
     /// Nothing under `--keep-duplicates`.
     duplicates: Option<Duplicates>,
     downsampler: Downsampler,
@@ -41,14 +52,16 @@ impl RegionReads for Values<'_, '_> {
 }
 
 impl Sieve {
-    pub fn new(caller: Caller, keep_duplicates: bool) -> Self {
+    pub fn new(caller: Caller, keep_duplicates: bool, mitochondrion: Range<u64>) -> Self {
         let regions = caller.regions();
-        let cut = match caller {
-            Caller::Builtin => packed::cut,
-            Caller::Bcftools => plain::cut,
+        let (cut, name_bytes): (Cut, _) = match caller {
+            Caller::Builtin => (packed::cut, 0),
+            Caller::Bcftools => (plain::cut, plain::NAME_BYTES),
         };
         Self {
             regions,
+            mitochondrion,
+            ties: Ties::new(name_bytes),
             duplicates: (!keep_duplicates).then(Duplicates::default),
             downsampler: Downsampler::new(cut),
             arrivals: vec![0; regions.size as usize / WINDOW],
@@ -71,11 +84,11 @@ impl Sieve {
         self.duplicates.iter_mut().for_each(Duplicates::clear);
         self.arrivals.fill(0);
         let origin = self.regions.span(region).start;
-        while let Some((order, value)) = reads.next_read()? {
-            let start = self.regions.start(region, order);
-            let (envelope, body) = Envelope::open(value, start)?;
-            let start = start.wrapping_sub(origin) as i32;
-            let new = self.duplicates.as_mut().is_none_or(|it| it.is_new(start, envelope.molecule));
+        self.downsampler.mitochondrion = counted_from(origin, &self.mitochondrion);
+        let mut judge = |order: u64, envelope: Envelope, body: &[u8]| {
+            let start = self.regions.start(region, order).wrapping_sub(origin) as i32;
+            let rank = Regions::rank(order);
+            let new = self.duplicates.as_mut().is_none_or(|it| it.is_new(start, envelope, rank));
 
             // A read that was sent to two regions counts in the one where it starts.
             let window = usize::try_from(start).ok().map(|start| start / WINDOW);
@@ -84,10 +97,18 @@ impl Sieve {
                 self.tally.sifted += u64::from(envelope.reads());
                 self.tally.duplicates += u64::from(!new) * u64::from(envelope.reads());
             }
-            if new {
-                self.downsampler.add(start, envelope, body, &mut keep)?;
+            if new { self.downsampler.add(start, envelope, body, &mut keep) } else { Ok(()) }
+        };
+        let mut held = 0;
+        while let Some((order, value)) = reads.next_read()? {
+            if order != held || self.ties.is_full() {
+                self.ties.drain(|envelope, body| judge(held, envelope, body))?;
+                held = order;
             }
+            let (envelope, body) = Envelope::open(value, self.regions.start(region, order))?;
+            self.ties.add(envelope, body);
         }
+        self.ties.drain(|envelope, body| judge(held, envelope, body))?;
         self.downsampler.finish(&mut keep)
     }
 }

@@ -1,7 +1,7 @@
 //! An aligned read as it crosses the first shuffle.
 //!
-//! The pair's order holds its start. Its value is an [`Envelope`], which is all that duplicate
-//! marking needs, then a body in the format of the caller.
+//! The pair's order holds its start and its [`Rank`]. Its value is an [`Envelope`], which is all else that
+//! duplicate marking needs, then a body in the format of the caller.
 
 mod adapter;
 mod circle;
@@ -10,6 +10,7 @@ mod fragment;
 mod mates;
 pub mod packed;
 pub mod plain;
+mod rank;
 mod segment;
 
 use std::ops::Range;
@@ -22,6 +23,7 @@ pub use self::{
     circle::Circle,
     envelope::{Envelope, Mate, Molecule},
     fragment::Fragment,
+    rank::Rank,
 };
 use crate::Read;
 
@@ -38,7 +40,6 @@ pub struct Aligned<'a> {
 /// Where a read that has been written belongs among the others.
 pub struct Written {
     pub span: Range<u64>,
-    pub mean_quality: u8,
 }
 
 impl Aligned<'_> {
@@ -81,11 +82,6 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T> {
     let value;
     (value, *bytes) = postcard::take_from_bytes(bytes)?;
     Ok(value)
-}
-
-fn mean_quality(qualities: &[u8]) -> u8 {
-    let sum: u32 = qualities.iter().map(|&quality| u32::from(quality)).sum();
-    ((sum / qualities.len().max(1) as u32) as u8).saturating_sub(b'!')
 }
 
 /// Swaps A with T and C with G, so no other letter can turn into one of them.

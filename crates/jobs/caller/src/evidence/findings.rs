@@ -5,7 +5,7 @@ use std::{iter::Peekable, ops::Range};
 use anyhow::Result;
 
 use super::{Breakpoint, Evidence, Site, Stray, StrayGap, coverage::Coverage, doubt};
-use crate::grid::WINDOW;
+use crate::grid::{WINDOW, counted_from};
 
 /// Offsets count from the region's start. What lies in a window without coverage is dropped.
 pub struct Findings {
@@ -36,9 +36,7 @@ impl Findings {
     /// The positions, counted from `origin`, at which any [notable](super::heteroplasmy) allele must
     /// get a site.
     pub fn mitochondrion_from(&self, origin: u64) -> Range<i32> {
-        let [start, end] = [self.mitochondrion.start, self.mitochondrion.end]
-            .map(|it| (it as i64 - origin as i64).clamp(i32::MIN.into(), i32::MAX.into()) as i32);
-        start..end
+        counted_from(origin, &self.mitochondrion)
     }
 
     /// Hands `emit` each window that has reads, with its number, and makes ready for the next region.

@@ -4,12 +4,16 @@
 
 use super::{Observation, Site};
 
+/// The depth to which its piles are thinned.
+pub const DEPTH_LIMIT: u32 = 5000;
+
 /// Whether an allele that so many `reads` of `all` show is to be reported.
 ///
-/// Every allele in 5% of a sample's reads is. Thinning may leave such a one less than its share, but
-/// in a pile of 250 it leaves under 2% only once in 200 times.
+/// Every allele in 2% of a sample's reads is, if they are four. Thinning may leave such a one less than
+/// its share, but it leaves under 1.25% only once in 30,000 times.
 pub fn is_notable(reads: u32, all: u32) -> bool {
-    (reads >= 2 && 20 * reads >= all) || (reads >= 4 && 50 * reads >= all)
+    let one_in = if 5 * all > 4 * DEPTH_LIMIT { 80 } else { 50 };
+    (reads >= 2 && 20 * reads >= all) || (reads >= 4 && one_in * reads >= all)
 }
 
 impl Site {

@@ -117,7 +117,7 @@ const TRUSTED: usize = 6;
 const FOREIGN: usize = 30;
 
 /// The last bases of a contig, by which reads and the reference are searched.
-const TIP: usize = 18;
+pub const TIP: usize = 18;
 
 /// The bases that one round of votes adds.
 const STRIDE: usize = 20;

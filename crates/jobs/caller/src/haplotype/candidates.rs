@@ -39,6 +39,8 @@ pub struct Excerpt {
     pub read: usize,
     /// What its errors should cost, in decibels.
     pub expected_cost: u32,
+    /// The bases of its clips that lie outside the window, on each side.
+    pub hidden: [i32; 2],
     bases: Range<usize>,
     diagonals: SmallVec<[i32; 4]>,
     /// The indexes of the bases that both its mates have, if neither has all.
@@ -76,6 +78,10 @@ impl<'a> Candidates<'a> {
         for (index, read) in pile.over(window.span.clone()) {
             let breakpoints = window.breakpoints.iter();
             let own = breakpoints.fold(window.span.clone(), |own, it| it.trim(index, own));
+            let hidden = match own == window.span {
+                true => read.clips_outside(&own),
+                false => [0; 2],
+            };
             pile.spell(read, own, &mut spelling);
             if spelling.bases.is_empty() {
                 continue;
@@ -94,7 +100,14 @@ impl<'a> Candidates<'a> {
             let overlap =
                 (read.span.start < read.overlap().start && 0 < start && end < bases.len())
                     .then_some(start..end);
-            this.reads.push(Excerpt { read: index, expected_cost, bases, diagonals, overlap });
+            this.reads.push(Excerpt {
+                read: index,
+                expected_cost,
+                hidden,
+                bases,
+                diagonals,
+                overlap,
+            });
         }
         this.add(pile.reference.get(this.span.clone()).to_vec());
         this

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use super::{
+    assembly::{TIP, places},
     candidates::{CLEAR, Candidates, Excerpt, Haplotype},
-    duplication,
+    dosage, duplication,
     event::Event,
     sites::Locus,
 };
@@ -46,6 +47,8 @@ struct Stretch {
     span: Range<i32>,
     /// Whether mates may have been merged a unit too soon in it.
     is_repeat: bool,
+    /// Whether it is an insertion in which no word recurs, so that reads can be assembled in only one way.
+    is_unique: bool,
 }
 
 /// A read spans an indel if it has so many bases more on each side of its repeat.
@@ -142,9 +145,20 @@ impl Counter<'_> {
             if allele != 0 && anchored.reads == 0 {
                 *anchored = counts.supports[allele];
             }
-            anchored.is_imprecise = stretch.is_some();
+            anchored.is_imprecise = stretch.is_some_and(|it| !self.is_counted(locus, allele, &it));
         }
         counts
+    }
+
+    /// Whether an unspanned `allele` is one further copy of a `stretch` that is no repeat, and the number of
+    /// reads proves the genotype.
+    fn is_counted(&self, locus: &Locus, allele: usize, stretch: &Stretch) -> bool {
+        let event = Event { position: locus.position, allele: locus.alleles[allele].0.clone() };
+        let carriers = self.best.iter().filter(|it| it.records.contains(&event)).count();
+        stretch.is_unique
+            && stretch.span.len() as i32 <= 2 * (event.change() + FLANK + LONG_UNIT)
+            && duplication::source(&event, self.candidates.reference)
+                .is_some_and(|source| dosage::is_proved(self.pile, &source, carriers))
     }
 
     /// Whether the locus is a SNP in a stretch that one of the likeliest haplotypes has twice.
@@ -189,7 +203,10 @@ impl Counter<'_> {
         }
         let span = start - FLANK..end + event.change() + FLANK;
         let is_repeat = end - start - event.allele.deleted() as i32 >= LONG_UNIT;
-        (span.len() >= SHORT).then_some(Stretch { span, is_repeat })
+        let (inserted, is_once) =
+            (allele.inserted(), |word| places(word, allele.inserted()).len() == 1);
+        let is_unique = inserted.len() >= SHORT && inserted.windows(TIP).all(is_once);
+        (span.len() >= SHORT).then_some(Stretch { span, is_repeat, is_unique })
     }
 }
 
@@ -206,10 +223,22 @@ impl Stretch {
         if self.is_repeat && read.mate_length().is_some_and(|length| length < self.span.len()) {
             return false;
         }
+        // The reads that span one of nearly their length have too little flank to be aligned.
+        if self.is_unique
+            && !self.is_repeat
+            && self.span.len() <= read.mate_length().unwrap_or(read.extent().len())
+        {
+            return true;
+        }
         let Range { start, end } = laid;
-        let mates = match excerpt.overlap.as_ref().filter(|_| self.is_repeat) {
-            Some(both) => [start..start + both.end as i32, start + both.start as i32..end],
-            None => [start..end, start..end],
+        let mates = match &excerpt.overlap {
+            Some(both) if self.is_repeat => {
+                [start..start + both.end as i32, start + both.start as i32..end]
+            }
+            None if self.is_repeat => [start..end, start..end],
+            // The window cuts off a clip that holds a long insertion before it is back on the reference.
+            // In a repeat, what it hides might be further units.
+            _ => [(); 2].map(|()| start - excerpt.hidden[0]..end + excerpt.hidden[1]),
         };
         mates.iter().any(|mate| mate.start <= self.span.start && self.span.end <= mate.end)
     }

@@ -24,7 +24,7 @@ struct Heterozygote {
     /// Its index among the region's sites.
     site: usize,
     position: i32,
-    /// Ascending.
+    /// Their indexes, by ascending sequence. Two regions may number the same alleles differently.
     alleles: [usize; 2],
     /// Whether one read's error could have made it. That read would link its neighbours wrongly.
     is_weak: bool,
@@ -63,7 +63,9 @@ const BEST_VOTE: u8 = 30;
 impl Phasing {
     /// Takes the site that has this `index` among the region's.
     pub fn add(&mut self, index: usize, site: &Site, sightings: &[Sighting], pile: &Pile) {
-        let Some(alleles @ [low, high]) = site.likeliest().filter(|[a, b]| a != b) else { return };
+        let Some(mut alleles) = site.likeliest().filter(|[a, b]| a != b) else { return };
+        alleles.sort_by_key(|&index| &site.alleles[index].0);
+        let [low, high] = alleles;
         let homozygote = |allele| site.likelihoods[genotype_index([allele; 2])];
         let heterozygosity = homozygote(low).min(homozygote(high));
         if heterozygosity < LEAST_HETEROZYGOSITY {

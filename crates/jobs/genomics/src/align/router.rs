@@ -12,7 +12,7 @@ use crate::{
     fastq::Batch,
     grid::{ReadKey, Regions},
     qc::Tally,
-    read::{Aligned, Circle, Fragment, Written, packed::Packer, plain},
+    read::{Aligned, Circle, Fragment, Rank, Written, packed::Packer, plain},
 };
 
 /// Emits one lane's reads.
@@ -20,8 +20,6 @@ pub struct Router<'a> {
     paired: bool,
     caller: Caller,
     keeps_duplicates: bool,
-    /// See [`Reads::are_typical`](crate::fastq::Reads::are_typical).
-    pub has_typical_reads: bool,
     genome: &'a Genome,
     simd: Simd,
     fragment: Fragment,
@@ -38,6 +36,8 @@ const AHEAD: usize = 8;
 struct Outlet<'a> {
     sample: u32,
     regions: Regions,
+    /// That of the fragment whose values are being sent.
+    rank: Rank,
     value: Vec<u8>,
     cram: Option<cram::Emitter<'a>>,
     out: &'a mut dyn Emit,
@@ -53,14 +53,14 @@ impl<'a> Router<'a> {
         out: &'a mut dyn Emit,
     ) -> Self {
         let Options { caller, keep_duplicates: keeps_duplicates, .. } = *options;
-        let outlet =
-            Outlet { sample, regions: caller.regions(), value: Vec::new(), cram: None, out };
-        let (fragment, tally) = Default::default();
+        let (tally, rank, value) = Default::default();
+        let mut fragment = Fragment::default();
+        fragment.may_be_amplicon = keeps_duplicates;
+        let outlet = Outlet { sample, regions: caller.regions(), rank, value, cram: None, out };
         Self {
             paired,
             caller,
             keeps_duplicates,
-            has_typical_reads: true,
             genome,
             simd: Simd::detect(),
             fragment,
@@ -108,13 +108,17 @@ impl<'a> Router<'a> {
                 mates.iter().flatten().for_each(|hit| self.genome.prefetch(hit.start));
             }
         }
-        self.fragment.trusts_improper =
-            self.has_typical_reads && self.tally.pairs.are_mostly_improper();
         for index in (0..batch.len()).step_by(1 + usize::from(self.paired)) {
             let first = self.take(batch, hits, index);
             let second = if self.paired { self.take(batch, hits, index + 1) } else { None };
+            self.outlet.rank = Rank::of([first.as_ref(), second.as_ref()]);
             if let Some(cram) = &mut self.outlet.cram {
-                cram.begin((batch, hits, splits), index, self.paired, self.outlet.out)?;
+                cram.begin(
+                    (batch, hits, splits),
+                    (index, self.outlet.rank),
+                    self.paired,
+                    self.outlet.out,
+                )?;
             }
             match self.caller {
                 Caller::Builtin => {
@@ -126,7 +130,8 @@ impl<'a> Router<'a> {
                 }
                 Caller::Bcftools => {
                     for read in [first, second].iter().flatten() {
-                        let written = plain::write(read, &mut self.outlet.value)?;
+                        let written =
+                            plain::write(read, batch.get(index).name, &mut self.outlet.value)?;
                         self.outlet.emit(Some(written))?;
                     }
                 }
@@ -214,10 +219,10 @@ impl<'a> Router<'a> {
 impl Outlet<'_> {
     /// Sends the value, if one has been written, and clears it.
     fn emit(&mut self, written: Option<Written>) -> Result<()> {
-        let Some(Written { span, mean_quality }) = written else { return Ok(()) };
+        let Some(Written { span }) = written else { return Ok(()) };
         for region in self.regions.needing(&span) {
             let key = ReadKey::Region { sample: self.sample, region }.encode();
-            let order = self.regions.order(region, span.start, mean_quality);
+            let order = self.regions.order(region, span.start, self.rank);
             match &mut self.cram {
                 Some(cram) => {
                     cram.emit_for_caller((region, order, span.start), &self.value, self.out)?;

@@ -56,7 +56,6 @@ pub struct Templates<'a> {
     /// The entry after those. It is empty at the end.
     next: Vec<u8>,
     seen: [bool; 3],
-    are_typical: bool,
 }
 
 impl<'a> Entry<'a> {
@@ -129,16 +128,7 @@ impl<'a> Templates<'a> {
     ) -> Result<Self> {
         let (mut merge, mut next) = (sorted.merge()?, Vec::new());
         merge.next(&mut next)?;
-        Ok(Self {
-            merge,
-            wanted,
-            rest,
-            path,
-            current: Default::default(),
-            next,
-            seen: [false; 3],
-            are_typical: !are_mostly_marks(sorted)?,
-        })
+        Ok(Self { merge, wanted, rest, path, current: Default::default(), next, seen: [false; 3] })
     }
 
     /// Whether it has given or skipped any of this kind.
@@ -226,21 +216,7 @@ impl<'a> Templates<'a> {
     }
 }
 
-/// Whether most pairs were whole in their chunks. In a file sorted by position, the others are then those
-/// whose mates lie far apart. The first few entries tell, since their order is random.
-fn are_mostly_marks(sorted: &Sorted) -> Result<bool> {
-    let (mut merge, mut entry, mut marks, mut reads) = (sorted.merge()?, Vec::new(), 0, 0);
-    while marks + reads < 256 && merge.next(&mut entry)? {
-        *if entry.len() == size_of::<Mark>() { &mut marks } else { &mut reads } += 1;
-    }
-    Ok(marks > reads / 2)
-}
-
 impl Reads for Templates<'_> {
-    fn are_typical(&self) -> bool {
-        self.are_typical
-    }
-
     fn fill(&mut self, batch: &mut Batch) -> Result<()> {
         let path = self.path;
         batch.clear();

@@ -37,7 +37,7 @@ pub struct Weigher<'a> {
 impl<'a> Weigher<'a> {
     pub fn new(genome: &'a Genome, study: &'a Study, options: &Options, cx: &'a Context) -> Self {
         let (caller, regions) = (options.caller, options.caller.regions());
-        let sieve = Sieve::new(caller, options.keep_duplicates);
+        let sieve = Sieve::new(caller, options.keep_duplicates, study.karyotype.mitochondrion());
         let (pileup, findings) =
             (Pileup::new(genome), Findings::new(regions.size, study.karyotype.mitochondrion()));
         Self {

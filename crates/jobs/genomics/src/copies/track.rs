@@ -137,7 +137,8 @@ impl<'a> Track<'a> {
             let first = start + index as u64 * BIN;
             bin.is_unusable |= letters[index].contains(&b'N')
                 || self.genome.contig_at(first).span.end < first + BIN
-                || self.study.alt_contigs.contains(first);
+                || self.study.alt_contigs.contains(first)
+                || [first, first + BIN - 1].iter().any(|&it| self.study.alt_contigs.is_masked(it));
             if !bin.is_unusable && self.study.karyotype.at(first) == Inheritance::Autosomal {
                 self.curve.add(bin.gc_class, bin.depth.into());
             }

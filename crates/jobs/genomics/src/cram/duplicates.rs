@@ -1,7 +1,7 @@
 //! Flagging duplicates, so that both mates of a pair get the same flag.
 //!
 //! As in Picard, pairs are duplicates if their two 5' ends lie at the same places, clips undone, and
-//! the one with the best qualities is left unflagged. The mates may lie in different regions. But each
+//! the one of the best [`Rank`] is left unflagged. The mates may lie in different regions. But each
 //! carries its pair's score and meets the same rivals, so both regions reach the same verdict.
 //!
 //! As the CCDG standard asks, a read with no mate aligned is a duplicate of any pair that starts as it
@@ -10,12 +10,12 @@
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
-use logstep_caller::duplicates::{Duplicates, Memory};
+use logstep_caller::duplicates::{Memory, Recent};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::value::{Placement, Records};
-use crate::sheet::Library;
+use crate::{read::Rank, sheet::Library};
 
 /// A read that starts further than this from its 5' end is never flagged.
 const REACH: u64 = 1000;
@@ -45,7 +45,7 @@ pub struct Candidate {
 
 /// The bids of the last few thousand bases.
 pub struct Rivals {
-    best_scores: Duplicates<u64>,
+    best_scores: Recent<u64>,
     /// The offset of each that has a mate, and its molecule without that. Few reads have to search these.
     mated: VecDeque<(i32, u64)>,
     /// How far into its bin the last read starts.
@@ -60,11 +60,11 @@ pub struct End {
     is_reverse: bool,
 }
 
-/// The number of a fragment's `splits`, and then the `sum` of its good qualities. Its `number` in its batch
-/// breaks ties between fragments of the same name.
+/// The number of a fragment's `splits`, and then its `rank`. Its `number` in its batch, in the lowest byte,
+/// only breaks ties between fragments of the same name.
 #[inline(always)]
-pub fn merit(splits: usize, sum: u32, number: usize) -> u32 {
-    (splits.min(3) as u32) << 30 | sum.min((1 << 22) - 1) << 8 | number as u32 & 255
+pub fn merit(splits: usize, rank: Rank, number: usize) -> u32 {
+    (splits.min(3) as u32) << 30 | u32::from(rank.0) << 8 | number as u32 & 255
 }
 
 impl Candidate {
@@ -82,14 +82,16 @@ impl Candidate {
             true => alone.wrapping_add(End::of(mate)?.hash(template.library)),
             false => alone,
         };
-        let hash = xxh3_64_with_seed(template.name, template.read_group.into());
-        Some(Self { molecule, alone, score: u64::from(template.merit) << 32 | hash >> 33 })
+        let (merit, number) = (u64::from(template.merit >> 8), u64::from(template.merit & 255));
+        let name = xxh3_64_with_seed(template.name, 0) >> 40;
+        let score = merit << 40 | name << 16 | u64::from(template.read_group & 255) << 8 | number;
+        Some(Self { molecule, alone, score })
     }
 }
 
 impl Default for Rivals {
     fn default() -> Self {
-        Self { best_scores: Duplicates::new(MEMORY), mated: VecDeque::new(), offset: 0 }
+        Self { best_scores: Recent::new(MEMORY), mated: VecDeque::new(), offset: 0 }
     }
 }
 

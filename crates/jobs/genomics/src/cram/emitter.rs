@@ -20,6 +20,7 @@ use crate::{
     Options,
     align::Splits,
     fastq::{self, Batch},
+    read::Rank,
 };
 
 /// The SAM specification's limit.
@@ -70,7 +71,7 @@ impl<'a> Emitter<'a> {
     pub fn begin(
         &mut self,
         (batch, hits, splits): (&Batch, &Alignments, &Splits),
-        index: usize,
+        (index, rank): (usize, Rank),
         paired: bool,
         out: &mut dyn Emit,
     ) -> Result<()> {
@@ -87,10 +88,10 @@ impl<'a> Emitter<'a> {
         let reads = [batch.get(index), batch.get(index + usize::from(paired))];
         let reads = &reads[..1 + usize::from(paired)];
         let found = [hits.get(index), if paired { hits.get(index + 1) } else { None }];
-        let (mut placements, mut split_count, mut sum) = ([Placement::default(); 2], 0, 0);
+        let (mut placements, mut split_count) = ([Placement::default(); 2], 0);
         for (number, (read, cigar)) in reads.iter().zip(cigars).enumerate() {
             let (hit, length) = (found[number].as_ref(), read.bases.len() as u32);
-            sum += coder.write(read, hit, hits.mismatches(index + number), &mut bodies[number]);
+            coder.write(read, hit, hits.mismatches(index + number), &mut bodies[number]);
             placements[number] = match hit {
                 Some(hit) => Placement::of(hit, length, cigar),
                 None => Placement::unmapped(found[number ^ 1].map_or(0, |it| it.start), length),
@@ -104,7 +105,7 @@ impl<'a> Emitter<'a> {
             name: shared_name(reads)?,
             read_group: row.place_of(reads[0].extra_group),
             library: reads[0].library,
-            merit: duplicates::merit(split_count, sum, index >> usize::from(paired)),
+            merit: duplicates::merit(split_count, rank, index >> usize::from(paired)),
             code: coder.code,
         };
         let led_by = |number: usize| Records {
@@ -169,7 +170,7 @@ impl Row {
 }
 
 impl Coder<'_> {
-    /// Replaces `body`, and gives the sum of the read's good qualities.
+    /// Replaces `body`.
     #[inline(always)]
     fn write(
         &mut self,
@@ -177,10 +178,10 @@ impl Coder<'_> {
         hit: Option<&Hit>,
         mismatches: Option<&[u64; 4]>,
         body: &mut Vec<u8>,
-    ) -> u32 {
+    ) {
         body.clear();
         self.lister.write(read.bases, hit, mismatches, body);
-        self.code.write(read.qualities, body)
+        self.code.write(read.qualities, body);
     }
 
     /// Gives `send` a record for each of `all` the alignments of a split read. The first is `primary`'s.

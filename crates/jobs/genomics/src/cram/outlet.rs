@@ -12,6 +12,7 @@ use super::{
 use crate::{
     Options,
     grid::{ReadKey, Regions},
+    read::Rank,
 };
 
 /// Emits one task's records.
@@ -166,7 +167,7 @@ impl Outlet {
     fn send_to(&mut self, region: u32, start: u64, out: &mut dyn Emit) -> Result<()> {
         value::join(&mut self.value, &[]);
         let key = ReadKey::Region { sample: self.sample, region }.encode();
-        out.emit_ordered(&key, self.regions.order(region, start, u8::MAX), &self.value)
+        out.emit_ordered(&key, self.regions.order(region, start, Rank::BEST), &self.value)
     }
 }
 

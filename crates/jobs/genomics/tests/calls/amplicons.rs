@@ -108,3 +108,17 @@ fn mates_that_stay_apart_do_not_put_the_alleles_on_different_strands() {
 fn an_insertion_that_is_nearly_as_long_as_the_overlap_is_called() {
     assert!(call(45, false).iter().all(|records| !records.is_empty()), "an insertion is missed");
 }
+
+#[test]
+fn a_few_long_amplicons_among_short_ones_keep_their_variants() {
+    let mut cohort = Cohort::new(&[40_000], &[]);
+    let mut fragments = Vec::new();
+    for (start, length) in (0..).step_by(2000).zip([160; 17].into_iter().chain([300, 600, 1400])) {
+        for edits in [&[cohort.snp(start + 50)][..], &[]] {
+            let amplicon = cohort.chromosome(start..start + length, edits);
+            fragments.extend([reverse_complement(&amplicon), amplicon]);
+        }
+    }
+    cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(60));
+    assert_eq!(changes(&cohort.call(Builtin, "--keep-duplicates")), [0; 20]);
+}

@@ -84,13 +84,7 @@ impl Cohort {
 
     /// Adds a lane of pairs from random fragments of 150 to 450 bases, so that `bases` are about so deep.
     pub fn shear(&mut self, sample: &str, bases: &str, depth: usize) {
-        let mut rng = fastrand::Rng::with_seed(self.lanes as u64);
-        let mut fragment = |_| {
-            let length = rng.usize(150..450);
-            let fragment = &bases[rng.usize(..=bases.len() - length)..][..length];
-            if rng.bool() { reverse_complement(fragment) } else { fragment.to_owned() }
-        };
-        let fragments: Vec<_> = (0..bases.len() * depth / (2 * READ)).map(&mut fragment).collect();
+        let fragments = fragments(bases, depth, self.lanes as u64);
         self.sequence(sample, &fragments.iter().map(String::as_str).collect::<Vec<_>>());
     }
 
@@ -175,6 +169,17 @@ impl Cohort {
         };
         self.call(caller, options).into_iter().map(brief).collect()
     }
+}
+
+/// The fragments that [`Cohort::shear`] sequences.
+pub fn fragments(bases: &str, depth: usize, seed: u64) -> Vec<String> {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let fragment = |_| {
+        let length = rng.usize(150..450);
+        let fragment = &bases[rng.usize(..=bases.len() - length)..][..length];
+        if rng.bool() { reverse_complement(fragment) } else { fragment.to_owned() }
+    };
+    (0..bases.len() * depth / (2 * READ)).map(fragment).collect()
 }
 
 /// The value that the sample in this `column` has for a key of FORMAT, or `.` if there is none.

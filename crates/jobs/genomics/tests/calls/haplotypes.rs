@@ -646,3 +646,27 @@ fn a_snp_in_the_second_copy_of_a_duplication_passes_though_its_reads_favour_one_
     passing.retain(|change| change.starts_with("0 "));
     assert_eq!(passing.len(), 20, "{:?}", cohort.records("out/cohort.vcf.gz"));
 }
+
+#[test]
+fn a_long_insertion_passes_if_reads_span_it_and_only_then() {
+    let (mut cohort, rng) = (Cohort::new(&[7000], &[]), &mut Rng::with_seed(3));
+    let lengths = (1000..).step_by(1000).zip([70, 85, 100, 110, 160]);
+    let added = Vec::from_iter(lengths.map(|(at, length)| (at, random_bases(length, rng))));
+    shotgun(&mut cohort, [&insertions(&added), &[]], 60);
+    assert_eq!(changes_with_filter(&cohort, &["PASS"]), ["70 0/1", "85 0/1", "100 0/1", "110 0/1"]);
+    assert_eq!(changes_with_filter(&cohort, &["Imprecise"]), ["160 0/1"]);
+}
+
+#[test]
+fn in_a_deep_pile_of_pairs_a_duplication_passes_and_a_triplication_does_not_pass_for_it() {
+    let (mut cohort, mut rng) = (Cohort::new(&[16_000], &[]), Rng::with_seed(7));
+    let copies = |at: usize, count| (at, cohort.genome[at..][..220].repeat(count));
+    let first = [copies(3000, 1), copies(6000, 1), copies(9000, 2), copies(12_000, 2)];
+    let second = [copies(3000, 1), copies(12_000, 2)];
+    for added in [&first[..], &second] {
+        let bases = cohort.chromosome(0..16_000, &insertions(added));
+        let fragment = |_| &bases[rng.usize(..bases.len() - 500)..][..rng.usize(350..500)];
+        cohort.sequence("a", &Vec::from_iter((0..bases.len()).map(fragment)));
+    }
+    assert_eq!(changes_with_filter(&cohort, &["PASS"]), ["220 1/1", "220 0/1"]);
+}

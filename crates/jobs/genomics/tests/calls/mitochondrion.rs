@@ -167,3 +167,14 @@ fn a_minor_indel_at_the_origin_has_its_share_and_neighbouring_contigs_keep_their
         assert!(own[4].starts_with(&record[4]) && value(own, 0, "GQ") == "0", "{own:?}");
     }
 }
+
+#[test]
+fn every_allele_in_a_thirtieth_of_a_deep_pile_has_a_record() {
+    for depth in [3000, 10_000] {
+        let mut cohort = cohort(&[]);
+        let snps = Vec::from_iter((100..LENGTH).step_by(150).map(|at| cohort.snp(at)));
+        add_copies(&mut cohort, "a", &snps, depth / 30);
+        add_copies(&mut cohort, "a", &[], depth);
+        assert_eq!(cohort.call(Builtin, "").len(), snps.len(), "at {depth}x");
+    }
+}

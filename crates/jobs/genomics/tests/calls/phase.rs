@@ -133,3 +133,45 @@ fn one_reads_error_does_not_link_its_neighbours() {
     let [left, right] = [left, right].map(|snp| value(record_at(&records, snp.0), 0, "PS"));
     assert!(left == "." || left != right, "{records:?}");
 }
+
+/// Two regions thin a deep pile differently, and so may number the alleles of a site differently.
+#[test]
+fn phase_does_not_flip_at_a_border_before_two_different_insertions() {
+    let mut cohort = Cohort::new(&[BORDER + 1000], &[(BORDER + 29, "GT")]);
+    let [before, after] = [BORDER - 50, BORDER + 90].map(|it| cohort.snp(it));
+    for sample in 0..12 {
+        for edits in [&[(BORDER + 30, 0, "AA")][..], &[before, (BORDER + 30, 0, "AAAA"), after]] {
+            let chromosome = cohort.chromosome(BORDER - 700..BORDER + 700, edits);
+            cohort.shear(&format!("s{sample}"), &chromosome, 200);
+        }
+    }
+    let records = cohort.call_with_phase(Builtin, "");
+    for phases in (0..12).map(|column| phases(&records, column)) {
+        assert!(phases[0].contains('|') && phases[0] == phases[2], "{phases:?}");
+    }
+}
+
+#[test]
+fn the_guides_command_finds_the_consequence_of_a_heterozygote_without_phase() {
+    let gene = format!("ATG{0}CGA{0}TAA", "GCTAGCTTCCAGGATCGTACC");
+    let mut cohort = Cohort::new(&[3000], &[(1500, &gene)]);
+    add_person(&mut cohort, "a", [0, 3000], [&[(1524, 1, "T")], &[]]);
+    cohort.call(Builtin, "");
+    let features = [
+        ("gene", "ID=gene:G;biotype=protein_coding;Name=G"),
+        ("mRNA", "ID=transcript:T;Parent=gene:G;biotype=protein_coding"),
+        ("CDS", "Parent=transcript:T"),
+    ];
+    let lines =
+        features.map(|(kind, tags)| format!("c0\t.\t{kind}\t1501\t1551\t.\t+\t0\t{tags}\n"));
+    std::fs::write(cohort.path("genes.gff"), lines.concat()).unwrap();
+    let guide = include_str!("../../../../../docs/calling.md");
+    let [view, csq] = ["bcftools view ", "bcftools csq "]
+        .map(|start| guide.split('`').find(|it| it.starts_with(start)).unwrap());
+    if crate::callers().len() > 1 {
+        let script = format!("{view} out/cohort.vcf.gz | {csq} -f ref.fa -g genes.gff");
+        let mut shell = std::process::Command::new("sh");
+        let output = shell.args(["-c", &script]).current_dir(cohort.path("")).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("stop_gained"), "{output:?}");
+    }
+}

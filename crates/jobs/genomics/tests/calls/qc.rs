@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Each sample's cells, by their headings.
-fn table(cohort: &Cohort) -> HashMap<String, HashMap<String, String>> {
+pub fn table(cohort: &Cohort) -> HashMap<String, HashMap<String, String>> {
     let text = fs::read_to_string(cohort.path("out/qc.tsv")).unwrap();
     let mut rows = text.lines().map(|line| line.split('\t').map(str::to_owned));
     let headings = rows.next().unwrap();
@@ -20,7 +20,7 @@ fn table(cohort: &Cohort) -> HashMap<String, HashMap<String, String>> {
 }
 
 /// A person's two chromosomes over `span`, from a population with a common SNP every 100 bases.
-fn person(cohort: &Cohort, span: Range<usize>, rng: &mut Rng) -> [String; 2] {
+pub fn person(cohort: &Cohort, span: Range<usize>, rng: &mut Rng) -> [String; 2] {
     [(); 2].map(|()| {
         let carried =
             span.clone().skip(50).step_by(100).filter(|at| rng.usize(..10) <= at / 100 % 6);

@@ -3,7 +3,8 @@
 use std::fs;
 
 use logstep_align::IndexKind;
-use logstep_genomics::{Caller::Builtin, index};
+use logstep_api::Job;
+use logstep_genomics::{Caller::Builtin, Campaign, Options, index};
 
 use crate::cohort::Cohort;
 
@@ -109,4 +110,44 @@ fn the_titles_of_accessions_tell_x_y_and_alt_contigs_even_to_an_index_that_lacks
     assert_eq!(passing(&cohort, ""), expected);
     index::build(&cohort.path("ref.fa")).unwrap();
     assert_eq!(fs::read_to_string(cohort.path("ref.fa.logstep")).unwrap(), manifest);
+}
+
+#[test]
+fn ensembls_and_gencodes_alt_contigs_cost_no_calls_even_if_a_list_lacks_them() {
+    let plain = Cohort::new(&[3000], &[]);
+    let ensembl = "HSCHR6_MHC_COX_CTG1 dna:scaffold scaffold:GRCh38:HSCHR6_MHC_COX_CTG1:1:9:1 HAP";
+    for title in [ensembl, "GL000251.2 HSCHR6_MHC_COX_CTG1", "HG142_HG150_NOVEL_TEST"] {
+        let mut cohort = Cohort::with_names(
+            &["6", title, "other"],
+            &[3000, 6000, 7000],
+            &[(3000, &plain.genome)],
+        );
+        cohort.tile("a", 1000..2000, &[plain.snp(1500)]);
+        assert_eq!(passing(&cohort, ""), ["6 1501 1/1"], "{title}");
+        fs::write(cohort.path("ref.fa.alt"), "other\n").unwrap();
+        assert_eq!(passing(&cohort, ""), ["6 1501 1/1"], "{title}");
+    }
+}
+
+#[test]
+fn a_second_mitochondrion_is_refused_until_one_is_listed_as_an_alt_contig() {
+    let plain = Cohort::new(&[3000], &[]);
+    let mut cohort =
+        Cohort::with_names(&["chrM", "chrMT"], &[3000, 6000], &[(3000, &plain.genome)]);
+    cohort.tile("a", 1000..2000, &[plain.snp(1500)]);
+    fs::write(cohort.path("sheet.csv"), "patient,sample,fastq_1,fastq_2\np,s,a,b\n").unwrap();
+    let campaign =
+        Campaign::new(cohort.path("ref.fa"), cohort.path("sheet.csv"), Options::default());
+    assert!(format!("{:#}", campaign.plan().unwrap_err()).contains("chrM and chrMT"));
+    fs::write(cohort.path("ref.fa.alt"), "\u{feff}chrM\r\n").unwrap();
+    assert_eq!(passing(&cohort, ""), ["chrMT 1501 1"]);
+}
+
+#[test]
+fn a_gvcf_has_the_references_own_bases_where_y_is_masked() {
+    let cohort = with_unmasked_y(&[]);
+    cohort.call(Builtin, "--gvcf");
+    let records = cohort.records("out/samples/man.g.vcf.gz");
+    let first = records.iter().find(|record| record[0] == "chrY").unwrap();
+    assert_eq!([&first[1], &first[3]], ["1", &cohort.genome[9000..9001]]);
 }

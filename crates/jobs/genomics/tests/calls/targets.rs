@@ -59,3 +59,14 @@ fn padding_widens_a_target_as_far_as_its_contig_goes() {
     let records = cohort.call(Builtin, &options);
     assert_eq!(Vec::from_iter(records.iter().map(|record| &record[1])), ["1801"]);
 }
+
+#[test]
+fn an_interval_of_no_length_keeps_the_insertion_at_its_place() {
+    let mut cohort = Cohort::new(&[3000], &[(1498, "GGCC")]);
+    cohort.tile("a", 1000..2000, &[(1500, 0, "ATA")]);
+    std::fs::write(cohort.path("t.bed"), "c0\t100\t200\nc0\t1500\t1500\n").unwrap();
+    let options = format!("--targets {}", cohort.path("t.bed").display());
+    for caller in crate::callers() {
+        assert_eq!(cohort.genotypes_with(caller, &options), ["c0 1500 G GATA 1/1"]);
+    }
+}

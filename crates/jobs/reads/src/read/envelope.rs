@@ -11,7 +11,7 @@ use super::{Aligned, CUT_SHORT, append, take};
 use crate::Library;
 
 /// All that duplicate marking and thinning need to know of a read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Envelope {
     pub molecule: Molecule,
     /// The positions that it covers.
@@ -22,7 +22,7 @@ pub struct Envelope {
 
 /// The same for all reads of one end of one molecule: duplicates begin at the same base, and so do
 /// their mates, whatever was clipped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Molecule {
     own: Origin,
     mate: Option<Origin>,
@@ -30,18 +30,18 @@ pub struct Molecule {
 }
 
 /// What became of a read's mate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mate {
     /// It has none, or nothing is amiss with it.
     Apart,
     /// The two are merged into one.
     Merged,
-    /// It is unmapped or in the wrong place, though most of its lane's pairs are proper.
+    /// It is unmapped or in the wrong place.
     Astray,
 }
 
 /// Where the sequencer began a read. That is its end if it runs backwards.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Origin {
     position: i64,
     is_reverse: bool,
@@ -171,12 +171,14 @@ impl Molecule {
         self
     }
 
-    /// A number that no other molecule of its library has whose read begins within a million bases.
+    /// A hash of its library and of where its read began, and the same for its mate.
     #[inline]
-    pub fn id(self) -> u64 {
-        let number = |origin: Origin| (origin.position as u64) << 1 | u64::from(origin.is_reverse);
-        let ends = number(self.own) << 42 | self.mate.map_or(1 << 41, number) & ((1 << 42) - 1);
-        ends ^ u64::from(self.library.0).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    pub fn ends(self) -> (u64, Option<u64>) {
+        let hash = |Origin { position, is_reverse }| {
+            let number = (position as u64) << 1 | u64::from(is_reverse);
+            xxh3_64(&(number << Library::BITS | u64::from(self.library.0)).to_le_bytes())
+        };
+        (hash(self.own), self.mate.map(hash))
     }
 }
 

@@ -8,8 +8,8 @@ use crate::lanes::LANES;
 /// Holds the segments of one molecule after another.
 #[derive(Default)]
 pub struct Fragment {
-    /// Whether a read keeps its mapping quality even if its mate is not where it should be.
-    pub trusts_improper: bool,
+    /// Whether all pairs of an allele may be alike, so that none makes up for a clip that another has lost.
+    pub may_be_amplicon: bool,
     reads: [Segment; 2],
     merged: Segment,
 }
@@ -24,7 +24,7 @@ impl Fragment {
         let clipped = read.hit.clipped[usize::from(!read.hit.reverse)] as usize;
         let kept = adapter::bases_before(read.read.bases, clipped);
         segment.keep(if read.hit.reverse { length - kept..length } else { 0..kept });
-        (segment, envelope(read, self.trusts_improper))
+        (segment, envelope(read))
     }
 
     /// Mates without gaps or clips are *plain* if they do not overlap, and each has 64 to 255 bases. They need
@@ -36,16 +36,12 @@ impl Fragment {
             return None;
         }
         let left = usize::from(reads[0].hit.reverse);
-        Some([
-            (left, envelope(reads[left], self.trusts_improper)),
-            (left ^ 1, envelope(reads[left ^ 1], self.trusts_improper)),
-        ])
+        Some([(left, envelope(reads[left])), (left ^ 1, envelope(reads[left ^ 1]))])
     }
 
     /// The segments of two mates: one if they could be merged.
     #[inline(always)]
     pub fn pair(&mut self, reads: [&Aligned; 2]) -> [Option<(&mut Segment, Envelope)>; 2] {
-        let envelope = |read| envelope(read, self.trusts_improper);
         let [left, right] = forward_first(reads);
         let [forward, reverse] = &mut self.reads;
         forward.load(left);
@@ -66,7 +62,7 @@ impl Fragment {
             if mates::corroborate(forward, reverse) {
                 forward.turn = reach(reads[0]);
             }
-            mates::separate(forward, reverse);
+            mates::separate(forward, reverse, self.may_be_amplicon);
         }
         [Some((forward, envelope(left))), Some((reverse, envelope(right)))]
     }
@@ -95,15 +91,8 @@ fn reach(Aligned { read, hit, .. }: &Aligned) -> u64 {
     if hit.reverse { hit.end.saturating_sub(inwards) } else { hit.start + inwards }
 }
 
-/// The most that a read is trusted if its mate is not where it should be.
-const STRAY_MAPPING_QUALITY: u8 = 15;
-
 #[inline(always)]
-fn envelope(read: &Aligned, trusts_improper: bool) -> Envelope {
-    let envelope = read.envelope();
-    if read.number.is_none() || read.hit.proper || trusts_improper {
-        return envelope;
-    }
-    let mapping_quality = envelope.mapping_quality.min(STRAY_MAPPING_QUALITY);
-    Envelope { mapping_quality, mate: Mate::Astray, ..envelope }
+fn envelope(read: &Aligned) -> Envelope {
+    let mate = if read.number.is_none() || read.hit.proper { Mate::Apart } else { Mate::Astray };
+    Envelope { mate, ..read.envelope() }
 }

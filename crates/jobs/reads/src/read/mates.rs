@@ -64,7 +64,7 @@ fn doubt(quality: &mut u8, against: u8) {
 const TRUSTED_QUALITY: u8 = 20;
 
 /// Trims mates that stay apart, so that no position has both and neither runs into an adapter.
-pub fn separate(forward: &mut Segment, reverse: &mut Segment) {
+pub fn separate(forward: &mut Segment, reverse: &mut Segment, may_be_amplicon: bool) {
     doubt_lone_difference(forward, reverse);
     let Some(last) = reverse.blocks.last() else { return };
     let molecule_end = last.end() + (reverse.bases.len() - last.bases().end) as u64;
@@ -78,6 +78,8 @@ pub fn separate(forward: &mut Segment, reverse: &mut Segment) {
         let clip = reverse.blocks[0].first;
         if clip >= LEAST_OVERLAP && ours.end - theirs.start < LEAST_OVERLAP as u64 {
             reverse.blocks.retain_mut(|block| block.narrow(own.clone()));
+        } else if may_be_amplicon && clip >= LEAST_OVERLAP && ours.start < theirs.start {
+            // To count the overlap twice does less harm than to lose the far side of an indel.
         } else {
             reverse.keep(own);
         }

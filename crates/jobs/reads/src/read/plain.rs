@@ -7,14 +7,12 @@ use logstep_align::Operation;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Aligned, Written, append, mean_quality};
+use super::{Aligned, Written, append};
 use crate::allele;
 
 /// A plain read's body: the fields of SAM.
 #[derive(Serialize, Deserialize)]
 pub struct Body<'a> {
-    /// A hash, by which bcftools finds mates that overlap.
-    name: [u8; 8],
     flags: u16,
     cigar: Vec<(u32, u8)>,
     /// From the read's start, if the pair is proper.
@@ -22,10 +20,15 @@ pub struct Body<'a> {
     template_length: i64,
     bases: &'a [u8],
     qualities: &'a [u8],
+    /// A hash, by which bcftools finds mates that overlap.
+    name: [u8; NAME_BYTES],
 }
 
-/// Appends `read` to `out`.
-pub fn write(read: &Aligned, out: &mut Vec<u8>) -> Result<Written> {
+/// The last bytes of a body, which say nothing of what was read.
+pub const NAME_BYTES: usize = 8;
+
+/// Appends `read` to `out`, under a `name` that its mate must have too.
+pub fn write(read: &Aligned, name: &[u8], out: &mut Vec<u8>) -> Result<Written> {
     let hit = &read.hit;
     let (mut bases, mut qualities) = (Vec::new(), Vec::new());
     read.orient(&mut bases, &mut qualities);
@@ -42,7 +45,7 @@ pub fn write(read: &Aligned, out: &mut Vec<u8>) -> Result<Written> {
         (mate.start as i64 - hit.start as i64, if hit.reverse { -length } else { length })
     });
     let body = Body {
-        name: xxh3_64(read.read.name).to_le_bytes(),
+        name: xxh3_64(name).to_le_bytes(),
         flags: flags(read),
         cigar: left.into_iter().chain(aligned).chain(right).collect(),
         mate_start,
@@ -52,7 +55,7 @@ pub fn write(read: &Aligned, out: &mut Vec<u8>) -> Result<Written> {
     };
     read.envelope().write(hit.start, out)?;
     append(&body, out)?;
-    Ok(Written { span: hit.start..hit.end, mean_quality: mean_quality(&qualities) })
+    Ok(Written { span: hit.start..hit.end })
 }
 
 /// What the plain `body` has within `part`: the offsets that this covers, and a body in which the

@@ -59,20 +59,18 @@ impl Code {
         if is_usual { Self(commonest) } else { Self::default() }
     }
 
-    /// Appends the `letters` of a FASTQ record. Gives the sum of their scores from 15 up, as Picard does.
+    /// Appends the `letters` of a FASTQ record.
     #[inline(always)]
-    pub fn write(self, letters: &[u8], out: &mut Vec<u8>) -> u32 {
+    pub fn write(self, letters: &[u8], out: &mut Vec<u8>) {
         if self.0[0] != 0 {
             return self.write_exceptions(letters, out);
         }
-        let mut sum = 0;
         for stretch in letters.chunks(STRETCH) {
-            sum += Simd::detect().specialize(
+            Simd::detect().specialize(
                 #[inline(always)]
                 |simd| write_changes(simd, stretch, out),
             );
         }
-        sum
     }
 
     /// Appends the Phred scores of a read of this `length`, last first if it `is_reverse`.
@@ -102,37 +100,33 @@ impl Code {
     }
 
     #[inline(always)]
-    fn write_exceptions(self, letters: &[u8], out: &mut Vec<u8>) -> u32 {
+    fn write_exceptions(self, letters: &[u8], out: &mut Vec<u8>) {
         let ([usual, second, third, fourth], mut end, mut done) = (self.0, out.len(), 0);
-        let mut sum = u32::from(good(usual)) * letters.len() as u32;
         out.resize(end + 2 * letters.len() + 1, SKIP);
         let bytes = &mut out[..];
         for at in (0..letters.len()).step_by(LANES) {
             let (vector, first, valid) = lanes::load(letters, at);
             let mut others = valid & mask(|lane| vector[lane] != usual);
-            let (mut places, mut goods) = ([0; LANES], [0; LANES]);
+            let mut places = [0; LANES];
             for lane in 0..LANES {
                 let place =
                     |letter, place: u8| if vector[lane] == letter { place << STEP_BITS } else { 0 };
                 places[lane] = place(second, 1) | place(third, 2) | place(fourth, 3);
-                goods[lane] = good(vector[lane]);
             }
             // Only a vector's first exception can need skips, and those lie ready.
             let gap = first + others.trailing_zeros() as usize - done;
             let skips = select_unpredictable(others == 0, 0, gap / LONGEST_STEP);
             (end, done) = (end + skips, done + skips * LONGEST_STEP);
-            sum -= others.count_ones() * u32::from(good(usual));
             while let Some(lane) = pop_lowest(&mut others) {
                 bytes[end] = places[lane] | (first + lane - done) as u8;
                 if places[lane] == 0 {
                     end += 1;
                     bytes[end] = letters[first + lane];
                 }
-                (end, done, sum) = (end + 1, first + lane + 1, sum + u32::from(goods[lane]));
+                (end, done) = (end + 1, first + lane + 1);
             }
         }
         out.truncate(end);
-        sum
     }
 
     #[inline(always)]
@@ -153,9 +147,9 @@ impl Code {
 }
 
 /// Writes the bits, the best letter, the distances, and the letters that are far from the best. The first
-/// half of the distances lies in the low halves of their bytes. Gives the sum of the [`good`] scores.
+/// half of the distances lies in the low halves of their bytes.
 #[inline(always)]
-fn write_changes(simd: Simd, letters: &[u8], out: &mut Vec<u8>) -> u32 {
+fn write_changes(simd: Simd, letters: &[u8], out: &mut Vec<u8>) {
     // Each letter is compared with the one before, which is a zero for the first.
     let (mut padded, mut changes): (Padded, Padded) = ([0; _], [0; _]);
     padded[1..][..letters.len()].copy_from_slice(letters);
@@ -168,10 +162,9 @@ fn write_changes(simd: Simd, letters: &[u8], out: &mut Vec<u8>) -> u32 {
     let bits = &bits.as_flattened()[..letters.len().div_ceil(8)];
     let count = gather(simd, &padded[1..], bits, &mut changes);
     let mut best = 0;
-    for letter in &mut padded[1..][..STRETCH] {
-        (best, *letter) = (best.max(*letter), good(*letter));
+    for &letter in &padded[1..][..STRETCH] {
+        best = best.max(letter);
     }
-    let sum = lanes::sum(&padded[1..][..STRETCH]);
     out.extend_from_slice(bits);
     out.push(best);
 
@@ -185,7 +178,6 @@ fn write_changes(simd: Simd, letters: &[u8], out: &mut Vec<u8>) -> u32 {
     let far = bits_where(&changes, count, |letter| distance(letter) == FAR);
     let far_count = gather(simd, &changes, &far.as_flattened()[..count.div_ceil(8)], &mut padded);
     out.extend_from_slice(&padded[..far_count]);
-    sum
 }
 
 #[inline(always)]
@@ -253,12 +245,6 @@ fn bits_where(letters: &[u8], count: usize, test: impl Fn(u8) -> bool) -> Bits {
         *bits = (mask(|lane| test(vector[lane])) & first_lanes(count - at)).to_le_bytes();
     }
     bits
-}
-
-/// The score of a `letter`, or 0 if that is under 15.
-#[inline(always)]
-fn good(letter: u8) -> u8 {
-    if letter >= b'!' + 15 { score(letter) } else { 0 }
 }
 
 #[inline(always)]

@@ -13,8 +13,7 @@ fn any_qualities_come_back_in_any_code_and_binned_ones_are_small() {
                 Vec::from_iter((0..length).filter_map(|_| random.choice(alphabet).copied()));
             for code in [Code::default(), Code(*b"F:,#"), Code::fit([&letters[..]].into_iter())] {
                 let (mut bytes, mut scores, is_reverse) = (Vec::new(), vec![7], random.bool());
-                let good = letters.iter().map(|it| u32::from(it - b'!')).filter(|&it| it >= 15);
-                assert_eq!(code.write(&letters, &mut bytes), good.sum::<u32>());
+                code.write(&letters, &mut bytes);
                 code.read(&bytes, length, is_reverse, &mut scores).unwrap();
                 assert_eq!(scores.remove(0), 7);
                 if is_reverse {

@@ -48,7 +48,7 @@ fn mates_that_meet_inside_a_repeat_stay_apart_and_share_no_position() {
     let mut forward = read(100, &format!("{}{repeat}", &MOLECULE[..20]));
     let mut reverse = read(124, &format!("{repeat}{}", &MOLECULE[20..]));
     assert_eq!(merged(&forward, &reverse), None);
-    separate(&mut forward, &mut reverse);
+    separate(&mut forward, &mut reverse, false);
     assert_eq!([forward.span(), reverse.span()], [Some(100..144), Some(144..177)]);
 }
 
@@ -76,7 +76,7 @@ fn mates_that_are_clipped_at_an_insertion_are_merged_across_it() {
 fn a_clip_outlasts_a_chance_overlap_of_mates_that_stay_apart() {
     let (molecule, [mut forward, mut reverse]) = clipped_at(INSERTED, 35);
     assert_eq!(merged(&forward, &reverse), None);
-    separate(&mut forward, &mut reverse);
+    separate(&mut forward, &mut reverse, false);
     assert_eq!((&reverse.bases[..], reverse.span()), (&molecule.as_bytes()[35..], Some(120..149)));
 }
 

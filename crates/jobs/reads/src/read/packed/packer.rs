@@ -51,7 +51,7 @@ impl<'a> Packer<'a> {
         Envelope { length: (span.end - span.start) as u16, ..envelope }.write(span.start, out)?;
         Head { quality, probe, turn, poor_quality, gap_bytes, mismatch_bytes }.write(out)?;
         self.lists.iter().filter(|list| !list.is_empty()).for_each(|it| out.extend_from_slice(it));
-        Ok(Some(Written { span, mean_quality: quality }))
+        Ok(Some(Written { span }))
     }
 
     /// The same for a [plain](crate::read::Fragment::plain) read, without a copy of it or a look at the
@@ -100,7 +100,7 @@ impl<'a> Packer<'a> {
         for offset in SetLanes::of(poor) {
             poor_matches.push(offset, quality_at(offset));
         }
-        Ok(Written { span: hit.start..hit.end, mean_quality: quality })
+        Ok(Written { span: hit.start..hit.end })
     }
 
     /// What [`pack_plain`](Self::pack_plain) must equal.

@@ -1,0 +1,44 @@
+//! Whether a read whose mate is astray is likely to be misplaced.
+
+use super::{Pile, Read};
+use crate::{grid::WINDOW, read::Mate};
+
+/// The most that a read is trusted if its mate is not where it should be.
+const STRAY_MAPPING_QUALITY: u8 = 15;
+
+/// Fewer such reads say nothing about their library.
+const ENOUGH: usize = 16;
+
+/// From this percentage on, such reads tell of a library or a run, and not of their place.
+const COMMON: usize = 10;
+
+impl Pile {
+    /// Doubts the reads whose mates are astray, unless most reads are so nearly everywhere. Where they
+    /// are common, they are no sign of a breakpoint or of an unseen chromosome.
+    pub(super) fn judge_strays(&mut self) {
+        // A deep region comes in batches that overlap, and the first speaks for all.
+        let usual = *self.usual_strays.get_or_insert_with(|| usual_percentage(&self.reads));
+        for read in self.reads.iter_mut().filter(|it| it.mate == Mate::Astray) {
+            if usual <= 50 {
+                read.mapping_quality = read.mapping_quality.min(STRAY_MAPPING_QUALITY);
+            }
+            if usual >= COMMON {
+                read.mate = Mate::Apart;
+            }
+        }
+    }
+}
+
+/// That of the reads whose mates are astray, in the median window.
+fn usual_percentage(reads: &[Read]) -> usize {
+    let strays =
+        |reads: &[Read]| reads.iter().filter(|it| it.sure && it.mate == Mate::Astray).count();
+    if strays(reads) < ENOUGH {
+        return 0;
+    }
+    let window = |read: &Read| read.span.start.div_euclid(WINDOW as i32);
+    let windows = reads.chunk_by(|a, b| window(a) == window(b));
+    let mut percentages = Vec::from_iter(windows.map(|it| 100 * strays(it) / it.len()));
+    percentages.sort_unstable();
+    percentages[(percentages.len() - 1) / 2]
+}

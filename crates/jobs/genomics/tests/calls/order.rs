@@ -1,0 +1,114 @@
+//! The same reads give the same calls, in any order, under any names and in any lanes.
+
+use std::{fs, process::Command};
+
+use fastrand::Rng;
+use logstep_genomics::Caller::Builtin;
+
+use crate::{
+    callers,
+    cohort::{Cohort, READ, fragments, reverse_complement, value},
+    qc::table,
+};
+
+type Pair = [String; 2];
+
+fn ends(fragment: &str, length: usize) -> Pair {
+    [fragment[..length].to_owned(), reverse_complement(&fragment[fragment.len() - length..])]
+}
+
+fn add_lane(cohort: &mut Cohort, sample: &str, pairs: &[Pair]) {
+    cohort.add_lane(sample, &[0, 1].map(|mate| pairs.iter().map(|it| it[mate].clone()).collect()));
+}
+
+/// A genome that has one stretch twice.
+fn with_repeat() -> Cohort {
+    let plain = Cohort::new(&[20_000], &[]);
+    Cohort::new(&[20_000], &[(15_000, &plain.genome[2000..3000])])
+}
+
+/// Reads with errors, copies, a deep spot, a library of long inserts, and a run whose second reads failed.
+fn awkward_pairs(cohort: &Cohort, rng: &mut Rng) -> Vec<Pair> {
+    let snps = Vec::from_iter((100..20_000).step_by(170).map(|at| cohort.snp(at)));
+    let mut pairs = Vec::new();
+    for chromosome in [cohort.chromosome(0..20_000, &snps), cohort.genome.clone()] {
+        let usual = fragments(&chromosome, 8, rng.u64(..));
+        let deep = fragments(&chromosome[8000..9000], 500, rng.u64(..));
+        pairs.extend([&usual[..], &usual[..300], &deep].concat().iter().map(|it| ends(it, READ)));
+        pairs.extend((0..400).map(|_| ends(&chromosome[rng.usize(..18_000)..][..1200], READ)));
+        let failed = fragments(&chromosome, 4, rng.u64(..));
+        pairs.extend(failed.iter().map(|it| [it[..READ].to_owned(), "G".repeat(READ)]));
+    }
+    for read in pairs.as_flattened_mut() {
+        let at = rng.usize(..READ);
+        read.replace_range(at..=at, "A");
+    }
+    pairs
+}
+
+#[test]
+fn neither_the_order_of_reads_nor_their_names_nor_their_lanes_change_any_result() {
+    let rng = &mut Rng::with_seed(1);
+    let mut pairs = awkward_pairs(&with_repeat(), rng);
+    let cohorts = [1, 20, 3].map(|lanes| {
+        let mut cohort = with_repeat();
+        if lanes == 3 {
+            rng.shuffle(&mut pairs);
+        }
+        pairs.rchunks(pairs.len().div_ceil(lanes)).for_each(|it| add_lane(&mut cohort, "a", it));
+        cohort
+    });
+    for options in ["--gvcf", "--gvcf --keep-duplicates"] {
+        let [first, others @ ..] = cohorts.each_ref().map(|cohort| {
+            let records = cohort.call_with_phase(Builtin, options);
+            (records, cohort.records("out/samples/a.g.vcf.gz"), table(cohort))
+        });
+        assert!(first.0.len() > 100 && others.iter().all(|it| *it == first), "{options}");
+    }
+}
+
+#[test]
+fn depths_flags_and_the_fraction_agree_that_shorter_and_single_copies_are_duplicates() {
+    let mut cohort = Cohort::new(&[10_000], &[]);
+    let snps = Vec::from_iter((500..9500).step_by(200).map(|at| cohort.snp(at)));
+    let chromosome = cohort.chromosome(0..10_000, &snps);
+    // Only the longer reads of each overlap.
+    let molecules = Vec::from_iter((0..9800).step_by(7).map(|at| &chromosome[at..at + 170]));
+    let [long, short] = [READ, 70].map(|it| Vec::from_iter(molecules.iter().map(|m| ends(m, it))));
+    add_lane(&mut cohort, "once", &long);
+    cohort.add_lane("copied", &[short.iter().map(|[_, second]| second.clone()).collect()]);
+    add_lane(&mut cohort, "copied", &short);
+    add_lane(&mut cohort, "copied", &long);
+    let records = cohort.call(Builtin, "--cram");
+    assert_eq!(records.len(), snps.len());
+    records.iter().for_each(|it| assert_eq!(value(it, 0, "DP"), value(it, 1, "DP"), "{it:?}"));
+    assert_eq!(table(&cohort)["copied"]["duplicate_fraction"], "0.6000");
+    if callers().len() > 1 {
+        let mut count = Command::new("samtools");
+        count.args(["view", "-c", "-f", "DUP", "-T"]).env("REF_PATH", "/nonexistent");
+        count.args(["ref.fa", "out/samples/copied.cram"].map(|it| cohort.path(it)));
+        assert_eq!(count.output().unwrap().stdout, format!("{}\n", 3 * long.len()).as_bytes());
+    }
+}
+
+#[test]
+fn both_callers_use_reads_whose_mates_failed_and_count_numbered_mates_once() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    let chromosome = cohort.chromosome(0..3000, &[cohort.snp(1500)]);
+    let pairs =
+        Vec::from_iter((1410..1490).step_by(4).map(|at| ends(&chromosome[at..][..READ], READ)));
+    add_lane(&mut cohort, "numbered", &pairs);
+    for mate in [0, 1] {
+        let record = |(number, pair): (usize, &Pair)| {
+            format!("@SRR7.{number}.{}\n{}\n+\n{}\n", mate + 1, pair[mate], "F".repeat(READ))
+        };
+        let text = String::from_iter(pairs.iter().enumerate().map(record));
+        fs::write(cohort.path(&format!("1_{mate}.fq")), text).unwrap();
+    }
+    let failed = Vec::from_iter(pairs.into_iter().map(|[first, _]| [first, "G".repeat(READ)]));
+    add_lane(&mut cohort, "failed", &failed);
+    for caller in callers() {
+        let records = cohort.call(caller, "");
+        assert_eq!([0, 1].map(|column| value(&records[0], column, "AD")), ["0,20"; 2], "{caller}");
+    }
+}

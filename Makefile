@@ -72,6 +72,7 @@ endif
 test-promises:
 	rm -rf target/tmp/promises
 	check/odd_reads.py target/tmp/promises/reads --binary target/debug/logstep --count 3
+	check/chores.py target/tmp/promises/chores --binary target/debug/logstep --count 64
 ifdef IS_ROOT
 	check/campaigns.py target/tmp/promises/histories --binary target/debug/logstep --count 3 \
 		--promises right_answer outputs_stay_whole saved_stays_saved finishes \

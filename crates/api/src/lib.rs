@@ -122,6 +122,12 @@ pub trait Job: Send + Sync + 'static {
     /// the start of each launch.
     fn plan(&self) -> Result<Plan>;
 
+    /// For an unfinished job whose [`plan`](Self::plan) fails. It may plan without inputs that only saved tasks
+    /// have needed, by way of the [`Plan::data`] that those were saved under.
+    fn plan_by_saved(&self, _plan_data: &[u8]) -> Result<Option<Plan>> {
+        Ok(None)
+    }
+
     /// For a job that has finished, and whose [`plan`](Self::plan) now fails, or may take in an output
     /// that `--overwrite` replaces. The job may check against its `output` that its tasks would read the
     /// same, and give its plan without them. If they would not, it fails with [`Changed`].

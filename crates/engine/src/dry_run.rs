@@ -51,7 +51,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let commit_log = CommitLog::open(state, "dry-run");
     let history = History::read(&commit_log, commit_log.count()?, &spec.output)?;
     let stands = planning::would_stand(spec, &history)?;
-    let plan = match panics::catch("plan", || spec.job.plan()) {
+    let plan = match planning::plan_of_job(spec) {
         Err(_) if stands => return Ok(writeln!(std::io::stdout(), "The job is finished.")?),
         plan => plan?,
     };

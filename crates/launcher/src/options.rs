@@ -113,7 +113,8 @@ pub struct ClusterOptions {
 
     /// Take this file's present version for the one that saved work has used; may be repeated
     ///
-    /// It covers no later change, unless it is given again.
+    /// It covers no later change, unless it is given again. In `call`, a folder whose reads are gone
+    /// vouches that its samples have only been renamed.
     #[arg(long, value_name = "PATH")]
     pub assume_unchanged: Vec<PathBuf>,
 

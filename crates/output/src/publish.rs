@@ -37,6 +37,7 @@ use logstep_timing::{CACHE_LIFE, DATE_LAG, FALTERING, OVERDUE, POLL};
 
 use super::{
     checksums::{LIST, List},
+    delivery::outbox,
     inspection,
     read_back::Bookmarks,
     replaced::{self, Tag},
@@ -141,6 +142,9 @@ pub fn publish_and_clear_up(
 
 /// [Reviews](replaced::review) what the job of this `log` has replaced. One process does that for all.
 pub fn review_replaced(job: &dyn Job, log: LogId, sealed: &Sealed) {
+    if let Some(delivery) = job.delivery() {
+        outbox::settle_closed_trash_folders(parent(&sealed.staging), delivery.destination());
+    }
     replaced::review(job, &sealed.output, Tag { log, epoch: cleanup::epoch_of_seal(sealed) });
 }
 

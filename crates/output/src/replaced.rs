@@ -34,7 +34,7 @@ use super::{
     access,
     checksums::{LIST, List},
     replacement::{MARKER, TIMESTAMP, entries_of},
-    whereabouts::parent,
+    whereabouts::{is_empty, parent},
 };
 
 /// The folder of a destination in which replaced ones lie. They are a level deeper than the delivered
@@ -127,13 +127,26 @@ fn review_shelves(job: &dyn Job, output: &Path, destination: &Path, last: Tag) -
             for (folder, reason) in folders.iter().zip(reasons_to_keep(job, &folders, output)) {
                 reason.map_or_else(|| delete(folder), |reason| tell(folder, &reason));
             }
-            let _ = fs::remove_dir(&shelf).and_then(|()| fs::remove_dir(&root));
+            remove_if_empty(&shelf)?;
         } else if !folders.is_empty() {
             let names = Vec::from_iter(folders.iter().map(|it| name_of(it))).join(", ");
             tell(&shelf, &format!("another job has replaced the folders of {names}"));
         }
     }
-    Ok(())
+    remove_if_empty(&root)
+}
+
+fn remove_if_empty(folder: &Path) -> Result<()> {
+    let remove =
+        || match is_empty(folder).and_then(|it| it.then(|| fs::remove_dir(folder)).transpose()) {
+            Err(error)
+                if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::DirectoryNotEmpty) =>
+            {
+                Ok(())
+            }
+            removed => removed.map(drop),
+        };
+    patiently(remove).with_context(|| format!("cannot remove {}", folder.display()))
 }
 
 /// Empties the `trash` in which an old output lies, and which must itself stay where it is. Unless the new
@@ -161,11 +174,13 @@ pub fn shelve(folder: &Path, shelf: &Path) -> Result<()> {
     let (place, root) = (shelf.join(name_of(folder)), parent(shelf));
     // Whoever may deliver may need a shelf.
     let _ = fs::create_private_dir(root).and_then(|()| access::copy(parent(root), root));
-    fs::create_dir_all(shelf)
-        .and_then(|()| shelf.ancestors().skip(1).take(2).try_for_each(sync_dir))
-        .and_then(|()| files::rename(folder, &place))
-        .and_then(|()| sync_dir(shelf))
-        .with_context(|| format!("cannot move {} to {}", folder.display(), place.display()))
+    patiently(|| {
+        fs::create_dir_all(shelf)
+            .and_then(|()| shelf.ancestors().skip(1).take(2).try_for_each(sync_dir))
+            .and_then(|()| files::rename(folder, &place))
+            .and_then(|()| sync_dir(shelf))
+    })
+    .with_context(|| format!("cannot move {} to {}", folder.display(), place.display()))
 }
 
 fn reason_to_keep(job: &dyn Job, old: &Path, new: &Path) -> Option<String> {
@@ -216,7 +231,7 @@ fn move_contents(from: &Path, to: &Path) -> Result<()> {
     access::copy(from, to)?;
     sync_dir(parent(to))?;
     for entry in entries {
-        files::rename(&entry, &to.join(entry.file_name().unwrap_or_default()))?;
+        patiently(|| files::rename(&entry, &to.join(entry.file_name().unwrap_or_default())))?;
     }
     Ok(sync_dir(to)?)
 }
@@ -224,10 +239,9 @@ fn move_contents(from: &Path, to: &Path) -> Result<()> {
 /// Deletes those files of a folder that its list names, and then the folder. It leaves anything else, and says so.
 fn delete(folder: &Path) {
     let doomed = folder.join(DOOMED_LIST);
-    let _ = fs::rename(folder.join(LIST), &doomed);
-    let remove = |&(name, kind): &(&Path, FileKind)| match fs::remove_below(folder, name, kind) {
-        Err(error) if error.kind() == ErrorKind::NotFound => true,
-        removed => removed.is_ok(),
+    let _ = patiently(|| fs::unless_absent(fs::rename(folder.join(LIST), &doomed)));
+    let remove = |&(name, kind): &(&Path, FileKind)| {
+        patiently(|| fs::unless_absent(fs::remove_below(folder, name, kind))).is_ok()
     };
     if let Some(list) = patiently(|| fs::read(&doomed)).ok().and_then(|it| List::decode(&it)) {
         let entries = entries_of(&list);
@@ -244,7 +258,7 @@ fn delete(folder: &Path) {
         Some(left) => {
             warn(&[format!("{} is left of the old output, and is yours to remove", left.display())])
         }
-        None => _ = fs::remove_dir(folder),
+        None => _ = remove_if_empty(folder),
     }
 }
 

@@ -56,7 +56,9 @@ pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
     earlier_run::{check_none_is_at_stake, is_still_running},
     finished::{Doubts, Unpublished, check_completion, finish, would_stand},
-    planned::{Discard, Planned, complete, name_shared_files, note_own_deliveries, plan},
+    planned::{
+        Discard, Planned, complete, name_shared_files, note_own_deliveries, plan, plan_of_job,
+    },
     rerun::{Disputed, Unchecked},
     survey::{examine, is_needless},
 };

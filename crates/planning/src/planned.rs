@@ -21,6 +21,7 @@ use logstep_protocol::{
 use logstep_state::{
     JobSpec, bad_tasks,
     commit_log::CommitLog,
+    errors::is_not_found,
     makers, panics,
     plans::{self, Dependencies},
     refusal::refuse,
@@ -146,7 +147,25 @@ pub fn name_shared_files(plan: &Plan) -> Result<BTreeMap<&str, &Path>> {
 /// The job's plan, with what saved work would depend on, and its shared files.
 pub fn plan(spec: &JobSpec) -> Result<Planned> {
     note_own_deliveries(spec)?;
-    complete(spec, panics::catch("plan", || spec.job.plan())?)
+    complete(spec, plan_of_job(spec)?)
+}
+
+/// The plan as the job gives it. If it has none by the saved work either, its first error stands.
+pub fn plan_of_job(JobSpec { job, state, .. }: &JobSpec) -> Result<Plan> {
+    let by_saved = || {
+        let log = CommitLog::open(state, "planner");
+        match log.ledger(log.count()?)? {
+            Some(saved) if saved.has_work() && log.last_seal()?.is_none() => {
+                let data = plans::read_data(state, saved.launch())?;
+                panics::catch("plan", || job.plan_by_saved(&data))
+            }
+            _ => Ok(None),
+        }
+    };
+    match panics::catch("plan", || job.plan()) {
+        Err(error) if is_not_found(&error) => by_saved().ok().flatten().ok_or(error),
+        plan => plan,
+    }
 }
 
 /// See [`logstep_api::Delivery::note_own`].

@@ -208,11 +208,50 @@ fn a_resumed_overwrite_keeps_its_saved_samples_once_their_lanes_are_archived() {
 }
 
 #[test]
-fn a_new_sample_does_not_inherit_the_evidence_of_one_that_has_left_its_folder() {
-    let job = project();
+fn a_new_patient_does_not_inherit_the_evidence_of_one_whose_folder_is_used_again() {
+    let job = project().args(["--overwrite", "--reuse", "batch"]);
     call(&job, "--output batch");
-    job.sh("mv reads/A reads/kept; sh sheet A=kept D=A");
-    job.run("--reuse batch").assert_refused(&["sample D are gone", "may have been used again"]);
+    for chore in ["mv reads/A reads/kept; sh sheet A=kept D=A", "sh sheet D=A"] {
+        job.sh(chore);
+        job.run("").assert_refused(&[
+            "sample D are gone",
+            "that A had",
+            "--assume-unchanged reads/A",
+        ]);
+    }
+    call(&job, "--reuse batch --output renamed --assume-unchanged reads/A");
+    call(&job, "--reuse batch --output renamed");
+
+    job.sh("cp -r reads/C reads/A");
+    call(&job, "--output later");
+    job.sh("rm -r reads");
+    job.run("--reuse later").assert_success();
+    job.sh("cmp later/qc.tsv out/qc.tsv");
+}
+
+#[test]
+fn a_patient_needs_no_vouching_for_a_new_name_of_their_sample() {
+    let job = project();
+    job.sh("sed -i s/^A,A/p,A/ sheet.csv");
+    call(&job, "--output batch");
+    job.sh("rm -r reads; sed -i s/^p,A/p,D/ sheet.csv");
+    job.run("--reuse batch").assert_success();
+}
+
+#[test]
+fn a_resume_needs_nothing_of_an_output_whose_samples_it_has_saved() {
+    let job = project().args(["--keep-going", "--reuse", "batch"]);
+    call(&job, "--output fresh");
+    job.sh("sh sheet A B");
+    call(&job, "--output batch");
+    job.sh(&format!("{SPOIL_C}; rm -r reads/A reads/B; sh sheet A B C"));
+    job.run("").assert_refused(&["truncated"]);
+    job.sh("rm -r batch batch.state");
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(MEND_C);
+    job.run("--reuse misspelt").assert_refused(&["it is no output"]);
+    job.run("").assert_success();
+    job.sh("diff -r -x evidence -x checksums.tsv fresh out");
 }
 
 #[test]

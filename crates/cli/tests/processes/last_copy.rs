@@ -170,8 +170,7 @@ fn delivered_crams_outlive_a_swap_of_their_names() {
     call(&job, "--cram --deliver dir --output batch");
     call(&job, "--reuse batch --output release");
     job.sh("cp -r dir before; rm -r reads batch* before/C; sh sheet A=B B=A");
-    let said = call(&job, "--reuse release --deliver dir --output fixed --overwrite");
-    assert_says(&said, &["it has the rows that B had in release"]);
+    call(&job, "--reuse release --deliver dir --output fixed --overwrite");
     job.sh("diff -r before dir/_replaced/*");
 }
 

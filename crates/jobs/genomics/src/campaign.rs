@@ -9,6 +9,7 @@ mod novelties;
 mod plan;
 mod proportions;
 mod relay;
+mod renames;
 mod replaced;
 mod reuse;
 mod twins;
@@ -112,6 +113,12 @@ impl Campaign {
             crew,
             weighers,
         }
+    }
+
+    fn plan_after(&self, saved: Option<&[u8]>) -> Result<Plan> {
+        self.folders.clear();
+        let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        plan::make(&self.reference, &self.sheet, &self.options, &own, saved)
     }
 
     /// The host's copy of the index, mapped on first use.
@@ -255,9 +262,11 @@ impl Job for Campaign {
     }
 
     fn plan(&self) -> Result<Plan> {
-        self.folders.clear();
-        let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        plan::make(&self.reference, &self.sheet, &self.options, &own)
+        self.plan_after(None)
+    }
+
+    fn plan_by_saved(&self, plan_data: &[u8]) -> Result<Option<Plan>> {
+        self.plan_after(Some(plan_data)).map(Some)
     }
 
     fn plan_by_output(&self, output: &Path) -> Result<Option<Plan>> {
@@ -376,14 +385,14 @@ impl Job for Campaign {
                 if archived.cram.is_some() && self.options.deliver.is_some() {
                     archived.check_is_whole(&self.study(cx)?.in_slot(sample, cx)?.name, 0)?;
                 }
-                if RowSet::files_left(&sets, &self.folders)?.is_empty() {
-                    let study = self.study(cx)?;
-                    candidates.check_without_files(
-                        &study.in_slot(sample, cx)?.name,
-                        &archived,
-                        study,
-                        cx,
-                    )?;
+                if candidates.is_own(&archived)
+                    && RowSet::files_left(&sets, &self.folders)?.is_empty()
+                {
+                    let (sample, output) =
+                        (&self.study(cx)?.in_slot(sample, cx)?.name, archived.output.display());
+                    print_line(&format!(
+                        "logstep: warning: the files of sample {sample} are gone, so its evidence in {output} stands for them"
+                    ));
                 }
                 let contents =
                     archived.checked_contents(&sets, &self.folders, cx.trust(), Some(cx))?;

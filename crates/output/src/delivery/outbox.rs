@@ -87,7 +87,16 @@ pub fn close_before(
 
 /// Settles the trash folders of all outboxes in a `depot`, open or closed. A node that is still at work then fails its step.
 pub fn settle_trash_folders(depot: &Path, destination: &Path) {
-    let outboxes = files::leftovers(depot, |name| name.ends_with(OPEN) || name.ends_with(CLOSED));
+    [OPEN, CLOSED].into_iter().for_each(|kind| settle_those_of(kind, depot, destination));
+}
+
+/// The same for those that no node can be using.
+pub fn settle_closed_trash_folders(depot: &Path, destination: &Path) {
+    settle_those_of(CLOSED, depot, destination);
+}
+
+fn settle_those_of(kind: &str, depot: &Path, destination: &Path) {
+    let outboxes = files::leftovers(depot, |name| name.ends_with(kind));
     let trash_folders =
         outboxes.iter().flat_map(|it| files::leftovers(it, |name| name.ends_with(TRASH)));
     trash_folders.for_each(|trash| settle_trash(&trash, destination));

@@ -30,6 +30,9 @@ pub struct Manifest {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub sample: String,
+    /// There is none if the patient has the sample's name, or in the evidence of release 0.2.0 and before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patient: Option<String>,
     pub paths: Paths,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub libraries: Option<u64>,
@@ -68,6 +71,7 @@ impl Manifest {
     ) -> Result<(String, Vec<u8>)> {
         let entry = |(sample, (receipt, maker)): (&Sample, (_, Maker))| Entry {
             sample: sample.name.clone(),
+            patient: (sample.patient != sample.name).then(|| sample.patient.clone()),
             paths: sample.paths,
             libraries: sample.libraries,
             made_by: Some(maker.evidence),

@@ -108,8 +108,11 @@ pub fn is_chosen(
     if may_lose_files && named.is_empty() {
         named.clone_from(&held);
     }
-    let candidates =
-        Candidates { named, own: Replaced { candidates: held, ..Replaced::default() } };
+    let candidates = Candidates {
+        named,
+        own: Replaced { candidates: held, ..Replaced::default() },
+        ..Candidates::default()
+    };
     match candidates.choose(sets, folders, trust)? {
         Choice::Evidence(chosen) if candidates.is_own(&chosen) => {
             chosen.checked_contents(sets, folders, trust, None).map(|_| true)

@@ -1,10 +1,14 @@
 //! A source for each set of the sheet's rows, a group for each sample, and what all depend on.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::Path,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use logstep_align::{AltContigs, Genome};
 use logstep_api::{Input, Layout, Plan, Setting, Source};
+use logstep_io::fs::unreadable;
 
 use super::{Caller, Campaign, finished, reuse, work::Rows};
 use crate::{
@@ -15,27 +19,68 @@ use crate::{
     study::{self, Provenance, Study, TARGETS},
 };
 
-/// The folders that the job delivers for the samples in `own` are not reused.
+/// The folders that the job delivers for the samples in `own` are not reused. With the data of a `saved`
+/// plan, outputs that this has reused may be gone.
 pub fn make(
     reference: &Path,
     sheet: &Path,
     options: &Options,
     own: &BTreeSet<String>,
+    saved: Option<&[u8]>,
 ) -> Result<Plan> {
     let (mut plan, sheet, study) = without_sources(reference, sheet, options, warn)?;
-    let outputs = reuse::Outputs::open(&study, options, own)?;
-    plan.sources = sources(&sheet, &study, options, outputs.find(&study.samples)?)?;
+    let (candidates, editions) = match saved {
+        Some(saved) => candidates_after(saved, &study, options, own)?,
+        None => {
+            let outputs = reuse::Outputs::open(&study, options, own)?;
+            (outputs.find(&study.samples)?, outputs.editions)
+        }
+    };
+    plan.sources = sources(&sheet, &study, options, candidates)?;
     plan.group_names.clone_from(&sheet.samples);
     let (mut offsets, mut rows) = (Vec::new(), Vec::new());
     for own in plan.sources.chunk_by(|a, b| a.group == b.group).filter(|_| options.may_reuse()) {
         offsets.extend((rows.len() as u64).to_le_bytes());
         rows.extend_from_slice(&own[0].data);
     }
-    plan.data = postcard::to_stdvec(&(offsets, rows, &study, &outputs.editions))?;
+    plan.data = postcard::to_stdvec(&(offsets, rows, &study, &editions))?;
     if options.cram {
         plan.inputs.extend(lane_names(&study, &plan.sources)?);
     }
     Ok(plan)
+}
+
+/// Takes what the outputs that are gone had for each sample from a `saved` plan. A saved sample is then unchanged.
+/// Any other that needs such an output fails as it is listed.
+fn candidates_after(
+    saved: &[u8],
+    study: &Study,
+    options: &Options,
+    own: &BTreeSet<String>,
+) -> Result<(Vec<reuse::Candidates>, Vec<Edition>)> {
+    let (mut left, mut gone) = (Options { reuse: Vec::new(), ..options.clone() }, Vec::new());
+    for output in &options.reuse {
+        let is_there = output.try_exists().with_context(|| unreadable(output))?;
+        if is_there { &mut left.reuse } else { &mut gone }.push(output.clone());
+    }
+    let outputs = reuse::Outputs::open(study, &left, own)?;
+    let (mut all, mut unknown) = (outputs.find(&study.samples)?, gone.clone());
+    let earlier = study_in(saved)?;
+    let earlier =
+        HashMap::<_, _>::from_iter(earlier.samples.iter().zip(0..).map(|it| (&it.0.name, it)));
+    for (sample, candidates) in study.samples.iter().zip(&mut all) {
+        let Some(&(then, column)) = earlier.get(&sample.name) else { continue };
+        let mut named = rows_to_reuse(saved, column)?.candidates.named;
+        named.retain(|it| gone.iter().any(|gone| it.archived.output.starts_with(gone)));
+        unknown.retain(|gone| !named.iter().any(|it| it.archived.output.starts_with(gone)));
+        let is_as_before = (then.paths, then.libraries) == (sample.paths, sample.libraries);
+        ensure!(named.is_empty() || is_as_before, "sample {} has other rows", sample.name);
+        candidates.named.extend(named);
+        let place_of = |output: &Path| options.reuse.iter().position(|it| output.starts_with(it));
+        candidates.named.sort_by_key(|it| place_of(&it.archived.output));
+    }
+    ensure!(unknown.is_empty(), "the saved work has reused nothing of {unknown:?}");
+    Ok((all, [outputs.editions, editions_in(saved)?].concat()))
 }
 
 /// The study in a plan's `data`.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     delivery, plan,
+    renames::Strangers,
     replaced::{self, Replaced, Suspects, Unreadable},
 };
 use crate::{
@@ -42,6 +43,8 @@ pub struct Candidates {
     pub named: Vec<Candidate>,
     /// From the job's own output.
     pub own: Replaced,
+    /// Those of both that may be somebody else's.
+    pub strangers: Strangers,
 }
 
 /// The CRAM file that comes with a reused sample's evidence.
@@ -98,8 +101,9 @@ impl<'a> Outputs<'a> {
                 most_read: suspects.most_read(&sample.name),
                 unlisted,
             };
-            all.push(Candidates { named, own });
+            all.push(Candidates { named, own, ..Candidates::default() });
         }
+        Strangers::mark(samples, &mut all);
         if let Some(why) = passed_over {
             print_line(&format!("logstep: warning: --overwrite aligns samples again, since {why}"));
         }
@@ -125,7 +129,7 @@ impl Candidates {
 
     /// What saved work depends on. Digests of this are stored.
     pub fn essence(&self) -> Option<impl Serialize> {
-        let Self { named, own: Replaced { candidates, unfit, most_read, .. } } = self;
+        let Self { named, own: Replaced { candidates, unfit, most_read, .. }, .. } = self;
         // Even an empty set says why the output that `--overwrite` would replace does not fit.
         let unfit = unfit.as_ref().filter(|_| !candidates.is_empty());
         (!self.is_empty()).then_some((named, candidates, unfit, most_read))
@@ -172,41 +176,7 @@ impl Candidates {
         Ok(())
     }
 
-    /// Takes note that evidence was `chosen` for a `sample` with no file left, by its rows alone. If it was made
-    /// under another name, that name must be free, or have been corrected too.
-    pub fn check_without_files(
-        &self,
-        sample: &str,
-        chosen: &Archived,
-        study: &Study,
-        cx: &Context,
-    ) -> Result<()> {
-        let (then, output) = (&self.find(chosen)?.sample, chosen.output.display());
-        let gone = format!("the files of sample {sample} are gone");
-        if then == sample {
-            if self.is_own(chosen) {
-                print_line(&format!(
-                    "logstep: warning: {gone}, so its evidence in {output} stands for them"
-                ));
-            }
-            return Ok(());
-        }
-        let doubt = format!("{gone}, and it has the rows that {then} had in {output}");
-        if let Some(column) = study.samples.iter().position(|it| it.name == *then) {
-            let theirs = plan::rows_to_reuse(cx.plan_data(), column.try_into()?)?.candidates;
-            ensure!(
-                theirs.all().any(|it| it.has_same_rows() && it.sample != *then),
-                "{doubt}. But {then} is in the sheet too, so that path may have been used again. Restore the \
-                 files of {sample}. If it is {then} under a new name, first run the job without the other {then}"
-            );
-        }
-        print_line(&format!(
-            "logstep: warning: {doubt}. So it is taken for {then} under a new name"
-        ));
-        Ok(())
-    }
-
-    fn all(&self) -> impl Iterator<Item = &Candidate> {
+    pub fn all(&self) -> impl Iterator<Item = &Candidate> {
         self.own.candidates.iter().chain(&self.named)
     }
 
@@ -259,7 +229,7 @@ pub fn link_evidence(receipt: &Receipt, column: u32, sample: &str, cx: &Context)
 /// All the evidence that this launch has found for the sample in a `column`. The project may have moved since
 /// the sample was reused.
 fn evidence_of(column: u32, cx: &Context) -> Result<impl Iterator<Item = Archived>> {
-    let Candidates { named, own } = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
+    let Candidates { named, own, .. } = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
     Ok(own.candidates.into_iter().chain(named).map(|it| it.archived))
 }
 

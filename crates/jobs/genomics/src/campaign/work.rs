@@ -5,7 +5,7 @@ use logstep_api::{Context, Item, NoFiles, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::reuse::Candidates;
+use super::{renames, reuse::Candidates};
 use crate::{
     Options,
     archive::{Archived, Choice},
@@ -59,8 +59,10 @@ impl Rows {
     }
 
     /// Finds the files of the sample in `slot`. An item for the evidence takes their place, if it can.
-    pub fn list(self, slot: u32, folders: &Folders, options: &Options) -> Result<Vec<Item>> {
-        let choice = self.candidates.choose(&self.sets, folders, &options.trust);
+    pub fn list(mut self, slot: u32, folders: &Folders, options: &Options) -> Result<Vec<Item>> {
+        let choice =
+            renames::drop_strangers(&mut self.candidates, &self.sets, folders, &options.trust)
+                .and_then(|()| self.candidates.choose(&self.sets, folders, &options.trust));
         let mark = |error| match RowSet::are_gone(&self.sets, folders) {
             Ok(true) => NoFiles(error).into(),
             _ => error,

@@ -15,7 +15,7 @@ use super::{
     Cell, Format, Lane, Place, Row, mates,
     origin::{self, Alias, LaneFile, Source},
     overlap::{self, Glob},
-    pattern::{DeadLinks, Folders},
+    pattern::{DeadLinks, Folders, is_pattern},
     stamps,
 };
 
@@ -145,6 +145,18 @@ impl RowSet {
             what.display()
         );
         Ok(())
+    }
+
+    /// The deepest folder that has all files of some `sets`, from the sheet's.
+    pub fn common_folder(sets: &[Self]) -> PathBuf {
+        let folder_of = |cell: &Cell| {
+            let steps = Path::new(&cell.text).parent().into_iter().flatten();
+            PathBuf::from_iter(steps.take_while(|it| !is_pattern(&it.to_string_lossy())))
+        };
+        let common = |a: PathBuf, b: PathBuf| {
+            a.iter().zip(&b).take_while(|(a, b)| a == b).map(|it| it.0).collect()
+        };
+        sets.iter().flat_map(Self::cells).map(folder_of).reduce(common).unwrap_or_default()
     }
 
     /// The ways to spell each pattern of `sets`.

@@ -1,0 +1,84 @@
+//! Telling a corrected name from a path that has been used again.
+//!
+//! Once a sample's files are gone, only its rows find its evidence. But a folder for uploads may have held another
+//! patient's reads before, and be empty because the new ones are late.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::{Result, ensure};
+use logstep_api::{Trust, shell_word};
+use serde::{Deserialize, Serialize};
+
+use super::reuse::Candidates;
+use crate::{
+    archive::Candidate,
+    sheet::{Folders, RowSet},
+    study::Sample,
+};
+
+/// The names that a sample's rows have had, and that nothing in the sheet ties to it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Strangers {
+    sample: String,
+    names: Vec<String>,
+}
+
+impl Strangers {
+    /// Finds them among the candidates of `all` the `samples`. A name that is still in the sheet is no stranger
+    /// if both have other rows than they had, as after a swap. Any other must have been the same patient's.
+    pub fn mark(samples: &[Sample], all: &mut [Candidates]) {
+        let is_swapped = |(sample, candidates): (&Sample, &Candidates)| {
+            let is_known =
+                candidates.all().any(|it| it.sample == sample.name && !it.has_same_rows());
+            (sample.name.clone(), is_known && other_names(sample, candidates).next().is_some())
+        };
+        let is_swapped = HashMap::<_, _>::from_iter(samples.iter().zip(&*all).map(is_swapped));
+        for (sample, candidates) in samples.iter().zip(all) {
+            let is_stranger = |old: &&Candidate| match is_swapped.get(&old.sample) {
+                Some(&has_moved_on) => !(has_moved_on && is_swapped[&sample.name]),
+                None => old.patient != sample.patient,
+            };
+            let names =
+                other_names(sample, candidates).filter(is_stranger).map(|it| it.sample.clone());
+            candidates.strangers = Self { sample: sample.name.clone(), names: names.collect() };
+        }
+    }
+}
+
+fn other_names<'a>(
+    sample: &Sample,
+    candidates: &'a Candidates,
+) -> impl Iterator<Item = &'a Candidate> {
+    candidates.all().filter(|it| it.has_same_rows() && it.sample != sample.name)
+}
+
+/// Takes the strangers out of the `candidates` of a sample with these `sets` of rows, unless a file is left to compare
+/// or the user vouches for them. It refuses if no other evidence has those rows.
+pub fn drop_strangers(
+    candidates: &mut Candidates,
+    sets: &[RowSet],
+    folders: &Folders,
+    trust: &Trust,
+) -> Result<()> {
+    let Strangers { sample, names } = std::mem::take(&mut candidates.strangers);
+    let is_stranger = |it: &Candidate| names.contains(&it.sample);
+    let Some(stranger) = candidates.all().find(|it| is_stranger(it)) else { return Ok(()) };
+    let folder = folders.root().join(RowSet::common_folder(sets));
+    let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { &folder };
+    if std::path::absolute(folder)?.ancestors().any(|it| trust.assumes(it))
+        || !RowSet::files_left(sets, folders)?.is_empty()
+    {
+        return Ok(());
+    }
+    ensure!(
+        candidates.all().any(|it| it.has_same_rows() && !is_stranger(it)),
+        "the files of sample {sample} are gone or have not come, and its rows are those that {old} had in {}. \
+         If it is {old} under a new name, say so with --assume-unchanged {}",
+        stranger.archived.output.display(),
+        shell_word(folder),
+        old = stranger.sample
+    );
+    candidates.named.retain(|it| !is_stranger(it));
+    candidates.own.candidates.retain(|it| !is_stranger(it));
+    Ok(())
+}

@@ -164,7 +164,9 @@ class Consortium:
         process = subprocess.Popen(
             [str(self.program), *line], cwd=self.root, stderr=subprocess.PIPE, text=True
         )
-        patience = self.rng.uniform(0.2, 1.1) * self.usual_seconds if is_killed else PATIENCE_SECONDS
+        patience = (
+            self.rng.uniform(0.2, 1.1) * self.usual_seconds if is_killed else PATIENCE_SECONDS
+        )
         try:
             said = process.communicate(timeout=patience)[1]
         except subprocess.TimeoutExpired:
@@ -208,7 +210,9 @@ class Consortium:
         """The `ending` may be `killed`, or `unfinished` for a bad sample."""
         self.clock += 1
         self.last_present.update(dict.fromkeys(self.present.items(), self.clock))
-        (self.root / "sheet.csv").write_text(sheet_of(self.rows) + BAD_ROW * (ending == "unfinished"))
+        (self.root / "sheet.csv").write_text(
+            sheet_of(self.rows) + BAD_ROW * (ending == "unfinished")
+        )
         visible = self.visible_to(command)
         must_succeed |= not ending and self.is_beyond_doubt(command, visible)
         saved = self.saved.get(command.output, {})
@@ -224,7 +228,9 @@ class Consortium:
         require(status == 0 or not must_succeed, "a needless refusal")
         if status == 0:
             state = self.root / f"{command.output}.state"
-            visible += [(state, it, age) for it, age in saved.items() if self.rows.get(it.name) == it.folder]
+            visible += [
+                (state, it, age) for it, age in saved.items() if self.rows.get(it.name) == it.folder
+            ]
             self.judge_samples(command, visible)
             self.judge_what_is_kept(command, said)
             self.saved.pop(command.output, None)
@@ -233,7 +239,9 @@ class Consortium:
             self.saved[command.output] = {}
         elif self.has_worked:
             kept = {it: age for it, age in saved.items() if self.rows.get(it.name) == it.folder}
-            read = [Held(name, it, self.present[it], command.cram) for name, it in self.rows.items()]
+            read = [
+                Held(name, it, self.present[it], command.cram) for name, it in self.rows.items()
+            ]
             self.saved[command.output] = {
                 **{it: age for it, age in kept.items() if not self.present[it.folder]},
                 **{it: self.clock for it in read if it.lanes},
@@ -272,7 +280,9 @@ class Consortium:
             for path, other, others_age in visible:
                 is_better = other.lanes > lanes or not other.lanes <= lanes and others_age > age
                 is_its_own = other.folder == folder and other.lanes >= left
-                require(not (is_better and is_its_own), f"{wrong}, and {path} {sorted(other.lanes)}")
+                require(
+                    not (is_better and is_its_own), f"{wrong}, and {path} {sorted(other.lanes)}"
+                )
             crams = [output / "samples" / f"{name}.cram"]
             if command.deliver:
                 parcel = self.root / command.deliver / name

@@ -98,6 +98,7 @@ pub struct ClusterOptions {
     ///
     /// With nothing changed, this only resumes. But a finished job of your own commands runs again,
     /// since logstep cannot see all that they depend on. An old output stays until the new one is complete.
+    /// If it has reads or evidence that the new one lacks, it is kept as OUT.replaced-*.
     #[arg(long)]
     pub overwrite: bool,
 

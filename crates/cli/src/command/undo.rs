@@ -10,7 +10,7 @@ use super::status::state_folder;
 /// Take back an --overwrite that has not finished, with the saved work that it discarded
 ///
 /// That run's own work is given up. If it is still going, it ends as it next tries to save.
-/// Then run the earlier command again.
+/// Delivered folders that it has replaced come back. Then run the earlier command again.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  logstep undo calls.state")]
 pub struct Args {

@@ -60,7 +60,7 @@ fn nor_does_an_unfinished_one() {
 
 #[test]
 fn a_finished_release_follows_a_batch_that_has_been_topped_up() {
-    let job = after((HOLD_BACK, TOP_UP));
+    let job = after((HOLD_BACK, &format!("{TOP_UP}; touch -d yesterday reads/A/*")));
     job.sh("rm -r reads");
     job.run("--reuse batch").assert_success();
     job.run("--reuse fresh").assert_refused(&["--overwrite"]);
@@ -262,4 +262,15 @@ fn a_delivered_file_that_has_rotted_gives_way_to_a_sound_one() {
             printf rot | dd of=dir/A/A.cram bs=1 seek=5000 conv=notrunc; touch -r date dir/A/A.cram");
     job.run("").assert_success();
     job.sh("logstep verify dir");
+}
+
+#[test]
+fn dropping_mix_callers_has_overwrite_align_the_older_samples() {
+    let job = project().args(["--overwrite"]);
+    call(&job, "--output batch");
+    job.sh(r#"sed -i 's/"made_by": "/&x/' batch/evidence/manifest.json"#);
+    job.run("--reuse batch --mix-callers").assert_success();
+    job.sh("! cmp batch/cohort.vcf.gz out/cohort.vcf.gz");
+    job.run("").assert_success();
+    job.sh("cmp batch/cohort.vcf.gz out/cohort.vcf.gz");
 }

@@ -260,7 +260,7 @@ fn a_serial_run_whose_renames_fail_keeps_an_output() {
     let later = Calls { numbers: 2..=9, ..Calls::all("rename", "*") };
     let exit = job.start_faulty(later, Fault::Error(Errno::IO), SERIAL).wait();
     exit.assert_refused(&["the old output is kept in"]);
-    job.sh("logstep verify .out.serial-*/replaced");
+    job.sh("logstep verify out.replaced-*");
 }
 
 #[test]

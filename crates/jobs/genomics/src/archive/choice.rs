@@ -149,8 +149,8 @@ fn choose_by_files<'a, 'c>(
     let Some(chosen) = equals.find(will_do) else {
         if let Some(why) = fullest.candidate.unfit.as_ref().filter(|_| gone > 0) {
             bail!(
-                "{gone} files of sample {} are gone, and what {} has of them cannot be reused, since \
-                 {why}. Restore the files. {WITHOUT_THEM}",
+                "{gone} files of sample {} are gone, and --overwrite would delete what {} has of them. \
+                 That cannot be reused, since {why}. Restore the files. {WITHOUT_THEM}",
                 fullest.candidate.sample,
                 fullest.candidate.output()
             );

@@ -26,8 +26,8 @@ That is a guess, but a wrong one fails loudly, or makes a resume need the user's
 
 ## One writer
 The first design gave every other script `EROFS`. But the guide had said that every host writes whatever the script writes, so a script that saves a plot in each round would have lost all hosts but one.
-Such a call now waits for the lead's next note, which lists what the lead has changed. If the path is there, the call is pretended. If not, it is that host's own file, and passes.
-A file that is opened for reading and writing cannot be pretended, and does get `EROFS`. SQLite then opens it for reading.
+In 0.2.0 such a call was pretended, which lost data. Now that script [stands by](python-script-files.md).
+A file that is opened for reading and writing does get `EROFS`. SQLite then opens it for reading.
 
 **Every step waits for the lead's note,** whether or not the script has asked `is_first_host`. Only the lead knows that the files are those of this round, so only it can say whether a saved step holds.
 It costs a wait of 10 s, once, when the lead's host is lost without a word. Before a verdict discards work, each host compares for itself.
@@ -36,9 +36,9 @@ It costs a wait of 10 s, once, when the lead's host is lost without a word. Befo
 
 **The notes are on shared storage,** since the scripts have no connections between steps. The lead writes four small files a second. A script that waits reads at most eight.
 
-Above the first `with` block the state folder is unknown, so all hosts write there. The note has the versions of what the lead has written for the step, and a task that finds another fails.
+Above the first `with` block the state folder is unknown, so a host that writes there is found only as it reaches the block. The note has the versions of what the lead has written for the step, and a task that finds another fails.
 
-The terms also replace the lock by which `overwrite=True` knew of a running script. A script that shows life refuses another. One that is paused is replaced, and fails when it wakes.
+The terms also replace the lock by which `overwrite=True` knew of a running script. A script that shows life, or answers a knock, refuses another. One that is out of reach is replaced, and fails when it wakes.
 
 ## Steps that rewrite each other's files
 The engine would refuse a finished step whose file has changed, but a loop that rewrites its model changes one in each round. So the lead keeps a ledger of what the job has left at each path, and when.

@@ -20,7 +20,10 @@ _restart.at_import()
 from ._errors import JobFailed
 from ._job import Job
 from ._keys import Key
-from ._lead import is_first_host
+from ._lead import guard_script, is_first_host
 from ._result import Result, read
+
+guard_script()
+del guard_script
 
 __all__ = ["Job", "JobFailed", "Key", "Result", "is_first_host", "read"]

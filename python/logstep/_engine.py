@@ -23,7 +23,8 @@ from ._program import program
 # A step that takes less shows no progress. Otherwise a loop of short ones would fill the screen.
 _QUIET_SECONDS = 2
 # Hosts leave a step together. One that has not reached the next by then is dead, or can join late.
-_LATER_START_WAIT = "2s"
+_LATER_START_SECONDS = 2
+_LATER_START_WAIT = f"{_LATER_START_SECONDS}s"
 # More than `struct sigaction` has.
 _SIGACTION_BYTES = 256
 # Starts the watcher's last line, which has the engine's exit status or minus its signal.
@@ -62,6 +63,14 @@ class Series:
         os.set_inheritable(self._file, True)
         return self._file
 
+    def go_on_alone(self) -> None:
+        """The other hosts stand by."""
+        self._options.update(hosts=None, host_index=None, port=None, series=None, alone=True)
+
+    def patience(self, place: Place, is_saved: bool) -> float:
+        """The seconds for which the next step would wait for another host."""
+        return _LATER_START_SECONDS if self._has_begun or is_saved else place.start_wait
+
     def must_run(self, is_saved: bool) -> bool:
         """Whether to launch a step.
 
@@ -97,10 +106,14 @@ class Place(NamedTuple):
     is_first: bool
     is_alone: bool
     name: str
+    ip: str
     # The same for all of them, and seldom for other scripts. None for one that was started alone.
     launch: str | None
     rank: int
     start_wait: float
+
+    def alone(self) -> Place:
+        return self._replace(is_first=True, is_alone=True, launch=None)
 
 
 def place(options: dict[str, Any]) -> Place:

@@ -13,6 +13,7 @@ from pathlib import PurePath
 from typing import Any, Iterable, Iterator, NamedTuple
 
 from ._errors import warn
+from ._storage import is_file, status_of
 from ._watcher import ask_of
 
 # A setting that has the engine do a step again whose files have changed.
@@ -33,6 +34,8 @@ class Findings(NamedTuple):
     rewritten: list[str]
     # Whether the step's own tasks have changed any path.
     has_written: bool
+    # The first of the rewritten that the step has only read.
+    rewritten_input: str | None = None
 
 
 class Files:
@@ -55,6 +58,11 @@ class Files:
     def undone(self, step: int) -> str | None:
         """A path that tasks have changed, and the script has then removed or begun anew."""
         path: str | None = ask_of(self._job, "undone", step=step, assumed=self._trust["assumed"])
+        return path
+
+    def moved_on(self, step: int) -> str | None:
+        """A path that earlier tasks have left for a step, and that the job has changed since."""
+        path: str | None = ask_of(self._job, "moved_on", step=step)
         return path
 
     def begin(self, step: int, *, is_new: bool) -> None:
@@ -81,7 +89,7 @@ def input_places(tasks: Iterable[Any], ignored: list[str]) -> list[str]:
         path = os.path.abspath(name)
         place = path if os.path.dirname(path) in roots else os.path.dirname(path)
         is_new = place not in places and path.startswith(local)
-        if is_new and not f"{path}/".startswith(settled) and os.path.exists(path):
+        if is_new and not f"{path}/".startswith(settled) and status_of(path):
             if len(places) == _PLACES:
                 warn(f"{path} and further inputs are not compared: put them in one folder")
                 break
@@ -91,7 +99,7 @@ def input_places(tasks: Iterable[Any], ignored: list[str]) -> list[str]:
 
 def named_inputs(tasks: list[Any]) -> list[str]:
     """The first paths that tasks name. Unless they are small or few, they get no checksum."""
-    if not any(map(os.path.isfile, _names_in(tasks[:1]))):
+    if not any(map(is_file, _names_in(tasks[:1]))):
         return []
     names = islice(_names_in(tasks), _INPUTS)
     uses = Counter(it for it in names if len(it) < _PATH_LETTERS and it.isprintable())

@@ -20,7 +20,9 @@ from ._script_inputs import ScriptInputs
 from ._storage import digest, keep, make_folder, remember
 
 RUN, EARLIER, SCRIPT = "the job's run", "the step before", "the script"
+RESTARTS = "the job's restarts"
 _IN_WORDS = {
+    RESTARTS: "the job has been begun again",
     ENVIRONMENT: "the job has been given another environment",
     RUN: "the job has been started afresh",
     EARLIER: "an earlier step has changed or been done again",

@@ -2,19 +2,19 @@
 
 from __future__ import annotations
 
-import errno
 import os
 from contextlib import suppress
 from functools import cached_property, partial
+from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine, _frozen, _lead, _salt, _stops, _watcher
+from . import _engine, _exits, _frozen, _lead, _salt, _stops, _watcher
 from ._calls import Step
 from ._causes import Causes
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
 from ._files import Files, input_places, named_inputs
-from ._identity import EARLIER, RUN, Identity
+from ._identity import EARLIER, RESTARTS, RUN, Identity
 from ._inherited import refuse_lost_pools
 from ._keys import Key
 from ._objects import is_a
@@ -22,9 +22,9 @@ from ._outline import Outline
 from ._output import Output
 from ._result import LIST, REPAIR, Result
 from ._runs import Runs
-from ._saved import CACHE_SECONDS, SavedStep, Verdict
+from ._saved import CACHE_SECONDS, SavedStep, Verdict, has_work
 from ._script_inputs import Role, ScriptInputs
-from ._storage import digest, exists, outlasting, patiently, wait_for
+from ._storage import digest, exists, outlasting, patiently, recall, refresh_name, revise, wait_for
 from ._worker import serve
 
 _NOTHING: Any = object()
@@ -90,20 +90,58 @@ class Job:
                 self._place.launch or not _watcher.is_a_session()
             ):
                 _watcher.watch()
-            self._lead = _lead.Lead(self._place)
+            _lead.guard_script()
+            _exits.prepare()
+            _watcher.ask("exempt", state=self._state, output=self._output)
+            self._lead = _lead.Lead(self._place, lambda: self._end(None), self._outset)
+            if _lead.is_alone():
+                self._place = self._place.alone()
             insist = outlasting if self._place.launch else patiently
             insist(self._begin)
             self._series = _engine.Series(self._options, self._lead.earlier_series)
             ignored = [self._state, *map(os.path.abspath, self._listed("host_path"))]
             paths = {"state": self._state, "output": self._output, "ignored": ignored}
             insist(lambda: self._lead.enter(self._run, self._series, **paths))
-        assumed = list(map(os.path.abspath, self._listed("assume_unchanged")))
-        self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
+            assumed = list(map(os.path.abspath, self._listed("assume_unchanged")))
+            self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
+            patiently(self._set_out)
         salt, host_vars = self._runs.id, self._listed("host_var")
         self._frozen = _frozen.Frozen(self._state, self._run, salt, host_vars)
         self._script_inputs = ScriptInputs(self._as_given, assumed, self._listed("host_path"))
         self._is_open, self._script = True, os.getpid()
         return self
+
+    def _outset(self, has_taken_over: bool) -> dict[str, Any]:
+        """A lost lead has judged the steps already, and its engine may yet wake and save more."""
+        steps = 0
+        while exists(f"{self._folder_of(steps + 1)}.state"):
+            steps += 1
+        is_last_saved = has_taken_over or not steps or has_work(self._folder_of(steps))
+        return {
+            "last_saved": steps if is_last_saved else steps - 1,
+            "overwrites": self._overwrites and not has_taken_over,
+            "trusts_dates": bool(self._options.get("trust_dates")),
+            "assumed": list(map(os.path.realpath, self._listed("assume_unchanged"))),
+        }
+
+    def _set_out(self) -> None:
+        """With `overwrite`, a job whose script cannot go through its saved steps begins again."""
+        bar = self._lead.set_out()
+        if bar and bar.kind == "moved_on":
+            warn(f"the job begins again, since it has changed {bar.path}, which the script has used")
+            revise(self._restarts_record(), self._restarts() + 1)
+            self._files.begin(0, is_new=True)
+        _watcher.ask_of(self._lead.number, "take_prelude")
+
+    def _restarts_record(self) -> Path:
+        return Path(self._state, "runs", f"{self._run}.restarts")
+
+    def _restarts(self) -> int:
+        refresh_name(record := self._restarts_record())
+        return int(recall(record)) if exists(record) else 0
+
+    def _folder_of(self, step: int) -> str:
+        return os.path.join(self._state, f"step-{step}")
 
     def _listed(self, option: str) -> list[str]:
         """The values of one that may be given once, or as a list."""
@@ -126,8 +164,8 @@ class Job:
             return
         self._is_open = False
         self._series.close()
-        if isinstance(error, OSError) and error.errno == errno.EROFS and self._place.launch:
-            warn("only one script may update a shared file: do that under `if job.is_first_host:`")
+        if isinstance(error, SystemExit):
+            _exits.expect(error)
         with _watcher.paused():
             self._lead.leave(error)
             self._end(error)
@@ -217,7 +255,7 @@ class Job:
         extra = () if shared is _NOTHING else (shared,)
         items = tasks if isinstance(tasks, Result) else list(tasks)
         number = len(self._results) + 1
-        folder = os.path.join(self._state, f"step-{number}")
+        folder = self._folder_of(number)
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
         patiently(self._runs.check_folder)
@@ -233,16 +271,25 @@ class Job:
         seen = _watcher.WATCHER.seen[self._seen_counted :]
         self._spare_old_output(identity, seen)
         saved = SavedStep(folder, number, identity, self._files, self._runs.state, self._overwrites)
+        written = _watcher.ask("newly_written") if self._place.launch else []
         verdict = self._lead.meet(number, lambda: patiently(lambda: self._judge(saved, seen)))
         if number == 1:
             patiently(lambda: self._frozen.enter(identity.words))
         verdict = patiently(lambda: saved.adopt(Verdict(*verdict), self._lead.is_guest))
+        # A new lead has written them again.
+        verdict = verdict._replace(written=written or verdict.written)
+        if not saved.is_the_leads(verdict):
+            self._lead.stand_by_if_behind()
         if not (saved.is_judged_here or self._options.get("unwatched")):
             role = Role.GUEST if self._lead.is_guest else Role.FOLLOWER
             patiently(lambda: saved.check_script_inputs(self._script_inputs, seen, verdict, role))
         self._seen_counted += len(seen)
         self._script_inputs.pass_step()
         is_saved = patiently(saved.is_reusable) and not verdict.is_damaged
+        self._lead.keep_company(self._series.patience(self._place, is_saved))
+        if _lead.is_alone():
+            self._place = self._place.alone()
+            self._series.go_on_alone()
         is_new = not is_saved and not verdict.is_damaged
         patiently(lambda: self._files.begin(number, is_new=is_new))
         if self._series.must_run(is_saved):
@@ -310,6 +357,7 @@ class Job:
         settings = self._frozen.settle(is_due, may_renew if saved.number == 1 else None)
         if saved.number == 1:
             self._frozen.enter(saved.identity.words)
+            settings.update({RESTARTS: str(times)} if (times := self._restarts()) else {})
         if not self._options.get("unwatched"):
             settings.update(saved.changed_script_inputs(self._script_inputs, seen))
             settings.update(saved.undone_work())

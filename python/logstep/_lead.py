@@ -1,8 +1,9 @@
 """The script's side of leading and following. `python_script/lead.rs` has the rules.
 
 One of a job's scripts leads: only it changes shared files, and it decides whether each saved step
-holds. If it is lost, another takes over. Should that one have skipped some `if job.is_first_host:`,
-it starts again from its first line, and so comes back by way of the saved steps.
+holds. Another that comes to such a change *stands by*: it takes no further part, and ends as the
+lead does. If the lead is lost, another takes over. Should that one have stood by, or skipped some
+`if job.is_first_host:`, it starts again from its first line, and comes back by the saved steps.
 """
 
 from __future__ import annotations
@@ -13,15 +14,16 @@ import signal
 import sys
 import threading
 from contextlib import suppress
-from typing import Any, Callable, Dict, Union
+from typing import Any, Callable, Dict, NoReturn, Union
 
-from . import _engine, _restart, _stops
+from . import _engine, _exits, _guard, _restart, _stops
 from ._errors import JobFailed, warn
-from ._watcher import ask, ask_of
+from ._guard import Bar
+from ._watcher import WATCHER, ask, ask_of, paused
 
 _STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
 # As `Reached` in lead.rs.
-_Reached = Union[str, Dict[str, str], None]
+_Reached = Union[str, Dict[str, Any], None]
 
 
 class _Script:
@@ -33,6 +35,8 @@ class _Script:
         self.has_left_work_to_another = False
         self.has_taken_over: bool = _restart.PASSED_ON.get("has_taken_over", False)
         self.jobs: list[Lead] = []
+        # The job in which all other scripts stand by.
+        self.alone_since: Lead | None = None
         # Of each job before the restart: the watcher's number for it, its run, and its series.
         self.replayed: list[tuple[int, int, int | None]] = _restart.PASSED_ON.get("jobs", [])
         # The script's standard output, while it goes through what it has printed already.
@@ -56,10 +60,46 @@ def answer_is_first(place: Callable[[], _engine.Place]) -> bool:
     return leads
 
 
+def is_alone() -> bool:
+    return _SCRIPT.alone_since is not None
+
+
+def guard_script() -> None:
+    _guard.take_on(_leave_own_code)
+
+
+def _leave_own_code(bar: Bar) -> NoReturn:
+    """In place of a change that the guard has refused."""
+    job, leaving = _SCRIPT.jobs[-1].outermost(), sys.exc_info()[1]
+    with paused():
+        if bar.why == "stopping":
+            warn(bar.in_words())
+            raise SystemExit(_exits.STOPPED)
+        if bar.why != "not_first":
+            job.fail_all(bar.in_words())
+        if isinstance(leaving, (SystemExit, KeyboardInterrupt, JobFailed)) and not _is_well(
+            leaving
+        ):
+            # It was only tidying up on its way out.
+            raise leaving
+        job.stand_by(bar.in_words(), stopped_at=bar.path)
+
+
+def _is_well(leaving: BaseException) -> bool:
+    return isinstance(leaving, SystemExit) and not leaving.code
+
+
 class Lead:
     """One job's part in that. A job within another's `with` block goes by the outer one's notes."""
 
-    def __init__(self, place: _engine.Place) -> None:
+    def __init__(
+        self,
+        place: _engine.Place,
+        publish: Callable[[], None],
+        outset: Callable[[bool], dict[str, Any]],
+    ) -> None:
+        """`outset` gives the job's `Outset`, as in pass.rs."""
+        self._publish, self._outset = publish, outset
         self._place, self._caller = place, (os.getpid(), threading.get_ident())
         self._is_open = self._has_ended = False
         mine = [it for it in _SCRIPT.jobs if it._caller == self._caller]
@@ -68,8 +108,10 @@ class Lead:
         self._series: _engine.Series | None = None
         self.is_guest = False
         self._left_with: _Reached = "end"
-        for job in () if self._outer else mine:
-            job._end(waits=True)
+        for job in () if self._outer or is_alone() else mine:
+            job._end(waits=True, reached="next_job")
+        if is_alone():
+            self._place, self._outer = place.alone(), _SCRIPT.alone_since
         # The run that this job had before the restart, and the engine's list of its hosts.
         self.earlier_run: int | None = None
         self.earlier_series: int | None = None
@@ -83,7 +125,7 @@ class Lead:
             if self._place.launch and _SCRIPT.leads is not None:
                 place["is_first"] = _SCRIPT.leads
             may_lead = not _SCRIPT.has_left_work_to_another or self._place.launch is None
-            fields = {"run": run, "may_lead": may_lead, **paths}
+            fields = {"run": run, "process": os.getpid(), "may_lead": may_lead, **paths}
             self.number = ask(
                 "enter", place=None if self._outer else place, working=os.getcwd(), **fields
             )
@@ -93,30 +135,131 @@ class Lead:
         _SCRIPT.jobs.append(self)
         if not self._outer:
             self._heed(ask_of(self.number, "role"))
+            self._refuse_early_changes()
+
+    def outermost(self) -> Lead:
+        return self._outer or self
+
+    def _refuse_early_changes(self) -> None:
+        """Above the first block, no script's watcher knows of the other hosts."""
+        path = ask_of(self.number, "changed_early")
+        if path and not self._place.is_first:
+            message = (
+                f"{self._place.name} has changed {path} above the `with` block, though only the "
+                "first host's script may. Do that inside the block, under `if job.is_first_host:`, "
+                "or name in host_path= what is each host's own"
+            )
+            if self.is_guest:
+                raise JobFailed(message)
+            self.fail_all(message)
+
+    def fail_all(self, message: str) -> NoReturn:
+        ask_of(self.outermost().number, "fail_all", message=message)
+        raise JobFailed(message)
+
+    def set_out(self) -> Bar | None:
+        """Says what keeps a lead's script from going through the job as the earlier ones did."""
+        if not (WATCHER.is_watching and ask_of(self.outermost().number, "role")["leads"]):
+            return None
+        return self._set_out(replays=True)
+
+    def _set_out(self, replays: bool) -> Bar | None:
+        outset = self._outset(_SCRIPT.has_taken_over)
+        found = ask_of(self.number, "set_out", outset=outset, replays=replays)
+        bar = found and Bar(**found)
+        if bar and not (outset["overwrites"] and bar.kind != "spent"):
+            _SCRIPT.jobs[-1].fail_all(bar.in_words())
+        return bar
+
+    def keep_company(self, patience: float) -> None:
+        """After a note. If the other scripts have stopped at a change, the lead goes on alone."""
+        job = self.outermost()
+        if not is_alone():
+            path = ask_of(job.number, "company", stopped_at=None, patience=patience)
+            if path is None:
+                return
+            _SCRIPT.alone_since = job
+            job._has_ended = False
+            if _SCRIPT.leads:
+                warn(f"the other hosts stand idle, since {Bar('not_first', path).in_words()}")
+        if not ask_of(job.number, "role")["leads"]:
+            _guard.end_after(lambda: job.stand_by("", has_missed_work=True))
+
+    def stand_by(
+        self, cause: str, *, stopped_at: str | None = None, has_missed_work: bool = False
+    ) -> NoReturn:
+        """Follows the lead's notes to its end, unless this script has to take its place."""
+        _SCRIPT.has_left_work_to_another = True
+        while True:
+            role = ask_of(self.number, "await_note")
+            self._heed(role)
+            if "exit" in role["reached"]:
+                raise SystemExit(role["reached"]["exit"])
+            reached = _unless_failed(role["reached"])
+            if reached == "end" and not self._is_open:
+                raise SystemExit(0)
+            if reached == "end":
+                self._is_open = False
+                if not has_missed_work:
+                    self._publish()
+                continue
+            if stopped_at and ask_of(self.number, "company", stopped_at=stopped_at, patience=0):
+                _SCRIPT.alone_since = self
+            if not is_alone() and reached == "next_job":
+                raise JobFailed(f"{self._place.name} has left the job, since {cause}")
+            if not (is_alone() or has_missed_work):
+                warn(f"{self._place.name} stands idle, since {cause}")
+            has_missed_work = True
 
     def meet(self, step: int, decide: Callable[[], Any]) -> Any:
         """Before a step. Returns what the lead has decided about it."""
         if len(_SCRIPT.jobs) >= len(_SCRIPT.replayed):
             _restore_stdout()
-        job = (self._outer or self).number
+        job = self.outermost().number
         role = ask_of(job, "await_note")
-        self._heed(role)
+        self.outermost()._heed(role)
         reached = role["reached"] or ask_of(job, "leave_note", reached={"step": decide()})
-        if "failure" in reached:
-            raise JobFailed(f"the first host's script has failed: {reached['failure']}")
-        if "step" not in reached:
+        if "step" not in _unless_failed(reached):
             raise JobFailed(f"the first host's script has left the job before step {step}")
         return reached["step"]
 
     def leave(self, error: BaseException | None) -> None:
         """At the end of the `with` block."""
+        self._spare_follower(error)
         self._is_open, self._left_with = False, _reached_by(error)
+        if error:
+            ask_of(self.number, "fail", has_tidied=_guard.has_tidied_for(error))
         if not self._outer:
             ask_of(self.number, "leave_block", reached=self._left_with)
 
+    def _spare_follower(self, error: BaseException | None) -> None:
+        """Its error may come of files that the lead was changing. If not, the lead has it too."""
+        if not isinstance(error, Exception) or isinstance(error, JobFailed):
+            return
+        found = ask("refused_update")
+        bar = found and Bar(**found)
+        if bar and bar.why == "not_first":
+            job = self.outermost()
+            _guard.end_after(lambda: job.stand_by(bar.in_words(), stopped_at=bar.path))
+        if bar:
+            warn(bar.in_words())
+        if _SCRIPT.leads is False and WATCHER.is_watching and self._has_lead_changed_files():
+            cause = f"its script has failed while the first host's changed files: {error!r}"
+            _guard.end_after(lambda: self.outermost().stand_by(cause))
+
+    def _has_lead_changed_files(self) -> bool:
+        return bool(ask_of(self.outermost().number, "has_changed_files"))
+
+    def stand_by_if_behind(self) -> None:
+        """For a follower whose step differs from the lead's."""
+        if not self.is_guest and _SCRIPT.leads is False and self._has_lead_changed_files():
+            cause = "its step differs from the first host's, perhaps for files that have changed"
+            warn(f"{self._place.name} stands idle, since {cause}")
+            _guard.end_after(lambda: self.outermost().stand_by(cause, has_missed_work=True))
+
     def check_is_not_replaced(self) -> None:
         """By another command's script, whose steps may have written over this one's files."""
-        ask_of((self._outer or self).number, "role")
+        ask_of(self.outermost().number, "role")
 
     def _end(self, *, waits: bool, reached: _Reached = "end") -> None:
         """Before the script's next job, or as it exits."""
@@ -125,11 +268,10 @@ class Lead:
             role = ask_of(self.number, "end", waits=waits, reached=reached)
             if waits and self._place.launch:
                 self._heed(role)
-                if "failure" in (role["reached"] or ()):
-                    reason = role["reached"]["failure"]
-                    raise JobFailed(f"the first host's script has failed: {reason}")
+                _unless_failed(role["reached"])
                 if role["leads"] and not role["reached"]:
-                    ask_of(self.number, "end", waits=False, reached="end")
+                    ask_of(self.number, "end", waits=False, reached=reached)
+                self.keep_company(self._place.start_wait)
 
     def _heed(self, role: dict[str, Any]) -> None:
         self.is_guest = role["is_guest"]
@@ -137,7 +279,9 @@ class Lead:
             return
         if role["leads"] and _SCRIPT.leads is False:
             warn(f"the first host is lost, so {self._place.name} takes its place")
-            _SCRIPT.has_taken_over = True
+            _SCRIPT.leads = _SCRIPT.has_taken_over = True
+            for job in _SCRIPT.jobs if WATCHER.is_watching else ():
+                job._set_out(replays=_SCRIPT.has_left_work_to_another)
         _SCRIPT.leads = role["leads"]
         if role["leads"] and _SCRIPT.has_left_work_to_another:
             warn("this host's script starts again, to do what it had left to the first host")
@@ -151,10 +295,25 @@ class Lead:
 
 def _end_jobs() -> None:
     error = getattr(sys, "last_value", None)
+    if (
+        error
+        and _SCRIPT.jobs[-1]._caller[0] == os.getpid()
+        and _SCRIPT.jobs[-1]._left_with == "end"
+    ):
+        with suppress(JobFailed, OSError), paused():
+            _SCRIPT.jobs[-1]._spare_follower(error)
     for job in _SCRIPT.jobs:
         if job._caller[0] == os.getpid():
             with suppress(JobFailed, OSError):
                 job._end(waits=False, reached=_reached_by(error) if error else job._left_with)
+
+
+def _unless_failed(reached: Any) -> Any:
+    if isinstance(reached, dict) and "failure" in reached:
+        raise JobFailed(f"the first host's script has failed: {reached['failure']}")
+    if isinstance(reached, dict) and "exit" in reached:
+        raise JobFailed(f"the first host's script has failed: it exits with {reached['exit']}")
+    return reached
 
 
 def _reached_by(error: BaseException | None) -> _Reached:
@@ -163,9 +322,9 @@ def _reached_by(error: BaseException | None) -> _Reached:
         # A handler of a signal exits with 128 and its number, and may have removed itself first.
         signals = [it for it in _STOP_SIGNALS if error.code == 128 + it]
         is_handled = any(map(_stops.is_handled_by_script, signals))
-        if error.code == _stops.STOPPED or is_handled or signals and not _SCRIPT.has_taken_over:
+        if error.code == _exits.STOPPED or is_handled or signals and not _SCRIPT.has_taken_over:
             return None
-        return {"failure": f"it exits with {error.code!r}"} if error.code else "end"
+        return {"exit": _exits.status_of(error)} if error.code else "end"
     if error is None:
         return "end"
     # What has ended two leads in a row would end all.
@@ -179,7 +338,7 @@ def replay(variables: dict[str, str | None], *, prints_again: bool) -> None:
     """Starts the script again, to come back by the saved steps. Returns only if it cannot."""
     if _restart.is_possible():
         jobs = [(it.number, it._run, it._series and it._series.keep()) for it in _SCRIPT.jobs]
-        ask("restart")
+        ask("restart", takes_over=prints_again)
         _restore_stdout()
         sys.stdout.flush()
         if not prints_again and not os.isatty(1):

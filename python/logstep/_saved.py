@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 from . import _engine
 from ._errors import JobFailed, warn
 from ._files import FILES, Files, Findings
-from ._identity import Identity
+from ._identity import RUN, Identity
 from ._result import Result
 from ._script_inputs import Role, ScriptInputs
 from ._storage import OwnFolder, digest, exists, recall, refresh_name, revise, wait_for
@@ -47,6 +47,11 @@ class Verdict(NamedTuple):
     inputs_record: str
 
 
+def has_work(folder: str) -> bool:
+    """Whether any of a step is saved."""
+    return exists(folder) or exists(state := f"{folder}.state") and _engine.has_saved_tasks(state)
+
+
 class SavedStep:
     """The step of a `number`, which the script now asks for with an `identity`."""
 
@@ -67,9 +72,10 @@ class SavedStep:
         self.is_judged_here = False
 
     def has_work(self) -> bool:
-        """Whether any of it is saved."""
-        state = f"{self.folder}.state"
-        return exists(self.folder) or exists(state) and _engine.has_saved_tasks(state)
+        return has_work(self.folder)
+
+    def is_the_leads(self, verdict: Verdict) -> bool:
+        return verdict.step == self._digest
 
     def discard_if_serial(self) -> None:
         """The reference run keeps no table of paths, so nothing shows that its step holds."""
@@ -149,6 +155,10 @@ class SavedStep:
                 settings[FILES] = digest(saved._list)
             elif not self.identity.changes_from(saved):
                 repair, is_damaged = self._repair_of(saved, findings)
+            is_same_run = saved._settings.get(RUN) == self.identity.settings[RUN]
+            is_changed = findings.changed or self.identity.changes_from(saved)
+            if self._overwrites and self.number > 1 and is_same_run and is_changed:
+                self._refuse_if_moved_on()
         elif exists(self._following_state()):
             # So this one has been saved before.
             findings = self._compare(0)._replace(changed=[])
@@ -163,7 +173,7 @@ class SavedStep:
 
     def adopt(self, verdict: Verdict, is_guest: bool) -> Verdict:
         """In every script. A guest follows the lead of another launch."""
-        if not self.folder.endswith(verdict.folder) or is_guest and verdict.step != self._digest:
+        if not self.folder.endswith(verdict.folder) or is_guest and not self.is_the_leads(verdict):
             raise JobFailed(
                 f"the job in {os.path.dirname(self.folder)} is still running, and its step "
                 f"{self.number} is another than this script's: wait for it, or stop it first"
@@ -225,6 +235,14 @@ class SavedStep:
                 f"rewritten {findings.rewritten[0]}. Put such files back as they were, remove the "
                 f"folders of this and all later steps from {os.path.dirname(self.folder)}, and run "
                 "the script again"
+            )
+
+    def _refuse_if_moved_on(self) -> None:
+        if path := self._files.moved_on(self.number) or self._compare(0).rewritten_input:
+            raise JobFailed(
+                f"step {self.number} has changed, but is not done again, since the job has gone on "
+                f"to change {path}. Undo the edit, or remove {os.path.dirname(self.folder)} to "
+                "begin again"
             )
 
     def _following_state(self) -> str:

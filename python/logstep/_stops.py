@@ -7,14 +7,14 @@ import os
 import signal
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, Callable, Iterator, NoReturn
 
-from ._errors import say
+from ._errors import JobFailed, say
+from ._exits import STOPPED, expect
+from ._watcher import ask
 
 SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
-# The exit status of a job that has saved its work and stopped.
-STOPPED = 75
 # By signal, the handler that forks are not to inherit.
 _KEPT: dict[int, Any] = {}
 # Python drops what a handler raises in a hook of `fork` or in a finaliser, so that is not enough.
@@ -28,7 +28,10 @@ _HANG_UP_SECONDS = 10
 
 def stop() -> NoReturn:
     say("logstep: stopped; run the script again to go on\n")
-    raise SystemExit(STOPPED)
+    with suppress(JobFailed):
+        ask("expect", intent="stop")
+    expect(request := SystemExit(STOPPED))
+    raise request
 
 
 def heed() -> None:

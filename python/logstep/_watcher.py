@@ -65,6 +65,7 @@ def watch() -> None:
         process = ask("process")
         installed = [program(), os.path.dirname(__file__), sys.prefix, sys.base_prefix]
         installed += filter(_holds_packages, sys.path)
+        installed += filter(None, [os.environ.get("LOGSTEP_EXITS")])
         hand_over(process) if _is_started_by_a_script() else allow_tracing_by(process)
         ask("watch", thread=threading.get_native_id(), working=os.getcwd(), ignored=installed)
         WATCHER.is_watching = True

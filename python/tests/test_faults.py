@@ -447,13 +447,13 @@ def test_a_step_that_was_found_damaged_is_done_again_by_the_same_command(start, 
     """
     # A script that begins after another has found the damage takes itself for the next launch.
     together = """
-        open("began-" + sys.argv[2], "w").close()
-        while not all(os.path.exists("began-" + it) for it in "01"): time.sleep(0.01)
+        open("signs/began-" + sys.argv[2], "w").close()
+        while not all(os.path.exists("signs/began-" + it) for it in "01"): time.sleep(0.01)
     """
 
     def launch():
         if hosts == 2:
-            os.system("rm -f began-*")
+            os.system("mkdir -p signs; rm -f signs/began-*")
             return on_two_hosts(start, together + script)[0]
         return [start('        job = logstep.Job("out", threads=1)' + script).wait(120)]
 

@@ -81,6 +81,21 @@ def answer():
     return list(logstep.read("out"))[0][1] if os.path.exists("out") else None
 
 
+# A script that stands by ends the programs that it has started.
+TELLS = "os.system('sleep 600 >/dev/null 2>&1 & echo $! >signs/new; mv signs/new signs/program')"
+
+
+def go_on_once_a_script_stands_by():
+    def has_ended():
+        try:
+            return ") Z" in Path(f"/proc/{int(Path('signs/program').read_text())}/stat").read_text()
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+
+    await_true(lambda: os.path.exists("signs/program") and has_ended())
+    os.remove("hold")
+
+
 def assert_ends(scripts, statuses, expected):
     found, said = ends_of(scripts)
     assert (found, answer()) == (statuses, expected), said
@@ -303,7 +318,7 @@ KEEPS = "first = first if turn else job.is_first_host" + THEN
     [
         (DIES + "if job.is_first_host: write(str(turn))", "1"),
         (DIES + "write(str(turn))", "1"),
-        (ONCE + DIES + "if job.is_first_host: print(turn, file=open('progress', 'a'))", "0"),
+        (ONCE + DIES + "if job.is_first_host: print(turn, file=open('progress', 'wa'[turn]))", "0"),
         (ONCE + DIES + "if turn and job.is_first_host: write('1')", "1"),
         (DIES + "if job.is_first_host: tee(turn)", "1"),
         (DIES + "turn or replace('x')" + THEN + "if job.is_first_host: replace(str(turn))", "1"),
@@ -345,19 +360,26 @@ def test_a_file_that_every_script_writes_after_the_job_is_there_though_the_first
     assert Path("summary").read_text() == "done"
 
 
+def test_no_host_takes_over_only_to_append_rows_again(launch):
+    between = ONCE + DIES + "if job.is_first_host: print(turn, file=open('progress', 'a'))"
+    said = assert_ends(launch(between), [-9, 1, 1], None)
+    assert said.count("the script uses progress") == 2 and Path("progress").read_text() == "0\n"
+
+
 def test_a_file_of_a_hosts_own_is_written_and_a_database_can_be_read(launch):
     between = """import sqlite3
-            open(f"log{host}", "w").write(str(turn)), replace("0")
+            open(f"log{host}", "w").write(str(turn)), job.is_first_host and replace("0")
             assert sqlite3.connect("db").execute("select * from t").fetchall() == [(7,)]"""
     __import__("sqlite3").connect("db").executescript("create table t as select 7")
-    assert_ends(launch(between), [0, 0, 0], "round\n0")
+    script = ROUNDS.replace("**options", "host_path=['signs', 'log%d' % host], **options")
+    assert_ends(launch(between, script=script), [0, 0, 0], "round\n0")
     assert [Path(f"log{host}").read_text() for host in range(3)] == ["1"] * 3
 
 
 def test_a_script_is_told_that_only_one_may_update_a_file_in_place(launch):
     Path("table").write_text("old")
-    said = assert_ends(launch("open('table', 'r+').write('new')", hosts=2), [0, 1], "new")
-    assert "Read-only file system: 'table'" in said and "if job.is_first_host" in said
+    said = assert_ends(launch("open('table', 'r+').write('new')", hosts=2), [0, 0], "new")
+    assert "may change table" in said and "if job.is_first_host" in said
 
 
 def test_a_job_that_is_run_again_in_a_loop_does_not_mistake_its_own_first_host(launch):
@@ -398,12 +420,14 @@ def test_a_slow_host_puts_no_old_or_partial_file_under_a_running_step(launch, pu
         [
             "job.run([(0, 0)])",
             f"is_late = host and turn == {late_turn}",
-            "is_late and until('signs/using1', 600)",
+            f"is_late and (until('signs/using1', 600), {TELLS})",
+            "if is_late or not host: "
             f"{put}(f'{{turn}}, by host {{host}}' if turn == 0 or not host else '')",
-            "is_late and (os.remove('hold'), until('never', 600))",
         ]
     )
-    assert_ends(launch(between, hosts=2)[:1], [0], "round\n1, by host 0")
+    scripts = launch(between, hosts=2)
+    go_on_once_a_script_stands_by()
+    assert_ends(scripts, [0, 0], "round\n1, by host 0")
 
 
 def test_a_call_runs_once_though_a_slow_host_replaces_its_file_with_the_same(launch):
@@ -413,9 +437,9 @@ def test_a_call_runs_once_though_a_slow_host_replaces_its_file_with_the_same(lau
         yield from use(turn)
         open("ran", "a").write(str(turn))""" + ROUNDS.replace("map=use", "map=count")
     Path("hold").touch()
-    slow = "if turn and host: "
-    slow += "until('signs/using1', 600), replace('1'), os.remove('hold'), until('never', 600)"
-    first, _ = launch(slow + THEN + "replace(str(turn))", hosts=2, script=script)
+    slow = f"if turn and host: until('signs/using1', 600), {TELLS}, replace('1')"
+    first, _ = launch(slow + THEN + "host or replace(str(turn))", hosts=2, script=script)
+    go_on_once_a_script_stands_by()
     assert ends_of([first])[0] == [0] and Path("ran").read_text() == "01"
 
 
@@ -434,7 +458,7 @@ def test_the_first_host_may_remove_the_state_folder_before_the_others_have_left(
         else: until("signs/done", 600)
     if not host: os.system("rm -r out.state; touch signs/removed")
     """
-    assert_ends(launch("write('0')", hosts=2, script=ROUNDS + ending), [0, 0], "round\n0")
+    assert_ends(launch("host or write('0')", hosts=2, script=ROUNDS + ending), [0, 0], "round\n0")
 
 
 PAUSES = "if turn and not host: os.kill(os.getpid(), 19)" + THEN
@@ -448,11 +472,11 @@ def test_a_job_that_was_finished_without_its_paused_first_host_can_be_overwritte
 
 def test_a_first_host_that_wakes_after_it_was_replaced_writes_no_old_round(launch):
     script = ROUNDS.replace("range(2)", "range(3)").replace("[turn]", "[turn // 2]")
-    between = "if turn == 1 and not host: os.kill(os.getpid(), 19)" + THEN
-    between += "if job.is_first_host: write(str(turn))" + THEN
-    between += "if turn == 1 and not host: os.remove('hold')"
+    between = "if turn == 1 and not host: " + TELLS + ", os.kill(os.getpid(), 19)" + THEN
+    between += "if job.is_first_host: write(str(turn))"
     Path("hold").touch()
     scripts = launch(between, script=script)
     await_true(lambda: os.path.exists("signs/using1"))
     scripts[0].send_signal(signal.SIGCONT)
+    go_on_once_a_script_stands_by()
     assert_ends(scripts, [0, 0, 0], "round\n2")

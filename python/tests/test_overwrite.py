@@ -108,7 +108,7 @@ def test_a_kill_at_any_step_of_replacing_the_output_leaves_the_old_or_none_or_th
     subprocess.run(["cc", "-shared", "-fPIC", "-o", "trip.so", TRIPWIRE], check=True)
     # The watcher's signs of life come by the clock, so they must not be counted.
     apart = '[ "$1" = python-script ] && unset LD_PRELOAD && apart=setsid'
-    Path("bin").mkdir()
+    Path("bin").mkdir(), Path("signs").mkdir()
     Path("bin/logstep").write_text(f'#!/bin/sh\n{apart}\nexec $apart {shutil.which("logstep")} "$@"')
     Path("bin/logstep").chmod(0o755)
     monkeypatch.setenv("PATH", os.path.abspath("bin"), prepend=":")
@@ -123,7 +123,7 @@ def test_a_kill_at_any_step_of_replacing_the_output_leaves_the_old_or_none_or_th
     for step in count(1):
         subprocess.run("rm -r out out.state && cp -a saved/* .", shell=True, check=True)
         Path("job.py").write_text(FIRST_LINES + dedent(shorter))
-        trip = f"TRIP_FILE=changes{step} TRIP_SIGN=tripped TRIP_AT={step} TRIP_SIGNAL=9"
+        trip = f"TRIP_FILE=signs/changes{step} TRIP_SIGN=signs/tripped TRIP_AT={step} TRIP_SIGNAL=9"
         command = ["env", "LD_PRELOAD=./trip.so", *trip.split(), sys.executable, "job.py"]
         ended = subprocess.run(command, start_new_session=True, capture_output=True).returncode
         seen.add(output())
@@ -144,6 +144,9 @@ def test_a_script_that_was_paused_does_not_undo_a_later_one(start, run, monkeypa
     await_true(lambda: os.path.exists("paused"))
     await_true(has_no_beat)
     monkeypatch.delenv("PAUSE")
+    assert "is still running" in run(EDITED, status=1)
+    # As if its machine were out of reach.
+    os.system("rm -r out.state/lead/*/doors")
     run(EDITED)
     paused.send_signal(signal.SIGCONT)
     assert (paused.wait(60), output()) == (1, 43)
@@ -204,9 +207,9 @@ def test_nor_does_a_new_run_spoil_a_script_that_adds_a_step_to_a_finished_job(
     first.send_signal(signal.SIGSTOP if is_paused else signal.SIGCONT)
     if is_paused:
         await_true(has_no_beat)
-    run(script, "b", status=3 if is_paused else 1)
+    assert "is still running" in run(script, "b", status=1)
     first.send_signal(signal.SIGCONT), Path("go").touch()
-    assert (first.wait(120), output()) == ((1, None) if is_paused else (0, "a"))
+    assert (first.wait(120), output()) == (0, "a")
 
 
 def test_hosts_overwrite_together_and_never_alone(start):

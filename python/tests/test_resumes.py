@@ -47,6 +47,10 @@ def stop_edit_and_resume(run, definitions, edit, status=1):
     return run(definitions + HALF, status=status)
 
 
+def vouching_for(path, script=HALF):
+    return script.replace("threads=1", f"threads=1, assume_unchanged={path!r}")
+
+
 def refuses(said, path):
     """Whether saved work is refused for that path, in a step that is finished or in one that is not."""
     name = re.escape(path)
@@ -222,7 +226,7 @@ def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(
     run(script, "overwrite", status=3)
     Path("go").touch()
     for _ in range(2):
-        assert "the script then removed" in run(script, status=1)
+        assert re.search(r"JobFailed: .*work/\d", run(script, status=1))
     assert run(script, "overwrite").startswith("[(0, 2)]")
 
 
@@ -1118,7 +1122,7 @@ f = abs
 try:
 """ + indent(
         HALF.replace("threads=1", "threads=options['threads'], hosts=hosts, host_index=0"), " "
-    )
+    ).replace("keep_going", "assume_unchanged='launches', keep_going")
     script += "finally: open('launches', 'a').write('x')"
     subnet = f"127.8.{random.randrange(255)}"
     (
@@ -1144,8 +1148,10 @@ try:
 def test_tasks_may_add_to_a_file_that_the_script_has_read(run, setup, work):
     script = f"import logging\nopen('done').read()\n{setup}\nf = lambda n: {work}"
     write("done", "")
-    stop_edit_and_resume(run, script, lambda: None, 0)
-    assert "is reused" in run(script + HALF)
+    said = stop_edit_and_resume(run, script, lambda: None, 0 if setup else 1)
+    assert setup or "the script uses done" in said
+    run(script + vouching_for("done"))
+    assert "is reused" in run(script + vouching_for("done"))
 
 
 def test_one_of_many_files_that_tasks_have_read_is_named(run):
@@ -1374,7 +1380,7 @@ def test_logs_that_a_variable_names_do_not_stop_a_resume(run):
     )
     for name in "before", "during", "after":
         write(name, "")
-    half = HALF.replace("with logstep", "with stack, logstep")
+    half = vouching_for("after").replace("with logstep", "with stack, logstep")
     run(script + half, status=1)
     Path("go").touch()
     assert "[(0, 0), (1, 0)]" in run(script + half)
@@ -1443,6 +1449,8 @@ def test_a_script_resumes_after_it_has_removed_what_one_step_made_for_another(ru
     """
     write("given", "")
     run(script)
+    assert "the script has used made0" in run(script, status=1)
+    script = vouching_for(["made0", "made1"], script)
     assert run(script).count("is reused") == 2
     os.remove("given")
     assert refuses(run(script, status=1), "given")
@@ -1501,7 +1509,7 @@ def test_a_sample_that_is_added_while_the_script_runs_is_not_taken_for_output(st
         raise Stale
 
 
-def test_a_summary_that_a_script_writes_before_it_is_killed_does_not_stop_a_resume(run):
+def test_a_resume_adds_to_a_summary_again_only_on_the_users_word(run):
     script = """
         OPTIONS = {"summary": "summary"}
         with logstep.Job("out", threads=1) as job:
@@ -1511,8 +1519,11 @@ def test_a_summary_that_a_script_writes_before_it_is_killed_does_not_stop_a_resu
             os.kill(os.getpid(), 9)
     """
     write("summary", "of another job")
-    for _ in range(3):
-        run(script, status=-9)
+    run(script, status=-9)
+    assert "the script uses summary" in run(script, status=1)
+    assert Path("summary").read_text() == "of another jobmore"
+    for _ in range(2):
+        run(vouching_for("summary", script), status=-9)
 
 
 def test_a_method_named_eval_does_not_make_every_variable_count(run):
@@ -1527,7 +1538,8 @@ def test_a_file_that_only_the_script_has_open_is_no_input(run):
         "notes = open('notes', 'a+')\n"
         "print(os.getpid(), file=notes, flush=True), time.sleep(0.02)\nf = abs"
     )
-    stop_edit_and_resume(run, script, lambda: None, 0)
+    assert "the script uses notes" in stop_edit_and_resume(run, script, lambda: None)
+    run(script + vouching_for("notes"))
 
 
 def test_a_kill_does_not_make_a_later_steps_last_files_inputs_of_an_earlier_one(start, run):

@@ -29,7 +29,8 @@ const SLOWEST_FABRIC_MBIT: u32 = 10_000;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Interface {
     pub(super) name: String,
-    pub(super) ip: IpAddr,
+    /// Its address.
+    pub ip: IpAddr,
     /// The bits of `ip` that name its subnet.
     prefix: u32,
     /// In Mbit/s. It is 0 if unknown, and for a virtual device, whose figure is made up.

@@ -88,9 +88,12 @@ pub fn once_a_host(
 }
 
 /// A launcher reports only the worst status of its tasks. A batch script that needs them all names a
-/// folder in `LOGSTEP_EXITS`, and each host leaves an empty file there that is named after its status.
+/// folder in this variable.
+pub const EXITS: &str = "LOGSTEP_EXITS";
+
+/// Leaves an empty file in that folder, which is named after this host's status.
 fn note_exit(status: ExitCode) {
-    if let Some(folder) = env::var_os("LOGSTEP_EXITS").filter(|it| !it.is_empty()) {
+    if let Some(folder) = env::var_os(EXITS).filter(|it| !it.is_empty()) {
         _ = fs::File::create(Path::new(&folder).join(local_ranks::number_of(status).to_string()));
     }
 }
@@ -304,7 +307,7 @@ impl HostEntry {
 
 /// This process's rank under a launcher. `--hosts` overrides any launcher.
 fn launched(options: &ClusterOptions) -> Option<LauncherRank> {
-    LauncherRank::current().filter(|_| options.hosts.is_none())
+    LauncherRank::current().filter(|_| options.hosts.is_none() && !options.ignores_launcher)
 }
 
 fn warn(text: impl Display) {

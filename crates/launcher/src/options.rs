@@ -140,6 +140,10 @@ pub struct ClusterOptions {
     #[arg(skip)]
     pub is_self_contained: bool,
 
+    /// Whether this process works without the others that a launcher has started with it.
+    #[arg(skip)]
+    pub ignores_launcher: bool,
+
     // Gains a forecast of storage's traffic, which was between 20% under and 8% over in the runs
     // recorded. Off, because no work is done. Turn it on before you ask for a large allocation. See
     // journal/dry-run.md.

@@ -37,6 +37,7 @@ pub use crate::{
     fault::Fault,
     folders::Folders,
     mark::{Fate, Mark, Marker, Role},
+    paths::observer::{Act, Observer, Touch, interrupt},
 };
 use crate::{paths::Paths, tree::Tree};
 
@@ -77,18 +78,6 @@ pub struct Options {
 /// process waits for the answer. An error with an `errno` is what its call then gets. Any other is a
 /// [`Fault`] too.
 pub type Gate = Box<dyn FnMut(&Path, Change) -> io::Result<()> + Send>;
-
-/// As a [`Gate`]'s error, has the call seem to succeed and change nothing. A file that it opens is then
-/// a new one in memory.
-#[derive(Debug, thiserror::Error)]
-#[error("the change is only pretended")]
-pub struct Pretend;
-
-impl Pretend {
-    fn is(error: &io::Error) -> bool {
-        error.get_ref().is_some_and(|it| it.is::<Self>())
-    }
-}
 
 /// What a [`Watcher`] looks for.
 pub struct Rules {
@@ -201,8 +190,14 @@ impl Watcher {
         _ = self.tree.mark_sourced.set((mark, start_up));
     }
 
+    /// From now on, every call on a shared path is put to an observer, even during a pause.
+    pub fn observe(&self, observer: Observer) {
+        _ = self.tree.observer.set(observer);
+    }
+
     /// While it is paused, it takes no notice of paths.
     pub fn pause(&self, is_paused: bool) {
+        self.tree.paths().refreshed.clear();
         self.tree.is_paused.store(is_paused, std::sync::atomic::Ordering::Relaxed);
     }
 
@@ -251,6 +246,11 @@ impl Watcher {
     /// Kills all the processes. They need no more time than the system call that each is in.
     pub fn kill(&self) {
         self.tree.kill();
+    }
+
+    /// Kills all but the first.
+    pub fn kill_descendants(&self) {
+        self.tree.kill_all_but(self.pid);
     }
 
     /// Waits until all the processes have ended, up to a limit.

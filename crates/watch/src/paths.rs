@@ -3,6 +3,7 @@
 //! A path is looked at just before its first use, and again when the record is taken. If the two agree,
 //! the processes have seen that version.
 
+pub mod observer;
 mod record;
 mod sums;
 
@@ -109,6 +110,8 @@ pub struct Paths {
     scratch: HashSet<PathBuf>,
     /// See [`note_code`](Self::note_code).
     uncompared_code: HashSet<PathBuf>,
+    /// The folders that the client has checked with its server since the latest pause.
+    pub refreshed: HashSet<PathBuf>,
 }
 
 impl Paths {
@@ -131,6 +134,7 @@ impl Paths {
             presumed: HashSet::new(),
             scratch: HashSet::new(),
             uncompared_code: HashSet::new(),
+            refreshed: HashSet::new(),
         }
     }
 

@@ -5,7 +5,6 @@ mod following;
 mod interpreters;
 mod mounts;
 mod pipelines;
-mod pretence;
 mod signals;
 mod sourcing;
 mod tracee;
@@ -32,7 +31,7 @@ use self::{
     tracee::{Stop, Tracee},
 };
 use crate::{
-    Fault, Pretend, RELEASE, Role, SHELL, STATUSES,
+    Fault, RELEASE, Role, SHELL, STATUSES, Touch,
     mark::Nesting,
     paths::{Access, Named, Trouble},
     tree::Tree,
@@ -163,7 +162,9 @@ impl Tracer<'_> {
         let Some((number, arguments)) = tracee.call() else { return };
         let Thread { process, is_shell, .. } = self.threads[&tracee.0];
         let noted = match calls::decode(tracee, number, arguments) {
-            Call::Paths(targets) => self.handle_paths(tracee, targets),
+            Call::Paths(targets) => {
+                targets.into_iter().flatten().try_for_each(|it| self.handle_path(tracee, it))
+            }
             Call::Write { descriptor } if self.tree.paths().has_updatable() => {
                 let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
                 file.map_or(Ok(()), |file| self.tree.paths().note_write(file))
@@ -200,9 +201,6 @@ impl Tracer<'_> {
             Err(Trouble::Storage(error)) => {
                 self.tree.note_fault(Fault::Storage(format!("{error:#}")))
             }
-            Err(Trouble::Refused(error)) if Pretend::is(&error) => {
-                pretence::pretend(tracee, number, arguments);
-            }
             Err(Trouble::Refused(error)) => {
                 tracee.fail_call(error.raw_os_error().unwrap_or_else(|| {
                     self.tree.note_fault(Fault::Storage(error.to_string()));
@@ -210,27 +208,6 @@ impl Tracer<'_> {
                 }));
             }
         }
-    }
-
-    fn handle_paths(
-        &mut self,
-        tracee: Tracee,
-        targets: [Option<Target>; 2],
-    ) -> Result<(), Trouble> {
-        let [first, second] = targets;
-        let moved = first.as_ref().filter(|it| it.access == calls::REMOVE);
-        let moved = moved.and_then(|it| Some((it.folder, it.name?)));
-        first.map_or(Ok(()), |it| self.handle_path(tracee, it))?;
-        let noted = second.map_or(Ok(()), |it| self.handle_path(tracee, it));
-        // A file that is only pretended to be renamed must still go.
-        if matches!(&noted, Err(Trouble::Refused(error)) if Pretend::is(error))
-            && let Some((folder, name)) = moved
-            && let Ok(name) = tracee.read_string(name)
-            && let Some(draft) = self.locate(tracee, folder, OsStr::from_bytes(&name).as_ref())
-        {
-            _ = fs::remove_file(draft.absolute);
-        }
-        noted
     }
 
     fn handle_mark(&mut self, tracee: Tracee, descriptor: i32) {
@@ -262,6 +239,7 @@ impl Tracer<'_> {
             self.forget(tracee.0);
             return Ok(());
         }
+        self.tell_observer(tracee, &target, OsStr::from_bytes(&name).as_ref())?;
         if self.tree.is_paused.load(Ordering::Relaxed) {
             return Ok(());
         }
@@ -317,6 +295,22 @@ impl Tracer<'_> {
             thread._sourced = sourcing::substitute(tracee, &named.absolute, *mark)?.map(Rc::new);
         }
         Ok(())
+    }
+
+    fn tell_observer(&self, tracee: Tracee, target: &Target, name: &Path) -> Result<(), Trouble> {
+        let Some(observer) = self.tree.observer.get() else { return Ok(()) };
+        let Some(named) = self.locate(tracee, target.folder, name) else { return Ok(()) };
+        let found = self.tree.paths().act_of(&named, target.access);
+        let (path, act, fails_with) = match found {
+            Ok(Some(found)) => found,
+            // Whoever has asked for the pause meets that error too, and may outlast it.
+            Err(_) if self.tree.is_paused.load(Ordering::Relaxed) => return Ok(()),
+            Err(error) => return Err(Trouble::Refused(io::Error::other(format!("{error:#}")))),
+            Ok(None) => return Ok(()),
+        };
+        let Thread { process, program, .. } = &self.threads[&tracee.0];
+        observer(Touch { process: process.cast_unsigned(), program, path, act, fails_with })
+            .map_err(Trouble::Refused)
     }
 
     /// Where a name leads from an open folder, or from the working folder.

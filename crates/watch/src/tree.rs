@@ -1,7 +1,7 @@
 //! What the tracer's thread shares with those who ask about its processes.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeSet, HashSet},
     ffi::OsString,
     process::ExitStatus,
     sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError, atomic::AtomicBool},
@@ -12,7 +12,7 @@ use anyhow::Result;
 use logstep_api::Use;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Fault, Marker, paths::Paths};
+use crate::{Fault, Marker, Observer, paths::Paths};
 
 pub struct Tree {
     state: Mutex<State>,
@@ -22,6 +22,7 @@ pub struct Tree {
     /// With the name of the file that the first shell reads as it starts.
     pub mark_sourced: OnceLock<(Marker, Option<OsString>)>,
     pub is_paused: AtomicBool,
+    pub observer: OnceLock<Observer>,
 }
 
 #[derive(Default)]
@@ -52,6 +53,7 @@ impl Tree {
             paths: Mutex::new(paths),
             mark_sourced: OnceLock::new(),
             is_paused: false.into(),
+            observer: OnceLock::new(),
         }
     }
 
@@ -97,6 +99,14 @@ impl Tree {
         let mut state = self.state();
         state.is_killed = true;
         state.threads.iter().copied().for_each(kill);
+    }
+
+    pub fn kill_all_but(&self, process: u32) {
+        let is_anothers =
+            |it: &i32| matches!(std::fs::exists(format!("/proc/{process}/task/{it}")), Ok(false));
+        // Parents mostly come first, and so do not report their children's deaths.
+        let others = BTreeSet::from_iter(self.state().threads.iter().copied().filter(is_anothers));
+        others.into_iter().for_each(kill);
     }
 
     pub fn take_uses(&self) -> Result<Vec<Use>> {

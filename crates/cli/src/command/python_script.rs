@@ -1,13 +1,17 @@
 //! `logstep python-script`, which watches one Python script for as long as that runs.
 //!
-//! It holds back the changes of a script that does not [lead], and keeps a [ledger] of those of
-//! one that does. It also starts the script's [engine]s, which must not inherit the watch.
+//! Its [guard] stops a script that does not [lead] before that changes a shared file. Of one that does,
+//! it keeps a [ledger], by which saved steps are judged, and a [history], by which the script's own code
+//! is. It also starts the script's [engine]s, which must not inherit the watch.
 //! `python/logstep/_watcher.py` is the other side. See `journal/python-scripts.md` for the reasons.
 
 mod engine;
+mod guard;
+mod history;
 mod job;
 mod lead;
 mod ledger;
+mod pass;
 mod records;
 mod requests;
 mod script;

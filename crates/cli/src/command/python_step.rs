@@ -16,6 +16,9 @@ pub struct Args {
     /// The Python digest of the program that the script began with
     #[arg(long, default_value = DIGEST)]
     program: String,
+    /// The launcher's other tasks stand by
+    #[arg(long)]
+    alone: bool,
     #[command(flatten)]
     step: Options,
     #[command(flatten)]
@@ -32,6 +35,7 @@ impl Args {
         // The workers die with their script, and a host without them could only fail its tasks.
         set_parent_process_death_signal(Some(Signal::KILL))?;
         self.cluster.per_task_options = &["--workers", "--written", "--named-inputs", "--series"];
+        self.cluster.ignores_launcher = self.alone;
         let status = logstep_engine::run(Step::new(self.step), &self.output, &self.cluster);
         super::python_script::report_end(status);
         Ok(status)

@@ -216,7 +216,9 @@ impl Changes {
 pub fn paths_in(folder: &Path) -> Result<Vec<PathBuf>> {
     let mut paths = Vec::new();
     each_mark(folder, |mark| {
-        paths.extend(matches!(mark.event, Event::Began(_)).then(|| mark.path.into()));
+        paths.extend(
+            matches!(mark.event, Event::Began(_) | Event::Rewrote).then(|| mark.path.into()),
+        );
     })?;
     Ok(paths)
 }

@@ -65,6 +65,21 @@ pub fn changed_by_tasks(state: &Path, working: &Path) -> Result<Vec<PathBuf>> {
     changed_by_launches(state, working, |_| true)
 }
 
+/// The files that the tasks of the job's last complete launch have read, as they have named them.
+pub fn read_by_tasks(state: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    if let Some(launch) = sealed_launch(state)?
+        && review::head_of(state, launch)?.is_some()
+    {
+        each_entry(&launch_folder(state, launch), |entries| {
+            let uses = entries.into_iter().map(|it| it.used);
+            paths.extend(uses.filter(|it| it.version.is_read()).map(|it| it.path));
+            Ok(())
+        })?;
+    }
+    Ok(paths)
+}
+
 fn changed_by_launches(
     state: &Path,
     working: &Path,

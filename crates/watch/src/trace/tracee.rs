@@ -199,16 +199,6 @@ impl Tracee {
         _ = self.registers().and_then(skip);
     }
 
-    /// Has it make another call in place of that one, and get that one's result.
-    pub fn replace_call(self, number: i64, [rdi, rsi]: [u64; 2]) {
-        _ = self.registers().and_then(|own| {
-            let orig_rax = number.cast_unsigned();
-            self.set_registers(&user_regs_struct { orig_rax, rdi, rsi, ..own })?;
-            self.step(0)?;
-            self.set_registers(&user_regs_struct { rax: self.registers()?.rax, ..own })
-        });
-    }
-
     /// For a thread that is about to open a file for reading. Has it open the one at an absolute `path`.
     /// The C library's `open` has no further use for the registers that this changes.
     pub fn open_instead(self, path: &str) -> io::Result<()> {

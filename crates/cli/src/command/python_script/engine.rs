@@ -57,6 +57,7 @@ pub fn run(launch: &Launch, mut script: &UnixStream) -> Result<()> {
         .args(launch.arguments.iter().map(OsString::from))
         .env_clear()
         .envs(launch.environment.iter().map(|it| (OsString::from(it.0), OsString::from(it.1))))
+        .env_remove(logstep_launcher::EXITS)
         .env(PARENT, std::process::id().to_string())
         .current_dir(OsString::from(&launch.folder))
         .stdin(Stdio::null())

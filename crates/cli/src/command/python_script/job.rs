@@ -6,32 +6,66 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Change, Trust};
+use logstep_api::{Change, Place, Trust, Version};
 use logstep_engine::used::finished;
 use logstep_io::sync::{Mutex, MutexGuard};
-use logstep_watch::Folders;
+use logstep_watch::{Act, Folders};
 use serde::Serialize;
 
 use super::{
+    history::{Deed, Event, Need, Obstacle},
     lead::{Lead, Note, Reached},
     ledger::{Ledger, Moment},
-    records::HeldFolder,
+    pass::{Outset, Pass},
+    records::{HeldFolder, TermLines},
 };
 
 const PATHS_NAMED: usize = 5;
 
 pub struct Job {
     state: PathBuf,
-    output: PathBuf,
-    own_folders: [PathBuf; 2],
+    own_folders: OwnFolders,
+    /// The script's, or that of a fork of it.
+    pub process: u32,
     working: PathBuf,
     folders: Folders,
     /// None within another job's block.
     pub lead: Option<Lead>,
     progress: Mutex<Progress>,
     ledger: Mutex<Ledger>,
-    /// The ledger lies in it.
+    /// None unless the script leads, and is watched.
+    pass: Mutex<Option<Pass>>,
+    history: TermLines,
+    /// The ledger and the history lie in it.
     _held: HeldFolder,
+}
+
+/// A job's state folder and its output, without links.
+#[derive(Clone)]
+pub struct OwnFolders([PathBuf; 2]);
+
+impl OwnFolders {
+    pub fn new(state: &Path, output: &Path) -> Self {
+        Self([real(state), real(output)])
+    }
+
+    /// Whether a path without links is in one of them, or lies beside the output while that is published.
+    pub fn hold(&self, path: &Path) -> bool {
+        let [_, output] = &self.0;
+        let name = output.file_name().unwrap_or_default().display();
+        let hidden = output.with_file_name(format!(".{name}.logstep-"));
+        self.0.iter().any(|own| path.starts_with(own))
+            || path
+                .as_os_str()
+                .as_encoded_bytes()
+                .starts_with(hidden.as_os_str().as_encoded_bytes())
+    }
+}
+
+/// What the script has done before it came to a job.
+pub struct Prelude {
+    pub needs: HashMap<(PathBuf, Act), Need>,
+    pub changed: HashMap<PathBuf, Changed>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -40,6 +74,8 @@ pub struct Progress {
     pub step: u64,
     /// The number of the lead's latest note that the script has gone past.
     pub note: u64,
+    /// Whether that note asks who goes on.
+    pub is_asked: bool,
     /// It is past the `with` block.
     pub has_left: bool,
     /// It has gone on to another job, or exits.
@@ -71,6 +107,8 @@ pub struct Findings {
     changed: Vec<String>,
     /// By a later step, or by the script after this one.
     rewritten: Vec<String>,
+    /// The first of those that the step has only read.
+    rewritten_input: Option<String>,
     /// Whether the step's tasks have changed any path.
     has_written: bool,
 }
@@ -78,24 +116,27 @@ pub struct Findings {
 impl Job {
     pub fn new(
         state: PathBuf,
-        output: PathBuf,
+        output: &Path,
         working: PathBuf,
         run: u64,
+        process: u32,
         ignored: &[PathBuf],
     ) -> Result<Self> {
         let folders = Folders::new(ignored)?.sharing(&working);
         let held = HeldFolder::open(&state)?;
-        let ledger = Mutex::new(Ledger::new(held.join("changes"), run, working.clone()));
-        let (progress, own_folders) = (Mutex::default(), [real(&state), real(&output)]);
+        let lines = |name| TermLines { folder: held.join(name), run };
+        let ledger = Mutex::new(Ledger::new(lines("changes"), working.clone()));
         Ok(Self {
+            own_folders: OwnFolders::new(&state, output),
             state,
-            output,
-            own_folders,
+            process,
             working,
             folders,
             lead: None,
-            progress,
+            progress: Mutex::default(),
             ledger,
+            pass: Mutex::default(),
+            history: lines("history"),
             _held: held,
         })
     }
@@ -113,19 +154,127 @@ impl Job {
         let next = lead.await_note(note + 1, is_wanted)?;
         if has_left && !led_before && lead.leads() {
             // Only the lead marks the end of the block, and slower scripts may be waiting for that.
-            lead.leave_note(note, Note { reached: Reached::End, changed: BTreeSet::new() })?;
+            lead.leave_note(note, Note { reached: Reached::End, asks: false })?;
             lead.mark_left(true);
         }
         Ok(next)
     }
 
+    /// Fails if another command's script has taken over.
+    pub fn leads_now(&self) -> Result<bool> {
+        let Some(lead) = &self.lead else { return Ok(false) };
+        while lead.heed_later_term()? {}
+        Ok(lead.leads())
+    }
+
+    /// Calls a function with the pass and the script's stretch, if there is a pass.
+    pub fn in_pass<T>(&self, call: impl FnOnce(&mut Pass, u64) -> T) -> Option<T> {
+        let stretch = self.progress().step;
+        self.pass.lock().as_mut().map(|pass| call(pass, stretch))
+    }
+
+    pub fn give_up_pass(&self) {
+        *self.pass.lock() = None;
+    }
+
+    /// Begins a pass of the lead's script, and says what stands in its way.
+    pub fn set_out(&self, term: u64, outset: Outset, replays: bool) -> Result<Option<Obstacle>> {
+        let mut pass = Pass::begin(self.history.clone(), term, &self.working, outset)?;
+        // Another lead may have added to it.
+        self.ledger.lock().unload();
+        let steps = self.steps()?;
+        for step in 1..=steps {
+            pass.history.add_step(step, self.changed_by(step)?);
+        }
+        if steps > 0 && pass.history.began.is_none() {
+            self.presume_needs(&mut pass, steps)?;
+        }
+        let obstacle = pass.obstacle(replays, |path| self.shares(path))?;
+        *self.pass.lock() = Some(pass);
+        Ok(obstacle)
+    }
+
+    /// Release 0.2.0 kept no history. Its script may have needed whatever its ledger shows to have
+    /// moved on.
+    fn presume_needs(&self, pass: &mut Pass, steps: u64) -> Result<()> {
+        let (ledger, mut moved_on) = (self.loaded_ledger()?, Vec::new());
+        for path in ledger.unsettled() {
+            moved_on.extend(Version::of(path)?.stamp().map(|_| (0, path.clone(), Version::Absent)));
+        }
+        for step in 1..=steps {
+            let mut paths = self.changed_by(step)?;
+            paths.retain(|it| ledger.has_changed(it, Moment { step, is_after: true }));
+            moved_on.extend(paths.into_iter().map(|path| (step, path, Version::Special)));
+        }
+        for (stretch, path, version) in moved_on {
+            pass.note(stretch, &path, Deed::Needs(Need::Content(version)));
+            pass.note(stretch, &path, Deed::Changes);
+        }
+        Ok(())
+    }
+
+    /// What the script changes above its block, it changes in every launch. That is none of the job's
+    /// business, unless it keeps the file open.
+    pub fn take_over_from(&self, Prelude { needs, changed }: Prelude) -> Result<()> {
+        let folder = PathBuf::from(format!("/proc/{}/fd", self.process));
+        let mut open: BTreeSet<_> =
+            folder.read_dir()?.flatten().flat_map(|it| it.path().read_link()).collect();
+        for log in ["1", "2"].iter().flat_map(|it| folder.join(it).read_link()) {
+            open.remove(&log);
+        }
+        self.in_pass(|pass, _| {
+            for ((path, act), need) in needs.into_iter().filter(|it| self.shares(&it.0.0)) {
+                let how = changed.get(&path).map(|it| it.how);
+                if how.is_none_or(|it| {
+                    it < Change::Write && act == Act::Append && open.contains(&path)
+                }) {
+                    pass.note(0, &path, Deed::Needs(need));
+                }
+                if act == Act::Update && open.contains(&path) {
+                    pass.note(0, &path, Deed::Changes);
+                }
+            }
+            for (path, Changed { how, .. }) in changed.iter().filter(|it| self.shares(it.0)) {
+                if *how >= Change::Write {
+                    pass.take_for_own(0, path);
+                }
+                if open.contains(path) {
+                    pass.note(0, path, Deed::Changes);
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// In any launch, by a lead's script or by tasks.
+    pub fn has_changed_files(&self) -> Result<bool> {
+        let mut events = self.history.read()?.into_iter().flat_map(|(_, events)| events);
+        let mut has = events.any(|it| matches!(it, Event::At(_, _, Deed::Changes | Deed::Clears)));
+        for step in 1..=self.steps()? {
+            has = has || !self.changed_by(step)?.is_empty();
+        }
+        Ok(has)
+    }
+
+    /// Whether a path without links is the same for all hosts, and not logstep's own.
+    pub fn shares(&self, path: &Path) -> bool {
+        self.folders.shares(path) && !self.own_folders.hold(path)
+    }
+
+    /// For people.
+    pub fn name_of(&self, path: &Path) -> String {
+        path.strip_prefix(&self.working).unwrap_or(path).display().to_string()
+    }
+
     /// `term` is that of this script, if it leads. A step `is_new` unless its saved result is to stay.
     pub fn begin_step(&self, term: Option<u64>, step: u64, is_new: bool) -> Result<()> {
         self.progress().step = step;
+        term.and_then(|_| self.in_pass(|pass, _| pass.reach(step, is_new))).transpose()?;
         term.filter(|_| is_new).map_or(Ok(()), |term| self.ledger.lock().begin_step(term, step))
     }
 
     pub fn settle_step(&self, term: u64, step: u64, changed: Vec<PathBuf>) -> Result<()> {
+        self.in_pass(|pass, _| pass.history.add_step(step, changed.iter().cloned()));
         self.ledger.lock().settle_step(term, step, changed)
     }
 
@@ -155,10 +304,15 @@ impl Job {
         let is_own = |path: &Path| {
             let is_own = ledger.explains(&real(path), Moment { step, is_after: true });
             let mut rewritten = rewritten.lock();
-            if is_own && rewritten.len() < PATHS_NAMED {
+            if is_own {
                 rewritten.insert(path.to_owned());
             }
-            is_own || !folders.shares(path) || self.is_output(path)
+            let may_differ = match folders.place_of(path) {
+                Place::Shared => false,
+                Place::Local => matches!(Version::of(path), Ok(Version::Absent)),
+                Place::Excused => true,
+            };
+            is_own || may_differ || self.own_folders.hold(&real(path))
         };
         let state = self.state_of(step);
         let changed = finished::changed_since(&state, working, trust, &is_own)?;
@@ -169,14 +323,35 @@ impl Job {
             |path: &PathBuf| path.strip_prefix(working).unwrap_or(path).display().to_string();
         let mut rewritten = rewritten.into_inner();
         let written = self.changed_by(step)?;
+        let all_written = BTreeSet::from_iter(&written);
+        let rewritten_input =
+            rewritten.iter().find(|it| !all_written.contains(&real(it))).map(name);
         let is_rewritten = |it: &&PathBuf| ledger.has_changed(it, Moment { step, is_after: true });
         rewritten.extend(written.iter().filter(is_rewritten).take(PATHS_NAMED).cloned());
         let findings = Findings {
             changed: changed.iter().chain(put_back).take(PATHS_NAMED).map(name).collect(),
-            rewritten: rewritten.iter().map(name).collect(),
+            rewritten: rewritten.iter().take(PATHS_NAMED).map(name).collect(),
+            rewritten_input,
             has_written: !written.is_empty(),
         };
         Ok(findings)
+    }
+
+    /// A path that the tasks before a step have changed, and that it would no longer find as it did.
+    pub fn moved_on(&self, step: u64) -> Result<Option<PathBuf>> {
+        let ledger = self.loaded_ledger()?;
+        let read = finished::read_by_tasks(&self.state_of(step))?;
+        let read = BTreeSet::from_iter(read.iter().map(|it| real(&self.working.join(it))));
+        let has_moved_on = |path: &PathBuf| {
+            let since = Moment { step, is_after: !read.contains(path) };
+            ledger.has_changed(path, since) || ledger.has_removed(path, since)
+        };
+        for earlier in 1..step {
+            if let Some(path) = self.changed_by(earlier)?.into_iter().find(has_moved_on) {
+                return Ok(Some(path));
+            }
+        }
+        Ok(None)
     }
 
     /// The first path that a step's tasks have changed, and that the script has since removed or begun
@@ -202,10 +377,22 @@ impl Job {
     }
 
     /// As [`Self::undone`], for any step.
-    pub fn is_any_undone(&self, scripts_own: &HashMap<PathBuf, Changed>) -> bool {
-        let is_undone = |step| self.undone(step, &Trust::default(), scripts_own);
-        let mut steps = (1..).take_while(|&step| self.state_of(step).exists());
-        steps.any(|step| is_undone(step).is_ok_and(|path| path.is_some()))
+    pub fn is_any_undone(&self, scripts_own: &HashMap<PathBuf, Changed>) -> Result<bool> {
+        for step in 1..=self.steps()? {
+            if self.undone(step, &Trust::default(), scripts_own)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// How many have a state folder.
+    fn steps(&self) -> Result<u64> {
+        let mut steps = 0;
+        while self.state_of(steps + 1).try_exists()? {
+            steps += 1;
+        }
+        Ok(steps)
     }
 
     /// Those of some paths that are not as the job has left them since a step began.
@@ -227,23 +414,12 @@ impl Job {
 
     /// Its state folder and its output, without links.
     pub fn own_folders(&self) -> [PathBuf; 2] {
-        self.own_folders.clone()
+        self.own_folders.0.clone()
     }
 
     /// The paths that a step's tasks have changed.
     pub fn changed_by(&self, step: u64) -> Result<Vec<PathBuf>> {
         finished::changed_by_tasks(&self.state_of(step), &self.working)
-    }
-
-    /// Whether a path is the job's state folder or its output, or lies beside that while it is published.
-    fn is_output(&self, path: &Path) -> bool {
-        let (path, name) = (real(path), self.output.file_name().unwrap_or_default().display());
-        let hidden = real(&self.output).with_file_name(format!(".{name}.logstep-"));
-        [&self.state, &self.output].iter().any(|own| path.starts_with(real(own)))
-            || path
-                .as_os_str()
-                .as_encoded_bytes()
-                .starts_with(hidden.as_os_str().as_encoded_bytes())
     }
 
     fn state_of(&self, step: u64) -> PathBuf {

@@ -12,25 +12,30 @@
 //! N/beat              Changes while the script of term N runs.
 //! N/gone              That script has stopped leading.
 //! SERIES/note-K       The series' note number K.
+//! SERIES/company-K    Whether the others go on from that note, if it asks.
+//! SERIES/failed       Why no script is to go on.
+//! SERIES/doors/RANK   Where that script answers a knock, while it is in the `with` block.
 //! SERIES/left         The lead has left the `with` block, and whether all was well.
 //! SERIES/joined/RANK  Whoever has this rank from now on is of a later launch.
 //! ```
 
 use std::{
-    collections::BTreeSet,
     fs,
     io::{self, ErrorKind},
+    net::IpAddr,
     path::{Path, PathBuf},
+    sync::OnceLock,
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Result, bail, ensure};
-use logstep_io::sync::Mutex;
+use logstep_engine::life::{self, Door, Life};
+use logstep_io::{fs::if_present, sync::Mutex};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::records::{HeldFolder, date_of, read, replace, write_once};
+use super::records::{HeldFolder, date_of, is_read_only, read, replace, write_once};
 
 /// How often the lead shows life.
 pub const BEAT: Duration = Duration::from_millis(250);
@@ -41,8 +46,11 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// And so is one that is this slow to come back from a step which others have finished.
 const STUCK: Duration = Duration::from_secs(30);
 
-/// How long a new launch watches an earlier one that may still be running.
+/// How long a new launch watches an earlier one that may still be running, before it knocks.
 const LOOK_FOR_LIFE: Duration = Duration::from_secs(2);
+
+/// So many of a launch's scripts have a door, from the first on.
+const DOORS: u64 = 64;
 
 /// Where a script runs, among all that were started together.
 #[derive(Clone, Deserialize)]
@@ -50,6 +58,7 @@ pub struct Place {
     /// The same for all of them. None for one that was started alone.
     pub launch: Option<String>,
     pub rank: u64,
+    pub ip: IpAddr,
     pub is_first: bool,
     /// In seconds.
     pub start_wait: f64,
@@ -61,7 +70,7 @@ pub struct Past<'a> {
     pub may_lead: bool,
     /// Whether it has removed files that the job's tasks have made. A script that is running must then be
     /// kept from going on without them.
-    pub has_undone_work: &'a dyn Fn() -> bool,
+    pub has_undone_work: &'a dyn Fn() -> Result<bool>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,16 +86,30 @@ struct Term {
 pub enum Reached {
     /// With what its script has to say of that.
     Step(serde_json::Value),
+    /// That of the `with` block, and then that of the script.
     End,
+    NextJob,
     /// An error of the script's own, which would have ended the job on one machine too.
     Failure(String),
+    /// Likewise, by `sys.exit` with this status.
+    Exit(u8),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Note {
     pub reached: Reached,
-    /// The shared paths that the lead has changed since the note before.
-    pub changed: BTreeSet<PathBuf>,
+    /// Whether the lead has changed shared files, at which the others' scripts may have stopped.
+    pub asks: bool,
+}
+
+/// The first answer to a note that asks. It holds for all.
+#[derive(Serialize, Deserialize)]
+pub enum Company {
+    Together,
+    /// The others stand by, since they would have changed this path.
+    Alone(String),
+    /// The lead has waited in vain.
+    Unheard,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -123,13 +146,46 @@ impl Lead {
             // Without it, a later launch's script may take itself for late, and do nothing.
             let _ = fs::create_dir_all(joined);
         }
+        lead.open_door();
         Ok(lead)
+    }
+
+    /// Without it, this script seems dead to another launch while it is paused between steps.
+    fn open_door(&self) {
+        static DOOR: OnceLock<Option<Door>> = OnceLock::new();
+        if let Some(file) = self.door_file() {
+            _ = file.parent().map(fs::create_dir);
+            _ = replace(&file, DOOR.get_or_init(|| Door::open(self.place.ip).ok()));
+        }
+    }
+
+    pub fn shut_door(&self) {
+        _ = self.door_file().map(fs::remove_file);
+    }
+
+    fn door_file(&self) -> Option<PathBuf> {
+        let (series, rank) = (self.role.lock().term.series, self.place.rank);
+        (rank < DOORS && !self.is_guest()).then(|| self.file(series, &format!("doors/{rank}")))
+    }
+
+    /// At the doors of a series' scripts, and of the hosts of its latest step.
+    fn knock(&self, term: &Term) -> Result<Life> {
+        let (step, mut doors) = (logstep_python::latest_step(&self.state), Vec::new());
+        if step != self.state {
+            doors = Door::of_last_launch(&step)?;
+        }
+        for entry in
+            if_present(fs::read_dir(self.file(term.series, "doors")))?.into_iter().flatten()
+        {
+            doors.extend(read::<Door>(&entry?.path())?);
+        }
+        Ok(life::knock(&doors)?)
     }
 
     fn find_role(&self, run: u64, past: &Past) -> Result<Role> {
         let launch = &self.place.launch;
         let first_seen = self.latest_term()?.map_or(0, |role| role.number);
-        let (mut waited, mut last_life) = (Waited::new(), None);
+        let (mut waited, mut last_signs, mut knocked_at) = (Waited::new(), None, None);
         loop {
             let mut patience = Duration::from_secs_f64(self.place.start_wait);
             if self.place.is_first {
@@ -144,14 +200,27 @@ impl Lead {
                     return Ok(role.clone());
                 }
                 let is_over = has_left.is_some() || term.launch.is_none() && self.is_gone(role)?;
-                let life = self.signs_of_life(*number)?;
-                if !is_over && last_life.replace(life.clone()).is_some_and(|last| last != life) {
-                    if term.launch.is_some() && term.run == run {
+                let signs = self.signs_of_life(*number)?;
+                let has_moved = last_signs.replace(signs.clone()).is_some_and(|last| last != signs);
+                let life = match (is_over, has_moved) {
+                    (false, true) => Life::Running,
+                    (false, false)
+                        if waited.total >= LOOK_FOR_LIFE
+                            && knocked_at.replace(*number) != Some(*number) =>
+                    {
+                        self.knock(term)?
+                    }
+                    _ => Life::Shut,
+                };
+                if let Some(account) = life.account() {
+                    // A guest of a silent lead would soon take its place.
+                    let is_welcome = may_be_late || is_ours && life == Life::Running;
+                    if is_welcome || has_moved && term.launch.is_some() && term.run == run {
                         return Ok(role.clone());
                     }
                     ensure!(
-                        (past.has_undone_work)(),
-                        "the job in {} is still running: wait for it, or stop it first",
+                        (past.has_undone_work)()?,
+                        "the job in {} {account}: wait for it, or stop it first",
                         self.state.display()
                     );
                     waited.total = Duration::MAX / 2;
@@ -207,6 +276,7 @@ impl Lead {
         let mut waited = Waited::new();
         while is_wanted() {
             let role = self.role.lock().clone();
+            self.check_has_not_failed()?;
             if let Some(note) = read(&self.note(&role.term, number))? {
                 return Ok(Some(note));
             }
@@ -262,11 +332,35 @@ impl Lead {
         if term.launch.is_none() {
             return Ok(note);
         }
-        match write_once(&path, &note) {
-            Ok(false) => Ok(read(&path)?.unwrap_or(note)),
-            Err(error) if !is_read_only(&error) => Err(error.into()),
-            _ => Ok(note),
+        first_written(&path, note)
+    }
+
+    /// Gives this script's `answer` to a note, unless another's comes within the `patience`.
+    pub fn company(&self, note: u64, answer: Company, patience: Duration) -> Result<Company> {
+        let path = self.file(self.role.lock().term.series, &format!("company-{note}"));
+        let mut waited = Waited::new();
+        loop {
+            self.check_has_not_failed()?;
+            if let Some(first) = read(&path)? {
+                return Ok(first);
+            }
+            if waited.total >= patience {
+                return first_written(&path, answer);
+            }
+            waited.sleep();
         }
+    }
+
+    /// Ends all scripts of the series, for a cause that each new lead would meet again.
+    pub fn fail_all(&self, message: &str) {
+        _ = write_once(&self.file(self.role.lock().term.series, "failed"), &message);
+        self.mark_left(false);
+    }
+
+    pub fn check_has_not_failed(&self) -> Result<()> {
+        let term = self.role.lock().term.clone();
+        let failed = term.launch.map(|_| read::<String>(&self.file(term.series, "failed")));
+        failed.transpose()?.flatten().map_or(Ok(()), |message| bail!(message))
     }
 
     /// As the lead leaves the `with` block. Without this, the next launch looks for life first.
@@ -314,7 +408,8 @@ impl Lead {
     fn claim(&self, number: u64, term: &Term) -> io::Result<bool> {
         let folder = self.held.join("lead");
         for folder in [&folder, &folder.join("terms"), &folder.join(number.to_string())] {
-            fs::create_dir(folder).or_else(|it| if folder.is_dir() { Ok(()) } else { Err(it) })?;
+            fs::create_dir(folder)
+                .or_else(|it| if folder.try_exists()? { Ok(()) } else { Err(it) })?;
         }
         write_once(&self.term_file(number), term)
     }
@@ -359,8 +454,13 @@ impl Lead {
     }
 }
 
-fn is_read_only(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
+/// The record that counts, once this script has tried to leave its own.
+fn first_written<T: Serialize + DeserializeOwned>(path: &Path, own: T) -> Result<T> {
+    match write_once(path, &own) {
+        Ok(false) => Ok(read(path)?.unwrap_or(own)),
+        Err(error) if !is_read_only(&error) => Err(error.into()),
+        _ => Ok(own),
+    }
 }
 
 /// Time spent in looking again and again. Thousands of hosts may do that, so each looks ever less often.

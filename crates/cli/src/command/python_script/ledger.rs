@@ -9,14 +9,16 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
+    fs::File,
+    io,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use logstep_api::Version;
 use serde::{Deserialize, Serialize};
+
+use super::records::TermLines;
 
 /// A step that changes more paths than this has none of them looked at, and they may change at will.
 pub const SETTLED_A_STEP: usize = 10_000;
@@ -54,8 +56,7 @@ struct Entry {
 
 /// Of one run of a job. Its paths are absolute, but are stored from the working folder.
 pub struct Ledger {
-    folder: PathBuf,
-    run: u64,
+    lines: TermLines,
     working: PathBuf,
     /// The latest for each path. None until they are needed.
     entries: Option<HashMap<PathBuf, Entry>>,
@@ -68,9 +69,9 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(folder: PathBuf, run: u64, working: PathBuf) -> Self {
+    pub fn new(lines: TermLines, working: PathBuf) -> Self {
         let (entries, removals, unsettled_steps, open) = Default::default();
-        Self { folder, run, working, entries, removals, unsettled_steps, open }
+        Self { lines, working, entries, removals, unsettled_steps, open }
     }
 
     pub fn begin_step(&mut self, term: u64, step: u64) -> Result<()> {
@@ -114,11 +115,10 @@ impl Ledger {
         if self.entries.is_some() {
             return Ok(());
         }
-        let lines =
-            self.read().with_context(|| format!("cannot read {}", self.folder.display()))?;
-        let mut loaded = Self::new(PathBuf::new(), self.run, self.working.clone());
+        let lines = self.lines.read()?.into_iter().flat_map(|(_, lines)| lines);
+        let mut loaded = Self::new(self.lines.clone(), self.working.clone());
         loaded.entries = Some(HashMap::new());
-        lines.into_iter().for_each(|line| loaded.apply(line));
+        lines.for_each(|line| loaded.apply(line));
         for step in loaded.unsettled_steps.clone() {
             let by = Moment::of_step(step);
             for path in changed_by(step)? {
@@ -163,7 +163,13 @@ impl Ledger {
                 it.1.by == Moment::of_step(step) && it.1.left == Some(Version::Absent)
             })
             .map(|(path, _)| path)
-            .filter(|path| path.exists())
+            .filter(|path| !matches!(Version::of(path), Ok(Version::Absent)))
+    }
+
+    /// The paths that the script has appended to, or was changing when it was killed.
+    pub fn unsettled(&self) -> impl Iterator<Item = &PathBuf> {
+        let entries = self.entries.iter().flatten();
+        entries.filter(|(_, it)| it.by.is_after && it.left.is_none()).map(|(path, _)| path)
     }
 
     fn entry(&self, path: &Path) -> Option<&Entry> {
@@ -205,30 +211,9 @@ impl Ledger {
 
     fn append(&mut self, term: u64, lines: Vec<Line>) -> io::Result<File> {
         // A name that is not UTF-8 is lost.
-        let texts = lines.iter().filter_map(|line| serde_json::to_string(line).ok());
-        let text: String = texts.map(|line| line + "\n").collect();
+        let file = self.lines.append(term, &lines);
         lines.into_iter().for_each(|line| self.apply(line));
-        let path = self.folder.join(format!("{}-{term}", self.run));
-        let open = || File::options().append(true).create(true).open(&path);
-        let mut file = open().or_else(|_| fs::create_dir(&self.folder).and_then(|()| open()))?;
-        file.write_all(text.as_bytes())?;
-        Ok(file)
-    }
-
-    fn read(&self) -> io::Result<Vec<Line>> {
-        let names = match fs::read_dir(&self.folder) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            names => names?.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>()?,
-        };
-        let prefix = format!("{}-", self.run);
-        let terms = names.iter().filter_map(|it| it.to_str()?.strip_prefix(&prefix)?.parse().ok());
-        let mut lines = Vec::new();
-        for term in BTreeSet::<u64>::from_iter(terms) {
-            let text = fs::read(self.folder.join(format!("{prefix}{term}")))?;
-            let whole = text.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<Line>);
-            lines.extend(whole);
-        }
-        Ok(lines)
+        file
     }
 }
 

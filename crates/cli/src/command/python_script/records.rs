@@ -4,8 +4,9 @@
 //! locked. None is synced: they matter only while their scripts run.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     os::fd::{AsRawFd, OwnedFd},
     path::{Path, PathBuf},
     time::SystemTime,
@@ -29,6 +30,58 @@ impl HeldFolder {
     pub fn join(&self, name: &str) -> PathBuf {
         format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
     }
+}
+
+/// Lines of JSON about one run of a job. Each lead appends to a file of its own, `RUN-TERM`.
+#[derive(Clone)]
+pub struct TermLines {
+    pub folder: PathBuf,
+    pub run: u64,
+}
+
+impl TermLines {
+    /// A line that JSON cannot hold is left out.
+    pub fn append(&self, term: u64, lines: &[impl Serialize]) -> io::Result<File> {
+        let texts = lines.iter().filter_map(|line| serde_json::to_string(line).ok());
+        // The line before may have been cut short.
+        let text: String = texts.map(|line| format!("\n{line}")).collect();
+        let path = self.folder.join(format!("{}-{term}", self.run));
+        let open = || File::options().append(true).create(true).open(&path);
+        let mut file = open().or_else(|error| match error.kind() {
+            ErrorKind::NotFound => fs::create_dir(&self.folder).and_then(|()| open()),
+            _ => Err(error),
+        })?;
+        file.write_all(text.as_bytes())?;
+        Ok(file)
+    }
+
+    /// Whether an error means that a finished job's state folder has been removed, or made read-only.
+    pub fn is_closed(error: &io::Error) -> bool {
+        is_absent(error) || is_read_only(error)
+    }
+
+    /// Each term's whole lines, from the first term on.
+    pub fn read<T: DeserializeOwned>(&self) -> Result<Vec<(u64, Vec<T>)>> {
+        self.try_reading().with_context(|| format!("cannot read {}", self.folder.display()))
+    }
+
+    fn try_reading<T: DeserializeOwned>(&self) -> io::Result<Vec<(u64, Vec<T>)>> {
+        let names = match fs::read_dir(&self.folder) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            names => names?.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>()?,
+        };
+        let prefix = format!("{}-", self.run);
+        let terms = names.iter().filter_map(|it| it.to_str()?.strip_prefix(&prefix)?.parse().ok());
+        let of_term = |term| {
+            let text = fs::read(self.folder.join(format!("{prefix}{term}")))?;
+            Ok((term, text.split(|&it| it == b'\n').flat_map(serde_json::from_slice).collect()))
+        };
+        BTreeSet::<u64>::from_iter(terms).into_iter().map(of_term).collect()
+    }
+}
+
+pub fn is_read_only(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem)
 }
 
 /// None if it is absent, or if a crash of storage has left it unreadable.

@@ -5,6 +5,7 @@ use std::{
     os::unix::net::UnixStream,
     path::PathBuf,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -14,8 +15,10 @@ use serde_json::{Value, json};
 
 use super::{
     engine,
-    job::Job,
+    guard::{Bar, Intent, Ward},
+    job::{Job, OwnFolders, Prelude},
     lead::{Lead, Past, Place, Reached},
+    pass::Outset,
     script::Script,
 };
 
@@ -29,9 +32,27 @@ enum Request {
         working: PathBuf,
         ignored: Vec<PathBuf>,
     },
+    Guard(Ward),
+    /// The folders of a job that is about to be entered.
+    Exempt {
+        state: PathBuf,
+        output: PathBuf,
+    },
+    Expect {
+        intent: Intent,
+    },
+    /// Why the script has been interrupted.
+    Bar,
+    RefusedUpdate,
+    EndPrograms,
+    LeaveStatusIn {
+        folder: PathBuf,
+    },
     Pause,
     Resume,
-    Restart,
+    Restart {
+        takes_over: bool,
+    },
     /// Those of the names that are not each host's own.
     SharedVariables {
         variables: Vec<(String, String)>,
@@ -52,6 +73,7 @@ enum Request {
         output: PathBuf,
         working: PathBuf,
         run: u64,
+        process: u32,
         place: Option<Place>,
         may_lead: bool,
         ignored: Vec<PathBuf>,
@@ -69,6 +91,26 @@ enum Request {
 enum Action {
     Role,
     AwaitNote,
+    /// See [`Script::company`]. The `patience` is in seconds.
+    Company {
+        stopped_at: Option<String>,
+        patience: f64,
+    },
+    FailAll {
+        message: String,
+    },
+    ChangedEarly,
+    HasChangedFiles,
+    SetOut {
+        outset: Outset,
+        replays: bool,
+    },
+    /// What the script has done above the block counts from now on.
+    TakePrelude,
+    /// See [`Pass::fail`](super::pass::Pass::fail).
+    Fail {
+        has_tidied: bool,
+    },
     LeaveNote {
         reached: Reached,
     },
@@ -92,6 +134,9 @@ enum Action {
         trusts_dates: bool,
         assumed: Vec<PathBuf>,
         places: Vec<PathBuf>,
+    },
+    MovedOn {
+        step: u64,
     },
     Undone {
         step: u64,
@@ -128,9 +173,18 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::Watch { thread, working, ignored } => {
             json!(script.watch(thread, &working, &ignored)?)
         }
+        Request::Guard(ward) => json!(script.guard.take_on(Some(ward))),
+        Request::Exempt { state, output } => {
+            json!(script.guard.exempt(OwnFolders::new(&state, &output)))
+        }
+        Request::Expect { intent } => json!(script.guard.expect(intent, script)),
+        Request::Bar => json!(script.guard.bar()),
+        Request::RefusedUpdate => json!(script.guard.refused_update()),
+        Request::EndPrograms => json!(script.end_programs()),
+        Request::LeaveStatusIn { folder } => json!(script.leave_status_in(folder)),
         Request::Pause => json!(script.pause()?),
         Request::Resume => json!(script.resume()),
-        Request::Restart => json!(script.restart()),
+        Request::Restart { takes_over } => json!(script.restart(takes_over)),
         Request::SharedVariables { variables, host_vars, words } => {
             let all = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
             let names = VariableNames { excused: host_vars, words: words.into_iter().collect() };
@@ -139,8 +193,8 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::NewlyWritten => json!(script.newly_written()),
         Request::OwnAmong { paths, folders } => json!(script.own_among(paths, &folders)),
         Request::RunEngine(_) => Value::Null,
-        Request::Enter { state, output, working, run, place, may_lead, ignored } => {
-            let mut job = Job::new(state.clone(), output, working, run, &ignored)?;
+        Request::Enter { state, output, working, run, process, place, may_lead, ignored } => {
+            let mut job = Job::new(state.clone(), &output, working, run, process, &ignored)?;
             let past = Past { may_lead, has_undone_work: &|| job.is_any_undone(&script.changed()) };
             job.lead = place.map(|place| Lead::enter(&state, place, run, &past)).transpose()?;
             json!(script.add(job, &ignored))
@@ -159,30 +213,52 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
     };
     Ok(match action {
         Action::Role => {
-            while lead()?.heed_later_term()? {}
+            job.leads_now()?;
+            lead()?.check_has_not_failed()?;
             role(None)?
         }
         Action::AwaitNote => role(script.follow(job)?)?,
+        Action::Company { stopped_at, patience } => {
+            json!(script.company(job, stopped_at, Duration::from_secs_f64(patience))?)
+        }
+        Action::FailAll { message } => json!(lead()?.fail_all(&message)),
+        Action::HasChangedFiles => json!(job.has_changed_files()?),
+        Action::ChangedEarly => json!(script.guard.changed_early(job)),
+        Action::SetOut { outset, replays } => {
+            let obstacle = script.term_in(job).map(|term| job.set_out(term, outset, replays));
+            let obstacle = obstacle.transpose()?.flatten();
+            json!(obstacle.map(|it| Bar::Hindered { path: job.name_of(&it.path), kind: it.kind }))
+        }
+        Action::TakePrelude => {
+            json!(job.take_over_from(Prelude {
+                needs: script.guard.go_on(),
+                changed: script.changed()
+            })?)
+        }
+        Action::Fail { has_tidied } => {
+            json!(job.in_pass(|pass, stretch| pass.fail(stretch, has_tidied)))
+        }
         Action::LeaveNote { reached } => json!(script.leave_note(job, reached)?),
         Action::LeaveBlock { reached } => {
             if let Some(reached) = leave(job, script, reached) {
                 lead()?.mark_left(matches!(reached, Reached::End));
             }
             job.progress().has_left = true;
+            lead()?.shut_door();
             Value::Null
         }
         Action::End { waits, reached } => {
             let reached = match waits && !lead()?.leads() && lead()?.has_others() {
-                true => script.follow(job).or_else(|error| match lead()?.is_removed() {
-                    true => Ok(Some(Reached::End)),
-                    false => Err(error),
-                })?,
+                true => script.follow(job)?,
                 false => leave(job, script, reached).or(Some(Reached::End)),
             };
             job.progress().has_ended = reached.is_some();
             role(reached)?
         }
         Action::BeginStep { step, is_new } => {
+            if step > 0 {
+                script.guard.go_on();
+            }
             json!(job.begin_step(script.term_in(job), step, is_new)?)
         }
         Action::SettleStep { step } => json!(script.settle_step(job, step)?),
@@ -190,6 +266,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             let trust = Trust { dates: trusts_dates, assumed };
             json!(job.compare(step, &working, &trust, &places, &script.changed())?)
         }
+        Action::MovedOn { step } => json!(job.moved_on(step)?.map(|it| job.name_of(&it))),
         Action::Undone { step, assumed } => {
             let undone = job.undone(step, &Trust { dates: false, assumed }, &script.changed())?;
             json!(undone.map(|it| it.display().to_string()))
@@ -207,7 +284,7 @@ fn leave(job: &Job, script: &Script, reached: Option<Reached>) -> Option<Reached
     let told = lead.and(reached).and_then(|reached| script.leave_note(job, reached).ok());
     if told.is_none() {
         lead.inspect(|lead| lead.resign());
-        script.pass_note(job);
+        script.pass_note(job, false);
     }
     told
 }

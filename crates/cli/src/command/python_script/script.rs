@@ -1,8 +1,8 @@
-//! The watched script: what it has read and changed, and which of its changes may happen.
+//! The watched script: its jobs, and what it has read and changed.
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
-    env, io, mem,
+    env, fs,
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -15,12 +15,12 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_api::{Change, Use, Version};
 use logstep_io::sync::Mutex;
-use logstep_watch::{Folders, Pretend, Rules, Watcher};
-use rustix::io::Errno;
+use logstep_watch::{Folders, Rules, Watcher};
 
 use super::{
+    guard::Guard,
     job::{Changed, Job, Progress, real},
-    lead::{BEAT, Lead, Note, Reached},
+    lead::{BEAT, Company, Lead, Note, Reached},
     ledger::SETTLED_A_STEP,
     seen::{self, Seen},
 };
@@ -33,6 +33,7 @@ pub struct Script {
     /// With the folder that its relative paths start from.
     watcher: OnceLock<(Watcher, PathBuf)>,
     state: Mutex<State>,
+    pub guard: Guard,
     /// Whether it has been seen to run since the last beat.
     has_run: AtomicBool,
     has_ended: AtomicBool,
@@ -48,8 +49,10 @@ struct State {
     newly_changed: BTreeSet<PathBuf>,
     /// Its jobs' outputs and state folders, and what their tasks have changed.
     changed_by_jobs: HashSet<PathBuf>,
-    /// Whether it is waiting for the lead, in a call that would change a path.
-    is_held: bool,
+    /// Whether it has changed a file since it last heard that the other scripts go on with it.
+    may_be_alone: bool,
+    /// The folder in which to leave its exit status.
+    exits: Option<PathBuf>,
 }
 
 impl Script {
@@ -58,9 +61,14 @@ impl Script {
         let (folders, script) = (Folders::new(ignored)?, Arc::clone(self));
         // It keeps no folder busy.
         env::set_current_dir("/")?;
-        let gate = Box::new(move |path: &Path, change| script.admit(path, change));
+        let gate = Box::new(move |path: &Path, change| {
+            script.note_change(path, change);
+            Ok(())
+        });
         let watcher = Watcher::attach(thread, Rules { folders, gate: Some(gate), job: None })?;
         watcher.take_for_script();
+        let script = Arc::clone(self);
+        watcher.observe(Box::new(move |touch| script.guard.admit(&touch, &script)));
         watcher.pause(self.state.lock().pauses > 0);
         _ = self.watcher.set((watcher, working.to_owned()));
         Ok(())
@@ -127,33 +135,82 @@ impl Script {
     }
 
     /// As the script starts again from its first line.
-    pub fn restart(&self) {
+    pub fn restart(&self, takes_over: bool) {
+        if !takes_over {
+            // Its code above the block then runs as in any further launch.
+            self.state.lock().jobs.iter().for_each(|job| job.give_up_pass());
+        }
+        self.guard.take_on(None);
         self.state.lock().jobs.iter().for_each(|job| *job.progress() = Progress::default());
         self.state.lock().pauses = 0;
         self.state.lock().changed.clear();
         self.resume();
     }
 
+    /// For a script that will not return to its own code, which has started them.
+    pub fn end_programs(&self) {
+        let watcher = self.watcher.get().map(|it| &it.0);
+        watcher
+            .filter(|it| Some(it.pid()) == self.process_of_job())
+            .inspect(|it| it.kill_descendants());
+    }
+
+    pub fn leave_status_in(&self, folder: PathBuf) {
+        self.state.lock().exits = Some(folder);
+    }
+
     /// Waits for the lead's next note, and goes past it. None means that this script is to leave it.
     pub fn follow(&self, job: &Job) -> Result<Option<Reached>> {
-        let note = job.await_next_note(|| !self.has_ended.load(Ordering::Relaxed))?;
-        if note.is_some() {
-            self.pass_note(job);
-        }
+        let note = match job.await_next_note(|| !self.has_ended()) {
+            Err(_) if job.lead.as_ref().is_some_and(Lead::is_removed) => {
+                return Ok(Some(Reached::End));
+            }
+            note => note?,
+        };
+        note.iter().for_each(|note| self.pass_note(job, note.asks));
         Ok(note.map(|note| note.reached))
     }
 
     /// Returns what the note that counts says.
     pub fn leave_note(&self, job: &Job, reached: Reached) -> Result<Reached> {
-        let note = Note { reached, changed: self.state.lock().newly_changed.clone() };
+        let note = Note { reached, asks: self.state.lock().may_be_alone };
         let number = job.progress().note + 1;
         let note = job.lead.as_ref().context("the job has no lead")?.leave_note(number, note)?;
-        self.pass_note(job);
+        self.pass_note(job, note.asks);
         Ok(note.reached)
     }
 
+    /// After a note. Returns the path for which the lead goes on alone, if it does. A script that has
+    /// `stopped_at` one asks for that, and the lead waits for an answer for up to its `patience`.
+    pub fn company(
+        &self,
+        job: &Job,
+        stopped_at: Option<String>,
+        patience: Duration,
+    ) -> Result<Option<String>> {
+        let Progress { note, is_asked, .. } = *job.progress();
+        let Some(lead) = job.lead.as_ref().filter(|it| is_asked && it.has_others()) else {
+            return Ok(None);
+        };
+        let (answer, patience) = match lead.leads() {
+            true => (Company::Unheard, patience),
+            false => (stopped_at.map_or(Company::Together, Company::Alone), Duration::ZERO),
+        };
+        match lead.company(note, answer, patience)? {
+            Company::Alone(path) => {
+                // The others follow this job's notes to the script's end.
+                job.progress().has_ended = false;
+                return Ok(Some(path));
+            }
+            Company::Together => self.state.lock().may_be_alone = false,
+            Company::Unheard => {}
+        }
+        Ok(None)
+    }
+
     /// Goes on without waiting for the lead.
-    pub fn pass_note(&self, job: &Job) {
+    pub fn pass_note(&self, job: &Job, asks: bool) {
+        job.progress().is_asked = asks;
         job.progress().note += 1;
         self.state.lock().newly_changed.clear();
     }
@@ -179,37 +236,14 @@ impl Script {
         self.term().map(|latest| job.lead.as_ref().map_or(latest, Lead::term))
     }
 
-    /// Decides on a change, while the process that wants it waits.
-    ///
-    /// Another script than the lead's waits until the lead has come as far. If the lead has changed the
-    /// same path, the call does nothing. Otherwise the path is that host's own, like a log.
-    fn admit(&self, path: &Path, change: Change) -> io::Result<()> {
-        let job = self.led_job().filter(|_| change != Change::Append);
-        if let Some(job) = job.filter(|it| it.lead.as_ref().is_some_and(Lead::has_others)) {
-            self.state.lock().is_held = true;
-            let note = job.await_next_note(|| !self.has_ended.load(Ordering::Relaxed));
-            self.state.lock().is_held = false;
-            match note {
-                Ok(Some(note)) if path.ancestors().any(|it| note.changed.contains(it)) => {
-                    let harmless = Changed { how: change, had_data: false, bytes_before: None };
-                    self.state.lock().changed.entry(path.to_owned()).or_insert(harmless);
-                    // It may want to read the file. If it is SQLite, it then opens it just for that.
-                    let is_update = change == Change::Update;
-                    return Err(if is_update {
-                        Errno::ROFS.into()
-                    } else {
-                        io::Error::other(Pretend)
-                    });
-                }
-                Err(_) if !job.lead.as_ref().is_some_and(Lead::is_removed) => {
-                    return Err(Errno::IO.into());
-                }
-                _ => {}
-            }
-        }
-        let before = path.symlink_metadata().ok();
-        let had_data = before.as_ref().is_some_and(|it| it.is_dir() || it.len() > 0);
-        let bytes_before = before.filter(|it| it.is_file()).map(|it| it.len());
+    /// Before a change that the guard has admitted.
+    fn note_change(&self, path: &Path, change: Change) {
+        let before = path.symlink_metadata();
+        let had_data = match &before {
+            Ok(found) => found.is_dir() || found.len() > 0,
+            Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+        };
+        let bytes_before = before.ok().filter(|it| it.is_file()).map(|it| it.len());
         let mut state = self.state.lock();
         if change != Change::Update {
             let first = Changed { how: change, had_data, bytes_before };
@@ -221,7 +255,11 @@ impl Script {
         }
         drop(state);
         self.for_ledgers(|job, term| job.note_change(term, path, change));
-        Ok(())
+    }
+
+    /// The other scripts may have been stopped at the same change.
+    pub fn doubt_company(&self) {
+        self.state.lock().may_be_alone = true;
     }
 
     pub fn settle(&self) {
@@ -229,18 +267,40 @@ impl Script {
     }
 
     fn for_ledgers(&self, write: impl Fn(&Job, u64)) {
-        let jobs = Vec::from_iter(self.state.lock().jobs.iter().rev().take(JOBS_TOLD).cloned());
-        for job in jobs {
+        for job in self.recorded_jobs() {
             self.term_in(&job).inspect(|&term| write(&job, term));
         }
     }
 
-    fn led_job(&self) -> Option<Arc<Job>> {
+    /// Those for which what the script does is recorded.
+    pub fn recorded_jobs(&self) -> Vec<Arc<Job>> {
+        let count = if self.term().is_some() { JOBS_TOLD } else { 0 };
+        self.state.lock().jobs.iter().rev().take(count).cloned().collect()
+    }
+
+    pub fn is_in_block(&self) -> bool {
+        self.led_job().is_some_and(|job| !job.progress().has_left)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.state.lock().pauses > 0
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Ordering::Relaxed)
+    }
+
+    pub fn process_of_job(&self) -> Option<u32> {
+        self.led_job().map(|job| job.process)
+    }
+
+    /// The latest that is not within another's block.
+    pub fn led_job(&self) -> Option<Arc<Job>> {
         self.state.lock().jobs.iter().rfind(|job| job.lead.is_some()).cloned()
     }
 
     pub fn note_running(&self, is_running: bool) {
-        self.has_run.fetch_or(is_running || self.state.lock().is_held, Ordering::Relaxed);
+        self.has_run.fetch_or(is_running, Ordering::Relaxed);
     }
 
     /// Shows life for as long as the script runs, even if that is in one long call.
@@ -274,10 +334,18 @@ impl Script {
     /// Returns once no process is left that needs the watcher.
     pub fn handle_end(&self) {
         self.has_ended.store(true, Ordering::Relaxed);
+        let status = self.watcher.get().and_then(|(watcher, _)| watcher.wait(BEAT)?.code());
+        if let Some((folder, status)) = self.state.lock().exits.take().zip(status) {
+            _ = fs::File::create(folder.join(status.to_string()));
+        }
         self.settle();
-        let jobs = mem::take(&mut self.state.lock().jobs);
+        let jobs = self.state.lock().jobs.clone();
         let unended = jobs.iter().filter(|job| !job.progress().has_ended);
-        unended.filter_map(|job| job.lead.as_ref()).for_each(Lead::resign);
+        for lead in unended.filter_map(|job| job.lead.as_ref()) {
+            lead.resign();
+            lead.shut_door();
+        }
         self.watcher.get().inspect(|(watcher, _)| watcher.await_end(Duration::MAX));
+        jobs.iter().for_each(|job| _ = job.in_pass(|pass, _| pass.end()));
     }
 }

@@ -1,0 +1,283 @@
+//! Decides on each call that the script makes on a shared path.
+//!
+//! A call that must not be made *bars* the script: the call fails, as does every later change, and a
+//! signal takes the script to `python/logstep/_guard.py`, from where it never returns to its own code.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use logstep_api::Version;
+use logstep_io::sync::Mutex;
+use logstep_watch::{Act, Touch, interrupt};
+use rustix::{
+    io::Errno,
+    process::{Pid, Signal, kill_process},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    history::{Deed, Hindrance, Need},
+    job::{Job, OwnFolders, real},
+    pass::{clears, need_of},
+    script::Script,
+};
+
+/// What the script says of itself, once it can take the signal.
+#[derive(Clone, Deserialize)]
+pub struct Ward {
+    pub process: u32,
+    signal: i32,
+    working: PathBuf,
+    /// Packages keep their caches in its hidden folders.
+    home: PathBuf,
+}
+
+/// Why a call was refused. Paths are as people would name them.
+#[derive(Clone, Serialize)]
+#[serde(tag = "why", rename_all = "snake_case")]
+pub enum Bar {
+    NotFirst {
+        path: String,
+    },
+    Hindered {
+        path: String,
+        kind: Hindrance,
+    },
+    /// It has been told to stop, and would take its tasks' files with it.
+    Stopping {
+        path: String,
+    },
+    Replaced {
+        message: String,
+    },
+}
+
+/// What the script is about to do, which no single call shows.
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Intent {
+    /// It removes a folder, whatever that holds.
+    Clear(PathBuf),
+    /// It lists its working folder, and not for an import.
+    List,
+    /// It opens a log, to which every host and every launch may add.
+    Log(PathBuf),
+    Stop,
+}
+
+#[derive(Default)]
+pub struct Guard(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    ward: Option<Arc<Ward>>,
+    bar: Option<Bar>,
+    /// Why the latest update in place was refused. That bars nothing, since SQLite then opens the file
+    /// for reading, and HDF5 begins it anew.
+    refused_update: Option<Bar>,
+    clearing: Option<PathBuf>,
+    lists: bool,
+    logs: BTreeSet<PathBuf>,
+    is_stopping: bool,
+    /// What the script has needed since it was last in a `with` block.
+    prelude: HashMap<(PathBuf, Act), Need>,
+    /// The files that it has changed above its first block, where no script knows whether it leads.
+    changed_early: BTreeSet<PathBuf>,
+    /// Where logstep's own code changes things.
+    own: Vec<OwnFolders>,
+}
+
+impl Guard {
+    /// At each start of the script.
+    pub fn take_on(&self, ward: Option<Ward>) {
+        *self.0.lock() = State { ward: ward.map(Arc::new), ..State::default() };
+    }
+
+    pub fn exempt(&self, own: OwnFolders) {
+        self.0.lock().own.push(own);
+    }
+
+    pub fn bar(&self) -> Option<Bar> {
+        self.0.lock().bar.clone()
+    }
+
+    pub fn refused_update(&self) -> Option<Bar> {
+        self.0.lock().refused_update.take()
+    }
+
+    /// The first of a job's shared files that the script has changed before it knew whether it may.
+    pub fn changed_early(&self, job: &Job) -> Option<String> {
+        let paths = std::mem::take(&mut self.0.lock().changed_early);
+        paths.iter().find(|it| job.shares(it)).map(|it| job.name_of(it))
+    }
+
+    /// As the script comes to a job or a step.
+    pub fn go_on(&self) -> HashMap<(PathBuf, Act), Need> {
+        let mut state = self.0.lock();
+        (state.is_stopping, state.clearing) = (false, None);
+        std::mem::take(&mut state.prelude)
+    }
+
+    pub fn expect(&self, intent: Intent, script: &Script) {
+        match intent {
+            Intent::Clear(_) | Intent::List if script.is_paused() => {}
+            Intent::Log(file) => _ = self.0.lock().logs.insert(real(&file)),
+            Intent::Clear(folder) => {
+                let folder = real(&folder);
+                for job in script.recorded_jobs().iter().filter(|job| job.shares(&folder)) {
+                    job.in_pass(|pass, stretch| pass.note(stretch, &folder, Deed::Clears));
+                }
+                self.0.lock().clearing = Some(folder);
+            }
+            Intent::List => self.0.lock().lists = true,
+            Intent::Stop => self.0.lock().is_stopping = true,
+        }
+    }
+
+    /// While the calling process waits.
+    pub fn admit(&self, touch: &Touch, script: &Script) -> io::Result<()> {
+        let Some(ward) = self.0.lock().ward.clone() else { return Ok(()) };
+        if !self.is_guarded(touch, &ward, script.is_paused()) {
+            return Ok(());
+        }
+        if let Some(errno) = touch.fails_with
+            && let Some(job) = script.led_job()
+            && !matches!(job.leads_now(), Ok(true))
+        {
+            return Err(io::Error::from_raw_os_error(errno));
+        }
+        if !self.counts(touch, &ward) {
+            return Ok(());
+        }
+        if self.bar().is_none() {
+            let Some(bar) = self.judge(touch, script).map_err(as_errno)? else { return Ok(()) };
+            if touch.act == Act::Update {
+                self.0.lock().refused_update = Some(bar);
+                return Err(Errno::ROFS.into());
+            }
+            self.0.lock().bar = Some(bar);
+            interrupt(script.process_of_job().unwrap_or(ward.process), ward.signal);
+            script.end_programs();
+            end_if_a_program(touch, script);
+            // On this, Python runs its handlers at once.
+            return Err(Errno::INTR.into());
+        }
+        if touch.act.is_change() {
+            end_if_a_program(touch, script);
+            return Err(Errno::ROFS.into());
+        }
+        Ok(())
+    }
+
+    /// Whether a call is the script's own doing, and is on no cache or log.
+    fn is_guarded(&self, touch: &Touch, ward: &Ward, is_paused: bool) -> bool {
+        let (state, Touch { path, act, .. }) = (self.0.lock(), touch);
+        let in_home = path.strip_prefix(&ward.home).ok().and_then(|it| it.iter().next());
+        let cache = in_home.filter(|it| it.as_encoded_bytes().starts_with(b"."));
+        if cache.is_some_and(|it| !ward.working.starts_with(ward.home.join(it)))
+            || state.logs.contains(path)
+        {
+            return false;
+        }
+        if is_paused {
+            // Its other threads and its programs go on meanwhile.
+            let is_own = || state.own.iter().rev().any(|it| it.hold(path));
+            return act.is_change() && *act != Act::MakeName && !is_own();
+        }
+        true
+    }
+
+    /// Whether a call can make a difference to what the script leaves.
+    fn counts(&self, touch: &Touch, ward: &Ward) -> bool {
+        let (mut state, Touch { path, act, .. }) = (self.0.lock(), touch);
+        let is_clearing = state.clearing.as_ref().is_some_and(|it| path.starts_with(it));
+        let is_gone = || act.is_change() || !matches!(Version::of(path), Ok(Version::Folder));
+        if !is_clearing || state.clearing.as_ref() == Some(path) && is_gone() {
+            state.clearing = None;
+        }
+        let is_python = touch.process == ward.process || touch.program.starts_with("python");
+        match act {
+            Act::Look | Act::List if is_clearing || touch.program == "rm" => false,
+            Act::List if is_python && *path == ward.working => std::mem::take(&mut state.lists),
+            _ => true,
+        }
+    }
+
+    fn judge(&self, Touch { path, act, .. }: &Touch, script: &Script) -> Result<Option<Bar>> {
+        if let Some(job) = script.led_job().filter(|_| act.is_change()) {
+            match job.leads_now() {
+                Ok(true) => {}
+                Ok(false) => {
+                    if *act == Act::MakeName {
+                        leave_to_lead(path, &job, script)?;
+                    }
+                    return Ok(Some(Bar::NotFirst { path: job.name_of(path) }));
+                }
+                Err(error) if error.is::<io::Error>() => return Err(error),
+                Err(error) => return Ok(Some(Bar::Replaced { message: error.to_string() })),
+            }
+        }
+        if act.is_change() && *act != Act::MakeName {
+            script.doubt_company();
+            if script.led_job().is_none() && *act != Act::Update {
+                self.0.lock().changed_early.insert(path.clone());
+            }
+        }
+        if !script.is_in_block() {
+            self.add_to_prelude(path, *act)?;
+        }
+        let keeps_work = self.0.lock().is_stopping && clears(*act);
+        for job in script.recorded_jobs() {
+            let holds_work = job.in_pass(|pass, _| {
+                keeps_work && pass.history.by_tasks_within(path).next().is_some()
+            });
+            if holds_work == Some(true) {
+                return Ok(Some(Bar::Stopping { path: job.name_of(path) }));
+            }
+            let obstacle = job.in_pass(|pass, stretch| pass.admit(stretch, path, *act));
+            if let Some(it) = obstacle.transpose()?.flatten() {
+                return Ok(Some(Bar::Hindered { path: job.name_of(&it.path), kind: it.kind }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn add_to_prelude(&self, path: &Path, act: Act) -> Result<()> {
+        let key = (path.to_owned(), act);
+        if !self.0.lock().prelude.contains_key(&key) {
+            let need = need_of(path, act)?;
+            self.0.lock().prelude.extend(need.map(|need| (key, need)));
+        }
+        Ok(())
+    }
+}
+
+/// Waits until the lead has made a folder, and then fails as the call would. Succeeds if the lead has gone
+/// on without.
+fn leave_to_lead(path: &Path, job: &Job, script: &Script) -> io::Result<()> {
+    let is_there = |path| Version::of_link(path).is_ok_and(|it| it != Version::Absent);
+    if !path.parent().is_some_and(is_there) {
+        // `Path.mkdir` then makes the parent.
+        return Err(Errno::NOENT.into());
+    }
+    let note = job.await_next_note(|| !is_there(path) && !script.has_ended());
+    let has_taken_over = matches!(note, Ok(None));
+    if is_there(path) && !has_taken_over { Err(Errno::EXIST.into()) } else { Ok(()) }
+}
+
+/// It would otherwise go on without its file, or complain of an error that the user has not made.
+fn end_if_a_program(touch: &Touch, script: &Script) {
+    if script.process_of_job() != Some(touch.process) {
+        _ = Pid::from_raw(touch.process.cast_signed()).map(|it| kill_process(it, Signal::KILL));
+    }
+}
+
+fn as_errno(error: anyhow::Error) -> io::Error {
+    let errno = error.downcast_ref().and_then(io::Error::raw_os_error);
+    errno.map_or(Errno::IO.into(), io::Error::from_raw_os_error)
+}

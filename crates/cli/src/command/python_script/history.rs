@@ -1,0 +1,280 @@
+//! What a job's script has needed and changed between its steps, over all launches of one run.
+//!
+//! The script's code after step N, or before the first step for 0, is its *stretch* N. A resume skips
+//! saved steps, but goes through every stretch again. This record tells whether that can go as it did.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    ffi::OsString,
+    ops::{Bound, RangeInclusive},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use logstep_api::{Trust, Use, Version};
+use serde::{Deserialize, Serialize};
+
+/// What the script has found at a path, and would have to find again.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub enum Need {
+    /// It has read, extended or moved that.
+    Content(Version),
+    /// It has only asked what is there.
+    Status(Version),
+    /// The names in a folder.
+    Names(BTreeSet<OsString>),
+    /// It has removed a task's file as it failed, and a script that goes on would still have that.
+    Presence,
+}
+
+/// One line of the record. A path is in bytes, since JSON has only text.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Event {
+    /// The step is about to run, so whatever has come after it before was of another history.
+    Began(u64),
+    /// In a stretch.
+    At(u64, OsString, Deed),
+    /// No process of the script is left.
+    Ended,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Deed {
+    Needs(Need),
+    /// It has opened the file only to begin it anew, as HDF5 does.
+    NeedsNoContent,
+    Changes,
+    /// A change that leaves nothing of what was at the path, or below it.
+    Clears,
+}
+
+/// Why the script cannot go through its stretches again.
+pub struct Obstacle {
+    pub path: PathBuf,
+    pub kind: Hindrance,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hindrance {
+    /// The job has changed what the script needs, and no step would make that again.
+    Spent,
+    /// The same, but tasks have made it.
+    MovedOn,
+    /// The script clears what a later step's tasks have changed.
+    Clears,
+}
+
+#[derive(Default)]
+pub struct History {
+    needs: BTreeMap<PathBuf, Vec<(u64, Need)>>,
+    /// The first and the last stretch in which the script has changed each path.
+    by_script: HashMap<PathBuf, RangeInclusive<u64>>,
+    cleared: BTreeSet<(u64, PathBuf)>,
+    /// The steps whose tasks have changed each path.
+    by_tasks: BTreeMap<PathBuf, BTreeSet<u64>>,
+    /// The paths that it has changed in stretches that are now of another history.
+    once_changed: HashSet<PathBuf>,
+    /// The latest step that has begun. Those after it are void.
+    pub began: Option<u64>,
+}
+
+impl History {
+    /// Relative paths start from `working`.
+    pub fn apply(&mut self, event: Event, working: &Path) {
+        match event {
+            Event::Began(step) => self.forget_from(step),
+            Event::At(stretch, path, deed) => self.add(stretch, working.join(path), deed),
+            Event::Ended => {}
+        }
+    }
+
+    fn add(&mut self, stretch: u64, path: PathBuf, deed: Deed) {
+        match deed {
+            Deed::Needs(need) => {
+                let (needs, kind) = (self.needs.entry(path).or_default(), std::mem::discriminant);
+                needs.retain(|(at, it)| (*at, kind(it)) != (stretch, kind(&need)));
+                needs.push((stretch, need));
+            }
+            Deed::NeedsNoContent => {
+                let needs = self.needs.entry(path).or_default();
+                needs.retain(|it| !matches!(it, (at, Need::Content(_)) if *at == stretch));
+            }
+            Deed::Changes | Deed::Clears => {
+                if matches!(deed, Deed::Clears) {
+                    self.cleared.insert((stretch, path.clone()));
+                }
+                let all = self.by_script.entry(path).or_insert(stretch..=stretch);
+                *all = stretch.min(*all.start())..=stretch.max(*all.end());
+            }
+        }
+    }
+
+    fn forget_from(&mut self, step: u64) {
+        if self.began.replace(step).is_some_and(|latest| latest < step) {
+            return;
+        }
+        self.needs.values_mut().for_each(|needs| needs.retain(|it| it.0 < step));
+        self.cleared.retain(|it| it.0 < step);
+        self.by_script.retain(|path, all| {
+            if *all.end() >= step {
+                self.once_changed.insert(path.clone());
+                *all = *all.start()..=step.saturating_sub(1);
+            }
+            *all.start() < step
+        });
+    }
+
+    pub fn add_step(&mut self, step: u64, changed: impl IntoIterator<Item = PathBuf>) {
+        for path in changed {
+            self.by_tasks.entry(path).or_default().insert(step);
+        }
+    }
+
+    /// Each path that the script has changed, with the last stretch in which it has.
+    pub fn left_by_script(&self) -> HashMap<PathBuf, u64> {
+        self.by_script.iter().map(|(path, all)| (path.clone(), *all.end())).collect()
+    }
+
+    /// Whether the script has once found this content there.
+    pub fn has_found(&self, path: &Path, trust: &Trust) -> Result<bool> {
+        for (_, need) in self.needs.get(path).into_iter().flatten() {
+            if matches!(need, Need::Content(was) if has_content(path, was, trust)?) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The steps whose tasks have changed a path.
+    pub fn steps_changing(&self, path: &Path) -> impl Iterator<Item = u64> {
+        let steps = self.by_tasks.get(path).into_iter().flatten().copied();
+        steps.filter(|&step| self.began.is_none_or(|latest| step <= latest))
+    }
+
+    /// The paths that tasks have changed, at or below one.
+    pub fn by_tasks_within<'a>(&'a self, top: &'a Path) -> impl Iterator<Item = &'a PathBuf> {
+        let rest = self.by_tasks.range::<Path, _>((Bound::Included(top), Bound::Unbounded));
+        let within = rest.map(|it| it.0).take_while(move |it| it.starts_with(top));
+        within.filter(|it| self.steps_changing(it).next().is_some())
+    }
+
+    /// A path that would lose the work of a later step, up to the `last_saved`, if a stretch cleared `top`.
+    pub fn work_within(&self, top: &Path, stretch: u64, last_saved: u64) -> Option<PathBuf> {
+        let has_work = |path: &&PathBuf| {
+            let step = self.steps_changing(path).filter(|&it| it <= last_saved).max();
+            // Unless the script goes on to replace that work anyway.
+            step.is_some_and(|step| step > stretch && !self.has_script_changed(path, step))
+        };
+        self.by_tasks_within(top).find(has_work).cloned()
+    }
+
+    /// The worst one. A script that takes over where it is, and so `replays` nothing, meets fewer.
+    pub fn obstacle(
+        &self,
+        replays: bool,
+        last_saved: u64,
+        trust: &Trust,
+        counts: impl Fn(&Path) -> bool,
+    ) -> Result<Option<Obstacle>> {
+        let mut moved_on = None;
+        for (path, needs) in self.needs.iter().filter(|it| counts(it.0)) {
+            for (stretch, need) in needs.iter().filter(|it| replays || it.1 == Need::Presence) {
+                let Some(path) = self.unmet(path, *stretch, need, trust, &counts)? else {
+                    continue;
+                };
+                let is_input = matches!(need, Need::Content(_))
+                    && !path.ancestors().any(|it| self.steps_changing(it).any(|it| it <= *stretch));
+                if is_input {
+                    return Ok(Some(Obstacle { path, kind: Hindrance::Spent }));
+                }
+                moved_on.get_or_insert(Obstacle { path, kind: Hindrance::MovedOn });
+            }
+        }
+        let cleared = self.cleared.iter().filter(|_| replays);
+        let mut lost = cleared.filter_map(|(at, top)| self.work_within(top, *at, last_saved));
+        let clears = |path| Obstacle { path, kind: Hindrance::Clears };
+        Ok(moved_on.or_else(|| lost.find(|it| counts(it)).map(clears)))
+    }
+
+    /// The path by whose change the job itself has broken a need. Others' changes are found elsewhere.
+    fn unmet(
+        &self,
+        path: &Path,
+        stretch: u64,
+        need: &Need,
+        trust: &Trust,
+        counts: impl Fn(&Path) -> bool,
+    ) -> Result<Option<PathBuf>> {
+        let is_unmet = match need {
+            Need::Names(names) => return self.unmet_name(path, stretch, names, counts),
+            _ if !self.has_job_changed(path, stretch) => false,
+            Need::Content(was) => !has_content(path, was, trust)?,
+            // A script may well look whether it has made a file before.
+            Need::Status(_) if self.steps_changing(path).next().is_none() => false,
+            Need::Status(was) => !looks_alike(was, &Version::of(path)?),
+            Need::Presence => Version::of(path)? == Version::Absent,
+        };
+        Ok(is_unmet.then(|| path.to_owned()))
+    }
+
+    fn unmet_name(
+        &self,
+        folder: &Path,
+        stretch: u64,
+        names: &BTreeSet<OsString>,
+        counts: impl Fn(&Path) -> bool,
+    ) -> Result<Option<PathBuf>> {
+        let now = names_in(folder)?;
+        let gone = names.difference(&now).map(|it| folder.join(it));
+        let gone = gone.filter(|it| self.steps_changing(it).next().is_some());
+        let gone = gone.filter(|it| self.has_job_changed(it, stretch));
+        // A script that has found only inputs was looking for those, and not for what is put beside them.
+        let is_made = |name| self.first_change(&folder.join(name)).is_some_and(|it| it <= stretch);
+        let has_only_inputs = !names.is_empty() && !names.iter().any(is_made);
+        let new = now.difference(names).filter(|_| !has_only_inputs).map(|it| folder.join(it));
+        let new = new.filter(|it| self.first_change(it).is_some_and(|first| first > stretch));
+        Ok(gone.chain(new).find(|it| counts(it)))
+    }
+
+    /// The first stretch by whose end the job had changed a path.
+    fn first_change(&self, path: &Path) -> Option<u64> {
+        self.steps_changing(path).chain(self.by_script.get(path).map(|it| *it.start())).min()
+    }
+
+    /// In a stretch or after it.
+    fn has_job_changed(&self, path: &Path, stretch: u64) -> bool {
+        let by_others = |it: &Path| {
+            self.once_changed.contains(it) || self.steps_changing(it).any(|step| step > stretch)
+        };
+        self.has_script_changed(path, stretch) || path.ancestors().any(by_others)
+    }
+
+    /// The same, by itself or by clearing a folder above.
+    fn has_script_changed(&self, path: &Path, stretch: u64) -> bool {
+        path.ancestors().any(|it| {
+            let last = self.by_script.get(it).map_or(0..0, |all| stretch..all.end() + 1);
+            last.into_iter().any(|at| it == path || self.cleared.contains(&(at, it.to_owned())))
+        })
+    }
+}
+
+/// Empty if there is no such folder.
+pub fn names_in(folder: &Path) -> Result<BTreeSet<OsString>> {
+    Ok(match Version::of_listing(folder)? {
+        Version::Listing(entries) => entries.into_keys().collect(),
+        _ => BTreeSet::new(),
+    })
+}
+
+fn has_content(path: &Path, was: &Version, trust: &Trust) -> Result<bool> {
+    let used = Use { path: path.to_owned(), version: was.clone() };
+    let now = used.now(trust)?;
+    // To append to an empty file is as good as to make it.
+    let is_still_empty = *was == Version::Absent && now.stamp().is_some_and(|it| it.bytes == 0);
+    Ok(is_still_empty || used.difference(&now, trust, &mut |_| true).is_none())
+}
+
+fn looks_alike(one: &Version, other: &Version) -> bool {
+    one.stamp().zip(other.stamp()).map_or(one == other, |(one, other)| one.bytes == other.bytes)
+}

@@ -1,0 +1,314 @@
+//! One pass of the lead's script through a job. It adds to the job's [`History`], and is stopped before
+//! it does what one plain run would not.
+
+use std::{
+    collections::{HashMap, HashSet},
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use logstep_api::{Receipt, Trust, Version};
+use logstep_watch::Act;
+use serde::Deserialize;
+
+use super::{
+    history::{Deed, Event, Hindrance, History, Need, Obstacle, names_in},
+    records::TermLines,
+};
+
+/// A file of up to this size counts by its content, since it may be rewritten within one tick of a clock.
+const SUMMED_BYTES: u64 = 64 << 10;
+
+/// What the script says as it sets out on a pass.
+#[derive(Default, Deserialize)]
+pub struct Outset {
+    /// The last step that has saved work.
+    pub last_saved: u64,
+    /// Whether a step is done again if the script clears its files.
+    pub overwrites: bool,
+    pub trusts_dates: bool,
+    /// The files and folders that the user vouches for, without links.
+    pub assumed: Vec<PathBuf>,
+}
+
+pub struct Pass {
+    lines: TermLines,
+    term: u64,
+    working: PathBuf,
+    outset: Outset,
+    pub history: History,
+    /// They matter only once something is changed, and are written before that.
+    unwritten: Vec<Event>,
+    /// The last stretch in which earlier passes have changed each path.
+    leftovers: HashMap<PathBuf, u64>,
+    /// Those of them that this pass has read, though a plain run would not have made them yet.
+    read_too_early: HashSet<PathBuf>,
+    /// The files that a paused script may still have open.
+    may_be_held: HashSet<PathBuf>,
+    /// The latest stretch in which this pass has cleared each path.
+    cleared: HashMap<PathBuf, u64>,
+    /// What it has done in this stretch.
+    done: HashSet<(PathBuf, Act)>,
+    needs_content_of: HashSet<PathBuf>,
+    /// The file that the latest call has opened for an update, as it was then.
+    just_opened: Option<(PathBuf, Need)>,
+    has_synced: bool,
+    is_failing: bool,
+}
+
+/// What a call relies on, if the script has not made that itself.
+pub fn need_of(path: &Path, act: Act) -> Result<Option<Need>> {
+    Ok(Some(match act {
+        Act::Look => Need::Status(Version::of(path)?),
+        Act::List => Need::Names(names_in(path)?),
+        Act::Read | Act::Update | Act::Append | Act::Move => {
+            let version = Version::of(path)?;
+            let small = version.stamp().filter(|it| it.bytes <= SUMMED_BYTES);
+            let summed = small.and_then(|_| Receipt::of_file(path).ok());
+            let receipt = summed.or(version.stamp().map(Receipt::without_sum));
+            Need::Content(
+                receipt.map_or(version, |receipt| Version::File { receipt, is_read: true }),
+            )
+        }
+        Act::MakeName | Act::Retouch | Act::Begin | Act::Remove => return Ok(None),
+    }))
+}
+
+impl Pass {
+    /// Reads what the earlier ones have recorded.
+    pub fn begin(lines: TermLines, term: u64, working: &Path, outset: Outset) -> Result<Self> {
+        let (mut history, mut may_be_held) = (History::default(), HashSet::new());
+        for (its_term, events) in lines.read::<Event>()? {
+            let may_run = its_term != term && !matches!(events.last(), Some(Event::Ended));
+            for event in events {
+                if let Event::At(_, path, Deed::Changes | Deed::Clears) = &event {
+                    may_be_held.extend(may_run.then(|| working.join(path)));
+                }
+                history.apply(event, working);
+            }
+        }
+        Ok(Self {
+            lines,
+            term,
+            working: working.to_owned(),
+            outset,
+            leftovers: history.left_by_script(),
+            history,
+            may_be_held,
+            unwritten: Vec::new(),
+            read_too_early: HashSet::new(),
+            cleared: HashMap::new(),
+            done: HashSet::new(),
+            needs_content_of: HashSet::new(),
+            just_opened: None,
+            has_synced: false,
+            is_failing: false,
+        })
+    }
+
+    /// See [`History::obstacle`].
+    pub fn obstacle(
+        &self,
+        replays: bool,
+        is_shared: impl Fn(&Path) -> bool,
+    ) -> Result<Option<Obstacle>> {
+        let counts = |path: &Path| is_shared(path) && !self.is_assumed(path);
+        self.history.obstacle(replays, self.outset.last_saved, &self.trust(), counts)
+    }
+
+    /// As the script reaches a step, which `is_new` unless its saved result is to stay. Step 0 voids all.
+    pub fn reach(&mut self, step: u64, is_new: bool) -> io::Result<()> {
+        self.done.clear();
+        self.is_failing = false;
+        if is_new {
+            self.outset.last_saved = step;
+            self.leftovers.clear();
+            self.add(Event::Began(step));
+            self.write()?.sync_data()?;
+        }
+        Ok(())
+    }
+
+    /// Records a call that is about to be made, unless it must not be.
+    pub fn admit(&mut self, stretch: u64, path: &Path, act: Act) -> Result<Option<Obstacle>> {
+        let just_opened = self.just_opened.take().filter(|it| it.0 == path);
+        if self.done.contains(&(path.to_owned(), act)) {
+            return Ok(None);
+        }
+        let obstacle = self.obstacle_to(stretch, path, act)?;
+        if let Some(obstacle) = obstacle.filter(|it| !self.is_assumed(&it.path)) {
+            return Ok(Some(obstacle));
+        }
+        if act == Act::Begin
+            && let Some((_, was)) = just_opened
+            && need_of(path, Act::Update)? == Some(was)
+        {
+            self.note(stretch, path, Deed::NeedsNoContent);
+        }
+        self.note_needs(stretch, path, act)?;
+        if act.is_change() {
+            self.note_change(stretch, path, act)?;
+        }
+        self.done.insert((path.to_owned(), act));
+        Ok(None)
+    }
+
+    fn obstacle_to(&mut self, stretch: u64, path: &Path, act: Act) -> Result<Option<Obstacle>> {
+        let spent = || Some(Obstacle { path: path.to_owned(), kind: Hindrance::Spent });
+        if clears(act)
+            && let Some(lost) = self.history.work_within(path, stretch, self.outset.last_saved)
+            && !(self.outset.overwrites && Version::of_link(path)? != Version::Absent)
+        {
+            return Ok(Some(Obstacle { path: lost, kind: Hindrance::Clears }));
+        }
+        if clears(act) && self.read_too_early.contains(path) {
+            return Ok(spent());
+        }
+        if !needs_content(act) || self.is_own(stretch, path) {
+            return Ok(None);
+        }
+        let is_later = |step| step > stretch && step <= self.outset.last_saved;
+        let left_in = self.leftovers.get(path).copied();
+        let left_in =
+            left_in.into_iter().chain(self.history.steps_changing(path).filter(|&it| is_later(it)));
+        let Some(left_in) = left_in.max().filter(|&it| it >= stretch) else { return Ok(None) };
+        let has_data = Version::of(path)?.stamp().is_some_and(|it| it.bytes > 0);
+        if !has_data || self.history.has_found(path, &self.trust())? {
+            return Ok(None);
+        }
+        if act == Act::Read && left_in == stretch {
+            // It may be a cache. If it is a running total, the script goes on to write it.
+            self.read_too_early.insert(path.to_owned());
+            return Ok(None);
+        }
+        Ok(spent())
+    }
+
+    fn note_needs(&mut self, stretch: u64, path: &Path, act: Act) -> Result<()> {
+        if act == Act::Move {
+            // With a folder goes all that tasks have put there, whoever has made the folder.
+            let within = self.history.by_tasks_within(path).filter(|it| *it != path);
+            for moved in Vec::from_iter(within.cloned()) {
+                self.note(stretch, &moved, Deed::Needs(Need::Status(Version::of(&moved)?)));
+            }
+        }
+        let has_done = |act| self.done.contains(&(path.to_owned(), act));
+        let is_known = needs_content(act) && CONTENT_ACTS.into_iter().any(has_done);
+        if is_known || act != Act::List && self.is_own(stretch, path) {
+            return Ok(());
+        }
+        if let Some(need) = need_of(path, act)? {
+            self.just_opened = (act == Act::Update).then(|| (path.to_owned(), need.clone()));
+            self.note(stretch, path, Deed::Needs(need));
+        }
+        Ok(())
+    }
+
+    fn note_change(&mut self, stretch: u64, path: &Path, act: Act) -> io::Result<()> {
+        self.note(stretch, path, if clears(act) { Deed::Clears } else { Deed::Changes });
+        if clears(act) {
+            self.take_for_own(stretch, path);
+        }
+        if self.is_failing && act == Act::Remove {
+            self.miss(stretch, path);
+        }
+        match self.write() {
+            // One broken need is enough to refuse a resume.
+            Ok(file) if !self.has_synced && self.needs_content_of.contains(path) => {
+                file.sync_data()?;
+                self.has_synced = act != Act::Update;
+            }
+            Err(error) if !TermLines::is_closed(&error) => return Err(error),
+            _ => {}
+        }
+        if act == Act::Begin && self.may_be_held.remove(path) {
+            part_from_holders(path)?;
+        }
+        Ok(())
+    }
+
+    /// The script is leaving its block with an error. If it `has_tidied` up on its way, what it has
+    /// removed in this stretch may be missing from a run without that error.
+    pub fn fail(&mut self, stretch: u64, has_tidied: bool) {
+        self.is_failing = true;
+        let removed =
+            self.done.iter().filter(|it| has_tidied && it.1 == Act::Remove).map(|it| it.0.clone());
+        Vec::from_iter(removed).iter().for_each(|path| self.miss(stretch, path));
+        _ = self.write().and_then(|file| file.sync_data());
+    }
+
+    fn miss(&mut self, stretch: u64, path: &Path) {
+        if self.history.steps_changing(path).next().is_some() {
+            self.note(stretch, path, Deed::Needs(Need::Presence));
+        }
+    }
+
+    pub fn end(&mut self) {
+        self.add(Event::Ended);
+        _ = self.write();
+    }
+
+    pub fn note(&mut self, stretch: u64, path: &Path, deed: Deed) {
+        if matches!(deed, Deed::Needs(Need::Content(_))) {
+            self.needs_content_of.insert(path.to_owned());
+        }
+        let stored = path.strip_prefix(&self.working).unwrap_or(path);
+        self.add(Event::At(stretch, stored.into(), deed));
+    }
+
+    /// What the script finds there from now on, it would make again in any pass.
+    pub fn take_for_own(&mut self, stretch: u64, path: &Path) {
+        self.cleared.insert(path.to_owned(), stretch);
+    }
+
+    fn is_own(&self, stretch: u64, path: &Path) -> bool {
+        let since = path.ancestors().filter_map(|it| self.cleared.get(it)).max();
+        since.is_some_and(|&at| {
+            !self.history.steps_changing(path).any(|it| at < it && it <= stretch)
+        })
+    }
+
+    fn add(&mut self, event: Event) {
+        self.history.apply(event.clone(), &self.working);
+        self.unwritten.push(event);
+    }
+
+    fn write(&mut self) -> io::Result<File> {
+        let file = self.lines.append(self.term, &self.unwritten)?;
+        self.unwritten.clear();
+        Ok(file)
+    }
+
+    fn trust(&self) -> Trust {
+        Trust { dates: self.outset.trusts_dates, ..Trust::default() }
+    }
+
+    fn is_assumed(&self, path: &Path) -> bool {
+        self.outset.assumed.iter().any(|it| path.starts_with(it))
+    }
+}
+
+const CONTENT_ACTS: [Act; 4] = [Act::Read, Act::Update, Act::Append, Act::Move];
+
+fn needs_content(act: Act) -> bool {
+    CONTENT_ACTS.contains(&act)
+}
+
+pub fn clears(act: Act) -> bool {
+    matches!(act, Act::Begin | Act::Remove | Act::Move)
+}
+
+/// Puts an empty file in the place of one that is about to be emptied. A script that wakes then writes
+/// to the old one, which has no name.
+fn part_from_holders(path: &Path) -> io::Result<()> {
+    let old = match fs::metadata(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        old => old?,
+    };
+    // Only what the script's own call could do.
+    File::options().write(true).open(path)?;
+    fs::remove_file(path)?;
+    File::create(path)?.set_permissions(old.permissions())
+}

@@ -1,0 +1,162 @@
+"""What a resume does with the script's own files, and what it leaves alone."""
+
+import os
+import signal
+import sqlite3
+from pathlib import Path
+
+import pytest
+from test_faults import await_true
+from test_lead import ROUNDS, THEN, assert_ends, ends_of, launch  # noqa: F401
+
+# Step 1 makes two chunks. Step 2 fails until it may go on.
+CHUNKS = """
+    import glob, logging, shutil
+    {above}
+    def make(n): yield n, open(f"chunks/{{n}}", "w").write(str(n))
+    def count(_):
+        assert os.path.exists("go")
+        yield 0, len(glob.glob("chunks/*"))
+    def merge():
+        with open("merged", "w") as merged:
+            for it in sorted(glob.glob("chunks/*")): merged.write(open(it).read()), os.remove(it)
+    with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv) as job:
+        {before}
+        os.makedirs("chunks", exist_ok=True)
+        try:
+            job.run(range(2), map=make)
+            {between}
+            print(list(job.run([0], map=count)))
+        finally:
+            {tidy}
+"""
+
+
+def chunks(above="", before="", between="", tidy="pass"):
+    return CHUNKS.format(above=above, before=before, between=between, tidy=tidy)
+
+
+@pytest.fixture
+def halted(run):
+    def halted(**parts):
+        assert "AssertionError" in run(script := chunks(**parts), status=1)
+        Path("go").touch()
+        return script
+
+    return halted
+
+
+def test_a_merged_file_is_not_emptied_and_overwrite_begins_again(run, halted):
+    script = halted(between="merge()")
+    assert "the script has used chunks/0" in run(script, status=1)
+    assert Path("merged").read_text() == "01"
+    assert "the job begins again" in run(script, "--overwrite")
+    assert "the script has used chunks/0" in run(script, status=1)
+    assert Path("merged").read_text() == "01"
+
+
+@pytest.mark.parametrize(
+    "clear", ["shutil.rmtree('chunks', ignore_errors=True)", "os.system('rm -rf chunks')"]
+)
+def test_a_saved_steps_files_are_cleared_only_if_it_is_done_again(run, halted, clear):
+    script = halted(before=clear)
+    assert "the script would remove" in run(script, status=1)
+    assert sorted(os.listdir("chunks")) == ["0", "1"]
+    assert run(script, "--overwrite").startswith("[(0, 2)]")
+
+
+def test_a_resume_does_not_go_on_without_what_a_failure_has_tidied_away(run, halted):
+    script = halted(tidy="shutil.rmtree('chunks')")
+    assert "chunks/0" in run(script, status=1)
+    assert run(script, "--overwrite").startswith("[(0, 2)]")
+
+
+def test_a_script_that_is_told_to_stop_keeps_its_tasks_files(run):
+    stop = "os.path.exists('go') or (os.kill(os.getpid(), 15), time.sleep(600))"
+    script = chunks(between=stop, tidy="shutil.rmtree('chunks')")
+    assert "is kept" in run(script, status=75)
+    Path("go").touch()
+    assert run(script).startswith("[(0, 2)]") and not os.path.exists("chunks")
+
+
+def test_rows_are_not_added_to_a_database_twice(run, halted):
+    insert = "create table if not exists t(x); insert into t values (1)"
+    script = halted(between=f"__import__('sqlite3').connect('db').executescript('{insert}')")
+    assert "the script uses db" in run(script, status=1)
+    assert sqlite3.connect("db").execute("select * from t").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        {"above": "logging.basicConfig(filename='log')", "between": "logging.error('here')"},
+        {"before": "logging.basicConfig(filename='log')", "between": "logging.error('here')"},
+        {"before": "assert glob.glob('chunks/*.in') == ['chunks/given.in']"},
+        {"between": "shutil.rmtree('chunks')"},
+        {"between": "os.system('rm -r chunks')"},
+        {"between": "shutil.copy('chunks/0', 'copy'), open('lock', 'a')"},
+        {"between": "os.path.exists('c') or open('c', 'w').write('x'), open('c').read()"},
+        {
+            "above": "import h5py",
+            "between": "with h5py.File('old', 'w') as it: it['t'] = time.time()",
+        },
+        {"above": "import pandas", "between": "pandas.DataFrame([1]).to_csv('old')"},
+    ],
+)
+def test_everyday_scripts_resume_and_run_again(run, halted, parts):
+    os.mkdir("chunks"), Path("chunks/given.in").touch(), Path("old").write_text("of another job")
+    script = halted(**parts)
+    assert "step 1 is reused" in run(script)
+    assert "step 2 is reused" in run(script)
+
+
+def test_a_replaced_first_host_writes_nothing_through_a_file_that_it_has_open(launch):  # noqa: F811
+    scripts = launch("write(str(turn), lambda: host or turn or os.kill(os.getpid(), 19))")
+    assert_ends(scripts[1:], [0, 0], "round\n1")
+    scripts[0].send_signal(signal.SIGCONT)
+    assert ends_of(scripts[:1])[0] == [0] and Path("table").read_text() == "round\n1"
+
+
+def test_a_file_that_all_hosts_write_above_the_block_is_refused_before_any_step(launch):  # noqa: F811
+    said = assert_ends(launch("pass", script="    write('0')" + ROUNDS), [1, 1, 1], None)
+    assert said.count("has changed table above the `with` block") == 3
+
+
+def test_a_file_after_the_last_step_costs_no_host_and_no_warning(launch):  # noqa: F811
+    script = ROUNDS.replace("**options", "overwrite=True, **options")
+    script += "        os.makedirs('a/b', exist_ok=True), open('a/b/result', 'w').write('x')"
+    for _ in range(2):
+        said = assert_ends(launch("host or write('0')", script=script), [0, 0, 0], "round\n0")
+        assert "idle" not in said and Path("a/b/result").read_text() == "x"
+
+
+def test_hosts_stand_by_through_a_later_job(launch):  # noqa: F811
+    first = """
+    with logstep.Job("one", **options) as job: job.run([(0, 0)])
+    write("new")"""
+    assert_ends(launch("pass", script=first + ROUNDS)[1:], [0, 0], "round\nnew")
+
+
+def test_a_paused_first_host_is_not_taken_for_a_dead_job(launch, run):  # noqa: F811
+    between = "host or write('0')" + THEN
+    between += "if turn: open(f'signs/{host}', 'w'), host or os.kill(os.getpid(), 19)" + THEN
+    scripts = launch(between + "turn and until('go', 600)")
+    await_true(lambda: all(os.path.exists(f"signs/{host}") for host in range(3)))
+    other = "with logstep.Job('out', overwrite=True) as job: job.run([(0, 1)])"
+    assert "is still running" in run(other, status=1)
+    scripts[0].send_signal(signal.SIGCONT), Path("go").touch()
+    assert_ends(scripts, [0, 0, 0], "round\n0")
+
+
+@pytest.mark.parametrize("options", ["", "unwatched=True"])
+@pytest.mark.parametrize(
+    "ending, status", [("    1 / 0", 1), ("1 / 0", 1), ("sys.exit(3)", 3), ("", 0)]
+)
+def test_the_folder_of_exits_has_the_scripts_own_status(run, monkeypatch, options, ending, status):
+    os.mkdir("exits"), monkeypatch.setenv("LOGSTEP_EXITS", os.path.abspath("exits"))
+    run(
+        f"with logstep.Job('out', {options}) as job:\n    job.run([(0, 0)])\n{ending}",
+        status=status,
+    )
+    await_true(lambda: os.listdir("exits"))
+    assert os.listdir("exits") == [str(status)]

@@ -23,6 +23,10 @@ that replaces one has that one's access, as it would if it had been emptied and 
   the trash is there. One that is paused holds the old folder open, and looks at each old file before the new one.
 - **A user outside the folder's group** cannot give it any file. A named entry grants that group its rights instead, and the user's own group gets the least that any
   account had. With 400 seeds of the test, seed 200 showed that the next `--overwrite` then lost that entry. So the folder now gets a default ACL too.
+- **New names.** An independent test of the fix closed `cohort.vcf.gz`, and found its shards open after `--shards`. Nothing says which new file has an old one's data.
+  So a file of a new name is held against everything whose name has gone.
+- **The same test** found a closed output open after `--serial` was killed between its renames, and saved CRAMs readable once the state folder was opened for `status`.
+  `--serial` now goes by the folder that was put aside, and the folders of work are closed themselves.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 
 **Cause.** The index trusted the size and the date alone.
 
-**Fix.** It also records the change time, which no user can set. If that differs, the reference is read and its digest compared.
+**Fix.** It also records the change time, which no user can set. If that differs, the reference is read and its digest compared. An independent test of the fix found that renewing the stamp then failed in a read-only folder, and closed the manifest under a strict umask. It now keeps the access, and may fail.
 
 **Test.** `an_edit_that_keeps_the_size_and_the_date_is_noticed`.
 

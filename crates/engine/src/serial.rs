@@ -114,10 +114,24 @@ fn has_old_output(JobSpec { job, output, options, .. }: &JobSpec) -> Result<bool
     }
 }
 
+/// Where the last version of the `output` lies. A run that was killed between its two renames has put it aside.
+fn last_version(output: &Path) -> Result<PathBuf> {
+    let changed = |path: &Path| {
+        let found =
+            files::describe(path).with_context(|| format!("cannot read {}", path.display()));
+        found.map(|found| found.map(|it| it.identity.1))
+    };
+    let mut last = (changed(output)?, output.to_owned());
+    for kept in if last.0.is_none() { replaced::kept_beside(output)? } else { Vec::new() } {
+        last = last.max((changed(&kept)?, kept));
+    }
+    Ok(last.1)
+}
+
 /// Renames `staging` to the output, and any old output to `trash`.
 fn commit(spec: &JobSpec, staging: &Path, trash: &Path) -> Result<()> {
     let (output, replaces) = (&spec.output, has_old_output(spec)?);
-    take_over_access(output, staging, Links::MayBePublished)?;
+    take_over_access(&last_version(output)?, staging, Links::MayBePublished)?;
     let swap = || {
         sync_dir(staging)?;
         if replaces {

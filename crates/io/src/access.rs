@@ -52,21 +52,30 @@ impl Access {
         if old.is_folder != self.is_folder {
             return self;
         }
-        let (acl, nfs4_acl) = (old.acl.passing(old.uid, self.uid), old.nfs4_acl.clone());
-        match self.is_folder {
-            true => {
-                let mut kept = Self { uid: self.uid, acl, ..old.clone() };
-                // The owner needs to write in a folder in order to rename it.
-                kept.acl.owner = 0o7;
-                kept
-            }
-            false => Self { acl: self.acl.meet(&acl), nfs4_acl, ..self },
+        if !self.is_folder {
+            return self.narrowed_to(old);
         }
+        let mut kept = self.like(old);
+        // The owner needs to write in a folder in order to rename it.
+        kept.acl.owner = 0o7;
+        kept
+    }
+
+    /// The `other` one, for this one's owner.
+    pub fn like(&self, other: &Self) -> Self {
+        Self { uid: self.uid, acl: other.acl.passing(other.uid, self.uid), ..other.clone() }
     }
 
     /// This, without the rights that `other` denies.
     pub fn narrowed_to(&self, other: &Self) -> Self {
-        Self { acl: self.acl.meet(&other.acl), nfs4_acl: other.nfs4_acl.clone(), ..self.clone() }
+        let Self { acl, nfs4_acl, is_folder, .. } = self.like(other);
+        let nfs4_acl = if is_folder == self.is_folder { nfs4_acl } else { self.nfs4_acl.clone() };
+        Self { acl: self.acl.meet(&acl), nfs4_acl, ..self.clone() }
+    }
+
+    /// This, with no rights for anybody but the owner.
+    pub fn closed(&self) -> Self {
+        Self { acl: self.acl.clone().limited_to(0o700), ..self.clone() }
     }
 
     /// Whether each account has the same rights under both.
@@ -78,11 +87,7 @@ impl Access {
 
     /// This folder's, changed so that it passes on the `legacy`.
     pub fn passing_on(&self, legacy: &Legacy) -> Self {
-        if self.legacy() == *legacy {
-            return self.clone();
-        }
-        // A default ACL overrules the umask, so nobody else may reach what is made here.
-        let mut acl = self.acl.clone().limited_to(0o700);
+        let mut acl = self.acl.clone();
         acl.gid = legacy.gid.unwrap_or(acl.gid);
         let special = if legacy.gid.is_some() { SETGID } else { 0 };
         Self { acl, special, default_acl: legacy.default_acl.clone(), ..self.clone() }

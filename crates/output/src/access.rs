@@ -3,6 +3,7 @@
 //! [`logstep_io::access`] says what that is.
 
 use std::{
+    collections::BTreeSet,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
@@ -11,7 +12,7 @@ use anyhow::{Context, Result};
 use logstep_api::parallel;
 use logstep_io::{
     access::{Access, Legacy},
-    fs::{self, File, unless_absent},
+    fs::{self, DirEntry, File, unless_absent},
 };
 use logstep_store::storage::{patiently, sync_dir};
 
@@ -40,6 +41,8 @@ struct Entry<'a> {
     old: Option<PathBuf>,
     from: &'a Legacy,
     to: &'a Legacy,
+    /// Those of the old files and folders whose names are gone. A file of a new name may hold their data.
+    orphans: &'a [Access],
     links: Links,
 }
 
@@ -69,7 +72,9 @@ impl Destination {
         let old = old.map(|link| link.join("."));
         let settle = || {
             let (from, to) = (&legacy_of(parent(new))?, &legacy_of(parent(&self.path))?);
-            Entry { path: new, old, from, to, links }.settle()
+            let mut orphans = Vec::new();
+            old.iter().try_for_each(|old| find_orphans(old, new, &mut orphans))?;
+            Entry { path: new, old, from, to, orphans: &orphans, links }.settle()
         };
         settle().with_context(|| {
             format!("cannot give {} the permissions of {}", new.display(), self.path.display())
@@ -102,7 +107,12 @@ impl Entry<'_> {
         // wakes late cannot take it for absent and open the new one again.
         let old = self.old.as_deref().map(access_of).transpose()?.flatten();
         let Some(present) = access_of(self.path)? else { return Ok(()) };
-        let due = old.iter().fold(present.as_if_made_under(self.from, self.to), Access::replacing);
+        let fresh = present.as_if_made_under(self.from, self.to);
+        let due = match &old {
+            Some(old) => fresh.replacing(old),
+            None if present.is_folder() => fresh,
+            None => self.orphans.iter().fold(fresh, |due, orphan| due.narrowed_to(orphan)),
+        };
         if present.is_folder() {
             let old = self.old.as_deref().filter(|_| old.is_some_and(|it| it.is_folder()));
             // The folder comes last, since it tells what those in it were made with.
@@ -124,17 +134,40 @@ impl Entry<'_> {
     }
 
     fn settle_contents(&self, old: Option<&Path>, from: &Legacy, to: &Legacy) -> io::Result<()> {
-        if old.is_none() && [from, to] == [&Legacy::default(); 2] {
+        if old.is_none() && self.orphans.is_empty() && [from, to] == [&Legacy::default(); 2] {
             return Ok(());
         }
-        let list = || fs::read_dir(self.path)?.collect::<io::Result<Vec<_>>>();
-        let entries = unless_absent(patiently(list))?.unwrap_or_default();
-        let settled = parallel::map(&entries, |entry| {
+        let settled = parallel::map(&entries_in(self.path)?, |entry| {
             let old = old.map(|old| old.join(entry.file_name()));
-            Entry { path: &entry.path(), old, from, to, links: self.links }.settle()
+            Entry { path: &entry.path(), old, from, to, ..*self }.settle()
         });
         settled.into_iter().collect()
     }
+}
+
+/// Adds each different access that anything has in an `old` folder, if the `new` one lacks its name.
+fn find_orphans(old: &Path, new: &Path, orphans: &mut Vec<Access>) -> io::Result<()> {
+    if access_of(old)?.is_none() {
+        return Ok(());
+    }
+    let kept = BTreeSet::from_iter(entries_in(new)?.iter().map(DirEntry::file_name));
+    let entries = entries_in(old)?;
+    for (entry, access) in entries.iter().zip(parallel::map(&entries, |it| access_of(&it.path()))) {
+        let (name, Some(access)) = (entry.file_name(), access?) else { continue };
+        if access.is_folder() {
+            find_orphans(&entry.path(), &new.join(&name), orphans)?;
+        }
+        // A hidden file is some other program's, such as Snakemake's.
+        let is_orphan = !kept.contains(&name) && !name.as_encoded_bytes().starts_with(b".");
+        if is_orphan && !orphans.contains(&access) {
+            orphans.push(access);
+        }
+    }
+    Ok(())
+}
+
+fn entries_in(folder: &Path) -> io::Result<Vec<DirEntry>> {
+    Ok(fs::if_present(patiently(|| fs::read_dir(folder)?.collect()))?.unwrap_or_default())
 }
 
 fn access_of(path: &Path) -> io::Result<Option<Access>> {

@@ -101,14 +101,19 @@ pub fn review(job: &dyn Job, output: &Path, last: Tag) {
     }
 }
 
+/// The folders that are kept from earlier versions of an `output`.
+pub fn kept_beside(output: &Path) -> Result<Vec<PathBuf>> {
+    let prefix = prefix_of(output);
+    match files::list(parent(output), |name| name.starts_with(&prefix)) {
+        // An output may lie in a folder that its user may only write in.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(Vec::new()),
+        listed => listed.with_context(|| unreadable(parent(output))),
+    }
+}
+
 fn review_outputs(job: &dyn Job, output: &Path, last: Tag) -> Result<()> {
     let prefix = prefix_of(output);
-    let kept = match files::list(parent(output), |name| name.starts_with(&prefix)) {
-        // An output may lie in a folder that its user may only write in.
-        Err(error) if error.kind() == ErrorKind::PermissionDenied => Vec::new(),
-        listed => listed.with_context(|| unreadable(parent(output)))?,
-    };
-    for folder in kept {
+    for folder in kept_beside(output)? {
         let is_own = name_of(&folder).strip_prefix(&prefix).is_some_and(|tag| last.reaches(tag));
         match reason_to_keep(job, &folder, output) {
             None if is_own => delete(&folder),

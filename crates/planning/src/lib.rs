@@ -105,6 +105,7 @@ pub fn prepare(
     let folders = Folders::new(anchor, &out, Arc::default());
     folders.create_after(sealed)?;
     out_folder::inherit_from_output(&spec.output, &out)?;
+    out_folder::close_work(anchor.home(), &folders)?;
     out_folder::stripe(&spec.output, &folders);
     let state_mark = mark_of(anchor)?;
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));

@@ -10,7 +10,7 @@ use logstep_io::fs;
 use logstep_output::access::legacy_at;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{
-    files::{Folders, out_beside},
+    files::{Folders, SCRATCH, out_beside},
     ownership, plans, warn,
 };
 use logstep_store::{
@@ -44,12 +44,32 @@ pub(super) fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> R
 pub fn inherit_from_output(output: &Path, out: &Path) -> Result<()> {
     let inherit = || {
         let Some(present) = fs::access(out)? else { return Ok(()) };
-        let due = present.passing_on(&legacy_at(output)?);
+        let due = present.passing_on(&legacy_at(output)?).closed();
         if due == present { Ok(()) } else { fs::set_access(out, &due) }
     };
     patiently(inherit).with_context(|| {
         format!("cannot give {} the group and ACL of {}", out.display(), output.display())
     })
+}
+
+/// Closes the folders that hold the job's data. The owner may open the state folder, to show its status.
+pub(super) fn close_work(state: &Path, Folders { runs, .. }: &Folders) -> Result<()> {
+    let close = |folder: &Path| match fs::access(folder)? {
+        Some(present) if present != present.closed() => fs::set_access(folder, &present.closed()),
+        _ => Ok(()),
+    };
+    let scratch = &state.join(SCRATCH);
+    let close_both = || match fs::access(runs.path())? {
+        // This machine has no other account.
+        None => Ok(()),
+        Some(_) => {
+            fs::create_dir_all(scratch).and_then(|()| close(scratch).and(close(runs.path())))
+        }
+    };
+    // An earlier job's clean-up may still be removing empty folders.
+    Outlast::Moment
+        .errors(|it| is_trouble(it) || it.kind() == io::ErrorKind::NotFound, close_both)
+        .with_context(|| format!("cannot make the work in {} private", state.display()))
 }
 
 /// Stripes the folders of large files. A rename keeps a file's layout too, so the output's is to come

@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use tempfile::TempDir;
 
-use crate::harness::{Job, machine};
+use crate::harness::{
+    Job,
+    file_faults::{Calls, Fault},
+    machine,
+};
 
 const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
 
@@ -199,4 +203,50 @@ with logstep.Job("python") as job:
         site.sh(&format!("chmod g+rx {kind}.state; {colleague} | grep complete"));
         site.sh(&format!("! {stranger}"));
     }
+}
+
+#[test]
+fn that_chmod_shows_them_no_data() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.sh(&format!(
+        "echo P0002,P0002,1,bad.fq, >>c/samples.csv
+        zcat c/reads/P0001/00000_R1.fq.gz | head -n -1 >c/bad.fq
+        ! {ANALYST} ./logstep call --reference c/ref.fa --samples c/samples.csv --cram --keep-going --output out
+        chmod g+rx out.state; grep -rq ^CRAM out.state"
+    ));
+    let rights = site.rights("out.state");
+    let is_of_work =
+        |line: &&String| ["./out", "./runs", "./scratch"].iter().any(|it| line.contains(it));
+    assert!(!rights.is_empty());
+    assert_eq!(rights.iter().find(is_of_work), None);
+}
+
+#[test]
+fn closed_data_stays_closed_under_a_new_name() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.call("022", "--output out");
+    site.sh("chmod 600 out/cohort.vcf.gz");
+    site.call("022", "--output out --overwrite --shards 2");
+    assert_eq!(site.sh("stat -c %a out/cohort/*.vcf.gz out/qc.tsv | xargs"), "600 600 644\n");
+    site.sh("chmod 640 out/samples/P0001.cram; sed -i 's/^P0001,P0001/P0001,new/' c/samples.csv");
+    site.call("022", "--output out --overwrite --shards 2");
+    assert_eq!(site.sh("stat -c %a out/samples/new.cram"), "640\n");
+}
+
+#[test]
+fn a_kill_between_the_two_renames_of_a_serial_run_opens_nothing() {
+    let job = Job::grouping(b"line\n");
+    job.finish([job.start("--serial")]);
+    job.sh("chmod 710 out");
+    let options = "--serial --overwrite";
+    let _killed = job.start_faulty(Calls::first("rename", "*/output"), Fault::Kill, options).wait();
+    job.assert_no_output();
+    job.finish([job.start(options)]);
+    assert_eq!(job.sh("stat -c %a out"), "710\n");
 }

@@ -289,7 +289,8 @@ fn simulate_overwrites_nothing_that_it_cannot_see() {
 fn the_demo_finds_its_variants_and_may_be_run_again() {
     let _turn = machine::take_turn(8);
     let job = Job::new();
-    for _ in 0..2 {
+    for before in ["true", "true", "rm -r logstep-demo/calls.state"] {
+        job.sh(before);
         let printed =
             job.sh("logstep demo --nodes 2 && test -s logstep-demo/calls.state/report.html");
         let snps = printed.lines().find_map(|line| line.strip_prefix("SNPs")).unwrap();

@@ -38,6 +38,7 @@ fn the_guide_leads_through_two_releases_and_a_withdrawal() {
 #[test]
 fn the_withdrawal_removes_exactly_the_people_named_however_the_files_were_saved() {
     let job = Job::new();
+    const MOTHER: &str = "\"HB-12, mother\"";
     let sheet = |names: &[&str]| {
         let rows = names.iter().map(|name| format!("{name},{name},1,HB-12/{name}.fq"));
         Vec::from_iter(["patient,sample,lane,fastq_1".to_owned()].into_iter().chain(rows))
@@ -47,10 +48,10 @@ fn the_withdrawal_removes_exactly_the_people_named_however_the_files_were_saved(
         let save =
             |name, lines: Vec<String>| job.write(name, [start, &lines.join(ending), end].concat());
         save("batch1.csv", sheet(&["HB-12", "HB-12-M", "HB-1", "HB-12", "007"]));
-        save("batch2.csv", sheet(&["HB-20", "7"]));
+        save("batch2.csv", sheet(&[MOTHER, "7"]));
         for (withdrawn, left) in [
-            (&["HB-12 ", "\"7\""][..], &["HB-12-M", "HB-1", "007", "HB-20"][..]),
-            (&[], &["HB-12", "HB-12-M", "HB-1", "HB-12", "007", "HB-20", "7"]),
+            (&["\tHB-12 ", "\"7\""][..], &["HB-12-M", "HB-1", "007", MOTHER][..]),
+            (&[], &["HB-12", "HB-12-M", "HB-1", "HB-12", "007", MOTHER, "7"]),
         ] {
             save("withdrawn.txt", withdrawn.iter().map(|&name| name.to_owned()).collect());
             let made = job.sh(&format!("{} && cat release2.csv", withdrawal()));
@@ -60,14 +61,14 @@ fn the_withdrawal_removes_exactly_the_people_named_however_the_files_were_saved(
 }
 
 #[test]
-fn a_misspelt_withdrawal_gives_no_release() {
+fn a_withdrawal_that_is_not_one_name_gives_no_release() {
     let job = Job::new().args("logstep call --reference ref.fa --samples release2.csv".split(' '));
     job.sh(&format!(
         "logstep simulate --output . --patients 2 --genome-size 20k --depth 1; logstep index ref.fa
-        cp samples.csv batch1.csv; head -n 1 samples.csv >batch2.csv; echo P002 >withdrawn.txt
+        cp samples.csv batch1.csv; head -n 1 samples.csv >batch2.csv; echo P0001,P0002 >withdrawn.txt
         ! {}",
         withdrawal()
     ));
-    assert_eq!(job.sh("tail -n 1 release2.csv"), "# no such patient: P002\n");
+    assert_eq!(job.sh("tail -n 1 release2.csv"), "# no such patient: P0001,P0002\n");
     job.run("").assert_refused(&["release2.csv"]);
 }

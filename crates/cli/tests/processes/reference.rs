@@ -164,8 +164,10 @@ fn an_index_that_is_made_again_keeps_its_kind_unless_another_is_named() {
         let files = index(kind);
         assert_ne!(files, full);
         assert_eq!(index(""), files);
-        job.sh("rm ref.fa.l2b");
-        assert_eq!(index(""), files);
+        for lost in ["ref.fa.l2b", "ref.fa.logstep"] {
+            job.sh(&format!("rm {lost}"));
+            assert_eq!(index(""), files);
+        }
     }
     assert_eq!(index("--full"), full);
 }

@@ -22,7 +22,7 @@ pub struct Options {
     pub nodes: u32,
 }
 
-/// Says that the calls in a folder are a demo's, and so may be overwritten.
+/// Says that the calls in a folder are a demo's, and so may be overwritten. It has their list of checksums.
 const MARK: &str = ".demo";
 
 /// Runs each step as a child of this program, since nodes repeat their host's command line.
@@ -38,12 +38,23 @@ pub fn run(options: &Options) -> Result<()> {
         ensure!(is_again || !is_taken(path)?, in_the_way(path));
     }
     step("simulate --patients 8 --genome-size 300k --skew 20 --output {}", &[folder])?;
-    fs::write(&mark, "").with_context(|| format!("writing {}", mark.display()))?;
+    // Without its state folder, `call` would not know its own output.
+    let list = calls.join("checksums.tsv");
+    if !is_taken(&state)? && is_taken(&list)? && fs::read(&list)? == fs::read(&mark)? {
+        step("verify {}", &[&calls])?;
+        fs::remove_dir_all(&calls).with_context(|| format!("removing {}", calls.display()))?;
+    }
+    let set_mark =
+        |text| fs::write(&mark, text).with_context(|| format!("writing {}", mark.display()));
+    if !is_again {
+        set_mark(Vec::new())?;
+    }
     step("index {}", &[&reference])?;
     let (nodes, overwrite) = (options.nodes, if is_again { " --overwrite" } else { "" });
     let call =
         format!("call --nodes {nodes} --reference {{}} --samples {{}} --output {{}}{overwrite}");
     step(&call, &[&reference, &sheet, &calls])?;
+    set_mark(fs::read(&list)?)?;
     step("score {} --truth {}", &[&vcf, &truth])?;
 
     println!("\nThe calls are in {}", vcf.display());

@@ -21,7 +21,10 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::{AltContigs, Genome, Index, IndexKind, builder, with_suffix};
 use logstep_api::{Checksum, FileStamp};
-use logstep_io::fs::{access, if_present, set_access, unreadable};
+use logstep_io::{
+    access::Access,
+    fs::{access, if_present, set_access, unreadable},
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
@@ -100,31 +103,24 @@ pub fn build_with(
         Some(manifest) => (digest(reference)? == manifest.digest).then_some(manifest),
         None => None,
     };
-    let manifest = match existing {
-        Some(manifest) if manifest.reference == stamp.into() && manifest.roles.is_some() => {
-            return Ok(manifest);
+    if let Some(old) = existing {
+        let new =
+            Manifest { reference: stamp.into(), roles: Some(old.roles(reference)?), ..old.clone() };
+        // This only spares later jobs from reading the reference, so the folder may be read-only.
+        if new != old
+            && let Ok(scratch) = scratch
+        {
+            let _ =
+                replace_manifest(&new, &scratch.path().join("manifest"), reference, Access::like);
         }
-        // The folder was copied. A new stamp spares every later job from reading the reference.
-        Some(manifest) => Manifest {
-            reference: stamp.into(),
-            roles: Some(manifest.roles(reference)?),
-            ..manifest
-        },
-        None => {
-            let scratch = scratch.as_ref().map_err(|error| anyhow!("{}: {error}", unwritable()))?;
-            check_are_own(reference)?;
-            // Every host reads a slice of it. One stripe would only be slower, and `call` warns of that.
-            _ = logstep_io::fs::stripe(scratch.path(), &folder);
-            write_files(reference, stamp, kind, &scratch.path().join("index"), progress)?
-        }
-    };
+        return Ok(new);
+    }
     let scratch = scratch.with_context(unwritable)?;
-    replace_manifest(
-        &serde_json::to_string_pretty(&manifest)?,
-        &scratch.path().join("manifest"),
-        reference,
-    )
-    .with_context(unwritable)?;
+    // Every host reads a slice of it. One stripe would only be slower, and `call` warns of that.
+    _ = logstep_io::fs::stripe(scratch.path(), &folder);
+    let manifest = write_files(reference, stamp, kind, &scratch.path().join("index"), progress)?;
+    replace_manifest(&manifest, &scratch.path().join("manifest"), reference, Access::narrowed_to)
+        .with_context(unwritable)?;
     Ok(manifest)
 }
 
@@ -245,11 +241,20 @@ impl Tables {
     }
 }
 
-/// The kind of the index beside `reference`, if its manifest tells, even if it is damaged or outdated.
+/// The kind of the index beside `reference`, even if it is damaged or outdated.
 pub fn present_kind(reference: &Path) -> Result<Option<IndexKind>> {
     let path = with_suffix(reference, MANIFEST);
     let text = if_present(fs::read(&path)).with_context(|| unreadable(&path))?;
-    Ok(text.and_then(|text| serde_json::from_slice(&text).ok()).map(Tables::kind))
+    if let Some(tables) = text.and_then(|text| serde_json::from_slice::<Tables>(&text).ok()) {
+        return Ok(Some(tables.kind()));
+    }
+    let mut present = Vec::new();
+    for file in files(reference, IndexKind::Fast) {
+        present.extend(file.try_exists().with_context(|| unreadable(&file))?.then_some(file));
+    }
+    Ok([IndexKind::Compact, IndexKind::Lean]
+        .into_iter()
+        .find(|&it| files(reference, it) == present))
 }
 
 /// The part of the reference's stamp that all clients of a file server see alike.
@@ -301,12 +306,13 @@ fn write_files(
     let file_crc32s =
         files(prefix, kind).iter().map(|file| Checksum::crc32_of(file)).collect::<Result<_>>()?;
 
+    check_are_own(prefix, reference)?;
     for (new, old) in files(prefix, kind).iter().zip(files(reference, kind)) {
-        keep_as_closed(new, &old)?;
+        take_access(new, &old, Access::narrowed_to)?;
     }
     // An old manifest must not vouch for a mix of old and new files. This one says only whose they are.
     let tables = Tables { fast_path: kind != IndexKind::Compact, lean: kind == IndexKind::Lean };
-    replace_manifest(&serde_json::to_string(&tables)?, &with_suffix(prefix, MANIFEST), reference)?;
+    replace_manifest(&tables, &with_suffix(prefix, MANIFEST), reference, Access::like)?;
     for old in files(reference, IndexKind::Fast) {
         match fs::remove_file(old) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
@@ -336,31 +342,44 @@ fn write_files(
     })
 }
 
-fn replace_manifest(text: &str, draft: &Path, reference: &Path) -> Result<()> {
+/// Gives a new file's access, from that which it has and that of the file which it replaces.
+type AccessRule = fn(&Access, &Access) -> Access;
+
+fn replace_manifest(
+    manifest: &impl Serialize,
+    draft: &Path,
+    reference: &Path,
+    rule: AccessRule,
+) -> Result<()> {
     let (mut file, path) = (File::create(draft)?, with_suffix(reference, MANIFEST));
-    writeln!(file, "{text}")?;
-    keep_as_closed(draft, &path)?;
+    writeln!(file, "{}", serde_json::to_string_pretty(manifest)?)?;
+    take_access(draft, &path, rule)?;
     file.sync_all()?;
     Ok(fs::rename(draft, path)?)
 }
 
-/// Closes a `new` file to whoever is shut out of the `old` one that it will replace.
-fn keep_as_closed(new: &Path, old: &Path) -> Result<()> {
-    let keep = || match access(new)?.zip(if_present(access(old))?.flatten()) {
-        Some((present, old)) => set_access(new, &present.replacing(&old)),
+fn take_access(new: &Path, old: &Path, rule: AccessRule) -> Result<()> {
+    let take = || match access(new)?.zip(if_present(access(old))?.flatten()) {
+        Some((present, old)) => set_access(new, &rule(&present, &old)),
         None => Ok(()),
     };
-    keep().with_context(|| format!("cannot keep the permissions of {}", old.display()))
+    take().with_context(|| format!("cannot keep the permissions of {}", old.display()))
 }
 
-/// Refuses to replace files that have the index's names, but no manifest. minibwa uses some of those names.
-fn check_are_own(reference: &Path) -> Result<()> {
+/// Refuses to replace files that have the index's names but no manifest, unless they equal the new ones at
+/// `prefix`. minibwa uses some of those names.
+fn check_are_own(prefix: &Path, reference: &Path) -> Result<()> {
     let is_there = |it: &Path| it.try_exists().with_context(|| unreadable(it));
-    for file in files(reference, IndexKind::Fast) {
+    if is_there(&with_suffix(reference, MANIFEST))? {
+        return Ok(());
+    }
+    for (new, old) in files(prefix, IndexKind::Fast).iter().zip(&files(reference, IndexKind::Fast))
+    {
         ensure!(
-            !is_there(&file)? || is_there(&with_suffix(reference, MANIFEST))?,
+            !is_there(old)?
+                || is_there(new)? && Checksum::crc32_of(new)? == Checksum::crc32_of(old)?,
             "{} is in the way, and no {MANIFEST} file shows it to be logstep's: move it elsewhere",
-            file.display()
+            old.display()
         );
     }
     Ok(())

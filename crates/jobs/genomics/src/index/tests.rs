@@ -178,3 +178,14 @@ fn an_edit_that_keeps_the_size_and_the_date_is_noticed() {
     File::options().write(true).open(&path).unwrap().set_modified(before.modified()).unwrap();
     assert_refused(check(&path), "stale");
 }
+
+#[test]
+fn a_new_stamp_leaves_the_manifest_as_open_as_it_was() {
+    let (_folder, path) = reference(FASTA);
+    let (before, manifest) = (build(&path).unwrap(), with_suffix(&path, MANIFEST));
+    fs::set_permissions(&manifest, Permissions::from_mode(0o666)).unwrap();
+    rewrite(&path, FASTA);
+    build(&path).unwrap();
+    assert_ne!(check(&path).unwrap(), before);
+    assert_eq!(fs::metadata(manifest).unwrap().permissions().mode() & 0o777, 0o666);
+}

@@ -1312,7 +1312,7 @@ def test_a_file_that_is_replaced_after_its_task_gets_the_step_refused(start, run
     first = start(script)
     await_true(lambda: "b" in ran())
     write("a", "new"), write("go", "")
-    assert first.communicate(timeout=120)[0].startswith("[('a', 'old'), ('b', 'same')]")
+    assert "there is no output: a was" in first.communicate(timeout=120)[1]
     assert refuses(run(script, status=1), "a")
     assert run(script, "overwrite").startswith("[('a', 'new'), ('b', 'same')]")
 

@@ -16,6 +16,9 @@ use logstep_io::{
 };
 use logstep_timing::CANCELLATION;
 
+use anyhow::{Context as _, ensure};
+use logstep_io::fs;
+
 use crate::{
     AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, TaskId, Trust,
     Use, UseTable,
@@ -183,6 +186,23 @@ impl Context {
     /// deleted when the job ends.
     pub fn shared_dir(&self) -> &Path {
         &self.node.shared_dir
+    }
+
+    /// Fails unless a name in that folder still leads to what was loaded. A user's program may take a missing
+    /// file for an empty one, and a small file is a copy on storage, which can be damaged.
+    pub fn check_shared_file(&self, name: &str) -> anyhow::Result<()> {
+        let [path, loaded] = [name, &name_of_loaded(name)].map(|it| self.shared_dir().join(it));
+        let is_there = |path: &Path| fs::try_exists(path).with_context(|| fs::unreadable(path));
+        ensure!(
+            is_there(&path)?,
+            "{} has been removed: run the same command again",
+            path.display()
+        );
+        ensure!(
+            !is_there(&loaded)? || Receipt::of_file(&path)?.sum == Receipt::of_file(&loaded)?.sum,
+            "the state folder's copy of the shared file {name} is damaged: run the same command again"
+        );
+        Ok(())
     }
 
     /// A folder on shared storage, for data that does not fit in memory or that other tasks can
@@ -485,4 +505,10 @@ impl Drop for LargePair {
         gate.holder.lock().take_if(|holder| Arc::ptr_eq(holder, call));
         gate.freed.notify_one();
     }
+}
+
+/// The name in the folder of shared files that leads to one in memory, if its own name leads to a copy.
+#[doc(hidden)]
+pub fn name_of_loaded(name: &str) -> String {
+    format!(".logstep-{:016x}", xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
 }

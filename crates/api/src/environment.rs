@@ -33,6 +33,13 @@ pub struct VariableNames {
     pub words: BTreeSet<String>,
 }
 
+impl VariableNames {
+    /// Whether a variable is each host's own, whatever its value.
+    pub fn may_differ(&self, name: &str) -> bool {
+        is_hosts_own(name, &[(name.into(), OsString::new())].into(), self)
+    }
+}
+
 impl Environment {
     /// That of this process.
     pub fn of_this_process(names: &VariableNames) -> Self {

@@ -44,6 +44,8 @@ use std::{
 pub use anyhow::{Error, Result};
 pub use checksum::Checksum;
 pub use computing::CpuWatch;
+#[doc(hidden)]
+pub use context::name_of_loaded;
 pub use context::{Context, Counters, LargePair, NodeContext};
 pub use delivery::{Delivered, Delivery};
 use derive_more::Display;
@@ -193,8 +195,10 @@ pub trait Job: Send + Sync + 'static {
     /// them all among its [inputs](Plan::inputs).
     ///
     /// It should give all that it can before it fails, even files that planning would refuse.
-    fn find_inputs(&self, _add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
-        Ok(())
+    ///
+    /// By default it plans the job and lists every source, which is slow for very many files.
+    fn find_inputs(&self, add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
+        names::by_planning(self, add)
     }
 
     /// Gives a process that runs tasks what [`find_inputs`](Self::find_inputs) has found for this launch,

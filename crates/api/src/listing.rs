@@ -4,8 +4,8 @@
 //! [`Job::list`](crate::Job::list) to find the [`Item`]s of each. The nodes do that, side by
 //! side and while the first tasks already run. A source may be listed more than once.
 //!
-//! A job that searches folders, as this one does, should also say what it [finds](crate::Found) there. Else a
-//! file is missed if both hosts that list its source lack its mount.
+//! A job that searches folders, as this one does, should also say what it [finds](crate::Found) there. Else
+//! hosts check each other's mounts by each listing every source.
 //!
 //! ```
 //! # use logstep_api::*;

@@ -4,9 +4,11 @@
 //! for each launch, by [`Job::find_inputs`](crate::Job::find_inputs). The engine compares them between
 //! hosts, and then *freezes* them. From then on a missing mount is a missing file, which is an error.
 
-use std::path::{Path, PathBuf};
+use std::path::{self, Path, PathBuf};
 
 use anyhow::Result;
+
+use crate::Job;
 
 /// What one pattern or folder stands for on this host.
 #[derive(Clone, Debug, Default)]
@@ -33,4 +35,35 @@ impl Found {
     pub fn path_of(&self, name: &Path) -> PathBuf {
         self.base.join(name)
     }
+}
+
+/// The files of a job that does not say where it searches.
+pub(crate) fn by_planning(
+    job: &(impl Job + ?Sized),
+    add: &dyn Fn(Found) -> Result<()>,
+) -> Result<()> {
+    let plan = job.plan()?;
+    let names = plan.inputs.into_iter().map(|input| PathBuf::from(input.name));
+    let mut files = Vec::from_iter(names.filter(|name| name.is_absolute()));
+    for source in &plan.sources {
+        // The nodes list it again, and deal with any error.
+        _ = job.list(source, &mut |item| {
+            for (file, _) in item.files {
+                files.push(path::absolute(job.path_of(&file))?);
+            }
+            Ok(())
+        });
+    }
+    files.sort_unstable();
+    files.dedup();
+    for (pattern, base) in [("the working folder", path::absolute(".")?), ("elsewhere", "/".into())]
+    {
+        let below = files.extract_if(.., |file| file.starts_with(&base));
+        let below =
+            Vec::from_iter(below.flat_map(|file| file.strip_prefix(&base).map(PathBuf::from)));
+        if !below.is_empty() {
+            add(Found { pattern: pattern.into(), base, files: below, folders: Vec::new() })?;
+        }
+    }
+    Ok(())
 }

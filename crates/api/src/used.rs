@@ -197,7 +197,13 @@ impl Use {
         of_note: &mut dyn FnMut(&Path) -> bool,
     ) -> Option<String> {
         let (was, now) = (&*self.version.as_found(), &*now.as_found());
+        let is_nothing =
+            |it: &Version| *it == Version::Absent || it.stamp().is_some_and(|it| it.bytes == 0);
         match (was, now) {
+            // Version 0.2.0 has stored empty ones.
+            _ if Version::is_of_database_log(&self.path) && is_nothing(was) && is_nothing(now) => {
+                None
+            }
             (Version::Updated, _) | (_, Version::Updated) => {
                 Some("was written while a task had it open for reading".into())
             }

@@ -7,6 +7,7 @@
 //!
 //! A slow host cannot be told from one that hangs for good, so that wait has a limit. The output then goes
 //! ahead with a warning, unless some folder is barren. That is how a missing mount looks, so the job stops.
+//! It does so too if a host that the user has named was never seen.
 
 mod asking;
 
@@ -58,6 +59,8 @@ pub(super) struct LateLooks {
     /// The tables of mounts that have been seen.
     announced: BTreeSet<Mounts>,
     heard: BTreeSet<Mounts>,
+    /// The named hosts that have not been seen, if some folder is barren.
+    unstarted: BTreeSet<SocketAddr>,
     /// The [signatures](logstep_inputs::names::roots) of some hosts that have found what the members do.
     known: Vec<u64>,
     /// Those that are to be heard once more, from when the work is done.
@@ -114,6 +117,7 @@ impl LateLooks {
             hosts: BTreeMap::new(),
             announced: BTreeSet::new(),
             heard: launch.mounts.iter().copied().collect(),
+            unstarted: launch.unstarted.iter().copied().collect(),
             known: Vec::from_iter(launch.signature),
             again: None,
             unfit: BTreeMap::new(),
@@ -209,16 +213,15 @@ impl LateLooks {
             self.again = Some(if is_due { self.heard.clone() } else { BTreeSet::new() });
             self.known.retain(|_| !is_due);
         }
-        let is_waiting = self.wanted().next().is_some();
+        let is_alone = self.confirmers.as_ref().is_some_and(Vec::is_empty);
+        let is_waiting = self.wanted().next().is_some() || !is_alone && !self.unstarted.is_empty();
         if is_waiting && !self.patience.is_zero() {
             return;
         }
         self.object_to_lone_plan();
-        let is_alone = self.confirmers.as_ref().is_some_and(Vec::is_empty);
         match self.barren_folder() {
-            Some(folder) if is_alone || !self.announced.is_subset(&self.heard) => {
-                let who =
-                    if is_alone { "no second host" } else { "not every host with other mounts" };
+            Some(folder) if !self.has_heard_all() => {
+                let who = if is_alone { "no second host" } else { "not every host" };
                 self.objection.get_or_insert(format!(
                     "there is no input in {folder}, which may be for want of a mount, and {who} has \
                      looked there. The work is saved. Run the same command on hosts that can all look, \
@@ -243,10 +246,8 @@ impl LateLooks {
 
     /// Whether deliveries are to wait, since the output would if it were due now.
     pub fn holds_deliveries(&self) -> bool {
-        let is_unconfirmed = self.confirmers.as_ref().is_some_and(Vec::is_empty)
-            || !self.announced.is_subset(&self.heard);
         let is_patient = self.wanted_since.is_none_or(|(_, is_recent)| is_recent);
-        self.barren_folder().is_some() && is_unconfirmed
+        self.barren_folder().is_some() && !self.has_heard_all()
             || is_patient && self.wanted().next().is_some()
             || self.objection.is_some()
     }
@@ -264,6 +265,12 @@ impl LateLooks {
         self.objection.clone().filter(|_| is_due).map(Halt::Failed)
     }
 
+    fn has_heard_all(&self) -> bool {
+        !self.confirmers.as_ref().is_some_and(Vec::is_empty)
+            && self.announced.is_subset(&self.heard)
+            && self.unstarted.is_empty()
+    }
+
     fn launch(&self) -> &Launch {
         &self.epoch.launch
     }
@@ -275,6 +282,7 @@ impl LateLooks {
     fn meet(&mut self, host: SocketAddr, mounts: Mounts) {
         self.hosts.insert(host, mounts);
         self.announced.insert(mounts);
+        self.unstarted.remove(&host);
         if self.launch().roots.is_empty() {
             // The command names every input, so no host can find another.
             self.heard.insert(mounts);

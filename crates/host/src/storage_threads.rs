@@ -437,12 +437,11 @@ impl LogClient {
         );
         let roster = self.placement.as_ref().map_or(&[][..], |it| &it.roster);
         let named = roster.len().max(1);
+        let known = BTreeSet::from_iter(hosts.iter().map(|&(address, ..)| address));
+        let unstarted = Vec::from_iter(roster.iter().copied().filter(|it| !known.contains(it)));
         if overwrites.is_some() && 2 * view.hosts.len() <= named {
             // It takes most hosts to discard, so ask those too that have left the launch to this one.
-            let known = BTreeSet::from_iter(hosts.iter().map(|&(address, ..)| address));
-            hosts.extend(
-                roster.iter().filter(|it| !known.contains(it)).map(|&it| (it, me.mounts, false)),
-            );
+            hosts.extend(unstarted.iter().map(|&it| (it, me.mounts, false)));
         }
         let others = hosts.into_iter().filter(|&(address, ..)| address != me.address);
         let others =
@@ -460,7 +459,7 @@ impl LogClient {
                         || began.elapsed() > OVERDUE
                             && log.has_epoch_after(outset.records).unwrap_or(false)
                 });
-                peers.roster = roster.to_vec();
+                (peers.roster, peers.unstarted) = (roster.to_vec(), unstarted);
                 peers.planning_since = Arc::clone(&self.planning_since);
                 (workload.prepare(state, outset, peers), std::mem::take(&mut peers.unfit))
             });

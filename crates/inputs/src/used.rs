@@ -7,7 +7,8 @@
 //!   That finds an edit or an odd host at once, if the path is one that most tasks use.
 //! - It makes new entries durable before it answers a save or a wave, so no work is saved without them.
 //!   Each phase says how much of the table there was, so that none can be lost unnoticed (`census`).
-//! - The leader compares all nodes' entries before it stages the output (`check_agreement`).
+//! - Before it stages the output, the leader holds all nodes' entries against each other and against storage
+//!   (`check_agreement`), and hears the hosts whose attempts did not count (`dissent`).
 //! - The next launch holds them all against storage, and takes them over (`review`).
 //!
 //! All three go by one rule (`comparer`). It excuses what the job's own processes have done to a name or a
@@ -17,6 +18,7 @@
 //! used/launch-ID/head             what the launch has gone on from
 //! used/launch-ID/first-map.uses   what all nodes compare with, and the same for the reducer
 //! used/launch-ID/*.uses           each node's other entries, and the rest of earlier launches'
+//! used/launch-ID/*.dissent        what those hosts have found
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
 //! used/work-ID/environment        the variables, until the output is in place
 //! used/work-ID/*.changes          each node's changes
@@ -29,6 +31,7 @@
 mod census;
 mod changes;
 mod comparer;
+mod dissent;
 mod examiner;
 pub mod finished;
 mod guesses;
@@ -49,7 +52,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{Use, Version};
+use logstep_api::{Place, Use, Version, parallel};
 use logstep_io::process;
 use logstep_protocol::stored;
 use logstep_state::{JobSpec, commit_log::CommitLog, files};
@@ -64,7 +67,12 @@ pub use self::{
     review::{Review, changes_since_finished},
     table::Table,
 };
-use self::{comparer::Comparer, search_paths::SearchPaths, working_folder::Listed};
+use self::{
+    comparer::Comparer,
+    examiner::{Examiner, Finding},
+    search_paths::SearchPaths,
+    working_folder::Listed,
+};
 use crate::receipts::audit::hash_of;
 
 const FOLDER: &str = "used";
@@ -118,19 +126,27 @@ fn what_releases_have_stored_is_read() {
 }
 
 /// Fails if any two nodes of a `launch` have used two versions of a path. All its work must be saved.
-pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<()> {
-    if spec.job.watching().is_none() {
-        return Ok(());
-    }
+/// The hosts that are left may be `outnumbered` by those that are excluded.
+pub fn check_agreement(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    launch: u64,
+    outnumbered: bool,
+) -> Result<()> {
+    let Some(watching) = spec.job.watching() else { return Ok(()) };
     let (folder, head) = (launch_folder(&spec.state, launch), read_head(&spec.state, launch)?);
     census::check(&spec.state, launch)
         .context("cannot make the output (give --overwrite to do the work again)")?;
     let comparer = Comparer::new(spec, spec.options.trust().for_later_changes(), Some(&head))?;
-    let found = disagreement(&folder, &comparer, |_| true)?;
+    let found = match disagreement(&folder, &comparer, |_| true)? {
+        None => disagreement_with_storage(&folder, &comparer, &head, &watching.patterns)?,
+        found => found,
+    };
+    dissent::check(&folder, outnumbered)?;
     // A copy of the state folder would lack the latest entries.
     anchor.find(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
-    let Some((path, difference)) = found else { return Ok(()) };
-    comparer.note_met(anchor, &path)?;
+    let Some((used, difference)) = found else { return Ok(()) };
+    comparer.note_met(anchor, &used)?;
     bail!(
         "the job's tasks have used two versions of one path, so there is no output: {difference}. Give \
          --overwrite to do their work again. If hosts may differ in it, give --host-path"
@@ -142,7 +158,7 @@ fn disagreement(
     folder: &Path,
     comparer: &Comparer,
     counts: impl Fn(&Entry) -> bool,
-) -> Result<Option<(PathBuf, String)>> {
+) -> Result<Option<(Use, String)>> {
     let key_of = |used: &Use| hash_of(&comparer.key_of(used));
     // Ten million entries would take gigabytes, so only those whose paths come twice are held.
     let (mut keys, mut listed) = (Vec::new(), Listed::default());
@@ -172,7 +188,36 @@ fn disagreement(
     each_entry(folder, |entries| {
         for entry in entries.into_iter().filter(&counts) {
             if found.is_none() {
-                found = difference_of(&entry)?.map(|how| (entry.used.path, how));
+                found = difference_of(&entry)?.map(|how| (entry.used, how));
+            }
+        }
+        Ok(())
+    })?;
+    Ok(found)
+}
+
+/// The first path that is not as a launch's entry has it, and how. If each task has files of its own, nothing
+/// else shows a host that lacks their mount, or an edit of them all.
+fn disagreement_with_storage(
+    folder: &Path,
+    comparer: &Comparer,
+    head: &Head,
+    patterns: &[String],
+) -> Result<Option<(Use, String)>> {
+    comparer.changes.refresh()?;
+    // What tasks have made may lie on their own hosts.
+    let is_the_jobs = |path: &Path| comparer.changes.hold(path);
+    let (examiner, mut found) = (Examiner::new(comparer, head, patterns, &is_the_jobs), None);
+    each_entry(folder, |mut entries| {
+        entries.retain(|Entry { used, .. }| {
+            found.is_none()
+                && !matches!(used.version, Version::Former(_) | Version::Made { .. })
+                && comparer.place_of(&used.path) == Place::Shared
+        });
+        let findings = parallel::map(&entries, |it| examiner.examine(&it.used));
+        for (entry, finding) in entries.into_iter().zip(findings) {
+            if let Finding::Differs(how) = finding? {
+                found = Some((entry.used, how));
             }
         }
         Ok(())

@@ -179,6 +179,7 @@ pub fn prepare(
         signature: frozen.signature,
         roots: frozen.roots,
         barren_folder: frozen.barren.first().map(|it| it.display().to_string()),
+        unstarted: if frozen.barren.is_empty() { Vec::new() } else { peers.unstarted.clone() },
         state_mark,
         basis: dependencies.digest()?,
         read_bytes: (plan.read_bytes + receipts.read_bytes) * witnesses as u64,

@@ -32,6 +32,8 @@ pub struct Peers<'a> {
     pub others: Vec<Peer>,
     /// All that the user has named, whether or not they have started.
     pub roster: Vec<SocketAddr>,
+    /// Those of them that have not.
+    pub unstarted: Vec<SocketAddr>,
     /// Sends a question, and returns at once.
     pub ask: &'a dyn Fn(SocketAddr, Question, Answers),
     /// How much longer another host may take than it should, if nothing can go on without its answer.
@@ -69,6 +71,7 @@ impl Peers<'_> {
             me: Peer { address, mounts: Mounts::default(), is_excluded: false },
             others: Vec::new(),
             roster: Vec::new(),
+            unstarted: Vec::new(),
             ask: &|_, _, _| {},
             patience: Duration::ZERO,
             planning_since: Arc::default(),

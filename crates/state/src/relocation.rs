@@ -4,6 +4,8 @@
 //! If that is not where it lies now, whatever lay beside it may have come along. It may also have
 //! stayed, so a stored path is taken to have moved only if the command names its new place.
 
+mod batches;
+
 use std::{
     borrow::Borrow,
     collections::{BTreeMap, HashMap, HashSet},
@@ -142,6 +144,7 @@ pub fn dependencies_of(launch: u64, state: &Path, new: &Dependencies) -> Result<
         let relocation = Relocation::since_launch(state, launch)?;
         relocation.follow_output(&mut old.settings, &new.settings);
         old.inputs.iter_mut().for_each(|it| relocation.follow(&mut it.name, &names));
+        batches::follow(&relocation, &mut old.inputs, &new.inputs);
         follow_checksums(&mut old.inputs, &new.inputs, &names);
         old.stamps = relocation.follow_keys(old.stamps, &names);
         old.excerpts = relocation.follow_keys(old.excerpts, &names);

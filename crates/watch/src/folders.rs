@@ -2,7 +2,10 @@
 
 use std::{
     collections::HashSet,
-    env, fs, io,
+    env,
+    ffi::OsStr,
+    fs, io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Component, Path, PathBuf},
     sync::Arc,
 };
@@ -22,23 +25,8 @@ const LOCAL: &[&str] = &["/tmp", "/var", "/dev/shm", "/usr/local"];
 /// The variables that name a user's credentials, which are renewed as a job runs.
 const CREDENTIALS: &[&str] = &["KRB5CCNAME", "X509_USER_PROXY", "XAUTHORITY"];
 
-/// How the names of files start and end that whoever comes first makes, that others make again with other
-/// bytes, and that hold nothing of an answer. The caches among them are checked against their sources,
-/// and the watcher sees that.
-const HOUSEKEEPING: &[(&str, &str)] = &[
-    ("__pycache__", ""),
-    // numba's and matplotlib's caches.
-    ("", ".nbi"),
-    ("", ".nbc"),
-    ("fontlist-v", ".json"),
-    ("fontlist-v", ".matplotlib-lock"),
-    // The index of SQLite's log.
-    ("", "-shm"),
-    // Credentials in their usual places, and Java's counters.
-    ("krb5cc_", ""),
-    ("x509up_u", ""),
-    ("hsperfdata_", ""),
-];
+/// How the names start of Python's cache, of credentials in their usual places, and of Java's counters.
+const HOUSEKEEPING: &[&str] = &["__pycache__", "krb5cc_", "x509up_u", "hsperfdata_"];
 
 /// Sorts paths by the innermost of some folders that holds them.
 #[derive(Clone, Debug)]
@@ -174,14 +162,26 @@ impl Folders {
     }
 }
 
-/// Only a name that is known by its start alone may be a folder's.
+/// Whether a file is one that whoever comes first makes, that others make again with other bytes, and that holds
+/// nothing of an answer. The caches among them are checked against their sources, and the watcher sees that.
 fn is_housekeeping(path: &Path) -> bool {
-    path.iter().rev().map(|name| name.as_encoded_bytes()).enumerate().any(|(height, name)| {
-        HOUSEKEEPING.iter().any(|(start, end)| {
-            name.starts_with(start.as_bytes())
-                && (end.is_empty() || height == 0 && name.ends_with(end.as_bytes()))
-        })
-    })
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_numbas = name.contains(".py3") && (name.ends_with(".nbi") || name.ends_with(".nbc"));
+    let is_matplotlibs = name.starts_with("fontlist-v") && name.contains(".json");
+    let is_listed = |name: &OsStr| {
+        HOUSEKEEPING.iter().any(|it| name.as_encoded_bytes().starts_with(it.as_bytes()))
+    };
+    is_numbas
+        || is_matplotlibs
+        || path.iter().any(is_listed)
+        || name.strip_suffix("-shm").is_some_and(|it| is_database(&path.with_file_name(it)))
+}
+
+/// Whether a file is known to be SQLite's.
+fn is_database(path: &Path) -> bool {
+    let mut start = [0; 16];
+    let file = fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path);
+    file.and_then(|it| it.read_exact_at(&mut start, 0)).is_ok() && start == *b"SQLite format 3\0"
 }
 
 /// An absolute path with the links in its folders followed, if they exist.
@@ -216,8 +216,9 @@ mod tests {
             ("/data/cached", Kind::Shared),
             ("/data/cache/../table", Kind::Shared),
             ("/data/__pycache__/m.pyc", Kind::Ignored),
-            ("/data/a.db-shm", Kind::Ignored),
-            ("/data/b-cell-shm/table", Kind::Shared),
+            ("/data/igh-shm", Kind::Shared),
+            ("/data/model.nbc", Kind::Shared),
+            ("/data/m.f-2.py311.1.nbc", Kind::Ignored),
             ("/tmp/krb5cc_1000", Kind::Ignored),
             ("/usr/local/bin/tool", Kind::Local),
             ("/usr/bin/sort", Kind::Ignored),

@@ -31,8 +31,10 @@ pub enum Role {
     EarlyStage,
     /// The stage whose status is its pipeline's.
     LastStage,
-    /// A lone command that may be a function, or `eval`.
+    /// A lone command that may be a function.
     Call,
+    /// `eval`, whose text may have no marks.
+    Eval,
     /// `source`: the next file that the shell opens is text for it to run.
     Source,
 }
@@ -51,7 +53,7 @@ pub enum Fate {
 impl Mark {
     fn all() -> impl Iterator<Item = (i32, Self)> {
         let fates = [Fate::Dropped, Fate::Asked, Fate::Tested];
-        let roles = [Role::EarlyStage, Role::LastStage, Role::Call, Role::Source];
+        let roles = [Role::EarlyStage, Role::LastStage, Role::Call, Role::Eval, Role::Source];
         let pairs = roles.into_iter().flat_map(move |role| fates.map(|fate| (role, fate)));
         let marks = pairs.flat_map(|(role, fate)| {
             [false, true].map(|is_returned| Self { role, fate, is_returned })
@@ -74,7 +76,7 @@ impl fmt::Display for Mark {
 /// The marked commands that one process of a shell is within.
 #[derive(Clone, Default)]
 pub(crate) struct Nesting {
-    fates: Vec<Fate>,
+    commands: Vec<(Role, Fate)>,
     /// The descriptor that it has closed last, unless that has completed a pair.
     half: Option<i32>,
     /// Whether the next file that it opens is one to source.
@@ -90,9 +92,12 @@ impl Nesting {
         };
         let begun = Mark::of(first);
         match begun {
-            Some(Mark { fate, is_returned: true, .. }) => self.fates.push(fate.max(self.fate())),
-            Some(Mark { fate, .. }) => self.fates.push(fate),
-            None => drop(self.fates.pop()),
+            Some(Mark { role, fate, is_returned }) => {
+                // Whatever a test calls may ask a question.
+                let callers = self.fate().min(if is_returned { Fate::Tested } else { Fate::Asked });
+                self.commands.push((role, fate.max(callers)));
+            }
+            None => drop(self.commands.pop()),
         }
         self.is_sourcing = begun.is_some_and(|it| it.role == Role::Source);
         begun
@@ -100,11 +105,19 @@ impl Nesting {
 
     /// For the shell that runs the command itself.
     pub fn begin_command(&mut self) {
-        self.fates = vec![Fate::Dropped];
+        self.commands = vec![(Role::Call, Fate::Dropped)];
     }
 
     /// That of the innermost. A script that calls an exported function must check its status itself.
     pub fn fate(&self) -> Fate {
-        self.fates.last().copied().unwrap_or(Fate::Tested)
+        self.commands.last().map_or(Fate::Tested, |it| it.1)
+    }
+
+    /// That of a pipeline without marks. An `if` may test it, or may not.
+    pub fn fate_of_unmarked(&self) -> Fate {
+        match self.commands.last() {
+            Some((Role::Call, Fate::Tested)) => Fate::Tested,
+            _ => Fate::Asked,
+        }
     }
 }

@@ -155,6 +155,9 @@ impl Paths {
             ) => return Err(Trouble::Refused(Errno::ROFS.into())),
             _ => return Ok(()),
         };
+        if self.is_local(&named.absolute) && !self.is_script {
+            self.note_local(&named.absolute, access)?;
+        }
         let noted = match access {
             Access::Look => self.look(&path, false),
             Access::LookAtLink => {
@@ -174,6 +177,20 @@ impl Paths {
             Access::Name { present, absent } => return self.set_name(&path, [present, absent]),
         };
         Ok(noted?)
+    }
+
+    /// Only what is read counts in a host's own folder. So a link there counts by what it leads to, and a module
+    /// as read though Python has it in its cache.
+    fn note_local(&mut self, path: &Path, access: Access) -> Result<()> {
+        let is_read = access == Access::Read
+            || access == Access::Look && path.extension() == Some("py".as_ref());
+        if is_read
+            && !path.ancestors().any(|it| self.scratch.contains(it))
+            && !self.is_changed(path)
+        {
+            self.look(&PathBuf::from_iter(path.components()), true)?;
+        }
+        Ok(())
     }
 
     fn unlink(&mut self, path: &Path) -> Result<(), Trouble> {

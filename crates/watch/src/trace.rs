@@ -1,6 +1,7 @@
 //! The thread that traces a tree of processes.
 
 mod calls;
+mod dates;
 mod following;
 mod interpreters;
 mod mounts;
@@ -85,6 +86,7 @@ struct Thread {
     program: Rc<str>,
     /// Whether it is the shell whose pipelines are judged, or a fork of that.
     is_shell: bool,
+    heeds_dates: bool,
     nesting: Nesting,
     following: Vec<Following>,
     /// The marked text of the file that it has sourced last.
@@ -180,7 +182,7 @@ impl Tracer<'_> {
                         tracee,
                         from,
                         to,
-                        self.threads[&tracee.0].nesting.fate(),
+                        self.threads[&tracee.0].nesting.fate_of_unmarked(),
                     );
                     self.publish_stages();
                 }
@@ -215,7 +217,7 @@ impl Tracer<'_> {
         match nesting.handle_close(descriptor).map(|mark| mark.role).filter(|_| self.has_begun) {
             Some(Role::EarlyStage) => self.pipelines.handle_early_stage(tracee),
             Some(Role::LastStage) => self.pipelines.handle_last_stage(tracee, nesting.fate()),
-            Some(Role::Call | Role::Source) | None => return,
+            Some(Role::Call | Role::Eval | Role::Source) | None => return,
         }
         self.publish_stages();
     }
@@ -276,9 +278,23 @@ impl Tracer<'_> {
             self.tree.note_fault(Fault::Unwatchable(why));
         }
         let mut paths = self.tree.paths();
-        paths.note(&named, target.access)?;
+        let access = match target.access {
+            // Tasks lock the very log that they add to.
+            Access::Open { present, absent, .. }
+                if &*self.threads[&tracee.0].program == "flock" =>
+            {
+                Access::Open { present, absent, may_read: false }
+            }
+            access => access,
+        };
+        paths.note(&named, access)?;
         paths.note_code(&named.absolute, target.is_run);
-        paths.ask(&named, target.questions)?;
+        // Python holds its cache against a module's date.
+        let heeds_date =
+            self.threads[&tracee.0].heeds_dates && !paths.is_script && !name.ends_with(b".py");
+        let questions =
+            target.questions.into_iter().filter(|it| heeds_date || *it != Question::Date);
+        paths.ask(&named, questions.collect())?;
         let followed = paths.presumed_read(&named, target.access).map(Following::new);
         let thread = self.threads.get_mut(&tracee.0).filter(|it| it.container.is_none());
         thread.into_iter().for_each(|it| it.following.extend(followed.clone()));
@@ -357,7 +373,8 @@ impl Tracer<'_> {
     }
 
     /// The kernel opens the interpreter of a script by itself.
-    fn note_program(&self, tracee: Tracee) {
+    fn note_program(&mut self, tracee: Tracee) {
+        self.threads.entry(tracee.0).and_modify(|it| it.heeds_dates = dates::are_heeded_by(tracee));
         let program = tracee.program().filter(|_| !self.tree.is_paused.load(Ordering::Relaxed));
         let program = program.and_then(|it| self.host_path(tracee, it));
         program
@@ -439,7 +456,12 @@ impl Tracer<'_> {
         if process == tracee.0 {
             let program = program.to_string();
             let is_meant = self.signals.was_ended_by_task(process, status);
-            self.pipelines.handle_end(process, &program, status, is_meant);
+            self.pipelines.handle_end(
+                (process, self.signals.parent_of(process)),
+                &program,
+                status,
+                is_meant,
+            );
             match status.signal().filter(|&signal| self.signals.is_fault(process, signal)) {
                 Some(signal @ libc::SIGKILL) if !self.signals.has_killed_itself(process) => {
                     self.tree.note_fault(Fault::Signalled { program, signal });

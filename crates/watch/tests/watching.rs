@@ -159,7 +159,7 @@ fn changes_pass_the_gate_first_and_are_no_uses() {
         if name == Path::new("kept") { Err(rustix::io::Errno::ROFS.into()) } else { Ok(()) }
     };
     let script = "mkdir -p old new; echo a >>log; echo b >new/f; cat new/f >/dev/null; mv new moved; \
-                  : <>db; rm -f none; echo 2>&1 >kept; cat kept";
+                  read <>db; rm -f none; echo 2>&1 >kept; cat kept";
     let mut shell = Shell::with(
         "mkdir old; echo 1 | tee db >kept",
         script,

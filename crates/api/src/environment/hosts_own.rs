@@ -12,7 +12,7 @@ use super::VariableNames;
 /// that. A name that ends in `*` stands for a family.
 #[rustfmt::skip]
 const OF_THE_PLACE: &[&str] = &[
-    "_", "PWD", "OLDPWD", "SHLVL", "HOST", "HOSTNAME", "TMPDIR", "TERM", "XDG_RUNTIME_DIR", "XAUTHORITY",
+    "_", "PWD", "OLDPWD", "SHLVL", "HOSTNAME", "TMPDIR", "XDG_RUNTIME_DIR", "XAUTHORITY",
     "KRB5CCNAME", "X509_USER_PROXY", "SSH_*", "LOGSTEP_*",
     "CUDA_VISIBLE_DEVICES", "NVIDIA_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES",
     "GPU_DEVICE_ORDINAL", "ZE_AFFINITY_MASK", "NSLOTS",
@@ -27,7 +27,7 @@ const OF_THE_PLACE: &[&str] = &[
 #[rustfmt::skip]
 const UNLESS_NAMED: &[&str] = &[
     "TMP", "TEMP", "TEMPDIR", "COLORTERM", "COLUMNS", "LINES", "DISPLAY", "WAYLAND_DISPLAY", "WINDOWID",
-    "TMUX", "TMUX_PANE", "STY", "WINDOW", "GPG_TTY", "MOTD_SHOWN", "DBUS_SESSION_BUS_ADDRESS",
+    "HOST", "TERM", "TMUX", "TMUX_PANE", "STY", "WINDOW", "GPG_TTY", "MOTD_SHOWN", "DBUS_SESSION_BUS_ADDRESS",
     "INVOCATION_ID", "JOURNAL_STREAM", "SYSTEMD_EXEC_PID", "XDG_SESSION_*",
     "ENVIRONMENT", "JOB_ID", "JOB_NAME", "NCPUS", "SBATCH_*", "SALLOC_*", "SLURM_ARRAY_TASK_ID", "PBS_*",
     "LSB_*", "SGE_*", "PMI_*", "HYDRA_*", "FLUX_*", "PALS_*", "SLINGSHOT_*", "NXF_*", "SNAKEMAKE_*",
@@ -39,6 +39,7 @@ pub fn is_hosts_own(name: &str, all: &BTreeMap<OsString, OsString>, names: &Vari
     let is_for_temporary_files = ["TMP", "TEMP", "TEMPDIR"].contains(&name);
     if names.excused.iter().any(|it| it == name)
         || is_for_temporary_files && value(name) == value("TMPDIR")
+        || name == "HOST" && value(name).and_then(|it| it.to_str()).is_some_and(tells_which_host)
     {
         return true;
     }
@@ -48,6 +49,7 @@ pub fn is_hosts_own(name: &str, all: &BTreeMap<OsString, OsString>, names: &Vari
     // A script may name what the command does not, so an everyday word must also show who has set it.
     let is_set_by_others = match name {
         _ if is_for_temporary_files => value(name).is_some_and(|it| Path::new(it).is_absolute()),
+        "HOST" => false,
         "WINDOW" => value("STY").is_some(),
         "LINES" | "COLUMNS" => value("LINES").and(value("COLUMNS")).is_some(),
         "JOB_ID" | "JOB_NAME" => value("NSLOTS").is_some(),
@@ -61,6 +63,12 @@ pub fn is_hosts_own(name: &str, all: &BTreeMap<OsString, OsString>, names: &Vari
 /// Whether a variable of this name is ever the host's own without the user's word.
 pub fn is_listed(name: &str) -> bool {
     is_in(OF_THE_PLACE, name) || is_in(UNLESS_NAMED, name)
+}
+
+/// By its name, as under tcsh and zsh, or by its number. Otherwise `$HOST` may be an organism, or a server.
+fn tells_which_host(value: &str) -> bool {
+    let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    value.split('.').next() == machine.split('.').next() || value.parse::<u64>().is_ok()
 }
 
 fn is_in(list: &[&str], name: &str) -> bool {

@@ -11,6 +11,8 @@ use rustix::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::FileStamp;
+
 /// Linux allows no longer value of an extended attribute, nor list of their names.
 const ATTRIBUTE_BYTES: usize = 64 << 10;
 
@@ -27,6 +29,8 @@ pub enum Question {
     Attribute(OsString),
     /// The names of the extended attributes that users have set.
     AttributeNames,
+    /// When a file was last written, as `make` asks.
+    Date,
 }
 
 impl Question {
@@ -57,6 +61,12 @@ impl Question {
                     Some(sum) => format!("marked with a {name} of checksum {sum:016x}"),
                     None => format!("without the attribute {name}"),
                 })
+            }
+            Self::Date => {
+                let file = std::fs::metadata(path)?;
+                // An archive keeps no fraction of a second.
+                let date = humantime::format_rfc3339_seconds(FileStamp::from(&file).modified());
+                Ok(if file.is_file() { format!("dated {date}") } else { "no file".into() })
             }
             Self::AttributeNames => {
                 let list = attribute_bytes(|buffer| listxattr(path, buffer))?.unwrap_or_default();

@@ -88,6 +88,22 @@ fn a_job_resumes_from_the_middle_of_a_file() {
 }
 
 #[test]
+fn a_kill_between_a_save_and_its_cursors_costs_no_saved_task() {
+    let _turn = machine::take_turn(8);
+    let job = campaign("gzip -1");
+    job.write("hold", "");
+    let held = ["env", &job.preload("held_reads")];
+    let host = job.start_under(&held, "--nodes 1 --threads 1 --save-every 1ms");
+    job.await_saved_over(10);
+    host.kill();
+    // Whenever that kill has come, an index now lags behind the saved tasks, and ends within an entry.
+    job.sh("find out.state -name '*.index' -path '*/cursors/*' -exec truncate -s '<100' {} +");
+    let saved = job.count("saved_tasks") as f64;
+    job.finish([job.start("--nodes 3 --threads 1")]);
+    assert_eq!(job.reported("tasks_run"), job.reported("total_tasks") - saved);
+}
+
+#[test]
 fn evidence_stands_for_all_of_a_lane_that_was_touched_while_half_read() {
     let _turn = machine::take_turn(8);
     let job = campaign("cat");

@@ -108,3 +108,11 @@ fn a_sites_functions_and_start_up_file_have_pipelines_that_may_fail() {
     let site = ["env", "BASH_ENV=start", "BASH_FUNC_which%%=() { alias | false; }"];
     job.finish([job.start_under(&site, "")]);
 }
+
+#[test]
+fn a_moved_job_of_many_small_files_keeps_its_work() {
+    Job::new().sh(r#"mkdir -p a/in; cd a; seq 1000 1999 | split -l 10 - in/; touch fail-3
+        run() { logstep stream --input in --output out --task-size 1KiB --threads 1 --keep-going \
+            --map '[ ! -e fail-$LOGSTEP_TASK ] && tee -a log'; }
+        ! run && cd .. && mv a b && cd b && rm fail-3 && run && sort log | cmp - out/part-*"#);
+}

@@ -61,6 +61,24 @@ fn a_table_in_tmp_is_compared() {
 }
 
 #[test]
+fn so_is_a_cached_module_there_and_a_link_to_a_shared_file() {
+    for [set_up, uses, edit] in [
+        [
+            ": >$T/own.py; python3 -m compileall -q $T",
+            "PYTHONPATH=$T python3 -c 'import own'",
+            "echo 1 >$T/own.py",
+        ],
+        ["ln -s $PWD/in $T/own", "cat $T/own", "echo new >other; ln -sf $PWD/other $T/own"],
+    ] {
+        let folder = tempfile::tempdir_in("/tmp").unwrap();
+        let within = |text: &str| text.replace("$T", folder.path().to_str().unwrap());
+        let job = partly_saved(&within(uses), &within(set_up), &[]);
+        job.sh(&within(edit));
+        job.run("").assert_refused(&["cannot resume", "/own"]);
+    }
+}
+
+#[test]
 fn a_new_file_that_the_commands_pattern_fits_is_refused() {
     let job = partly_saved("echo *.sh >&2; cat", ": >a.sh", &[]);
     job.sh(": >b.sh; : >slurm-2.out");
@@ -92,4 +110,60 @@ fn a_moved_project_stops_if_its_command_looks_for_a_table_in_the_old_place() {
             --map "[ ! -e fail-\$LOGSTEP_TASK ] && { cat $top/a/word; cat; }" 2>&1; }
         run >/dev/null; rm fail-3; cd ..; mv a b; cd b; ! run"#);
     assert!(said.contains("a/word was") && said.contains("is now absent"), "{said}");
+}
+
+/// Runs a `stream` job with these options, edits `$FILE` so that none of its times moves, and runs it again.
+/// Gives what that says. A write to a page that is mapped already is such an edit.
+pub fn rerun_after_a_timeless_edit(options: &str) -> String {
+    let job = Job::new();
+    job.write("run", format!("logstep stream --output out {options} 2>&1"));
+    job.write(
+        "edit.py",
+        "import mmap, os, tempfile
+with tempfile.NamedTemporaryFile(dir='/dev/shm') as file:
+    file.truncate(4)
+    os.environ['FILE'], page = file.name, mmap.mmap(file.fileno(), 4)
+    page[:] = b'old\\n'
+    assert os.system('sh run >/dev/null') == 0
+    page[:] = b'new\\n'
+    os.system('sh run')",
+    );
+    job.sh("python3 edit.py")
+}
+
+#[test]
+fn an_edit_of_a_table_is_noticed_without_true_change_times() {
+    let said = rerun_after_a_timeless_edit("--input run --map 'cat $FILE'");
+    assert!(said.contains("has other content"), "{said}");
+}
+
+#[test]
+fn inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_output() {
+    let map =
+        "[ $LOGSTEP_TASK != 1 ] || { touch waiting; until [ -e go ]; do sleep 0.1; done; }; cat";
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
+    let write = |word| {
+        job.sh(&format!("mkdir -p in; for n in 0 1 2; do echo {word} >t; touch -d 2020-01-01 t; mv t in/$n; done"))
+    };
+    write("old");
+    let host = job.start("--threads 1");
+    wait_until("the second task waits", || job.path("waiting").exists());
+    write("new");
+    job.write("go", "");
+    host.wait().assert_refused(&["in/0 was edited"]);
+}
+
+#[test]
+fn a_shared_file_that_is_damaged_or_swept_away_as_the_job_runs_gives_no_output() {
+    let damage = "f=$(echo out.state/used/*/shared/word); chmod u+w $f; echo new 1<>$f";
+    for (fault, said) in [(damage, "is damaged"), ("rm -r $(cat where)", "has been removed")] {
+        let map = "echo $LOGSTEP_SHARED >draft; mv draft where; until [ -e go ]; do sleep 0.1; done
+            cat $LOGSTEP_SHARED/word >&2; cat";
+        let job = four_tasks(map, "echo old >word").args(["--share", "word"]);
+        let host = job.start("--threads 1");
+        wait_until("the first task waits", || job.path("where").exists());
+        job.sh(&format!("{fault}; touch go"));
+        host.wait().assert_refused(&["word", said]);
+        job.finish([job.start("--threads 1")]);
+    }
 }

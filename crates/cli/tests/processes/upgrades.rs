@@ -85,6 +85,20 @@ fn an_unfinished_stream_job_resumes() {
 }
 
 #[test]
+fn but_not_with_another_program_or_variable_than_that_release_has_noted() {
+    let Some(project) = Project::restore("stream") else { return };
+    project.sh("mkdir bin; cp $(which cat) bin/sed");
+    for (variable, named) in
+        [("PATH=$PWD/bin:$PATH", "bin/sed"), ("TZ=UTC0", "$TZ"), ("LC_ALL=C.UTF-8", "locale")]
+    {
+        let said = project.sh(&format!("! {variable} {STREAM} --output half 2>&1"));
+        assert!(said.contains("cannot resume") && said.contains(named), "{said}");
+    }
+    project.sh(&format!("TZ=UTC0 {STREAM} --output half --host-var TZ"));
+    assert_eq!(project.tasks_run("half.state"), 4);
+}
+
+#[test]
 fn a_finished_python_job_is_still_finished() {
     let Some(project) = Project::restore("python") else { return };
     project.assert_finished(&format!("{} job.py done | cmp - expected", PYTHON.join(" ")));

@@ -73,18 +73,26 @@ fn a_finished_job_is_refused_if_its_programs_or_modules_would_now_be_found_elsew
 
 #[test]
 fn a_variable_is_frozen_and_compared_whatever_it_is_called() {
-    side_by_side(&["WINDOW", "TEMP", "LINES", "JOB_NAME", "ENVIRONMENT", "FLUX_LIMIT"], |name| {
-        let (old, new) = (format!("{name}=1"), format!("{name}=2"));
-        let named = partly_saved(&format!("test ${name} = 1 && cat"), ":", &["env", "STY=1", &old]);
-        named
-            .start_under(&["env", "STY=1", &new], "")
-            .wait()
-            .assert_refused(&[&format!("${name} has")]);
-        if *name != "FLUX_LIMIT" {
-            let set_up = format!("echo 'test ${name} = 1 && cat' >m.sh");
-            assert_resumes(&partly_saved("sh m.sh", &set_up, &["env", &old]), &["env", &new], "");
-        }
-    });
+    side_by_side(
+        &["WINDOW", "TEMP", "LINES", "JOB_NAME", "ENVIRONMENT", "HOST", "TERM", "FLUX_LIMIT"],
+        |name| {
+            let (old, new) = (format!("{name}=a"), format!("{name}=b"));
+            let named =
+                partly_saved(&format!("test ${name} = a && cat"), ":", &["env", "STY=1", &old]);
+            named
+                .start_under(&["env", "STY=1", &new], "")
+                .wait()
+                .assert_refused(&[&format!("${name} has")]);
+            if !["TERM", "FLUX_LIMIT"].contains(name) {
+                let set_up = format!("echo 'test ${name} = a && cat' >m.sh");
+                assert_resumes(
+                    &partly_saved("sh m.sh", &set_up, &["env", &old]),
+                    &["env", &new],
+                    "",
+                );
+            }
+        },
+    );
 }
 
 #[test]
@@ -164,4 +172,20 @@ fn hosts_that_differ_in_their_locale_can_resume_their_job() {
         .for_each(|it| it.wait().assert_refused(&[]));
     job.sh("rm fail-3");
     job.finish(start_both(&job, &hosts, ""));
+}
+
+#[test]
+fn a_host_that_joins_late_works_with_the_jobs_variables() {
+    let map = "env | sed -n s/^WINDO.=//p >draft-$HOST; mv draft-$HOST at-$HOST; until [ -e go ]; do sleep 0.1; done";
+    let (job, hosts) = (Job::numbered(40, map, ""), Job::loopback_hosts(2));
+    let hosts = [0, 1].map(|index| {
+        let options = format!("{hosts} --host-index {index} --threads 1 --start-wait 100ms");
+        let host = job
+            .start_under(&["env", &format!("HOST={index}"), &format!("WINDOW={index}")], &options);
+        wait_until("it is at work", || job.path(&format!("at-{index}")).exists());
+        host
+    });
+    job.write("go", "");
+    job.finish(hosts);
+    assert_eq!(job.sh("cat at-0 at-1"), "0\n0\n");
 }

@@ -3,7 +3,8 @@
 //!
 //! A file is in doubt if its receipts differ in their stamps, since it may have been edited between two
 //! tasks, or under one. So is any file whose receipts are an earlier launch's, unless planning has settled
-//! those. A file that all its tasks found alike is not: the answer is that of the version which they read.
+//! those. If any file's stamp has moved as the job ran, all are looked at again, since an edit of many files
+//! may have reached some before their tasks and others after.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -149,7 +150,7 @@ impl Audit {
             && let Some(batch) = trail.next_batch()?
         {
             self.queue.extend(batch.readings.into_iter().filter(|it| {
-                (!batch.is_current || self.mixed.contains(&hash_of(&it.file)))
+                (!batch.is_current || !self.mixed.is_empty())
                     && self.seen.insert(hash_of(&(&it.file, it.receipt)))
             }));
         }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use crate::used;
 use anyhow::{Context, Result};
-use logstep_api::{FileStamp, parallel};
+use logstep_api::{FileStamp, name_of_loaded, parallel};
 use logstep_io::fs::{self, File};
 use logstep_protocol::message::record::SharedFile;
 use logstep_store::{
@@ -65,9 +65,10 @@ pub fn make(state: &Anchor, launch: u64, files: &mut [SharedFile]) -> Result<()>
 
 /// Has each of the `names` of some `files` lead to its copy, if it has one. It does so by way of the open
 /// file, which a wrong mount over the state folder cannot hide. Gives those, to be kept open.
+/// The file in memory gets another name, by which nodes check the copy.
 pub(super) fn open(
     files: &[SharedFile],
-    names: &mut [(String, PathBuf)],
+    names: &mut Vec<(String, PathBuf)>,
     state: &Anchor,
     launch: u64,
 ) -> Result<Vec<File>> {
@@ -81,14 +82,15 @@ pub(super) fn open(
         let found = until_seen(find).and_then(|it| it.ok_or(std::io::ErrorKind::NotFound.into()));
         let copy = found.with_context(|| format!("cannot read {}", path.display()))?;
         *target = for_other_processes(copy.lasting_path().as_deref().unwrap_or(&path));
-        Ok(copy)
+        anyhow::Ok(copy)
     };
-    files
-        .iter()
-        .zip(names)
-        .filter(|(file, _)| file.copy_crc32.is_some())
-        .map(|(_, name)| open(name))
-        .collect()
+    let (mut copies, mut loaded) = (Vec::new(), Vec::new());
+    for (_, link) in files.iter().zip(&mut *names).filter(|(file, _)| file.copy_crc32.is_some()) {
+        loaded.push((name_of_loaded(&link.0), link.1.clone()));
+        copies.push(open(link)?);
+    }
+    names.extend(loaded);
+    Ok(copies)
 }
 
 fn for_other_processes(path: &Path) -> PathBuf {

@@ -89,7 +89,8 @@ impl Links {
             return;
         };
         let draft = dir.join(".logstep-link");
-        for (name, to) in names {
+        // One that is gone stays so, or nodes would not learn that their tasks have missed it.
+        for (name, to) in names.iter().filter(|it| fs::symlink_metadata(dir.join(&it.0)).is_ok()) {
             _ = fs::symlink(to, &draft).and_then(|()| fs::rename(&draft, dir.join(name)));
         }
     }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Change, Receipt};
+use logstep_api::{Change, Receipt, Version};
 use logstep_io::{fs, sync::Mutex};
 use logstep_state::files;
 use logstep_store::{
@@ -134,24 +134,25 @@ impl Changes {
         Ok(())
     }
 
-    /// Notes that attempts have met two versions of a path, so that the next launch does not count on their
-    /// never doing so.
-    pub fn note_met(&self, anchor: &Anchor, path: &Path) -> Result<()> {
-        match self.sign_of_meeting(path) {
-            Some(sign) if !self.was_met(path)? => journal::create(anchor, &sign, &[]),
+    /// Notes that an attempt has `found` a path otherwise than others had, so that the next launch does not count
+    /// on its never doing so. It keeps only whether anything was there.
+    pub fn note_met(&self, anchor: &Anchor, path: &Path, found: &Version) -> Result<()> {
+        match self.sign_of_meeting(path, found) {
+            Some(sign) if !self.was_met(path, found)? => journal::create(anchor, &sign, &[]),
             _ => Ok(()),
         }
     }
 
     /// Whether that has been noted.
-    pub fn was_met(&self, path: &Path) -> Result<bool> {
-        let Some(sign) = self.sign_of_meeting(path) else { return Ok(false) };
+    pub fn was_met(&self, path: &Path, found: &Version) -> Result<bool> {
+        let Some(sign) = self.sign_of_meeting(path, found) else { return Ok(false) };
         patiently(|| fs::try_exists(&sign)).with_context(|| fs::unreadable(&sign))
     }
 
-    fn sign_of_meeting(&self, path: &Path) -> Option<PathBuf> {
+    fn sign_of_meeting(&self, path: &Path, found: &Version) -> Option<PathBuf> {
+        let how = if *found.as_found() == Version::Absent { "absent" } else { "present" };
         let digest = u64::from_le_bytes(digest_of(self.stored(path)));
-        Some(self.folder.as_ref()?.join(format!("{digest:016x}.met")))
+        Some(self.folder.as_ref()?.join(format!("{digest:016x}-{how}.met")))
     }
 
     /// Whether the job has changed a path, what it leads to, or a folder that holds either.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Job, Place, Trust, Use, Version};
+use logstep_api::{Aspect, Job, Place, Question, Trust, Use, Version};
 use logstep_io::fs;
 use logstep_state::JobSpec;
 use logstep_store::{anchor::Anchor, storage::patiently};
@@ -84,6 +84,7 @@ impl Comparer {
         Ok(match both {
             [Version::Listing(_), Version::Listing(_)] => false,
             [Version::Made { .. }, _] => self.changes.may_have_undone(path),
+            [Version::Answer(Question::Date, _), _] => self.changes.hold(path),
             [Version::Answer(..), Version::Answer(..)] => self.changes.have_set_attributes(path),
             // An attempt that reads its own writing depends on no other's.
             [Version::ReadBack(_), _] | [_, Version::ReadBack(_)]
@@ -101,9 +102,12 @@ impl Comparer {
     }
 
     /// See [`Changes::note_met`]. A listing of the working folder knows a path by its first name.
-    pub fn note_met(&self, anchor: &Anchor, path: &Path) -> Result<()> {
+    pub fn note_met(&self, anchor: &Anchor, Use { path, version }: &Use) -> Result<()> {
         let first_name = working_folder::name_in_folder(self, path).map(Path::new);
-        [path].into_iter().chain(first_name).try_for_each(|it| self.changes.note_met(anchor, it))
+        [&**path]
+            .into_iter()
+            .chain(first_name)
+            .try_for_each(|it| self.changes.note_met(anchor, it, version))
     }
 
     /// Whether the user's options say so, or it is the job's own output.

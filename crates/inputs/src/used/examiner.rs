@@ -7,13 +7,20 @@ use std::{
     collections::BTreeMap,
     ffi::OsString,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use anyhow::Result;
 use glob::{MatchOptions, Pattern};
-use logstep_api::{Aspect, EntryKind, Place, Use, Version};
+use logstep_api::{Aspect, EntryKind, Place, Receipt, Use, Version};
 
 use super::{Comparer, Head};
+
+/// Some mounts make up their change times, or answer from a cache, and an edit then moves no stamp. So the
+/// first files are read again in any case, up to this size in all. Those are the ones that most tasks use.
+const REREAD_BYTES: u64 = 1 << 30;
+/// Opening a file takes time too.
+const LEAST_BYTES_A_FILE: u64 = 256 << 10;
 
 pub struct Examiner<'a> {
     comparer: &'a Comparer,
@@ -22,6 +29,7 @@ pub struct Examiner<'a> {
     /// See [`Watching::patterns`](logstep_api::Watching::patterns).
     patterns: Vec<Pattern>,
     is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
+    reread_bytes: AtomicU64,
 }
 
 /// What is made of one entry.
@@ -40,7 +48,13 @@ impl<'a> Examiner<'a> {
         is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
     ) -> Self {
         let patterns = patterns.iter().flat_map(|it| Pattern::new(it)).collect();
-        Self { comparer, old_working: head.working.as_ref(), patterns, is_excused }
+        Self {
+            comparer,
+            old_working: head.working.as_ref(),
+            patterns,
+            is_excused,
+            reread_bytes: 0.into(),
+        }
     }
 
     pub fn examine(&self, used: &Use) -> Result<Finding> {
@@ -62,12 +76,16 @@ impl<'a> Examiner<'a> {
     fn examine_in_place(&self, used: Use) -> Result<Finding> {
         let (comparer @ Comparer { changes, trust, .. }, path) = (self.comparer, &used.path);
         let stands_as = |version| Ok(Finding::Stands(vec![Use { path: path.clone(), version }]));
-        if matches!(used.version, Version::Former(_) | Version::Updated)
-            && !changes.was_met(path)?
-        {
+        let is_former = matches!(used.version, Version::Former(_) | Version::Updated);
+        let was_met = |found: &Version| changes.was_met(path, found);
+        // This spares a look at storage.
+        if is_former && !was_met(&Version::Absent)? && !was_met(&Version::Folder)? {
             return stands_as(used.version.clone());
         }
-        let now = used.now(trust)?;
+        let now = self.present_version(&used)?;
+        if is_former && !was_met(&now)? {
+            return stands_as(used.version.clone());
+        }
         if used.difference(&now, trust, &mut |_| true).is_none() {
             return stands_as(match (&used.version, now) {
                 (Version::Made { .. }, _) => used.version.clone(),
@@ -81,7 +99,7 @@ impl<'a> Examiner<'a> {
             return self.examine_working_folder(&used, old, new);
         }
         let is_made = used.version.aspect() == Aspect::Made;
-        if used.version.is_read() && self.is_past_use(&used, &now) && !changes.was_met(path)? {
+        if used.version.is_read() && self.is_past_use(&used, &now) && !was_met(&now)? {
             return stands_as(used.version.clone().into_former());
         }
         match comparer.difference_but(&used, &now, self.is_excused)? {
@@ -91,6 +109,20 @@ impl<'a> Examiner<'a> {
             }
             None => stands_as(now),
         }
+    }
+
+    fn present_version(&self, used: &Use) -> Result<Version> {
+        let now = used.now(&self.comparer.trust)?;
+        if let Version::File { receipt: Receipt { sum: Some(sum), .. }, is_read: true } = now
+            && now == used.version
+            && !self.comparer.trust.dates
+            && !self.comparer.changes.hold(&used.path)
+            && self.reread_bytes.fetch_add(sum.bytes.max(LEAST_BYTES_A_FILE), Relaxed)
+                < REREAD_BYTES
+        {
+            return Ok(Version::File { receipt: Receipt::of_file(&used.path)?, is_read: true });
+        }
+        Ok(now)
     }
 
     /// Tasks use files up, and each host's own folders are emptied between launches.
@@ -118,7 +150,8 @@ impl<'a> Examiner<'a> {
             let path = Path::new(name);
             if self.patterns.iter().any(|it| it.matches_path_with(path, as_in_bash))
                 || self.comparer.trust.assumes(path)
-                || !old.contains_key(name) && self.comparer.changes.was_met(path)?
+                || !old.contains_key(name)
+                    && self.comparer.changes.was_met(path, &Version::Folder)?
             {
                 of_note.remove(name);
                 of_note.extend(new.get(name).map(|&kind| (name.clone(), kind)));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Use, Version, Watching, parallel};
+use logstep_api::{Aspect, Use, Version, Watching, parallel, shell_word};
 use logstep_io::fs;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{JobSpec, plans, refusal::listed, warn};
@@ -213,7 +213,7 @@ impl Review {
                     Finding::Differs(_) if self.differences.len() >= MOST_DIFFERENCES => {}
                     Finding::Differs(how) => self.differences.push(format!(
                         "{how} (if the answer does not depend on that, give --assume-unchanged {})",
-                        Path::new(".").join(&used.path).display()
+                        shell_word(Path::new(".").join(&used.path))
                     )),
                 }
             }
@@ -284,8 +284,10 @@ fn changed_guesses(
 ) -> Result<Vec<String>> {
     let Some(environment) = &watching.environment else { return Ok(Vec::new()) };
     let old = plans::read_dependencies(&spec.state, launch)?;
-    let own = old.guesses.iter().filter(|it| it.last_reduce_only == of_reducer);
-    guesses::changed(own, &spec.state, environment, &spec.options.trust())
+    let (variables, trust) = (&watching.variables, &spec.options.trust());
+    let present = guesses::Present { state: &spec.state, environment, variables, trust };
+    let commands = spec.job.settings().into_iter().filter(|it| it.last_reduce_only == of_reducer);
+    Ok(commands.map(|it| present.changes(&it, &old.guesses)).collect::<Result<Vec<_>>>()?.concat())
 }
 
 /// That of a launch, unless it was of a release that kept no table.

@@ -19,7 +19,8 @@ use logstep_store::{
 };
 
 use super::{
-    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, changes, first_path, is_closer_look,
+    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, changes, dissent, first_path,
+    is_closer_look,
     journal::{self, Journal},
     launch_folder, read_head, work_folder,
 };
@@ -40,7 +41,8 @@ struct Opened {
     entries: Mutex<Entries>,
     /// It has a lock of its own, since a process waits while its change is written down.
     changes: Mutex<Option<Journal>>,
-    anchor: Option<Anchor>,
+    /// With the launch's folder.
+    storage: Option<(Anchor, PathBuf)>,
 }
 
 #[derive(Default)]
@@ -123,7 +125,7 @@ impl Table {
                 environment,
                 entries: <_>::default(),
                 changes: <_>::default(),
-                anchor: None,
+                storage: None,
             };
             return Ok(slot.insert(Arc::new(opened)).clone());
         };
@@ -142,7 +144,7 @@ impl Table {
             environment: own.map(load).transpose()?,
             entries: Mutex::default(),
             changes: Mutex::new(Some(changes)),
-            anchor: Some(anchor.clone()),
+            storage: Some((anchor.clone(), launch_folder(&spec.state, *launch))),
         };
         Ok(slot.insert(Arc::new(opened)).clone())
     }
@@ -236,7 +238,13 @@ impl Opened {
             let says_more = match new.get(&key).or_else(|| known.get(&key)) {
                 None => true,
                 Some(earlier) => {
-                    self.refuse(used, self.comparer.difference(&earlier.used, &used.version)?)?;
+                    let difference = self.comparer.difference(&earlier.used, &used.version)?;
+                    if let Some(((anchor, folder), how)) =
+                        self.storage.as_ref().zip(difference.as_ref())
+                    {
+                        dissent::note(anchor, folder, &earlier.used, &used.version, how)?;
+                    }
+                    self.refuse(used, difference)?;
                     entry.is_of_reducer &= earlier.is_of_reducer;
                     is_closer_look(used, &earlier.used)
                         || listed.is_narrowed_by(&self.comparer, used)
@@ -254,7 +262,7 @@ impl Opened {
     /// Fails if a use has met a `difference`.
     fn refuse(&self, used: &Use, difference: Option<String>) -> Result<()> {
         let Some(difference) = difference else { return Ok(()) };
-        self.anchor.iter().try_for_each(|it| self.comparer.note_met(it, &used.path))?;
+        self.storage.iter().try_for_each(|it| self.comparer.note_met(&it.0, used))?;
         bail!(
             "{difference}. It has changed while the job ran, or it differs between hosts. If the answer \
              does not depend on it, give --host-path"

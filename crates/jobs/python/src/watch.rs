@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Use, Version};
+use logstep_io::fs::{if_present, unreadable};
 use logstep_watch::{Folders, Rules, Watcher};
 
 #[derive(clap::Args, Clone, Debug)]
@@ -102,19 +103,22 @@ impl Watch {
         let Some(output) = self.options.published.as_ref().filter(|_| self.options.replaces) else {
             return Ok(());
         };
-        let Ok(real) = Path::new(".").join(&used.path).canonicalize() else { return Ok(()) };
+        if !(used.version.is_read() || matches!(used.version, Version::Listing(_))) {
+            return Ok(());
+        }
+        let real = if_present(Path::new(".").join(&used.path).canonicalize());
+        let Some(real) = real.with_context(|| unreadable(&used.path))? else { return Ok(()) };
         // Not by the file itself, since a hard link elsewhere outlives the output.
-        let folder = match used.version {
-            Version::File { is_read: true, .. } => real.parent(),
-            Version::Listing(_) => Some(&*real),
-            _ => None,
-        };
+        let folder = real.parent().filter(|_| used.version.is_read()).unwrap_or(&real);
         // Another mount of a folder has another path, and may have another device.
         let identity = |folder: &Path| {
-            fs::metadata(folder).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+            let found = if_present(fs::metadata(folder)).with_context(|| unreadable(folder))?;
+            anyhow::Ok(found.map(|it| (it.ino(), it.ctime(), it.ctime_nsec())))
         };
         ensure!(
-            folder.and_then(identity).is_none_or(|it| Some(it) != identity(output)),
+            identity(folder)?
+                .zip(identity(output)?)
+                .is_none_or(|(folder, output)| folder != output),
             "overwrite=True would delete the input {} with the old output {}: copy it elsewhere \
              first, or choose another output. If it is no input, remove the old output yourself",
             used.name(),

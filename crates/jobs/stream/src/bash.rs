@@ -38,6 +38,8 @@ pub struct Bash {
     variables: BTreeMap<OsString, OsString>,
     /// `$BASH_ENV`, which is not among those.
     pub start_up: Option<OsString>,
+    /// The names in `$LOGSTEP_SHARED`.
+    pub shared: Vec<String>,
     /// Which paths count, unless commands are not watched.
     pub folders: Option<Folders>,
 }
@@ -58,7 +60,9 @@ impl Bash {
         }
         let folders =
             (!options.watch.unwatched).then(|| folders.clone().with_links_in(cx.shared_dir()));
-        Ok(Self { program, variables, start_up, folders })
+        let names = options.shared.iter().filter_map(|it| it.file_name());
+        let shared = names.map(|name| name.display().to_string()).collect();
+        Ok(Self { program, variables, start_up, shared, folders })
     }
 
     /// It waits at the [`GATE`], and then runs `script`.
@@ -68,7 +72,7 @@ impl Bash {
         command.arg0("bash").args(["--norc", "-c"]).env_clear().envs(&self.variables);
         // All on one line, so that the shell's messages give the command's own line numbers.
         let text = match self.folders {
-            Some(_) => self.prologue(script) + &String::from_utf8_lossy(&marked(script.as_bytes())),
+            Some(_) => self.prologue() + &String::from_utf8_lossy(&marked(script.as_bytes())),
             None => unwatched_prologue() + script,
         };
         match &self.start_up {
@@ -81,14 +85,11 @@ impl Bash {
         command
     }
 
-    /// Has the watcher judge this shell's pipelines. A trap tells it of failures in text that has no marks.
-    fn prologue(&self, script: &str) -> String {
-        // A trap of the user's own takes the place of this one, and must not be inherited as this is.
-        let words = Script::parse(script).arguments.into_iter().map(|it| unquoted(&script[it]));
-        let has_own = words.skip_while(|it| it != "trap").any(|it| it == "ERR");
-        let inherit = if has_own { "" } else { "builtin set -E; " };
+    /// Has the watcher judge this shell's pipelines. A trap tells it of last stages that have no mark or
+    /// no process. Subshells do not inherit that, or bash would not run their last commands in their place.
+    fn prologue(&self) -> String {
         let words = "$? ${#PIPESTATUS[@]} ${BASH_COMMAND:0:2}";
-        let trap = format!(r#"{inherit}builtin trap '[[ ! -e "{STATUSES}{words}" ]]' ERR"#);
+        let trap = format!(r#"builtin trap '[[ ! -e "{STATUSES}{words}" ]]' ERR"#);
         match self.start_up {
             None => format!("[[ ! -e {SHELL} ]]; {trap}; "),
             Some(_) => {
@@ -127,7 +128,7 @@ fn mark_if_function(name: &OsStr, value: &mut OsString) {
 pub fn add_words_of(text: &str, words: &mut BTreeSet<String>) {
     for word in text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_') {
         let function = format!("BASH_FUNC_{word}%%");
-        if !word.is_empty() && words.insert(word.to_owned()) {
+        if !word.is_empty() && !has_other_use_for(word, text) && words.insert(word.to_owned()) {
             env::var_os(&function).inspect(|body| add_words_of(&body.to_string_lossy(), words));
             words.insert(function);
         }
@@ -135,8 +136,21 @@ pub fn add_words_of(text: &str, words: &mut BTreeSet<String>) {
 }
 
 /// See [`Watching::patterns`](logstep_api::Watching::patterns).
-pub fn patterns_in(script: &str) -> impl Iterator<Item = String> {
-    let words = Script::parse(script).arguments.into_iter().map(|it| &script[it]);
-    let names = words.map(|it| unquoted(it.trim_start_matches("./")));
-    names.filter(|it| it.contains(['*', '?', '[']) && !it.contains('/'))
+pub fn patterns_in(script: &str) -> Vec<String> {
+    let words = Vec::from_iter(Script::parse(script).arguments.into_iter().map(|it| &script[it]));
+    let is_pattern = |&(before, word): &(&&str, &&str)| {
+        let is_expanded = !word.contains(['\'', '"', '\\']) || *before == "-name";
+        is_expanded && word.contains(['*', '?', '['])
+    };
+    let patterns = [&""].into_iter().chain(&words).zip(&words).filter(is_pattern);
+    patterns.map(|(_, word)| unquoted(word.trim_start_matches("./"))).collect()
+}
+
+/// Whether a `text` has a word, and not for the variable of that name that a login or a site sets.
+fn has_other_use_for(word: &str, text: &str) -> bool {
+    match word {
+        "TERM" => !["$TERM", "{TERM", "\"TERM", "'TERM"].iter().any(|it| text.contains(it)),
+        "TMP" | "TEMP" | "TEMPDIR" => text.replace('"', "").contains(&format!("{word}=$(mktemp")),
+        _ => false,
+    }
 }

@@ -5,7 +5,7 @@
 
 use logstep_watch::{Fate, Mark, Role};
 
-use crate::syntax::{Command, Kind, List, Place, Script, Span, Substitution, unquoted};
+use crate::syntax::{Command, Kind, List, Place, Script, Span, Statement, Substitution, unquoted};
 
 /// These run no pipeline, so a mark would only slow their loops down. `exec` would keep it for good.
 #[rustfmt::skip]
@@ -72,7 +72,11 @@ impl Marker<'_> {
     fn list(&mut self, list: &List, fates: Fates) {
         for (place, statement) in list.iter().enumerate() {
             let is_last = place + 1 == list.len() && !statement.is_background;
-            let fates = if is_last { fates } else { fates.of_other() };
+            let fates = match list.get(place + 1) {
+                _ if is_last => fates,
+                Some(next) if self.takes_last_status(next) => fates.under(Fate::Tested),
+                _ => fates.of_other(),
+            };
             for (place, pipeline) in statement.pipelines.iter().enumerate() {
                 let fates = match pipeline.is_tested {
                     true => fates.under(Fate::Tested),
@@ -92,13 +96,27 @@ impl Marker<'_> {
         }
     }
 
+    /// As `return $?` and `status=$?` do.
+    fn takes_last_status(&self, statement: &Statement) -> bool {
+        let Command { span, kind, .. } = &statement.pipelines[0].stages[0];
+        let text = &self.text[span.clone()];
+        matches!(kind, Kind::Simple(_))
+            && (text == "return" || ["return $?", "=$?"].iter().any(|it| text.ends_with(it)))
+    }
+
     fn command(&mut self, command: &Command, fates: Fates) {
         match &command.kind {
             Kind::Simple(words) => self.simple_command(command, words, fates),
+            // It may be handed to another shell, which would take a mark for an argument.
+            Kind::Function(_)
+                if ["declare -f", "typeset -f"]
+                    .iter()
+                    .any(|it| self.text.contains(&format!("$({it}"))) => {}
             Kind::Function(body) => self.command(body, Fates::OF_CALLEE),
             Kind::Compound(parts) => parts.iter().for_each(|(place, list)| match place {
                 Place::Condition => self.list(list, fates.under(Fate::Tested)),
                 Place::Branch => self.list(list, fates),
+                Place::Loop => self.list(list, fates.of_other()),
             }),
         }
         let only_assigns = matches!(&command.kind, Kind::Simple(words) if words.is_empty());
@@ -118,23 +136,40 @@ impl Marker<'_> {
         else {
             return;
         };
+        let code = match (name, words.next(), words.next()) {
+            ("eval", code, None) | ("trap", code, Some(_)) => code,
+            _ => None,
+        };
+        let is_careful = code.is_some_and(|(at, code)| self.quoted_code(at, code));
         match &*unquoted(name) {
             "source" | "." => self.add(command, Role::Source, fates),
+            "eval" if is_careful => self.add(command, Role::Call, fates.under(Fate::Tested)),
+            "eval" => self.add(command, Role::Eval, fates),
             name if PLAIN_BUILTINS.contains(&name) => {}
             // Bash then runs the last command in its own place, as it would without marks.
             _ if fates.is_returned && fates.last == Fate::Dropped => {}
             _ => self.add(command, Role::Call, fates),
         }
-        if let ("eval", Some((at, code)), None) | ("trap", Some((at, code)), Some(_)) =
-            (name, words.next(), words.next())
-            && let ["", text, ""] = Vec::from_iter(code.split('\''))[..]
-        {
-            Marker { text, offset: self.offset + at + 1, marks: self.marks }.script();
+    }
+
+    /// Marks a `word` that is code in quotes. An expansion could move a mark anywhere, so a word that has one gets
+    /// none. This then says whether it shows pipelines, and tests them all.
+    fn quoted_code(&mut self, at: usize, word: &str) -> bool {
+        let Some(quote @ ('\'' | '"')) = word.chars().next() else { return false };
+        let ["", text, ""] = Vec::from_iter(word.split(quote))[..] else { return false };
+        let mut marks = Vec::new();
+        Marker { text, offset: self.offset + at + 1, marks: &mut marks }.script();
+        if quote == '\'' || !text.contains(['$', '`', '\\']) {
+            self.marks.append(&mut marks);
         }
+        let last_stages = marks.iter().filter(|(_, mark)| mark.role == Role::LastStage);
+        last_stages.map(|(_, mark)| mark.fate).min() == Some(Fate::Tested)
     }
 
     fn add(&mut self, command: &Command, role: Role, fates: Fates) {
         let mark = Mark { role, fate: fates.last, is_returned: fates.is_returned };
-        self.marks.push((self.offset + command.before_redirections, mark));
+        // A stage's own redirections may fail, and those of `source` open other files.
+        let at = if role == Role::Source { command.span.end } else { command.before_redirections };
+        self.marks.push((self.offset + at, mark));
     }
 }

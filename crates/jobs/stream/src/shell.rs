@@ -46,6 +46,8 @@ const PIPEFAIL_HINT: &str = "\nUnder pipefail, bash fails a pipeline whose last 
     `head` has. Leave that option out: logstep checks every stage by itself.";
 const EVAL_HINT: &str = "\nIn text that `eval` takes from a variable, logstep cannot see an `if` or a `||` \
     after a pipeline. Deal with the failure within the stage, as in `a | { b || c; }`.";
+const AND_HINT: &str = "\n`&&` excuses only the \"no\" of grep, cmp or diff. If another program's status is an \
+    answer too, write `if a | b; then c; fi`.";
 const TRACER_HINT: &str = "\nA program has tried to trace another, as gdb, strace and LeakSanitizer do, \
     and logstep is tracing both. Give --unwatched to allow that.";
 
@@ -185,13 +187,18 @@ impl Running<'_> {
         }
         self.check_for_fault()?;
         self.check_not_cut_short(self.child.watcher().is_none_or(Watcher::may_miss_signals))?;
-        if let Some(watcher) = self.child.watcher() {
-            let (option, cx) = (self.shell.option, self.shell.cx);
-            let noted = cx.await_storage(|| watcher.take()).and_then(|uses| cx.note_uses(uses));
-            noted.with_context(|| format!("the work of the {option} command does not count"))?;
-        }
+        let option = self.shell.option;
+        self.check_uses()
+            .with_context(|| format!("the work of the {option} command does not count"))?;
         self.has_succeeded = true;
         Ok(())
+    }
+
+    fn check_uses(&self) -> Result<()> {
+        let Shell { bash, cx, .. } = self.shell;
+        cx.await_storage(|| bash.shared.iter().try_for_each(|name| cx.check_shared_file(name)))?;
+        let Some(watcher) = self.child.watcher() else { return Ok(()) };
+        cx.note_uses(cx.await_storage(|| watcher.take())?)
     }
 
     /// A scheduler signals every process. A command may catch that, and exit with 0 before it has done its
@@ -295,11 +302,14 @@ impl Running<'_> {
         let Shell { option, script, .. } = self.shell;
         let failed = format!("the {option} command `{script}` failed ({how})");
         let shown = &self.stderr_end[self.stderr_end.len().saturating_sub(STDERR_SHOWN_BYTES)..];
+        let is_of_stage =
+            matches!(self.child.watcher().and_then(Watcher::fault), Some(Fault::Stage { .. }));
         let hint = match code {
             _ if self.child.watcher().is_some_and(Watcher::has_met_tracer) => TRACER_HINT,
             Some(1) if script.contains("grep") => GREP_HINT,
             Some(141) if script.contains("pipefail") => PIPEFAIL_HINT,
-            Some(_) if script.contains("eval") => EVAL_HINT,
+            _ if is_of_stage && script.contains("eval") => EVAL_HINT,
+            Some(1) if is_of_stage && script.contains("&&") => AND_HINT,
             _ => "",
         };
         match String::from_utf8_lossy(shown).trim_end() {

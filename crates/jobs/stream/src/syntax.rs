@@ -29,6 +29,7 @@ pub struct Pipeline {
 }
 
 pub struct Command {
+    pub span: Span,
     /// Where a further redirection would come before its own.
     pub before_redirections: usize,
     pub kind: Kind,
@@ -40,6 +41,7 @@ pub enum Kind {
     /// Its name and arguments, if it is more than assignments and redirections.
     Simple(Vec<Span>),
     Compound(Vec<(Place, List)>),
+    /// A function's definition, or a coprocess.
     Function(Box<Command>),
 }
 
@@ -48,6 +50,8 @@ pub enum Kind {
 pub enum Place {
     Condition,
     Branch,
+    /// The next round may replace its status.
+    Loop,
 }
 
 pub struct Substitution {

@@ -121,7 +121,9 @@ impl<'a> Text<'a> {
     pub fn check(&self) -> Result<()> {
         let Self { file, cursor, cx } = self;
         cx.await_storage(|| match &cursor.supply {
-            Supply::Plain(input) => input.close(),
+            Supply::Plain(input) => {
+                input.close().and_then(|()| file.note_stamp(input.check()?, cx))
+            }
             Supply::Decoder { file: open, .. } => {
                 file.note_stamp(FileStamp::of_open(open, file.path)?, cx)
             }
@@ -178,7 +180,10 @@ impl File<'_> {
     pub fn note_stamp(&self, now: FileStamp, cx: &Context) -> Result<()> {
         self.stamp.check_same(now, self.path)?;
         if now != self.stamp {
-            cx.note_receipts(&self.name()?, &[Receipt::of_stamp(now)]);
+            // Two stamps put the input in doubt. Another inode alone may be one that a client has made up.
+            let planned = Some(self.stamp).filter(|it| it.changed_ns != now.changed_ns);
+            let stamps = planned.into_iter().chain([now]);
+            cx.note_receipts(&self.name()?, &Vec::from_iter(stamps.map(Receipt::of_stamp)));
         }
         Ok(())
     }

@@ -287,6 +287,7 @@ impl Committer {
             &node_state.spec,
             &node_state.files.anchor,
             self.writer.opening.launch.id,
+            view.excluded.len() > view.hosts.len(),
         )?;
         let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
         if let Some(groups) = groups {

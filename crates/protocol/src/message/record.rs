@@ -91,6 +91,9 @@ pub struct Launch {
     /// The first folder that was searched for inputs in vain, if any was.
     #[serde(default)]
     pub barren_folder: Option<String>,
+    /// In that case, the hosts that the user has named and that had not started.
+    #[serde(default)]
+    pub unstarted: Vec<SocketAddr>,
     /// Tells the state folder that it ran in from a copy.
     pub state_mark: Option<FolderMark>,
     /// The digest of what its work depends on. A host that finds the same need not read the plan's files.

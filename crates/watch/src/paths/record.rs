@@ -28,6 +28,7 @@ impl Paths {
         let mut uses = mem::take(&mut self.uses);
         uses.retain(|it| match it.version {
             Version::Listing(_) => self.listing_counts(&it.path),
+            Version::Answer(Question::Date, _) if !self.date_counts(&it.path) => false,
             _ => !self.is_changed(&it.path),
         });
         for (path, (first, is_opened)) in mem::take(&mut self.seen) {
@@ -51,6 +52,12 @@ impl Paths {
             self.uncompared_code.drain().map(|path| Use { path, version: version.clone() }),
         );
         Ok(uses)
+    }
+
+    /// Not if the processes have touched the file, or have only looked for a program.
+    fn date_counts(&self, path: &Path) -> bool {
+        !self.updatable.contains(&self.real_path(path, true))
+            && !self.asked.contains(&(path.to_owned(), Question::MayRun))
     }
 
     /// What the processes may have seen of a path that was at `first`.

@@ -151,6 +151,7 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
     let ask = |target: Option<Target>, questions| one(target.map(|it| Target { questions, ..it }));
     let run =
         |target: Option<Target>| ask(target.map(|it| Target { is_run: true, ..it }), rights(X_OK));
+    let stat = |target| ask(target, vec![Question::Date]);
     let open_file = |access| target(int(0), None, access);
     let attribute = |place: usize| {
         let name = tracee.read_string(arguments[place]).map(OsString::from_vec);
@@ -176,7 +177,9 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_truncate => one(path(0, opening(O_WRONLY | O_TRUNC))),
         SYS_execve => run(path(0, Access::Read)),
         SYS_execveat => run(path_at(0, Access::Read)),
-        SYS_stat | SYS_chdir => one(path(0, Access::Look)),
+        SYS_chdir => one(path(0, Access::Look)),
+        SYS_stat => stat(path(0, Access::Look)),
+        SYS_lstat => stat(path(0, Access::LookAtLink)),
         SYS_access => ask(path(0, Access::Look), rights(int(1))),
         SYS_faccessat | SYS_faccessat2 => ask(path_at(0, Access::Look), rights(int(2))),
         SYS_getxattr | SYS_lgetxattr => ask(path(0, Access::Look), attribute(1)),
@@ -192,10 +195,10 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         }
         SYS_fchmodat | SYS_fchmodat2 => one(path_at(0, Access::SetAttributes)),
         SYS_fchmod | SYS_fsetxattr | SYS_fremovexattr => one(open_file(Access::SetAttributes)),
-        SYS_lstat | SYS_readlink => one(path(0, Access::LookAtLink)),
+        SYS_readlink => one(path(0, Access::LookAtLink)),
         SYS_readlinkat => one(path_at(0, Access::LookAtLink)),
-        SYS_newfstatat => one(path_at(0, look(int(3)))),
-        SYS_statx => one(path_at(0, look(int(2)))),
+        SYS_newfstatat => stat(path_at(0, look(int(3)))),
+        SYS_statx => stat(path_at(0, look(int(2)))),
         SYS_getdents | SYS_getdents64 => one(open_file(Access::List)),
         SYS_mkdir | SYS_mknod => one(path(0, CREATE)),
         SYS_mkdirat | SYS_mknodat => one(path_at(0, CREATE)),

@@ -40,6 +40,8 @@ pub struct Pipelines {
     /// Each running process that must succeed if its pipe has a reader, with that pipe.
     stages: HashMap<i32, Vec<PipeId>>,
     last_stages: HashMap<i32, LastStage>,
+    /// The processes whose last child to end has said "no" to a question.
+    told_no: HashSet<i32>,
     /// The stages that have been started with no output at all.
     silent: HashSet<i32>,
     /// Those that the processes have inherited from logstep.
@@ -76,7 +78,8 @@ impl Pipelines {
         self.outer.extend(files.filter_map(|file| pipe_or_fifo(&file.path())));
     }
 
-    /// For the shell or a fork of it that is about to call `dup2`, within a command of this `fate`.
+    /// For the shell or a fork of it that is about to call `dup2`. A last stage has this `fate`,
+    /// unless a mark gives it another.
     pub fn handle_duplicate(&mut self, shell: Tracee, from: i32, to: i32, fate: Fate) {
         let Some(id) = pipe_at(shell, from).filter(|id| !self.outer.contains(id)) else { return };
         let pipe = self.pipes.entry(id).or_default();
@@ -88,8 +91,6 @@ impl Pipelines {
         } else {
             if !pipe.has_reader && !pipe.is_substituted {
                 pipe.partner = Some(shell.0);
-                // Text without marks may hold an `if`, or may not.
-                let fate = if fate == Fate::Tested { fate } else { Fate::Asked };
                 let last = LastStage { fate, input: Some(id), output: pipe_at(shell, 1) };
                 self.last_stages.extend(
                     (to == 0 && !self.last_stages.contains_key(&shell.0))
@@ -138,9 +139,21 @@ impl Pipelines {
     }
 
     /// For a process that has ended. It `is_meant` to if the task has killed it.
-    pub fn handle_end(&mut self, process: i32, program: &str, status: ExitStatus, is_meant: bool) {
+    pub fn handle_end(
+        &mut self,
+        (process, parent): (i32, Option<i32>),
+        program: &str,
+        status: ExitStatus,
+        is_meant: bool,
+    ) {
         let (pipes, last) = (self.stages.remove(&process), self.last_stages.remove(&process));
         self.silent.remove(&process);
+        let passes_it_on = self.told_no.remove(&process) && program == "bash";
+        let says_no = status.code() == Some(1) && (passes_it_on || QUESTIONS.contains(&program));
+        match parent {
+            Some(parent) if says_no => drop(self.told_no.insert(parent)),
+            _ => self.told_no.retain(|&it| Some(it) != parent),
+        }
         if status.success() || is_meant {
             return;
         }
@@ -154,7 +167,7 @@ impl Pipelines {
         if let Some(LastStage { fate, input, output }) = last {
             let is_dealt_with = match fate {
                 Fate::Dropped => false,
-                Fate::Asked => status.code() == Some(1) && QUESTIONS.contains(&program),
+                Fate::Asked => says_no,
                 Fate::Tested => true,
             };
             // Whether SIGPIPE is a fault is decided as for any process.

@@ -41,6 +41,10 @@ impl Signals {
         self.processes.insert(id, Process { parent, ..Process::default() });
     }
 
+    pub fn parent_of(&self, process: i32) -> Option<i32> {
+        self.processes.get(&process)?.parent
+    }
+
     pub fn forget(&mut self, id: i32) {
         self.processes.remove(&id);
     }

@@ -8,7 +8,7 @@ use crate::{
         machine, wait_until,
     },
     used_files::{assert_resumes, partly_saved},
-    views::{large_patterns, start_without, two_folders},
+    views::{large_patterns, start_with_a_marker, two_folders},
 };
 
 #[test]
@@ -27,7 +27,7 @@ fn a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded(
 
 #[test]
 #[should_panic(expected = "the output lacks a folder")]
-fn a_folder_is_missed_by_hosts_that_finish_before_a_third_is_let_in() {
+fn a_folder_with_only_a_marker_is_missed_by_hosts_that_finish_before_a_third_is_let_in() {
     assert!(machine::have_root(), "the output lacks a folder, but it takes root to show");
     let job = two_folders("cat");
     let list = format!("{} --threads 1", Job::loopback_hosts(3));
@@ -35,7 +35,7 @@ fn a_folder_is_missed_by_hosts_that_finish_before_a_third_is_let_in() {
     wait_until("it has started", || !third.nodes().is_empty());
     third.signal_all(Signal::STOP);
     let options = |index| format!("{list} --host-index {index} --start-wait 2s");
-    let blind = [0, 1].map(|index| start_without(&job, "in/b", &options(index)));
+    let blind = [0, 1].map(|index| start_with_a_marker(&job, &options(index)));
     assert_has_both_folders(&job, blind);
 }
 

@@ -135,6 +135,7 @@ impl<'a> Parser<'a> {
         self.require(end > start)?;
         self.arguments.extend_from_slice(&words);
         Ok(Command {
+            span: start..end,
             before_redirections: redirected.unwrap_or(end),
             kind: compound.unwrap_or(Kind::Simple(words)),
             substitutions: mem::replace(&mut self.found, outer),
@@ -144,8 +145,8 @@ impl<'a> Parser<'a> {
     /// Reads a compound command or a function, if one starts here.
     fn compound(&mut self) -> Result<Option<Kind>> {
         let (mut parts, first) = (Vec::new(), self.next_word());
-        if self.take("((") {
-            self.arithmetic()?;
+        if self.arithmetic("((")? {
+            return Ok(Some(Kind::Compound(parts)));
         } else if self.take("(") {
             parts.push((Place::Branch, self.list()?));
             self.expect(")")?;
@@ -175,15 +176,21 @@ impl<'a> Parser<'a> {
             self.expect("fi")?;
         } else if self.take_word("while") || self.take_word("until") {
             parts = vec![(Place::Condition, self.list()?), self.loop_body()?];
-        } else if self.take_word("for") {
+        } else if self.take_word("for") || self.take_word("select") {
             self.loop_head()?;
             parts.push(self.loop_body()?);
         } else if self.take_word("case") {
             parts = self.cases()?;
         } else if self.take_word("function") {
             return self.function().map(Some);
+        } else if self.take_word("coproc") {
+            if self.rest()[self.next_word().len()..].trim_start().starts_with(['{', '('])
+                && self.next_word() != "{"
+            {
+                self.take_word(self.next_word());
+            }
+            return Ok(Some(Kind::Function(Box::new(self.nested(Self::command)?))));
         } else {
-            self.require(!["coproc", "select"].contains(&first))?;
             let after = self.rest()[first.len()..].trim_start_matches([' ', '\t']);
             let is_function = after.starts_with('(') && !first.contains(['=', '$', '"', '\'', '`']);
             return is_function.then(|| self.function()).transpose();
@@ -192,9 +199,7 @@ impl<'a> Parser<'a> {
     }
 
     fn loop_head(&mut self) -> Result<()> {
-        if self.take("((") {
-            self.arithmetic()?;
-        } else {
+        if !self.arithmetic("((")? {
             self.word()?;
             self.skip_lines()?;
             if self.take_word("in") {
@@ -214,7 +219,7 @@ impl<'a> Parser<'a> {
         self.expect("do")?;
         let body = self.list()?;
         self.expect("done")?;
-        Ok((Place::Branch, body))
+        Ok((Place::Loop, body))
     }
 
     fn cases(&mut self) -> Result<Vec<(Place, List)>> {
@@ -343,8 +348,8 @@ impl<'a> Parser<'a> {
     fn quoted_piece(&mut self) -> Result<()> {
         let is_unknown = |start: &&str| self.rest().starts_with(start);
         self.require(!["${ ", "${|", "${\n", "${\t"].iter().any(is_unknown))?;
-        if self.take("$((") {
-            self.arithmetic()
+        if self.arithmetic("$((")? {
+            Ok(())
         } else if self.take("$(") {
             self.substitution(false).and_then(|()| self.expect(")"))
         } else if self.take("$[") {
@@ -388,10 +393,21 @@ impl<'a> Parser<'a> {
         }
     }
 
-    fn arithmetic(&mut self) -> Result<()> {
+    /// Reads a sum, if one starts here. The same brackets may be those of two subshells.
+    fn arithmetic(&mut self, opener: &str) -> Result<bool> {
+        let (start, found) = (self.at, self.found.len());
+        if !self.take(opener) {
+            return Ok(false);
+        }
         self.up_to(')', Some('('))?;
-        // Otherwise the brackets are those of two subshells.
-        self.expect(")")
+        let is_sum = self.take(")");
+        if !is_sum {
+            // Each level that is read twice doubles the time.
+            self.require(!self.text[start + opener.len()..self.at].contains("(("))?;
+            self.at = start;
+            self.found.truncate(found);
+        }
+        Ok(is_sum)
     }
 
     fn substitution(&mut self, is_of_process: bool) -> Result<()> {

@@ -3,7 +3,8 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
-use logstep_engine::ClusterOptions;
+use logstep_engine::{ClusterOptions, job::print_line};
+use logstep_io::fs;
 use logstep_python::{DIGEST, Options, Step};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -37,6 +38,17 @@ impl Args {
         self.cluster.per_task_options = &["--workers", "--written", "--named-inputs", "--series"];
         self.cluster.ignores_launcher = self.alone;
         let status = logstep_engine::run(Step::new(self.step), &self.output, &self.cluster);
+        // It lies in the state folder, which the owner may open to show the job's status.
+        let close = || match fs::if_present(fs::access(&self.output))?.flatten() {
+            Some(present) => fs::set_access(&self.output, &present.closed()),
+            None => Ok(()),
+        };
+        if let Err(error) = close() {
+            print_line(&format!(
+                "logstep: warning: cannot make {} private: {error}",
+                self.output.display()
+            ));
+        }
         super::python_script::report_end(status);
         Ok(status)
     }

@@ -203,6 +203,8 @@ with logstep.Job("python") as job:
         site.sh(&format!("chmod g+rx {kind}.state; {colleague} | grep complete"));
         site.sh(&format!("! {stranger}"));
     }
+    site.sh("test -s python.state/step-1/part-00000");
+    assert!(!site.rights("python.state").iter().any(|line| line.contains("part-")));
 }
 
 #[test]

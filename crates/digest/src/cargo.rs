@@ -34,7 +34,9 @@ pub enum Dependency {
 
 impl Workspace {
     pub fn around(folder: &Path) -> Result<Self> {
-        let root = folder.ancestors().find(|folder| folder.join("Cargo.lock").exists());
+        let root = folder
+            .ancestors()
+            .find(|folder| folder.join("Cargo.lock").try_exists().unwrap_or(true));
         let root = root.with_context(|| format!("{} has no Cargo.lock", folder.display()))?;
         let (manifest, lock) = (read(&root.join("Cargo.toml"))?, read(&root.join("Cargo.lock"))?);
         Ok(Self { root: root.to_owned(), manifest, lock })

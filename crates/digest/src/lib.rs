@@ -11,6 +11,8 @@
 //! # anyhow::Ok(())
 //! ```
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod cargo;
 mod source;
 #[cfg(test)]

@@ -14,7 +14,7 @@ pub fn read_all(folder: &Path, prefix: &str, files: &mut BTreeMap<String, Vec<u8
             continue;
         }
         let name = format!("{prefix}/{name}");
-        if path.is_dir() {
+        if fs::metadata(&path).with_context(|| unreadable(&path))?.is_dir() {
             read_all(&path, &name, files)?;
         } else {
             let bytes = fs::read(&path).with_context(|| unreadable(&path))?;

@@ -75,7 +75,7 @@ fn serve(queue: &mpsc::Receiver<Request>, state: &Anchor, mut writer: Writer) {
             false => Ok(queue.recv_timeout(ROUND).ok()),
         };
         let Ok(request) = request else { return };
-        is_job = is_job || fs::exists(state.home().join("log"));
+        is_job = is_job || fs::try_exists(state.home().join("log")).is_ok_and(|is_there| is_there);
         let mut flushed = None;
         match request {
             Some(Request::Log(entry)) => {

@@ -117,16 +117,6 @@ pub fn unreadable(path: &Path) -> String {
     format!("cannot read {}", path.display())
 }
 
-/// Like [`try_exists`], but a failure counts as "no".
-pub fn exists(path: impl AsRef<Path>) -> bool {
-    metadata(path).is_ok()
-}
-
-/// Whether a path is known to lead to a folder.
-pub fn is_dir(path: impl AsRef<Path>) -> bool {
-    metadata(path).is_ok_and(|found| found.is_dir())
-}
-
 /// Lists a folder, in any order.
 pub fn read_dir(path: impl AsRef<Path>) -> io::Result<ReadDir> {
     let folder = path.as_ref().to_owned();

@@ -7,6 +7,8 @@
 //!
 //! Clippy keeps the engine's crates from calling the originals.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 pub mod access;
 pub mod fs;
 mod linux;

@@ -4,6 +4,8 @@
 //! else this one alone. In this crate a *task* is a process that the launcher starts, as in Slurm,
 //! and not a map task.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod allocation;
 mod ancestors;
 pub mod hostlist;

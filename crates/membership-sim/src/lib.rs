@@ -4,6 +4,8 @@
 //! production membership. Their nodes and the commit log are models: the least that membership needs.
 //! One thread does it all, on a simulated clock and with one source of chance, so a seed replays exactly.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod check;
 mod fault;
 mod host;

@@ -1,5 +1,7 @@
 //! Runs many seeds, replays one, or measures a large cluster.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};

@@ -104,22 +104,35 @@ impl Dates {
 /// The subfolders of one that groups have been delivered to, apart from hidden ones without a list. There
 /// are none if it has a list of its own, or if none of them has.
 pub fn outputs_in(folder: &Path) -> Result<Vec<PathBuf>> {
-    let has_list = |folder: &Path| fs::symlink_metadata(folder.join(LIST)).is_ok();
-    if has_list(folder) || !fs::is_dir(folder) {
+    let is_dir = |path: &Path| fs::try_is_dir(path).with_context(|| fs::unreadable(path));
+    let has_list = |folder: &Path| {
+        fs::if_present(fs::symlink_metadata(folder.join(LIST))).map(|it| it.is_some())
+    };
+    if has_list(folder).with_context(|| fs::unreadable(folder))? || !is_dir(folder)? {
         return Ok(Vec::new());
     }
-    let mut found = files::list(folder, |name| name != crate::replaced::SHELF)
-        .with_context(|| format!("cannot read {}", folder.display()))?;
-    let is_hidden =
-        |path: &Path| path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
-    found.retain(|path| has_list(path) || fs::is_dir(path) && !is_hidden(path));
+    let (mut found, mut has_any) = (Vec::new(), false);
+    let paths = files::list(folder, |name| name != crate::replaced::SHELF);
+    for path in paths.with_context(|| fs::unreadable(folder))? {
+        let is_hidden = path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"."));
+        // One that cannot be read is named as it is verified.
+        let may_be_output = has_list(&path).unwrap_or(!is_hidden);
+        has_any |= may_be_output;
+        if may_be_output || !is_hidden && is_dir(&path)? {
+            found.push(path);
+        }
+    }
     found.sort();
-    Ok(if found.iter().any(|path| has_list(path)) { found } else { Vec::new() })
+    Ok(if has_any { found } else { Vec::new() })
 }
 
 /// Reads every file of an output, or of a copy of one. Fails if it has no sound list of checksums.
 pub fn verify(output: &Path) -> Result<Verification> {
-    ensure!(fs::is_dir(output), "{} is not a folder", output.display());
+    ensure!(
+        fs::try_is_dir(output).with_context(|| fs::unreadable(output))?,
+        "{} is not a folder",
+        output.display()
+    );
     let folder = Folder::new(output, Arc::default());
     // To open a named pipe would wait for a writer. Any error here comes again when the file is opened.
     let oddity = |name: &str| {

@@ -438,9 +438,10 @@ impl Workshop {
     fn link(&self, kept: &Path, name: &str) -> Result<bool> {
         let path = self.staging.path_of(name);
         // No other process makes this name. If it exists, an earlier try made it.
+        let is_made = || patiently(|| fs::try_exists(&path)).with_context(|| fs::unreadable(&path));
         match patiently(|| fs::hard_link(kept, &path)) {
-            Err(error) if error.kind() == ErrorKind::NotFound && !fs::exists(&path) => Ok(false),
-            Err(error) if assembly::is_given_away(&error) && !fs::exists(&path) => Ok(false),
+            Err(error) if error.kind() == ErrorKind::NotFound && !is_made()? => Ok(false),
+            Err(error) if assembly::is_given_away(&error) && !is_made()? => Ok(false),
             Err(error) if error.kind() != ErrorKind::AlreadyExists => {
                 Err(error).with_context(|| format!("cannot create {}", path.display()))
             }

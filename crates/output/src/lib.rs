@@ -258,7 +258,7 @@ fn make_folder<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) ->
     for path in named::subfolders(names).into_iter().map(|it| folder.path().join(it)) {
         // NFS may fail a call that it has carried out.
         fs::create_dir(&path)
-            .or_else(|error| if fs::exists(&path) { Ok(()) } else { Err(error) })
+            .or_else(|error| if fs::try_exists(&path)? { Ok(()) } else { Err(error) })
             .with_context(|| format!("cannot create {}", path.display()))?;
     }
     Ok(dates)

@@ -318,7 +318,7 @@ impl Bookmarks {
             bytes.extend(xxh3_64(&bytes).to_le_bytes());
             let write = || fs::write(path, &bytes);
             // A reader that wakes after the job has ended must not make the folder again.
-            if write().is_err() && fs::exists(file) {
+            if write().is_err() && matches!(fs::try_exists(file), Ok(true)) {
                 let _ = fs::create_dir_all(path.with_file_name("")).and_then(|()| write());
             }
         }

@@ -6,6 +6,8 @@
 //! [`check`] holds what happens against the promises. The [`executor`] does it all on one thread, so
 //! a seed replays exactly. Start reading at [`run`].
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod batch;
 mod blame;
 mod chance;

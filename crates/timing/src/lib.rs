@@ -5,6 +5,8 @@
 //! job. Those that follow from `--suspect-after` and from the number of hosts are derived from these
 //! in `logstep_collective::membership`.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod backoff;
 
 use std::time::Duration;

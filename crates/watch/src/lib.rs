@@ -8,6 +8,7 @@
 //! [used](Watcher::take_uses), and whether any of its processes has met a [`Fault`]. The engine holds
 //! all attempts to one version of each path. See `journal/watching-jobs.md` for the reasons.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 // The tracer is for x86-64 alone, and much of the rest serves only it.
 #![cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
 

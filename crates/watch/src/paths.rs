@@ -406,10 +406,12 @@ impl Paths {
     /// more closely at what is reached through a link.
     fn is_changed(&self, path: &Path) -> bool {
         let path = self.folders.working().join(path);
+        let may_be_link =
+            |it: &Path| !matches!(Version::of_link(it), Ok(Version::NoLink | Version::Absent));
         let is_changed = |it: &Path| {
             self.changed
                 .get(it)
-                .is_some_and(|&change| it == path || change != Change::Append || it.is_symlink())
+                .is_some_and(|&change| it == path || change != Change::Append || may_be_link(it))
         };
         path.ancestors().any(is_changed)
     }
@@ -477,7 +479,9 @@ impl Paths {
             || absolute.parent().is_some_and(|it| it.starts_with(self.folders.working()));
         let version = Version::of_link(&absolute)?;
         let counts = match version {
-            Version::NoLink => has_asked && (is_within() || !absolute.is_dir()),
+            Version::NoLink => {
+                has_asked && (is_within() || !logstep_io::fs::try_is_dir(&absolute)?)
+            }
             _ => matches!(version, Version::Link(_)),
         };
         self.uses.extend(counts.then(|| Use { path: path.to_owned(), version }));

@@ -69,8 +69,11 @@ impl Args {
 /// The state folder that a path names, by itself or by its job's output. That need not exist yet.
 pub fn state_folder(path: &Path) -> PathBuf {
     let beside = path.components().as_path().with_added_extension("state");
-    let is_state = path.join("log").is_dir() || latest_step(path) != path;
-    if beside.is_dir() && !is_state { beside } else { path.to_owned() }
+    // One that cannot be looked at is chosen, so that its error is shown.
+    let may_be_dir = |path: &Path| logstep_io::fs::try_is_dir(path).unwrap_or(true);
+    let is_state = matches!(logstep_io::fs::try_is_dir(path.join("log")), Ok(true))
+        || latest_step(path) != path;
+    if may_be_dir(&beside) && !is_state { beside } else { path.to_owned() }
 }
 
 /// A Python script stands where its latest step does, but is complete only once it has an output.

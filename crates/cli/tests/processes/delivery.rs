@@ -285,6 +285,9 @@ fn a_job_that_reuses_its_own_destination_resumes() {
 
 #[test]
 fn a_run_that_wakes_before_a_rename_neither_publishes_nor_replaces_a_folder() {
+    if !machine::have_root() {
+        return;
+    }
     for (is_replacing, path) in [(false, "*.outbox/*"), (true, "dir/P0001")] {
         let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
         if is_replacing {
@@ -294,6 +297,7 @@ fn a_run_that_wakes_before_a_rename_neither_publishes_nor_replaces_a_folder() {
             job.start_faulty(Calls::first("rename", path), Fault::Stop, "--nodes 1 --overwrite");
         wait_until("it is about to rename", || job.matching_calls() > 0);
         job.sh(MAKE_P0001_A_MAN);
+        machine::move_out_of_reach();
         job.run("--nodes 1 --overwrite --suspect-after 1s").assert_success();
         run_afresh(&job);
         assert_as_fresh(&job);

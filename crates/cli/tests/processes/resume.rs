@@ -236,14 +236,13 @@ fn damaged_saved_data_is_made_again_or_refused_by_name() {
 
 #[test]
 fn a_part_that_is_damaged_while_its_reducer_runs_is_made_again() {
-    let input = data::skewed(4 * MIB);
-    // The first waves are small, and are let through.
-    let reduce = "touch began; tee copy; while [ -e hold ] && [ $(wc -c <copy) -gt 1500000 ]; do touch held; sleep 0.1; done";
+    // With one key there is one wave.
+    let input = data::keyed(4 * MIB, |_, _| "key".into());
+    let reduce = "cat; while [ -e hold ]; do sleep 0.1; done";
     let job = Job::grouping(&input).args(["--reduce", reduce]);
     job.write("hold", "");
     let host = job.start("--nodes 1 --threads 1");
-    wait_until("it has a large range", || job.path("held").exists());
-    let written = || job.sh("find out.state/out -name '*.part' -newer began -size +100k || true");
+    let written = || job.sh("find out.state/out -name '*.part' -size +100k || true");
     wait_until("some of the part is written", || !written().is_empty());
     job.sh(&format!("printf damage | dd conv=notrunc of={}", written().trim()));
     job.sh("rm hold");

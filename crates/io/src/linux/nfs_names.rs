@@ -22,7 +22,8 @@ const MOST_FOLDERS: usize = 4096;
 const MOST_LINKS: u32 = 40;
 
 /// Whether the kernel has loaded its NFS client.
-pub static HAS_NFS: LazyLock<bool> = LazyLock::new(|| Path::new("/proc/fs/nfsfs").exists());
+pub static HAS_NFS: LazyLock<bool> =
+    LazyLock::new(|| Path::new("/proc/fs/nfsfs").try_exists().unwrap_or(true));
 static CHECKED: LazyLock<Mutex<HashSet<PathBuf>>> = LazyLock::new(Mutex::default);
 
 /// Has the client check each folder on the way to `path` with its server, unless this process has done

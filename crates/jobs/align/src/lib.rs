@@ -7,6 +7,8 @@
 //! An alignment depends only on the pair, the index, the insert size and the [`Sensitivity`]:
 //! never on the rest of the batch, nor on the processor.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod aligner;
 mod alignment;
 mod alt;

@@ -5,6 +5,7 @@
 //!
 //! It does no I/O, and knows nothing of the engine. Its answer is the same to the last bit on any processor.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![expect(missing_docs, reason = "only the campaign uses it, so a plain name needs no comment")]
 
 mod bits;

@@ -7,6 +7,8 @@
 //!
 //! A [`Skim`] lets many processes work on one file at once, each on a slice of it.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod blind;
 mod bookmark;
 mod decoder;

@@ -5,6 +5,8 @@
 //! what [`write_start`] writes and the [`END_MARKER`], and their [`IndexEntry`]s make its index. A
 //! [`Reader`] gives the reads of any stretch of a BAM or CRAM file.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod encoder;
 mod layout;
 mod reader;

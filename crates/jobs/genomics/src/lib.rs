@@ -14,6 +14,8 @@
 //!
 //! Every step is a function of the input alone, down to the last bit of each number.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod align;
 mod annotation;
 mod archive;

@@ -4,6 +4,8 @@
 //! sees only bytes: it asks a worker to map a task or to reduce a range, and passes on what comes
 //! back. The other side is in `python/logstep`.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod borders;
 mod watch;
 mod worker;
@@ -37,7 +39,16 @@ pub fn latest_step(state: &Path) -> PathBuf {
         let folder = step.join("log").metadata().or_else(|_| step.metadata());
         folder.and_then(|it| it.modified()).ok()
     };
-    steps.take_while(|step| step.is_dir()).max_by_key(date).unwrap_or_else(|| state.to_owned())
+    let mut begun = Vec::new();
+    for step in steps {
+        match logstep_io::fs::try_is_dir(&step) {
+            Ok(true) => begun.push(step),
+            Ok(false) => break,
+            // It may be the latest. Whoever reads it meets the error.
+            Err(_) => return step,
+        }
+    }
+    begun.into_iter().max_by_key(date).unwrap_or_else(|| state.to_owned())
 }
 
 /// The output of the script whose state folder this is, if that has been put in place.

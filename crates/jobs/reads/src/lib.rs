@@ -2,6 +2,7 @@
 //!
 //! It does no I/O, and knows nothing of the engine.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 #![expect(missing_docs, reason = "only the campaign uses it, so a plain name needs no comment")]
 
 pub mod allele;

@@ -7,6 +7,8 @@
 //! for any bytes, as long as the mapper treats each line, and the reducer each key, on its own.
 //! The crate uses only the API that any other job would use.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod bash;
 mod inputs;
 mod lines;

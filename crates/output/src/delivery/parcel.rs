@@ -105,7 +105,10 @@ impl Courier<'_> {
         let destination = self.delivery.destination();
         let (place, trash) = (destination.join(&parcel.name), new.with_extension(outbox::TRASH));
         // The user may have moved it away. If a mount is missing instead, the rename fails.
-        if !self.depot.takes_copies && !fs::is_dir(destination) {
+        if !self.depot.takes_copies
+            && !patiently(|| fs::try_is_dir(destination))
+                .with_context(|| fs::unreadable(destination))?
+        {
             create_dir_durably(destination).with_context(|| cannot_create(destination))?;
         }
         let links = if self.depot.takes_copies { Links::ArePrivate } else { Links::MayBePublished };

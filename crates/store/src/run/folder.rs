@@ -316,7 +316,10 @@ impl Folder {
     pub fn explain(&self, error: io::Error) -> io::Error {
         match self.check_mount() {
             Err(wrong) if WrongMount::of(&wrong).is_some() => wrong,
-            Ok(()) if error.kind() == io::ErrorKind::NotFound && !fs::exists(&self.path) => {
+            Ok(())
+                if error.kind() == io::ErrorKind::NotFound
+                    && matches!(fs::try_exists(&self.path), Ok(false)) =>
+            {
                 let folder = self.path.display();
                 let remedy = "run the same command again, and what it held will be made again";
                 io::Error::new(error.kind(), format!("{folder} has been removed: {remedy}"))
@@ -441,7 +444,9 @@ impl Folder {
         if !self.anchor.is_confined() {
             let list = || fs::read_dir(self.anchor.home())?.collect::<io::Result<Vec<_>>>();
             let Ok(beside) = patiently(list) else { return true };
-            let is_marked = |path: &PathBuf| Some(&**path) != own && fs::exists(path.join(MARKER));
+            let is_marked = |path: &PathBuf| {
+                Some(&**path) != own && fs::try_exists(path.join(MARKER)).unwrap_or(true)
+            };
             roots.extend(beside.iter().map(|entry| entry.path()).filter(is_marked));
         }
         rot::is_one_of_many(&self.path_of(name), &roots)

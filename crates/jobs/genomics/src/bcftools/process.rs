@@ -106,7 +106,7 @@ impl Reference {
 
 fn link_once(target: &str, link: &Path) -> Result<()> {
     // A look costs the file server less than a refusal does.
-    if !link.is_symlink()
+    if link.read_link().is_err()
         && let Err(error) = symlink(target, link)
         && error.kind() != ErrorKind::AlreadyExists
     {

@@ -12,7 +12,7 @@ An excluded host whose look hangs or fails exits 0 only if its mounts could show
 
 A command on a single host has nobody to ask. It still takes such files for archived, and warns.
 
-**Tried first.** On paper: sending such hosts through a launch's vote. Without `--overwrite`, the host that sees the change has refused and left by then.
+**Tried first.** On paper: sending such hosts through a launch's vote. Without `--overwrite`, the host that sees the change has refused and left by then. The first roll call went by dates alone, and an independent test had it take the words of a rerun a moment before. Hosts now count their runs.
 
 **Test.** `reruns.rs` among the process tests.
 

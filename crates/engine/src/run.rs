@@ -7,7 +7,10 @@ use logstep_host as host;
 use logstep_io::process;
 use logstep_launcher::options::ClusterOptions;
 use logstep_node as node;
-use logstep_state::JobSpec;
+use logstep_state::{
+    JobSpec,
+    life::{self, Door},
+};
 
 use crate::{dry_run, serial};
 
@@ -21,6 +24,7 @@ pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
             return dry_run::run(&spec).map(|()| ExitCode::SUCCESS);
         }
         if options.serial {
+            check_no_run_is_alive(&spec)?;
             return process::leaving_none(|| serial::run(&spec)).map(|()| ExitCode::SUCCESS);
         }
         Ok(host::run(spec.clone(), async |bootstrap| node::run(spec, bootstrap).await))
@@ -29,4 +33,17 @@ pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
         process::print_line(&format!("logstep: {error:#}"));
         ExitCode::FAILURE
     })
+}
+
+/// A serial run would take the name of such a run's output. It touches no saved work, so a state folder that
+/// cannot be read need not stop it.
+fn check_no_run_is_alive(JobSpec { state, .. }: &JobSpec) -> anyhow::Result<()> {
+    let doors = Door::of_last_launch(state).unwrap_or_default();
+    if let Some(account) = life::knock(&doors)?.account() {
+        anyhow::bail!(
+            "the job in {} {account}: stop it first, or give another --output",
+            state.display()
+        );
+    }
+    Ok(())
 }

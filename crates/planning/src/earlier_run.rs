@@ -65,16 +65,24 @@ pub fn check_has_ended(
     // Only a launch of several hosts can replace its leader, and it does so in its own time.
     let theirs = first.as_ref().filter(|_| opening.view.hosts.len() > 1).map(|it| it.suspect_after);
     let patience = FALTERING.max(2 * spec.options.suspect_after.max(theirs.unwrap_or_default()));
-    if patience > FALTERING {
-        warn(&[format!(
-            "the last run in {} did not end, so this changed command first watches it for {patience:.0?}",
-            state.display()
-        )]);
-    }
     let mut doors = Door::of_hosts(state, &opening.view)?;
     doors.retain(|door| !is_own(door.address));
-    let has_moved = || Ok(look()? != first || commit_log.count()? > records);
-    if let Some(account) = life::watch(&doors, patience, has_moved)?.account() {
+    let mut found = life::knock(&doors)?;
+    if found.account().is_none() {
+        if patience > FALTERING {
+            warn(&[format!(
+                "the last run in {} did not end, so this changed command first watches it for {patience:.0?}",
+                state.display()
+            )]);
+        }
+        found =
+            life::watch(
+                &doors,
+                patience,
+                || Ok(look()? != first || commit_log.count()? > records),
+            )?;
+    }
+    if let Some(account) = found.account() {
         // A host that cannot reach it is not to overrule this one.
         bail!(Objection::Final(format!("the job in {} {account}, {LEFT_ALONE}", state.display())));
     }

@@ -33,7 +33,7 @@ use super::{
     command::check_is_same_job,
     history::History,
     planned::{Planned, complete, plan},
-    rerun::{self, Look, Pass, Purpose, Tick, is_storage_failure},
+    rerun::{self, Look, Pass, Purpose, Tick, Unchecked, is_storage_failure},
     roll_call::RollCall,
 };
 
@@ -120,13 +120,13 @@ fn share_check(
     }
     let checked = pass.and_then(|pass| pass.map_or(Ok(()), |pass| look_again(spec, launch, pass)));
     let folder = purpose.folder_of_words(&spec.state);
-    let roll_call = RollCall { options: &spec.options, folder, host };
+    let roll_call = RollCall { options: &spec.options, folder, host, took: began.elapsed() };
     // A host whose word is missing counts as one that has not agreed.
-    let _ = roll_call.say(checked.as_ref().err());
+    let said = roll_call.say(checked.as_ref().err());
     checked?;
     match has_mounts_of(launch) || check_finds_all(spec, launch, host).is_ok() {
         true => Ok(()),
-        false => roll_call.await_all(began.elapsed()),
+        false => said.and_then(|said| roll_call.await_all(said)).context(Unchecked::InputsAreGone),
     }
 }
 

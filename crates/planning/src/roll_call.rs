@@ -3,8 +3,9 @@
 //! Inputs may be archived once they have been read. A host that lacks their mount sees just the same, though
 //! they may have changed. So each host leaves its word on the job in a file, and such a host awaits them all.
 //!
-//! Words do not say which run they are of. Only recent ones count, and none that was there when the host
-//! last left. Dates are those of files, so only the file server's clock is used.
+//! A host cannot tell which run another's word is of. It takes any that has come since it began. An earlier one
+//! must be recent, and of a host that has lately spoken as often as this one. Dates are those of files, so only
+//! the file server's clock is used.
 
 use std::{
     collections::HashMap,
@@ -13,7 +14,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use logstep_api::parallel;
 use logstep_io::{fs, thread, time::Instant};
 use logstep_launcher::{Share, options::ClusterOptions};
@@ -22,20 +23,28 @@ use logstep_store::storage::{refresh, replace};
 use logstep_timing::POLL;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::rerun::Unchecked;
-
 /// About so many of the waiting hosts read the words at each turn.
 const READERS: u64 = 4;
 
-/// The file in which one of those tells the rest that all agree. It has the date of the oldest word.
+/// The file in which one of those tells the rest that all agree. It has the [`Age`] of their oldest words.
 const ALL: &str = "all";
 
 #[derive(Serialize, Deserialize)]
 struct Word {
     /// How many of the command's processes the host stands for.
     share: u64,
+    /// See [`Age::run`].
+    run: u64,
     /// What it finds changed, if anything.
     objection: Option<String>,
+}
+
+/// When a word was given.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Age {
+    date: SystemTime,
+    /// Counts its host's words that have followed each other closely.
+    run: u64,
 }
 
 /// One host's part.
@@ -43,43 +52,51 @@ pub struct RollCall<'a> {
     pub options: &'a ClusterOptions,
     pub folder: PathBuf,
     pub host: u64,
+    /// How long its check has taken.
+    pub took: Duration,
 }
 
 impl RollCall<'_> {
-    /// Leaves this host's word.
-    pub fn say(&self, objection: Option<&anyhow::Error>) -> Result<()> {
+    /// Leaves this host's word. Gives its age, and the date of the host's word before.
+    pub fn say(&self, objection: Option<&anyhow::Error>) -> Result<(Age, SystemTime)> {
         let name = logstep_launcher::host_name(self.options);
         let objection = objection.map(|it| format!("host {name} says: {}", it.root_cause()));
-        let word = Word { share: logstep_launcher::share(self.options).own, objection };
+        let mut word = Word { share: logstep_launcher::share(self.options).own, run: 1, objection };
+        let path = self.folder.join(format!("{}.word", self.host));
+        let (last_run, last_date) =
+            read::<Word>(&path)?.map_or((0, UNIX_EPOCH), |(it, date)| (it.run, date));
         fs::create_dir_all(&self.folder)?;
-        write(&self.path("word"), &word)
+        write(&path, &word)?;
+        let date = fs::metadata(&path)?.modified;
+        if date < last_date + 2 * self.patience() {
+            word.run = last_run + 1;
+            write(&path, &word)?;
+        }
+        Ok((Age { date, run: word.run }, last_date))
     }
 
-    /// Fails unless all hosts find the job unchanged. This one has said so, after a check that `took` so long.
-    pub fn await_all(&self, took: Duration) -> Result<()> {
-        let heard = self.listen(took);
-        // Without it, a run within moments might take the same words again.
-        let _ = write(&self.path("left"), &0);
-        heard.context(Unchecked::InputsAreGone)
-    }
-
-    fn listen(&self, took: Duration) -> Result<()> {
-        let Share { own, all } = logstep_launcher::share(self.options);
-        let patience = self.options.start_wait + 3 * took;
-        let said = fs::metadata(self.path("word"))?.modified;
-        let left = fs::if_present(fs::metadata(self.path("left")))?.map(|it| it.modified);
-        let since = left.max(said.checked_sub(patience)).unwrap_or(UNIX_EPOCH);
+    /// Fails unless all hosts find the job unchanged, as this one has [said](Self::say).
+    pub fn await_all(&self, (said, said_before): (Age, SystemTime)) -> Result<()> {
+        let (Share { own, all }, patience) =
+            (logstep_launcher::share(self.options), self.patience());
+        let counts = |Age { date, run }| {
+            date > said_before && date + self.took >= said.date
+                || date >= said_before && date + patience >= said.date && run == said.run
+        };
         let (began, mut agreed, mut objection) = (Instant::now(), HashMap::new(), None);
         loop {
             let is_last = began.elapsed() > patience;
             refresh(&self.folder);
-            if read::<SystemTime>(&self.folder.join(ALL))?.is_some_and(|(it, _)| it > since) {
+            if read(&self.folder.join(ALL))?.is_some_and(|(oldest, _)| counts(oldest)) {
                 return Ok(());
             }
             if fastrand::u64(..all) < READERS * own {
-                objection = self.read_words(since, &mut agreed)?;
+                objection = self.read_words(counts, &mut agreed)?;
                 if agreed.values().map(|&(share, _)| share).sum::<u64>() >= all {
-                    let oldest = agreed.values().map(|&(_, date)| date).min().unwrap_or(since);
+                    let oldest = agreed.values().fold(said, |a, (_, b)| Age {
+                        date: a.date.min(b.date),
+                        run: a.run.min(b.run),
+                    });
                     // Should this fail, the others read the words themselves.
                     let _ = write(&self.folder.join(ALL), &oldest);
                     return Ok(());
@@ -94,30 +111,29 @@ impl RollCall<'_> {
         }
     }
 
-    /// Adds the share and the date of each word that has come `since`, and agrees. Gives any objection,
-    /// which does not end the wait, since its host may yet come with a later word.
+    fn patience(&self) -> Duration {
+        self.options.start_wait + 3 * self.took
+    }
+
+    /// Adds the share and the age of each word that `counts`, and agrees. Gives any objection, which does
+    /// not end the wait, since its host may yet come with a later word.
     fn read_words(
         &self,
-        since: SystemTime,
-        agreed: &mut HashMap<PathBuf, (u64, SystemTime)>,
+        counts: impl Fn(Age) -> bool,
+        agreed: &mut HashMap<PathBuf, (u64, Age)>,
     ) -> Result<Option<String>> {
         let mut found_objection = None;
         let mut paths = files::list(&self.folder, |name| name.ends_with(".word"))?;
         paths.retain(|path| !agreed.contains_key(path));
         for (found, path) in parallel::map(&paths, |it| read::<Word>(it)).into_iter().zip(paths) {
-            match found?.filter(|&(_, date)| date > since || path == self.path("word")) {
-                Some((Word { objection: Some(objection), .. }, _)) => {
-                    found_objection = Some(objection);
-                }
-                Some((Word { share, .. }, date)) => _ = agreed.insert(path, (share, date)),
-                None => {}
+            let Some((Word { share, run, objection }, date)) = found? else { continue };
+            match objection {
+                _ if !counts(Age { date, run }) => {}
+                None => _ = agreed.insert(path, (share, Age { date, run })),
+                objection => found_objection = objection,
             }
         }
         Ok(found_objection)
-    }
-
-    fn path(&self, kind: &str) -> PathBuf {
-        self.folder.join(format!("{}.{kind}", self.host))
     }
 }
 

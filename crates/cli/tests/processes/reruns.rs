@@ -28,8 +28,10 @@ fn run_without<const N: usize>(job: &Job, hidden: [&str; N], options: &str) -> [
 #[test]
 fn a_host_without_the_reads_mount_does_not_call_a_stale_output_complete() {
     let Some(job) = finished_campaign() else { return };
+    // The words of this run do not count for the next.
+    run_without(&job, ["other", "other"], "--start-wait 5s").iter().for_each(Exit::assert_success);
     job.sh("cp reads/P0003/* reads/P0001");
-    let [alone] = run_without(&job, ["reads"], "--start-wait 1s");
+    let [alone] = run_without(&job, ["reads"], "--start-wait 5s");
     alone.assert_refused(&["does not find all", "have been heard"]);
     for options in ["--start-wait 2s", "--start-wait 2s --overwrite"] {
         run_without(&job, ["other", "reads"], options).iter().for_each(|it| it.assert_code(1));

@@ -48,7 +48,10 @@ fn a_paused_job_is_left_alone_by_any_other_command() {
         let (mut job, paused) = half_done(hosts);
         paused.iter().for_each(|host| host.signal_all(Signal::STOP));
         job.set("--map", "cat");
-        job.run(&format!("{SMALL} --overwrite")).assert_refused(&["is paused at", "stop it first"]);
+        for how in [SMALL, "--dry-run", "--serial"] {
+            job.run(&format!("--overwrite {how}"))
+                .assert_refused(&["is paused at", "stop it first"]);
+        }
         assert_eq!(job.status()["state"], "running");
         paused.iter().for_each(|host| host.signal_all(Signal::CONT));
         job.allow_all();

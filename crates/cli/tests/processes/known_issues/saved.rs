@@ -1,3 +1,5 @@
+use rustix::io::Errno;
+
 use crate::harness::{
     Job,
     file_faults::{Calls, Fault},
@@ -49,4 +51,23 @@ fn a_job_that_was_killed_before_its_rename_takes_an_edit_as_an_unfinished_one_do
     job.assert_no_output();
     job.set("--reduce", "cat");
     assert!(job.run("").status.success(), "the saved work took --overwrite");
+}
+
+#[test]
+#[should_panic(expected = "the option was ignored")]
+fn assume_unchanged_holds_for_a_compressed_input() {
+    let job = Job::numbered(4, "[ $LOGSTEP_TASK != 3 ] || [ -e go ] || exit 1", "");
+    job.sh("seq 4 | gzip -n >in0");
+    job.run("--keep-going").assert_code(1);
+    job.sh("touch go; seq 4 | tr 1 0 | gzip -n >in0");
+    assert!(job.run("--assume-unchanged in0").status.success(), "the option was ignored");
+}
+
+#[test]
+#[should_panic(expected = "an unchanged input was read")]
+fn the_rerun_of_a_finished_stream_job_reads_no_input() {
+    let job = Job::grouping(b"a\n");
+    job.finish([job.start("")]);
+    let rerun = job.start_faulty(Calls::all("open64", "*in0"), Fault::Error(Errno::ACCESS), "");
+    assert!(rerun.wait().status.success(), "an unchanged input was read");
 }

@@ -1,5 +1,7 @@
 //! The `logstep` command. Each subcommand is one file in `command/`: its `Args`, and their `run`.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod command {
     pub mod bench;
     pub mod call;

@@ -272,7 +272,7 @@ fn may_be_this_hosts(error: &Error) -> bool {
 }
 
 /// Whether access was refused, as it is to all files on a host that lacks a ticket or maps accounts wrongly.
-fn is_denied(error: &Error) -> bool {
+pub(crate) fn is_denied(error: &Error) -> bool {
     system_errors(error).any(|it| it.kind() == ErrorKind::PermissionDenied)
 }
 

@@ -28,7 +28,7 @@ use logstep_store::{anchor::Anchor, log::Log};
 use serde::Serialize;
 
 use self::liveness::Life;
-use crate::{epoch_log::EpochLog, messages::Ending};
+use crate::{epoch_log::EpochLog, messages::Ending, start::is_denied};
 
 pub use crate::rate::Rate;
 pub use logstep_state::groups::{Group, GroupState};
@@ -101,7 +101,16 @@ pub fn read(state: &Path) -> Result<Status> {
         if status.epoch > before.saved().epoch { Life::Working { silence: None } } else { life };
     let anchor = Anchor::new(state);
     let locate = |sealed| output::locate(&anchor, sealed).map(|found| (sealed, found));
-    let sealed = history.sealed.as_ref().map(locate).transpose()?;
+    let sealed = match (history.sealed.as_ref().map(locate).transpose(), &history.sealed) {
+        // A colleague may be let into the state folder, and not into the output.
+        (Err(error), Some(sealed))
+            if is_denied(&error) && output::has_receipt(&anchor, sealed)? =>
+        {
+            (status.state, status.output) = (State::Complete, Some(sealed.output.clone()));
+            return Ok(status);
+        }
+        (located, _) => located?,
+    };
     match (sealed, &history.ending, life) {
         (Some((sealed, InPlace | Altered | Unclear)), ..) => {
             match output::check_is_whole(&anchor, sealed) {

@@ -60,7 +60,9 @@ pub use publish::{
 };
 use read_back::{Bookmarks, Reading};
 pub use replacement::{check_has_only_its_own, check_output_is_free, is_output};
-pub use whereabouts::{Whereabouts, check_is_whole, is_withdrawn, locate, what_is_lost};
+pub use whereabouts::{
+    Whereabouts, check_is_whole, has_receipt, is_withdrawn, locate, what_is_lost,
+};
 use writer::Writer;
 
 /// One node reads a saved file back, unless that is over so many times its share of all such files.

@@ -179,7 +179,8 @@ pub(super) fn leave_receipt(state: &Anchor, sealed: &Sealed) -> Result<()> {
     Ok(patiently(|| state.sync_dir(parent(&path)))?)
 }
 
-pub(super) fn has_receipt(state: &Anchor, sealed: &Sealed) -> Result<bool> {
+/// Whether the state folder says that the sealed folder has become the output.
+pub fn has_receipt(state: &Anchor, sealed: &Sealed) -> Result<bool> {
     is_there(state, &receipt(state, sealed))
 }
 

@@ -124,6 +124,11 @@ pub trait Job: Send + Sync + 'static {
     /// the start of each launch.
     fn plan(&self) -> Result<Plan>;
 
+    /// The same plan, for a job that can spare some reading if it has the [`Plan::data`] of the `saved` work.
+    fn plan_again(&self, _saved: &dyn Fn() -> Option<Vec<u8>>) -> Result<Plan> {
+        self.plan()
+    }
+
     /// For an unfinished job whose [`plan`](Self::plan) fails. It may plan without inputs that only saved tasks
     /// have needed, by way of the [`Plan::data`] that those were saved under.
     fn plan_by_saved(&self, _plan_data: &[u8]) -> Result<Option<Plan>> {

@@ -197,8 +197,10 @@ impl Use {
         of_note: &mut dyn FnMut(&Path) -> bool,
     ) -> Option<String> {
         let (was, now) = (&*self.version.as_found(), &*now.as_found());
-        let is_nothing =
-            |it: &Version| *it == Version::Absent || it.stamp().is_some_and(|it| it.bytes == 0);
+        let is_nothing = |it: &Version| {
+            matches!(it, Version::Absent | Version::Made { bytes: 0 })
+                || it.stamp().is_some_and(|it| it.bytes == 0)
+        };
         match (was, now) {
             // Version 0.2.0 has stored empty ones.
             _ if Version::is_of_database_log(&self.path) && is_nothing(was) && is_nothing(now) => {

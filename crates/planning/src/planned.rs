@@ -162,7 +162,12 @@ pub fn plan_of_job(JobSpec { job, state, .. }: &JobSpec) -> Result<Plan> {
             _ => Ok(None),
         }
     };
-    match panics::catch("plan", || job.plan()) {
+    // Without that the job reads its inputs, so an error here costs only time.
+    let saved_data = || {
+        let log = CommitLog::open(state, "planner");
+        plans::read_data(state, log.ledger(log.count().ok()?).ok()??.launch()).ok()
+    };
+    match panics::catch("plan", || job.plan_again(&saved_data)) {
         Err(error) if is_not_found(&error) => by_saved().ok().flatten().ok_or(error),
         plan => plan,
     }

@@ -21,7 +21,8 @@ use logstep_stream::{Options, Stream, TaskSize};
 ///
 /// Commands are run by bash, as written. An attempt fails if its command exits with anything but 0, if a
 /// stage of a pipeline in it does before the next has had enough, or if any of its processes crashes or
-/// is signalled from outside. Only then is its stderr shown. grep exits with 1 when it finds nothing:
+/// is signalled from outside. Only then is its stderr shown. `if` and `||` excuse a last stage.
+/// grep exits with 1 when it finds nothing:
 /// write `{ grep PATTERN || test $? = 1; }`. All tasks get the variables that the job began with, and
 /// the job refuses to go on if a file that they have used has changed.
 #[derive(clap::Args)]

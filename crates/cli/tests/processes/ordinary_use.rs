@@ -1,7 +1,12 @@
 //! Everyday jobs whose files or variables change harmlessly. None may be refused, or lose saved work.
 
+use rustix::io::Errno;
+
 use crate::{
-    harness::Job,
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+    },
     used_files::{assert_resumes, edited_as_it_runs, four_tasks, partly_saved},
 };
 
@@ -115,4 +120,24 @@ fn a_moved_job_of_many_small_files_keeps_its_work() {
         run() { logstep stream --input in --output out --task-size 1KiB --threads 1 --keep-going \
             --map '[ ! -e fail-$LOGSTEP_TASK ] && tee -a log'; }
         ! run && cd .. && mv a b && cd b && rm fail-3 && run && sort log | cmp - out/part-*"#);
+}
+
+#[test]
+fn inputs_whose_tasks_are_saved_are_not_read_again_and_so_may_be_on_tape() {
+    for cut in ["--task-lines 200000", "--task-size 1MiB"] {
+        let map = "awk '/last/ { exit system(\"test -e go\") } 1'";
+        let job = Job::new().args(["logstep", "stream", "--input", "in", "--map", map]);
+        job.sh("mkdir in; seq 5 >in/a; seq 500000 | gzip -1 >in/b.gz; (seq 500000; echo last) | gzip -1 >in/c.gz
+            zcat -f in/* | grep -v last | sort >expected");
+        job.run(&format!("{cut} --keep-going")).assert_refused(&["in/c.gz"]);
+        job.write("go", "");
+        for _ in 0..2 {
+            job.finish([job.start_faulty(
+                Calls::all("pread*", "*/in/[ab]*"),
+                Fault::Error(Errno::ACCESS),
+                cut,
+            )]);
+            assert_eq!(job.matching_calls(), 0);
+        }
+    }
 }

@@ -119,6 +119,15 @@ fn what_another_node_has_changed_is_not_compared() {
 }
 
 #[test]
+fn an_empty_log_of_a_database_that_an_earlier_release_has_stored_is_as_good_as_none() {
+    let receipt = logstep_api::Receipt::without_sum(<_>::default());
+    for version in [Version::File { receipt, is_read: true }, Version::Made { bytes: 0 }] {
+        let used = Use { path: "db-wal".into(), version };
+        assert_eq!(used.difference(&Version::Absent, &<_>::default(), &mut |_| true), None);
+    }
+}
+
+#[test]
 fn a_file_that_is_cut_short_keeps_its_whole_frames_and_any_other_damage_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let (path, [first, second]) =

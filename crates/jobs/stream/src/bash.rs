@@ -22,7 +22,7 @@ use rustix::{
 
 use crate::{
     Options, look,
-    marks::marked,
+    marks::{marked, marked_command},
     syntax::{Script, unquoted},
 };
 
@@ -72,7 +72,7 @@ impl Bash {
         command.arg0("bash").args(["--norc", "-c"]).env_clear().envs(&self.variables);
         // All on one line, so that the shell's messages give the command's own line numbers.
         let text = match self.folders {
-            Some(_) => self.prologue() + &String::from_utf8_lossy(&marked(script.as_bytes())),
+            Some(_) => self.prologue() + &marked_command(script),
             None => unwatched_prologue() + script,
         };
         match &self.start_up {

@@ -16,6 +16,7 @@ mod look;
 mod marks;
 mod memory;
 mod read;
+mod recollection;
 mod shell;
 mod survey;
 mod syntax;
@@ -204,8 +205,16 @@ impl Job for Stream {
     }
 
     fn plan(&self) -> Result<Plan> {
+        self.plan_again(&|| None)
+    }
+
+    fn plan_again(&self, saved: &dyn Fn() -> Option<Vec<u8>>) -> Result<Plan> {
         let Options { inputs, own_folders, task_size, combine, shared, .. } = &self.options;
-        let plan = tasks::plan(&inputs::expand(inputs, own_folders)?, *task_size)?;
+        let plan = tasks::plan(
+            &inputs::expand(inputs, own_folders)?,
+            *task_size,
+            &saved().unwrap_or_default(),
+        )?;
         Ok(Plan {
             combine: combine.is_some(),
             shared: shared.iter().map(path::absolute).collect::<Result<_, _>>()?,

@@ -14,13 +14,22 @@ const PLAIN_BUILTINS: &[&str] = &[
     "local", "printf", "read", "return", "set", "shift", "test", "true", "unset",
 ];
 
-/// The same text with marks. It does just the same, also where nobody watches.
+/// The same text with marks, for one that another calls. It does just the same, also where nobody watches.
 pub fn marked(text: &[u8]) -> Vec<u8> {
+    with_marks(text, Fates::OF_CALLEE)
+}
+
+/// The same for a command's own text.
+pub fn marked_command(text: &str) -> String {
+    String::from_utf8_lossy(&with_marks(text.as_bytes(), Fates::OF_COMMAND)).into_owned()
+}
+
+fn with_marks(text: &[u8], fates: Fates) -> Vec<u8> {
     // No other character means anything to bash, and the text need not be UTF-8.
     let ascii =
         String::from_iter(text.iter().map(|&it| if it.is_ascii() { it.into() } else { '%' }));
     let mut marks = Vec::new();
-    Marker { text: &ascii, offset: 0, marks: &mut marks }.script();
+    Marker { text: &ascii, offset: 0, marks: &mut marks }.script(fates);
     marks.sort_by_key(|&(at, _)| at);
     let (mut all, mut done) = (Vec::new(), 0);
     for (at, mark) in marks {
@@ -44,11 +53,15 @@ struct Fates {
     /// As in a [`Mark`], for the last.
     is_returned: bool,
     others: Fate,
+    /// Whether it may run within another marked command.
+    has_caller: bool,
 }
 
 impl Fates {
-    const DROPPED: Self = Self { last: Fate::Dropped, is_returned: false, others: Fate::Dropped };
-    /// Those of a whole text, or of a function.
+    const DROPPED: Self =
+        Self { last: Fate::Dropped, is_returned: false, others: Fate::Dropped, has_caller: true };
+    const OF_COMMAND: Self = Self { has_caller: false, ..Self::DROPPED };
+    /// Those of a sourced file, or of a function.
     const OF_CALLEE: Self = Self { is_returned: true, ..Self::DROPPED };
 
     /// Those in a command that is not the last.
@@ -63,9 +76,9 @@ impl Fates {
 }
 
 impl Marker<'_> {
-    fn script(&mut self) {
+    fn script(&mut self, fates: Fates) {
         let Script { body, is_whole, in_documents, .. } = Script::parse(self.text);
-        self.list(&body, if is_whole { Fates::OF_CALLEE } else { Fates::DROPPED });
+        self.list(&body, if is_whole { fates } else { fates.of_other() });
         in_documents.iter().for_each(|it| self.list(&it.body, Fates::DROPPED));
     }
 
@@ -146,8 +159,8 @@ impl Marker<'_> {
             "eval" if is_careful => self.add(command, Role::Call, fates.under(Fate::Tested)),
             "eval" => self.add(command, Role::Eval, fates),
             name if PLAIN_BUILTINS.contains(&name) => {}
-            // Bash then runs the last command in its own place, as it would without marks.
-            _ if fates.is_returned && fates.last == Fate::Dropped => {}
+            // A mark would say nothing new, and keep bash from running a last command in its own place.
+            _ if (fates.is_returned || !fates.has_caller) && fates.last == Fate::Dropped => {}
             _ => self.add(command, Role::Call, fates),
         }
     }
@@ -158,7 +171,7 @@ impl Marker<'_> {
         let Some(quote @ ('\'' | '"')) = word.chars().next() else { return false };
         let ["", text, ""] = Vec::from_iter(word.split(quote))[..] else { return false };
         let mut marks = Vec::new();
-        Marker { text, offset: self.offset + at + 1, marks: &mut marks }.script();
+        Marker { text, offset: self.offset + at + 1, marks: &mut marks }.script(Fates::OF_CALLEE);
         if quote == '\'' || !text.contains(['$', '`', '\\']) {
             self.marks.append(&mut marks);
         }

@@ -19,13 +19,13 @@ const HEAD_BYTES: usize = 512;
 pub struct InputFile<'a> {
     pub path: &'a Path,
     pub stamp: FileStamp,
-    pub format: Format,
-    /// Of the file, and so of its text if it is plain.
-    last_byte: Option<u8>,
+    pub is_compressed: bool,
+    /// That of its text, if it is plain.
+    pub last_byte: Option<u8>,
 }
 
 /// Where one file's text is cut.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Cut {
     /// Nowhere.
     Whole,
@@ -56,26 +56,25 @@ impl<'a> InputFile<'a> {
     /// A file whose content is none of our business.
     pub fn opaque(path: &'a Path) -> Result<Self> {
         let stamp = FileStamp::of(path)?;
-        Ok(Self { path, stamp, format: Format::Plain, last_byte: None })
+        Ok(Self { path, stamp, is_compressed: false, last_byte: None })
     }
 
     /// Refuses a file that plainly does not hold lines.
-    pub fn recognise(path: &'a Path) -> Result<Self> {
-        let stamp = FileStamp::of(path)?;
+    pub fn recognise(path: &'a Path, stamp: FileStamp) -> Result<Self> {
         let file = File::open(path).with_context(|| unreadable(path))?;
         let glanced = glance(&file, path, stamp);
         stamp.check(&file, path)?;
         let (format, last_byte) = glanced.with_context(|| unreadable(path))?;
-        Ok(Self { path, stamp, format, last_byte })
+        Ok(Self { path, stamp, is_compressed: format != Format::Plain, last_byte })
     }
 
     /// Roughly how much text it holds.
     pub fn estimate(&self) -> u64 {
-        self.stamp.bytes * if self.format == Format::Plain { 1 } else { 4 }
+        self.stamp.bytes * if self.is_compressed { 4 } else { 1 }
     }
 
     pub fn survey(&self, cut: Cut) -> Result<Survey> {
-        if self.format == Format::Plain && !matches!(cut, Cut::Lines { .. }) {
+        if !self.is_compressed && !matches!(cut, Cut::Lines { .. }) {
             return Ok(Survey {
                 bytes: self.stamp.bytes,
                 last_byte: self.last_byte,
@@ -117,7 +116,7 @@ impl<'a> InputFile<'a> {
                 continue;
             };
             reader.consume(before_start);
-            if self.format != Format::Plain && reader.text_offset() + 1 >= next_bookmark {
+            if self.is_compressed && reader.text_offset() + 1 >= next_bookmark {
                 next_bookmark = reader.text_offset() + 1 + spacing;
                 survey.bookmarks.push(reader.bookmark()?);
             }

@@ -111,6 +111,23 @@ impl<'a> Table<'a> {
         }
     }
 
+    /// All of a file's bookmarks.
+    pub fn bookmarks(&self, file: &File) -> Result<Vec<Bookmark>> {
+        let place_of =
+            |index| self.marks.partition_point(|[of, ..]| u64::from_le_bytes(*of) < index as u64);
+        let marks = &self.marks[place_of(file.index)..place_of(file.index + 1)];
+        marks
+            .iter()
+            .map(|[_, offset, _]| self.bookmark(file, u64::from_le_bytes(*offset)))
+            .collect()
+    }
+
+    /// The first byte of each of a file's tasks, if they are cut by lines.
+    pub fn starts(&self, File { tasks, .. }: &File) -> Option<Vec<u64>> {
+        let starts = self.starts.get(tasks.start as usize..tasks.end as usize)?;
+        Some(starts.iter().copied().map(u64::from_le_bytes).collect())
+    }
+
     fn file(&self, index: usize) -> Option<File<'a>> {
         let row = self.rows.get(index)?.map(u64::from_le_bytes);
         let [first, end, bytes, modified_ns, changed_ns, inode, rest @ ..] = row;

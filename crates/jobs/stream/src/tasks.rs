@@ -13,10 +13,10 @@ use std::{
 use anyhow::Result;
 use derive_more::Display;
 use logstep_api::{Input, Plan, parallel};
-use logstep_compressed::Format;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
+    recollection::{Notes, Recollection},
     survey::{Cut, InputFile, Survey},
     table::{Builder, File},
 };
@@ -46,15 +46,24 @@ pub enum TaskSize {
     WholeFile,
 }
 
-/// Cuts up the files, and says which tasks depend on each.
-pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
+/// Cuts up the files, and says which tasks depend on each. `earlier` are the data of an earlier plan, if any.
+pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8]) -> Result<Plan> {
     let paths: Vec<&Path> = paths.iter().map(PathBuf::as_path).collect();
-    let look_at =
-        if size == TaskSize::WholeFile { InputFile::opaque } else { InputFile::recognise };
-    let files = parallel::map_on(FILES_AT_ONCE, &paths, |path| look_at(path));
+    let earlier = Recollection::of(earlier);
+    let files = parallel::map_on(FILES_AT_ONCE, &paths, |&path| {
+        let file @ InputFile { stamp, .. } = InputFile::opaque(path)?;
+        match earlier.as_ref().and_then(|it| it.recognise(path, stamp)) {
+            _ if size == TaskSize::WholeFile => Ok(file),
+            Some(known) => Ok(known),
+            None => InputFile::recognise(path, stamp),
+        }
+    });
+    let survey_of = |file: &InputFile, cut| {
+        earlier.as_ref().and_then(|it| it.survey(file, cut)).map_or_else(|| file.survey(cut), Ok)
+    };
     let files = files.into_iter().collect::<Result<Vec<_>>>()?;
     let cut = size.settle(files.iter().map(InputFile::estimate).sum());
-    let surveys = parallel::map_on(FILES_AT_ONCE, &files, |file| file.survey(cut));
+    let surveys = parallel::map_on(FILES_AT_ONCE, &files, |file| survey_of(file, cut));
     let surveys = surveys.into_iter().collect::<Result<Vec<_>>>()?;
 
     let mut planner = Planner {
@@ -64,6 +73,7 @@ pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
         least_tasks: surveys.iter().all(|survey| survey.bytes == 0).into(),
         plan: Plan::new(0),
         table: Builder::default(),
+        notes: Notes::new(cut),
         batch: None,
         first_reader: 0,
         is_mid_line: false,
@@ -73,7 +83,7 @@ pub fn plan(paths: &[PathBuf], size: TaskSize) -> Result<Plan> {
     for (index, (file, survey)) in files.iter().zip(surveys).enumerate() {
         planner.add(index, file, survey)?;
     }
-    Ok(planner.finish())
+    planner.finish()
 }
 
 struct Planner {
@@ -82,6 +92,7 @@ struct Planner {
     least_tasks: u64,
     plan: Plan,
     table: Builder,
+    notes: Notes,
     /// The last task, if it may take more tiny files.
     batch: Option<Batch>,
     /// No task before this one can own a line that is still open.
@@ -102,7 +113,7 @@ struct Batch {
 
 impl Planner {
     fn add(&mut self, index: usize, file: &InputFile, mut survey: Survey) -> Result<()> {
-        let InputFile { path, stamp, format, .. } = *file;
+        let InputFile { path, stamp, is_compressed, .. } = *file;
         let (name, opens_mid_line) = (path::absolute(path)?, self.is_mid_line);
         let (tasks, how) = match self.cut {
             Cut::Whole => (self.new_tasks(1), format!("passed whole as {}", path.display())),
@@ -164,9 +175,10 @@ impl Planner {
             surveyed: survey.sum,
             tasks,
             text_bytes: survey.bytes,
-            is_compressed: format != Format::Plain,
+            is_compressed,
             opens_mid_line,
         };
+        self.notes.push(&survey);
         self.table.push(&row, &survey.starts, &survey.bookmarks)
     }
 
@@ -196,13 +208,13 @@ impl Planner {
         first..self.plan.tasks
     }
 
-    fn finish(mut self) -> Plan {
+    fn finish(mut self) -> Result<Plan> {
         let tasks = self.new_tasks(0).end;
         for input in &mut self.plan.inputs {
             input.tasks.end = input.tasks.end.min(tasks);
         }
         let task_bytes = if let Cut::Bytes(bytes) = self.cut { bytes.get() } else { 0 };
-        Plan { data: self.table.finish(task_bytes), ..self.plan }
+        Ok(Plan { data: self.notes.after(self.table.finish(task_bytes))?, ..self.plan })
     }
 }
 

@@ -44,3 +44,13 @@ fn an_edit_of_an_input_is_noticed_without_true_change_times() {
     let said = rerun_after_a_timeless_edit("--input $FILE");
     assert!(said.contains("cannot resume"), "the edit was missed");
 }
+
+#[test]
+#[should_panic(expected = "the user's word has lapsed")]
+fn an_edit_stays_accepted_though_that_launch_has_saved_nothing() {
+    let job = partly_saved("cat word >&2; cat", ": >word", &[]);
+    job.sh("touch fail-3; echo new >word");
+    job.run("--assume-unchanged word").assert_refused(&["task 3"]);
+    job.sh("rm fail-3");
+    assert!(job.run("").status.success(), "the user's word has lapsed");
+}

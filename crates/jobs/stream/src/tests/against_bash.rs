@@ -341,7 +341,7 @@ fn odd_commands_give_bashs_answer() {
         "true | true\necho $LINENO",
         "# nothing",
         "echo cat >e; . ./e <0",
-        "(cd . && sh -c 'echo $$' >id) & wait; [ $! = $(<id) ] && echo in its place; true",
+        "(cd . && sh -c 'echo $$ >id') & wait; [ $! = $(<id) ] && echo in its place; true",
         "<absent || echo no; v=1 <absent; if {fd}<absent; then :; fi; echo \"a$(2>&- <absent)\"",
         r"env echo a\",
         "env echo a\\\n",

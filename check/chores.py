@@ -365,7 +365,7 @@ class Consortium:
         self.archive()
         step(release)
         self.do_chore({"withdraw": 1, "swap_names": 1, "rename": 1})
-        step(release._replace(overwrite=True))
+        step(release._replace(overwrite=True, reuse=("release1",)))
         everybody, self.rows = self.rows, {"D": "d"}
         step(Command("batch2", cram=True, deliver=f"{DESTINATION}2"))
         self.rows.update(everybody)

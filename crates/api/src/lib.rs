@@ -184,6 +184,12 @@ pub trait Job: Send + Sync + 'static {
         Ok(source.data.clone())
     }
 
+    /// Whether a named group's `new` sources ask for all that its `old` one did. A file that they lack has then been
+    /// lost, and not left out on purpose.
+    fn asks_for_all_of(&self, new: &[Source], old: &Source) -> bool {
+        new.iter().any(|it| it.name == old.name)
+    }
+
     /// Whether it cuts an item into however many tasks [`Item::tasks`] says. Where work has been saved, an item
     /// then keeps its earlier count, so another build of the job may choose another.
     fn takes_any_task_count(&self) -> bool {

@@ -41,6 +41,9 @@ use super::{
 /// ones, so that no pattern for those finds them.
 pub const SHELF: &str = "_replaced";
 
+/// The extension of a tag for what an undone launch has made. No later `undo` needs that.
+pub const UNDONE: &str = "undone";
+
 /// The name that a folder's list gets before any of its files is deleted. What a kill leaves of it is
 /// then not judged again.
 const DOOMED_LIST: &str = ".doomed";
@@ -68,10 +71,11 @@ impl Tag {
         destination.join(SHELF).join(self.to_string())
     }
 
-    /// Whether some `text` starts with this tag, or with that of an earlier epoch of its log.
+    /// Whether some `text` starts with this tag, or with that of an earlier or undone epoch of its log.
     fn reaches(self, text: &str) -> bool {
-        text.split_once(&format!("-{:016x}", self.log.0))
-            .is_some_and(|(epoch, _)| epoch.parse().is_ok_and(|it| Epoch(it) <= self.epoch))
+        text.split_once(&format!("-{:016x}", self.log.0)).is_some_and(|(epoch, rest)| {
+            rest.contains(UNDONE) || epoch.parse().is_ok_and(|it| Epoch(it) <= self.epoch)
+        })
     }
 }
 

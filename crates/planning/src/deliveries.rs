@@ -58,7 +58,7 @@ pub fn admit(
         .plus(&found.vacant)
         .plus(&remade.within(&misfits));
     let warnings = found.warnings(&destination, slots, &taken_away);
-    dependencies.deliveries = Some(Deliveries { destination, own, standing });
+    dependencies.deliveries = Some(Deliveries { destination, own, standing, vacant: found.vacant });
     Ok(warnings)
 }
 

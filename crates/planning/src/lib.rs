@@ -127,7 +127,7 @@ pub fn prepare(
     frozen.warn();
     if let Some(discard) = &discard {
         if sealed.is_none() {
-            lost_inputs::keep_files(spec, &folders, outset.records, &discard.tasks)?;
+            lost_inputs::keep_discarded(spec, &folders, outset.records, &discard.tasks)?;
         }
         let way_back = match superseded.last() == Some(&outset.records) {
             true => ". Until the new output is in place, `logstep undo` takes that back",

@@ -87,6 +87,12 @@ fn assess_unfinished(
 ) -> Result<Option<Discard>> {
     let (state, bad) = (&spec.state, &bad_tasks::read(commit_log, records)?);
     let old = relocation::dependencies_of(saved.launch(), state, new)?;
+    ensure!(
+        !old.shape.has_named_groups() || lost_inputs::is_its_kind(&*spec.job, &old.settings),
+        "the work in {} was saved by another kind of job, so --overwrite leaves it alone: choose another \
+         --output and --state",
+        state.display()
+    );
     // A resume drops these in any case.
     saved.redo(&edits::repaired(spec, &plan.sources, &saved, bad)?);
     let without = |tasks: &RangeSet| {

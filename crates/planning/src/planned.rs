@@ -156,7 +156,7 @@ pub fn plan_of_job(JobSpec { job, state, .. }: &JobSpec) -> Result<Plan> {
         let log = CommitLog::open(state, "planner");
         match log.ledger(log.count()?)? {
             Some(saved) if saved.has_work() && log.last_seal()?.is_none() => {
-                let data = plans::read_data(state, saved.launch())?;
+                let (data, _) = plans::read_sections(state, saved.launch())?;
                 panics::catch("plan", || job.plan_by_saved(&data))
             }
             _ => Ok(None),

@@ -6,23 +6,40 @@
 mod refused;
 mod seal;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_protocol::message::record::{Halt, Launch, Record};
-use logstep_state::{commit_log::CommitLog, ownership};
+use logstep_api::Job;
+use logstep_io::fs;
+use logstep_output::replaced::{Tag, UNDONE};
+use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Record};
+use logstep_state::{
+    commit_log::{CommitLog, first_epoch},
+    files::Folders,
+    ownership, plans,
+    relocation::{self, Relocation},
+    warn,
+};
 use logstep_store::anchor::Anchor;
 
 pub use self::refused::note_failure;
 use self::seal::Resealing;
+use crate::lost_inputs;
 
 /// Takes back the last `--overwrite` in a state folder, and gives how many tasks are saved then.
 pub fn undo(state: &Path) -> Result<u64> {
+    undo_keeping(state, None)
+}
+
+/// The same. If the job is of the kind of `keeper`, the files that the undone run has saved are
+/// [kept](Job::describe_discarded).
+pub fn undo_keeping(state: &Path, keeper: Option<&dyn Job>) -> Result<u64> {
+    let state = &std::path::absolute(state).with_context(|| fs::unreadable(state))?;
     ownership::check(state)?;
     let writer = format!("undo-{:016x}", fastrand::u64(..));
     let commit_log = CommitLog::anchored(&Anchor::new(state), &writer);
     if Resealing::find(&commit_log)?.is_none() {
-        take_back(&commit_log, state)?;
+        take_back(&commit_log, state, keeper)?;
     }
     super::deliveries::bring_back(state).context(
         "the saved work is back, but not every delivered folder. The earlier command will try again",
@@ -31,7 +48,7 @@ pub fn undo(state: &Path) -> Result<u64> {
     Ok(commit_log.last_progress()?.saved_tasks)
 }
 
-fn take_back(commit_log: &CommitLog, state: &Path) -> Result<()> {
+fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> Result<()> {
     let mut end = commit_log.count()?;
     let launch = last_launch(commit_log, end)?.unwrap_or_default();
     let &records = launch
@@ -39,13 +56,55 @@ fn take_back(commit_log: &CommitLog, state: &Path) -> Result<()> {
         .last()
         .with_context(|| format!("no --overwrite has discarded work in {}", state.display()))?;
     refused::check_none_since(state, &launch)?;
+    let keep = |end| keeper.map_or(Ok(()), |job| keep_files(job, commit_log, end));
+    let kept_until = keep(end).map(|()| end)?;
     // A running launch may take the next position first.
     while !commit_log.append(end, &Record::Halt(Halt::Undone { records }))? {
         end += 1;
         let latest = last_launch(commit_log, end)?;
         ensure!(latest.is_some_and(|it| it.superseded == launch.superseded), overtaken(state));
     }
+    if end > kept_until { keep(end) } else { Ok(()) }
+}
+
+/// Keeps the files of the groups that the first `records` have saved. Their inputs may have been archived.
+fn keep_files(job: &dyn Job, commit_log: &CommitLog, records: u64) -> Result<()> {
+    let (anchor, state) = (commit_log.anchor(), commit_log.anchor().home());
+    let last = commit_log.ledger(records)?.zip(first_epoch(commit_log.backwards(records))?);
+    let Some((saved, EpochRecord { launch, view, .. })) = last else { return Ok(()) };
+    let is_its_kind = launch.settings.iter().any(|it| it.is_build)
+        && lost_inputs::is_its_kind(job, &launch.settings);
+    let output = launch.settings.iter().find(|it| it.name == relocation::OUTPUT && is_its_kind);
+    let Some(output) = output else { return Ok(()) };
+    let out = plans::read_node_plan(state, launch.id)?.out;
+    let places = present_place(output.value.as_ref(), &launch, state)?
+        .zip(present_place(&out, &launch, state)?);
+    // Otherwise they are the original's, which still has them.
+    let Some((output, out)) = places else { return Ok(()) };
+    let kept =
+        Tag { log: launch.log, epoch: view.epoch }.beside(&output).with_added_extension(UNDONE);
+    let folders = Folders::new(anchor, &out, <_>::default());
+    if lost_inputs::keep_files(job, &folders, &saved, &(0..u64::MAX).into(), &kept)? {
+        warn(&[format!("what the undone run had saved is now in {}.*", kept.display())]);
+    }
     Ok(())
+}
+
+/// Where a `path` of a `launch` leads, if the state folder has been moved or copied since. It is nothing if it has
+/// stayed with the original of a copy.
+pub(crate) fn present_place(path: &Path, launch: &Launch, state: &Path) -> Result<Option<PathBuf>> {
+    let exists = |path: &Path| fs::try_exists(path).with_context(|| fs::unreadable(path));
+    let real = |path: &Path| fs::resolve(path).with_context(|| fs::unreadable(path));
+    let plan = launch.shared.iter().find(|file| file.name == plans::SHARED_NAME);
+    let then = plan.and_then(|it| it.path.ancestors().nth(2)).unwrap_or(state);
+    if real(then)? == real(state)? {
+        return Ok(Some(path.to_owned()));
+    }
+    let is_copy = exists(then)?;
+    Ok(match Relocation::since_record(launch, state).of(path) {
+        Some(moved) if is_copy || exists(&moved)? || !exists(path)? => Some(moved),
+        _ => (!is_copy).then(|| path.to_owned()),
+    })
 }
 
 fn overtaken(state: &Path) -> String {

@@ -101,6 +101,9 @@ pub struct Deliveries {
     pub own: RangeSet,
     /// Those that earlier launches have delivered, and that are not to be delivered again.
     pub standing: RangeSet,
+    /// Those that had no folder there when this launch was planned.
+    #[serde(default)]
+    pub vacant: RangeSet,
 }
 
 logstep_protocol::stored!(NodePlan, Dependencies);
@@ -161,13 +164,15 @@ pub fn read_node_plan(state: &Path, launch: u64) -> Result<NodePlan> {
     read_head(&path_of(state, launch, "blueprint"))
 }
 
-/// The job's own [data](logstep_api::Plan::data) in a launch's plan.
-pub fn read_data(state: &Path, launch: u64) -> Result<Vec<u8>> {
+/// The job's own [data](logstep_api::Plan::data) in a launch's plan, and its sources.
+pub fn read_sections(state: &Path, launch: u64) -> Result<(Vec<u8>, Vec<Source>)> {
     let path = path_of(state, launch, "blueprint");
     let read = || {
         let bytes = fs::read(&path)?;
         let (node_plan, rest): (NodePlan, _) = decode(&bytes)?;
-        anyhow::Ok(rest.get(..node_plan.data_bytes).context("it is cut short")?.to_vec())
+        let (data, sources) =
+            rest.split_at_checked(node_plan.data_bytes).context("it is cut short")?;
+        anyhow::Ok((data.to_vec(), postcard::from_bytes(sources)?))
     };
     read().with_context(|| format!("cannot read the plan {}", path.display()))
 }

@@ -4,6 +4,7 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use logstep_engine::job::print_line;
+use logstep_genomics::{Campaign, Options};
 
 use super::status::state_folder;
 
@@ -21,7 +22,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
-        let saved = logstep_engine::undo(&state_folder(&self.state))?;
+        let any_campaign = Campaign::new(PathBuf::new(), PathBuf::new(), Options::default());
+        let saved = logstep_engine::undo_keeping(&state_folder(&self.state), Some(&any_campaign))?;
         print_line(&format!("logstep: {saved} tasks are saved again: run the earlier command"));
         Ok(ExitCode::SUCCESS)
     }

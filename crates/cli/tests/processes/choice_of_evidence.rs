@@ -32,16 +32,24 @@ fn assert_is_right(job: &Job) {
 #[test]
 fn a_release_never_goes_back_to_the_batch_that_it_has_corrected() {
     for correction in CORRECTIONS {
-        let job = after(correction).args(["--reuse", "batch", "--deliver", "dir"]);
-        job.run("").assert_success();
+        let job = after(correction).args(["--deliver", "dir"]);
+        job.run("--reuse batch").assert_success();
         job.sh("rm -r reads");
-        job.run("").assert_success();
-        for sheet in ["A B", "B A"] {
-            job.sh(&format!("sh sheet {sheet}"));
-            job.run("--overwrite").assert_success();
-            assert_is_right(&job);
-            job.sh("cmp fresh/samples/A.cram dir/A/A.cram");
+        for options in ["--reuse batch", "--reuse batch --overwrite"] {
+            job.run(options).assert_success();
         }
+        job.sh("sh sheet A B");
+        let mut exit = job.run("--reuse batch --overwrite");
+        if correction.1 == SWAP {
+            exit.assert_refused(&[
+                "batch have evidence from different files",
+                "leave it out of --reuse",
+            ]);
+            exit = job.run("--overwrite");
+        }
+        exit.assert_success();
+        assert_is_right(&job);
+        job.sh("cmp fresh/samples/A.cram dir/A/A.cram");
     }
 }
 
@@ -145,7 +153,12 @@ fn a_saved_sample_is_not_called_again_from_some_of_its_lanes() {
     job.sh(SPOIL_C);
     job.run("").assert_refused(&["truncated"]);
     job.sh(&format!("{HOLD_BACK}; {MEND_C}"));
-    job.run("--overwrite").assert_refused(&["are gone, such as reads/A/00002_R1"]);
+    job.sh("mv reads/A/00001* late");
+    call(&job, "--cram --output least");
+    job.sh("mv late/00001* reads/A");
+    for options in ["--overwrite", "--overwrite --reuse least"] {
+        job.run(options).assert_refused(&["are gone, such as reads/A/00002_R1"]);
+    }
     job.sh("rm reads/A/*");
     job.run("--overwrite").assert_success();
     assert_is_right(&job);

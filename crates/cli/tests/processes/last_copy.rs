@@ -216,6 +216,8 @@ fn a_saved_sample_of_an_unfinished_job_is_kept_when_its_row_is_dropped() {
     job.sh(SPOIL_C);
     job.run("").assert_refused(&["truncated"]);
     job.sh(&format!("{MEND_C}; rm -r reads/A; sh sheet B C"));
+    let said = job.sh("! logstep stream --input sheet.csv --output out --overwrite 2>&1");
+    assert_says(&said, &["another kind of job"]);
     assert_says(&call(&job, "--cram --output out --overwrite"), &["the CRAM file of A"]);
     job.sh("logstep verify out.replaced-* && sh sheet A B C");
     job.run(&format!("--overwrite --reuse {}", kept(&job))).assert_success();
@@ -256,4 +258,40 @@ fn undo_brings_back_the_delivered_folders_and_takes_away_those_of_the_mistake() 
     job.run("--cram").assert_success();
     job.sh("diff -r -x evidence -x checksums.tsv fresh-dir dir");
     assert_eq!(kept(&job), "");
+}
+
+#[test]
+fn undo_keeps_a_sample_that_only_the_undone_run_has_saved() {
+    let job = project().args(["--cram", "--keep-going"]);
+    job.sh("sh sheet A");
+    job.run("").assert_success();
+    job.sh(&format!("{SPOIL_C}; sh sheet A B C"));
+    job.run("--overwrite").assert_refused(&["truncated"]);
+    job.sh("rm -r reads/B; sh sheet A; logstep undo out");
+    assert_says(&call(&job, "--cram --output out"), &["the CRAM file of B,"]);
+    job.sh("logstep verify out.replaced-*");
+}
+
+#[test]
+fn undo_follows_a_project_that_is_moved_or_copied_and_leaves_the_original_alone() {
+    let job = project();
+    let run = format!("{CALL} --cram --keep-going --overwrite --output out --deliver dir");
+    job.sh(&format!(
+        "set -e; mkdir here; mv re* sheet* here; cd here; sh sheet A; {run}; cp -r dir ../old
+         {SPOIL_C}; sh sheet A=B C; {run} || cp -r dir ../new; cd ..
+         cp -a here copy; logstep undo copy/out; diff -r new here/dir; diff -r old/A copy/dir/A
+         mv here there; logstep undo there/out; diff -r old/A there/dir/A"
+    ));
+}
+
+#[test]
+fn undo_leaves_another_jobs_folders_in_place() {
+    let job = project().args(["--cram", "--keep-going", "--overwrite", "--deliver", "dir"]);
+    job.sh("sh sheet A B");
+    job.run("").assert_success();
+    job.sh(SWAP);
+    call(&job, "--cram --overwrite --deliver dir --output other");
+    job.sh(&format!("cp -r dir before; {SPOIL_C}; sh sheet A B C"));
+    job.run("").assert_refused(&["truncated"]);
+    job.sh("logstep undo out && diff -r before dir");
 }

@@ -312,6 +312,21 @@ impl Job for Campaign {
         Ok(postcard::to_stdvec(&(Vec::from_iter(sets.iter().map(RowSet::essence)), candidates))?)
     }
 
+    fn asks_for_all_of(&self, new: &[Source], old: &Source) -> bool {
+        let rows_of = |source: &Source| {
+            let sets: Vec<RowSet> = postcard::from_bytes(&source.data).ok()?;
+            sets.iter()
+                .map(|it| postcard::to_stdvec(&it.essence()).ok())
+                .collect::<Option<Vec<_>>>()
+        };
+        let rows = Vec::from_iter(new.iter().filter_map(rows_of).flatten());
+        match rows_of(old) {
+            Some(old) => old.iter().all(|it| rows.contains(it)),
+            // Another build has planned it.
+            None => new.iter().any(|it| it.name == old.name),
+        }
+    }
+
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
         let rows: Rows = postcard::from_bytes(&source.data)?;
         let items = rows.list(source.group.try_into()?, &self.folders, &self.options);

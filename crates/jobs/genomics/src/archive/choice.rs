@@ -4,16 +4,14 @@
 //! stand for it only if none is gone that one of its rows once named. If neither does, it is refused.
 //!
 //! Among evidence from the same rows, that from the most files wins. Two that each have a file which the other
-//! lacks are *rivals*, as after a mix-up, and are refused unless one was made in the other's stead.
+//! lacks are *rivals*, as after a mix-up, and are refused unless the files that are there tell.
 
 use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Trust, print_line};
 
-use super::{
-    Archived, Candidate, catalogue::Likeness, contents::Recogniser, format_1, provenance::Recorded,
-};
+use super::{Archived, Candidate, catalogue::Likeness, contents::Recogniser, format_1};
 use crate::sheet::{Digest, Folders, Inventory, Lane, LaneFile, RowSet};
 
 /// The way on for a sample that has lost files for good.
@@ -122,7 +120,6 @@ fn choose_by_files<'a, 'c>(
     sample: &str,
 ) -> Result<Option<&'a Compared<'c>>> {
     let fitting = Vec::from_iter(all.iter().copied().filter(|it| it.files.includes(&it.left)));
-    let fitting = without_superseded(&fitting)?;
     let Some(fullest) = fitting.iter().max_by_key(|it| it.files.files()) else {
         if let Some(old) = all.iter().find(|it| !it.left.includes_names_of(&it.files)) {
             bail!(old.candidate.neither_is_whole(sample));
@@ -176,22 +173,6 @@ fn choose_by_files<'a, 'c>(
         ));
     }
     Ok(Some(chosen))
-}
-
-/// Leaves out any evidence that a job has passed over for a rival. It can have done so only for the files that
-/// were there then.
-fn without_superseded<'a, 'c>(all: &[&'a Compared<'c>]) -> Result<Vec<&'a Compared<'c>>> {
-    let mut standing = Vec::new();
-    'candidates: for &old in all {
-        for new in all.iter().filter(|new| !new.includes(old) && !old.includes(new)) {
-            let [old, new] = [old, new].map(|it| &it.candidate.archived.output);
-            if Recorded::read(new)?.was_compared_with(old)? {
-                continue 'candidates;
-            }
-        }
-        standing.push(old);
-    }
-    Ok(standing)
 }
 
 impl<'c> Compared<'c> {

@@ -54,7 +54,7 @@ struct Provenance<'a> {
     /// The options, and the digests of the reference and of the code.
     settings: BTreeMap<&'a String, &'a String>,
     samples: Vec<Origin<'a>>,
-    /// The outputs whose evidence the job had to choose from.
+    /// The outputs whose evidence the job had to choose from. A rerun need not look at them again.
     compared_with: &'a [Edition],
 }
 

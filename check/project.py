@@ -35,7 +35,7 @@ def digests(folder: Path, without: tuple[str, ...] = NOT_COMPARED) -> dict[str, 
 
 
 def delivered_folders(destination: Path) -> list[Path]:
-    return sorted(destination.glob("[!.]*"))
+    return sorted(it for it in destination.glob("[!.]*") if it.name != "_replaced")
 
 
 def delivered(destination: Path | None) -> dict[str, dict[str, str]]:

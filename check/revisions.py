@@ -65,7 +65,8 @@ class Folder:
 
     def holdings(self) -> dict[str, dict[str, str]]:
         """The digests in each output and each delivered folder."""
-        folders = [self.root / name for name in OUTPUTS] + list(self.root.glob("delivered?/[!.]*"))
+        folders = [self.root / name for name in OUTPUTS]
+        folders += self.root.glob("delivered?/[!._]*")
         return {str(it.relative_to(self.root)): digests(it) for it in folders if it.exists()}
 
 

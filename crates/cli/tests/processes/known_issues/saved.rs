@@ -71,3 +71,17 @@ fn the_rerun_of_a_finished_stream_job_reads_no_input() {
     let rerun = job.start_faulty(Calls::all("open64", "*in0"), Fault::Error(Errno::ACCESS), "");
     assert!(rerun.wait().status.success(), "an unchanged input was read");
 }
+
+#[test]
+#[should_panic(expected = "the option was needed again")]
+fn assume_unchanged_lasts_though_its_launch_saves_nothing() {
+    let map = "cat table >/dev/null; [ $LOGSTEP_TASK = 0 ] || [ -e go ] || exit 1; cat";
+    let job = Job::grouping(b"a\nb\n").comparing();
+    let job = job.args(["--task-lines", "1", "--map", map, "--host-path", "go", "--keep-going"]);
+    job.write("table", "old");
+    job.run("").assert_refused(&["task 1"]);
+    job.write("table", "new");
+    job.run("--assume-unchanged table").assert_refused(&["task 1"]);
+    job.write("go", "");
+    assert!(job.run("").status.success(), "the option was needed again");
+}

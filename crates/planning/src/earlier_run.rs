@@ -111,27 +111,37 @@ pub fn check_is_not_superseded(
     discards: &RangeSet,
 ) -> Result<()> {
     let History { commit_log, records, superseded, .. } = history;
+    if discards.is_empty() || !was_superseded(spec, commit_log, *records, superseded)? {
+        return Ok(());
+    }
+    let saved = commit_log.ledger(*records)?.map(|it| it.settled_tasks()).unwrap_or_default();
+    ensure!(
+        saved.is_empty() || !discards.covers(&saved),
+        "an --overwrite has replaced this command by another, which has saved work. To go back to this \
+         one, first run `logstep undo {}`",
+        logstep_api::shell_word(&spec.state)
+    );
+    Ok(())
+}
+
+/// Whether this command is that of a `superseded` launch, and not of the last among the first `records`.
+pub fn was_superseded(
+    spec: &JobSpec,
+    commit_log: &CommitLog,
+    records: u64,
+    superseded: &[u64],
+) -> Result<bool> {
     let was_given = |records| {
         anyhow::Ok(
             launch_before(commit_log, records)?.is_some_and(|it| !has_other_options(spec, &it)),
         )
     };
-    if superseded.is_empty() || discards.is_empty() || was_given(*records)? {
-        return Ok(());
+    for &earlier in superseded {
+        if was_given(earlier)? {
+            return Ok(!was_given(records)?);
+        }
     }
-    let saved = commit_log.ledger(*records)?.map(|it| it.settled_tasks()).unwrap_or_default();
-    if saved.is_empty() || !discards.covers(&saved) {
-        return Ok(());
-    }
-    for &records in superseded {
-        ensure!(
-            !was_given(records)?,
-            "an --overwrite has replaced this command by another, which has saved work in {}. To go back to this \
-             one, first run `logstep undo` on that folder",
-            spec.state.display()
-        );
-    }
-    Ok(())
+    Ok(false)
 }
 
 /// Whether this is another command than that of the last launch.

@@ -2,7 +2,7 @@
 
 use crate::harness::{Job, Signal, wait_until};
 
-const KEYS: usize = 200;
+const KEYS: usize = 400;
 
 /// Each key takes its reducer a tenth of a second, until there is a file `hurry`, and is noted in `reduced`.
 fn job() -> Job {
@@ -18,24 +18,33 @@ fn reduced(job: &Job) -> usize {
     std::fs::metadata(job.path("reduced")).unwrap().len() as usize
 }
 
+/// Finishes the job, and gives how many keys have been reduced twice.
+fn repeated(job: &Job) -> usize {
+    job.write("hurry", "");
+    job.finish([job.start("--threads 2")]);
+    reduced(job) - KEYS
+}
+
 #[test]
-fn neither_a_crash_nor_a_stop_loses_what_reducers_have_long_finished() {
-    for signal in [Signal::KILL, Signal::USR1] {
-        let job = job();
-        let host = job.start("--threads 2 --save-every 4s");
-        wait_until("most keys are reduced", || reduced(&job) >= KEYS * 3 / 4);
-        match signal {
-            Signal::KILL => host.kill(),
-            _ => {
-                host.signal(signal);
-                let _ = host.wait();
-            }
-        }
-        let before = reduced(&job);
-        job.write("hurry", "");
-        job.finish([job.start("--threads 2")]);
-        // On a loaded machine waves are longer, and a stop may not await a late one.
-        let repeated = reduced(&job) - KEYS;
-        assert!(repeated < before * 3 / 4, "{repeated} of {before} keys were reduced again");
-    }
+fn a_crash_loses_no_more_of_the_reducers_work_than_save_every() {
+    let job = job();
+    let host = job.start("--threads 2 --save-every 8s");
+    wait_until("most keys are reduced", || reduced(&job) >= KEYS * 7 / 8);
+    host.kill();
+    let (repeated, in_eight_seconds) = (repeated(&job), 2 * 80);
+    assert!(repeated <= in_eight_seconds, "{repeated} keys were reduced again");
+}
+
+#[test]
+fn a_stop_loses_none() {
+    let job = job();
+    let mut host = job.start("--threads 2");
+    wait_until("some keys are reduced", || reduced(&job) >= 40);
+    host.signal(Signal::USR1);
+    wait_until("it is stopping", || {
+        host.has_exited() || job.status()["activity"] == "saving before it stops"
+    });
+    job.write("hurry", "");
+    let _ = host.wait();
+    assert_eq!(repeated(&job), 0);
 }

@@ -148,4 +148,6 @@ fn a_late_host_with_the_earlier_command_does_not_replace_the_newer_job() {
     job.allow_all();
     job.run(&format!("{SMALL} --overwrite")).assert_refused(&["has replaced this command", "undo"]);
     assert_eq!(job.count("saved_tasks"), 2);
+    job.sh("logstep undo out");
+    assert_resumes(&job, 6);
 }

@@ -9,19 +9,22 @@ use logstep_protocol::message::record::Launch;
 use logstep_state::{JobSpec, commit_log::CommitLog, files::SCRATCH};
 use logstep_timing::GRACE;
 
-use crate::rerun::while_it_advances;
+use crate::{earlier_run::was_superseded, rerun::while_it_advances};
 
 /// For a command that has failed, and that began at this time. It was refused if it has launched nothing.
 pub fn note_failure(spec: &JobSpec, began_unix_ms: u64) {
     if !spec.options.overwrite || !logstep_launcher::is_first(&spec.options).unwrap_or(true) {
         return;
     }
-    let state = spec.state.clone();
+    let (spec, state) = (spec.clone(), spec.state.clone());
     let note = move || {
         let commit_log = CommitLog::open(&state, "checker");
-        if let Some(launch) = super::last_launch(&commit_log, commit_log.count()?)?
+        let records = commit_log.count()?;
+        // Whoever gives the earlier command does want it back.
+        if let Some(launch) = super::last_launch(&commit_log, records)?
             && !launch.superseded.is_empty()
             && launch.unix_ms < began_unix_ms
+            && !was_superseded(&spec, &commit_log, records, &launch.superseded)?
         {
             let _ = fs::create_dir(state.join(SCRATCH));
             fs::File::create_new(path_of(&state, &launch))?;

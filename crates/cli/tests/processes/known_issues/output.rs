@@ -23,23 +23,16 @@ fn damage_between_the_last_check_and_the_rename_is_not_published() {
 }
 
 /// A job that was killed at its first call of this kind in the staging folder.
-fn killed_at(name: &str, path: &str, input: &[u8]) -> Job {
-    // With a reducer of its own, it would have saved its map output too.
-    let task_size = input.len().div_ceil(4).to_string();
-    let job = Job::grouping(input).args([
-        "--task-size",
-        &task_size,
-        "--map",
-        "echo $LOGSTEP_TASK >>ran; cat",
-    ]);
+fn killed(job: Job, name: &str, path: &str) -> Job {
     let _killed = job.start_faulty(Calls::first(name, path), Fault::Kill, "--nodes 2").wait();
     job.assert_no_output();
     job
 }
 
 /// One with all its parts saved, and a pattern for one of them.
-fn with_a_saved_part() -> (Job, String) {
-    let job = killed_at("linkat", "*.staging/*", &data::keyed(2 * MIB, |line, _| line.to_string()));
+fn with_a_saved_part(job_of: fn(&[u8]) -> Job) -> (Job, String) {
+    let job =
+        killed(job_of(&data::keyed(2 * MIB, |line, _| line.to_string())), "linkat", "*.staging/*");
     let part = job.sh("cd out.state; ls out/*/*/*.part | sed -n 1p");
     (job, format!("*/{}", part.trim()))
 }
@@ -47,7 +40,15 @@ fn with_a_saved_part() -> (Job, String) {
 #[test]
 #[should_panic(expected = "saved tasks were run again")]
 fn an_outage_of_one_file_discards_nothing() {
-    let (job, part) = with_a_saved_part();
+    // With a reducer, the map's output would be saved, and the discarded parts would not show in its attempts.
+    let (job, part) = with_a_saved_part(|input| {
+        Job::grouping(input).args([
+            "--task-size",
+            "512KiB",
+            "--map",
+            "echo $LOGSTEP_TASK >>ran; cat",
+        ])
+    });
     let attempts = job.attempts().len();
     let _ended =
         job.start_faulty(Calls::all("pread64", &part), Fault::Error(Errno::IO), "--nodes 2").wait();
@@ -57,7 +58,7 @@ fn an_outage_of_one_file_discards_nothing() {
 #[test]
 #[should_panic(expected = "the part is only read again")]
 fn a_part_whose_read_hangs_is_made_again() {
-    let (job, part) = with_a_saved_part();
+    let (job, part) = with_a_saved_part(|input| Job::paced(input, 4));
     let attempts = job.attempts().len();
     job.write("hold", "");
     let mut host = job.start_faulty(Calls::all("pread64", &part), Fault::Hold, "--nodes 2");

@@ -165,7 +165,9 @@ pub fn plan_of_job(JobSpec { job, state, .. }: &JobSpec) -> Result<Plan> {
     // Without that the job reads its inputs, so an error here costs only time.
     let saved_data = || {
         let log = CommitLog::open(state, "planner");
-        plans::read_data(state, log.ledger(log.count().ok()?).ok()??.launch()).ok()
+        plans::read_sections(state, log.ledger(log.count().ok()?).ok()??.launch())
+            .ok()
+            .map(|(data, _)| data)
     };
     match panics::catch("plan", || job.plan_again(&saved_data)) {
         Err(error) if is_not_found(&error) => by_saved().ok().flatten().ok_or(error),

@@ -1,6 +1,12 @@
 //! A finished job's command, run again by hosts that cannot all check its inputs, or as a dry run.
 
-use crate::harness::{Exit, Job, machine};
+use rustix::io::Errno;
+
+use crate::harness::{
+    Exit, Job,
+    file_faults::{Calls, Fault},
+    machine,
+};
 
 /// A finished campaign of two patients. A third's reads lie beside theirs.
 fn finished_campaign() -> Option<Job> {
@@ -63,4 +69,12 @@ fn hosts_that_all_find_the_reads_archived_or_unchanged_call_it_complete() {
         }
     }
     assert_eq!(job.count("epoch"), 1);
+}
+
+#[test]
+fn the_rerun_of_a_finished_stream_job_reads_no_input() {
+    let job = Job::grouping(b"a\n");
+    job.finish([job.start("")]);
+    let rerun = job.start_faulty(Calls::all("open64", "*in0"), Fault::Error(Errno::ACCESS), "");
+    assert!(rerun.wait().status.success(), "an unchanged input was read");
 }

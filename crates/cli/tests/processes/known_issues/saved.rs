@@ -1,5 +1,3 @@
-use rustix::io::Errno;
-
 use crate::harness::{
     Job,
     file_faults::{Calls, Fault},
@@ -61,15 +59,6 @@ fn assume_unchanged_holds_for_a_compressed_input() {
     job.run("--keep-going").assert_code(1);
     job.sh("touch go; seq 4 | tr 1 0 | gzip -n >in0");
     assert!(job.run("--assume-unchanged in0").status.success(), "the option was ignored");
-}
-
-#[test]
-#[should_panic(expected = "an unchanged input was read")]
-fn the_rerun_of_a_finished_stream_job_reads_no_input() {
-    let job = Job::grouping(b"a\n");
-    job.finish([job.start("")]);
-    let rerun = job.start_faulty(Calls::all("open64", "*in0"), Fault::Error(Errno::ACCESS), "");
-    assert!(rerun.wait().status.success(), "an unchanged input was read");
 }
 
 #[test]

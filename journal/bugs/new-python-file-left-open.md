@@ -8,9 +8,12 @@
 
 **Fix.** After each call, a worker flushes Python's files that its calls have left open (`_left_open`). At first it searched all its objects for each new one, which a tester showed to take 17 s for 1.
 
-**Open.** A format with a trailer, or a library with buffers of its own, needs closing. That cannot be done after each call, since the next may write more, nor at the end,
-since a worker may be lost after its calls are saved. To refuse all files that are left open would refuse logs and locks too. `fflush(NULL)` was built and taken out again: it would also write, once for each worker, what the script had buffered in C. A text file that a later call puts around an open one is not found either. A reader mostly finds such a file cut short.
+A format with a trailer, or a library with buffers of its own, needs closing, and 0.2.0 left a gzip file cut short. It cannot be closed after each call, since the next may write more, nor at the end, since a worker may be lost after its calls are saved.
+So a call now fails if it leaves a file open in a package's object that has a `close`, or in compiled code. Logs, locks, SQLite's databases and scratch files in `/tmp` pass.
+`fflush(NULL)` was built and taken out again: it would also write, once for each worker, what the script had buffered in C.
 
-**Test.** `test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote`, in `python/tests/test_everyday.py`. `test_a_new_file_for_each_task_does_not_have_all_old_objects_searched`. `test_so_has_one_that_takes_closing` is expected to fail, and so is one case of the test before it.
+**Open.** A wrapper that a later call puts around a file which is open already is not found. To search for one after every call took 17 s for 1.
 
-**Cost.** A listing of the worker's descriptors after each call, and a search of its youngest objects when those have changed, or of all for a file that C has opened.
+**Test.** `test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote`, in `python/tests/test_everyday.py`, and the four after it. One case of `test_a_file_that_a_later_call_wraps_anew_is_flushed` is expected to fail.
+
+**Cost.** A function that flushes a kept HDF5 file by itself now fails too. A listing of the worker's descriptors after each call, and a search of its youngest objects when those have changed, or of all for a file that C has opened.

@@ -11,12 +11,14 @@
 Workers now look for generators in the functions' variables and caches after their calls (`_draws`). The step fails if two tasks have left one of the same seed, and that has moved on in a later call.
 A tester found two more that exist before the fork. One in a cache is now watched, also within a short tuple. To look into every cached container was tried: it took 37 s for 0.5, and refused a list of one for each task. An unseeded one of NumPy's among an installed package's globals is seeded afresh in each worker, with a warning, as `random` is.
 
-**Open.** A kept generator goes unnoticed if no worker uses it in two calls. No fix is possible: the first call's draws may have made a table that all tasks are to share, or be the task's own, and they look the same. To fail every cached one failed sound uses of `spawn` and `jumped`.
-A package's generator is not renewed if it is seeded, or a `random.Random`. That was tried, and made the tables that a package derives from one differ between workers.
-Nor is one seen that lies deeper in an object, that a package makes on first use, or that C keeps, as for `rand` and OpenCV. To seed C's afresh would make a library's fixed tables differ between workers.
-The seed of a `random.Random` is not recognised if the workers' first calls draw hundreds of numbers, and not equally many.
+An independent test then showed one deep in an object, which gave 4 different draws of 16. Generators are now found by Python's collector, wherever they lie: in the script before the step, and in a worker after its calls 1, 2, 4 and so on.
+If two tasks have drawn from kept generators of one seed, the step fails, unless a later call has shown that such a generator rests, as after making a table. So it fails too where no worker has made two calls, which is common on many cores.
 
-**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`, and the four after it. Expected to fail: five cases of `test_nor_one_that_each_worker_makes_on_first_use`, and the last of `test_the_generator_of_an_installed_package_is_renewed_in_each_worker`, and the test after it.
+**Open.** A generator that C keeps, as for `rand` and OpenCV, cannot be seen. To seed those afresh would make a library's fixed tables differ between workers.
+The seed of a twister is not recognised if the workers' first calls draw hundreds of numbers, and not equally many. A worker compares only its first four seeds.
 
-**Cost.** A worker that keeps a generator writes up to eight small files. Each step looks through the installed modules' globals.
+**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`, the four after it, and `test_a_packages_generator_that_workers_would_repeat_is_refused`. Expected to fail: the last case of `test_nor_one_that_each_worker_makes_on_first_use`, and `test_one_with_a_seed_of_128_bits_is_left_as_it_is`.
+
+**Cost.** A worker that keeps a generator writes up to sixteen small files. Each step looks through all of the script's objects.
+A step with one task for each worker fails needlessly if each keeps the generator by which it has made a table.
 A package that makes a table on first use from a global generator whose seed has over 100 bits now makes another in each worker.

@@ -100,6 +100,8 @@ def state(cursor: Any) -> Any:
     if is_generator(cursor):
         seeds = getattr(getattr(cursor, "bit_generator", cursor), "_seed_seq", None)
         return pickle.dumps(cursor, 4), getattr(seeds, "n_children_spawned", 0)
+    if is_a(cursor, "sqlite3.Connection"):
+        return cursor.total_changes
     # A text file has no position while it is being iterated over.
     with suppress(OSError, ValueError, AttributeError):
         return cursor.tell()
@@ -113,6 +115,8 @@ class Rewinds:
         # A method's name, and the id of its object, or None if that may be any.
         self.calls: set[tuple[str, int | None]] = set()
         self.seeds_globals = False
+        # Whether it calls a method by which pysam seeks.
+        self.uses_an_index = False
 
     def add(self, method: str, receiver: Any) -> None:
         """`receiver` is None if the code does not show it."""
@@ -125,6 +129,8 @@ class Rewinds:
         if is_a(cursor, _QUASI):
             # Many other objects have that method.
             return ("reset", id(cursor)) in self.calls
+        if self.uses_an_index and is_a(cursor, "pysam.HTSFile"):
+            return True
         method = "seed" if is_generator(cursor) else "seek"
         called = {(method, None), (method, id(cursor))} & self.calls
         return bool(called) and hasattr(cursor, method)
@@ -218,7 +224,7 @@ class Watch:
         stack, seen = [read() for _, read in self._variables], set()
         while stack and "numpy" in sys.modules:
             thing = stack.pop()
-            if type(thing) is sys.modules["numpy"].ndarray:
+            if type(thing) is sys.modules["numpy"].ndarray or is_a(thing, "numpy.memmap"):
                 thing.flags.writeable = False
             elif id(thing) not in seen:
                 seen.add(id(thing))
@@ -244,6 +250,11 @@ class Watch:
                 continue
             if is_generator(cursor):
                 raise JobFailed(SHARED.format(variable))
+            if is_a(cursor, "sqlite3.Connection"):
+                raise JobFailed(
+                    f"a function changes the database in `{variable}`, of whose connection each "
+                    "worker has only a copy: yield the rows, and insert them in the script"
+                )
             raise JobFailed(
                 f"all tasks share the open file `{variable}`, so each worker would read the same "
                 "lines: open it inside the function, or `seek` first"

@@ -18,8 +18,6 @@ from typing import NamedTuple
 
 from ._storage import digest, stamp
 
-# Starts the version of a pipe. One host may know that, and another not.
-PIPE = "a pipe with "
 _LIBC = ctypes.CDLL(None)
 _IN_ACCESS, _IN_ONESHOT = 0x1, 0x80000000
 _SPLICE_F_NONBLOCK = 0x2
@@ -99,4 +97,4 @@ def _version_of_pipe(pipe: int) -> str | None:
         with open(writer, "wb"):
             size = fcntl.fcntl(writer, _F_SETPIPE_SZ, fcntl.fcntl(pipe, _F_GETPIPE_SZ))
             copied = _LIBC.tee(pipe, writer, ctypes.c_size_t(size), _SPLICE_F_NONBLOCK)
-        return PIPE + digest(copy.read()) if copied >= 0 else None
+        return f"a pipe with {digest(copy.read())}" if copied >= 0 else None

@@ -43,6 +43,9 @@ _CLASS_TRIVIA = (
 _CODE = "code consts names varnames freevars argcount kwonlyargcount flags exceptiontable".split()
 # Code that uses one of these may read any variable of a module.
 _REFLECTION = {"getattr", "globals", "vars", "__dict__", "eval", "exec", "attrgetter"}
+_EXPRESSION = re.compile(r"[@{$%<>=*+~(]| [-/] ")
+_SEEKS_BY_INDEX = {"fetch", "pileup", "count", "count_coverage", "mate", "head", "reset"}
+_EXPRESSION_LETTERS = 1 << 16
 _IMPORTS_BY_STRING = {"import_module", "__import__"}
 # The name under which the salt of Python's hashes counts, for code that may go through a set.
 SALT = "the order of sets"
@@ -59,6 +62,7 @@ class Fingerprint:
         digests: One for the argument, and one for each variable, so that a change has a name.
         hints: Digests of what may or may not matter, so that a change deserves only a warning.
         texts: The strings and paths that it met, apart from those within the tasks.
+        expressions: The strings that it met, anywhere, that look as if they name a variable.
         words: Those in the strings of the code, any of which may name a variable of the environment.
         outputs: The folders of the other jobs' outputs that it met.
         classes: The user's own classes that it met.
@@ -70,7 +74,11 @@ class Fingerprint:
         locks: Likewise.
     """
 
-    def __init__(self, name: str, thing: Any) -> None:
+    def __init__(self, name: str, thing: Any, given: Iterable[str] = ()) -> None:
+        """`given` are the `expressions` among the function's arguments."""
+        self.expressions = set(given)
+        # The globals of each function that may look variables up by strings.
+        self._searched_scopes: list[tuple[Uses, dict[str, Any]]] = []
         self.digests: dict[str, str] = {}
         self.hints: dict[str, str] = {}
         self.words: set[str] = set()
@@ -100,7 +108,9 @@ class Fingerprint:
                 self._queue_module_variables()
                 self._queue_script_variables()
                 self._queue_subclasses()
+                self._queue_variables_in_texts()
         self._add_precision()
+        self.rewinds.uses_an_index = bool(self.names & _SEEKS_BY_INDEX)
         commands = (it for it in self.texts if type(it) is str and "$" in it)
         self.words.update(self.texts.intersection(os.environ), *map(_words_in, commands))
         if self.needs_salt or not all(map(self.only_searched.get, self.salted_sets)):
@@ -113,8 +123,11 @@ class Fingerprint:
 
     def _add(self, variable: str, value: Any) -> None:
         is_tasks = self._name == "tasks" and not variable
-        walk = _Walk(self, variable or self._name, set() if is_tasks else self.texts)
+        walk = _Walk(self, variable or self._name, texts := set())
         self._put(variable, walk.digest(value))
+        self.texts.update(() if is_tasks else texts)
+        strings = (it for it in texts if type(it) is str and len(it) < _EXPRESSION_LETTERS)
+        self.expressions.update(filter(_EXPRESSION.search, strings))
         if walk.key_orders:
             self.hints[f"the order of the keys in `{walk.variable}`"] = digest(walk.key_orders)
 
@@ -151,6 +164,16 @@ class Fingerprint:
             if is_meant and (_is_plain(value) or _is_data(value)):
                 self.enqueue(scope, name, value)
 
+    def _queue_variables_in_texts(self) -> None:
+        """A query or a template may lie in a variable or an argument, and not in the code."""
+        for uses, scope in self._searched_scopes:
+            takes_words = _reads_globals(uses) or uses.names & {"eval", "evaluate"}
+            pattern = re.compile(r"\w+" if takes_words else r"(?<=@)\w+")
+            words = {word for text in self.expressions for word in pattern.findall(text)}
+            for name in sorted(scope.keys() & (words | self.texts if takes_words else words)):
+                if not name.startswith("__") and (_is_plain(scope[name]) or _is_data(scope[name])):
+                    self.enqueue(scope, _qualified(scope, name), scope[name])
+
     def _queue_subclasses(self) -> None:
         for cls in self.classes if "__subclasses__" in self.names else ():
             self.enqueue(cls, f"the subclasses of {cls.__qualname__}", type.__subclasses__(cls))
@@ -171,6 +194,9 @@ class Fingerprint:
             _words(uses) if uses.names & {"format", "format_map"} else set()
         )
         self.texts |= uses.texts
+        if _reads_globals(uses) or uses.names & {"query", "eval", "evaluate"}:
+            self._searched_scopes.append((uses, scope))
+        self.expressions.update(filter(_EXPRESSION.search, uses.texts))
         self.words.update(_words_in(function.__code__))
         self.installed.update(module for module, _, _ in uses.imports)
         self.modules.update(dict.fromkeys(imported_by(function)))
@@ -347,6 +373,8 @@ class _Walk:
         is_output = thing is sys.stdout or thing is sys.stderr
         if hasattr(kind, "readline") and self._installed_above is None and not is_output:
             found.cursors.append((self.variable, thing))
+        if is_a(thing, "sqlite3.Connection", "pysam.HTSFile"):
+            found.cursors.append((self.variable, thing))
         return parts
 
 
@@ -354,7 +382,8 @@ def _keeps_its_files(kind: type) -> bool:
     """An installed package's reader of an indexed file seeks in it, in code that we do not read."""
     package = str(kind.__module__).partition(".")[0]
     holders = "builtins", "collections", "types", "argparse", "functools"
-    return package not in holders and not is_own(kind.__module__)
+    is_sequential = kind.__name__ == "FortranFile"
+    return package not in holders and not is_sequential and not is_own(kind.__module__)
 
 
 def _name(module: str | None, name: str) -> str:
@@ -384,8 +413,7 @@ def _sketch(thing: Any, depth: int = 6) -> str:
 def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
     """Also those that it may look up by a string, as `globals()["k"]` and pandas' `"x > @k"` do."""
     names = set(uses.variables)
-    # `sys.modules[__name__]` is another way to say `globals()`.
-    if names & {"globals", "eval", "exec"} or {"sys", "modules"} <= uses.names:
+    if _reads_globals(uses):
         names.update(_words(uses))
         names.update(name for name in scope if not name.startswith("_") and _is_plain(scope[name]))
     # The expressions of pandas and numexpr, and patsy's formulas.
@@ -394,6 +422,11 @@ def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
     if uses.names & {"query", "eval"}:
         names.update(name for name in scope if any(f"@{name}" in text for text in uses.texts))
     return sorted(names & scope.keys())
+
+
+def _reads_globals(uses: Uses) -> bool:
+    # `sys.modules[__name__]` is another way to say `globals()`.
+    return bool({"globals", "eval", "exec"} & set(uses.variables)) or {"sys", "modules"} <= uses.names
 
 
 def _words(uses: Uses) -> set[str]:

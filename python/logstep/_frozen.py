@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import os
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 from typing import Callable, Iterable, Mapping
 
@@ -18,6 +19,8 @@ from ._watcher import ask
 
 ENVIRONMENT = "the environment"
 _SUFFIX = ".environment"
+# `logstep undo` leaves this beside it.
+_UNDONE = "undone"
 _NAMES_SHOWN = 5
 # Among the frozen variables: the folder that the state folder then lay in.
 _BEGAN_IN = "LOGSTEP_BEGAN_IN"
@@ -41,6 +44,8 @@ class Frozen:
         """
         renewals, frozen = self._read()
         named = _outline.all_words() if may_renew and _restart.is_a_script() else set()
+        if may_renew and exists(self._file.with_name(_UNDONE)):
+            renewals, frozen = self._take_back(named)
         if frozen is None and is_due:
             self._write(renewals)
         elif may_renew and (differing := self._differences(frozen, named)) and may_renew():
@@ -48,8 +53,26 @@ class Frozen:
                 f"the job begins again, since the environment differs in {_listed(differing)}. "
                 "Name in host_var= what may differ"
             )
-            self._write(renewals := renewals + 1)
+            revise(self._earlier(renewals), [renewals, frozen])
+            self._file.with_name(_UNDONE).unlink(missing_ok=True)
+            self._write(
+                renewals := next(it for it in count(renewals) if not exists(self._earlier(it)))
+            )
         return {ENVIRONMENT: str(renewals)} if renewals else {}
+
+    def _take_back(self, named: set[str]) -> tuple[int, dict[str, str] | None]:
+        """After `logstep undo`, the earlier command goes on in whichever is most like its own."""
+        renewals, frozen = latest = self._read()
+        earlier = [recall(it) for it in map(self._earlier, range(renewals)) if exists(it)]
+        known = [it for it in (latest, *reversed(earlier)) if it[1] is not None]
+        closest = min(known, key=lambda it: len(self._differences(it[1], named)), default=latest)
+        if closest is not latest:
+            revise(self._earlier(renewals), [renewals, frozen])
+            revise(self._file, closest)
+        return closest[0], closest[1]
+
+    def _earlier(self, renewals: int) -> Path:
+        return self._file.with_suffix(f".{renewals}{_SUFFIX}")
 
     def enter(self, words: dict[str, set[str]]) -> None:
         """Starts the script again in this environment, unless it is in it.

@@ -60,7 +60,11 @@ class Identity:
         script: ScriptInputs,
     ) -> None:
         self._tasks, self._shared = parts["tasks"], parts["shared"]
-        self._prints = {name: Fingerprint(name, part) for name, part in parts.items()}
+        given = {name: Fingerprint(name, parts[name]) for name in ("tasks", "shared")}
+        texts = set().union(*(it.expressions for it in given.values()))
+        self._prints = {
+            name: given.get(name) or Fingerprint(name, part, texts) for name, part in parts.items()
+        }
         prints, tasks = self._prints.values(), self._prints["tasks"]
         self.classes = [cls for it in prints for cls in it.classes]
         self.packages = {module.partition(".")[0] for it in prints for module in it.installed}
@@ -92,9 +96,7 @@ class Identity:
         version = digest(sorted(self.settings.items()))
         self._variables = [pair for it in prints for pair in it.variables]
         self._variables += [("shared", lambda: self._shared[0])] if self._shared else []
-        self.draws = Draws(
-            notes / f"draws-{version}", self._variables, [it.rewinds for it in prints]
-        )
+        self.draws = Draws(notes / f"draws-{version}", self._variables)
 
         if hints := self._hints():
             first = remember(notes / f"hints-{version}", hints)
@@ -144,6 +146,8 @@ class Identity:
         cursors += [(name, it) for name, read in self._variables for it in in_cache(read())]
         named = {id(pair[1]) for pair in chain(cursors, *(it.cursors for it in prints))}
         unnamed = {name: it for name, it in of_packages().items() if id(it) not in named}
+        shown = chain(cursors, unnamed.items(), *(it.cursors for it in prints))
+        self.draws.prepare([it for _, it in shown])
         cursors = [pair for pair in cursors if not any(it.rewinds.name(pair[1]) for it in prints)]
         doubtful = [pair for pair in cursors if any(it.rewinds.cover(pair[1]) for it in prints)]
         cursors = [pair for pair in cursors if not any(it.rewinds.cover(pair[1]) for it in prints)]

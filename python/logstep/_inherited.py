@@ -113,12 +113,15 @@ def holding(locks: list[tuple[str, Any]]) -> ExitStack:
 
 
 def descriptors() -> set[int]:
-    """Those that the script can read from, apart from the standard three."""
+    """Those that the script can read from, apart from the standard three, and any that it prints to."""
     readable = set()
     for descriptor in map(int, os.listdir("/proc/self/fd")):
         with suppress(OSError):
             if descriptor > 2 and _flags(descriptor) & os.O_ACCMODE != os.O_WRONLY:
                 readable.add(descriptor)
+    for stream in sys.stdout, sys.stderr:
+        with suppress(OSError, ValueError, AttributeError):
+            readable.discard(stream.fileno())
     return readable
 
 

@@ -107,7 +107,9 @@ class Job:
             patiently(self._set_out)
         salt, host_vars = self._runs.id, self._listed("host_var")
         self._frozen = _frozen.Frozen(self._state, self._run, salt, host_vars)
-        self._script_inputs = ScriptInputs(self._as_given, assumed, self._listed("host_path"))
+        self._script_inputs = ScriptInputs(
+            self._as_given, assumed, self._listed("host_path"), has_others=bool(self._place.launch)
+        )
         self._is_open, self._script = True, os.getpid()
         return self
 

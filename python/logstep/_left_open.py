@@ -1,7 +1,7 @@
 """Files that a worker's calls open for writing, and keep for later calls.
 
 A worker is killed at the end of its step, or with its host. So what a call has written must leave the
-worker's buffers before that call counts.
+worker's buffers before that call counts. A file that only closing would complete fails the call.
 """
 
 from __future__ import annotations
@@ -10,6 +10,7 @@ import fcntl
 import gc
 import io
 import os
+import select
 import stat
 import sys
 import weakref
@@ -17,7 +18,16 @@ from collections import Counter
 from contextlib import suppress
 from typing import Any
 
+from ._errors import JobFailed
+from ._own_code import is_own
+
 _BUFFERED = frozenset({io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom})
+# Their objects add nothing to a file as they close it.
+_PLAIN_PACKAGES = {"_io", "builtins", "codecs", "contextlib", "tempfile", "logging", "loguru", "tqdm"}
+_TEMPORARY = "/dev/", "/proc/", "/sys/", "/run/", "/tmp/", "/var/tmp/"
+_DESCRIPTORS_POLLED = 64
+# So many of a worker's files have their holders looked for, and after that ever fewer.
+_FILES_TRACED = 16
 
 
 class LeftOpen:
@@ -30,15 +40,25 @@ class LeftOpen:
         self._counts: Counter[int] = Counter()
         self._has_opened = False
         sys.addaudithook(self._hear)
+        # Compiled code opens files unheard, but a new descriptor shows here.
+        self._poll = select.poll()
+        for descriptor in range(max(map(int, os.listdir("/proc/self/fd"))) + _DESCRIPTORS_POLLED):
+            self._poll.register(descriptor, 0)
+        self._closed = self._poll.poll(0)
+        self._opened_by_python: set[str] = set()
+        self._new_files = 0
 
     def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
         """A look at the descriptors costs a watched worker more than a small call does."""
         if event == "open" and arguments[2] & os.O_ACCMODE != os.O_RDONLY:
             self._has_opened = True
+            if not isinstance(arguments[0], int):
+                self._opened_by_python.add(os.path.basename(os.fsdecode(arguments[0])))
 
     def flush(self) -> None:
         """After each call."""
-        if not (self._has_opened or self._files):
+        closed, self._closed = self._closed, self._poll.poll(0)
+        if not (self._has_opened or self._files or closed != self._closed):
             return
         self._has_opened = False
         files = _written_files(set(self._inherited))
@@ -53,6 +73,34 @@ class LeftOpen:
             # Another thread may close it.
             with suppress(ValueError):
                 file.flush()
+        for descriptor in files:
+            if holder := self._unfinished_by(descriptor, is_new=descriptor in new):
+                raise JobFailed(
+                    f"a function leaves {_path_of(descriptor)} open in {holder}, and a worker never "
+                    "closes it, so it would be incomplete: close it before the function returns"
+                )
+        if not files:
+            self._opened_by_python.clear()
+
+    def _unfinished_by(self, descriptor: int, *, is_new: bool) -> str | None:
+        """In words, what may have more to write to a file."""
+        objects = [file for file, its in self._objects.items() if its == descriptor]
+        if not objects:
+            return "compiled code" if self._is_written_unheard(descriptor) else None
+        self._new_files += is_new
+        is_due = self._new_files <= _FILES_TRACED or not self._new_files & self._new_files - 1
+        return _wrapper_of(objects) if is_new and is_due else None
+
+    def _is_written_unheard(self, descriptor: int) -> bool:
+        """Apart from libraries' scratch files, and SQLite's, which are whole after each commit."""
+        path, status = _path_of(descriptor), os.fstat(descriptor)
+        is_scratch = path.startswith(_TEMPORARY) and not path.startswith(os.getcwd() + "/")
+        if is_scratch or not status.st_nlink or os.path.basename(path) in self._opened_by_python:
+            return False
+        with suppress(OSError):
+            if path.endswith(("-wal", "-shm")) or os.pread(descriptor, 6, 0) == b"SQLite":
+                return False
+        return True
 
     def _search(self, descriptors: set[int]) -> None:
         """The young objects are few, and come first. A text file is younger than its buffer."""
@@ -62,6 +110,22 @@ class LeftOpen:
                     self._objects[it] = descriptor
             buffers = (it for it in self._objects.items() if type(it[0]) is not io.TextIOWrapper)
             descriptors = descriptors - {descriptor for _, descriptor in buffers}
+
+
+def _wrapper_of(files: list[Any]) -> str | None:
+    """The class of an installed package's object that holds one of them, and has yet to be closed."""
+    holders = gc.get_referrers(*files)
+    attributes = [it for it in holders if type(it) is dict]
+    for kind in map(type, holders + (gc.get_referrers(*attributes) if attributes else [])):
+        package = str(kind.__module__).partition(".")[0]
+        is_plain = package in _PLAIN_PACKAGES or "lock" in kind.__name__.lower().replace("block", "")
+        if hasattr(kind, "close") and not is_plain and not is_own(kind.__module__):
+            return f"a {kind.__name__}"
+    return None
+
+
+def _path_of(descriptor: int) -> str:
+    return os.readlink(f"/proc/self/fd/{descriptor}")
 
 
 def _written_files(but: set[int]) -> dict[int, int]:

@@ -12,6 +12,7 @@ from __future__ import annotations
 
 import json
 import os
+import re
 import sys
 from contextlib import suppress
 from typing import Any
@@ -22,6 +23,8 @@ from ._own_code import read_sources, source_of
 from ._watcher import WATCHER
 
 _VARIABLE = "LOGSTEP_RESTART"
+# The word, on a line that is no comment.
+_OPTS_OUT = re.compile(rb"(?m)^(?![ \t]*#).*unwatched")
 # What the script has passed on to itself. It is empty unless it has been started again.
 PASSED_ON: dict[str, Any] = json.loads(os.environ.pop(_VARIABLE, "{}"))
 
@@ -58,7 +61,7 @@ def at_import() -> None:
 
 def _wants_watching(sources: bytes) -> bool:
     """A watch cannot be undone, so it is put off unless the code seems to want one."""
-    may_opt_out = b"unwatched" in sources or any("unwatched" in it for it in sys.argv)
+    may_opt_out = _OPTS_OUT.search(sources) or any("unwatched" in it for it in sys.argv)
     # `multiprocessing` gives the script a second name, and loads it again in its children.
     is_a_child = getattr(sys.modules.get("__mp_main__"), "__name__", "__main__") != "__main__"
     return b"Job" in sources and not (may_opt_out or is_a_child or _watcher.is_a_session())

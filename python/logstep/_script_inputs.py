@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import os
 import re
+import secrets
 import sys
 from collections import Counter, defaultdict
 from contextlib import suppress
@@ -18,14 +19,20 @@ from pathlib import Path
 from typing import Any, Callable, Dict, Iterable, Tuple
 
 from . import _descriptors, _restart
-from ._errors import warn
+from ._errors import JobFailed, warn
 from ._own_code import read_sources
 from ._storage import digest, exists, keep, recall, refresh_name, revise
-from ._watcher import WATCHER, Seen, ask, is_a_session
+from ._watcher import WATCHER, Seen, ask, is_a_session, is_interactive
 
 # The user may name these in `assume_unchanged`, and `sys.stdin` too.
 ARGUMENTS = "sys.argv"
 EARLY_READS = "reads before import logstep"
+CELLS = "notebook"
+_READ_A_FILE = "To avoid that, read from a file"
+_REMEDIES = {
+    EARLY_READS: "To avoid that, import logstep first",
+    CELLS: "That is your word that no cell has changed a package's settings",
+}
 # The options that say where a job is and runs. A bare argument may spell one of these.
 _PLACES = "output", "state", "hosts", "host_index", "port"
 _SWITCHES = {"True": ("yes", "true", "on"), "False": ("no", "false", "off")}
@@ -54,11 +61,17 @@ class ScriptInputs:
         options: The keywords of its `Job`, with its output and its state folder as they were given.
         assumed: What the user vouches for.
         host_paths: What may differ, with all below it.
+        has_others: Whether other scripts were started with this one.
     """
 
     def __init__(
-        self, options: dict[str, Any], assumed: Iterable[str], host_paths: Iterable[str]
+        self,
+        options: dict[str, Any],
+        assumed: Iterable[str],
+        host_paths: Iterable[str],
+        has_others: bool,
     ) -> None:
+        self._has_others, self._id = has_others, secrets.token_hex(8)
         self._options = {name: _spelling(value) for name, value in options.items()}
         self._assumed = {os.path.abspath(it) for it in assumed}
         self._host_paths = tuple(os.path.join(os.path.abspath(it), "") for it in host_paths)
@@ -104,7 +117,7 @@ class ScriptInputs:
         if role is Role.LEAD or exists(entries):
             changed.update(_changed_entries(entries, answers))
         if role is Role.LEAD or exists(record):
-            changed.update(self._changed(record, {**contents, **self._streams(role)}))
+            changed.update(self._changed(record, {**contents, **self._streams()}))
         if answers["left"] and rewrites:
             changed = _without_rewrites(changed, rewrites, answers)
         paths = [
@@ -144,29 +157,30 @@ class ScriptInputs:
                 answers[question][path[len(here) :] if path.startswith(here) else path] = answer
         return answers
 
-    def _streams(self, role: Role) -> dict[str, str]:
+    def _streams(self) -> dict[str, str]:
         """The versions of inputs without a path. An unknown one differs in each launch."""
         versions = _descriptors.versions_read()
         if _restart.is_a_script():
             versions[EARLY_READS] = None if WATCHER.has_missed_code else "none"
+        if is_interactive():
+            versions[CELLS] = None
         new = {name: versions[name] for name in versions.keys() - self._streams_counted}
-        if role is Role.FOLLOWER:
-            return {
-                name: it for name, it in new.items() if it and not it.startswith(_descriptors.PIPE)
-            }
-        for name, version in new.items():
-            if version is None and os.path.abspath(name) not in self._assumed | self._warned_of:
-                self._warned_of.add(os.path.abspath(name))
-                remedy = "import logstep first" if name == EARLY_READS else "read from a file"
-                warn(
-                    f"{name} cannot be compared, so this job resumes only with "
-                    f'assume_unchanged="{name}". To avoid that, {remedy}'
-                )
-        return {name: version or digest(WATCHER.address) for name, version in new.items()}
+        for name in (it for it, version in new.items() if version is None):
+            if os.path.abspath(name) in self._assumed | self._warned_of:
+                continue
+            self._warned_of.add(os.path.abspath(name))
+            word = f'only with assume_unchanged="{name}". {_REMEDIES.get(name, _READ_A_FILE)}'
+            if self._has_others:
+                raise JobFailed(f"{name} cannot be compared, so this job uses several hosts {word}")
+            warn(f"{name} cannot be compared, so this job resumes {word}")
+        return {
+            name: version or (self._id if name == CELLS else digest(WATCHER.address))
+            for name, version in new.items()
+        }
 
     def pass_step(self) -> None:
         """What has counted for one step need not count for those that follow it."""
-        self._streams_counted.update([EARLY_READS, *_descriptors.versions_read()])
+        self._streams_counted.update([EARLY_READS, CELLS, *_descriptors.versions_read()])
 
     def _without_options(self, arguments: list[str]) -> list[str]:
         """Without the likes of `--nodes 4`, `nodes=4` and `--overwrite`, if the job has that."""

@@ -55,8 +55,11 @@ WATCHER = _Watcher()
 
 def is_a_session() -> bool:
     """Whether this is a notebook, a shell or a test runner, in which a job is one thing of many."""
-    is_interactive = hasattr(sys, "ps1") or hasattr(builtins, "__IPYTHON__")
-    return is_interactive or "_pytest" in sys.modules
+    return is_interactive() or "_pytest" in sys.modules
+
+
+def is_interactive() -> bool:
+    return hasattr(sys, "ps1") or hasattr(builtins, "__IPYTHON__")
 
 
 def watch() -> None:

@@ -91,7 +91,6 @@ def serve(
     faulthandler.enable(2)
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
-    draws.start()
     _stops.forget_signals()
     worker = os.getpid()
     # A child of a function's `os.fork()` must not speak for the worker.
@@ -109,8 +108,8 @@ def serve(
             frames = step.reduce(_frames(requests), trail) if task is None else step.map(task, trail)
             for key, value in frames:
                 out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
-            left_open.flush()
             watch.check(partial(draws.look, task))
+            left_open.flush()
         except (Failure, JobFailed) as error:
             problem, raised = str(error).encode(errors="replace"), getattr(error, "error", error)
         except Exception as error:

@@ -1,5 +1,6 @@
 """Everyday scripts give the answer of plain Python and resume, or else are refused by name."""
 
+import os
 import time
 from pathlib import Path
 from textwrap import dedent
@@ -256,22 +257,10 @@ DRAWS = """
         ("", "kept(lambda: numpy.random.RandomState(0)).random()", 2),
         ("rngs = {}", "rngs.setdefault(0, random.Random(0)).random()", 2),
         ("both = functools.lru_cache(None)(lambda: (1, random.Random(0)))", "both()[1].random()", 2),
-        pytest.param(
-            *("each = functools.lru_cache(None)(lambda: [random.Random(0)])", "each()[0].random()", 2),
-            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it may be one for each task"),
-        ),
-        pytest.param(
-            *("import types", "kept(lambda: types.SimpleNamespace(r=random.Random(0))).r.random()", 2),
-            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it lies in an object"),
-        ),
-        pytest.param(
-            *("", "kept(lambda: random.Random(0)).random()", 1),
-            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="no call has used it again"),
-        ),
-        pytest.param(
-            *("rng = functools.lru_cache(lambda: random.Random(0))", "rng().random()", 1),
-            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="no call has used it again"),
-        ),
+        ("each = functools.lru_cache(None)(lambda: [random.Random(0)])", "each()[0].random()", 2),
+        ("import types", "kept(lambda: types.SimpleNamespace(r=random.Random(0))).r.random()", 2),
+        ("", "kept(lambda: random.Random(0)).random()", 1),
+        ("rng = functools.lru_cache(lambda: random.Random(0))", "rng().random()", 1),
         pytest.param(
             *("import ctypes", "ctypes.CDLL(None).rand()", 1),
             marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="Python cannot see it"),
@@ -308,7 +297,6 @@ def test_but_a_worker_may_keep_one_whose_draws_are_sound(run, setup, draw):
 @pytest.mark.parametrize("kind", [
     "numpy.random.default_rng",
     "numpy.random.RandomState",
-    pytest.param("random.Random", marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it may be seeded")),
 ])
 def test_the_generator_of_an_installed_package_is_renewed_in_each_worker(run, kind):
     Path("site-packages").mkdir()
@@ -436,18 +424,21 @@ def test_a_new_file_for_each_task_does_not_have_all_old_objects_searched(run):
     script = """
         import gc
         def search(generation=2, search=gc.get_objects):
-            assert generation < 2
+            generation < 2 or print("searched")
             return search(generation)
+        def trace(*objects, trace=gc.get_referrers):
+            print("searched")
+            return trace(*objects)
         def log(n):
             gc.disable()
-            gc.get_objects, sys.log = search, open(f"log{n}", "w")
+            gc.get_objects, gc.get_referrers, sys.log = search, trace, open(f"log{n}", "w")
             sys.log.write("begun")
             return []
         with logstep.Job("out", threads=1) as job:
-            job.run(range(3), map=log)
+            job.run(range(500), map=log)
     """
-    run(script)
-    assert [Path(f"log{n}").read_text() for n in range(3)] == 3 * ["begun"]
+    assert run(script).count("searched") < 100
+    assert {Path(f"log{n}").read_text() for n in range(500)} == {"begun"}
 
 
 class Unfinished(Exception):
@@ -481,12 +472,81 @@ def test_a_file_that_a_later_call_wraps_anew_is_flushed(run, mode, buffer):
         raise Unfinished
 
 
-@pytest.mark.xfail(strict=True, raises=Unfinished, reason="a later call may yet write to it")
-def test_so_has_one_that_takes_closing(start):
-    said = "".join(start(KEEPS_ITS_FILE.format(open="gzip.open")).communicate(timeout=120))
-    if "EOFError" in said:
-        raise Unfinished
-    assert "True" in said.split()
+@pytest.mark.parametrize(
+    "opener",
+    [
+        "gzip.open",
+        "__import__('lzma').open",
+        "(lambda name, _: __import__('zipfile').ZipFile(name, 'w'))",
+        "(lambda name, _: __import__('h5py').File(name, 'w'))",
+    ],
+)
+def test_one_that_takes_closing_fails_its_call(run, opener):
+    script = KEEPS_ITS_FILE.format(open=opener).replace("own().write(", "own(), (")
+    assert "close it before the function returns" in run(script, status=1)
+    assert '"saved_tasks":0' in os.popen("logstep status --json out").read().replace(" ", "")
+
+
+@pytest.mark.parametrize(
+    "kept",
+    [
+        "logging.FileHandler('log')",
+        "os.open('lock', os.O_CREAT | os.O_RDWR)",
+        "tempfile.NamedTemporaryFile()",
+        "sqlite3.connect('db').execute('select * from t')",
+    ],
+)
+def test_but_a_worker_may_keep_a_log_a_lock_or_a_database(run, kept):
+    __import__("sqlite3").connect("db").executescript("create table t as select 7")
+    setup = "import logging, sqlite3, tempfile"
+    assert run(DRAWS.format(setup=setup, draw=f"kept(lambda: {kept}) and n", calls=2)).startswith("4")
+
+
+@pytest.mark.parametrize("kind", ["random.Random()", "numpy.random.default_rng(0)"])
+def test_a_packages_generator_that_workers_would_repeat_is_refused(run, kind):
+    Path("site-packages").mkdir()
+    Path("site-packages/lab.py").write_text(
+        f"import random, numpy\n_rng = [{kind}]\ndef draw(): return _rng[0].random()"
+    )
+    setup = "sys.path.append(os.path.abspath('site-packages')); import lab"
+    script = DRAWS.format(setup=setup, draw="lab.draw()", calls=2)
+    assert "share the random generator" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "setup, use, refusal",
+    [
+        (
+            "import sqlite3; db = sqlite3.connect('db'); db.execute('create table t(x)')",
+            "db.execute('insert into t values (1)') and n",
+            "changes the database in `db`",
+        ),
+        ("rows = numpy.memmap('rows', mode='w+', shape=4)", "rows.fill(n)", "read-only"),
+        (
+            "from scipy.io import FortranFile; numpy.full(12, 4, 'i4').tofile('a'); f = FortranFile('a')",
+            "int(f.read_ints()[0])",
+            "share the open file `f`",
+        ),
+        pytest.param(
+            "import wave; w = wave.open('a', 'w'); w.setparams((1, 1, 1, 0, 'NONE', '')); "
+            "w.writeframes(b'abcd'); w.close(); f = wave.open('a')",
+            *("f.readframes(1)", "share the open file `f`"),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="such a reader may seek"),
+        ),
+    ],
+)
+def test_what_the_script_has_opened_is_not_gone_through_by_each_worker(start, setup, use, refusal):
+    printed, said = start(DRAWS.format(setup=setup, draw=use, calls=2)).communicate(timeout=120)
+    if printed:
+        raise Repeated
+    assert refusal in said
+
+
+def test_workers_print_one_after_another_to_a_file_that_the_script_can_read(run):
+    setup = "import tempfile; sys.stdout = tempfile.TemporaryFile('w+')"
+    script = DRAWS.format(setup=setup, draw="print(n)", calls=2)
+    script += "    sys.stdout.seek(0), sys.__stdout__.write(sys.stdout.read())"
+    assert sorted(run(script).split()[:5]) == ["0", "1", "1", "2", "3"]
 
 
 @pytest.mark.parametrize("given", ["{'AC': 3}", "{(1, 2): 3}", "('AC', 'GT')", "[{'a': 1, 'b': 2}]"])

@@ -382,3 +382,40 @@ def test_a_command_may_have_the_outputs_name_as_a_mere_word(run, start):
     run(script)
     if "would delete the input" in start(script).communicate(timeout=120)[1]:
         raise Mistaken
+
+
+# Task 0 of the last step is saved, and task 1 fails until it may go on.
+UNDONE = """
+    def note(n):
+        assert n == 0 or os.path.exists("go")
+        print(n, file=open("ran", "a"))
+        yield n, os.environ["BUILD"]
+    with logstep.Job("out", threads=1, keep_going=True, overwrite="--overwrite" in sys.argv) as job:
+        {first}
+        job.run([0, 1], map=note)
+"""
+
+
+class Gone(Exception):
+    """Discarded work has not come back."""
+
+
+@pytest.mark.parametrize(
+    "first",
+    [
+        "",
+        pytest.param(
+            "job.run([(0, 0)])",
+            marks=pytest.mark.xfail(strict=True, raises=Gone, reason="a finished step has replaced it"),
+        ),
+    ],
+)
+def test_undo_brings_back_a_scripts_work_and_its_environment(start, run, monkeypatch, first):
+    script = UNDONE.format(first=first)
+    monkeypatch.setenv("BUILD", "old"), run(script, status=1)
+    monkeypatch.setenv("BUILD", "new"), run(script, "--overwrite", status=1)
+    subprocess.run(["logstep", "undo", "out"], check=True)
+    monkeypatch.setenv("BUILD", "old"), Path("go").touch(), ran_since()
+    if "step 1 is saved" in start(script).communicate(timeout=120)[1]:
+        raise Gone
+    assert list(logstep.read("out")) == [(0, "old"), (1, "old")] and ran() == ["1"]

@@ -5,6 +5,7 @@ import signal
 import sqlite3
 from pathlib import Path
 
+import logstep
 import pytest
 from test_faults import await_true
 from test_lead import ROUNDS, THEN, assert_ends, ends_of, launch  # noqa: F401
@@ -160,3 +161,22 @@ def test_the_folder_of_exits_has_the_scripts_own_status(run, monkeypatch, option
     )
     await_true(lambda: os.listdir("exits"))
     assert os.listdir("exits") == [str(status)]
+
+
+def test_a_key_is_reduced_again_only_in_a_worker_that_has_not_changed_its_entry(launch):  # noqa: F811
+    script = """
+    def update(key, values, table):
+        print(key, file=open("ran", "a"))
+        while key == 119 and os.path.exists("hold"): time.sleep(0.01)
+        table[key][0] += 1
+        return table[key][0]
+    with logstep.Job("out", start_wait="120s", **options) as job:
+        table = dict((key, [0]) for key in range(120))
+        job.run(range(6), map=lambda *_: enumerate(range(120)), reduce=update, shared=table)
+    """
+    Path("hold").touch(), Path("ran").touch()
+    scripts = launch("", script=script)
+    await_true(lambda: len(set(Path("ran").read_text().split())) == 120)
+    scripts[2].kill(), scripts[2].wait(), os.remove("hold")
+    assert_ends(scripts, [0, 0, -9], 1)
+    assert {times for _, times in logstep.read("out")} == {1}

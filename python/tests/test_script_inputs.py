@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from conftest import FIRST_LINES
 from test_reruns import write
-from test_resumes import HALF, refuses
+from test_resumes import HALF, Refused, refuses
 
 OLD = "[(0, 'old'), (1, 'old')]\n"
 
@@ -201,3 +201,52 @@ def test_its_own_markers_and_outputs_are_no_changes(run):
     """
     os.mkdir("d"), run(text, status=1), write("go", ""), write("slurm-2.out", "")
     assert "is reused" not in run(text) and "is reused" in run(text)
+
+
+@pytest.mark.parametrize(
+    "before, value, command, name",
+    [
+        ("V = open('v').read()\n", "V", "JOB", "reads before import logstep"),
+        ("", "input()", "exec 9<>pipe; cat v >&9; JOB <pipe", "sys.stdin"),
+    ],
+)
+def test_several_hosts_take_the_users_word_too(before, value, command, name):
+    options = "threads=1, hosts='127.9.7.[1-2]', host_index=0, start_wait='10ms'"
+    script(value, before=before, options=options)
+    write("v", "old\n"), write("go", ""), os.mkfifo("pipe")
+    assert f'several hosts only with assume_unchanged="{name}"' in shell(command, 1).stderr
+    script(value, before=before, options=f"{options}, assume_unchanged='{name}'")
+    assert shell(command).stdout == OLD
+
+
+def test_so_does_a_notebooks_resume():
+    notebook = "import builtins; builtins.__IPYTHON__ = True\n"
+    script("open('v').read()", before=notebook), write("v", "old"), stop()
+    assert refuses(shell("JOB", 1).stderr, "notebook")
+    script("open('v').read()", before=notebook, options="threads=1, assume_unchanged='notebook'")
+    assert shell("JOB").stdout == OLD
+
+
+def test_a_comment_does_not_put_off_the_watch():
+    script("'old'", before="# It need not be unwatched.\n"), stop()
+    assert shell("JOB").stdout == OLD
+
+
+@pytest.mark.parametrize(
+    "definitions",
+    [
+        "T = '{LEAST[x]}'\nLEAST = {'x': 111}\ndef f(n): return T.format(**globals())",
+        "import pandas\nT = 'x > @LEAST'\nLEAST = 111\n"
+        "def f(n): return len(pandas.DataFrame({'x': [200]}).query(T))",
+    ],
+)
+def test_a_constant_counts_that_only_another_variables_text_names(run, definitions):
+    run(definitions + HALF, status=1), write("go", "")
+    assert "LEAST" in run(definitions.replace("111", "222") + HALF, status=1)
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="nothing shows what it has read")
+def test_nor_need_work_that_reads_nothing():
+    script("'old'", before="import heapq\nheapq.heapify([2, 1])\n"), stop()
+    if "reads before import logstep" in shell("JOB || :").stderr.rpartition("JobFailed")[2]:
+        raise Refused

@@ -23,7 +23,12 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> Result<ExitCode> {
         let any_campaign = Campaign::new(PathBuf::new(), PathBuf::new(), Options::default());
-        let saved = logstep_engine::undo_keeping(&state_folder(&self.state), Some(&any_campaign))?;
+        let state = state_folder(&self.state);
+        let step = logstep_python::latest_step(&state);
+        let saved = logstep_engine::undo_keeping(&step, Some(&any_campaign))?;
+        if step != state {
+            logstep_python::note_undo(&state)?;
+        }
         print_line(&format!("logstep: {saved} tasks are saved again: run the earlier command"));
         Ok(ExitCode::SUCCESS)
     }

@@ -51,6 +51,11 @@ pub fn latest_step(state: &Path) -> PathBuf {
     begun.into_iter().max_by_key(date).unwrap_or_else(|| state.to_owned())
 }
 
+/// Tells the next launch of a script that it may go back to an environment which has been replaced.
+pub fn note_undo(state: &Path) -> std::io::Result<()> {
+    std::fs::write(state.join("runs/undone"), "")
+}
+
 /// The output of the script whose state folder this is, if that has been put in place.
 pub fn published_output(state: &Path) -> Option<PathBuf> {
     state.join("published").read_link().ok()
@@ -142,10 +147,15 @@ impl Job for Step {
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let (mut borders, mut content) = (Borders::default(), 0u128);
-        self.workers.call(Request::Reduce, cx, |requests, replies| {
+        let first = pairs.next_pair()?.map(|it| (it.key.to_vec(), it.value.to_vec()));
+        let Some((key, value)) = first else {
+            out.note = postcard::to_stdvec(&(borders.thinned(), content))?;
+            return Ok(());
+        };
+        self.workers.call(Request::Reduce { first_key: &key }, cx, |requests, replies| {
             // The worker answers while it is being fed, so each direction needs a thread.
             thread::scope(|scope| {
-                let feeder = scope.spawn(|| requests.feed(pairs));
+                let feeder = scope.spawn(|| requests.feed((&key, &value), pairs));
                 let received = replies.each(|key, record| {
                     let checksum = crc32fast::hash(record);
                     borders.add(key, 8 + record.len() as u64, checksum);

@@ -35,6 +35,8 @@ struct Worker {
     stream: UnixStream,
     /// A function may change its task, so a second attempt needs a new fork of the script.
     mapped: HashSet<u64>,
+    /// Likewise, it may change what `shared` has for its key. This is the greatest so far.
+    reduced: Vec<u8>,
     pid: u32,
     watcher: Option<Watcher>,
 }
@@ -46,11 +48,13 @@ struct Died;
 
 /// What a worker is to do.
 #[derive(Clone, Copy)]
-pub enum Request {
+pub enum Request<'a> {
     Map {
         task: u64,
     },
-    Reduce,
+    Reduce {
+        first_key: &'a [u8],
+    },
     /// Fail with an account of how another worker has died.
     Inquest {
         pid: u32,
@@ -58,12 +62,15 @@ pub enum Request {
 }
 
 /// The sending half of a call.
-pub struct Requests<'a>(BufWriter<&'a UnixStream>);
+pub struct Requests<'a> {
+    stream: BufWriter<&'a UnixStream>,
+    last_key: &'a mut Vec<u8>,
+}
 
 /// The receiving half of a call.
 pub struct Replies<'a> {
     stream: BufReader<Patient<'a>>,
-    request: Request,
+    request: Request<'a>,
     cx: &'a Context,
     /// Set if the worker has grown so much that it should take no more calls.
     retires: &'a mut bool,
@@ -90,7 +97,8 @@ impl Workers {
     ) -> Result<()> {
         let is_new = |it: &Worker| match request {
             Request::Map { task } => !it.mapped.contains(&task),
-            Request::Reduce | Request::Inquest { .. } => true,
+            Request::Reduce { first_key } => *it.reduced < *first_key,
+            Request::Inquest { .. } => true,
         };
         let idle = self.idle.lock().pop();
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
@@ -131,7 +139,7 @@ impl Workers {
         let (mut stream, pid) = connect().context("cannot reach the script's Python workers")?;
         let watcher = self.watch.attach(pid, cx)?;
         stream.write_all(&[0]).context(Died)?;
-        Ok(Worker { stream, mapped: HashSet::new(), pid, watcher })
+        Ok(Worker { stream, mapped: HashSet::new(), reduced: Vec::new(), pid, watcher })
     }
 }
 
@@ -148,14 +156,17 @@ impl Worker {
                 self.mapped.insert(task);
                 (b'm', task, Some(CpuWatch::new(self.pid)))
             }
-            Request::Reduce => (b'r', 0, Some(CpuWatch::new(self.pid))),
+            Request::Reduce { .. } => (b'r', 0, Some(CpuWatch::new(self.pid))),
             Request::Inquest { pid } => (b'i', pid.into(), None),
         };
         let (mut stream, mut retires) = (&self.stream, false);
         stream.write_all(&[&[kind][..], &number.to_le_bytes()].concat()).context(Died)?;
         let replies = BufReader::with_capacity(BUFFER_BYTES, Patient { stream, cx, cpu });
         converse(
-            Requests(BufWriter::with_capacity(BUFFER_BYTES, stream)),
+            Requests {
+                stream: BufWriter::with_capacity(BUFFER_BYTES, stream),
+                last_key: &mut self.reduced,
+            },
             Replies { stream: replies, request, cx, retires: &mut retires },
         )?;
         Ok(retires)
@@ -165,26 +176,33 @@ impl Worker {
 impl Requests<'_> {
     /// Sends every pair, with its key only where that changes. Fails only if the pairs do: if the
     /// worker has stopped listening, its reply says why.
-    pub fn feed(mut self, pairs: &mut Pairs) -> Result<()> {
-        let fed = self.send_all(pairs);
+    pub fn feed(mut self, first: (&[u8], &[u8]), pairs: &mut Pairs) -> Result<()> {
+        let fed = self.send_all(first, pairs);
         if fed.is_err() {
-            let _ = self.0.get_ref().shutdown(Shutdown::Both);
+            let _ = self.stream.get_ref().shutdown(Shutdown::Both);
         }
         fed
     }
 
-    fn send_all(&mut self, pairs: &mut Pairs) -> Result<()> {
-        while let Some(mut values) = pairs.next_key()? {
-            let mut is_first = true;
-            while let Some(pair) = values.next_pair()? {
-                let key = if std::mem::take(&mut is_first) { pair.key } else { &[] };
-                if write_frame(&mut self.0, key, pair.value).is_err() {
-                    return Ok(());
-                }
-            }
+    fn send_all(&mut self, (key, value): (&[u8], &[u8]), rest: &mut Pairs) -> Result<()> {
+        let mut sent = self.send(key, value);
+        while sent.is_ok()
+            && let Some(pair) = rest.next_pair()?
+        {
+            sent = self.send(pair.key, pair.value);
         }
-        let _ = write_frame(&mut self.0, &[], &[]).and_then(|()| self.0.flush());
+        _ = sent
+            .and_then(|()| write_frame(&mut self.stream, &[], &[]))
+            .and_then(|()| self.stream.flush());
         Ok(())
+    }
+
+    fn send(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        if key == *self.last_key {
+            return write_frame(&mut self.stream, &[], value);
+        }
+        key.clone_into(self.last_key);
+        write_frame(&mut self.stream, key, value)
     }
 }
 

@@ -7,7 +7,10 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::fd::{AsRawFd, OwnedFd},
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::MetadataExt,
+    },
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -107,8 +110,12 @@ fn is_absent(error: &io::Error) -> bool {
 
 /// Says whether this was the first writer.
 pub fn write_once(path: &Path, value: &impl Serialize) -> io::Result<bool> {
-    match fs::hard_link(draft(path, value)?.path(), path) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+    let draft = draft(path, value)?;
+    match fs::hard_link(draft.path(), path) {
+        // NFS may repeat a call whose reply was lost.
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            Ok(File::open(draft.path())?.metadata()?.nlink() > 1)
+        }
         linked => linked.map(|()| true),
     }
 }

@@ -59,6 +59,7 @@ a MooseFS file server on one machine.
 - [`--overwrite`](overwrite.md): one more launch in the same log, and what a late host could destroy.
 - [Jobs in Python](python.md): workers that are forks of the script, and digests of functions.
 - [Watching users' jobs](watching-jobs.md): a tracer and one table of paths, in place of guesses from a command's text.
+- [Marking pipelines](marking-pipelines.md): redirections that do nothing tell the tracer which failures a command deals with.
 - [What a Python job uses](python-scripts.md): the script under watch, and one host that writes.
 - [What `stream` got wrong](stream-correctness.md): failing pipelines, compressed input and edited scripts.
 - [Encrypting the links](encryption.md): a key for each link, from the handshake that we had.

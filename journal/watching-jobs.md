@@ -1,5 +1,7 @@
 # Watching users' jobs
 
+This is the design of 0.2.0. Its rules for [last stages](marking-pipelines.md) and for [tasks' own changes](bugs/used-two-contents-excused.md) have been replaced since.
+
 ## The problem
 
 `stream` rewrote each command's text to catch failing stages, and searched that text and its scripts for the names of files and

@@ -21,6 +21,9 @@ moved to a copy, and start only after it has ended. They cannot write where it r
 join stop the job. Expected to fail:
 `known_issues::launching::a_host_that_is_alone_on_a_state_folder_that_the_others_have_left_announces_no_phase`.
 
+Requiring a second host whenever one of a list resumes was tried. It passes that test. But it refuses a sound host that is the only one left, which has done nothing else:
+`views::a_lone_host_whose_mount_has_other_inode_numbers_does_not_take_the_folder_for_a_copy` and two more failed. It was not kept.
+
 **Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the nine after it in
 `crates/cli/tests/processes/views.rs`.
 

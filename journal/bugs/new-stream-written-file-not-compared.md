@@ -29,4 +29,6 @@ A folder outside the working one may become a link: `realpath` asks that of ever
 - *An edit of a file while a task is changing it, or after its node was killed in doing so.* Take one history in which the task writes some bytes and its host loses power, and one in which the power fails
   first and the user writes the same bytes. Storage is the same in both. A write through `mmap` makes no call that could be logged first. Refusing both would cost any job with a cache its work at each crash.
 
-**Tests.** In `used_files`: the rows of `CHANGES` and `HARMLESS`, `what_a_stopped_attempt_was_changing_is_compared_at_a_resume` and `a_killed_attempts_append_excuses_only_growth_and_only_until_the_next_launch`.
+**Since 0.2.0.** The fix for writes let two versions through, and [has been replaced](used-two-contents-excused.md). [Most dates](used-date-mixes-resume.md) are now compared.
+
+**Tests.** In `used_files`: the rows of `CHANGES` and `HARMLESS`, `what_a_stopped_attempt_was_changing_is_compared_at_a_resume` and `an_edit_of_what_a_killed_attempt_was_changing_is_refused`.

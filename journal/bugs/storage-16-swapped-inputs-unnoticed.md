@@ -15,6 +15,9 @@ ten million pairs, and still missed an edit in the rerun of a `--reuse`.
 or a resume of a `--reuse` checks those too.
 
 **Open.** On a mount that makes up change times, an edit in place that keeps the date moves no stamp. Only reading everything, every time, would find it.
+That is now done for the scripts and tables that tasks have read, up to 1 GiB or 4,096 files (`two_versions::an_edit_of_a_table_is_noticed_without_true_change_times`).
+It is not for inputs. A probe of the change time must write beside them, where users often may not, and a fresh file on a sound mount has equal times too. To read them on every FUSE mount would read a petabyte at each requeue.
+Expected to fail: `known_issues::commands::an_edit_of_an_input_is_noticed_without_true_change_times`.
 
 **Mended since.** A sample of over 1 GiB is compared by the task that loads its evidence. On a host that lacked the lanes' mount that passed, since they may have been archived.
 Putting the number of touched files in the listing's item was tried. It stopped the wrong answer on three hosts. But a

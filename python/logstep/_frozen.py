@@ -144,6 +144,13 @@ class Frozen:
         """The frozen values of the variables in which this launch differs, other than by a move."""
         if frozen is None:
             return {}
+        if _BEGAN_IN not in frozen and (
+            unknown := self._shared(self._launched, named, once_unfrozen=True).keys() - frozen
+        ):
+            raise JobFailed(
+                f"version 0.2.0 began this job, and did not keep {_listed(sorted(unknown))}. If "
+                "that has not changed, name it in host_var=. Otherwise choose another output"
+            )
         old, new = self._shared(frozen, named), self._shared(self._launched, named)
         began_in = frozen.get(_BEGAN_IN, self._folder)
         return {
@@ -153,7 +160,9 @@ class Frozen:
             or new.get(name) not in (old[name], old[name].replace(began_in, self._folder))
         }
 
-    def _shared(self, variables: Mapping[str, str], named: Iterable[str]) -> dict[str, str]:
+    def _shared(
+        self, variables: Mapping[str, str], named: Iterable[str], once_unfrozen: bool = False
+    ) -> dict[str, str]:
         """Those that are not each host's own."""
         asked = [
             [name, value.encode(errors="replace").decode()]
@@ -161,7 +170,13 @@ class Frozen:
             if name.isprintable()
         ]
         words = [name for name in variables.keys() & set(named) if name.isprintable()]
-        names = ask("shared_variables", variables=asked, host_vars=self._host_vars, words=words)
+        names = ask(
+            "shared_variables",
+            variables=asked,
+            host_vars=self._host_vars,
+            words=words,
+            once_unfrozen=once_unfrozen,
+        )
         return {name: variables[name] for name in names}
 
     def _read(self) -> tuple[int, dict[str, str] | None]:

@@ -4,6 +4,8 @@ import os
 import subprocess
 from pathlib import Path
 
+from logstep import _earlier_release
+from logstep._storage import digest, revise
 from test_reruns import write
 from test_resumes import HALF
 
@@ -46,3 +48,16 @@ def test_an_error_in_listing_a_folder_is_no_change_and_costs_no_work(run, monkey
         assert "Input/output error" in run(script, status=1)
     run(script)
     assert Path("ran").read_text() == "01"
+
+
+def test_a_variable_and_a_large_file_that_0_1_0_has_noted_are_compared(run, monkeypatch):
+    Path("table").write_bytes(bytes(2 << 20))
+    version = f"{2 << 20} bytes like {digest([bytes(4096)] * 4)}"
+    for folder, note in ("m", ("table", version)), ("m-variables", ("BUILD", digest("hg19"))):
+        os.mkdir(f"opened-{folder}")
+        revise(Path(f"opened-{folder}/note-0").absolute(), [note])
+    monkeypatch.setenv("BUILD", "hg19")
+    assert not _earlier_release.changed_files(Path.cwd(), "m")
+    monkeypatch.setenv("BUILD", "hg38")
+    Path("table").write_bytes(b"x" * (2 << 20))
+    assert list(dict(_earlier_release.changed_files(Path.cwd(), "m"))) == ["table", "$BUILD"]

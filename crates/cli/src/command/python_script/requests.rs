@@ -55,6 +55,8 @@ enum Request {
     },
     /// Those of the names that are not each host's own.
     SharedVariables {
+        /// Whether to give only those that version 0.2.0 did not keep.
+        once_unfrozen: bool,
         variables: Vec<(String, String)>,
         host_vars: Vec<String>,
         words: Vec<String>,
@@ -185,10 +187,14 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::Pause => json!(script.pause()?),
         Request::Resume => json!(script.resume()),
         Request::Restart { takes_over } => json!(script.restart(takes_over)),
-        Request::SharedVariables { variables, host_vars, words } => {
+        Request::SharedVariables { once_unfrozen, variables, host_vars, words } => {
             let all = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
             let names = VariableNames { excused: host_vars, words: words.into_iter().collect() };
-            json!(Vec::from_iter(Environment::of(&all.collect(), &names).names()))
+            let shared = Environment::of(&all.collect(), &names);
+            match once_unfrozen {
+                true => json!(Vec::from_iter(shared.names_once_unfrozen())),
+                false => json!(Vec::from_iter(shared.names())),
+            }
         }
         Request::NewlyWritten => json!(script.newly_written()),
         Request::OwnAmong { paths, folders } => json!(script.own_among(paths, &folders)),

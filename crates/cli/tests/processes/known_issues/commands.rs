@@ -54,3 +54,18 @@ fn an_edit_stays_accepted_though_that_launch_has_saved_nothing() {
     job.sh("rm fail-3");
     assert!(job.run("").status.success(), "the user's word has lapsed");
 }
+
+#[test]
+#[should_panic(expected = "a failed stage has counted")]
+fn a_last_stage_that_runs_in_the_shell_itself_is_judged() {
+    let job = four_tasks("shopt -s lastpipe; cat | { gzip -d; } && echo; echo", ":");
+    assert!(!job.run("").status.success(), "a failed stage has counted");
+}
+
+#[test]
+#[should_panic(expected = "the resume has mixed two counts")]
+fn a_count_of_the_working_folders_names_is_compared() {
+    let job = partly_saved("ls | grep -c txt", ": >a.txt", &[]);
+    job.sh(": >b.txt");
+    assert!(!job.run("").status.success(), "the resume has mixed two counts");
+}

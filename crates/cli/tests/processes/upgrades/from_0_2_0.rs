@@ -26,6 +26,18 @@ fn a_finished_stream_job_is_still_finished_and_an_unfinished_one_resumes() {
 }
 
 #[test]
+fn a_variable_that_it_did_not_keep_needs_the_users_word() {
+    let Some(project) = restore("stream") else { return };
+    let stream = format!("{AS_BEFORE} WINDOW=5 {STREAM} --output half --overwrite");
+    for command in [&stream, &format!("cd ../python && {AS_BEFORE} WINDOW=5 python3 job.py half")] {
+        let said = project.sh(&format!("! ({command}) 2>&1"));
+        assert!(said.contains("$WINDOW") && said.contains("0.2.0"), "{said}");
+    }
+    project.sh(&format!("{stream} --host-var WINDOW"));
+    assert_eq!(project.tasks_run("half.state"), 4);
+}
+
+#[test]
 fn a_finished_python_job_is_still_finished_and_an_unfinished_one_resumes() {
     let Some(project) = restore("python") else { return };
     project.assert_finished(&format!("{AS_BEFORE} python3 job.py done | cmp - expected"));

@@ -1,0 +1,18 @@
+# A failed last stage counted, and a sound command failed
+
+**Showed.** A cut gzip file counted after `IFS=,`, if the command had `ERR` in any word, in `a | b && c; d`, and in `a | b & wait`. `false | cat &` could end unseen. `((n++))` after a tested pipeline failed a sound command. 0.1.0 was right in all of them.
+
+**Found by.** An independent test.
+
+**Cause.** The last stage was left to an ERR trap. Bash runs none before `&&` or for a job in the background. The trap joined `PIPESTATUS` by `IFS`, and that array is stale after `((`.
+
+**Fix.** [Marks](../marking-pipelines.md) tell the tracer what becomes of each last stage's status, and it judges that stage as it does the others. A stage that has closed its output is awaited.
+
+An independent test of the fix found marks in the input of `. ./lib <table`, marks that `declare -f` handed to dash, a loop before `||` that excused every round, and nine sound idioms that failed. All but two of those idioms are mended.
+
+**Open.** Text that `eval` takes from a variable, or `source` from a pipe, has no marks. A last stage that fails there fails the attempt even before `||`, and the message gives the way to write it. `a | awk '{ exit 1 }' && b` fails too, as in 0.1.0, since a cut gzip file gives the same status.
+Under `shopt -s lastpipe`, a last stage in braces has no process, and its failure before `&&` is missed. 0.1.0 refused that option.
+
+**Test.** In `jobs/stream`: `generated_idioms_fail_if_a_stage_does_unheeded_and_give_bashs_answer_otherwise`, on 512 commands, and the lists in `tests.rs`, which have 0.1.0's failing pipelines again. Expected to fail, in `known_issues::commands`: `text_that_eval_takes_from_a_variable_may_deal_with_a_last_stage` and `a_last_stage_that_runs_in_the_shell_itself_is_judged`.
+
+**Cost.** A parser of about 600 lines. A marked command stops two or four more times, at about 20 µs each. Pipelines in an exported function are judged in any bash that runs it, as in 0.1.0.

@@ -1,0 +1,14 @@
+# `$WINDOW` differed between hosts, and Snakemake's variables cost all saved work
+
+**Showed.** A command that named `$WINDOW`, `$TEMP`, `$LINES` or `$HOST` mixed two values with status 0. A Snakemake rule that resumed on other cores discarded 10 of 10 saved tasks.
+
+**Found by.** An independent test.
+
+**Cause.** One list of names was each host's own, whoever had set them. It had everyday words, and lacked five of Snakemake's counts of threads.
+
+**Fix.** Only variables that say where a process runs are always the host's. The others are compared if the command, or a function that it calls, names them. An everyday word must also show who has set it, as `WINDOW` does by `STY`, since a script may name it too.
+Having `--overwrite` discard only for named variables was not chosen: a script's new setting would then be ignored.
+
+**Test.** `variables::a_variable_is_frozen_and_compared_whatever_it_is_called`, the requeue in `ordinary_use`, and `test_used.py`.
+
+**Cost.** A named `$JOB_ID` or `$NCPUS` that differs needs `--host-var`. 0.2.0 kept no such value, so a job that it began is refused until that option vouches for it.

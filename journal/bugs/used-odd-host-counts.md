@@ -1,0 +1,14 @@
+# The work of a host that lacked a mount counted
+
+**Showed.** Each task read a file of its own, on a mount that one host lacked or had an old copy of. Or all read one file, and that host finished first, so the sound ones were excluded. An edit of all files as the job ran was missed too. All exited 0.
+
+**Found by.** An independent test.
+
+**Cause.** Entries were compared only with each other, and the first attempt set the job's version.
+
+**Fix.** Before the output is made, the leader holds the table against storage. A host whose attempt is refused leaves word. If its mounts differ from the leader's there, and it has found more or most hosts are excluded, there is no output.
+Likewise, once any input of `stream` has another change time than was planned, the last check looks at all of them.
+
+**Test.** `odd_hosts`, and `two_versions::inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_output`.
+
+**Cost.** The leader alone looks at each entry once more, which was not timed for millions. An edit of a mapper's script stops the job even after the last mapper has ended.

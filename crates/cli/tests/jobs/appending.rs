@@ -61,6 +61,10 @@ impl Job for Appending {
         Ok(())
     }
 
+    fn is_reducer_quick(&self) -> bool {
+        true
+    }
+
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         fs::write("reducing", "")?;
         while fs::exists("hold")? && !cx.is_cancelled() {

@@ -38,6 +38,10 @@ impl Job for FilePerKey {
         out.emit(&[task as u8 % self.keys], format!("{task}\n").as_bytes())
     }
 
+    fn is_reducer_quick(&self) -> bool {
+        true
+    }
+
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let mut open = None;
         while let Some(mut values) = pairs.next_key()? {

@@ -108,9 +108,9 @@ impl Sheet {
         let (names, phenotypes, mut rows) = read_rows(text)?;
         let (sexes, warning) = phenotypes.finish();
         let (samples, patients) = names.into_iter().unzip();
-        let mut seen = HashSet::new();
+        let (mut seen, root) = (HashSet::new(), overlap::Root::new(folder));
         for Cell { text, place } in rows.iter().flat_map(|row| &row.files) {
-            ensure!(seen.insert(Glob::new(folder, text)), "{place}: {text} is listed twice");
+            ensure!(seen.insert(Glob::new(&root, text)), "{place}: {text} is listed twice");
         }
         rows.sort_by(|a, b| (a.sample, a.first_path()).cmp(&(b.sample, b.first_path())));
         Ok(Self { samples, patients, sexes, rows, warning, folder: folder.to_owned() })

@@ -1,4 +1,4 @@
-//! Finds the cells of a sheet that may name the same file, without looking at storage.
+//! Finds the cells of a sheet that may name the same file. Of storage, it looks only at the sheet's folder.
 
 use std::path::{self, Component, Path, PathBuf};
 
@@ -55,8 +55,8 @@ fn neighbours<'a>(
 
 impl Glob {
     /// For the text of a cell, in a sheet whose relative paths start from `root`.
-    pub fn new(root: &Path, cell: &str) -> Self {
-        Self { text: normalized(root, cell.as_ref()).to_string_lossy().into_owned() }
+    pub fn new(root: &Root, cell: &str) -> Self {
+        Self { text: root.relative(cell.as_ref()).to_string_lossy().into_owned() }
     }
 
     /// Its text from a `step` on, or else backwards.
@@ -73,6 +73,7 @@ impl Glob {
         let tail = |step: &str| step.len() - step.rfind(['*', '?', ']']).map_or(0, |at| at + 1);
         let agree = |(a, b): (&str, &str)| match a.contains(WILDCARDS) || b.contains(WILDCARDS) {
             false => a == b,
+            true if a == ".." || b == ".." => false,
             true => {
                 let same = |(x, y): (u8, u8)| x == y;
                 a.bytes().zip(b.bytes()).take(head(a).min(head(b))).all(same)
@@ -84,20 +85,44 @@ impl Glob {
     }
 
     /// Tells the paths that it stands for.
-    pub fn matcher(self, root: &Path) -> impl Fn(&Path) -> bool {
+    pub fn matcher(self, root: &Root) -> impl Fn(&Path) -> bool {
         let pattern = Pattern::new(&self.text).unwrap_or_default();
         move |path| {
-            let path = normalized(root, path);
+            let path = root.relative(path);
             path == Path::new(&self.text) || pattern.matches_path_with(&path, options())
         }
     }
 }
 
-/// Without `.` or doubled slashes, and relative if it lies below `root`. It touches no storage.
-fn normalized(root: &Path, path: &Path) -> PathBuf {
-    let root = path.is_absolute().then(|| path::absolute(root.join(".")).ok()).flatten();
-    let path = root.and_then(|root| path.strip_prefix(root).ok()).unwrap_or(path);
-    path.components().filter(|step| *step != Component::CurDir).collect()
+/// The folder that a sheet's relative paths start from.
+pub struct Root {
+    absolute: Option<PathBuf>,
+    /// Without links, and so what `..` starts from. Where that is unknown, fewer paths are seen to be alike.
+    real: Option<PathBuf>,
+}
+
+impl Root {
+    pub fn new(folder: &Path) -> Self {
+        let folder = folder.join(".");
+        Self { absolute: path::absolute(&folder).ok(), real: folder.canonicalize().ok() }
+    }
+
+    /// The shortest way from here to `path`, as far as that is known without following its links.
+    fn relative(&self, path: &Path) -> PathBuf {
+        let path = self.absolute.as_ref().and_then(|it| path.strip_prefix(it).ok()).unwrap_or(path);
+        let steps = path.components().filter(|step| *step != Component::CurDir);
+        let Some(real) = &self.real else { return steps.collect() };
+        let mut full = real.clone();
+        for step in steps {
+            match step {
+                Component::ParentDir if real.starts_with(&full) => _ = full.pop(),
+                _ => full.push(step),
+            }
+        }
+        let shared = real.iter().zip(&full).take_while(|(a, b)| a == b).count();
+        let up = real.iter().skip(shared).map(|_| Component::ParentDir);
+        up.chain(full.components().skip(shared)).collect()
+    }
 }
 
 #[cfg(test)]
@@ -105,11 +130,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_path_is_the_same_from_above_the_sheet_or_from_the_top() {
+        let top = tempfile::TempDir::new().unwrap();
+        let top = top.path().canonicalize().unwrap();
+        std::fs::create_dir(top.join("sheets")).unwrap();
+        let root = Root::new(&top.join("sheets"));
+        let are_alike = |one: &str, other: &str| Glob::new(&root, one) == Glob::new(&root, other);
+        assert!(are_alike("../reads/a.fq", &format!("{}/reads//a.fq", top.display())));
+        assert!(are_alike("./a.fq", "../sheets/a.fq"));
+        assert!(!are_alike("a.fq", "link/../a.fq") && !are_alike("a.fq", "../a.fq"));
+    }
+
+    #[test]
     fn a_rival_is_found_among_thousands_wherever_their_names_are() {
+        let root = Root::new(Path::new(""));
         for form in ["@/*.fq", "runs/*/@_*.fq", "runs/*/@/*.fq", "runs/L[12]*_@.fq"] {
             let cells = (0..5000).map(|sample| form.replace('@', &format!("s{sample}")));
             let twin = form.replace('@', "s77").replace("[12]", "1").replace('*', "x");
-            let globs = Vec::from_iter(cells.chain([twin]).map(|it| Glob::new(Path::new(""), &it)));
+            let globs = Vec::from_iter(cells.chain([twin]).map(|it| Glob::new(&root, &it)));
             assert_eq!(rivals(&globs), [[77, 5000]], "{form}");
         }
     }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cell, Format, Lane, Place, Row, mates,
     origin::{self, Alias, LaneFile, Source},
-    overlap::{self, Glob},
+    overlap::{self, Glob, Root},
     pattern::{DeadLinks, Folders, is_pattern},
     stamps,
 };
@@ -33,7 +33,8 @@ impl RowSet {
     pub(super) fn all(rows: &[Row], root: &Path) -> Vec<Self> {
         let cells = rows.iter().flat_map(|row| row.files.iter().map(move |cell| (row, cell)));
         let cells = Vec::from_iter(cells);
-        let globs = Vec::from_iter(cells.iter().map(|(_, cell)| Glob::new(root, &cell.text)));
+        let resolved = Root::new(root);
+        let globs = Vec::from_iter(cells.iter().map(|(_, cell)| Glob::new(&resolved, &cell.text)));
         let mut rivals = HashMap::<_, Vec<Cell>>::new();
         for pair in overlap::rivals(&globs) {
             let [(row, _), (other, cell)] = pair.map(|place| cells[place]);
@@ -192,6 +193,7 @@ impl RowSet {
             ensure!(seen.insert(path), "{place}: {} is listed twice", path.display());
         }
         for rival in &self.rivals {
+            let root = &Root::new(root);
             let names = Glob::new(root, &rival.text).matcher(root);
             if let Some((path, place)) = files.iter().find(|(path, _)| names(path)) {
                 bail!("{place}: {} is listed twice, here and on {}", path.display(), rival.place);

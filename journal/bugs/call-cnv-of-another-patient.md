@@ -14,3 +14,4 @@ A contig without any reads, such as a decoy, is no longer a deletion.
 **Test.** `copies::overlapping_and_nested_events_are_called_as_in_each_patient_alone`, and `ends_that_are_known_from_depth_alone_lie_within_their_stated_intervals`.
 
 **Cost.** An event that is too faint to be found alone is no longer called where others have it. That sample gets `./.`, with its likeliest `CN`.
+On seed 73519 of `bench/copies`, recall fell from 99.1% to 96.8%, and from 98.3% to 93.8% under 5 kb. Neither version makes a false call.

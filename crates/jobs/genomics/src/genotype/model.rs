@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::{Call, Candidate, Class, Genotypes};
 use crate::{
-    allele::Allele,
+    allele::{Allele, Kind},
     evidence::{Locus, Observation, genotypes},
     study::{Ploidy, Study},
 };
@@ -248,6 +248,7 @@ struct Chooser<'a> {
     unlisted: f64,
     /// The alternate allele, if there is just one.
     sole_alternate: Option<u32>,
+    kind: Kind,
 }
 
 impl<'a> Chooser<'a> {
@@ -268,6 +269,7 @@ impl<'a> Chooser<'a> {
             unlisted: fresh[1..].iter().copied().fold(0.0, f64::max),
             fresh,
             sole_alternate,
+            kind: locus.kind,
         }
     }
 
@@ -293,6 +295,7 @@ impl<'a> Chooser<'a> {
             weights().filter(is_named).max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
         let others: f64 = weights().filter(|other| other.0 != best).map(|other| other.1).sum();
         let quality = -10.0 * libm::log10(others / (others + weight));
+        let quality = calibrated(quality, self.kind, sample.reads.reads());
         let [low, high] = best.map(|index| number(index).unwrap_or(0));
         Call {
             ploidy: sample.ploidy,
@@ -311,6 +314,18 @@ impl<'a> Chooser<'a> {
             .chain([(rest, self.unlisted)]);
         held.zip(own).map(|((held, fresh), own)| (held - own - DISCOUNT).max(fresh)).collect()
     }
+}
+
+/// What a genotype's `quality` is worth if it rests on so few `reads`. It then leans on the prior, and on
+/// each chromosome's being read as often as the other. See `journal/bugs/call-gq-too-hopeful.md`.
+fn calibrated(quality: f64, kind: Kind, reads: u32) -> f64 {
+    /// Lower qualities are as good as their word.
+    const HONEST: f64 = 4.0;
+    /// The doubt fades between these numbers of reads.
+    const FADING: [f64; 2] = [10.0, 20.0];
+    let (share, most) = if kind == Kind::Snp { (0.2, 8.0) } else { (0.3, 12.0) };
+    let shallowness = ((FADING[1] - f64::from(reads)) / (FADING[1] - FADING[0])).clamp(0.0, 1.0);
+    quality - shallowness * (share * (quality - HONEST)).clamp(0.0, most)
 }
 
 /// The likelihood that lies so many decibels below 1, down to a floor.

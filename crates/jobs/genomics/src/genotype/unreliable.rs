@@ -64,8 +64,8 @@ struct Testimony<'a> {
 /// From this `ExcessHet` on, a site of doubled depth is unreliable even if it stands alone.
 const EXCESS_HET: f64 = 40.0;
 
-/// From this one on, a depth that is only raised will do. It takes over 50 heterozygotes.
-const BEYOND_ANY_FAMILY: f64 = 150.0;
+/// From this one on, a depth that is only raised will do. It takes over 35 heterozygotes.
+const BEYOND_ANY_FAMILY: f64 = 100.0;
 const RAISED_DEPTH: f64 = 1.25;
 
 /// A region reaches this far beyond the SNPs that gave it away.

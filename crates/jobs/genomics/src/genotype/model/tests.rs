@@ -97,3 +97,9 @@ fn a_deep_haploid_sample_has_the_allele_of_most_of_its_reads() {
     let calls = genotypes_of(&[[160, 90], [0, 250], [0, 250], [0, 250]], Ploidy::Haploid);
     assert_eq!(calls.unwrap(), ["0", "1", "1", "1"]);
 }
+
+#[test]
+fn a_genotype_of_few_reads_is_less_sure_than_its_likelihoods_say() {
+    let cases = [(Kind::Snp, 6), (Kind::Indel, 6), (Kind::Indel, 30)];
+    assert_eq!(cases.map(|(kind, reads)| calibrated(24.0, kind, reads)), [20.0, 18.0, 24.0]);
+}

@@ -13,7 +13,7 @@ The same cause [filtered long amplicons](bugs/call-long-inserts-improper.md). No
 
 The rank has five bits of a hash, so both mates of one copy win together 31 times in 32 or more. The reducer sorts the reads that still tie, in up to 4 MiB.
 **That bound is what is left of the dependence.** It takes about a million different reads at one start to pass it, and those are then thinned to 250 in an order that is only partly sorted.
-`--caller bcftools` also hands a hash of each name to `mpileup`, which picks between overlapping mates by it. So its figures may change if reads are renamed.
+`mpileup` picks between overlapping mates by their name, so it gets a hash of the pair's bases instead. Under `--keep-duplicates` two pairs may share that, so there it gets the real name, and its figures may change if reads are renamed.
 
 ## Does the insert size matter?
 

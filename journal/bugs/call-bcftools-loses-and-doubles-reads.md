@@ -6,7 +6,7 @@
 
 **Cause.** `mpileup` skips improper pairs by default, and finds overlaps by name.
 
-**Fix.** It gets `-A`, and both mates get the first one's name.
+**Fix.** It gets `-A`, and both mates get one name.
 
 **Test.** `order::both_callers_use_reads_whose_mates_failed_and_count_numbered_mates_once`.
 

@@ -88,6 +88,13 @@ pub enum Operation {
 }
 
 impl Hit<'_> {
+    /// Whether it and its `mate` face each other, from the ends of a fragment of at most `longest` bases.
+    pub fn faces(&self, mate: &Self, longest: u64) -> bool {
+        let (forward, reverse) = if self.reverse { (mate, self) } else { (self, mate) };
+        let length = reverse.end.saturating_sub(forward.start);
+        forward.reverse != reverse.reverse && (1..=longest).contains(&length)
+    }
+
     /// No alignment covers more positions. A read that would, as a spliced one can, is unmapped.
     pub const LONGEST_SPAN: u64 = 1 << 15;
 }

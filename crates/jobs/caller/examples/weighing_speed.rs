@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use logstep_align::{Aligner, Alignments, Genome, Index, InsertSize, Query, Simd};
 use logstep_caller::{
     downsampler::Downsampler,
-    duplicates::Duplicates,
+    duplicates::{Duplicates, Standing},
     evidence::{Evidence, Findings},
     grid::{Regions, WINDOW},
     pileup::{Pileup, REGIONS},
@@ -110,7 +110,7 @@ fn weigh(genome: &Genome, regions: &[Region]) -> Result<Vec<Vec<u8>>> {
                 let (start, value) = (REGIONS.start(*number, order), rest.split_off(..length));
                 let (envelope, body) = Envelope::open(value.unwrap_or_default(), start)?;
                 let start = start.wrapping_sub(origin) as i32;
-                if duplicates.is_new(start, envelope, Regions::rank(order)) {
+                if duplicates.judge(start, envelope, Regions::rank(order)) == Standing::New {
                     downsampler.add(start, envelope, body, &mut keep)?;
                 }
             }

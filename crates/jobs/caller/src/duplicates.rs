@@ -17,6 +17,16 @@ struct Winner {
     ends: u8,
 }
 
+/// What a read is to its molecule.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// It stands for its end of it.
+    New,
+    Duplicate,
+    /// It begins where its own mate does, on the same strand. It is no duplicate, but adds nothing.
+    Echo,
+}
+
 const BOTH_ENDS: u8 = 0b11;
 
 impl Default for Duplicates {
@@ -27,21 +37,31 @@ impl Default for Duplicates {
 }
 
 impl Duplicates {
-    /// Whether a read stands for its end of its molecule. Reads must come by start, and then best first.
+    /// Reads must come by start, and then best first.
     #[inline(always)]
-    pub fn is_new(&mut self, start: i32, envelope: Envelope, rank: Rank) -> bool {
+    pub fn judge(&mut self, start: i32, envelope: Envelope, rank: Rank) -> Standing {
         let (own, mate) = envelope.molecule.ends();
-        let Some(mate) = mate else { return self.winners.meet(start, own).0 };
-        let ends =
-            if envelope.mate == Mate::Merged { BOTH_ENDS } else { 1 << u8::from(own < mate) };
+        let Some(mate) = mate else {
+            return if self.winners.meet(start, own).0 {
+                Standing::New
+            } else {
+                Standing::Duplicate
+            };
+        };
         let (is_first, winner) = self.winners.meet(start, own.wrapping_add(mate));
-        let is_new = is_first || winner.rank == rank && winner.ends & ends == 0;
-        if is_new {
-            *winner = Winner { rank, ends: winner.ends | ends };
-            self.winners.meet(start, own);
-            self.winners.meet(start, mate);
+        let is_echo = own == mate && !is_first;
+        let ends = if envelope.mate == Mate::Merged {
+            BOTH_ENDS
+        } else {
+            1 << u8::from(own < mate || is_echo)
+        };
+        if !is_first && (winner.rank != rank || winner.ends & ends != 0) {
+            return Standing::Duplicate;
         }
-        is_new
+        *winner = Winner { rank, ends: winner.ends | ends };
+        self.winners.meet(start, own);
+        self.winners.meet(start, mate);
+        if is_echo { Standing::Echo } else { Standing::New }
     }
 
     /// Makes ready for the next region.

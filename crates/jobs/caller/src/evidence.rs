@@ -23,7 +23,7 @@ pub use self::{
     observation::{Locus, NOT_PLAIN, Observation, Plain},
     site::{Phase, Sighting, Site, Support, genotype_index, genotypes},
     thinning::Thinning,
-    weight::Weight,
+    weight::{Weight, in_16_bits},
 };
 use crate::allele::{Allele, Kind};
 

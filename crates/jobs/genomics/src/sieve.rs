@@ -10,7 +10,7 @@ use anyhow::Result;
 use logstep_api::Values;
 use logstep_caller::{
     downsampler::{Cut, Downsampler},
-    duplicates::Duplicates,
+    duplicates::{Duplicates, Standing},
     grid::counted_from,
 };
 
@@ -88,16 +88,24 @@ impl Sieve {
         let mut judge = |order: u64, envelope: Envelope, body: &[u8]| {
             let start = self.regions.start(region, order).wrapping_sub(origin) as i32;
             let rank = Regions::rank(order);
-            let new = self.duplicates.as_mut().is_none_or(|it| it.is_new(start, envelope, rank));
+            let standing = self
+                .duplicates
+                .as_mut()
+                .map_or(Standing::New, |it| it.judge(start, envelope, rank));
 
             // A read that was sent to two regions counts in the one where it starts.
             let window = usize::try_from(start).ok().map(|start| start / WINDOW);
             if let Some(arrivals) = window.and_then(|window| self.arrivals.get_mut(window)) {
                 *arrivals = arrivals.saturating_add(envelope.reads().into());
                 self.tally.sifted += u64::from(envelope.reads());
-                self.tally.duplicates += u64::from(!new) * u64::from(envelope.reads());
+                self.tally.duplicates +=
+                    u64::from(standing == Standing::Duplicate) * u64::from(envelope.reads());
             }
-            if new { self.downsampler.add(start, envelope, body, &mut keep) } else { Ok(()) }
+            if standing == Standing::New {
+                self.downsampler.add(start, envelope, body, &mut keep)
+            } else {
+                Ok(())
+            }
         };
         let mut held = 0;
         while let Some((order, value)) = reads.next_read()? {

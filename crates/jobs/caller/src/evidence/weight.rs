@@ -56,7 +56,18 @@ pub fn likelihoods(weights: &[Weight]) -> impl Iterator<Item = u16> {
     });
     let best = units.clone().max().unwrap_or(0);
     let decibels = move |units| (best - units + Weight::DECIBEL / 2) / Weight::DECIBEL;
-    units.map(move |units| u16::try_from(decibels(units)).unwrap_or(u16::MAX))
+    in_16_bits(weights.len(), units.map(move |units| decibels(units).into()))
+}
+
+/// The `decibels` of each genotype over so many `alleles` and one more, rounded. Thousands of mitochondrial
+/// reads may put several homozygotes too far behind to fit. All are then scaled down, to keep their order.
+pub fn in_16_bits(
+    alleles: usize,
+    decibels: impl Iterator<Item = f64> + Clone,
+) -> impl Iterator<Item = u16> {
+    let homozygotes = genotypes(alleles).zip(decibels.clone()).filter(|([a, b], _)| a == b);
+    let excess = homozygotes.map(|(_, it)| it / f64::from(u16::MAX)).fold(1.0, f64::max);
+    decibels.map(move |it| (it / excess).round() as u16)
 }
 
 /// No one read is believed more.

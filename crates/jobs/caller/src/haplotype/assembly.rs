@@ -41,8 +41,9 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
     let reference = turned(pile.reference.get(span.clone()).to_vec());
     // At the far end of a deletion, the reads that matter are clipped too.
     let matters = |read: &&Read| read.clips != [0, 0] || read.span.contains(&place);
-    let reads = pile.over(span.clone()).map(|(_, read)| read).filter(matters);
-    let reads: Vec<Text> = reads.take(MOST_READS).map(|read| spell(read, span.clone())).collect();
+    let reads = Vec::from_iter(pile.over(span.clone()).map(|(_, read)| read).filter(matters));
+    let sample = reads.iter().step_by(reads.len().div_ceil(MOST_READS).max(1));
+    let reads: Vec<Text> = sample.map(|read| spell(read, span.clone())).collect();
 
     let (mut contigs, mut found, mut tries) = (Vec::<Vec<u8>>::new(), Vec::new(), 0);
     for seed in seeds {

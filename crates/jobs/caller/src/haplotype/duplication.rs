@@ -13,7 +13,7 @@ use super::{
 use crate::{
     allele::Allele,
     evidence::genotypes,
-    pile::{Pile, Reference},
+    pile::{Pile, Read, Reference},
 };
 
 /// Enough reads cross a shorter duplication to tell its genotype.
@@ -253,8 +253,11 @@ fn density(pile: &Pile, span: &Range<i32>) -> f64 {
     let (mut reads, mut positions) = (0.0, 0);
     for flank in [span.start - FLANK..span.start, span.end..span.end + FLANK] {
         positions += flank.clone().filter(|&position| pile.depth(position) > 0).count();
-        let starting = pile.over(flank.clone()).filter(|(_, it)| flank.contains(&it.span.start));
-        reads += starting.map(|(_, read)| f64::from(read.stands_for)).sum::<f64>();
+        // Each counts by its share in the flank, since all of an amplicon's may start at its only position.
+        for (_, Read { span, stands_for, .. }) in pile.over(flank.clone()) {
+            let shared = span.start.max(flank.start)..span.end.min(flank.end);
+            reads += f64::from(*stands_for) * shared.len() as f64 / span.len() as f64;
+        }
     }
     reads / positions.max(1) as f64
 }

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     allele::{Allele, Kind},
     errors::{Slippage, phred},
-    evidence::{Sighting, Site, Support, genotype_index, genotypes, heteroplasmy},
+    evidence::{Sighting, Site, Support, genotype_index, genotypes, heteroplasmy, in_16_bits},
     pile::Pile,
     repeat::Repeat,
 };
@@ -208,7 +208,7 @@ impl<'a> Locus<'a> {
         let likelihoods = genotypes(kept.len() + 1).map(likelihood);
         let best = likelihoods.clone().fold(f64::MAX, f64::min);
         let alleles = kept.iter().map(|&a| (self.alleles[a].0.clone(), supports[a])).collect();
-        let likelihoods = likelihoods.map(|it| (it - best).round() as u16).collect();
+        let likelihoods = in_16_bits(kept.len(), likelihoods.map(|it| it - best)).collect();
         Some(Site {
             depth: *depth,
             ..Site::new(self.position as u32, self.kind, alleles, likelihoods)

@@ -110,9 +110,10 @@ fn around_gaps(
         }
         let cluster;
         (cluster, rest) = rest.split_at(count);
+        // Up to half of the reads that have an indel are aligned without a gap.
         let is_heteroplasmic = |Indel { event, reads, .. }: &Indel| {
             mitochondrion.contains(&event.position)
-                && heteroplasmy::is_notable(*reads, pile.depth(event.position))
+                && heteroplasmy::is_notable(2 * reads, pile.depth(event.position))
         };
         if may_be_variant(pile, cluster, end, slippage) || cluster.iter().any(is_heteroplasmic) {
             // Among many reads, a gap that only one has need not widen the window.

@@ -32,6 +32,9 @@ pub struct Router<'a> {
 /// A read's qualities are asked for this many reads before they are needed.
 const AHEAD: usize = 8;
 
+/// Under `--keep-duplicates`, the callers take mates that face each other within this for a proper pair.
+const LONGEST_AMPLICON: u64 = 20_000;
+
 /// Sends a value to each region that needs it.
 struct Outlet<'a> {
     sample: u32,
@@ -129,9 +132,16 @@ impl<'a> Router<'a> {
                     )?;
                 }
                 Caller::Bcftools => {
+                    // mpileup finds mates by name, and its result depends on that. So bases stand in for
+                    // it, unless they may be those of another pair too.
+                    let name = match self.keeps_duplicates {
+                        true => batch.get(index).name.to_vec(),
+                        false => [index, index + usize::from(self.paired)]
+                            .map(|it| batch.get(it).bases)
+                            .concat(),
+                    };
                     for read in [first, second].iter().flatten() {
-                        let written =
-                            plain::write(read, batch.get(index).name, &mut self.outlet.value)?;
+                        let written = plain::write(read, &name, &mut self.outlet.value)?;
                         self.outlet.emit(Some(written))?;
                     }
                 }
@@ -167,9 +177,11 @@ impl<'a> Router<'a> {
         let read = batch.get(index);
         self.tally.reads += 1;
         self.tally.bases += read.bases.len() as u64;
-        let hit = hits.get(index)?;
+        let mut hit = hits.get(index)?;
         self.tally.mapped += 1;
         let mate = if self.paired { hits.get(index ^ 1) } else { None };
+        hit.proper |=
+            self.keeps_duplicates && mate.is_some_and(|mate| hit.faces(&mate, LONGEST_AMPLICON));
         Some(Aligned { read, hit, mate, number: self.paired.then_some(index % 2) })
     }
 

@@ -2,7 +2,7 @@
 
 use logstep_genomics::Caller::Builtin;
 
-use crate::cohort::{Cohort, reverse_complement};
+use crate::cohort::{Cohort, READ, reverse_complement};
 
 const AMPLICONS: usize = 70;
 const SPACING: usize = 400;
@@ -113,7 +113,7 @@ fn an_insertion_that_is_nearly_as_long_as_the_overlap_is_called() {
 fn a_few_long_amplicons_among_short_ones_keep_their_variants() {
     let mut cohort = Cohort::new(&[40_000], &[]);
     let mut fragments = Vec::new();
-    for (start, length) in (0..).step_by(2000).zip([160; 17].into_iter().chain([300, 600, 1400])) {
+    for (start, length) in (0..).step_by(2000).zip([160; 17].into_iter().chain([300, 600, 1900])) {
         for edits in [&[cohort.snp(start + 50)][..], &[]] {
             let amplicon = cohort.chromosome(start..start + length, edits);
             fragments.extend([reverse_complement(&amplicon), amplicon]);
@@ -121,4 +121,37 @@ fn a_few_long_amplicons_among_short_ones_keep_their_variants() {
     }
     cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(60));
     assert_eq!(changes(&cohort.call(Builtin, "--keep-duplicates")), [0; 20]);
+}
+
+/// The change in length and the genotype of each record that is at worst imprecise. One chromosome of an
+/// amplicon of this `length` goes on at the second of two offsets from the first.
+fn call_jump(length: usize, [from, to]: [usize; 2]) -> Vec<String> {
+    const ADAPTER: &str = "AGATCGGAAGAGCACACGTCTGAACTCCAGTCACATCACGATCTCGTATGCCGTCTTCTGCTTG";
+    let mut cohort = Cohort::new(&[2000], &[]);
+    let plain = cohort.genome[1000..][..length].to_owned();
+    let molecules = [[&plain[..from], &plain[to..]].concat(), plain];
+    let read = |bases: String| (bases + ADAPTER)[..READ].to_owned();
+    let [forward, reverse] = [str::to_owned, reverse_complement]
+        .map(|turn| Vec::from_iter(molecules.iter().cycle().take(120).map(|it| read(turn(it)))));
+    cohort.add_lane("a", &[[&forward[..], &reverse].concat(), [&reverse[..], &forward].concat()]);
+    let records = cohort.call(Builtin, "--keep-duplicates").into_iter();
+    let usable = records.filter(|it| ["PASS", "Imprecise"].contains(&&*it[6]));
+    usable
+        .map(|it| format!("{} {}", it[4].len() as isize - it[3].len() as isize, &it[9][..3]))
+        .collect()
+}
+
+#[test]
+fn a_deletion_that_leaves_less_than_a_read_is_called() {
+    for from in 32..44 {
+        assert_eq!(call_jump(220, [from, from + 145]), ["-145 0/1"], "at {from}");
+        assert_eq!(call_jump(170, [from, from + 95]), ["-95 0/1"], "at {from}");
+    }
+}
+
+#[test]
+fn a_duplication_whose_junction_only_the_reverse_mate_has_is_called() {
+    for from in 122..134 {
+        assert_eq!(call_jump(150, [from, from - 50]), ["50 0/1"], "at {from}");
+    }
 }

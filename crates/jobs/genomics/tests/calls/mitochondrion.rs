@@ -178,3 +178,26 @@ fn every_allele_in_a_thirtieth_of_a_deep_pile_has_a_record() {
         assert_eq!(cohort.call(Builtin, "").len(), snps.len(), "at {depth}x");
     }
 }
+
+#[test]
+fn in_a_deep_pile_long_insertions_are_assembled_and_a_narrow_majority_decides() {
+    let (mut cohort, mut rng) = (cohort(&[]), fastrand::Rng::with_seed(9));
+    let inserted = String::from_iter((0..60).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])));
+    let [major, minor] = [500, 2000].map(|it| cohort.snp(it));
+    add_copies(&mut cohort, "a", &[major, (1000, 3, "")], 3500);
+    add_copies(&mut cohort, "a", &[minor, (3000, 3, ""), (4000, 0, &inserted)], 2500);
+    let records = cohort.call(Builtin, "");
+    let genotypes = Vec::from_iter(records.iter().map(|record| value(record, 0, "GT")));
+    assert_eq!(genotypes, ["1", "1", "0", "0", "0"]);
+    assert!(records[..2].iter().all(|record| record[6] == "PASS"), "{records:?}");
+}
+
+#[test]
+fn a_rare_insertion_has_a_record_though_many_of_its_reads_have_no_gap() {
+    let mut cohort = cohort(&[]);
+    let insertions =
+        Vec::from_iter((200..LENGTH).step_by(400).map(|at| (at, 0, "GATTACCGTAGCTTGACCTA")));
+    add_copies(&mut cohort, "a", &insertions, 100);
+    add_copies(&mut cohort, "a", &[], 3000);
+    assert_eq!(cohort.call(Builtin, "").len(), insertions.len());
+}

@@ -58,12 +58,13 @@ fn neither_the_order_of_reads_nor_their_names_nor_their_lanes_change_any_result(
         pairs.rchunks(pairs.len().div_ceil(lanes)).for_each(|it| add_lane(&mut cohort, "a", it));
         cohort
     });
-    for options in ["--gvcf", "--gvcf --keep-duplicates"] {
+    let usual = callers().into_iter().map(|caller| (caller, "--gvcf"));
+    for (caller, options) in usual.chain([(Builtin, "--gvcf --keep-duplicates")]) {
         let [first, others @ ..] = cohorts.each_ref().map(|cohort| {
-            let records = cohort.call_with_phase(Builtin, options);
+            let records = cohort.call_with_phase(caller, options);
             (records, cohort.records("out/samples/a.g.vcf.gz"), table(cohort))
         });
-        assert!(first.0.len() > 100 && others.iter().all(|it| *it == first), "{options}");
+        assert!(first.0.len() > 100 && others.iter().all(|it| *it == first), "{caller} {options}");
     }
 }
 
@@ -83,12 +84,43 @@ fn depths_flags_and_the_fraction_agree_that_shorter_and_single_copies_are_duplic
     assert_eq!(records.len(), snps.len());
     records.iter().for_each(|it| assert_eq!(value(it, 0, "DP"), value(it, 1, "DP"), "{it:?}"));
     assert_eq!(table(&cohort)["copied"]["duplicate_fraction"], "0.6000");
-    if callers().len() > 1 {
-        let mut count = Command::new("samtools");
-        count.args(["view", "-c", "-f", "DUP", "-T"]).env("REF_PATH", "/nonexistent");
-        count.args(["ref.fa", "out/samples/copied.cram"].map(|it| cohort.path(it)));
-        assert_eq!(count.output().unwrap().stdout, format!("{}\n", 3 * long.len()).as_bytes());
-    }
+    assert_eq!(count_records(&cohort, "copied", "DUP"), 3 * long.len());
+}
+
+#[test]
+fn mates_that_begin_alike_count_once_and_are_no_duplicates() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    let chromosome = cohort.chromosome(0..3000, &[cohort.snp(1500)]);
+    let echoes =
+        (1410..1490).step_by(4).map(|at| [READ, 95].map(|it| chromosome[at..][..it].to_owned()));
+    add_lane(&mut cohort, "a", &Vec::from_iter(echoes));
+    assert_eq!(value(&cohort.call(Builtin, "--cram")[0], 0, "DP"), "20");
+    assert_eq!(table(&cohort)["a"]["duplicate_fraction"], "0.0000");
+    assert_eq!(count_records(&cohort, "a", "DUP"), 0);
+}
+
+/// Those of a sample's CRAM file that have all these `flags`.
+fn count_records(cohort: &Cohort, sample: &str, flags: &str) -> usize {
+    let mut count = Command::new("samtools");
+    count.args(["view", "-c", "-f", flags, "-T"]).env("REF_PATH", "/nonexistent");
+    count.args(["ref.fa", &format!("out/samples/{sample}.cram")].map(|it| cohort.path(it)));
+    String::from_utf8_lossy(&count.output().unwrap().stdout).trim().parse().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "a duplicate's supplementary record is not flagged")]
+fn a_duplicate_that_is_split_otherwise_than_its_better_copy_is_flagged_throughout() {
+    let mut cohort = Cohort::new(&[20_000], &[]);
+    let mate = reverse_complement(&cohort.genome[1300..1400]);
+    let chimera = |far: usize| {
+        [[&cohort.genome[1000..1060], &cohort.genome[far..far + 40]].concat(), mate.clone()]
+    };
+    let pairs = [10_000, 15_000].map(chimera);
+    add_lane(&mut cohort, "a", &pairs);
+    cohort.call(Builtin, "--cram");
+    let count = |flags| count_records(&cohort, "a", flags);
+    assert_eq!([count("SUPPLEMENTARY"), count("DUP,READ2")], [2, 1]);
+    assert!(count("DUP,SUPPLEMENTARY") == 1, "a duplicate's supplementary record is not flagged");
 }
 
 #[test]

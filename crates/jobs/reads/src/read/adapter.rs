@@ -1,9 +1,10 @@
 //! Finds the adapter that a read runs into when its molecule is shorter than it is.
 //!
-//! A mate shows where the molecule ends, whatever the adapter. This is for reads that have none.
+//! A mate shows where the molecule ends, whatever the adapter. This is for reads that overlap none.
 
 /// The number of `bases`, as sequenced, that come before an adapter. Only the last `clipped` and a
 /// few more are searched, since an aligner clips all of an adapter but what matches by chance.
+/// It may lie deep in a clip that starts at a long deletion, but there a part of it could be chance.
 pub fn bases_before(bases: &[u8], clipped: usize) -> usize {
     let starts_adapter = |&first: &usize| {
         let rest = &bases[first..];
@@ -12,7 +13,8 @@ pub fn bases_before(bases: &[u8], clipped: usize) -> usize {
         ADAPTERS.iter().any(|adapter| adapter[0] == rest[0] && mismatches(&adapter[..]) <= allowed)
     };
     let aligned = bases.len().saturating_sub(clipped);
-    let last = bases.len().saturating_sub(SHORTEST).min(aligned + SLACK);
+    let whole = (bases.len() + 1).saturating_sub(ADAPTERS[0].len());
+    let last = bases.len().saturating_sub(SHORTEST).min(aligned + SLACK).max(whole);
     (aligned.saturating_sub(SLACK)..last).find(starts_adapter).unwrap_or(bases.len())
 }
 

@@ -64,7 +64,7 @@ impl<'a> Circle<'a> {
         }
         let segments = match &mut unrolled[..] {
             [first, second] => {
-                let proper = first.hit.proper || face_each_other(&first.hit, &second.hit);
+                let proper = first.hit.proper || first.hit.faces(&second.hit, LONGEST_FRAGMENT);
                 (first.hit.proper, second.hit.proper) = (proper, proper);
                 (first.mate, second.mate) = (Some(second.hit), Some(first.hit));
                 fragment.pair([first, second])
@@ -168,10 +168,4 @@ impl<'a> Circle<'a> {
             .filter(|(part, _)| part.span().is_some_and(|it| it.end <= self.span.end))
             .collect()
     }
-}
-
-fn face_each_other(first: &Hit, second: &Hit) -> bool {
-    let (forward, reverse) = if first.reverse { (second, first) } else { (first, second) };
-    let length = reverse.end.saturating_sub(forward.start);
-    forward.reverse != reverse.reverse && (1..=LONGEST_FRAGMENT).contains(&length)
 }

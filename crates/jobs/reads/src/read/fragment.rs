@@ -20,10 +20,7 @@ impl Fragment {
     pub fn single(&mut self, read: &Aligned) -> (&mut Segment, Envelope) {
         let segment = &mut self.reads[0];
         segment.load(read);
-        let length = segment.bases.len();
-        let clipped = read.hit.clipped[usize::from(!read.hit.reverse)] as usize;
-        let kept = adapter::bases_before(read.read.bases, clipped);
-        segment.keep(if read.hit.reverse { length - kept..length } else { 0..kept });
+        cut_adapter(segment, read);
         (segment, envelope(read))
     }
 
@@ -48,17 +45,25 @@ impl Fragment {
         reverse.load(right);
 
         let (a, b) = (&left.hit, &right.hit);
-        if overlap(reads) {
-            if b.end - a.start <= Hit::LONGEST_SPAN
-                && mates::merge([forward, reverse], &mut self.merged)
-            {
-                // Where both mates have bases, the strand of the first counts.
-                self.merged.turn = reach(reads[0]);
-                let mapping_quality = a.quality.max(b.quality);
-                let envelope = Envelope { mapping_quality, mate: Mate::Merged, ..envelope(left) };
-                return [Some((&mut self.merged, envelope)), None];
+        let do_overlap = overlap(reads);
+        if do_overlap
+            && b.end - a.start <= Hit::LONGEST_SPAN
+            && mates::merge([forward, reverse], &mut self.merged)
+        {
+            // Where both mates have bases, the strand of the first counts.
+            self.merged.turn = reach(reads[0]);
+            let mapping_quality = a.quality.max(b.quality);
+            let envelope = Envelope { mapping_quality, mate: Mate::Merged, ..envelope(left) };
+            return [Some((&mut self.merged, envelope)), None];
+        }
+        // A deletion may leave less than a read of a molecule whose mates are aligned far apart.
+        for (segment, read) in [(&mut *forward, left), (&mut *reverse, right)] {
+            if read.hit.clipped != [0; 2] {
+                cut_adapter(segment, read);
             }
-            // So it does for mates that stay apart, unless they disagree.
+        }
+        if do_overlap {
+            // The first's strand counts for mates that stay apart too, unless they disagree.
             if mates::corroborate(forward, reverse) {
                 forward.turn = reach(reads[0]);
             }
@@ -66,6 +71,15 @@ impl Fragment {
         }
         [Some((forward, envelope(left))), Some((reverse, envelope(right)))]
     }
+}
+
+/// Cuts any adapter that the clip of `read` shows off its `segment`.
+#[inline(always)]
+fn cut_adapter(segment: &mut Segment, read: &Aligned) {
+    let length = segment.bases.len();
+    let clipped = read.hit.clipped[usize::from(!read.hit.reverse)] as usize;
+    let kept = adapter::bases_before(read.read.bases, clipped);
+    segment.keep(if read.hit.reverse { length - kept..length } else { 0..kept });
 }
 
 #[inline(always)]

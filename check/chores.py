@@ -342,6 +342,7 @@ class Consortium:
             elif ending and rng.random() < 0.5:
                 if self.run(["undo", f"{command.output}.state"], command.output)[0] == 0:
                     self.saved[command.output] = {}
+                    self.take_stock()
                     self.tally["overwrites undone"] += 1
             elif rng.random() < 0.4:
                 self.recall()

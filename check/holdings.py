@@ -107,7 +107,9 @@ class Holdings:
     def copies(self) -> dict[Path, tuple[str, Lanes]]:
         """Each CRAM and each file of evidence, even among a job's work, with its kind and lanes."""
         for manifest in self._root.rglob("manifest.json"):
-            list(self.samples(manifest.parent.parent))
+            # A kill may have cut a draft short. Its list comes last.
+            if manifest.stat().st_size and (manifest.parent.parent / "checksums.tsv").exists():
+                list(self.samples(manifest.parent.parent))
         found = {}
         for path in self._root.rglob("*"):
             if path.suffix in (".cram", ".evidence", ".part") and path.is_file():

@@ -1,0 +1,42 @@
+# The last copy of a sample
+
+## The problem
+
+A consortium archives its FASTQ once it has CRAMs. It then tops samples up, corrects mix-ups and withdraws people. With those chores, 0.2.0
+[deleted the only CRAM](bugs/overwrite-deletes-the-only-cram.md), or [gave one patient another's genotypes](bugs/reuse-puts-back-superseded-evidence.md), and exited 0.
+
+There were two causes. Deletion was guarded from the new sheet, days before it happened. And five routines said whether evidence stood, each over other candidates.
+
+## The guard
+
+`output/replaced` is the only code that deletes a replaced folder. It asks the job what would be lost, and `call` compares the checksums of the files that each sample was made from (`archive/losses`).
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What proves that a sample may go? | The new output has one from all its files | That its FASTQ is there. A purge may come a second later, and a file of that name may be another patient's |
+| What if nothing does? | The job succeeds, and keeps it | To refuse. That comes after days of work, and no patient could be withdrawn in place. The refusals at the launch stay, where the mistake is plain |
+| How much is kept? | The whole folder, so `verify` and `--reuse` take it | Only the samples at stake. That saves space, but leaves a manifest and a list that are untrue |
+| Where do delivered folders go? | `DIR/_replaced/TAG/NAME` | `DIR/NAME.replaced`: `DIR/*/*.cram` would match another patient's reads. Beside `DIR`: that may be another file system, or more open |
+| When are those judged? | Once the output is in place | At once. Two swapped samples would each lack its heir, and `undo` would have nothing to bring back |
+| And an unfinished job's samples? | They are linked into a folder like an output, as the launch discards them | Joining their pieces too. One host would copy terabytes while all others wait |
+
+The trash folder of an old output fences late publishers, so it stays where it is, and its contents move. A folder's list is renamed before any file is deleted, so that what a kill leaves is not judged again.
+
+## One choice
+
+The job's own evidence, that of `--reuse` and that of the delivered folder go through one call of `archive::choose`. The fuller wins, and rivals are refused.
+
+- **The delivered folder is no input** unless `--reuse` names it, since users may take it away as the job runs. If it wins, the job says to add that option.
+- **Saved work is weighed by the engine,** which the job cannot see into. It stands if its files are all gone, and is never done again from less.
+- **Letting a release beat the batch that it had reused** was built, and taken out. It spared a refusal after a corrected mix-up. But an independent test soon got the wrong patient from it twice: when a path was used again, and when a correction was itself taken back.
+  The output still records what it was compared with, but only so that a finished job stays finished.
+
+## The model test
+
+`check/chores.py` draws ten commands for each seed, with chores between them, on the real program and one host. One seed in eight follows the guide for consortia instead, and every step must succeed.
+Each lane has twice the reads of the one before, so `samtools view -c` and `qc.tsv` tell which lanes a file holds. CI runs 64 seeds.
+
+The model missed what the independent test then found in the first fix: it uses no path for a second patient, and moves or copies no project.
+
+**Real reads.** 25 people of the 1000 Genomes Project went through two batches on three hosts, and the FASTQ was deleted. Two releases followed, the second without one person, and then another was withdrawn in place.
+Both versions equalled `--serial` from the reads. The kept folder was named with that person, and the delivered CRAMs had all 157,696 reads.

@@ -39,7 +39,7 @@ mod verdict;
 
 use std::{collections::VecDeque, time::Duration};
 
-use logstep_timing::OVERDUE;
+use logstep_timing::{FORGIVEN, OVERDUE};
 
 pub use config::{Config, Roster, Seat};
 pub use interface::{Action, Admission, Ending, LinkEvent, Local, LogStatus, Reply, Waiting};
@@ -62,7 +62,7 @@ use crate::view::{Epoch, Exclusion, Host, View};
 /// So many hosts try to launch a job, unless others are known to be able to.
 const LAUNCHERS: usize = 8;
 
-/// So many leaders step down for an error before the next one's is taken for the job's.
+/// So many leaders step down for an error, within [`FORGIVEN`], before the next one's is taken for the job's.
 const HAND_OVERS: usize = 2;
 
 /// One host's part in deciding who takes part.
@@ -80,8 +80,8 @@ pub struct Membership<O, E> {
     /// What another host has failed with, alone. It counts only if storage never lets this one try, and
     /// no other is left to.
     hearsay: Option<E>,
-    /// How many members have stepped down in earlier epochs.
-    hand_overs: usize,
+    /// When members have stepped down, in earlier epochs.
+    hand_overs: Vec<Duration>,
     stopping: bool,
     ended: bool,
     actions: VecDeque<Action<O, E>>,
@@ -172,7 +172,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             log_requests: LogRequests::default(),
             refusal: None,
             hearsay: None,
-            hand_overs: 0,
+            hand_overs: Vec::new(),
             stopping: false,
             ended: false,
             actions: VecDeque::new(),
@@ -253,9 +253,10 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Local::StepDown(ending), Role::Member(member)) => {
                 let has_company = view.is_some_and(|view| view.hosts.len() > 1);
                 let stepping_down = self.host_state.roll.stepping_down().count();
+                self.hand_overs.retain(|&then| self.host_state.now < then + FORGIVEN);
                 match member.tenure() {
                     Tenure::Stays
-                        if has_company && self.hand_overs + stepping_down < HAND_OVERS =>
+                        if has_company && self.hand_overs.len() + stepping_down < HAND_OVERS =>
                     {
                         member.step_down()
                     }
@@ -532,7 +533,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             return;
         }
         (self.refusal, self.hearsay) = (None, None);
-        self.hand_overs += self.host_state.roll.stepping_down().count();
+        self.hand_overs.extend(self.host_state.roll.stepping_down().map(|_| self.host_state.now));
         // An applicant that skipped an epoch may have been a member of it, so its nodes must be
         // replaced too.
         let may_have_served =

@@ -78,8 +78,8 @@ pub(super) enum Trouble {
     WrongMount(Error),
     /// A node could not begin to work.
     Starting(String),
-    /// Storage has failed the leader's commit.
-    Committing(String),
+    /// Storage has failed the leader's commit, perhaps in an outage that has not lasted long yet.
+    Committing { cause: String, may_pass: bool },
     /// It would not even take the record that ends the launch.
     Recording(Halt),
     /// A request to the log has failed.
@@ -362,11 +362,11 @@ impl Conduct {
                 self.tell(Local::Fenced);
             }
             Trouble::Starting(cause) => self.resign(cause),
-            Trouble::Committing(cause) if self.was_alone() => {
+            Trouble::Committing { cause, may_pass } if may_pass || self.was_alone() => {
                 self.warn(format!("warning: a commit has failed: {cause}; trying again"));
-                self.tell(Local::Renew);
+                self.check_mount(Some(Local::Renew), None);
             }
-            Trouble::Committing(cause) => {
+            Trouble::Committing { cause, .. } => {
                 self.warn(format!("warning: a commit has failed: {cause}"));
                 let ending = self.leave_unrecorded(Halt::Failed(cause));
                 self.check_mount(Some(Local::StepDown(ending)), None);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Error;
 use logstep_collective::membership::{LinkEvent, LogStatus, Message, Reply, Seat};
-use logstep_io::process::Channel;
+use logstep_io::process::{Channel, Exit};
 use logstep_protocol::probation::TrialId;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -43,7 +43,7 @@ pub(super) enum NodeEvent {
     Started { pid: u32, channel: Channel },
     Said(ToHost),
     Closed,
-    Exited(String),
+    Exited(Exit),
 }
 
 /// Identifies one connection to a host, so that a late event of an old link is not taken for the

@@ -262,7 +262,7 @@ impl EventLoop {
         if let Some(heartbeat) = self.progress_reporter.poll_heartbeat() {
             self.storage_threads.show(Sign::Heartbeat(heartbeat));
         }
-        // The first few hosts all write the note, since host 0 may be the one that they are waiting
+        // The first few hosts each write a note, since host 0 may be the one that they are waiting
         // for.
         if self.conduct.entered().is_none()
             && self.seat < Seat(4)
@@ -425,7 +425,9 @@ impl EventLoop {
             ToHost::WrongMount(path) => self.report(Trouble::WrongMount(WrongMount(path).into())),
             ToHost::CannotWork(cause) => self.report(Trouble::Starting(cause)),
             ToHost::CannotRecord(halt) => self.report(Trouble::Recording(halt)),
-            ToHost::CannotCommit(cause) => self.report(Trouble::Committing(cause)),
+            ToHost::CannotCommit { cause, may_pass } => {
+                self.report(Trouble::Committing { cause, may_pass })
+            }
             ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Terminated => self.conduct().heed(Stop::Host),
             ToHost::Fenced => self.tell(Local::Fenced),

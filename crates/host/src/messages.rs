@@ -119,7 +119,12 @@ pub enum ToHost {
     /// The leader could not even record that the launch has failed. Its host's mount may be to blame.
     CannotRecord(Halt),
     /// Storage has failed the leader, and might not fail the next epoch's.
-    CannotCommit(String),
+    CannotCommit {
+        /// The error.
+        cause: String,
+        /// Whether it is of an outage that has not lasted long yet.
+        may_pass: bool,
+    },
     /// A commit has long made no progress, and might not hang on another host.
     CommitIsSilent,
     /// The node has met something else in the place of the shared storage, at this path.

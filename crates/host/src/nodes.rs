@@ -57,6 +57,8 @@ pub(super) struct Nodes {
     /// the host is paused.
     now: Duration,
     last_loss: Duration,
+    /// When a node was first killed from outside, since one last lived long.
+    killed_since: Option<Duration>,
     changed: bool,
     /// The latest epoch that the nodes have been told of.
     epoch: Epoch,
@@ -94,7 +96,7 @@ struct Process {
     /// Whether all that it wrote has been read.
     is_closed: bool,
     /// How it exited. It is kept until all its messages have been read.
-    exit: Option<String>,
+    exit: Option<process::Exit>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -137,6 +139,7 @@ impl Nodes {
             moved_slots: BTreeSet::new(),
             now: Duration::ZERO,
             last_loss: Duration::ZERO,
+            killed_since: None,
             changed: false,
             epoch: Epoch::default(),
             status: None,
@@ -472,14 +475,23 @@ impl Nodes {
         self.changed = true;
         let how = match dead.lifecycle {
             Lifecycle::Silent => "fell silent",
-            _ => dead.exit.as_deref().unwrap_or_default(),
+            _ => &dead.exit.map(|exit| exit.to_string()).unwrap_or_default(),
         };
-        let crashes = if self.now >= dead.born + FORGIVEN { 1 } else { dead.crashes + 1 };
+        let is_killed =
+            dead.lifecycle == Lifecycle::Crashed && dead.exit == Some(process::Exit::KILLED);
+        let has_lived_long = self.now >= dead.born + FORGIVEN;
+        self.killed_since.take_if(|_| has_lived_long);
+        // Kills say nothing of a slot, unless they never end, as when a daemon keeps killing it for its memory.
+        let is_excused =
+            is_killed && self.now < *self.killed_since.get_or_insert(self.now) + FORGIVEN;
+        let earlier = if has_lived_long { 0 } else { dead.crashes };
+        let crashes = earlier + u32::from(!is_excused);
         let exit = match dead.lifecycle {
             Lifecycle::Retired => Exit::Retired,
             // A call may wedge its node, but a silence is far likelier to come from outside. So it
             // counts against the calls only once the slot has no restarts left.
             Lifecycle::Silent if crashes <= MAX_RESTARTS => Exit::Paused,
+            _ if is_killed => Exit::Killed(how),
             _ => Exit::Crashed(how),
         };
         let (id, place) =

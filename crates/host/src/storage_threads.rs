@@ -29,15 +29,16 @@ use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch}
 use logstep_state::{
     commit_log::CommitLog,
     date::unix_ms,
-    errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
+    errors::{is_trouble, may_come_of_a_mount, system_errors, wrong_mount_in},
     heartbeat::{Heartbeat, HeartbeatReader},
     last_check,
-    waiting::Waiting,
+    waiting::{Note, Waiting},
 };
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     log::{Log, LogError},
-    storage::{is_listed, knock, patiently, refresh, until_seen},
+    retry::Outlast,
+    storage::{is_full, is_listed, knock, patiently, refresh, until_seen},
     stuck::Patience,
 };
 use logstep_timing::{GRACE, OVERDUE};
@@ -133,7 +134,7 @@ impl StorageThreads {
             let _ = replies.send(Event::Reply(Reply::Probed { answered }));
         })?;
         let workload = Arc::clone(&log_client.workload);
-        let mut led = None;
+        let (note, mut led) = (Note::new(workload.state()), None);
         serve("heartbeat", sign_queue, move |sign| {
             let written = match &sign {
                 Sign::Heartbeat(heartbeat)
@@ -142,7 +143,7 @@ impl StorageThreads {
                     heartbeat.start(workload.state())
                 }
                 Sign::Heartbeat(heartbeat) => heartbeat.write(workload.state()),
-                Sign::Waiting(waiting) => waiting.write(workload.state()),
+                Sign::Waiting(waiting) => note.write(waiting),
             };
             if let Err(error) = written {
                 tracing::debug!(%error, "cannot write a sign of life");
@@ -401,7 +402,9 @@ impl LogClient {
             let unix_ms = unix_ms();
             let losses = self.epoch_log.losses_at(&view, unix_ms);
             let opening = EpochRecord { view, launch, missing, excluded, unix_ms, losses };
-            self.epoch_log.open(opening, &next)?;
+            // The log itself repeats a call after any other error that may pass.
+            let lacks_room = |error: &Error| system_errors(error).any(is_full);
+            Outlast::Outage.errors(lacks_room, || self.epoch_log.open(opening.clone(), &next))?;
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
     }

@@ -110,7 +110,7 @@ impl NodeProcesses {
         let calls = self.reap_lock.0.lock();
         for (pid, exit) in self.children.reap(*calls == 0) {
             if let Some(serial) = self.serials.remove(&pid) {
-                let _ = self.events.send(Event::Node(serial, NodeEvent::Exited(exit.to_string())));
+                let _ = self.events.send(Event::Node(serial, NodeEvent::Exited(exit)));
             }
         }
     }

@@ -518,10 +518,17 @@ fn use_folder(folder: &Path, name: &OsStr) -> io::Result<()> {
     used
 }
 
+/// Says how long that took, unless the file reads back wrong.
 fn write_durably(path: &Path) -> io::Result<Duration> {
-    let (began, file) = (Instant::now(), File::create(path)?);
-    file.write_all_at(&vec![1; TRIAL_BYTES], 0)?;
-    file.sync_all().map(|()| began.elapsed())
+    let (bytes, began, file) = (vec![1; TRIAL_BYTES], Instant::now(), File::create(path)?);
+    file.write_all_at(&bytes, 0)?;
+    file.sync_all()?;
+    let took = began.elapsed();
+    match fs::unless_absent(fs::read(path))? {
+        Some(read) if read != bytes => Err(io::Error::other("other bytes are read back")),
+        // A sweep may have taken it.
+        _ => Ok(took),
+    }
 }
 
 fn insist<T, E>(call: impl Fn() -> Result<T, E>) -> Result<T, E> {

@@ -15,6 +15,7 @@ use logstep_protocol::{
     budget::Budget, coordinator::Memory, message::usage::Usage, task_queue::Attempts,
 };
 use logstep_state::{JobSpec, files::listings};
+use logstep_timing::Outages;
 use rustix::process::{Resource, getrlimit};
 
 use super::{
@@ -36,8 +37,8 @@ pub struct NodeState {
     pub meter: Meter,
     /// What it needs to know of earlier epochs if it leads.
     pub memory: Mutex<Memory>,
-    /// Whether a commit has failed here, on the only member, since a phase last earned it another try.
-    pub has_failed_a_commit: AtomicBool,
+    /// When storage has failed its commits, since one last saved new work.
+    pub failed_commits: Mutex<Outages>,
     /// Whether this node has ever recorded that saved work is to be done again.
     pub has_discarded_work: AtomicBool,
     pub items: Arc<ItemTable>,
@@ -74,7 +75,7 @@ impl NodeState {
             map_output: MapOutputStore::new(budget),
             meter: Meter::default(),
             memory: Mutex::default(),
-            has_failed_a_commit: AtomicBool::new(false),
+            failed_commits: Mutex::default(),
             has_discarded_work: AtomicBool::new(false),
             items: Arc::new(ItemTable::new(listings(&files.anchor))),
             uplink,

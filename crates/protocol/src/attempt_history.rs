@@ -38,6 +38,8 @@ pub enum Exit<'a> {
     Paused,
     /// It crashed, in this way.
     Crashed(&'a str),
+    /// The same, but another process did that. It may have been one of the job's.
+    Killed(&'a str),
 }
 
 impl AttemptHistory {
@@ -106,7 +108,7 @@ impl AttemptHistory {
         let (cause, how) = match exit {
             Exit::Retired => return Vec::new(),
             Exit::Paused => (Cause::Pause, "fell silent"),
-            Exit::Crashed(how) => (Cause::Crash { alone }, how),
+            Exit::Crashed(how) | Exit::Killed(how) => (Cause::Crash { alone }, how),
         };
         calls.retain(|(_, attempt)| cause != Cause::Pause || attempt.work.is_map());
         // A reducer may be given up for crashes that a task beside it has caused.
@@ -114,12 +116,15 @@ impl AttemptHistory {
         let beside = task.map(|(_, task)| format!(" while it also ran {task}")).unwrap_or_default();
         let crash = |(_, attempt): (_, Attempt)| Failure {
             message: format!("its node {how}{}", if attempt.work.is_map() { "" } else { &beside }),
+            origin: match (exit, &attempt.work) {
+                (Exit::Killed(_), Work::Commit) => Origin::Killed,
+                _ => Origin::Unknown,
+            },
             attempt,
             node,
             host_name: host_name.to_owned(),
             epoch,
             cause,
-            origin: Origin::Unknown,
             has_worked: self.has_worked,
             has_recovered: false,
             age: Duration::ZERO,

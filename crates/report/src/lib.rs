@@ -186,8 +186,8 @@ pub fn write(commit_log: &CommitLog, sealed: &Sealed) {
     ];
     let write = |&at: &usize| contents[at]().and_then(|bytes| replace(state, REPORTS[at], bytes));
     // The last one says that the others are there.
-    let written = parallel::map_on(3, &[0, 1, 2], write).into_iter().chain([write(&3)]);
-    written.for_each(|it| it.unwrap_or_else(complain));
+    let others: Result<()> = parallel::map_on(3, &[0, 1, 2], write).into_iter().collect();
+    others.and_then(|()| write(&3)).unwrap_or_else(complain);
 }
 
 /// The same for a job that is complete, if there was no room for its report as it ended.

@@ -1,9 +1,6 @@
 //! What an error comes of, told by the types in its chain and never by its text.
 
-use std::io::{
-    self,
-    ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull},
-};
+use std::io::{self, ErrorKind::ReadOnlyFilesystem};
 
 use anyhow::{Error, Result};
 use logstep_api::{Damage, FullDisk};
@@ -13,7 +10,7 @@ use logstep_store::{
     log::LogError,
     retry::Outlast,
     run,
-    storage::{self, is_cut_off, is_io_error},
+    storage::{self, is_cut_off, is_full, is_io_error},
 };
 
 /// What the system said, however the store or the job has passed that on.
@@ -41,6 +38,11 @@ pub fn is_trouble(error: &Error) -> bool {
     system_errors(error).any(storage::is_trouble)
 }
 
+/// Whether it comes of that, or of a full disk, on which there may be room again in a moment.
+pub fn may_be_an_outage(error: &Error) -> bool {
+    is_trouble(error) || system_errors(error).any(is_full)
+}
+
 /// Repeats a `look` while storage gives errors that may pass, for as long as a starting host would wait.
 pub fn outlast_trouble<T>(look: impl FnMut() -> Result<T>) -> Result<T> {
     Outlast::Outage.errors(is_trouble, look)
@@ -50,7 +52,7 @@ pub fn outlast_trouble<T>(look: impl FnMut() -> Result<T>) -> Result<T> {
 pub fn may_come_of_a_mount(error: &Error) -> bool {
     use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
     let kinds = [NotADirectory, NotFound, PermissionDenied, ReadOnlyFilesystem];
-    is_trouble(error) || system_errors(error).any(|it| kinds.contains(&it.kind()))
+    may_be_an_outage(error) || system_errors(error).any(|it| kinds.contains(&it.kind()))
 }
 
 /// Whether it was the engine's own reading or writing that failed.
@@ -66,7 +68,6 @@ pub struct SeemedToHang;
 /// Tells apart the errors that may strike any host. A full disk that only the job writes to may be
 /// the host's own.
 pub fn origin_of(error: &Error) -> Origin {
-    let is_full = |it: &io::Error| matches!(it.kind(), StorageFull | QuotaExceeded);
     match system_errors(error).next() {
         _ if wrong_mount_in(error).is_some() => Origin::WrongMount,
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,

@@ -17,7 +17,10 @@ use logstep_io::{
 use logstep_store::{run::Traffic, storage::replace};
 use logstep_timing::{OVERDUE, ROUND};
 
-use super::{files::RERUNS, waiting::Waiting};
+use super::{
+    files::RERUNS,
+    waiting::{Note, Waiting},
+};
 use crate::date::unix_ms;
 
 /// What a job waits for meanwhile.
@@ -29,14 +32,14 @@ pub fn showing<T>(state: &Path, check: impl FnOnce(Arc<Traffic>) -> T) -> T {
     let (traffic, (_checking, ended)) = (Arc::<Traffic>::default(), mpsc::channel::<()>());
     let (state, counted) = (state.to_owned(), traffic.clone());
     let _ = thread::spawn("last check", move || {
-        let mut shown = 0;
+        let (note, mut shown) = (Note::new(&state), 0);
         while ended.recv_timeout(ROUND) == Err(RecvTimeoutError::Timeout) {
             let read = counted.read.load(Relaxed);
             if read == 0 {
                 continue;
             }
             let cause = format!("{CAUSE} ({} MiB read)", read >> 20);
-            let _ = Waiting { cause, unix_ms: unix_ms() }.write(&state);
+            let _ = note.write(&Waiting { cause, unix_ms: unix_ms() });
             if std::mem::replace(&mut shown, read) != read {
                 // The folder exists if any host waits.
                 let _ = replace(&progress_path(&state), read.to_string().into_bytes(), |_| Ok(()));

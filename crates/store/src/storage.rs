@@ -21,6 +21,11 @@ pub fn is_io_error(error: &io::Error) -> bool {
     error.raw_os_error() == Some(EIO)
 }
 
+/// Whether an error says that a disk or a quota is full.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 /// Makes the names in a folder durable.
 pub fn sync_dir(path: &Path) -> io::Result<()> {
     sync(&File::open(path)?)

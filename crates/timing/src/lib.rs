@@ -8,10 +8,12 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod backoff;
+mod outages;
 
 use std::time::Duration;
 
 pub use backoff::Backoff;
+pub use outages::Outages;
 
 const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)

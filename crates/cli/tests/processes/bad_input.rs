@@ -29,7 +29,7 @@ fn a_missing_file_is_named() {
 fn a_refused_job_leaves_nothing_but_its_secret() {
     let job = small().args(["--input", "absent.txt"]);
     // A command that is slow to plan also says so, for `logstep status`.
-    let left = || job.sh("find out* ! -path out.state/waiting | xargs");
+    let left = || job.sh("find out* ! -path 'out.state/waiting.*' | xargs");
     job.run("--nodes 2").assert_refused(&["absent.txt"]);
     assert_eq!(left(), "out.state out.state/secret\n");
     job.reset();

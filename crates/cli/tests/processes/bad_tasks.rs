@@ -194,7 +194,7 @@ fn a_commit_that_crashes_every_leader_is_named() {
             job.start_under(&["env", &preload], &format!("{hosts} --host-index {index} --nodes 2"))
         };
         for host in (0..count).map(start).collect::<Vec<_>>() {
-            host.wait().assert_refused(&["a commit failed: tried", "signal 9"]);
+            host.wait().assert_refused(&["a commit failed: tried", "signal 6"]);
         }
         assert!(job.count("epoch") <= 20, "{}", job.status());
         job.finish([job.start("")]);

@@ -49,6 +49,7 @@ mod networks;
 mod odd_hosts;
 mod old_bugs;
 mod ordinary_use;
+mod outside_faults;
 mod overwrite;
 mod places;
 mod publishing;

@@ -439,9 +439,11 @@ fn an_output_in_another_mount_of_the_state_folder_is_refused() {
 
 #[test]
 fn a_rerun_writes_the_report_for_which_the_disk_had_no_room() {
-    let job = job("old");
-    let drafts = Calls::all("fsync", "*/report.json.*");
-    job.finish([job.start_faulty(drafts, Fault::Error(Errno::NOSPC), "--threads 1")]);
-    job.finish([job.start("--threads 1")]);
-    assert!(job.state().join("report.json").exists(), "there is no report");
+    for name in ["report.json", "provenance.json"] {
+        let (job, drafts) = (job("old"), format!("*/{name}.*"));
+        let drafts = Calls::all("fsync", &drafts);
+        job.finish([job.start_faulty(drafts, Fault::Error(Errno::NOSPC), "--threads 1")]);
+        job.finish([job.start("--threads 1")]);
+        assert!(job.state().join(name).exists(), "there is no {name}");
+    }
 }

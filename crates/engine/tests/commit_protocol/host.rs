@@ -187,7 +187,7 @@ impl Setting {
                         Claim::Halted
                     }
                     // A call fails only if a later leader has deleted its folder.
-                    ToHost::Fenced | ToHost::CannotCommit(_) => Claim::Fenced(view.epoch),
+                    ToHost::Fenced | ToHost::CannotCommit { .. } => Claim::Fenced(view.epoch),
                     ToHost::CallStarted(_) | ToHost::CallEnded { .. } => continue,
                     ToHost::WrongMount(_) => Claim::WrongMount(view.epoch),
                     other => bail!("its leader said {other:?}"),

@@ -68,7 +68,7 @@ fn decisions(conduct: &mut Conduct) -> Vec<&'static str> {
 fn one_check_of_the_mount_serves_all_trouble_that_comes_meanwhile() {
     let mut conduct = member(3);
     conduct.handle_trouble(Trouble::Work);
-    conduct.handle_trouble(Trouble::Committing("no room".into()));
+    conduct.handle_trouble(Trouble::Committing { cause: "no room".into(), may_pass: false });
     assert_eq!(decisions(&mut conduct), ["check"]);
     conduct.handle_diagnosis(Diagnosis::Own("its disk is full".into()));
     conduct.handle_trouble(Trouble::Work);

@@ -37,13 +37,20 @@ pub struct Family {
     /// Children that are not ours, such as the `tee` of a shell's `2> >(tee log)`.
     inherited: HashSet<u32>,
     stderr: Option<StderrRelay>,
+    /// [`procfs::oom_kills`], as of when it last started a child.
+    oom_kills: Option<u64>,
 }
 
 impl Family {
     pub fn adopt() -> io::Result<Self> {
         // The commands of a child that dies become our children, instead of running on unseen.
         rustix::process::set_child_subreaper(Some(getpid()))?;
-        Ok(Self { marks: HashMap::new(), inherited: procfs::children(), stderr: None })
+        Ok(Self {
+            marks: HashMap::new(),
+            inherited: procfs::children(),
+            stderr: None,
+            oom_kills: None,
+        })
     }
 
     /// Kills the orphans of the dead children with these marks, and no others. A living child may
@@ -77,6 +84,7 @@ impl Children for Family {
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
             .env(NODE_VARIABLE, &mark);
+        self.oom_kills = procfs::oom_kills();
         let child = starter::spawn(command, [Some(theirs.into()), None, stderr.map(Into::into)])?;
         self.marks.insert(Pid::from_child(&child), mark);
         Ok((child.id(), channel(ours)))
@@ -105,7 +113,7 @@ impl Children for Family {
         let (mut exits, mut marks) = (Vec::new(), HashSet::new());
         for (pid, status) in reaped {
             if let Some(mark) = self.marks.remove(&pid) {
-                exits.push((number(pid), exit(status)));
+                exits.push((number(pid), exit(status, self.oom_kills)));
                 marks.insert(mark);
             }
         }
@@ -162,9 +170,12 @@ fn take_the_parents_name() {
     }
 }
 
-fn exit(status: WaitStatus) -> Exit {
-    let by_itself = Exit::Status(status.exit_status().unwrap_or_default());
-    status.terminating_signal().map_or(by_itself, Exit::Signal)
+fn exit(status: WaitStatus, earlier_oom_kills: Option<u64>) -> Exit {
+    match status.terminating_signal().map(Exit::Signal) {
+        Some(Exit::KILLED) if procfs::oom_kills() > earlier_oom_kills => Exit::OutOfMemory,
+        Some(signal) => signal,
+        None => Exit::Status(status.exit_status().unwrap_or_default()),
+    }
 }
 
 fn number(pid: Pid) -> u32 {

@@ -124,6 +124,14 @@ pub enum Exit {
     /// By the signal with this number.
     #[display("was killed by signal {_0}")]
     Signal(i32),
+    /// By `SIGKILL`, on a machine whose kernel has lately killed some process for its memory.
+    #[display("was killed by signal 9, probably for want of memory")]
+    OutOfMemory,
+}
+
+impl Exit {
+    /// By `SIGKILL`, with no sign that it has brought that on itself.
+    pub const KILLED: Self = Self::Signal(9);
 }
 
 /// What the kernel knows of a process's health.

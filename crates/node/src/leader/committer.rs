@@ -17,6 +17,7 @@ use logstep_inputs::{
     receipts::{audit::Audit, store},
     shared, used,
 };
+use logstep_io::thread;
 use logstep_output::{self as output, Fate, Filled, Round, Staged, Staging, delivery::Batch};
 use logstep_protocol::{
     coordinator::{Effect, Outcome, OutputOutcome},
@@ -38,15 +39,17 @@ use logstep_protocol::{
 use logstep_state::{
     cleanup,
     date::unix_ms,
-    errors::{is_trouble, may_come_of_a_mount, wrong_mount_in},
+    errors::{may_be_an_outage, may_come_of_a_mount, wrong_mount_in},
     files, groups, manifests, plans, resume,
 };
-use logstep_store::{anchor::WrongMount, log::LogError, ranges::RangeSet};
+use logstep_store::{anchor::WrongMount, ranges::RangeSet};
+use logstep_timing::{OVERDUE, Outages};
 use rustix::io::Errno;
 
 use super::epoch_writer::{EpochWriter, Stop};
 use crate::{
-    blocking::blocking, receipt_book::of_shared_files, runtime::JobRuntime, steps::damage_in,
+    blocking::blocking, node_state::NodeState, receipt_book::of_shared_files, runtime::JobRuntime,
+    steps::damage_in,
 };
 
 /// The leader is as quick to delete this many files of work alone.
@@ -212,7 +215,8 @@ impl Committer {
         if matches!(change, Change::Discarded(_)) {
             node_state.has_discarded_work.store(true, Relaxed);
         } else if !node_state.has_discarded_work.load(Relaxed) {
-            node_state.has_failed_a_commit.store(false, Relaxed);
+            // After a discard, it may be saving the same work over and over.
+            *node_state.failed_commits.lock() = Outages::default();
         }
         // These links were listed before this record was appended, so none belongs to a later
         // launch.
@@ -441,6 +445,10 @@ fn read_ledger(
 fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
     let node_state = &runtime.node_state;
     let failed = |error| Halt::Failed(node_state.uplink.describe(error));
+    let may_pass = match &why {
+        Stop::Error(error) | Stop::Sealed(Err(error)) => wait_for_outage(error, node_state),
+        _ => false,
+    };
     match &why {
         Stop::Fenced => node_state.uplink.tell_host(ToHost::Fenced),
         Stop::Astray(error) => {
@@ -455,10 +463,12 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         Stop::Error(_) | Stop::Sealed(Err(_))
             if node_state.files.epoch() > writer.opening.view.epoch => {}
         Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(runtime, Some(error)) => {}
+        // With several hosts an error may be this one's alone, which its host finds out before it ends the launch.
         Stop::Error(error) | Stop::Sealed(Err(error))
-            if earns_another_try(writer, runtime, error) =>
+            if may_pass || writer.opening.view.hosts.len() > 1 && may_come_of_a_mount(error) =>
         {
-            node_state.uplink.tell_host(ToHost::CannotCommit(node_state.uplink.describe(error)));
+            let cause = node_state.uplink.describe(error);
+            node_state.uplink.tell_host(ToHost::CannotCommit { cause, may_pass });
         }
         Stop::Error(error) => writer.halt(failed(error)),
         // This launch may add no record after its seal, so a failure is only reported to the host.
@@ -475,16 +485,16 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
     }
 }
 
-/// Whether a later epoch may get past the error. With several hosts it may be this one's alone, which its
-/// host finds out before it ends the launch. The only member gets one more try for each phase.
-/// Once it has discarded work, phases earn none, since it may be saving the same work over and over.
-fn earns_another_try(writer: &EpochWriter, runtime: &JobRuntime, error: &Error) -> bool {
-    if writer.opening.view.hosts.len() > 1 {
-        return may_come_of_a_mount(error);
+/// Says whether a commit's error is of an outage that may yet pass. If so, it first gives that a little time.
+fn wait_for_outage(error: &Error, node_state: &NodeState) -> bool {
+    if !may_be_an_outage(error) {
+        return false;
     }
-    // The log has tried again by itself, and would not take a new epoch either.
-    let may_pass = is_trouble(error) && !error.is::<LogError>();
-    may_pass && !runtime.node_state.has_failed_a_commit.swap(true, Relaxed)
+    let mut outages = node_state.failed_commits.lock();
+    outages.handle_failure(node_state.mapper.started.elapsed());
+    let pause = outages.may_pass().then(|| outages.length().min(OVERDUE));
+    drop(outages);
+    pause.inspect(|&pause| thread::sleep(pause)).is_some()
 }
 
 /// Has this node's host resign if a failure comes of a wrong mount, and says whether that leaves the

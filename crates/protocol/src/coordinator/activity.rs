@@ -416,6 +416,7 @@ impl Coordinator {
 
     /// Discards files whose damage is beyond doubt, unless it looks like an outage.
     fn repair<'a>(&mut self, damage: impl Iterator<Item = &'a Damage> + Clone) {
+        self.health.convict(self.repairs.blame(damage.clone(), &self.members));
         match self.repairs.admit(damage.clone()) {
             Ok(()) => self.discard(damage.map(|it| it.file.clone()).collect()),
             Err(halt) => self.halt(halt),

@@ -2,7 +2,8 @@
 //!
 //! A host reports only damage that it has found on the shared storage, and never a wrong mount. But
 //! its cache or its client may be at fault. So before saved work is discarded, other hosts look for
-//! the same flaw. If they do not find it, that counts against the host that reported it.
+//! the same flaw. If they do not find it, that counts against the host that reported it. If they do, it may
+//! count against the host that wrote the file.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +12,10 @@ use std::{
 
 use logstep_api::Stage;
 use logstep_collective::view::{HostId, Rank, Trial};
-use logstep_store::{ranges::RangeSet, run::MAX_UNREADABLE};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Flaw, MAX_UNREADABLE},
+};
 
 use super::Levels;
 use crate::{
@@ -32,6 +36,9 @@ const WITNESSES: usize = 3;
 /// files, and waves meet them one by one.
 const MAX_REPAIRS: u32 = 20;
 
+/// A host spoils what it writes if its files, and few other hosts', have had wrong bytes in so many repairs.
+const SPOILT_REPAIRS: usize = 3;
+
 /// An epoch's repairs.
 #[derive(Default)]
 pub struct Repairs {
@@ -42,6 +49,8 @@ pub struct Repairs {
     lost: BTreeMap<Stage, RangeSet>,
     /// The files that were found unreadable.
     unreadable: BTreeSet<String>,
+    /// For each host, in how many repairs a file that it wrote has had wrong bytes.
+    writers: BTreeMap<HostId, usize>,
     /// The sequence number of orders that told the nodes to forget damaged files. It is cleared
     /// once every node has obeyed them, and so has reported the tasks that it lost.
     unseen_forget: Option<u64>,
@@ -101,6 +110,29 @@ impl Repairs {
             }
         }
         Ok(())
+    }
+
+    /// Holds damage that is beyond doubt against its writers, and gives those that it shows to be at fault.
+    pub fn blame<'a>(
+        &mut self,
+        damage: impl Iterator<Item = &'a Damage>,
+        members: &Members,
+    ) -> Vec<(HostId, Fault)> {
+        // A purge or a lost disk takes files whoever has written them.
+        let spoilt = damage.filter(|it| it.flaw != Flaw::Missing && !it.flaw.may_pass());
+        let mut spoilt: BTreeMap<_, _> =
+            spoilt.filter_map(|it| Some((writer_of(&it.file, members)?, it))).collect();
+        spoilt.keys().for_each(|&host| *self.writers.entry(host).or_default() += 1);
+        spoilt.retain(|host, _| {
+            self.writers[host] >= SPOILT_REPAIRS && members.are_few(self.writers.len())
+        });
+        let fault = |damage| Fault {
+            reason: format!(
+                "the files that it writes keep being damaged, unlike those of other hosts: {damage}"
+            ),
+            trial: Trial::Write { within: None },
+        };
+        spoilt.into_iter().map(|(host, damage)| (host, fault(damage))).collect()
     }
 
     /// The orders with this sequence number tell the nodes to forget some files.
@@ -178,10 +210,15 @@ fn wrote(host: HostId, file: &str) -> bool {
     file.contains(&host.to_string())
 }
 
+/// The member that wrote a file, if any. The leader writes its epoch's manifests.
+fn writer_of(file: &str, members: &Members) -> Option<HostId> {
+    let is_leaders =
+        file.ends_with(".manifest") && file.starts_with(&format!("{}-", members.epoch()));
+    members.hosts().iter().map(|host| host.id).find(|&host| is_leaders || wrote(host, file))
+}
+
 #[cfg(test)]
 mod tests {
-    use logstep_store::run::Flaw;
-
     use super::*;
     use crate::saved::ledger::fixtures::{discarded, mapped, shape};
 

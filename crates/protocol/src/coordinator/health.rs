@@ -413,7 +413,7 @@ impl Health {
         if !self.failures.seen.insert(failure.id()) {
             return;
         }
-        self.steps.handle_failure(&failure);
+        self.steps.handle_failure(&failure, now);
         if let (Some(task), Origin::LostHost) = (failure.attempt.work.task(), failure.origin) {
             self.orphans.handle_suspect(task, failure.node.host);
         }
@@ -445,7 +445,8 @@ impl Health {
         scheduler.bad = self.tasks.bad().clone();
         self.orders.standing.recalled = scheduler.dealt_among(self.tasks.stranded());
         // A task may have had its last try. One more could end this epoch before that is acted on.
-        let retries = match self.awaits_histories {
+        // Nor are tries spent while storage does not answer.
+        let retries = match self.awaits_histories || self.host_status.is_storage_stalled {
             true => Vec::new(),
             false => self.tasks.poll_retries(scheduler, &mut self.orphans, failing, members, now),
         };

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeSet, fmt, time::Duration};
 
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
 use logstep_store::{ranges::RangeSet, run::KeyRange};
-use logstep_timing::{Backoff, STALL};
+use logstep_timing::{Backoff, FOR_EVER, STALL};
 use serde::{Deserialize, Serialize};
 
 /// A report names this many of the delays that have gone longest without progress.
@@ -151,6 +151,8 @@ pub enum Origin {
     Idle,
     /// Access to a file was denied, as it may be to one host alone.
     Denied,
+    /// Its node was killed from outside during a commit.
+    Killed,
 }
 
 /// Fingerprints of the saved work. As long as they are the same as when a wave or save failed, that
@@ -366,6 +368,16 @@ impl Failure {
     pub fn is_of_storage(&self) -> bool {
         matches!((self.cause, self.origin), (Cause::Error, Origin::Io | Origin::Denied))
             && !self.attempt.work.is_call()
+    }
+
+    /// Whether it is an error of the kind that storage gives for a while, and then no more.
+    pub fn may_be_an_outage(&self) -> bool {
+        matches!((self.cause, self.origin), (Cause::Error, Origin::Io | Origin::FullDisk))
+    }
+
+    /// When it was, if it is reported `now`. That clock starts with an epoch, and this one long before any.
+    pub(crate) fn time(&self, now: Duration) -> Duration {
+        (FOR_EVER + now).saturating_sub(self.age)
     }
 
     /// Whether its node died.

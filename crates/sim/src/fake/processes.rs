@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// How a process ends that is sent `SIGKILL`.
-pub const KILLED: Exit = Exit::Signal(9);
+pub const KILLED: Exit = Exit::KILLED;
 
 /// What a process runs. Its children run the same.
 pub type Program = Rc<dyn Fn() -> ExitCode>;

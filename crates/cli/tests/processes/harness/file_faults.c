@@ -2,8 +2,9 @@
 //
 // A call counts if its name matches the pattern $FAULT_CALL, and its path $FAULT_PATH. $FAULT_LOG gets a
 // byte for each. Those from the $FAULT_FIRST-th to the $FAULT_LAST-th meet $FAULT, which is `kill`, `stop`,
-// `hold` (the call waits while there is a file `hold`),
+// `kill-caller`, `hold` (the call waits while there is a file `hold`), `repeat`, `spoil` (for `pwrite64`),
 // or the number of an error. After a `+`, the call is carried out all the same.
+// No call counts while there is a file `calls-mended`.
 // Reads of fewer than $FAULT_LEAST_READ bytes, if that is set, are left alone. Those of a file whose path
 // matches $FAULT_LOCKED never return.
 #define _GNU_SOURCE
@@ -25,13 +26,16 @@ static int is_logstep(void) {
            !fnmatch("*/@(logstep|examples/*)", program, FNM_EXTMATCH);
 }
 
-// Gives the error that the call is to meet, or 0.
+enum { REPEAT = -1, SPOIL = -2 };
+
+// Gives one of those, or the error that the call is to meet, or 0.
 static int fault(const char *call, const char *path) {
     const char *locked = getenv("FAULT_LOCKED");
     while (locked && path && !strcmp(call, "pread64") && !fnmatch(locked, path, 0)) pause();
     if (!path || fnmatch(getenv("FAULT_CALL"), call, FNM_EXTMATCH) ||
         fnmatch(getenv("FAULT_PATH"), path, FNM_EXTMATCH) || !is_logstep())
         return 0;
+    if (access("calls-mended", F_OK) == 0) return 0;
     int log = syscall(SYS_openat, AT_FDCWD, getenv("FAULT_LOG"), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
     long count = syscall(SYS_write, log, ".", 1) == 1 ? lseek(log, 0, SEEK_CUR) : 0;
     close(log);
@@ -42,6 +46,9 @@ static int fault(const char *call, const char *path) {
         // Another thread may take the signal, and stop this one only after its call.
         usleep(100000);
     }
+    if (!strcmp(what, "kill-caller")) raise(SIGKILL);
+    if (!strcmp(what, "repeat")) return REPEAT;
+    if (!strcmp(what, "spoil")) return SPOIL;
     while (!strcmp(what, "hold") && access("hold", F_OK) == 0) usleep(20000);
     return atoi(what);
 }
@@ -56,6 +63,12 @@ static int is_short(long bytes) {
     return getenv("FAULT_LEAST_READ") && bytes < atol(getenv("FAULT_LEAST_READ"));
 }
 
+static long write_spoilt(long file, const char *bytes, long count, long offset) {
+    long written = syscall(SYS_pwrite64, file, bytes, count, offset);
+    if (written > 0) syscall(SYS_pwrite64, file, &(char){bytes[written / 2] ^ 4}, 1, offset + written / 2);
+    return written;
+}
+
 // No such call has more than five arguments, and each fits a register.
 #define SPOILT(call, path, failure)                                                      \
     long spoilt_##call(long a, long b, long c, long d, long e) __asm__(#call);           \
@@ -63,7 +76,9 @@ static int is_short(long bytes) {
         long (*real)(long, long, long, long, long) = dlsym(RTLD_NEXT, #call);            \
         __attribute__((unused)) char buffer[PATH_MAX] = "";                              \
         int error = fault(#call, (const char *)(path));                                  \
-        if (!error) return real(a, b, c, d, e);                                          \
+        if (error == SPOIL) return write_spoilt(a, (const char *)b, c, d);               \
+        if (error == REPEAT) real(a, b, c, d, e);                                        \
+        if (error <= 0) return real(a, b, c, d, e);                                      \
         if (getenv("FAULT")[0] == '+') real(a, b, c, d, e);                              \
         errno = error;                                                                   \
         return failure;                                                                  \

@@ -12,7 +12,13 @@ pub enum Fault {
     Error(Errno),
     /// The call is carried out, and its reply is lost.
     ErrorAfterwards(Errno),
+    /// The call is carried out twice, as by an NFS client whose first reply was lost.
+    Repeat,
+    /// A byte of what the call writes is changed.
+    Spoil,
     Kill,
+    /// Only the process that makes the call is killed.
+    KillCaller,
     Stop,
     /// The call waits for as long as there is a file `hold`.
     Hold,
@@ -57,6 +63,9 @@ impl Job {
         let fault = match fault {
             Fault::Error(error) => error.raw_os_error().to_string(),
             Fault::ErrorAfterwards(error) => format!("+{}", error.raw_os_error()),
+            Fault::Repeat => "repeat".into(),
+            Fault::Spoil => "spoil".into(),
+            Fault::KillCaller => "kill-caller".into(),
             Fault::Kill => "kill".into(),
             Fault::Stop => "stop".into(),
             Fault::Hold => "hold".into(),

@@ -10,7 +10,7 @@ use std::{
 
 use logstep_collective::view::{Epoch, HostId, NodeId, Trial};
 use logstep_store::{ranges::RangeSet, run::KeyRange};
-use logstep_timing::{FORGIVEN, OVERDUE, ROUND, STALL};
+use logstep_timing::{FORGIVEN, OVERDUE, Outages, ROUND, STALL};
 
 use crate::{
     judge::Fault,
@@ -21,7 +21,8 @@ use crate::{
     },
 };
 
-/// The job fails once the same work has ended in an error or a timeout in this many epochs.
+/// The job fails once the same work has ended in an error or a timeout in this many epochs, unless
+/// those are [`Outages`] that may pass.
 const ERRORS: usize = 3;
 
 /// The job fails once a commit, or a reducer of the same key, has been running in this many crashes.
@@ -33,6 +34,8 @@ pub struct FailedSteps {
     failures: Vec<Failure>,
     /// The hosts that they were on, in each epoch.
     hosts: BTreeMap<Epoch, BTreeSet<HostId>>,
+    /// The [time](Failure::time) of the first in each epoch.
+    times: BTreeMap<Epoch, Duration>,
     /// The map tasks that each node ran when it crashed. One of those may have been the cause.
     crashed_tasks: BTreeMap<(Epoch, NodeId), RangeSet>,
     /// When storage was last known not to answer. Silence up to then does not count.
@@ -90,7 +93,7 @@ impl Charge {
 
 impl FailedSteps {
     /// Takes any failure, a map task's too.
-    pub fn handle_failure(&mut self, failure: &Failure) {
+    pub fn handle_failure(&mut self, failure: &Failure, now: Duration) {
         match &failure.attempt.work {
             Work::Map(tasks) if failure.is_crash() => {
                 self.crashed_tasks.entry((failure.epoch, failure.node)).or_default().add(tasks);
@@ -98,6 +101,7 @@ impl FailedSteps {
             Work::Map(_) => {}
             _ => {
                 self.hosts.entry(failure.epoch).or_default().insert(failure.node.host);
+                self.times.entry(failure.epoch).or_insert(failure.time(now));
                 self.failures.push(failure.clone());
             }
         }
@@ -122,8 +126,9 @@ impl FailedSteps {
             match self.charge(failure, milestone, members) {
                 // A file server in trouble fails the calls of any host.
                 Some(Charge::StorageFails) if !members.are_few(erring.len()) => {}
-                // A commit can move only if the leader's host is excluded. That is worth one try.
-                Some(Charge::CommitStalls | Charge::CommitCrashes) if has_commit_moved => {}
+                // A commit can move only if the leader's host is excluded. After crashes that is worth one
+                // try. One that stalls gets longer each time, so a slow one costs only a few leaders.
+                Some(Charge::CommitCrashes) if has_commit_moved => {}
                 Some(it) => charges.entry((failure.node.host, it)).or_default().push(failure),
                 None => {}
             }
@@ -148,7 +153,9 @@ impl FailedSteps {
             // It stalls on every node alike.
             (Work::Shuffle, _) => None,
             (Work::Commit, _) if has_succeeded_since => None,
-            (Work::Commit, Cause::Stall) => Some(Charge::CommitStalls),
+            (Work::Commit, Cause::Stall) => {
+                (node.host == members.hosts()[0].id).then_some(Charge::CommitStalls)
+            }
             (Work::Commit, Cause::Crash { .. }) => (!self
                 .ran_a_task_that_keeps_crashing((*epoch, *node)))
             .then_some(Charge::CommitCrashes),
@@ -199,7 +206,12 @@ impl FailedSteps {
             // shown that it can write, by opening this epoch.
             let own = earlier.iter().copied().filter(|it| it.node.host == running.node.host);
             let relapses = epochs_of(own.filter(|_| few_are_late && running.work != Work::Commit));
+            let others = earlier.iter().copied().filter(|it| it.node.host != running.node.host);
             let stalls = match relapses {
+                // Each new leader first gets as long as the last one had, since the fault may have been that one's.
+                0 if running.work == Work::Commit => {
+                    epochs_of(earlier.iter().copied()).saturating_sub(hosts_of(others).len())
+                }
                 0 => epochs_of(earlier),
                 // Long work would only outlast the same wait again, whatever has stalled elsewhere.
                 1 => 0,
@@ -268,22 +280,25 @@ impl FailedSteps {
             it.origin != Origin::WrongMount
                 || members.hosts().iter().all(|host| host.id == it.node.host)
         };
+        // A file server that restarts, or is full for a moment, fails the calls of every host.
+        let of_outages = self.open(milestone).filter(|it| it.may_be_an_outage());
+        let times = of_outages.filter_map(|it| self.times.get(&it.epoch).copied());
+        let may_pass = Outages::from_iter(times).may_pass();
+        let counts = |it: &&Failure| is_telling(it) && !(may_pass && it.may_be_an_outage());
         let of_cause =
-            |cause| self.open(milestone).filter(is_telling).filter(move |it| it.cause == cause);
+            |cause| self.open(milestone).filter(counts).filter(move |it| it.cause == cause);
         // A node that woke late may have failed only because its epoch's files were gone.
         let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len()
             && of_cause(Cause::Error).any(|it| it.epoch == members.epoch());
         let errors = || of_cause(Cause::Error).chain(of_cause(Cause::Timeout));
         // A lone host is everywhere, but one mishap may be chance there as on any other. All of its nodes
         // share a pack, so one error of storage may fail them all.
-        let may_pass = |it: &Failure| !matches!(it.origin, Origin::WrongMount | Origin::FullDisk);
         let is_one_mishap = match errors().any(|it| it.attempt.work.is_call()) {
             true => errors().count() == 1,
-            false => epochs_of(errors()) == 1 && errors().all(may_pass),
+            false => epochs_of(errors()) == 1 && errors().all(|it| it.origin != Origin::WrongMount),
         };
-        // A file server that restarts fails the calls of every host. The next epoch waits for its return.
-        let may_be_an_outage = errors().all(|it| it.origin == Origin::Io);
-        let may_be_chance = may_be_an_outage || members.hosts().len() == 1 && is_one_mishap;
+        let may_be_chance =
+            errors().all(Failure::may_be_an_outage) || members.hosts().len() == 1 && is_one_mishap;
         // Errors of storage on a few hosts may be theirs. The judge gets the time to exclude them.
         let erring =
             hosts_of(errors()).into_iter().filter(|&host| members.host(host).is_some()).count();
@@ -306,8 +321,11 @@ impl FailedSteps {
     /// The error with which the job must end at once, if a commit keeps crashing its leader. It cannot
     /// save first, since that takes a commit.
     pub fn fatal_commit(&self, milestone: Milestone, members: &Members) -> Option<String> {
-        let crashes =
+        let all =
             || self.open(milestone).filter(|it| it.is_crash() && it.attempt.work == Work::Commit);
+        // Kills say nothing of the commit, unless some daemon keeps killing its node for it.
+        let has_lasted = all().any(|it| it.age > FORGIVEN);
+        let crashes = || all().filter(|it| it.origin != Origin::Killed || has_lasted);
         let times = crashes().count();
         let is_hopeless =
             times >= CRASHES && hosts_of(crashes()).len() >= members.hosts().len().min(2);

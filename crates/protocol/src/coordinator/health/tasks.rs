@@ -7,7 +7,7 @@ use std::{
 
 use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{OUTAGE, RETRY, ROUND};
+use logstep_timing::{OUTAGE, Outages, RETRY, ROUND};
 
 use super::{Orphans, breaks::Breaks, failing::FailingHosts};
 use crate::message::record::BadTasks;
@@ -17,7 +17,7 @@ use crate::{
     message::health::{Cause, Failure, Mode, Origin, Retry, Work, other_causes},
 };
 
-/// A task has failed for good after this many errors or timeouts.
+/// A task has failed for good after this many errors or timeouts, unless they are of [`Outages`] that may pass.
 const ERRORS: usize = 4;
 
 /// A task has failed for good after this many crashes. It is more than [`ERRORS`], since a crash
@@ -29,9 +29,6 @@ const LOST_HOSTS: usize = 4;
 
 /// A task must fail on this many hosts, or on all, to fail for good.
 const HOSTS: usize = 3;
-
-/// During an outage, a task has this many errors or timeouts.
-const ERRORS_IN_OUTAGE: usize = 6;
 
 /// A retry goes to the best of this many hosts, which take turns. Every thread may fail at once,
 /// and the leader cannot weigh every host for each.
@@ -69,6 +66,8 @@ pub struct FailedTasks {
 #[derive(Default)]
 struct Case {
     failures: Vec<Failure>,
+    /// The [time](Failure::time) of each.
+    times: Vec<Duration>,
     first_failure: Duration,
     next_attempt: Duration,
     /// Whether it has failed since it was last judged.
@@ -109,6 +108,7 @@ impl FailedTasks {
             case.next_attempt = now + pause.saturating_sub(failure.age);
             // The task may have succeeded since an earlier epoch's error, and then been lost.
             case.has_news |= failure.cause != Cause::Error || failure.epoch == members.epoch();
+            case.times.push(failure.time(now));
             case.failures.push(failure);
             case.offered_to.clear();
         }
@@ -138,8 +138,7 @@ impl FailedTasks {
         self.watched = self.watched.minus(done);
         self.breaks.settle(done);
 
-        // If tasks used to succeed and now all fail, or one meets I/O errors, the cause may be a passing
-        // outage, such as the file server's. Allow more attempts then.
+        // If tasks used to succeed and now all fail, the cause may be an outage, whatever their errors say.
         let all_fail =
             self.unsettled().saturating_add(self.stranded().len()) >= members.threads().max(8);
         let is_outage = |case: &Case| {
@@ -152,11 +151,8 @@ impl FailedTasks {
                 }
         };
         let is_hopeless = |_: &u64, case: &mut Case| {
-            let has_io_errors = case.failures.iter().any(|it| it.origin == Origin::Io);
-            let error_limit =
-                if has_io_errors || is_outage(case) { ERRORS_IN_OUTAGE } else { ERRORS };
             std::mem::take(&mut case.has_news)
-                && case.is_exhausted(error_limit)
+                && case.is_exhausted(is_outage(case))
                 && case.is_at_fault(failing, members)
         };
         for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
@@ -322,17 +318,20 @@ impl Case {
         self.failures.iter().filter(|it| !it.is_crash() && it.origin != Origin::Idle).count()
     }
 
-    fn is_exhausted(&self, error_limit: usize) -> bool {
+    fn is_exhausted(&self, do_all_tasks_fail: bool) -> bool {
+        let may_pass = (do_all_tasks_fail || self.failures.iter().any(Failure::may_be_an_outage))
+            && Outages::from_iter(self.times.iter().copied()).may_pass();
         let crashes = self.crashes().count();
         let has_crashed_alone = self.crashes().any(|it| it.cause == Cause::Crash { alone: true });
         let lost_hosts = self.crashes().filter(|it| it.origin == Origin::LostHost).count();
-        self.errors() >= error_limit
+        self.errors() >= ERRORS && !may_pass
             || has_crashed_alone && (crashes >= CRASHES || lost_hosts >= LOST_HOSTS)
     }
 
     fn may_be_one_outage(&self, now: Duration) -> bool {
         let is_recent_error = |it: &Failure| it.cause == Cause::Error && it.age < OUTAGE;
-        now < self.first_failure + OUTAGE && self.failures.iter().all(is_recent_error)
+        // The attempt that shows an outage to last comes up to one pause after its end.
+        now < self.first_failure + OUTAGE + RETRY.limit && self.failures.iter().all(is_recent_error)
     }
 
     /// Whether the hosts that it failed on cannot be the cause. If everything fails on those, and

@@ -393,7 +393,7 @@ fn a_reducer_that_is_given_up_names_each_cause_of_its_crashes() {
     for epoch in 0..5 {
         let crash = bench.failure(1, Work::Reduce(KeyRange::ALL), Cause::Crash { alone: true });
         let message = if epoch == 0 { "killed" } else { "crashed beside task 7" }.into();
-        steps.handle_failure(&Failure { epoch: Epoch(epoch), message, ..crash });
+        steps.handle_failure(&Failure { epoch: Epoch(epoch), message, ..crash }, Duration::ZERO);
     }
     let message = steps.fatal(Milestone::default(), &bench.members).unwrap();
     assert!(
@@ -586,13 +586,13 @@ fn a_reducer_is_given_up_after_five_crashes_among_those_of_8000_hosts() {
         Failure { epoch: Epoch(epoch), ..bench.failure(1, work, Cause::Crash { alone: true }) }
     };
     for number in 0..100_000 {
-        steps.handle_failure(&crash(number % 5, number..number + 1));
+        steps.handle_failure(&crash(number % 5, number..number + 1), Duration::ZERO);
     }
-    (0..3).for_each(|epoch| steps.handle_failure(&crash(epoch, 200_000..200_010)));
-    steps.handle_failure(&crash(3, 200_005..200_020));
+    (0..3).for_each(|epoch| steps.handle_failure(&crash(epoch, 200_000..200_010), Duration::ZERO));
+    steps.handle_failure(&crash(3, 200_005..200_020), Duration::ZERO);
     let (last, members) = (crash(4, 200_009..200_011), Bench::new().members);
     assert_eq!(steps.fatal(Milestone::default(), &members), None);
-    steps.handle_failure(&last);
+    steps.handle_failure(&last, Duration::ZERO);
     assert!(steps.fatal(Milestone::default(), &members).unwrap().contains("tried 5 times"));
 }
 
@@ -654,10 +654,15 @@ fn a_shuffle_that_a_sender_holds_up_counts_against_its_host_however_long_tasks_a
 }
 
 #[test]
-fn a_commit_that_stalls_again_gets_four_times_as_long_and_costs_one_leader_at_most() {
-    for (earlier, patience, excluded) in
-        [(&[][..], 20, 0), (&[(8, 0)], 80, 1), (&[(6, 3), (7, 3), (8, 0)], 1280, 0)]
-    {
+fn a_commit_that_stalls_again_gets_four_times_as_long_and_costs_a_leader_only_at_its_second_stall()
+{
+    for (earlier, patience, excluded) in [
+        (&[][..], 20, 0),
+        (&[(8, 0)], 80, 1),
+        (&[(7, 3), (8, 3)], 80, 0),
+        (&[(6, 3), (7, 3), (8, 0)], 320, 1),
+        (&[(6, 0), (7, 0), (8, 0)], 1280, 1),
+    ] {
         let mut bench = Bench::new();
         bench.replay(Work::Commit, Cause::Stall, earlier);
         assert!(!bench.gives_up_on(delay(0, Work::Commit, patience - 1)));
@@ -670,9 +675,7 @@ fn a_commit_that_stalls_again_gets_four_times_as_long_and_costs_one_leader_at_mo
     }
 }
 
-/// One of the README's known issues.
 #[test]
-#[should_panic(expected = "it is waited for")]
 fn a_second_leader_whose_commit_keeps_stalling_is_excluded_too() {
     let mut bench = Bench::new();
     bench.replay(Work::Commit, Cause::Stall, &[(5, 3), (6, 3), (7, 0), (8, 0)]);
@@ -815,7 +818,7 @@ fn a_hung_task_is_tried_on_another_host_at_once_though_its_second_attempts_are_h
 #[test]
 fn wrong_mounts_on_every_member_do_not_fail_the_job_unless_there_is_only_one() {
     for (hosts, origin, fails) in
-        [(2, Origin::WrongMount, false), (2, Origin::FullDisk, true), (1, Origin::WrongMount, true)]
+        [(2, Origin::WrongMount, false), (2, Origin::Unknown, true), (1, Origin::WrongMount, true)]
     {
         let mut bench = Bench::of(hosts);
         let failure = |host| Failure { origin, ..bench.failure(host, Work::Save, Cause::Error) };
@@ -860,6 +863,7 @@ fn a_host_whose_saves_keep_failing_is_excluded_unless_others_meet_errors_too() {
         let failure = |epoch| Failure {
             epoch: Epoch(epoch),
             origin,
+            age: (9 - epoch) * OUTAGE / 2,
             ..bench.failure(2, Work::Save, Cause::Error)
         };
         let failures = epochs.map(failure).collect();
@@ -887,18 +891,22 @@ fn a_lone_member_saves_again_after_an_error_that_may_have_passed() {
 
 #[test]
 fn a_save_that_fails_on_every_host_is_tried_again_if_the_file_server_may_have_restarted() {
-    let is_fatal = |origin, epochs: Range<u32>| {
+    let is_fatal = |origin, epochs: Range<u32>, seconds_each| {
         let mut bench = Bench::of(2);
         let failure = |(epoch, host)| Failure {
             epoch: Epoch(epoch),
             origin,
+            age: Duration::from_secs(seconds_each) * (9 - epoch),
             ..bench.failure(host, Work::Save, Cause::Error)
         };
         let failures = epochs.flat_map(|epoch| [(epoch, 0), (epoch, 1)]).map(failure).collect();
         bench.report(failures);
         bench.health.fatal(&bench.members, false).is_some()
     };
-    assert!(!is_fatal(Origin::Io, 8..10));
-    assert!(is_fatal(Origin::Io, 7..10));
-    assert!(is_fatal(Origin::FullDisk, 9..10));
+    for origin in [Origin::Io, Origin::FullDisk] {
+        assert!(!is_fatal(origin, 1..10, 1));
+        assert!(!is_fatal(origin, 7..10, 600));
+        assert!(is_fatal(origin, 7..10, 20));
+        assert!(is_fatal(origin, 1..10, 600));
+    }
 }

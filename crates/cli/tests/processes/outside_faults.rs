@@ -1,0 +1,94 @@
+//! Faults that are not the work's own cost only time: outages, a disk that is full for a while, and kills.
+
+use std::{thread, time::Duration};
+
+use rustix::io::Errno;
+
+use crate::harness::{
+    Host, Job, MIB, data,
+    file_faults::{Calls, Fault},
+    wait_until,
+};
+
+/// Starts `count` hosts, on all of which the `calls` meet a `fault`.
+fn start_faulty(job: &Job, count: usize, calls: &Calls, fault: Fault, options: &str) -> Vec<Host> {
+    let hosts = Job::loopback_hosts(count);
+    let options = |index| format!("{hosts} --host-index {index} --threads 1 {options}");
+    (0..count).map(|index| job.start_faulty(calls.clone(), fault, &options(index))).collect()
+}
+
+/// Each sync of such a `path` fails, on all hosts, for as long as several epochs take.
+fn outlast(error: Errno, path: &str) {
+    for count in [1, 3] {
+        let job = Job::paced(&data::skewed(MIB), 8).unbatched();
+        job.allow(0);
+        job.write("calls-mended", "");
+        let (calls, fault) = (Calls::all("fsync", path), Fault::Error(error));
+        let hosts = start_faulty(&job, count, &calls, fault, "--save-every 1ms");
+        wait_until("it maps", || !job.attempts().is_empty());
+        job.sh("rm calls-mended");
+        job.allow(4);
+        wait_until("a call has failed", || job.matching_calls() > 0);
+        thread::sleep(Duration::from_secs(8));
+        job.write("calls-mended", "");
+        job.allow_all();
+        job.finish(hosts);
+    }
+}
+
+#[test]
+fn saves_outlast_an_outage() {
+    outlast(Errno::NOTCONN, "*.pack");
+}
+
+#[test]
+fn commits_outlast_an_outage() {
+    outlast(Errno::IO, "*.manifest");
+}
+
+#[test]
+fn commits_outlast_a_full_quota() {
+    outlast(Errno::DQUOT, "*/log/.*");
+}
+
+#[test]
+fn a_job_outlasts_a_full_disk() {
+    outlast(Errno::NOSPC, "*/out.state/*");
+}
+
+#[test]
+fn any_number_of_kills_counts_against_no_commit() {
+    for count in [1, 3] {
+        let job = Job::grouping(b"b\na\n");
+        let calls = Calls { name: "mkdir", path: "*.staging", numbers: 1..=12 };
+        job.finish(start_faulty(&job, count, &calls, Fault::KillCaller, ""));
+        assert!(job.matching_calls() > 12);
+    }
+}
+
+#[test]
+fn a_host_that_spoils_what_it_writes_is_excluded() {
+    let job = Job::grouping(&data::skewed(16 * MIB));
+    let options = format!("{} --threads 1 --memory 16MiB --host-index", Job::loopback_hosts(4));
+    let writes = Calls::all("pwrite64", "*/out.state/*.@(pack|spill|part|probe)");
+    let start = |index| match index {
+        2 => job.start_faulty(writes.clone(), Fault::Spoil, &format!("{options} 2")),
+        _ => job.start(&format!("{options} {index}")),
+    };
+    job.finish(Vec::from_iter((0..4).map(start)));
+    job.assert_excluded(2, "the files that it writes keep being damaged");
+}
+
+/// GlusterFS deadlocks if several clients rename files to one name.
+#[test]
+fn hosts_that_wait_for_others_each_write_a_note_of_their_own() {
+    let job = Job::grouping(b"b\na\n");
+    let hosts = Job::loopback_hosts(4);
+    let start = |index| job.start(&format!("{hosts} --host-index {index} --start-wait 10m"));
+    let early = Vec::from_iter((0..3).map(start));
+    let notes =
+        || job.sh("ls out.state || true").lines().filter(|it| it.starts_with("waiting")).count();
+    wait_until("each has a note", || notes() == 3);
+    wait_until("the status has one", || job.status()["waiting_for"].is_string());
+    job.finish(early.into_iter().chain([start(3)]));
+}

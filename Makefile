@@ -8,7 +8,7 @@ TEST_PACKAGES := acl bcftools bwa dwgsim freebayes multiqc plink2 python3 samtoo
 	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
 	python3-cloudpickle python3-h5py python3-joblib python3-numpy python3-pandas python3-scipy \
 	python3-matplotlib python3-numba python3-pytest python3-pytest-xdist python3-venv sqlite3 \
-	munge openmpi-bin slurm-wlm snakemake util-linux
+	munge openmpi-bin slurm-wlm snakemake util-linux xfsprogs
 
 FILE_SYSTEM_PACKAGES := busybox-static cpio e2fsprogs glusterfs-client glusterfs-server iproute2 kmod \
 	nfs-kernel-server qemu-system-x86

@@ -43,9 +43,6 @@ class Cluster:
         time.sleep(0.2)  # Spares the controller.
         return not sites.run("squeue", "--noheader")
 
-    def epochs(self) -> int:
-        return int(processes.read(self.log).count(b"logstep: epoch"))
-
     def tasks(self, host: str) -> list[int]:
         marks = f"CHECK_JOB={self.trial.folder}", f"SLURMD_NODENAME={host}"
         pids = set.intersection(*(set(processes.marked(mark)) for mark in marks))
@@ -78,15 +75,12 @@ class Cluster:
         rng, destination = self.trial.rng, project.root / project.destination
         seen: list[dict[str, Any]] = []
         watcher = Watcher(self.trial.binary, destination, lambda _, **folder: seen.append(folder))
-        epochs = self.epochs()
         for hosts in rng.choice([["2-4"], ["2-4"], ["2", "1-2"]]):
             self.submit(project, hosts, *options)
         for _ in range(rng.randint(1, 4)):
             wait_until(lambda: any(map(self.tasks, self.hosts)) or self.is_idle(), 60)
             if not wait_until(self.is_idle, rng.uniform(0, 5)):
                 self.strike()
-            # At least half of the hosts must come, so only one fault strikes before they have.
-            wait_until(lambda: self.epochs() > epochs or self.is_idle(), PATIENCE_SECONDS)
         has_ended = wait_until(self.is_idle, PATIENCE_SECONDS)
         watcher.stop()
         said, answer = self.log.read_text()[-600:], project.serial_answer(self.trial.binary)

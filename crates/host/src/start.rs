@@ -1,6 +1,6 @@
 //! From the command line to a running host.
 
-use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, path::Path, sync::Arc};
+use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, path::Path, pin::pin, sync::Arc};
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use logstep_collective::{
@@ -26,7 +26,7 @@ use logstep_store::{
     retry::Outlast,
     storage::sync_dir,
 };
-use logstep_timing::{FALTERING, GRACE, OUTAGE, POLL};
+use logstep_timing::{FALTERING, GRACE, OUTAGE, OVERDUE, POLL};
 use rustix::process::{Resource, getrlimit, setrlimit};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -57,11 +57,20 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     let mut signals = StopSignals::catch()?;
     let id = HostId(u64::from_le_bytes(process::random_bytes()?));
     let log_client = LogClient::new(Arc::clone(&workload), id);
-    let consulting = detached(move || consult_storage(log_client));
+    let mut consulting = pin!(detached(move || consult_storage(log_client)));
     let findings = tokio::select! {
-        findings = consulting => findings??,
-        _ = signals.next() => return Ok(Ending::Halted(Halt::Stopped)),
-    };
+            findings = &mut consulting => match findings? {
+     Err(_) if process::has_had_stop_signal() => return Ok(Ending::Halted(Halt::Stopped)),
+     findings => findings?,
+    },
+            _ = signals.next() => {
+                // The launcher's other hosts are to hear that this one will not come.
+                if logstep_launcher::unique_launch(workload.options()).is_some() {
+                    let _ = time::timeout(OVERDUE, consulting).await;
+                }
+                return Ok(Ending::Halted(Halt::Stopped));
+            }
+        };
     let Some(findings) = findings else {
         // Say so only on a terminal. In a shared log, every host of a large job would repeat it.
         if process::stderr_is_terminal() && !workload.options().quiet {

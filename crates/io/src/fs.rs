@@ -175,6 +175,11 @@ pub fn stripe(folder: impl AsRef<Path>, model: impl AsRef<Path>) -> io::Result<S
     machine::current().files.stripe(folder.as_ref(), model.as_ref())
 }
 
+/// See [`FileSystem::is_shut_out_by_project`](crate::traits::FileSystem::is_shut_out_by_project).
+pub fn is_shut_out_by_project(folder: &Path, into: &Path) -> io::Result<bool> {
+    machine::current().files.is_shut_out_by_project(folder, into)
+}
+
 /// See [`FileSystem::look_up_afresh`](crate::traits::FileSystem::look_up_afresh).
 pub fn look_up_afresh(path: impl AsRef<Path>) {
     machine::current().files.look_up_afresh(path.as_ref());

@@ -12,6 +12,7 @@ mod nfs_names;
 mod orphans;
 pub mod processes;
 pub mod procfs;
+mod projects;
 pub mod starter;
 mod stderr_relay;
 pub mod stop_signals;

@@ -99,7 +99,14 @@ pub(super) fn meet(
     let command = Command::of_this_process(folders, options.per_task_options);
     // One of a host's scripts may be a step behind the others, and must not meet their next.
     let step = folders.first().filter(|_| options.series.is_some());
-    let launch = format!("{} {:?} {:?}", task.job, task.slurm_host, step.map(|it| it.file_name()));
+    // Where launches have no names, two on one host differ only in the process that has started them.
+    let launcher = (!task.has_unique_job()).then(|| launcher_of(task, options));
+    let launch = format!(
+        "{} {launcher:?} {:?} {:?}",
+        task.job,
+        task.slurm_host,
+        step.map(|it| it.file_name())
+    );
     let prefix = format!("logstep/{}/{:016x}/", getuid().as_raw(), xxh3_64(launch.as_bytes()));
     // A command that the host itself runs has its variables too, and must not wait for it.
     let own_prefix = format!("{prefix}{}/", task.local_rank);
@@ -188,9 +195,7 @@ impl LocalRanks {
     fn borrow_cores(&self, task: &LauncherRank, options: &ClusterOptions) -> Result<()> {
         let mut lenders = Vec::from_iter(self.others.iter().map(|other| other.process));
         // mpirun binds even a lone task to one core. Its own process has the whole allocation.
-        let launcher = task.slurm_host.is_none().then(|| {
-            ancestors::launcher_of(script(options).unwrap_or_else(getpid), task.rank_variable)
-        });
+        let launcher = task.slurm_host.is_none().then(|| launcher_of(task, options));
         lenders.extend(launcher.flatten());
         let mut cores = sched_getaffinity(None)?;
         for lent in lenders.into_iter().filter_map(|pid| sched_getaffinity(Some(pid)).ok()) {
@@ -211,6 +216,11 @@ impl LocalRanks {
 /// The number that a process with this status exits with.
 pub(super) fn number_of(status: ExitCode) -> u8 {
     (0..=u8::MAX).find(|&code| ExitCode::from(code) == status).unwrap_or(1)
+}
+
+/// The launcher's own process on this host, unless a container hides it.
+fn launcher_of(task: &LauncherRank, options: &ClusterOptions) -> Option<Pid> {
+    ancestors::launcher_of(script(options).unwrap_or_else(getpid), task.rank_variable)
 }
 
 /// The script whose series this job is of. It is the launcher's task, but no ancestor of this process.

@@ -15,6 +15,8 @@
 //! nothing happen for longer makes a call of its own, which replaces any other. That is also how a
 //! host that comes too late finds out: few answer it, and the job is under way. Those few get a list of
 //! their own, and join the job as guests.
+//!
+//! A host that is signalled before it is listed leaves a *farewell*, and the others need only most of the rest.
 
 use std::{
     fmt, fs,
@@ -25,9 +27,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
-use logstep_io::process::print_line;
-use logstep_store::storage::is_local;
+use anyhow::{Context, Result, bail};
+use logstep_io::process::{has_had_stop_signal, print_line};
+use logstep_store::storage::{self, is_local};
 use logstep_timing::{POLL, RENDEZVOUS};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -89,6 +91,10 @@ pub(super) fn meet(
     };
     let post = meeting.attend(is_under_way);
     meeting.withdraw();
+    // Where launches have no names, a later one would find it.
+    if has_had_stop_signal() && task.has_unique_job() {
+        _ = meeting.board.say_farewell(rank, tasks);
+    }
     let post = post.with_context(|| {
         let dir = meeting.board.dir.display();
         format!(
@@ -130,7 +136,14 @@ impl Meeting {
     /// Gives the post that lists this host.
     fn attend(&mut self, is_under_way: &mut dyn FnMut() -> bool) -> Result<Post> {
         self.arrive()?;
-        wait_for("most hosts to start", RENDEZVOUS + 4 * self.patience, || self.look(is_under_way))
+        wait_for(
+            "most hosts to start",
+            RENDEZVOUS + 4 * self.patience,
+            || match has_had_stop_signal() {
+                true => bail!("this host was told to stop"),
+                false => self.look(is_under_way),
+            },
+        )
     }
 
     /// The first host calls at once, unless the others have met without it: some may have yet to
@@ -209,8 +222,9 @@ impl Meeting {
         let mut answers: Vec<HostAnswer> = answers.collect();
         answers.sort_unstable();
         let tasks: u64 = answers.iter().map(|answer| u64::from(answer.tasks)).sum();
+        let gone = self.board.tasks_that_have_left()?;
         // A host that lacks the mount meets only itself, in a folder of its own.
-        let is_shared = answers.len() > 1 || !is_local(&self.board.dir);
+        let is_shared = answers.len() > 1 || gone > 0 || !is_local(&self.board.dir);
         Ok(if !answers.contains(&self.mine) {
             None
         } else if tasks >= self.all_tasks {
@@ -222,7 +236,7 @@ impl Meeting {
             None
         } else if 2 * tasks <= self.all_tasks && self.is_count_known && is_under_way() {
             Some(Post::TooLate(self.list(&answers)))
-        } else if is_shared && (2 * tasks >= self.all_tasks || !self.is_count_known) {
+        } else if is_shared && (2 * tasks + gone >= self.all_tasks || !self.is_count_known) {
             let come = hostlist::compress(answers.iter().map(|it| it.offer.name.as_str()));
             warn(format_args!(
                 "only {come} came within --start-wait, so any other host is idle until it does"
@@ -353,6 +367,23 @@ impl Board {
         self.file().with_extension("list")
     }
 
+    /// Has an empty file for each host that has left. Its name has the host's rank and its count of tasks.
+    fn farewells(&self) -> PathBuf {
+        self.file().with_extension("left")
+    }
+
+    fn say_farewell(&self, rank: u32, tasks: u32) -> io::Result<()> {
+        fs::create_dir_all(self.farewells())?;
+        fs::File::create(self.farewells().join(format!("{rank},{tasks}"))).map(drop)
+    }
+
+    fn tasks_that_have_left(&self) -> io::Result<u64> {
+        let names = unless_absent(fs::read_dir(self.farewells()))?.into_iter().flatten();
+        let tasks =
+            |name: &fs::DirEntry| name.file_name().to_str()?.split_once(',')?.1.parse::<u32>().ok();
+        Ok(names.collect::<io::Result<Vec<_>>>()?.iter().filter_map(tasks).map(u64::from).sum())
+    }
+
     /// Has an interface of the network that the latest launch has chosen.
     fn network_file(&self) -> PathBuf {
         self.dir.join("network")
@@ -367,7 +398,7 @@ impl Board {
         let copy = matches!(post, Post::List(_)).then(|| self.last_list());
         for file in copy.into_iter().chain([self.file()]) {
             fs::write(&draft, postcard::to_stdvec(post)?)?;
-            fs::rename(&draft, file)?;
+            storage::rename(&draft, &file)?;
         }
         Ok(())
     }

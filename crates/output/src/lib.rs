@@ -51,7 +51,7 @@ use logstep_state::{files::Folders, manifests::SavedOutput, panics};
 pub use logstep_store::checksums;
 use logstep_store::{
     run::{Appender, Folder},
-    storage::sync_dir,
+    storage::{ensure_dir, sync_dir},
     sum::Sum,
 };
 pub use publish::{
@@ -253,7 +253,7 @@ pub fn stage(
 
 /// Makes a new folder, with the subfolders for files of these `names`. Gives the dates for those files.
 fn make_folder<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) -> Result<Dates> {
-    let dates = fs::create_dir(folder.path())
+    let dates = ensure_dir(folder.path())
         .and_then(|()| Dates::before(folder.path()))
         .with_context(|| format!("cannot create {}", folder.path().display()))?;
     // One level at a time, so that a process that wakes after the clean-up makes no removed folder again.

@@ -31,7 +31,7 @@ use logstep_store::{
     anchor::Anchor,
     log::LogId,
     run::{Error, Traffic},
-    storage::{is_listed, is_local, patiently, sync_dir, sync_metadata},
+    storage::{ensure_dir, is_listed, is_local, patiently, sync_dir, sync_metadata},
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, FALTERING, OVERDUE, POLL};
 
@@ -223,10 +223,7 @@ fn restage(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result
         out.display()
     );
     folders.create()?;
-    match fs::create_dir(staging) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        created => created.with_context(|| format!("cannot create {}", staging.display())),
-    }
+    ensure_dir(staging).with_context(|| format!("cannot create {}", staging.display()))
 }
 
 /// Locates a sealed folder, and waits for one that has left staging but that this host's cache may be

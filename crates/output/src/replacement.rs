@@ -20,7 +20,7 @@ use logstep_state::files;
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     run::{Error, Folder},
-    storage::{is_listed, patiently, refresh, sync_dir},
+    storage::{ensure_dir, is_listed, patiently, refresh, sync_dir},
     sum::Sum,
 };
 
@@ -153,15 +153,11 @@ pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
     }
     put_back_if_another(&trash, old, output)?;
     check_output_is_free(output)?;
-    // One at a time, so that a process that wakes late makes no removed folder again.
-    let make = |folder: &Path| match fs::create_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        made => made,
-    };
+    // The folders are made one at a time, so that a process that wakes late makes no removed folder again.
     // The rename is made durable first, or a power cut could put the old output back with the marker in it.
-    make(&trash)
+    ensure_dir(&trash)
         .and_then(|()| [parent(&trash), parent(output)].into_iter().try_for_each(sync_dir))
-        .and_then(|()| make(&trash.join(MARKER)))
+        .and_then(|()| ensure_dir(trash.join(MARKER)))
         .and_then(|()| sync_dir(&trash))
         .with_context(|| format!("cannot write in {}", trash.display()))
 }

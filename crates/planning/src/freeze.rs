@@ -74,7 +74,7 @@ pub(super) fn settle(
         // does find the file, it is no slip of the user's, and is awaited for longer.
         if round.views.are_others_blind() {
             let waited = first_missed.get_or_insert_with(Instant::now).elapsed();
-            let is_found = round.survey.is_ok() && waited < OUTAGE;
+            let is_found = round.survey.is_ok() && waited < OUTAGE.max(spec.options.start_wait);
             let may_come = round.survey.is_ok() || matches!(round.views.own, Outcome::Blind(_));
             let pause = pauses.next().or(is_found.then_some(UNSEEN.limit));
             if let Some(pause) = pause.filter(|_| may_come) {

@@ -106,6 +106,9 @@ pub fn prepare(
     folders.create_after(sealed)?;
     out_folder::inherit_from_output(&spec.output, &out)?;
     out_folder::close_work(anchor.home(), &folders)?;
+    if replaces.is_some() {
+        out_folder::check_can_be_set_aside(&spec.output, &out)?;
+    }
     out_folder::stripe(&spec.output, &folders);
     let state_mark = mark_of(anchor)?;
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use logstep_io::fs;
 use logstep_output::access::legacy_at;
 use logstep_protocol::saved::ledger::Ledger;
@@ -16,7 +16,7 @@ use logstep_state::{
 use logstep_store::{
     anchor::Anchor,
     retry::Outlast,
-    storage::{create_dir_durably, is_trouble, patiently},
+    storage::{self, create_dir_durably, is_trouble, patiently},
 };
 
 /// Refuses to make `out` afresh if parts are saved on another file system than the state folder's.
@@ -72,6 +72,18 @@ pub(super) fn close_work(state: &Path, Folders { runs, .. }: &Folders) -> Result
         .with_context(|| format!("cannot make the work in {} private", state.display()))
 }
 
+/// Fails if an old output could not be renamed into `out`, which would show only after all the work.
+pub(super) fn check_can_be_set_aside(output: &Path, out: &Path) -> Result<()> {
+    let is_shut_out = patiently(|| fs::is_shut_out_by_project(output, out));
+    ensure!(
+        fs::unless_absent(is_shut_out).with_context(|| fs::unreadable(output))? != Some(true),
+        "{} cannot be replaced, since it has another project quota than the folder that holds it: give it \
+         that one's project, or choose another --output",
+        output.display()
+    );
+    Ok(())
+}
+
 /// Stripes the folders of large files. A rename keeps a file's layout too, so the output's is to come
 /// from the folder that it will replace, or else lie in.
 pub(super) fn stripe(output: &Path, Folders { runs, out, .. }: &Folders) {
@@ -123,7 +135,7 @@ pub(super) fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
 pub(super) fn can_rename(from: &Path, to: &Path) -> Result<bool> {
     // After an error it may have been renamed all the same, and a cache may still show it.
     let may_pass = |it: &io::Error| is_trouble(it) || it.kind() == io::ErrorKind::NotFound;
-    let rename = || fs::create_dir_all(from).and_then(|()| fs::rename(from, to));
+    let rename = || fs::create_dir_all(from).and_then(|()| storage::rename(from, to));
     let renamed = Outlast::Moment.errors(may_pass, rename);
     let _ = patiently(|| fs::remove_dir(to));
     match renamed {

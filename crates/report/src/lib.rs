@@ -185,15 +185,15 @@ pub fn write(commit_log: &CommitLog, sealed: &Sealed) {
         &|| json(&report),
     ];
     let write = |&at: &usize| contents[at]().and_then(|bytes| replace(state, REPORTS[at], bytes));
-    // The last one says that the others are there.
-    let others: Result<()> = parallel::map_on(3, &[0, 1, 2], write).into_iter().collect();
-    others.and_then(|()| write(&3)).unwrap_or_else(complain);
+    // Scripts may wait for the last one.
+    let written = parallel::map_on(3, &[0, 1, 2], write).into_iter().chain([write(&3)]);
+    written.for_each(|it| it.unwrap_or_else(complain));
 }
 
-/// The same for a job that is complete, if there was no room for its report as it ended.
+/// The same for a job that is complete, if there was no room for some of its report as it ended.
 pub fn write_if_missing(commit_log: &CommitLog, sealed: &Sealed) {
-    let (state, [.., last]) = (commit_log.anchor(), REPORTS);
-    if matches!(storage::is_listed(&state.home().join(last)), Ok(false)) {
+    let present = files::list(commit_log.anchor().home(), |name| REPORTS.contains(&name));
+    if present.is_ok_and(|present| present.len() < REPORTS.len()) {
         write(commit_log, sealed);
     }
 }

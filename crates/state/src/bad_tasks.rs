@@ -3,7 +3,7 @@
 //! A launch that such tasks end says so in the log. One that goes on past them may be stopped or killed
 //! instead, so each leader also keeps a note of them in the scratch folder.
 
-use std::{collections::HashSet, io::ErrorKind};
+use std::collections::HashSet;
 
 use anyhow::{Context, Result};
 use logstep_collective::view::Epoch;
@@ -14,7 +14,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     anchor::Anchor,
-    storage::{patiently, replace_within},
+    storage::{ensure_dir, patiently, replace_within},
 };
 
 use crate::{
@@ -30,10 +30,7 @@ pub fn note(state: &Anchor, (launch, epoch): (u64, Epoch), bad: &BadTasks) -> Re
     let (path, bytes) =
         (folder.join(format!("{launch:016x}-{epoch}{ENDING}")), stored::encode(bad)?);
     Ok(patiently(|| {
-        match fs::create_dir(&folder) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
-        }
+        ensure_dir(&folder)?;
         replace_within(state, &path, bytes.clone(), |_| Ok(()))?;
         state.sync_dir(&folder)
     })?)

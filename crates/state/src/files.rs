@@ -27,8 +27,9 @@ use std::{
 use anyhow::{Context, Error, Result};
 use logstep_api::parallel;
 use logstep_collective::view::{Epoch, HostId};
-use logstep_io::fs::{self, Metadata};
+use logstep_io::fs;
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
+pub use logstep_store::storage::{describe, rename};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
     retry::Outlast,
@@ -271,20 +272,6 @@ pub fn check_state_mounts(state: &Anchor) -> Result<(), WrongMount> {
     let mut errors =
         folders.all().map(Folder::check_mount).into_iter().chain(others).filter_map(Result::err);
     errors.find_map(|error| WrongMount::of(&error).cloned()).map_or(Ok(()), Err)
-}
-
-/// What has this name, if anything does. It follows no link there.
-pub fn describe(path: &Path) -> io::Result<Option<Metadata>> {
-    fs::if_present(patiently(|| fs::symlink_metadata(path)))
-}
-
-/// NFS may fail a rename that it has carried out.
-pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
-    let has_moved = || Ok(describe(from)?.is_none() && describe(to)?.is_some());
-    fs::rename(from, to).or_else(|error| match has_moved() {
-        io::Result::Ok(true) => Ok(()),
-        _ => Err(error),
-    })
 }
 
 /// What a folder holds under some names. It is nothing if there is no such folder.

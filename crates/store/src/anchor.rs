@@ -21,7 +21,7 @@ use logstep_io::{
     sync::Mutex,
 };
 
-use crate::storage::{is_trouble, patiently, refresh, sync, until_seen};
+use crate::storage::{is_full, is_trouble, patiently, refresh, sync, until_seen};
 
 /// This host does not see the shared storage at some path. That says nothing about the files there.
 ///
@@ -171,7 +171,7 @@ impl Anchor {
     }
 
     pub(crate) fn note(&self, error: &io::Error) {
-        self.0.has_met_trouble.fetch_or(is_trouble(error), Relaxed);
+        self.0.has_met_trouble.fetch_or(is_trouble(error) || is_full(error), Relaxed);
     }
 
     /// Makes the names in a folder durable, if it is on the shared storage.

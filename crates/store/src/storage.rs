@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use logstep_io::fs::{self, File};
+use logstep_io::fs::{self, File, Metadata};
 
 use crate::{anchor::Anchor, retry::Outlast, stuck::write_until_it_returns};
 
@@ -38,6 +38,29 @@ pub fn sync_metadata(file: &File) -> io::Result<()> {
     // A reader may lack the right to change it.
     let _ = file.set_mode(file.metadata()?.mode);
     sync(file)
+}
+
+/// Makes a folder in one that exists, unless its name is taken. Even a name that only the caller uses may be:
+/// NFS sends a request again if its reply is lost.
+pub fn ensure_dir(path: impl AsRef<Path>) -> io::Result<()> {
+    match fs::create_dir(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        made => made,
+    }
+}
+
+/// What has this name, if anything does. It follows no link there.
+pub fn describe(path: &Path) -> io::Result<Option<Metadata>> {
+    fs::if_present(patiently(|| fs::symlink_metadata(path)))
+}
+
+/// NFS may fail a rename that it has carried out.
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    let has_moved = || Ok(describe(from)?.is_none() && describe(to)?.is_some());
+    fs::rename(from, to).or_else(|error| match has_moved() {
+        io::Result::Ok(true) => Ok(()),
+        _ => Err(error),
+    })
 }
 
 /// Creates a folder and its parents, and makes their names durable. They are synced even if they

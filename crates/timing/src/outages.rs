@@ -27,14 +27,14 @@ impl Outages {
         self.latest.end = at.max(self.latest.end);
     }
 
-    /// For how long the latest has been seen to last.
-    pub fn length(&self) -> Duration {
-        self.latest.end - self.latest.start
+    /// The time of the last failure, if there has been one.
+    pub fn last_failure(&self) -> Option<Duration> {
+        (self.count > 0).then_some(self.latest.end)
     }
 
     /// Whether the work is worth another attempt.
     pub fn may_pass(&self) -> bool {
-        self.length() < OUTAGE && self.count < MOST_OUTAGES
+        self.latest.end < self.latest.start + OUTAGE && self.count < MOST_OUTAGES
     }
 }
 

@@ -22,6 +22,17 @@ const COHORT: &str = "--patients 3 --genome-size 100000 --depth 10";
 pub const MPIRUN: [&str; 3] = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe"];
 
 #[test]
+fn hosts_that_are_signalled_before_all_have_met_are_not_waited_for() {
+    let (job, step) = (Job::grouping(b"b\na\n"), Step::new(4, 1));
+    let early = [0, 1, 2].map(|rank| step.start(&job, rank, "--start-wait 1h"));
+    let answers = || job.sh("ls out.state/rendezvous/answers-* || true").lines().count();
+    wait_until("they have answered", || answers() == 3);
+    early.iter().for_each(|host| host.signal(Signal::TERM));
+    early.into_iter().for_each(|host| host.wait().assert_code(75));
+    job.finish([step.start(&job, 3, "--start-wait 2s")]);
+}
+
+#[test]
 fn plain_srun_needs_no_list_of_hosts() {
     let Some(slurm) = Slurm::up(3) else { return };
     let job = Job::call(&slurm.home.path("cohort"), COHORT);

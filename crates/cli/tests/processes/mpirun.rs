@@ -111,3 +111,21 @@ fn a_launch_says_what_it_leaves_idle() {
         assert!(said.contains(&format!("warning: {words}")), "{said}");
     }
 }
+
+#[test]
+fn two_launches_of_mpich_on_one_host_leave_each_other_alone() {
+    // Such a process on each host starts the tasks, and nothing in their variables names the launch.
+    const PROXY: &str = r#"for rank in 0 1; do
+            PMI_RANK=$rank PMI_SIZE=2 MPI_LOCALRANKID=$rank MPI_LOCALNRANKS=2 "$@" & tasks="$tasks $!"
+        done
+        for task in $tasks; do wait $task || exit; done"#;
+    let start =
+        |job: &Job| job.start_under(&["sh", "-c", PROXY, "proxy"], "--threads 1 --start-wait 1m");
+    let (first, second) = (Job::paced(&data::skewed(MIB), 10), Job::grouping(b"b\na\n"));
+    first.allow(0);
+    let running = start(&first);
+    wait_until("it works", || first.count("live_nodes") == 2);
+    second.finish([start(&second)]);
+    first.allow_all();
+    first.finish([running]);
+}

@@ -4,10 +4,14 @@ use std::{thread, time::Duration};
 
 use rustix::io::Errno;
 
-use crate::harness::{
-    Host, Job, MIB, data,
-    file_faults::{Calls, Fault},
-    wait_until,
+use crate::{
+    delivery,
+    harness::{
+        Host, Job, MIB, data,
+        file_faults::{Calls, Fault},
+        wait_until,
+    },
+    launchers::Step,
 };
 
 /// Starts `count` hosts, on all of which the `calls` meet a `fault`.
@@ -64,6 +68,41 @@ fn any_number_of_kills_counts_against_no_commit() {
         job.finish(start_faulty(&job, count, &calls, Fault::KillCaller, ""));
         assert!(job.matching_calls() > 12);
     }
+}
+
+/// NFS sends any of these again if its reply is lost.
+fn changes_of_names() -> Calls<'static> {
+    Calls::all("@(mkdir|linkat|rename|unlink|rmdir)", "!(/tmp/logstep-*|/dev/shm/logstep-*)")
+}
+
+#[test]
+fn a_campaign_is_delivered_and_replaced_though_nfs_repeats_every_call() {
+    for hosts in [1, 3] {
+        let job = delivery::campaign_of("--patients 2 --genome-size 10k --depth 5");
+        for edit in ["true", delivery::MAKE_P0001_A_MAN] {
+            job.sh(edit);
+            delivery::run_afresh(&job);
+            for host in start_faulty(&job, hosts, &changes_of_names(), Fault::Repeat, "--overwrite")
+            {
+                let exit = host.wait();
+                exit.assert_success();
+                assert!(!exit.stderr.contains("os error"), "{}", exit.stderr);
+            }
+            assert!(job.matching_calls() > 20);
+            delivery::assert_as_fresh(&job);
+        }
+    }
+}
+
+#[test]
+fn a_launchers_hosts_meet_though_nfs_repeats_every_call() {
+    let (job, step) = (Job::grouping(b"b\na\n"), Step::new(2, 1));
+    let start = |rank| {
+        let variables = format!("env {}", step.variables(rank));
+        let variables = Vec::from_iter(variables.split(' '));
+        job.start_faulty_under(&variables, changes_of_names(), Fault::Repeat, "--threads 1")
+    };
+    job.finish([0, 1].map(start));
 }
 
 #[test]

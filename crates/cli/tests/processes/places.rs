@@ -173,3 +173,21 @@ fn no_command_succeeds_until_a_file_of_the_output_has_been_synced_under_its_new_
         exit.assert_refused(&["Input/output error"]);
     }
 }
+
+#[test]
+fn an_output_with_a_project_quota_of_its_own_is_refused_before_any_work() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::new();
+    let mounted = job.sh("truncate -s 400M image && mkfs.xfs -q image && mkdir lab &&
+        if mount -o loop image lab; then echo mounted; fi");
+    if mounted.is_empty() {
+        return println!("this kernel cannot mount XFS");
+    }
+    let said = job.sh("trap 'umount lab' EXIT; set -e; chattr -p 1 +P lab; echo a >in
+        run() { logstep stream --input in --output lab/out --overwrite --threads 1 --map \"$1\" 2>&1; }
+        run cat; run rev; chattr -R -p 2 lab/out
+        if run 'touch ran; cat'; then exit 1; fi");
+    assert!(said.contains("another project quota") && !job.path("ran").exists(), "{said}");
+}

@@ -200,8 +200,8 @@ fn so_it_does_in_each_phase() {
     assert_eq!(exit.stderr.matches("a commit has failed").count(), 2);
 }
 
-/// A commit is made again for 30 s, with pauses that double up to 5 s.
-const EPOCHS_OF_AN_OUTAGE: usize = 20;
+/// A leader makes a commit again at once, and then every 10 s for 30 s.
+pub const EPOCHS_OF_AN_OUTAGE: usize = 6;
 
 #[test]
 fn but_an_error_that_lasts_fails_its_job() {

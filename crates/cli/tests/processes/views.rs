@@ -1636,12 +1636,13 @@ fn nor_does_one_that_they_lack_for_longer_while_another_host_finds_it() {
     if !machine::have_root() {
         return;
     }
-    let (job, hosts) = start_with_most_unmounted(6);
+    // That is for over a minute, which only `--start-wait` allows.
+    let (job, hosts) = start_with_most_unmounted(20);
     job.finish(hosts);
 }
 
 /// Starts three hosts, of which the last two get the input's mount once the first has planned so often.
-pub fn start_with_most_unmounted(plans: usize) -> (Job, [Host; 3]) {
+fn start_with_most_unmounted(plans: usize) -> (Job, [Host; 3]) {
     let mut job = two_folders("cat");
     job.set("--input", "in/a");
     job.sh("cp in/a/1 expected");

@@ -6,7 +6,6 @@
 
 use std::{
     collections::BTreeMap,
-    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
@@ -22,7 +21,7 @@ use logstep_store::{
     anchor::Anchor,
     ranges::RangeSet,
     run,
-    storage::{patiently, replace_within, until_seen},
+    storage::{ensure_dir, patiently, replace_within, until_seen},
     sum::Sum,
 };
 
@@ -46,12 +45,7 @@ pub fn save(intake: Intake, most_bytes: usize, state: &Anchor) -> Result<Intake>
     let folders = Vec::from_iter(path.ancestors().skip(1).take(3));
     let write = || {
         // Under a wrong mount there is no state folder, and none is to be made.
-        for folder in folders[..2].iter().rev() {
-            match fs::create_dir(folder) {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                _ => {}
-            }
-        }
+        folders[..2].iter().rev().try_for_each(ensure_dir)?;
         replace_within(state, &path, bytes.clone(), |_| Ok(()))?;
         state.open(&path)?;
         folders.iter().try_for_each(|folder| state.sync_dir(folder))

@@ -187,6 +187,11 @@ impl FileSystem for Linux {
         super::lustre::stripe(folder, model)
     }
 
+    fn is_shut_out_by_project(&self, folder: &Path, into: &Path) -> io::Result<bool> {
+        count_request();
+        super::projects::is_shut_out(folder, into)
+    }
+
     /// NFS and FUSE do not go by their caches for a name that is about to be made. None is: a folder
     /// cannot be linked, which Linux finds only after the lookup.
     fn look_up_afresh(&self, path: &Path) {

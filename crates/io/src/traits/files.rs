@@ -135,6 +135,11 @@ pub trait FileSystem: Sync {
         Ok(Striping::NotOffered)
     }
 
+    /// Whether a `folder` cannot be renamed `into` another, since that takes only what is of its own project quota.
+    fn is_shut_out_by_project(&self, _folder: &Path, _into: &Path) -> io::Result<bool> {
+        Ok(false)
+    }
+
     /// Has the client ask its server whether it still has a name, however long it would have cached that.
     fn look_up_afresh(&self, _path: &Path) {}
 

@@ -43,7 +43,7 @@ use logstep_state::{
     files, groups, manifests, plans, resume,
 };
 use logstep_store::{anchor::WrongMount, ranges::RangeSet};
-use logstep_timing::{OVERDUE, Outages};
+use logstep_timing::{Outages, SILENCE};
 use rustix::io::Errno;
 
 use super::epoch_writer::{EpochWriter, Stop};
@@ -485,16 +485,23 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
     }
 }
 
-/// Says whether a commit's error is of an outage that may yet pass. If so, it first gives that a little time.
+/// Says whether a commit's error is of an outage that may yet pass. If so, it first waits until the next try
+/// is due, since each takes a new epoch.
 fn wait_for_outage(error: &Error, node_state: &NodeState) -> bool {
     if !may_be_an_outage(error) {
         return false;
     }
-    let mut outages = node_state.failed_commits.lock();
-    outages.handle_failure(node_state.mapper.started.elapsed());
-    let pause = outages.may_pass().then(|| outages.length().min(OVERDUE));
+    let (mut outages, now) =
+        (node_state.failed_commits.lock(), node_state.mapper.started.elapsed());
+    let next_try = outages.last_failure().map_or(now, |last| now.max(last + SILENCE));
+    outages.handle_failure(now);
+    if !outages.may_pass() {
+        return false;
+    }
+    outages.handle_failure(next_try);
     drop(outages);
-    pause.inspect(|&pause| thread::sleep(pause)).is_some()
+    thread::sleep(next_try - now);
+    true
 }
 
 /// Has this node's host resign if a failure comes of a wrong mount, and says whether that leaves the

@@ -21,7 +21,7 @@ use logstep_io::fs::{self, unreadable};
 use logstep_state::{files, warn};
 use logstep_store::{
     log::LogId,
-    storage::{patiently, refresh},
+    storage::{ensure_dir, patiently, refresh},
 };
 
 use crate::{
@@ -43,11 +43,7 @@ pub fn name(log: LogId, epoch: Epoch) -> String {
 
 /// Makes an outbox.
 pub fn open(outbox: &Path) -> Result<()> {
-    match patiently(|| fs::create_dir(outbox)) {
-        // No other process makes this name. If it exists, an earlier try made it.
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        made => made.with_context(|| format!("cannot create {}", outbox.display())),
-    }
+    patiently(|| ensure_dir(outbox)).with_context(|| format!("cannot create {}", outbox.display()))
 }
 
 /// Closes and deletes the outboxes of all epochs before this `epoch`, and any that a job with an earlier log has

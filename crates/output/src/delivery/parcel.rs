@@ -14,7 +14,7 @@ use logstep_protocol::message::{answer::Arrival, orders::Parcel};
 use logstep_state::{errors::is_trouble, files, panics};
 use logstep_store::{
     run::{Error, Folder},
-    storage::{create_dir_durably, patiently, refresh},
+    storage::{create_dir_durably, ensure_dir, patiently, refresh},
     sum::Sum,
 };
 
@@ -123,7 +123,7 @@ impl Courier<'_> {
         match files::rename(new, &place) {
             Err(error) if is_taken(error.kind()) => match self.must_replace(parcel, &place, new) {
                 Ok(true) => {
-                    let replaced = fs::create_dir(&trash)
+                    let replaced = ensure_dir(&trash)
                         .and_then(|()| files::rename(&place, &trash.join(&parcel.name)))
                         .and_then(|()| files::rename(new, &place))
                         .and_then(|()| sync_rename(&place));

@@ -11,7 +11,7 @@ use logstep_io::fs::{self, File};
 
 use crate::{
     anchor::Anchor,
-    storage::{create_dir_durably, sync_metadata},
+    storage::{create_dir_durably, ensure_dir, sync_metadata},
     stuck::Patience,
 };
 
@@ -59,10 +59,7 @@ impl Folder {
     pub fn link(&self, from: &str, to: &str) -> io::Result<()> {
         if let Some((subfolder, _)) = to.split_once('/') {
             // Not its parents too. If those have been removed, they must stay so.
-            match fs::create_dir(self.path(subfolder)) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                created => created?,
-            }
+            ensure_dir(self.path(subfolder))?;
         }
         fs::hard_link(self.path(from), self.path(to)).inspect_err(|error| self.anchor.note(error))
     }

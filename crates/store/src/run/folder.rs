@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::rot;
 use crate::{
     anchor::{Anchor, Lookup, WrongMount},
-    storage::{is_listed, is_local, patiently, refresh, sync},
+    storage::{ensure_dir, is_listed, is_local, patiently, refresh, sync},
     sum::{Sum, Summer},
 };
 
@@ -262,10 +262,7 @@ impl Folder {
             fs::create_dir_all(&self.path)?;
         }
         if let Some(marker) = &self.marker {
-            match fs::create_dir(marker) {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
-                created => created?,
-            }
+            ensure_dir(marker)?;
             open_below(&marker.join(lease), 0)?;
         }
         self.anchor.sync_dir(&self.path)?;

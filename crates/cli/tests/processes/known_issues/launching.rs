@@ -2,9 +2,7 @@
 
 use crate::{
     harness::{Job, machine, wait_until},
-    views::{
-        ON_THE_COPY, await_verdict, copied, start_with_most_unmounted, start_without, two_folders,
-    },
+    views::{ON_THE_COPY, await_verdict, copied, start_without, two_folders},
 };
 
 #[test]
@@ -31,14 +29,6 @@ fn a_host_that_lacks_some_inputs_of_a_finished_job_exits_as_the_others_do() {
     let exit = blind.wait();
     assert!(!exit.stderr.contains("is no longer an input"), "it has refused the finished job");
     exit.assert_success();
-}
-
-#[test]
-#[should_panic(expected = "the launch has ended")]
-fn a_launch_outlasts_most_hosts_lacking_an_input_for_over_half_a_minute() {
-    assert!(machine::have_root(), "the launch has ended, but it takes root to show");
-    let (job, hosts) = start_with_most_unmounted(20);
-    job.finish(hosts);
 }
 
 #[test]

@@ -45,7 +45,8 @@ test:
 	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync test-file-systems
 
 # Tests start in the order of their names. These wait for minutes, and would end long after the rest.
-LONGEST_TESTS := overwrite::a_run_that_is_paused_at_any_step sick_hosts::leaders_whose_commits_hang
+LONGEST_TESTS := overwrite::a_run_that_is_paused_at_any_step sick_hosts::leaders_whose_commits_hang \
+	sick_hosts::an_error_that_every_leader_meets unreadable::a_part_whose_read_hangs
 
 test-processes:
 	$(CARGO_TEST) --test processes -- $(addprefix --skip ,$(LONGEST_TESTS))

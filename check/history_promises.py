@@ -117,10 +117,11 @@ def names_the_bad_file(own: Events, end: Event) -> bool:
 
 
 def says_finished(status: Event | None) -> bool:
-    """So is a job that was killed between its seal and the output's rename."""
-    if not status:
-        return False
-    return status["state"] == "complete" or "is finished" in (status.get("waiting_for") or "")
+    """A job that was killed before its output's rename is not, though it refuses edits as if it were.
+
+    That is one of the README's known issues, so a history that meets it is expected to fail.
+    """
+    return status is not None and status.get("state") == "complete"
 
 
 def may_be_refused(events: Events, launch: Event, end: Event) -> bool:

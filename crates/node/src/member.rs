@@ -307,6 +307,9 @@ impl Member<'_> {
             usage,
         };
         let delays = &mut report.health.delays;
+        for running in delays.most_silent.iter_mut().filter(|it| it.work.is_step()) {
+            running.awaited_file = node_state.files.traffic.awaited_file(running.age);
+        }
         delays.is_checking_mount = host.is_checking_mount;
         if host.has_storage_errors {
             delays.erring = u64::from(self.me.0).into();

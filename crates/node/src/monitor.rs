@@ -302,6 +302,7 @@ impl Monitor {
             age: entry.since.elapsed(),
             silence: state.silence_of(entry),
             usual_silence: state.usual_silence(&entry.attempt.work),
+            awaited_file: None,
         };
         let is_reducing =
             state.running.values().any(|it| matches!(it.attempt.work, Work::Reduce(_)));

@@ -291,6 +291,7 @@ impl Coordinator {
         }
         self.next.commands.extend(self.health.poll_orders().map(Command::Health));
         self.next.commands.extend(self.health.poll_copies(&self.members));
+        self.discard_hung_files();
         let is_worthwhile = self.is_stopping() || !self.health.is_renewing();
         if self.commits.is_settled() && !self.repairs.is_under_way() && is_worthwhile {
             self.start_activity(now);

@@ -22,6 +22,7 @@ mod sorter;
 mod stored;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod varint;
 mod writer;
 
@@ -30,8 +31,7 @@ use std::sync::Arc;
 pub use block::{BLOCK_BYTES, BlockPacker, MAX_BLOCK_BYTES};
 use bytes::Bytes;
 pub use folder::{
-    Appender, Error, Extent, Flaw, Folder, MARKER, Medium, OwnedFile, Reader, Traffic,
-    open_to_write,
+    Appender, Error, Extent, Flaw, Folder, MARKER, Medium, OwnedFile, Reader, open_to_write,
 };
 pub use keys::{KeyList, KeyRange, KeyReader, KeyWriter};
 pub use large::{LargeWriter, Resolved};
@@ -44,6 +44,7 @@ pub use slab::Slab;
 pub use slices::Slices;
 pub use sorter::{Sorter, Ties};
 pub use stored::{Index, StoredRun};
+pub use traffic::Traffic;
 
 use crate::ranges::RangeSet;
 

@@ -11,6 +11,7 @@ mod index;
 mod inputs;
 mod launching;
 mod links;
+mod losses;
 mod memory;
 mod output;
 mod pauses;

@@ -5,6 +5,7 @@ use rustix::io::Errno;
 use crate::harness::{
     Job, MIB, data,
     file_faults::{Calls, Fault},
+    wait_until,
 };
 
 const OPTIONS: &str = "--nodes 4 --threads 1";
@@ -33,6 +34,20 @@ fn a_part_that_no_host_can_read_is_made_again() {
         };
         job.finish((0..count).map(start));
     }
+}
+
+#[test]
+fn a_part_whose_read_hangs_is_made_again() {
+    let job = killed_at("linkat", "*.staging/*");
+    let part = one_of(&job, "out/*/*/*.part");
+    job.write("hold", "");
+    let host = job.start_faulty(Calls::all("pread64", &part), Fault::Hold, OPTIONS);
+    for stalls in 1..=3 {
+        wait_until("the read is given up", || {
+            host.stderr().matches("is done again").count() >= stalls
+        });
+    }
+    job.finish([host]);
 }
 
 #[test]

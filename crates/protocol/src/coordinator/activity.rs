@@ -423,6 +423,15 @@ impl Coordinator {
         }
     }
 
+    /// Has the work done again that lies in files whose reads never return. The hosts that have waited for them
+    /// are the witnesses.
+    pub(super) fn discard_hung_files(&mut self) {
+        if matches!(self.activity, Activity::Idle) && !self.is_stopping() {
+            let files = self.repairs.admit_hung(self.health.hung_files(&self.members));
+            self.discard(files);
+        }
+    }
+
     /// Gives up the work that lay in these damaged files, so that it is done again.
     fn discard(&mut self, mut files: Vec<String>) {
         if files.is_empty() {

@@ -112,6 +112,12 @@ impl Repairs {
         Ok(())
     }
 
+    /// Counts files whose reads hang among the unreadable, and gives those that are new.
+    pub fn admit_hung(&mut self, mut files: Vec<String>) -> Vec<String> {
+        files.retain(|file| self.unreadable.insert(file.clone()));
+        files
+    }
+
     /// Holds damage that is beyond doubt against its writers, and gives those that it shows to be at fault.
     pub fn blame<'a>(
         &mut self,

@@ -301,6 +301,11 @@ impl Health {
         }
     }
 
+    /// The files that steps keep waiting for in vain.
+    pub fn hung_files(&self, members: &Members) -> Vec<String> {
+        self.steps.hung_files(self.milestone(), members)
+    }
+
     /// Whether a save has failed in this epoch, and may succeed in the next.
     pub fn may_save_again(&self, members: &Members) -> bool {
         self.steps.has_failed_a_save(members)

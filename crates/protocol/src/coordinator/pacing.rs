@@ -400,6 +400,15 @@ mod tests {
         assert_eq!(limits.map(|it| it.cuts_a_group_of(1000)), [false, true, true]);
     }
 
+    /// One of the README's known issues.
+    #[test]
+    #[should_panic(expected = "no wave fits between two losses")]
+    fn waves_shrink_to_fit_between_losses_that_come_every_second() {
+        let pacing = Pacing::new(seconds(60).into(), gap_of(1), Timings::default());
+        let time = pacing.wave_time(Duration::ZERO).unwrap();
+        assert!(time < seconds(1), "no wave fits between two losses");
+    }
+
     #[test]
     fn slow_planning_does_not_make_a_wave_outlast_the_gap() {
         let load = Load { stage: STAGE, bytes: 1000, is_limited: false, threads: 1 };

@@ -63,6 +63,8 @@ pub struct Running {
     pub silence: Duration,
     /// How long its node's last two pieces of such work both went without, if it is a save or a commit.
     pub usual_silence: Duration,
+    /// A file of the job's that its node has begun to read meanwhile, and still waits for.
+    pub awaited_file: Option<String>,
 }
 
 /// A failed attempt.
@@ -100,7 +102,7 @@ pub struct Attempt {
     pub serial: u64,
     /// The work.
     pub work: Work,
-    /// The input of a map task, once the job has been asked for it.
+    /// The input of a map task, once the job has been asked for it, or the file that a stalled step has waited for.
     pub input: Option<String>,
     /// How many tasks follow it in its sequence, if it is a map task that has ended in an error.
     pub successors: u64,

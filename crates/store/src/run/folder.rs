@@ -19,7 +19,7 @@ use logstep_timing::{OVERDUE, UNSEEN};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::rot;
+use super::{Traffic, rot};
 use crate::{
     anchor::{Anchor, Lookup, WrongMount},
     storage::{ensure_dir, is_listed, is_local, patiently, refresh, sync},
@@ -146,15 +146,6 @@ pub struct Folder {
     /// Gives the subfolder that a file lies in, from its name.
     subfolder: fn(&str) -> PathBuf,
     traffic: Arc<Traffic>,
-}
-
-/// Bytes to and from storage.
-#[derive(Default)]
-pub struct Traffic {
-    /// Bytes read.
-    pub read: AtomicU64,
-    /// Bytes written.
-    pub written: AtomicU64,
 }
 
 /// Bytes in a file.
@@ -395,7 +386,8 @@ impl Folder {
             // them. So a file is not missing while its folder lists it.
             Ok(if is_listed(&path)? { Lookup::Hidden } else { Lookup::Absent })
         };
-        match self.anchor.until_clear(&path, look).map_err(self.failed("read", name))? {
+        let found = self.traffic.reading(name, || self.anchor.until_clear(&path, look));
+        match found.map_err(self.failed("read", name))? {
             Some(file) => Ok(Reader { folder: self.clone(), name: name.to_owned(), file }),
             None => Err(self.damaged(name, Flaw::Missing)),
         }
@@ -602,7 +594,8 @@ impl Reader {
         self.folder.traffic.read.fetch_add(bytes.len() as u64, Relaxed);
         let (count, mut pauses) = (bytes.len() as u64, UNSEEN.pauses().peekable());
         let flaw = loop {
-            let Err(cause) = self.file.read_exact_at(bytes, offset) else { return Ok(()) };
+            let read = || self.file.read_exact_at(bytes, offset);
+            let Err(cause) = self.folder.traffic.reading(&self.name, read) else { return Ok(()) };
             if cause.kind() == io::ErrorKind::UnexpectedEof {
                 break Flaw::ShorterThan(offset.saturating_add(count));
             }

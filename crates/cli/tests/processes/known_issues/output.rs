@@ -54,17 +54,3 @@ fn an_outage_of_one_file_discards_nothing() {
         job.start_faulty(Calls::all("pread64", &part), Fault::Error(Errno::IO), "--nodes 2").wait();
     assert!(job.attempts().len() == attempts, "saved tasks were run again");
 }
-
-#[test]
-#[should_panic(expected = "the part is only read again")]
-fn a_part_whose_read_hangs_is_made_again() {
-    let (job, part) = with_a_saved_part(|input| Job::paced(input, 4));
-    let attempts = job.attempts().len();
-    job.write("hold", "");
-    let mut host = job.start_faulty(Calls::all("pread64", &part), Fault::Hold, "--nodes 2");
-    let is_made_again = || job.attempts().len() > attempts;
-    wait_until("the first read is given up", || {
-        is_made_again() || job.matching_calls() > 1 || host.has_exited()
-    });
-    assert!(is_made_again(), "the part is only read again");
-}

@@ -9,7 +9,10 @@ use std::{
 };
 
 use logstep_collective::view::{Epoch, HostId, NodeId, Trial};
-use logstep_store::{ranges::RangeSet, run::KeyRange};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{KeyRange, MAX_UNREADABLE},
+};
 use logstep_timing::{FORGIVEN, OVERDUE, Outages, ROUND, STALL};
 
 use crate::{
@@ -27,6 +30,10 @@ const ERRORS: usize = 3;
 
 /// The job fails once a commit, or a reducer of the same key, has been running in this many crashes.
 const CRASHES: usize = 5;
+
+/// A file counts as unreadable once steps have stalled on it in this many epochs. That takes minutes, for which
+/// a file server may keep a sound file locked.
+const HUNG_READS: usize = 3;
 
 /// This launch's failures, other than those of map tasks.
 #[derive(Default)]
@@ -263,6 +270,23 @@ impl FailedSteps {
         sets.iter().collect()
     }
 
+    /// The files whose reads hang on any host. If there are many, they may well come back, and none is given.
+    pub fn hung_files(&self, milestone: Milestone, members: &Members) -> Vec<String> {
+        let mut files = BTreeMap::<_, Vec<&Failure>>::new();
+        for stall in self.open(milestone).filter(|it| it.cause == Cause::Stall) {
+            if let Some(file) = &stall.attempt.input {
+                files.entry(file).or_default().push(stall);
+            }
+        }
+        let are_few = files.len() < MAX_UNREADABLE;
+        files.retain(|_, stalls| {
+            are_few
+                && epochs_of(stalls.iter().copied()) >= HUNG_READS
+                && hosts_of(stalls.iter().copied()).len() >= members.hosts().len().min(2)
+        });
+        files.into_keys().cloned().collect()
+    }
+
     pub fn has_failed_a_save(&self, members: &Members) -> bool {
         let is_error = |it: &&Failure| it.cause == Cause::Error && it.epoch == members.epoch();
         self.failures.iter().filter(is_error).any(|it| it.attempt.work == Work::Save)
@@ -342,7 +366,10 @@ impl FailedSteps {
 fn stall_of(running: &Running, place: u8, milestone: Milestone, members: &Members) -> Failure {
     let number = u64::from(members.epoch().0) << 8 | u64::from(place);
     Failure {
-        attempt: Attempt::unreported(number, running.work.clone(), milestone),
+        attempt: Attempt {
+            input: running.awaited_file.clone(),
+            ..Attempt::unreported(number, running.work.clone(), milestone)
+        },
         node: running.node,
         host_name: running.host_name.clone(),
         epoch: members.epoch(),

@@ -124,7 +124,15 @@ impl Bench {
 fn running(host: u64, work: Work, seconds: u64) -> Running {
     let (node, silence) = (NodeId { host: HostId(host), serial: 0 }, Duration::from_secs(seconds));
     let usual_silence = Duration::ZERO;
-    Running { work, node, host_name: String::new(), age: silence, silence, usual_silence }
+    Running {
+        work,
+        node,
+        host_name: String::new(),
+        age: silence,
+        silence,
+        usual_silence,
+        awaited_file: None,
+    }
 }
 
 fn delay(host: u64, work: Work, seconds: u64) -> Delays {
@@ -689,6 +697,22 @@ fn a_task_that_keeps_crashing_the_leader_during_one_commit_does_not_get_it_exclu
         bench.replay(work, Cause::Crash { alone: false }, &places);
     }
     assert!(bench.excluded() == 0, "a sound leader is excluded");
+}
+
+#[test]
+fn a_file_is_given_up_once_two_hosts_have_waited_for_it_three_times_unless_many_hang() {
+    let is_given_up = |hosts: &[u64], files: usize| {
+        let (mut bench, mut stalls) = (Bench::new(), Vec::new());
+        for ((epoch, &host), file) in (1..).zip(hosts).flat_map(|it| repeat(it).zip(0..files)) {
+            let mut stall = bench.failure(host, Work::Assemble, Cause::Stall);
+            (stall.epoch, stall.attempt.input) = (Epoch(epoch), Some(format!("{file}.part")));
+            stalls.push(stall);
+        }
+        bench.report(stalls);
+        !bench.health.hung_files(&bench.members).is_empty()
+    };
+    assert!(is_given_up(&[1, 2, 1], 1));
+    assert!(!is_given_up(&[1, 2], 1) && !is_given_up(&[1, 1, 1], 1) && !is_given_up(&[1, 2, 3], 8));
 }
 
 #[test]

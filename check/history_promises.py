@@ -117,7 +117,7 @@ def names_the_bad_file(own: Events, end: Event) -> bool:
 
 
 def says_finished(status: Event | None) -> bool:
-    """A job that was killed before its output's rename is not, though it refuses edits as if it were.
+    """A job killed before its output's rename is not, though it refuses edits as if it were.
 
     That is one of the README's known issues, so a history that meets it is expected to fail.
     """

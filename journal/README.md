@@ -21,6 +21,7 @@ a MooseFS file server on one machine.
 - [Ticks and waves](ticks-and-waves.md): dealing tasks and ordering shuffles through a tree.
 - [Going on while a host is silent](silent-hosts.md): ticks that wait for nobody, and a reserve of tasks.
 - [Streams of failures](streams-of-failures.md): leaving, verdicts with a deadline, and work that ratchets.
+- [Outside faults](outside-faults.md): outages and kills cost time, and not attempts.
 - [An open roster](open-roster.md): hosts that join from another allocation.
 - [Cells, and what a lost host destroys](cells.md): waves side by side, reduces that outlived an epoch, and why both went.
 - [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.

@@ -1,7 +1,7 @@
 # The exact rules for bad tasks, sick hosts and stalls
 
 The operating guide once gave every threshold, and users could not find the few that they can act on. It now says what they will see.
-These are the rules of 0.2.0. The durations are in `crates/timing`, and [one deadline](one-deadline.md) says why they are so.
+These are the rules of 0.2.0. Those for outages and kills [have changed since](outside-faults.md). The durations are in `crates/timing`, and [one deadline](one-deadline.md) says why they are so.
 
 **A task that fails** is tried on other hosts. After four errors, or five crashes of its node, the job
 saves what is finished and fails, naming the task, its input and each cause. With `--keep-going` it first does and

@@ -11,6 +11,8 @@ command for the files that it writes missed those that a script or a program nam
 **Fix.** `Job::has_side_effects` is true of every mapper and combiner, and the guessing is gone. A retry avoids the nodes
 on which its task has failed, since it would be given ten minutes on a node where every command hangs.
 
+**Open.** A slow host that is not excluded holds up the end by its last task. Ending that attempt and moving the task is not built.
+
 **Test.** `streaming::a_slow_command_has_its_files_to_itself`, and `a_retry_avoids_the_node_on_which_its_task_has_failed`
 in the coordinator's `health`.
 Expected to fail, for the cost below: `a_slow_task_with_side_effects_is_also_started_on_an_idle_thread` in `task_queue`.

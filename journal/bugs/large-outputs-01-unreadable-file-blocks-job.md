@@ -16,9 +16,10 @@ One host's word withdraws the folder, but the next takes over its linked files, 
 **Open.** No fix can both make all damage good and discard nothing in an outage. Take a run in which one file fails, or hangs, for good, and one in which it comes back just after the job has given it up.
 Up to then every call has the same answer, however long the job has waited. The first run must do the work again, and the second must not. So errors and hangs each err to one side.
 An outage that hides at most eight files through both looks has their work done again, which for a part may be every map task. So have up to eight of a larger one that is met one by one, if the census sees at most eight: it hides under one in 500 of a large job's files, or only stretches of them.
-A read that hangs is a stall, and no damage, since a file server keeps sound files locked for minutes: a client that retries for ever must be told to give up, or the file deleted.
+A file server keeps sound files locked for minutes, so a read that hangs is first a stall. Nodes report the file that they wait for. It is made again once steps have stalled on it in three epochs, on two hosts if there are two, unless eight files hang.
+That takes seven minutes, or two on one host. A read that hangs in the leader's own commit, as of a manifest or of a sealed file, is still only tried again.
 
 **Test.** `unreadable.rs` among the process tests, `many_unreadable_files_are_an_outage_and_many_missing_ones_are_not`, `an_unreadable_file_is_kept_if_it_or_another_can_be_read_again`,
-`damaged_sections_of_one_nodes_stretch_are_reported_together` and `many_unreadable_files_are_no_damage_to_the_last_check`. Expected to fail: `an_outage_of_one_file_discards_nothing` and `a_part_whose_read_hangs_is_made_again`.
+`damaged_sections_of_one_nodes_stretch_are_reported_together` and `many_unreadable_files_are_no_damage_to_the_last_check`. Expected to fail: `an_outage_of_one_file_discards_nothing`.
 
 **Cost.** Each unreadable file holds up its reader for four seconds and a census at each look. Nine files that are really lost stop the job until they are deleted, even if it would not have read them. Messages between nodes have a new flaw. No stored format changes.

@@ -7,6 +7,7 @@ use std::sync::{
 
 use logstep_api::{Emit, Finish, NodeContext, Pairs, Part, Plan, Setting, TaskId};
 use logstep_collective::view::{Epoch, HostId, NodeId};
+use logstep_io::fs;
 use logstep_protocol::{
     file_names::{Own, WriteId, own_name},
     saved::files::Body,

@@ -37,7 +37,7 @@ use logstep_state::{
     files::{self, RERUNS},
     last_check, warn,
 };
-use logstep_store::storage::{refresh, replace};
+use logstep_store::storage::{ensure_dir, refresh, replace};
 use logstep_timing::{Backoff, FOR_EVER, OUTAGE, OVERDUE, POLL, ROUND, SILENCE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -381,7 +381,7 @@ impl Rounds<'_> {
                 None => overdue += 1,
             }
             latest += 1;
-            let made = fs::create_dir(self.path(latest));
+            let made = self.claim(latest);
             self.sign(latest, self.host);
             // The hosts that refused have exited. Unsigned, this round would serve their next runs too.
             for &refuser in refusers.iter().filter(|_| made.is_ok()) {
@@ -424,6 +424,12 @@ impl Rounds<'_> {
             thread::sleep(POLL.having_waited(began.elapsed()));
         }
         None
+    }
+
+    /// Begins a round, unless another host has. Making its folder would not tell, since NFS may repeat that call.
+    fn claim(&self, round: u64) -> io::Result<()> {
+        ensure_dir(self.path(round))?;
+        fs::File::create_new(self.path(round).join("claimed")).map(drop)
     }
 
     fn announce(&self, round: u64, verdict: &Verdict) -> Result<()> {
@@ -618,7 +624,7 @@ mod tests {
         // While it waits, the first round ends in a refusal. Only the last of those that follow has a verdict.
         let progress = || {
             if looks.fetch_add(1, Relaxed) == 0 {
-                (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
+                (2..=3).for_each(|round| others.claim(round).unwrap());
                 let refusal =
                     Verdict::Refused { message: String::new(), weight: REFUSAL, by: vec![1] };
                 others
@@ -628,7 +634,7 @@ mod tests {
             }
             None
         };
-        fs::create_dir(others.path(1)).unwrap();
+        others.claim(1).unwrap();
         assert!(matches!(
             rounds(&progress).await_turn(),
             Ok(Turn::Accept { verdict: Verdict::Passed { .. }, .. })
@@ -650,14 +656,14 @@ mod tests {
         // While it waits, two rounds end in a refusal, and a third begins.
         let progress = || {
             if looks.fetch_add(1, Relaxed) == 0 {
-                (2..=3).for_each(|round| fs::create_dir(others.path(round)).unwrap());
+                (2..=3).for_each(|round| others.claim(round).unwrap());
                 (1..=2).for_each(|round| others.announce(round, &refusal).unwrap());
             } else {
                 others.announce(3, &Verdict::Passed { took: ROUND, mounts: 0 }).unwrap();
             }
             None
         };
-        fs::create_dir(others.path(1)).unwrap();
+        others.claim(1).unwrap();
         assert!(matches!(
             rounds(&progress).await_turn(),
             Ok(Turn::Accept { verdict: Verdict::Passed { .. }, .. })

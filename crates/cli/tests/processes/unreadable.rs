@@ -39,9 +39,8 @@ fn a_part_that_no_host_can_read_is_made_again() {
 #[test]
 fn a_part_whose_read_hangs_is_made_again() {
     let job = killed_at("linkat", "*.staging/*");
-    let part = one_of(&job, "out/*/*/*.part");
-    job.write("hold", "");
-    let host = job.start_faulty(Calls::all("pread64", &part), Fault::Hold, OPTIONS);
+    let locked = format!("FAULT_LOCKED={}", one_of(&job, "out/*/*/*.part"));
+    let host = job.start_faulty_under(&["env", &locked], Calls::all("", ""), Fault::Hold, OPTIONS);
     for stalls in 1..=3 {
         wait_until("the read is given up", || {
             host.stderr().matches("is done again").count() >= stalls

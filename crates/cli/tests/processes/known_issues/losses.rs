@@ -1,7 +1,7 @@
 //! Work that starts from nothing at each loss of a node, so that a large job may never end.
 
 use crate::harness::{
-    Job,
+    Job, Signal,
     file_faults::{Calls, Fault},
     wait_until,
 };
@@ -24,15 +24,13 @@ fn what_the_other_hosts_have_reduced_outlives_the_loss_of_one() {
 #[test]
 #[should_panic(expected = "the last check of the inputs began again")]
 fn a_new_leader_goes_on_with_the_last_check_of_the_inputs() {
-    // A save of so many tasks has its receipts in a file.
-    let reads_of_receipts = |killed_at| {
-        let job = Job::new().args(["logstep", "stream", "--input", "in"]);
-        job.sh("mkdir in; seq 3000 | split -l 1 -a 4 - in/");
-        let reads = Calls { name: "pread64", path: "*/receipts/*", numbers: killed_at..=killed_at };
-        job.start_faulty(reads, Fault::KillCaller, "--threads 1").wait().assert_success();
-        job.matching_calls()
-    };
-    let in_calm = reads_of_receipts(0);
-    assert!(in_calm > 1);
-    assert!(reads_of_receipts(in_calm) <= in_calm + 1, "the last check of the inputs began again");
+    let job = Job::new().args(["logstep", "stream", "--input", "in"]);
+    // So many have their receipts in a file.
+    job.sh("mkdir in; seq 3000 | split -l 1 -a 4 - in/; touch hold");
+    let host = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Hold, "--threads 1");
+    wait_until("the check is passed", || job.matching_calls() > 0);
+    // Only a check that begins again fails to read them.
+    job.sh("for file in out.state/receipts/*/*; do rm $file && mkdir $file; done");
+    host.nodes().iter().for_each(|node| node.signal(Signal::KILL));
+    assert!(host.wait().status.success(), "the last check of the inputs began again");
 }

@@ -1,0 +1,34 @@
+# Outside faults cost time, and not attempts
+
+## The problem
+
+Counts of attempts tell bad work from bad luck: three epochs for a step, six errors for a task, one more try for a lone host's commit, two hand-overs for a leader's, five crashes for a commit, and eight restarts for a node.
+But a call that fails does so at once. Four seconds of EIO spent three epochs, and a full disk got no second try at all. Hand-overs were never forgotten, so the third passing error of a campaign's commits ended it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Larger counts | Not built. How long they last depends on how quickly the work fails |
+| Count one failure in each 30 s | Not built. Three restarts of the server during one long wave would still fail the job |
+| Fail only after 30 minutes without a saved phase | Not built. A full disk would keep 8,000 hosts idle for that long before anybody was told |
+| **Give up once failures have gone on for 30 s, or in six separate outages** (`timing::Outages`) | Kept, for tasks, steps and commits alike |
+
+The second limit is for work that takes over 30 s to reach a bad block. While storage does not answer at all, no epoch opens and no task is tried again, so such an outage may last for any time.
+The rule replaces the six errors of a task, and the flag that gave a lone host one more commit. A leader now steps down only after those 30 s, and hand-overs lapse after half an hour.
+
+## Kills
+
+A node that is killed from outside during a commit looks like one that the kernel kills for its memory. The first job should go on, and the second must end with a message.
+The host tells them apart by `oom_kill` in `/proc/vmstat`. Any other `SIGKILL` counts against neither the commit nor the node's restarts, until such kills have gone on for half an hour, as those of a daemon that guards memory would.
+Kills under a task or a reducer [still count](bugs/new-control-pauses-blame-a-sound-task.md), since the job's own code may send them.
+
+## What failed
+
+- With pauses that doubled from nothing, three leaders took 39 epochs to give up a commit. A try every 10 s takes at most five for each.
+- A proposal that waited for room on a full disk got its host excluded for slow storage (seed 113). A full disk now counts among the errors that excuse that.
+- An excluded host's trial reads its file back, to catch one that spoils its writes. When an error of that reading failed the trial, 6 of 600 seeds with errors of storage excluded a sound host. Only wrong bytes count now.
+
+## Cost
+
+An error that lasts fails a save after 30 s instead of 3, and a task after 37 s instead of 22. A commit's takes 30 s on one host, and up to 90 s on several. A full disk is reported after 30 to 60 s instead of at once.

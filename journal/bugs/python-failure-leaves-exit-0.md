@@ -10,4 +10,4 @@
 
 **Test.** `test_the_folder_of_exits_has_the_scripts_own_status` in `python/tests/test_script_files.py`.
 
-**Cost.** The watcher's file comes a moment after the script has ended. With that variable, an unwatched script's `sys.exit` is wrapped.
+**Cost.** The watcher's file comes a moment after the script has ended. `sys.exit` is wrapped on several hosts, and in an unwatched script with that variable. Hosts that stand by miss a bare `raise SystemExit(3)` below the block.

@@ -170,7 +170,7 @@ class Fingerprint:
             takes_words = _reads_globals(uses) or uses.names & {"eval", "evaluate"}
             pattern = re.compile(r"\w+" if takes_words else r"(?<=@)\w+")
             words = {word for text in self.expressions for word in pattern.findall(text)}
-            for name in sorted(scope.keys() & (words | self.texts if takes_words else words)):
+            for name in sorted(scope.keys() & (words | self.texts | uses.names if takes_words else words)):
                 if not name.startswith("__") and (_is_plain(scope[name]) or _is_data(scope[name])):
                     self.enqueue(scope, _qualified(scope, name), scope[name])
 
@@ -425,8 +425,9 @@ def _globals(uses: Uses, scope: dict[str, Any]) -> Iterable[str]:
 
 
 def _reads_globals(uses: Uses) -> bool:
-    # `sys.modules[__name__]` is another way to say `globals()`.
-    return bool({"globals", "eval", "exec"} & set(uses.variables)) or {"sys", "modules"} <= uses.names
+    # These are other ways to say `globals()`.
+    finds_its_module = {"sys", "modules"} <= uses.names or {"getmodule", "__globals__"} & uses.names
+    return bool(finds_its_module or {"globals", "eval", "exec"} & set(uses.variables))
 
 
 def _words(uses: Uses) -> set[str]:

@@ -30,6 +30,7 @@ _HINDRANCES = {
         "file, name it or its folder in assume_unchanged=. To avoid this, give each step a folder "
         "of its own, and remove nothing until the job is over"
     ),
+    "held": "the lost first host may still write to {path}: end it, and run the script again",
     "clears": (
         "the script would remove, empty or make again {path}, which saved tasks have changed, and "
         + _RESUME

@@ -91,7 +91,7 @@ class Job:
             ):
                 _watcher.watch()
             _lead.guard_script()
-            _exits.prepare()
+            _exits.prepare(has_others=bool(self._place.launch))
             _watcher.ask("exempt", state=self._state, output=self._output)
             self._lead = _lead.Lead(self._place, lambda: self._end(None), self._outset)
             if _lead.is_alone():
@@ -122,6 +122,7 @@ class Job:
         return {
             "last_saved": steps if is_last_saved else steps - 1,
             "overwrites": self._overwrites and not has_taken_over,
+            "takes_over": has_taken_over,
             "trusts_dates": bool(self._options.get("trust_dates")),
             "assumed": list(map(os.path.realpath, self._listed("assume_unchanged"))),
         }

@@ -82,6 +82,9 @@ def _leave_own_code(bar: Bar) -> NoReturn:
         ):
             # It was only tidying up on its way out.
             raise leaving
+        if job._has_ended:
+            # It is in an exit handler.
+            raise SystemExit(int(hasattr(sys, "last_value") or job._left_with != "end"))
         job.stand_by(bar.in_words(), stopped_at=bar.path)
 
 
@@ -271,7 +274,18 @@ class Lead:
                 _unless_failed(role["reached"])
                 if role["leads"] and not role["reached"]:
                     ask_of(self.number, "end", waits=False, reached=reached)
-                self.keep_company(self._place.start_wait)
+                if reached == "next_job":
+                    self.keep_company(self._place.start_wait)
+
+    def _await_work_left(self) -> None:
+        """At the exit. The lead may yet be lost in what this script has left to it."""
+        if _SCRIPT.has_left_work_to_another and self._left_with == "end":
+            try:
+                with paused():
+                    self._end(waits=True)
+            except (JobFailed, OSError, SystemExit, KeyboardInterrupt):
+                # Python would drop it, and exit with 0.
+                _guard.end_after(_raise_again)
 
     def _heed(self, role: dict[str, Any]) -> None:
         self.is_guest = role["is_guest"]
@@ -293,6 +307,10 @@ class Lead:
             )
 
 
+def _raise_again() -> NoReturn:
+    raise  # noqa: PLE0704
+
+
 def _end_jobs() -> None:
     error = getattr(sys, "last_value", None)
     if (
@@ -304,6 +322,11 @@ def _end_jobs() -> None:
             _SCRIPT.jobs[-1]._spare_follower(error)
     for job in _SCRIPT.jobs:
         if job._caller[0] == os.getpid():
+            if not error and job._left_with == "end" and _exits.may_fail() and WATCHER.is_watching:
+                # The watcher tells the others, once it has the status.
+                continue
+            if not error:
+                job._await_work_left()
             with suppress(JobFailed, OSError):
                 job._end(waits=False, reached=_reached_by(error) if error else job._left_with)
 

@@ -36,6 +36,8 @@ def _working_folder() -> str | None:
 
 
 _PROCESS, _FOLDER = os.getpid(), _working_folder()
+# Python forgets it before it runs the exit handlers.
+_MAIN_FILE = getattr(sys.modules["__main__"], "__file__", "")
 
 
 def at_import() -> None:
@@ -69,7 +71,7 @@ def _wants_watching(sources: bytes) -> bool:
 
 def is_a_script() -> bool:
     """As opposed to a notebook or the like, which has no first line to go back to."""
-    is_a_file = os.path.isfile(getattr(sys.modules["__main__"], "__file__", ""))
+    is_a_file = os.path.isfile(getattr(sys.modules["__main__"], "__file__", _MAIN_FILE))
     return is_a_file and not _watcher.is_a_session()
 
 

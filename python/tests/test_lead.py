@@ -192,7 +192,7 @@ def test_another_host_does_that_if_the_first_is_lost(two_jobs, between, expected
 @pytest.mark.parametrize(
     "between, error",
     [
-        ("pass\n    if job.is_first_host: sys.exit('no fit')", "has not begun this job"),
+        ("pass\n    if job.is_first_host: sys.exit('no fit')", "script has failed"),
         ("if job.is_first_host: sys.exit('no fit')", "script has failed"),
         ("if job.is_first_host: sys.exit(os.system('false'))", "script has failed"),
         ("pass\n    if job.is_first_host: 1 / 0", "script has failed"),

@@ -1122,7 +1122,7 @@ f = abs
 try:
 """ + indent(
         HALF.replace("threads=1", "threads=options['threads'], hosts=hosts, host_index=0"), " "
-    ).replace("keep_going", "assume_unchanged='launches', keep_going")
+    )
     script += "finally: open('launches', 'a').write('x')"
     subnet = f"127.8.{random.randrange(255)}"
     (
@@ -1132,6 +1132,9 @@ try:
     )
     run(script, status=1)
     write("options", '{"k": 1, "threads": 2}'), write("hosts", f"{subnet}.2\n"), write("go", "")
+    assert "the script uses launches" in run(script, status=1)
+    assert Path("launches").read_text() == "x"
+    script = script.replace("keep_going", "assume_unchanged='launches', keep_going")
     assert run(script).startswith("[(0, 0), (1, 1)]")
     write("options", '{"k": 2, "threads": 2}')
     assert "its `map` changed (options)" in run(script, status=1)
@@ -1380,10 +1383,13 @@ def test_logs_that_a_variable_names_do_not_stop_a_resume(run):
     )
     for name in "before", "during", "after":
         write(name, "")
-    half = vouching_for("after").replace("with logstep", "with stack, logstep")
+    half = HALF.replace("with logstep", "with stack, logstep")
     run(script + half, status=1)
     Path("go").touch()
-    assert "[(0, 0), (1, 0)]" in run(script + half)
+    logged = Path("after").read_text()
+    assert "the script uses after" in run(script + half, status=1)
+    assert Path("after").read_text() == logged
+    assert "[(0, 0), (1, 0)]" in run(script + vouching_for("after", half))
 
 
 @pytest.mark.parametrize("use", ["open('d/%d' % 0).read()", "os.listdir('d%s' % '')"])

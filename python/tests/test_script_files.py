@@ -95,6 +95,7 @@ def test_rows_are_not_added_to_a_database_twice(run, halted):
         {"before": "assert glob.glob('chunks/*.in') == ['chunks/given.in']"},
         {"between": "shutil.rmtree('chunks')"},
         {"between": "os.system('rm -r chunks')"},
+        {"between": "assert not os.system('echo >rows && gzip -f rows')"},
         {"between": "shutil.copy('chunks/0', 'copy'), open('lock', 'a')"},
         {"between": "os.path.exists('c') or open('c', 'w').write('x'), open('c').read()"},
         {
@@ -129,6 +130,11 @@ def test_a_file_after_the_last_step_costs_no_host_and_no_warning(launch):  # noq
     for _ in range(2):
         said = assert_ends(launch("host or write('0')", script=script), [0, 0, 0], "round\n0")
         assert "idle" not in said and Path("a/b/result").read_text() == "x"
+
+
+def test_hosts_that_stand_by_exit_as_the_first_does_below_the_block(launch):  # noqa: F811
+    scripts = launch("host or write('0')", script=ROUNDS + "    write('last'), sys.exit(3)")
+    assert_ends(scripts, [3, 3, 3], "round\n0")
 
 
 def test_hosts_stand_by_through_a_later_job(launch):  # noqa: F811
@@ -180,3 +186,75 @@ def test_a_key_is_reduced_again_only_in_a_worker_that_has_not_changed_its_entry(
     scripts[2].kill(), scripts[2].wait(), os.remove("hold")
     assert_ends(scripts, [0, 0, -9], 1)
     assert {times for _, times in logstep.read("out")} == {1}
+
+
+def test_a_guarded_result_is_written_though_the_first_host_is_lost_in_it(launch):  # noqa: F811
+    script = ROUNDS + "    if job.is_first_host: write('last', die)"
+    assert_ends(launch("job.is_first_host and write('0')", script=script), [-9, 0, 0], "round\n0")
+    assert Path("table").read_text() == "round\nlast"
+
+
+def test_a_replaced_first_host_appends_nothing_when_it_wakes(launch):  # noqa: F811
+    ending = "    with open('rows', 'a') as it: host or os.kill(os.getpid(), 19), it.write('x')"
+    scripts = launch("job.is_first_host and write('0')", script=ROUNDS + ending)
+    assert ends_of(scripts[1:])[0] == [0, 0]
+    scripts[0].send_signal(signal.SIGCONT)
+    assert ends_of(scripts[:1])[0] == [0] and Path("rows").read_text() == "x"
+
+
+def test_a_file_keeps_its_other_name_after_the_loss_of_a_whole_host(run, halted):
+    script = halted(between="open('table', 'w').write('x')")
+    os.link("table", "published"), os.system("sed -i /Ended/d out.state/history/*")
+    run(script)
+    assert os.path.samefile("table", "published")
+
+
+def test_a_result_beside_its_chunks_is_not_taken_for_one(run, halted):
+    script = halted(between="os.system('cat chunks/* >chunks/all')")
+    assert "the script has used chunks/all" in run(script, status=1)
+
+
+TWO_JOBS = """
+    for turn in "12":
+        {before}
+        with logstep.Job("out" + turn, threads=1) as job:
+            job.run([turn], map=lambda it: [(0, open("chunk", "w").write(it))])
+        os.system("cat chunk >merged" + turn)
+"""
+
+
+def test_a_result_is_not_made_again_from_a_later_jobs_chunks(run):
+    run(script := TWO_JOBS.format(before=""))
+    assert "the script has used chunk" in run(script, status=1)
+    assert Path("merged1").read_text() == "1"
+
+
+class Spoilt(Exception):
+    """A file is not as one plain run leaves it."""
+
+
+class Refused(Exception):
+    """A sound script has failed."""
+
+
+@pytest.mark.xfail(strict=True, raises=Spoilt, reason="packages look too, before they write")
+def test_a_script_that_asks_for_its_own_file_gets_the_first_answer_again(start, halted):
+    between = "new = not os.path.exists('table'); open('table', 'w').write(str(new))"
+    start(halted(between=between)).communicate(timeout=120)
+    if Path("table").read_text() != "True":
+        raise Spoilt
+
+
+@pytest.mark.xfail(strict=True, raises=Spoilt, reason="the job is not known yet")
+def test_a_saved_steps_files_are_not_cleared_above_the_block(run, halted):
+    run(halted(above="shutil.rmtree('chunks', ignore_errors=True)"), status=1)
+    if not os.path.exists("chunks/0"):
+        raise Spoilt
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="it might add rows instead")
+def test_a_table_may_be_made_anew_in_a_database(start, halted):
+    anew = "drop table if exists t; create table t as select 1"
+    script = halted(between=f"__import__('sqlite3').connect('db').executescript('{anew}')")
+    if "the script uses db" in start(script).communicate(timeout=120)[1]:
+        raise Refused

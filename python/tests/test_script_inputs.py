@@ -235,6 +235,8 @@ def test_a_comment_does_not_put_off_the_watch():
 @pytest.mark.parametrize(
     "definitions",
     [
+        "import inspect\nLEAST = [111]\ndef f(n): return inspect.getmodule(f).LEAST",
+        "LEAST = [111]\ndef f(n): return f.__globals__['LEAST']",
         "T = '{LEAST[x]}'\nLEAST = {'x': 111}\ndef f(n): return T.format(**globals())",
         "import pandas\nT = 'x > @LEAST'\nLEAST = 111\n"
         "def f(n): return len(pandas.DataFrame({'x': [200]}).query(T))",

@@ -97,13 +97,13 @@ impl Paths {
             Access::Read if is_file => Act::Read,
             Access::SetAttributes if kind.is_some() => Act::Retouch,
             Access::Unlink if kind.is_some() => Act::Remove,
-            Access::Open { present, absent, .. } if is_file || kind.is_none() => {
+            Access::Open { present, absent, may_read } if is_file || kind.is_none() => {
                 match if is_file { present } else { absent } {
                     Some(Change::Update) => Act::Update,
                     Some(Change::Append) => Act::Append,
                     Some(Change::WriteInPlace) => Act::Retouch,
                     Some(Change::Write | Change::Remove) => Act::Begin,
-                    None if is_file => Act::Read,
+                    None if is_file && may_read => Act::Read,
                     None => Act::Look,
                 }
             }

@@ -34,6 +34,8 @@ pub enum Event {
     Began(u64),
     /// In a stretch.
     At(u64, OsString, Deed),
+    /// The script has come to another job, whose tasks may change any path.
+    OtherJob,
     /// No process of the script is left.
     Ended,
 }
@@ -63,6 +65,8 @@ pub enum Hindrance {
     MovedOn,
     /// The script clears what a later step's tasks have changed.
     Clears,
+    /// A lost lead may have the file open, and it has another name, so no new one can take its place.
+    Held,
 }
 
 #[derive(Default)]
@@ -75,6 +79,7 @@ pub struct History {
     by_tasks: BTreeMap<PathBuf, BTreeSet<u64>>,
     /// The paths that it has changed in stretches that are now of another history.
     once_changed: HashSet<PathBuf>,
+    has_other_jobs: bool,
     /// The latest step that has begun. Those after it are void.
     pub began: Option<u64>,
 }
@@ -85,6 +90,7 @@ impl History {
         match event {
             Event::Began(step) => self.forget_from(step),
             Event::At(stretch, path, deed) => self.add(stretch, working.join(path), deed),
+            Event::OtherJob => self.has_other_jobs = true,
             Event::Ended => {}
         }
     }
@@ -230,10 +236,18 @@ impl History {
         let gone = gone.filter(|it| self.steps_changing(it).next().is_some());
         let gone = gone.filter(|it| self.has_job_changed(it, stretch));
         // A script that has found only inputs was looking for those, and not for what is put beside them.
-        let is_made = |name| self.first_change(&folder.join(name)).is_some_and(|it| it <= stretch);
+        let is_made =
+            |name: &OsString| self.first_change(&folder.join(name)).is_some_and(|it| it <= stretch);
         let has_only_inputs = !names.is_empty() && !names.iter().any(is_made);
         let new = now.difference(names).filter(|_| !has_only_inputs).map(|it| folder.join(it));
-        let new = new.filter(|it| self.first_change(it).is_some_and(|first| first > stretch));
+        // A pattern that has found the chunks is likely to find a result of their kind too.
+        let is_alike = |path: &Path| {
+            names.iter().any(|it| Path::new(it).extension() == path.extension() && is_made(it))
+        };
+        let new = new.filter(|it| match self.first_change(it) {
+            Some(first) => first > stretch || first == stretch && is_alike(it),
+            None => self.has_other_jobs && is_alike(it),
+        });
         Ok(gone.chain(new).find(|it| counts(it)))
     }
 
@@ -247,7 +261,9 @@ impl History {
         let by_others = |it: &Path| {
             self.once_changed.contains(it) || self.steps_changing(it).any(|step| step > stretch)
         };
-        self.has_script_changed(path, stretch) || path.ancestors().any(by_others)
+        self.has_script_changed(path, stretch)
+            || path.ancestors().any(by_others)
+            || self.has_other_jobs && self.steps_changing(path).next().is_some()
     }
 
     /// The same, by itself or by clearing a folder above.

@@ -5,11 +5,13 @@ use std::{
     collections::{HashMap, HashSet},
     fs::{self, File},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use logstep_api::{Receipt, Trust, Version};
+use logstep_io::fs::if_present;
 use logstep_watch::Act;
 use serde::Deserialize;
 
@@ -28,6 +30,8 @@ pub struct Outset {
     pub last_saved: u64,
     /// Whether a step is done again if the script clears its files.
     pub overwrites: bool,
+    /// From a lead that may only be paused. A new launch has knocked, and found none.
+    pub takes_over: bool,
     pub trusts_dates: bool,
     /// The files and folders that the user vouches for, without links.
     pub assumed: Vec<PathBuf>,
@@ -163,6 +167,13 @@ impl Pass {
         {
             return Ok(Some(Obstacle { path: lost, kind: Hindrance::Clears }));
         }
+        if self.outset.takes_over
+            && act == Act::Begin
+            && self.may_be_held.contains(path)
+            && if_present(fs::metadata(path))?.is_some_and(|it| it.nlink() > 1)
+        {
+            return Ok(Some(Obstacle { path: path.to_owned(), kind: Hindrance::Held }));
+        }
         if clears(act) && self.read_too_early.contains(path) {
             return Ok(spent());
         }
@@ -223,8 +234,8 @@ impl Pass {
             Err(error) if !TermLines::is_closed(&error) => return Err(error),
             _ => {}
         }
-        if act == Act::Begin && self.may_be_held.remove(path) {
-            part_from_holders(path)?;
+        if matches!(act, Act::Begin | Act::Append) && self.may_be_held.remove(path) {
+            part_from_holders(path, act)?;
         }
         Ok(())
     }
@@ -243,6 +254,11 @@ impl Pass {
         if self.history.steps_changing(path).next().is_some() {
             self.note(stretch, path, Deed::Needs(Need::Presence));
         }
+    }
+
+    pub fn meet_other_job(&mut self) {
+        self.add(Event::OtherJob);
+        _ = self.write();
     }
 
     pub fn end(&mut self) {
@@ -300,13 +316,16 @@ pub fn clears(act: Act) -> bool {
     matches!(act, Act::Begin | Act::Remove | Act::Move)
 }
 
-/// Puts an empty file in the place of one that is about to be emptied. A script that wakes then writes
-/// to the old one, which has no name.
-fn part_from_holders(path: &Path) -> io::Result<()> {
+/// Puts an empty file in the place of one that is empty, or about to be. A script that wakes then
+/// writes to the old one, which has no name.
+fn part_from_holders(path: &Path, act: Act) -> io::Result<()> {
     let old = match fs::metadata(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
         old => old?,
     };
+    if old.nlink() > 1 || act == Act::Append && old.len() > 0 {
+        return Ok(());
+    }
     // Only what the script's own call could do.
     File::options().write(true).open(path)?;
     fs::remove_file(path)?;

@@ -77,6 +77,9 @@ impl Script {
     /// Leaves these paths unwatched from now on, and returns the job's number.
     pub fn add(&self, job: Job, ignored: &[PathBuf]) -> usize {
         self.watcher.get().inspect(|(watcher, _)| watcher.ignore(ignored));
+        self.recorded_jobs()
+            .iter()
+            .for_each(|job| _ = job.in_pass(|pass, _| pass.meet_other_job()));
         let mut state = self.state.lock();
         state.newly_changed.clear();
         state.changed_by_jobs.extend(job.own_folders());
@@ -340,6 +343,18 @@ impl Script {
         }
         self.settle();
         let jobs = self.state.lock().jobs.clone();
+        let is_past_block = |job: &Job| {
+            matches!(*job.progress(), Progress { has_left: true, has_ended: false, .. })
+        };
+        if let Some(job) = self
+            .led_job()
+            .filter(|_| status.is_some() && self.term().is_some())
+            .filter(|job| is_past_block(job))
+        {
+            // It has skipped its exit handlers, or they could not tell its status.
+            let failure = status.and_then(|it| u8::try_from(it).ok()).filter(|&it| it != 0);
+            _ = self.leave_note(&job, failure.map_or(Reached::End, Reached::Exit));
+        }
         let unended = jobs.iter().filter(|job| !job.progress().has_ended);
         for lead in unended.filter_map(|job| job.lead.as_ref()) {
             lead.resign();

@@ -26,6 +26,7 @@ It adds two redirections that close descriptors which no process can have. The f
 
 ## Wrong guesses
 
-- That a mark does nothing anywhere. dash takes it for an argument, so functions get none in a text that has `$(declare -f`. And bash does not run a last command in its own place if that has a redirection, which changes what `kill $!` ends. Calls outside functions now get a mark only if something tests them.
+- That a mark does nothing anywhere. dash takes it for an argument, so functions get none in a text that prints them with `declare -f`. And bash does not run a last command in its own place if that has a redirection, which changes what `kill $!` ends. Calls outside functions now get a mark only if something tests them.
 - That the first file which `source` opens is its text. Its own redirections come first, so its mark goes last.
 - That a loop's status is its body's. In `for ...; done || exit`, that holds only for the last round.
+- That `return $?` deals with a failure. It only hands it to the caller.

@@ -6,7 +6,8 @@
 
 **Cause.** Entries were compared only with each other, and the first attempt set the job's version.
 
-**Fix.** Before the output is made, the leader holds the table against storage. A host whose attempt is refused leaves word. If its mounts differ from the leader's there, and it has found more or most hosts are excluded, there is no output.
+**Fix.** Before the output is made, the leader holds the table against storage. A host whose attempt is refused leaves word. If its mounts differ from the leader's there, and it has found more or half the hosts (two at least) differ, there is no output. Counting the excluded hosts instead let a short job end too soon.
+At first that word lasted for one launch, and an independent test got the blind answer by running the command again. It now lasts as long as the work, and a host that finds more at a resume leaves it too.
 Likewise, once any input of `stream` has another change time than was planned, the last check looks at all of them.
 
 **Test.** `odd_hosts`, and `two_versions::inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_output`.

@@ -18,10 +18,10 @@
 //! used/launch-ID/head             what the launch has gone on from
 //! used/launch-ID/first-map.uses   what all nodes compare with, and the same for the reducer
 //! used/launch-ID/*.uses           each node's other entries, and the rest of earlier launches'
-//! used/launch-ID/*.dissent        what those hosts have found
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
 //! used/work-ID/environment        the variables, until the output is in place
 //! used/work-ID/*.changes          each node's changes
+//! used/work-ID/*.dissent          what hosts have found whose attempts did not count
 //! used/work-ID/*.met              one for each path of which attempts have met two versions
 //! ```
 //!
@@ -126,13 +126,8 @@ fn what_releases_have_stored_is_read() {
 }
 
 /// Fails if any two nodes of a `launch` have used two versions of a path. All its work must be saved.
-/// The hosts that are left may be `outnumbered` by those that are excluded.
-pub fn check_agreement(
-    spec: &JobSpec,
-    anchor: &Anchor,
-    launch: u64,
-    outnumbered: bool,
-) -> Result<()> {
+/// It has so many `hosts`, with those that are excluded.
+pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64, hosts: usize) -> Result<()> {
     let Some(watching) = spec.job.watching() else { return Ok(()) };
     let (folder, head) = (launch_folder(&spec.state, launch), read_head(&spec.state, launch)?);
     census::check(&spec.state, launch)
@@ -142,7 +137,13 @@ pub fn check_agreement(
         None => disagreement_with_storage(&folder, &comparer, &head, &watching.patterns)?,
         found => found,
     };
-    dissent::check(&folder, outnumbered)?;
+    let work = work_folder(&spec.state, head.work);
+    if let Some(dissent) = dissent::find(anchor, &work, &comparer, Some(hosts))? {
+        bail!(
+            "{dissent}. Those whose work has counted may be the wrong ones. Check their mounts, and give \
+             --overwrite to do the work again. If hosts may differ in it, give --host-path"
+        );
+    }
     // A copy of the state folder would lack the latest entries.
     anchor.find(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
     let Some((used, difference)) = found else { return Ok(()) };

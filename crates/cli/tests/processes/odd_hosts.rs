@@ -58,9 +58,31 @@ fn nor_does_one_that_finishes_a_task_first_and_so_has_the_others_excluded() {
     let options = |index| format!("{list} --threads 1 --host-index {index} --start-wait 100ms");
     let blind = start_without(&job, "notes", &options(0));
     wait_until("a task has been done", || job.attempts().len() > 1);
-    let _sound = job.start(&options(1));
+    let sound = job.start(&options(1));
     wait_until("the sound host is excluded", || !job.excluded().is_empty());
     job.write("go", "");
     blind.wait().assert_refused(&["see different files", "notes/all"]);
+    sound.kill();
+    start_without(&job, "notes", "").wait().assert_refused(&["see different files", "notes/all"]);
+    job.assert_no_output();
+}
+
+#[test]
+fn nor_does_one_with_an_old_copy_outvote_two_that_have_the_new() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(400, "cat notes/all >&2; [ -e go ] || sleep 0.2", "");
+    let (job, list) = (job.args(["--host-path", "go"]).comparing(), Job::loopback_hosts(3));
+    job.sh("mkdir notes old; echo new >notes/all; echo older >old/all");
+    let options = |index| format!("{list} --threads 1 --host-index {index} --start-wait 100ms");
+    let on_the_copy = ["unshare", "-m", "sh", "-c", r#"mount --bind old notes && exec "$@""#, "sh"];
+    let stale = job.start_under(&on_the_copy, &options(0));
+    wait_until("a task has been done", || job.attempts().len() > 1);
+    let sound = [1, 2].map(|index| job.start(&options(index)));
+    wait_until("both have differed", || job.sh("echo out.state/used/*/*.dissent").contains(' '));
+    sound.into_iter().for_each(|host| host.kill());
+    job.write("go", "");
+    stale.wait().assert_refused(&["notes/all"]);
     job.assert_no_output();
 }

@@ -2,20 +2,25 @@
 //!
 //! The first attempt to succeed sets the job's version of a path, and a host that lacks a mount may well be
 //! the quickest. The sound hosts are then the ones that fail. So each leaves word, and they are not outvoted.
+//! That word lasts as long as the saved work does.
 
 use std::{
+    collections::BTreeSet,
     ffi::OsString,
     path::{self, Path},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use logstep_api::{Use, Version};
 use logstep_io::fs;
 use logstep_state::files;
-use logstep_store::{anchor::Anchor, storage::patiently};
+use logstep_store::{
+    anchor::Anchor,
+    storage::{patiently, refresh},
+};
 use serde::{Deserialize, Serialize};
 
-use super::{hash_of, journal};
+use super::{Comparer, hash_of, journal};
 use crate::names::roots::signature;
 
 const EXTENSION: &str = ".dissent";
@@ -26,17 +31,20 @@ struct Dissent {
     roots: Vec<OsString>,
     /// That of the host's mounts there.
     signature: u64,
-    /// Whether the host has found something where the job's version has nothing.
-    finds_more: bool,
+    /// Its number, if the job has several.
+    host: Option<u64>,
+    /// Whether the host has found something where the job's version has nothing, or half the hosts have differed.
+    is_binding: bool,
     difference: String,
 }
 
 logstep_protocol::stored!(Dissent);
 
-/// Notes in a launch's `folder` that this host has `found` another version than the `jobs`.
+/// Notes in the work's `folder` that this host has `found` another version than the `jobs`.
 pub fn note(
     anchor: &Anchor,
     folder: &Path,
+    host: Option<u64>,
     jobs: &Use,
     found: &Version,
     difference: &str,
@@ -51,30 +59,54 @@ pub fn note(
     let roots = Vec::from_iter(fs::resolve(&path).into_iter().chain([path]).map(OsString::from));
     let signature = signature(&roots);
     let file =
-        folder.join(format!("{:016x}{EXTENSION}", hash_of(&(&roots, signature, finds_more))));
+        folder.join(format!("{:016x}{EXTENSION}", hash_of(&(&roots, signature, host, finds_more))));
     if patiently(|| fs::try_exists(&file)).with_context(|| fs::unreadable(&file))? {
         return Ok(());
     }
-    let dissent = Dissent { roots, signature, finds_more, difference: difference.to_owned() };
+    let dissent = Dissent {
+        roots,
+        signature,
+        host,
+        is_binding: finds_more,
+        difference: difference.to_owned(),
+    };
     journal::create(anchor, &file, &journal::frame(&[dissent][..])?)
 }
 
-/// Fails if a host with other mounts than this one has found more. Another content is enough if this host
-/// `is_outnumbered`. With the same mounts, it has only met a change that was undone.
-pub fn check(folder: &Path, is_outnumbered: bool) -> Result<()> {
+/// What a host with other mounts than this one has found, if that is more. Another content is enough if several
+/// have found one, and they are half of so many `hosts`. With the same mounts, a host has only met a change that
+/// was undone.
+pub fn find(
+    anchor: &Anchor,
+    folder: &Path,
+    comparer: &Comparer,
+    hosts: Option<usize>,
+) -> Result<Option<String>> {
+    refresh(folder);
     let paths = files::list(folder, |it| it.ends_with(EXTENSION))
         .with_context(|| fs::unreadable(folder))?;
+    let counts = |it: &Dissent| {
+        signature(&it.roots) != it.signature
+            && !it.roots.iter().any(|root| comparer.may_differ(root.as_ref()))
+    };
+    let (mut found, mut dissenters) = (None::<Dissent>, BTreeSet::new());
     journal::read_all(&paths, |all: Vec<Dissent>| {
-        for it in all {
-            if (it.finds_more || is_outnumbered) && signature(&it.roots) != it.signature {
-                bail!(
-                    "the hosts see different files, and those whose work has counted may be the wrong ones: \
-                     {}. Check their mounts, and give --overwrite to do the work again. If hosts may differ \
-                     in it, give --host-path",
-                    it.difference
-                );
-            }
+        for dissent in all.into_iter().filter(counts) {
+            dissenters.insert(dissent.host);
+            found = found.take().filter(|it| it.is_binding).or(Some(dissent));
         }
         Ok(())
-    })
+    })?;
+    let are_many = hosts.is_some_and(|hosts| dissenters.len() >= hosts.div_ceil(2).max(2));
+    let Some(found) = found.filter(|it| it.is_binding || are_many) else { return Ok(None) };
+    let words = format!("the hosts see different files: {}", found.difference);
+    if !found.is_binding {
+        let upheld = journal::frame(&[Dissent { is_binding: true, ..found }][..])?;
+        journal::create(
+            anchor,
+            &folder.join(format!("{:016x}{EXTENSION}", hash_of(&upheld))),
+            &upheld,
+        )?;
+    }
+    Ok(Some(words))
 }

@@ -14,7 +14,7 @@ use logstep_store::{anchor::Anchor, ranges::RangeSet, storage::patiently};
 
 use super::{
     Comparer, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, SearchPaths, USES, census,
-    disagreement, each_entry,
+    disagreement, dissent, each_entry,
     examiner::{Examiner, Finding},
     find_head, first_path, guesses, hash_of,
     journal::{self, Damaged},
@@ -26,6 +26,8 @@ use super::{
 
 /// No message lists more.
 const MOST_DIFFERENCES: usize = 1000;
+/// A host leaves word of so many.
+const MOST_DISSENTS: usize = 16;
 
 /// What a new launch finds of the paths and the variables that saved work has used.
 #[derive(Default)]
@@ -188,6 +190,7 @@ impl Review {
                 && used.version.aspect() == Aspect::Made
                 && comparer.changes.is_log(&used.path)
         };
+        let mut differing = Vec::new();
         let compare = |mut entries: Vec<Entry>| {
             entries.retain(|it| {
                 let is_needed = if it.is_of_reducer { self.reducers.is_some() } else { true };
@@ -200,7 +203,14 @@ impl Review {
             for (Entry { used, is_of_reducer }, finding) in entries.into_iter().zip(findings) {
                 let carried =
                     if is_of_reducer { self.reducers.as_mut() } else { Some(&mut self.mappers) };
-                match finding? {
+                let finding = finding?;
+                if matches!(finding, Finding::Differs(_))
+                    && !is_of_reducer
+                    && differing.len() < MOST_DISSENTS
+                {
+                    differing.push(used.clone());
+                }
+                match finding {
                     Finding::Stands(_) if is_finished => {}
                     Finding::Stands(uses) => {
                         if let Some(carried) = carried {
@@ -230,6 +240,19 @@ impl Review {
         match compared {
             Err(error) if error.is::<Damaged>() => self.differences.push(error.to_string()),
             compared => self.differences.extend(compared?.map(|(_, how)| how)),
+        }
+        if !is_finished {
+            let work = work_folder(&spec.state, head.work);
+            let (anchor, host) =
+                (Anchor::new(&spec.state), logstep_launcher::host_number(&spec.options));
+            self.differences.extend(dissent::find(&anchor, &work, &comparer, None)?);
+            // Hosts that lack a mount may launch without this one.
+            for used in differing.iter().filter(|_| host.is_some()) {
+                let now = used.now(&comparer.trust)?;
+                if let Some(how) = comparer.difference(used, &now)? {
+                    dissent::note(&anchor, &work, host, used, &now, &how)?;
+                }
+            }
         }
         let lost_logs = listed(Vec::from_iter(BTreeSet::from_iter(lost_logs)));
         self.warnings.extend((!lost_logs.is_empty()).then(|| {

@@ -41,8 +41,9 @@ struct Opened {
     entries: Mutex<Entries>,
     /// It has a lock of its own, since a process waits while its change is written down.
     changes: Mutex<Option<Journal>>,
-    /// With the launch's folder.
+    /// With the work's folder.
     storage: Option<(Anchor, PathBuf)>,
+    host: Option<u64>,
 }
 
 #[derive(Default)]
@@ -126,6 +127,7 @@ impl Table {
                 entries: <_>::default(),
                 changes: <_>::default(),
                 storage: None,
+                host: None,
             };
             return Ok(slot.insert(Arc::new(opened)).clone());
         };
@@ -144,7 +146,8 @@ impl Table {
             environment: own.map(load).transpose()?,
             entries: Mutex::default(),
             changes: Mutex::new(Some(changes)),
-            storage: Some((anchor.clone(), launch_folder(&spec.state, *launch))),
+            host: logstep_launcher::host_number(&spec.options),
+            storage: Some((anchor.clone(), work_folder(&spec.state, work))),
         };
         Ok(slot.insert(Arc::new(opened)).clone())
     }
@@ -242,7 +245,14 @@ impl Opened {
                     if let Some(((anchor, folder), how)) =
                         self.storage.as_ref().zip(difference.as_ref())
                     {
-                        dissent::note(anchor, folder, &earlier.used, &used.version, how)?;
+                        dissent::note(
+                            anchor,
+                            folder,
+                            self.host,
+                            &earlier.used,
+                            &used.version,
+                            how,
+                        )?;
                     }
                     self.refuse(used, difference)?;
                     entry.is_of_reducer &= earlier.is_of_reducer;

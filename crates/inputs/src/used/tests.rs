@@ -84,7 +84,7 @@ fn nodes_that_use_what_the_first_has_used_write_nothing_and_must_agree_with_it()
     assert!(error.to_string().contains("/a was absent, and is now a folder"), "{error}");
     cluster.attempt(&odd, &[("b", Version::Folder)]).expect("the failed attempt has added nothing");
     fs::create_dir(cluster.folder.path().join("b")).unwrap();
-    check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, false).unwrap();
+    check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 1).unwrap();
 }
 
 #[test]
@@ -93,8 +93,8 @@ fn two_versions_that_no_node_has_both_seen_are_found_before_the_output_is_made()
     cluster.attempt(&cluster.node(), &[("a", Version::Absent)]).unwrap();
     cluster.attempt(&cluster.node(), &[("rare", Version::Absent)]).unwrap();
     cluster.attempt(&cluster.node(), &[("rare", Version::Folder)]).unwrap();
-    let error = check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, false)
-        .unwrap_err();
+    let error =
+        check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 1).unwrap_err();
     assert!(error.to_string().contains("/rare was"), "{error}");
 }
 

@@ -87,7 +87,9 @@ impl Marker<'_> {
             let is_last = place + 1 == list.len() && !statement.is_background;
             let fates = match list.get(place + 1) {
                 _ if is_last => fates,
-                Some(next) if self.takes_last_status(next) => fates.under(Fate::Tested),
+                Some(next) if self.takes_last_status(next) => {
+                    Fates { is_returned: true, ..fates.of_other() }
+                }
                 _ => fates.of_other(),
             };
             for (place, pipeline) in statement.pipelines.iter().enumerate() {
@@ -109,6 +111,13 @@ impl Marker<'_> {
         }
     }
 
+    fn prints_functions(&self) -> bool {
+        let rests =
+            ["declare -f", "typeset -f"].into_iter().flat_map(|it| self.text.split(it).skip(1));
+        let mut commands = rests.filter_map(|rest| rest.split([';', ')', '\n']).next());
+        commands.any(|it| !it.contains("/dev/null"))
+    }
+
     /// As `return $?` and `status=$?` do.
     fn takes_last_status(&self, statement: &Statement) -> bool {
         let Command { span, kind, .. } = &statement.pipelines[0].stages[0];
@@ -121,10 +130,7 @@ impl Marker<'_> {
         match &command.kind {
             Kind::Simple(words) => self.simple_command(command, words, fates),
             // It may be handed to another shell, which would take a mark for an argument.
-            Kind::Function(_)
-                if ["declare -f", "typeset -f"]
-                    .iter()
-                    .any(|it| self.text.contains(&format!("$({it}"))) => {}
+            Kind::Function(_) if self.prints_functions() => {}
             Kind::Function(body) => self.command(body, Fates::OF_CALLEE),
             Kind::Compound(parts) => parts.iter().for_each(|(place, list)| match place {
                 Place::Condition => self.list(list, fates.under(Fate::Tested)),

@@ -291,7 +291,7 @@ impl Committer {
             &node_state.spec,
             &node_state.files.anchor,
             self.writer.opening.launch.id,
-            view.excluded.len() > view.hosts.len(),
+            view.hosts.len() + view.excluded.len(),
         )?;
         let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
         if let Some(groups) = groups {

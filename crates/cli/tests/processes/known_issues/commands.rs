@@ -69,3 +69,11 @@ fn a_count_of_the_working_folders_names_is_compared() {
     job.sh(": >b.txt");
     assert!(!job.run("").status.success(), "the resume has mixed two counts");
 }
+
+#[test]
+#[should_panic(expected = "the resume has mixed two values")]
+fn a_number_in_a_variable_called_host_is_compared() {
+    let job = partly_saved("echo $HOST", ":", &["env", "HOST=9606"]);
+    let exit = job.start_under(&["env", "HOST=10090"], "").wait();
+    assert!(!exit.status.success(), "the resume has mixed two values");
+}

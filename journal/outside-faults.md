@@ -21,6 +21,7 @@ The rule replaces the six errors of a task, and the flag that gave a lone host o
 
 A node that is killed from outside during a commit looks like one that the kernel kills for its memory. The first job should go on, and the second must end with a message.
 The host tells them apart by `oom_kill` in `/proc/vmstat`. Any other `SIGKILL` counts against neither the commit nor the node's restarts, until such kills have gone on for half an hour, as those of a daemon that guards memory would.
+That alone let such a commit run 441 epochs in 55 s, so it is also given up at its fiftieth kill.
 Kills under a task or a reducer [still count](bugs/new-control-pauses-blame-a-sound-task.md), since the job's own code may send them.
 
 ## What failed

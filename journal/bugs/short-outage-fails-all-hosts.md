@@ -6,8 +6,8 @@
 
 **Cause.** Outside faults spent the counts of attempts that are meant for bad work.
 
-**Fix.** [Time decides](../outside-faults.md), and a kill counts only if the kernel was short of memory. That page has what was tried.
+**Fix.** [Time decides](../outside-faults.md), and a commit outlasts 49 kills unless the kernel was short of memory. That page has what was tried.
 
-**Test.** The first five of `outside_faults`, and the tests of `timing::Outages`.
+**Test.** The first six of `outside_faults`, and the tests of `timing::Outages`.
 
 **Cost.** An error that lasts is reported 15 to 90 s later.

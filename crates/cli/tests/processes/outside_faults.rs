@@ -61,12 +61,24 @@ fn a_job_outlasts_a_full_disk() {
 }
 
 #[test]
-fn any_number_of_kills_counts_against_no_commit() {
+fn a_commit_outlasts_a_dozen_kills() {
     for count in [1, 3] {
         let job = Job::grouping(b"b\na\n");
         let calls = Calls { name: "mkdir", path: "*.staging", numbers: 1..=12 };
         job.finish(start_faulty(&job, count, &calls, Fault::KillCaller, ""));
         assert!(job.matching_calls() > 12);
+    }
+}
+
+#[test]
+fn but_one_that_always_gets_its_node_killed_is_named() {
+    for count in [1, 3] {
+        let job = Job::grouping(b"b\na\n");
+        let calls = Calls::all("fsync", "*.manifest");
+        for host in start_faulty(&job, count, &calls, Fault::KillCaller, "--nodes 2") {
+            host.wait().assert_refused(&["a commit failed: tried", "signal 9"]);
+        }
+        job.finish([job.start("")]);
     }
 }
 

@@ -31,6 +31,9 @@ const ERRORS: usize = 3;
 /// The job fails once a commit, or a reducer of the same key, has been running in this many crashes.
 const CRASHES: usize = 5;
 
+/// The same for one commit whose node is killed from outside.
+const KILLS: usize = 50;
+
 /// A file counts as unreadable once steps have stalled on it in this many epochs. That takes minutes, for which
 /// a file server may keep a sound file locked.
 const HUNG_READS: usize = 3;
@@ -348,7 +351,7 @@ impl FailedSteps {
         let all =
             || self.open(milestone).filter(|it| it.is_crash() && it.attempt.work == Work::Commit);
         // Kills say nothing of the commit, unless some daemon keeps killing its node for it.
-        let has_lasted = all().any(|it| it.age > FORGIVEN);
+        let has_lasted = all().count() >= KILLS || all().any(|it| it.age > FORGIVEN);
         let crashes = || all().filter(|it| it.origin != Origin::Killed || has_lasted);
         let times = crashes().count();
         let is_hopeless =

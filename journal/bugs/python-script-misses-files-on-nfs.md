@@ -8,6 +8,6 @@
 
 **Fix.** It has each checked again after every step.
 
-**Test.** None in CI, since it takes two NFS clients. It was shown in guests from `rig/guests.sh`.
+**Test.** None in CI, since it takes two NFS clients. The bug and its fix were shown in guests from `rig/guests.sh`.
 
 **Cost.** One request for each folder that the script uses between two steps.

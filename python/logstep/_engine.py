@@ -214,8 +214,8 @@ def _run_engine(arguments: list[str]) -> None:
                 forward(stop_signal)
             while (line := lines.readline()) and not line.startswith(_END):
                 said = [*said[-200:], _in_plain_words(line.decode(errors="replace"))]
-                is_warning = line.startswith(b"logstep: warning:")
-                if is_warning or time.monotonic() > started + _QUIET_SECONDS:
+                is_news = line.startswith(b"logstep: warning:") or b"going on from phase" in line
+                if is_news or time.monotonic() > started + _QUIET_SECONDS:
                     say(said[-1])
             status = int(line[len(_END) :]) if line else _watcher.answer_in(line)
     if status == _stops.STOPPED or stop_signal:

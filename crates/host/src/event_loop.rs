@@ -193,7 +193,11 @@ impl EventLoop {
     /// Makes sure that the job which has been called complete is this command's, where that is in doubt.
     async fn check_completion(&self) -> Result<()> {
         let Some(epoch) = self.conduct.latest_epoch() else { return Ok(()) };
-        let doubts = self.conduct.doubts(&epoch, self.witness.has_looked_at(epoch.launch.id));
+        let mut doubts = self.conduct.doubts(&epoch, self.witness.has_looked_at(epoch.launch.id));
+        let has_other_options = |spec| planning::check_input_options(spec, &epoch.launch).is_err();
+        if self.workload.job().is_some_and(has_other_options) {
+            (doubts.of_inputs, doubts.may_lack_inputs) = (true, false);
+        }
         if !doubts.of_inputs && !doubts.of_output {
             return Ok(());
         }
@@ -509,7 +513,11 @@ impl EventLoop {
             Action::End(ending) => {
                 // An outsider may hear of the end of a launch that it never got to join.
                 if let (Ending::Complete, Some(epoch)) = (&ending, self.conduct.latest_epoch()) {
-                    self.workload.check_command(&epoch.launch)?;
+                    match self.workload.job() {
+                        // Its inputs are compared as the host exits.
+                        Some(spec) => planning::check_settings(spec, &epoch.launch)?,
+                        None => self.workload.check_command(&epoch.launch)?,
+                    }
                 }
                 return Ok(Some(ending));
             }

@@ -100,8 +100,15 @@ pub(crate) fn present_place(path: &Path, launch: &Launch, state: &Path) -> Resul
     if real(then)? == real(state)? {
         return Ok(Some(path.to_owned()));
     }
-    let is_copy = exists(then)?;
-    Ok(match Relocation::since_record(launch, state).of(path) {
+    let relocation = Relocation::since_record(launch, state);
+    let output = launch.settings.iter().find(|it| it.name == relocation::OUTPUT);
+    let output = output.map(|it| Path::new(&it.value)).filter(|it| relocation.of(it).is_some());
+    // Another job may have taken the old place, or the original may have finished and lost its state.
+    let is_copy = match exists(then)? {
+        true => exists(&plans::basis_path(then, launch.id))?,
+        false => output.map_or(Ok(false), exists)?,
+    };
+    Ok(match relocation.of(path) {
         Some(moved) if is_copy || exists(&moved)? || !exists(path)? => Some(moved),
         _ => (!is_copy).then(|| path.to_owned()),
     })

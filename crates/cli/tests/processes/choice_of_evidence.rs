@@ -287,3 +287,34 @@ fn dropping_mix_callers_has_overwrite_align_the_older_samples() {
     job.run("").assert_success();
     job.sh("cmp batch/cohort.vcf.gz out/cohort.vcf.gz");
 }
+
+#[test]
+fn a_delivered_folder_counts_for_the_sample_that_has_its_rows_after_a_swap_of_names() {
+    let job = after((HOLD_BACK, TOP_UP));
+    call(&job, "--output other --deliver dir");
+    job.sh("rm -r reads; sh sheet A=B B=A");
+    let said = call(&job, "--output out --reuse batch --deliver dir --overwrite 2>&1 || true");
+    assert!(said.contains("dir/A has more of sample B"), "{said}");
+}
+
+#[test]
+fn a_folder_that_a_failed_run_was_to_replace_still_shows_that_lanes_are_gone() {
+    let job = project().args(["--deliver", "dir", "--reuse", "dir", "--overwrite"]);
+    job.sh("sh sheet C");
+    call(&job, "--output other --deliver dir");
+    job.sh(SPOIL_C);
+    job.run("").assert_refused(&["truncated"]);
+    job.sh("rm reads/C/00000*");
+    job.run("").assert_refused(&["2 files of sample C are gone"]);
+}
+
+#[test]
+fn several_hosts_pass_a_finished_job_whose_reuse_has_been_dropped() {
+    let job = project();
+    call(&job, "--output batch");
+    job.run("--reuse batch").assert_success();
+    job.sh("rm -r reads batch");
+    for options in ["", "--overwrite"] {
+        job.start_hosts(&[1, 1], options).into_iter().for_each(|it| it.wait().assert_success());
+    }
+}

@@ -295,3 +295,19 @@ fn undo_leaves_another_jobs_folders_in_place() {
     job.run("").assert_refused(&["truncated"]);
     job.sh("logstep undo out && diff -r before dir");
 }
+
+#[test]
+fn undo_changes_a_destination_outside_the_project_after_a_move_but_not_in_a_copy() {
+    let job = project();
+    let run = format!(
+        "{CALL} --cram --keep-going --overwrite --output out --deliver {}",
+        job.path("dir").display()
+    );
+    job.sh(&format!(
+        "set -e; mkdir here; mv re* sheet* here; cd here; sh sheet A; cp -a . ../next; {run}; cp -r ../dir ../old
+         {SPOIL_C}; sh sheet A=B C; {run} || cp -r ../dir ../new; cd ..
+         cp -a here copy; mv here/out.state state; logstep undo copy/out; diff -r new dir
+         mv state here/out.state; mv here there; mv next here; (cd here; {CALL} --output out)
+         logstep undo there/out; diff -r old/A dir/A"
+    ));
+}

@@ -61,6 +61,8 @@ fn undo_epoch(
     let planned = plans::read_dependencies(state, launch.id)?;
     let Some(deliveries) = &planned.deliveries else { return Ok(()) };
     let Some(destination) = &present_place(&deliveries.destination, launch, state)? else {
+        let destination = deliveries.destination.display();
+        warn(&[format!("this job is a copy, so {destination} stays as the original has left it")]);
         return Ok(());
     };
     let tag = Tag { log: launch.log, epoch: opening.view.epoch };

@@ -99,7 +99,25 @@ impl Delivery for Campaign {
                 samples.get(folder.name).context("the sheet has changed just now")?;
             self.check_folder(*folder, sample, sets, &study, &others)
         };
-        parallel::map(found, check).into_iter().collect()
+        let differences = parallel::map(found, check).into_iter().collect::<Result<Vec<_>>>()?;
+
+        // After a swap of names, a folder that is to be replaced is of another sample's rows.
+        let differing = found.iter().zip(&differences).filter(|(folder, difference)| {
+            difference.is_some() && !folder.is_from_saved_work && self.options.replaces.is_some()
+        });
+        let mut readable = Vec::new();
+        for folder in differing.map(|(it, _)| self.destination().join(it.name)) {
+            let opened = unless_trouble(Catalogue::open(slice::from_ref(&folder), None))?;
+            readable.extend(opened.is_ok().then_some(folder));
+        }
+        let doomed = Catalogue::open(&readable, None)?;
+        for sample in &study.samples {
+            let is_renamed = |it: &Candidate| it.has_same_rows() && it.sample != sample.name;
+            for old in doomed.find(sample, false).into_iter().filter(is_renamed) {
+                self.is_chosen(&old.archived.output, samples[&*sample.name], false, &others)?;
+            }
+        }
+        Ok(differences)
     }
 
     fn compare(&self, slot: u32, old: &Path, new: &Path, cx: &Context) -> Result<Option<String>> {
@@ -188,12 +206,12 @@ impl Campaign {
             anyhow::Ok(found)
         };
         let delivered = Catalogue::open(&[folder.to_owned()], None)?;
-        let held = delivered.find_by_name(sample, needs_cram);
-        let Some(evidence) = readable(delivered.find_by_name(sample, false))?.pop() else {
+        let held = delivered.find(sample, needs_cram);
+        let Some(evidence) = readable(delivered.find(sample, false))?.pop() else {
             return Ok(false);
         };
         // Saved work may have taken the place of the others. It is compared once it is ready.
-        if own.contains(&sample.name) {
+        if own.contains(&sample.name) && RowSet::files_left(sets, folders)?.is_empty() {
             return finished::is_chosen(
                 held,
                 Vec::new(),

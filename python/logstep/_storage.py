@@ -198,7 +198,7 @@ def remember(path: Path, value: Any) -> Any:
         sync(draft)
         with suppress(FileExistsError):
             os.link(draft, path)
-        draft.unlink()
+        draft.unlink(missing_ok=True)
         sync(path.parent)
         refresh_name(path)
     return recall(path)
@@ -242,7 +242,12 @@ def revise(path: Path, value: Any) -> None:
     draft.touch(0o600)
     draft.write_text(json.dumps(value))
     sync(draft)
-    draft.replace(path)
+    try:
+        draft.replace(path)
+    except FileNotFoundError:
+        # NFS sends a rename again if its reply is lost, and the second finds the draft gone.
+        if path.read_text() != json.dumps(value):
+            raise
 
 
 def recall(path: Path) -> Any:

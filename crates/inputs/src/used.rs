@@ -234,6 +234,8 @@ pub fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launc
         it.starts_with(ENVIRONMENT)
     }));
     files::delete_all(&[folder_of_copies(state, launch)]);
+    // A node that hung or was killed may have left a draft.
+    files::delete_all(&files::leftovers(&launch_folder(state, launch), |it| it.contains(".uses.")));
     // A launch that was planned after the seal is one of `--overwrite`.
     let Ok(records) = commit_log.count() else { return };
     if !matches!(commit_log.last_seal(), Ok(Some(_))) {

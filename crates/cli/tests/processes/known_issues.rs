@@ -14,6 +14,7 @@ mod links;
 mod losses;
 mod memory;
 mod output;
+mod outside_faults;
 mod pauses;
 mod saved;
 mod seeds;

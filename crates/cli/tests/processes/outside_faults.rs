@@ -61,6 +61,23 @@ fn a_job_outlasts_a_full_disk() {
 }
 
 #[test]
+fn a_full_disk_under_the_table_of_used_files_counts_against_no_task() {
+    let job = Job::numbered(1, "", "");
+    let writes = Calls { name: "pwrite64", path: "*/used/*.uses*", numbers: 1..=4 };
+    job.finish([job.start_faulty(writes, Fault::Error(Errno::NOSPC), "--threads 1")]);
+    assert!(job.matching_calls() > 4);
+}
+
+#[test]
+fn a_node_that_is_killed_as_it_writes_that_table_leaves_no_draft() {
+    let job = Job::numbered(1, "", "");
+    let sync = Calls::first("fsync", "*/first-map.uses.*");
+    job.finish([job.start_faulty(sync, Fault::KillCaller, "--threads 1")]);
+    assert!(job.matching_calls() > 0);
+    assert_eq!(job.sh("find out.state -name '*.uses.*'"), "");
+}
+
+#[test]
 fn a_commit_outlasts_a_dozen_kills() {
     for count in [1, 3] {
         let job = Job::grouping(b"b\na\n");

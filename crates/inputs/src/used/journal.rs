@@ -15,6 +15,7 @@ use logstep_io::fs::{self, File};
 use logstep_protocol::stored::{self, Stored};
 use logstep_store::{
     anchor::Anchor,
+    run,
     storage::{create_once, patiently},
 };
 use serde::Serialize;
@@ -54,11 +55,10 @@ impl Journal {
     pub fn append(&mut self, values: &[impl Serialize], syncs: bool) -> Result<()> {
         if !values.is_empty() {
             let frame = frame(values)?;
-            self.write(&frame, syncs)
-                .with_context(|| format!("cannot write in {}", self.folder.display()))?;
+            self.write(&frame, syncs).map_err(failed("write in", &self.folder))?;
         }
         if syncs {
-            self.sync().with_context(|| format!("cannot write in {}", self.folder.display()))?;
+            self.sync().map_err(failed("write in", &self.folder))?;
         }
         Ok(())
     }
@@ -125,7 +125,12 @@ pub fn create(anchor: &Anchor, path: &Path, bytes: &[u8]) -> Result<()> {
         create_once(path, bytes, private)?;
         path.parent().map_or(Ok(()), |folder| anchor.sync_dir(folder))
     };
-    patiently(create).with_context(|| format!("cannot write {}", path.display()))
+    Ok(patiently(create).map_err(failed("write", path))?)
+}
+
+/// An error of the engine's own storage, which does not count against the task that meets it.
+fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> run::Error {
+    move |cause| run::Error::Io { action, path: path.to_owned(), cause }
 }
 
 /// The frames of a file, if it is there.

@@ -23,7 +23,7 @@ pub(super) enum Unreadable {
     Format(u32),
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Envelope {
     /// Exposes a record of another job.
     pub log: LogId,

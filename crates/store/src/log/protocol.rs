@@ -17,7 +17,11 @@ use super::{
     envelope::{Envelope, Unreadable},
     folder::{Folder, Purpose},
 };
-use crate::anchor::{Anchor, Replaced, WrongMount};
+use crate::{
+    anchor::{Anchor, Replaced, WrongMount},
+    retry::Outlast,
+    storage::is_full,
+};
 
 pub(super) const RECORDS_A_FOLDER: u64 = 4096;
 
@@ -73,7 +77,10 @@ impl Log {
             // sync.
             let followed = self.exists(position.saturating_add(1))?;
             let envelope = match self.fetch(position)? {
-                Some(seen) if !followed => Some(self.settle(seen)?),
+                // Some file systems refuse even a sync while they are full.
+                Some(seen) if !followed => Some(
+                    Outlast::Outage.errors(LogError::lacks_room, || self.settle(seen.clone()))?,
+                ),
                 None if followed => return Err(self.missing(position)),
                 found => found,
             };
@@ -224,6 +231,10 @@ impl Log {
 }
 
 impl LogError {
+    fn lacks_room(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if is_full(cause))
+    }
+
     /// Whether the error may be temporary, as opposed to one that the user has to fix.
     pub fn may_pass(&self) -> bool {
         use ErrorKind::*;

@@ -36,6 +36,17 @@ The job's own evidence, that of `--reuse` and that of the delivered folder go th
 `check/chores.py` draws ten commands for each seed, with chores between them, on the real program and one host. One seed in eight follows the guide for consortia instead, and every step must succeed.
 Each lane has twice the reads of the one before, so `samtools view -c` and `qc.tsv` tell which lanes a file holds. CI runs 64 seeds.
 
+| Program | Seeds | Calls | With status 0 | Lost a last copy | Wrong sample | Needless refusal |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 300 from 1 | 2,861 | 1,642 | 27 | 8 | 30 |
+| b92be129 | 2,400 from 30,000 | 25,327 | 14,232 | 0 | 3 | 0 |
+| 82c21664 | 800 from 40,000 | 8,429 | 4,687 | 0 | 0 | 0 |
+
+The last three columns count seeds. The last two rows had 789 kills, 1,024 undos, and 14,270 calls that had to succeed.
+In the three failures, a delivered folder that was about to be replaced was not weighed. Twice it had another name, after a swap. Once an earlier, killed run had claimed it. Both causes are mended, with tests in `choice_of_evidence`.
+
+Earlier runs served to mend the model, and are not counted. It had demanded success of a rerun between true rivals, which may add to 0.2.0's refusals, and had not looked again after an undo. One run ended when the machine had no processes left.
+
 The model missed what the independent test then found in the first fix: it uses no path for a second patient, and moves or copies no project.
 
 **Real reads.** 25 people of the 1000 Genomes Project went through two batches on three hosts, and the FASTQ was deleted. Two releases followed, the second without one person, and then another was withdrawn in place.

@@ -20,6 +20,9 @@ struct Appending {
     /// Chain many bytes, and fail one call of the first group at its very end.
     #[arg(long)]
     stumble: bool,
+    /// Do not declare the reducer quick, so that its waves are timed.
+    #[arg(long)]
+    timed: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -62,7 +65,7 @@ impl Job for Appending {
     }
 
     fn is_reducer_quick(&self) -> bool {
-        true
+        !self.timed
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {

@@ -20,6 +20,9 @@ struct FilePerKey {
     joined: Option<usize>,
     #[arg(long)]
     forget_to_finish: bool,
+    /// Do not declare the reducer quick, so that its waves are timed.
+    #[arg(long)]
+    timed: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -39,7 +42,7 @@ impl Job for FilePerKey {
     }
 
     fn is_reducer_quick(&self) -> bool {
-        true
+        !self.timed
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {

@@ -40,6 +40,13 @@ fn each_byte_is_written_once_and_read_once() {
 }
 
 #[test]
+fn timed_waves_give_the_serial_runs_files() {
+    let (_turn, job) = (machine::take_turn(2), job().args(["--timed"]));
+    job.finish([job.start("--nodes 2 --threads 1 --memory 1GiB")]);
+    assert!(job.sh("ls out/part-*").lines().count() > 2, "there was only one wave");
+}
+
+#[test]
 fn files_and_groups_may_be_larger_than_memory() {
     let (_turn, job) = (machine::take_turn(2), job());
     job.args(["--values", "150"]).check("--nodes 2 --threads 1 --memory 16MiB");

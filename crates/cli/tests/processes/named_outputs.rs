@@ -20,6 +20,15 @@ fn they_are_those_of_the_serial_run() {
 }
 
 #[test]
+fn so_they_are_under_timed_waves() {
+    let job = Job::new().args(["file_per_key", "--timed"]);
+    job.run("--nodes 2 --threads 1").assert_success();
+    check(&job);
+    job.sh("logstep verify out");
+    assert!(job.sh("ls out/part-*").lines().count() > 2, "there was only one wave");
+}
+
+#[test]
 fn a_killed_reducers_files_do_not_count() {
     let job = Job::new().args(["file_per_key"]);
     job.write("hold", "");

@@ -26,7 +26,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 /// About so many of the waiting hosts read the words at each turn.
 const READERS: u64 = 4;
 
-/// The file in which one of those tells the rest that all agree. It has the [`Age`] of their oldest words.
+/// The file in which one of those tells the rest that all agree. It has the [`Age`] of their oldest words,
+/// and their highest [`Age::run`].
 const ALL: &str = "all";
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +63,7 @@ impl RollCall<'_> {
         let name = logstep_launcher::host_name(self.options);
         let objection = objection.map(|it| format!("host {name} says: {}", it.root_cause()));
         let mut word = Word { share: logstep_launcher::share(self.options).own, run: 1, objection };
-        let path = self.folder.join(format!("{}.word", self.host));
+        let path = self.own_file();
         let (last_run, last_date) =
             read::<Word>(&path)?.map_or((0, UNIX_EPOCH), |(it, date)| (it.run, date));
         fs::create_dir_all(&self.folder)?;
@@ -87,7 +88,10 @@ impl RollCall<'_> {
         loop {
             let is_last = began.elapsed() > patience;
             refresh(&self.folder);
-            if read(&self.folder.join(ALL))?.is_some_and(|(oldest, _)| counts(oldest)) {
+            if let Some(((oldest, highest), _)) = read(&self.folder.join(ALL))?
+                && counts(oldest)
+            {
+                self.catch_up(said, highest);
                 return Ok(());
             }
             if fastrand::u64(..all) < READERS * own {
@@ -97,8 +101,10 @@ impl RollCall<'_> {
                         date: a.date.min(b.date),
                         run: a.run.min(b.run),
                     });
+                    let highest = agreed.values().fold(said.run, |run, (_, it)| run.max(it.run));
+                    self.catch_up(said, highest);
                     // Should this fail, the others read the words themselves.
-                    let _ = write(&self.folder.join(ALL), &oldest);
+                    let _ = write(&self.folder.join(ALL), &(oldest, highest));
                     return Ok(());
                 }
             }
@@ -109,6 +115,20 @@ impl RollCall<'_> {
             }
             thread::sleep(POLL.having_waited(began.elapsed()));
         }
+    }
+
+    /// Repeats this host's word with the highest count of all. A host that was once started alone is ahead,
+    /// and would otherwise take no word that came before its own, in this run or the next.
+    fn catch_up(&self, said: Age, run: u64) {
+        if run > said.run {
+            let share = logstep_launcher::share(self.options).own;
+            // Should this fail, that host refuses.
+            let _ = write(&self.own_file(), &Word { share, run, objection: None });
+        }
+    }
+
+    fn own_file(&self) -> PathBuf {
+        self.folder.join(format!("{}.word", self.host))
     }
 
     fn patience(&self) -> Duration {

@@ -3,13 +3,13 @@
 use rustix::io::Errno;
 
 use crate::harness::{
-    Exit, Job,
+    Exit, Host, Job,
     file_faults::{Calls, Fault},
-    machine,
+    machine, wait_until,
 };
 
 /// A finished campaign of two patients. A third's reads lie beside theirs.
-fn finished_campaign() -> Option<Job> {
+pub fn finished_campaign() -> Option<Job> {
     machine::have_root().then(|| {
         let call = ["logstep", "call", "--reference", "ref.fa", "--samples", "samples.csv"];
         let job = Job::new().args(call).args(["--threads", "1"]);
@@ -20,13 +20,17 @@ fn finished_campaign() -> Option<Job> {
     })
 }
 
+/// Starts a host from which an empty mount hides a folder.
+pub fn start_without(job: &Job, hidden: &str, options: &str) -> Host {
+    let hide = format!(r#"mount -t tmpfs none {hidden} && exec "$@""#);
+    job.start_under(&["unshare", "--mount", "sh", "-c", &hide, "sh"], options)
+}
+
 /// Runs a host for each of some folders, which an empty mount hides from it.
 fn run_without<const N: usize>(job: &Job, hidden: [&str; N], options: &str) -> [Exit; N] {
     let hosts = Job::loopback_hosts(N.max(2));
     let start = |index: usize| {
-        let hide = format!(r#"mount -t tmpfs none {} && exec "$@""#, hidden[index]);
-        let options = format!("{hosts} --host-index {index} {options}");
-        job.start_under(&["unshare", "--mount", "sh", "-c", &hide, "sh"], &options)
+        start_without(job, hidden[index], &format!("{hosts} --host-index {index} {options}"))
     };
     std::array::from_fn(start).map(|host| host.wait())
 }
@@ -42,6 +46,23 @@ fn a_host_without_the_reads_mount_does_not_call_a_stale_output_complete() {
     for options in ["--start-wait 2s", "--start-wait 2s --overwrite"] {
         run_without(&job, ["other", "reads"], options).iter().for_each(|it| it.assert_code(1));
     }
+}
+
+#[test]
+fn hosts_that_find_the_reads_archived_agree_after_one_was_started_alone() {
+    let Some(job) = finished_campaign() else { return };
+    let hosts = Job::loopback_hosts(2);
+    let start = |index: usize, wait: &str| {
+        start_without(&job, "reads", &format!("{hosts} --host-index {index} --start-wait {wait}"))
+    };
+    start(0, "1s").wait().assert_refused(&["have been heard"]);
+    // As if it had waited as long as the next ones will.
+    job.sh("find out.state -name '*.word' -exec touch -d '7 minutes ago' {} +");
+    let first = start(1, "4m");
+    let words = || job.sh("find out.state -name '*.word' 2>/dev/null || true").lines().count();
+    wait_until("the other host has spoken", || words() == 2);
+    start(0, "4m").wait().assert_success();
+    first.wait().assert_success();
 }
 
 #[test]

@@ -19,4 +19,6 @@ and one on a badly overloaded machine was outrun in planning. In the simulator, 
 
 Three calm campaigns of 16 hosts on MooseFS, on 7 cores of a machine with a load of 130 to 160, each took one epoch and excluded nobody.
 
+Storage that by chance damages one host's files three times in an epoch now gets that host excluded as [one that spoils its writes](one-host-spoils-writes-fails-all.md). Seed 34001026 showed it, one of 1,200.
+
 **Cost.** None.

@@ -52,16 +52,18 @@ fn a_host_without_the_reads_mount_does_not_call_a_stale_output_complete() {
 fn hosts_that_find_the_reads_archived_agree_after_one_was_started_alone() {
     let Some(job) = finished_campaign() else { return };
     let hosts = Job::loopback_hosts(2);
-    let start = |index: usize, wait: &str| {
-        start_without(&job, "reads", &format!("{hosts} --host-index {index} --start-wait {wait}"))
+    let start = |index: usize| {
+        start_without(&job, "reads", &format!("{hosts} --host-index {index} --start-wait 4m"))
     };
-    start(0, "1s").wait().assert_refused(&["have been heard"]);
-    // As if it had waited as long as the next ones will.
-    job.sh("find out.state -name '*.word' -exec touch -d '7 minutes ago' {} +");
-    let first = start(1, "4m");
     let words = || job.sh("find out.state -name '*.word' 2>/dev/null || true").lines().count();
+    let alone = start(0);
+    wait_until("it has spoken", || words() == 1);
+    alone.kill();
+    // As if it had waited in vain.
+    job.sh("touch -d '7 minutes ago' out.state/reruns/*/words/0.word");
+    let first = start(1);
     wait_until("the other host has spoken", || words() == 2);
-    start(0, "4m").wait().assert_success();
+    start(0).wait().assert_success();
     first.wait().assert_success();
 }
 

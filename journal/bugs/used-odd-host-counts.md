@@ -8,7 +8,11 @@
 
 **Fix.** Before the output is made, the leader holds the table against storage. A host whose attempt is refused leaves word. If its mounts differ from the leader's there, and it has found more or half the hosts (two at least) differ, there is no output. Counting the excluded hosts instead let a short job end too soon.
 At first that word lasted for one launch, and an independent test got the blind answer by running the command again. It now lasts as long as the work, and a host that finds more at a resume leaves it too.
+A blind host may also win every long task, so an attempt compares what it has found with the first one's after 5 s, 10 s, 20 s and so on.
 Likewise, once any input of `stream` has another change time than was planned, the last check looks at all of them.
+
+**Open.** A blind leader is still missed if it wins every task before a sound host's attempt has come to a path that the first attempt used. To ask one host of each table of mounts before the output would close that. It was not built.
+Expected to fail: `known_issues::commands::a_sound_host_is_heard_though_it_has_not_come_to_the_file`.
 
 **Test.** `odd_hosts`, and `two_versions::inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_output`.
 

@@ -274,6 +274,13 @@ impl Context {
         self.await_storage(|| table.note_uses(uses, is_last_stage))
     }
 
+    /// Says what a long attempt has found so far. Another host that lacks a mount may win its task, and what this
+    /// one finds must still be heard.
+    pub fn note_first_looks(&self, uses: Vec<Use>) -> anyhow::Result<()> {
+        let Some(table) = self.node.uses.get().filter(|_| !uses.is_empty()) else { return Ok(()) };
+        self.await_storage(|| table.note_first_looks(uses))
+    }
+
     /// Says that a process of such a job is about to change a shared path. That excuses what
     /// other calls see of its name and its size, but never what they read in it. [`Change::Update`] is said
     /// afterwards instead, of a call that has succeeded and left an existing file with other content.

@@ -152,6 +152,7 @@ pub enum Change {
 #[doc(hidden)]
 pub trait UseTable: Send + Sync {
     fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()>;
+    fn note_first_looks(&self, uses: Vec<Use>) -> Result<()>;
     fn note_change(&self, path: &Path, change: Change) -> Result<()>;
     fn note_new_attributes(&self, path: &Path) -> Result<()>;
     fn environment(&self) -> Result<Option<Arc<Environment>>>;

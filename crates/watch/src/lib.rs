@@ -14,6 +14,7 @@
 
 mod fault;
 mod folders;
+mod interim;
 mod mark;
 mod paths;
 #[cfg(target_arch = "x86_64")]
@@ -37,6 +38,7 @@ use logstep_api::{Change, Context, Use};
 pub use crate::{
     fault::Fault,
     folders::Folders,
+    interim::Interim,
     mark::{Fate, Mark, Marker, Role},
     paths::observer::{Act, Observer, Touch, interrupt},
 };

@@ -109,6 +109,11 @@ impl Tree {
         others.into_iter().for_each(kill);
     }
 
+    /// There are none while the tracer waits for storage.
+    pub fn first_looks(&self) -> Option<Vec<Use>> {
+        self.paths.try_lock().ok().map(|paths| paths.first_looks())
+    }
+
     pub fn take_uses(&self) -> Result<Vec<Use>> {
         let threads = Vec::from_iter(self.state().threads.iter().copied());
         let uses = self.paths().take(&threads)?;

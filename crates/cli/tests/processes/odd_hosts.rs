@@ -86,3 +86,18 @@ fn nor_does_one_with_an_old_copy_outvote_two_that_have_the_new() {
     stale.wait().assert_refused(&["notes/all"]);
     job.assert_no_output();
 }
+
+#[test]
+fn a_sound_host_is_heard_though_none_of_its_attempts_ends() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(400, "[ ! -e notes/all ] || sleep 9999; [ -e go ] || sleep 0.5", "");
+    let job = job.args(["--host-path", "go"]).comparing();
+    job.sh("mkdir notes; touch notes/all");
+    let mut hosts = start(&job, 2, (&[0], "notes"), "");
+    wait_until("it has differed", || !job.sh("echo out.state/used/*/*.dissent").contains('*'));
+    hosts.remove(1).kill();
+    job.write("go", "");
+    hosts.remove(0).wait().assert_refused(&["see different files", "notes/all"]);
+}

@@ -174,6 +174,22 @@ impl Table {
         Ok(frames.iter().map(|it| stored::decode(it)).collect::<Result<Vec<Vec<_>>>>()?.concat())
     }
 
+    /// Only notes dissent from the first mapper.
+    fn compare_with_first(&self, uses: &[Use]) -> Result<()> {
+        let Some((_, launch)) = &self.launch else { return Ok(()) };
+        let opened = self.open()?;
+        let own: HashMap<_, _> = uses.iter().map(|it| (opened.comparer.key_of(it), it)).collect();
+        let path = first_path(&launch_folder(&self.spec.state, *launch), false);
+        for frame in journal::read(&path)?.unwrap_or_default() {
+            for first in stored::decode::<Vec<Entry>>(&frame)? {
+                if let Some(used) = own.get(&opened.comparer.key_of(&first.used)) {
+                    opened.difference(&first.used, used)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn add(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()> {
         let opened = self.open()?;
         let mut entries = opened.entries.lock();
@@ -209,6 +225,10 @@ impl UseTable for Table {
         self.add(uses, is_of_reducer).map_err(|error| self.blame_mount(error))
     }
 
+    fn note_first_looks(&self, uses: Vec<Use>) -> Result<()> {
+        self.compare_with_first(&uses).map_err(|error| self.blame_mount(error))
+    }
+
     fn note_change(&self, path: &Path, change: Change) -> Result<()> {
         self.open()
             .and_then(|it| it.comparer.changes.add(path, change, it.changes.lock().as_mut()))
@@ -241,20 +261,7 @@ impl Opened {
             let says_more = match new.get(&key).or_else(|| known.get(&key)) {
                 None => true,
                 Some(earlier) => {
-                    let difference = self.comparer.difference(&earlier.used, &used.version)?;
-                    if let Some(((anchor, folder), how)) =
-                        self.storage.as_ref().zip(difference.as_ref())
-                    {
-                        dissent::note(
-                            anchor,
-                            folder,
-                            self.host,
-                            &earlier.used,
-                            &used.version,
-                            how,
-                        )?;
-                    }
-                    self.refuse(used, difference)?;
+                    self.refuse(used, self.difference(&earlier.used, used)?)?;
                     entry.is_of_reducer &= earlier.is_of_reducer;
                     is_closer_look(used, &earlier.used)
                         || listed.is_narrowed_by(&self.comparer, used)
@@ -267,6 +274,15 @@ impl Opened {
             }
         }
         Ok(new.into_values().collect())
+    }
+
+    /// How a use contradicts an `earlier` one, if it does. This host then leaves word of that.
+    fn difference(&self, earlier: &Use, used: &Use) -> Result<Option<String>> {
+        let difference = self.comparer.difference(earlier, &used.version)?;
+        if let Some(((anchor, folder), how)) = self.storage.as_ref().zip(difference.as_ref()) {
+            dissent::note(anchor, folder, self.host, earlier, &used.version, how)?;
+        }
+        Ok(difference)
     }
 
     /// Fails if a use has met a `difference`.

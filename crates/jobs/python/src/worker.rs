@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context as _, Result, anyhow, ensure};
 use logstep_api::{Context, CpuWatch, FullDisk, Pairs, TaskId};
 use logstep_io::sync::Mutex;
-use logstep_watch::Watcher;
+use logstep_watch::{Interim, Watcher};
 use rustix::{net::sockopt::socket_peercred, process::geteuid};
 
 use crate::watch::Watch;
@@ -81,6 +81,8 @@ struct Patient<'a> {
     stream: &'a UnixStream,
     cx: &'a Context,
     cpu: Option<CpuWatch>,
+    watcher: Option<&'a Watcher>,
+    interim: Interim,
 }
 
 impl Workers {
@@ -133,7 +135,8 @@ impl Workers {
             ensure!(peer == geteuid(), "another user has taken their socket");
             stream.set_read_timeout(Some(CANCEL_PERIOD))?;
             let mut pid = [0; 4];
-            Patient { stream: &stream, cx, cpu: None }.read_exact(&mut pid)?;
+            Patient { stream: &stream, cx, cpu: None, watcher: None, interim: Interim::default() }
+                .read_exact(&mut pid)?;
             Ok((stream, u32::from_le_bytes(pid)))
         };
         let (mut stream, pid) = connect().context("cannot reach the script's Python workers")?;
@@ -161,7 +164,9 @@ impl Worker {
         };
         let (mut stream, mut retires) = (&self.stream, false);
         stream.write_all(&[&[kind][..], &number.to_le_bytes()].concat()).context(Died)?;
-        let replies = BufReader::with_capacity(BUFFER_BYTES, Patient { stream, cx, cpu });
+        let (watcher, interim) = (self.watcher.as_ref(), Interim::default());
+        let replies =
+            BufReader::with_capacity(BUFFER_BYTES, Patient { stream, cx, cpu, watcher, interim });
         converse(
             Requests {
                 stream: BufWriter::with_capacity(BUFFER_BYTES, stream),
@@ -255,6 +260,7 @@ impl Read for Patient<'_> {
             match self.stream.read(bytes) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock && !self.cx.is_cancelled() => {
                     self.cpu.iter_mut().for_each(|cpu| cpu.poll(self.cx));
+                    self.interim.poll(self.watcher, self.cx);
                 }
                 result => return result,
             }

@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, CpuWatch, TaskId};
 use logstep_io::process::{has_had_stop_signal, spawn};
-use logstep_watch::{Fault, Rules, Watcher};
+use logstep_watch::{Fault, Interim, Rules, Watcher};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -115,6 +115,7 @@ impl<'a> Shell<'a> {
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),
             child: Ward::new(child, rules, self.cx)?,
+            interim: Interim::default(),
             started: Instant::now(),
             exited: false,
             has_succeeded: false,
@@ -138,6 +139,7 @@ struct Running<'a> {
     child: Arc<Ward>,
     memory: Sampler,
     cpu: CpuWatch,
+    interim: Interim,
     started: Instant,
     exited: bool,
     has_succeeded: bool,
@@ -230,6 +232,7 @@ impl Running<'_> {
         self.read_stderr()?;
         self.check_for_fault()?;
         self.cpu.poll(self.shell.cx);
+        self.interim.poll(self.child.watcher(), self.shell.cx);
         if let Some(bytes) = self.memory.poll().filter(|_| !self.exited) {
             self.shell.cx.note_command_memory(bytes);
         }

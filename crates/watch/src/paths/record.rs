@@ -54,6 +54,14 @@ impl Paths {
         Ok(uses)
     }
 
+    /// What the record so far has found in shared folders, but for what the processes have changed.
+    pub fn first_looks(&self) -> Vec<Use> {
+        let seen =
+            self.seen.iter().map(|(path, it)| Use { path: path.clone(), version: it.0.clone() });
+        let all = seen.chain(self.uses.iter().cloned());
+        all.filter(|it| !self.is_local(&it.path) && !self.is_changed(&it.path)).collect()
+    }
+
     /// Not if the processes have touched the file, or have only looked for a program.
     fn date_counts(&self, path: &Path) -> bool {
         !self.updatable.contains(&self.real_path(path, true))

@@ -6,7 +6,7 @@
 
 **Cause.** Entries were compared only with each other, and the first attempt set the job's version.
 
-**Fix.** Before the output is made, the leader holds the table against storage. A host whose attempt is refused leaves word. If its mounts differ from the leader's there, and it has found more or half the hosts (two at least) differ, there is no output. Counting the excluded hosts instead let a short job end too soon.
+**Fix.** Before the output is made, the leader holds the table against storage. It waits 30 s for what it misses, since an independent test failed a sound job by hiding the leader's mount for a moment. A host whose attempt is refused leaves word. If its mounts differ from the leader's there, and it has found more or half the hosts (two at least) differ, there is no output. Counting the excluded hosts instead let a short job end too soon.
 At first that word lasted for one launch, and an independent test got the blind answer by running the command again. It now lasts as long as the work, and a host that finds more at a resume leaves it too.
 A blind host may also win every long task, so an attempt compares what it has found with the first one's after 5 s, 10 s, 20 s and so on.
 Likewise, once any input of `stream` has another change time than was planned, the last check looks at all of them.

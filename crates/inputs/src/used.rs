@@ -58,6 +58,7 @@ use logstep_protocol::stored;
 use logstep_state::{JobSpec, commit_log::CommitLog, files};
 use logstep_store::{
     anchor::Anchor,
+    retry::Outlast,
     storage::{refresh, until_seen},
 };
 use serde::{Deserialize, Serialize};
@@ -133,10 +134,27 @@ pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64, hosts: usiz
     census::check(&spec.state, launch)
         .context("cannot make the output (give --overwrite to do the work again)")?;
     let comparer = Comparer::new(spec, spec.options.trust().for_later_changes(), Some(&head))?;
-    let found = match disagreement(&folder, &comparer, |_| true)? {
-        None => disagreement_with_storage(&folder, &comparer, &head, &watching.patterns)?,
-        found => found,
+    let found = disagreement(&folder, &comparer, |_| true)?;
+    let look = || disagreement_with_storage(&folder, &comparer, &head, &watching.patterns);
+    // This host alone may have lost a mount for a while.
+    let is_missed = |Use { path, version }: &Use| match version {
+        Version::Absent => false,
+        Version::Listing(_) if matches!(Version::of_listing(path), Ok(Version::Listing(now)) if now.is_empty()) => {
+            true
+        }
+        _ => matches!(Version::of(path), Ok(Version::Absent)),
     };
+    let may_pass =
+        |looked: &Result<_>| hosts > 1 && matches!(looked, Ok(Some((used, _))) if is_missed(used));
+    if found.is_none()
+        && let Some((_, difference)) = Outlast::Outage.repeat(look, may_pass)?
+    {
+        bail!(
+            "a path is not as the job's tasks have found it, so there is no output: {difference}. If a host has \
+             lacked a mount, mend that and run the same command again. If the path has changed, give \
+             --overwrite. If hosts may differ in it, give --host-path"
+        );
+    }
     let work = work_folder(&spec.state, head.work);
     if let Some(dissent) = dissent::find(anchor, &work, &comparer, Some(hosts))? {
         bail!(

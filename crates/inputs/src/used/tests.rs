@@ -99,6 +99,21 @@ fn two_versions_that_no_node_has_both_seen_are_found_before_the_output_is_made()
 }
 
 #[test]
+fn a_leader_waits_for_a_path_that_it_misses_for_a_moment() {
+    let cluster = Cluster::new();
+    cluster.attempt(&cluster.node(), &[("mounted", Version::Folder)]).unwrap();
+    let mut mount = std::process::Command::new("sh");
+    let mut mount = mount
+        .args(["-c", "sleep 0.5; mkdir mounted"])
+        .current_dir(&cluster.folder)
+        .spawn()
+        .unwrap();
+    let checked = check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 2);
+    assert!(mount.wait().unwrap().success());
+    checked.unwrap();
+}
+
+#[test]
 fn what_another_node_has_changed_is_not_compared() {
     let (cluster, listing) = (Cluster::new(), |names: &[&str]| {
         Version::Listing(

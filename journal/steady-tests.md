@@ -68,3 +68,11 @@ The process tests use about 70 minutes of CPU time, which is a third of what 32 
 | Two tests that wait for 200 s start first, and `file_sweep` has eight threads instead of four | 70 s or more |
 
 We did not install the tests' packages during the build. That might replace a library under the compiler, and only a fresh machine would show it.
+
+## Three that failed once
+
+| Test | What was tried | Cause |
+| --- | --- | --- |
+| The giant key under a cgroup for each node | It fails 3 times of 3 with its folder on tmpfs, and 0 of 14 on ext4 | Shown. Files on tmpfs are charged to whoever wrote them, and cannot be written out. The test now says that it is skipped there |
+| `appending::each_byte_is_written_once_and_read_once` | 210 runs of the test and 670 of its job, most on crowded cores, and some with a delay put into the report. None failed | Not shown. Its lower bound has under 1 KB to spare, and a node took its usage just before its answer, so the last bytes could miss the seal. That order is mended. The test now prints its figures |
+| `bad_tasks`: a count of attempts | Nothing more | Not shown |

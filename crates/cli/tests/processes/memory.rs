@@ -44,6 +44,10 @@ fn the_giant_key_with_the_limit_enforced_by_a_cgroup_for_each_node() {
     let Some(cgroups) = Cgroups::new() else { return };
     let _turn = machine::take_turn(4);
     let job = giant_key().args(["--map", "until [ -e go ]; do sleep 0.2; done; cat"]);
+    if job.sh("stat -f -c %T .") == "tmpfs\n" {
+        machine::skip("on tmpfs, what a node spills is charged to its cgroup");
+        return;
+    }
     let host = job.start(&format!("--nodes 64 --threads 1 --memory {BUDGET}"));
     wait_until("the nodes are live", || job.count("live_nodes") == 64);
     let nodes = host.nodes();

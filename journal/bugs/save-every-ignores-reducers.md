@@ -10,6 +10,7 @@
 A stop waits for a timed wave that is not late, for at most 30 s.
 
 Waves are at least twice as long as the quickest, which may be all a reducer's start. Where keys are few, each thread gets one.
+Waves of such a reducer at first only doubled, so a start of 17 s was paid eleven times, and the reproduction of two flapping hosts ran out of time. They now grow by what further bytes have added to the first wave's time.
 
 **Tried first.** Each new leader began with a small wave of its own. A reducer that kills leaders then crept towards its key by three keys an epoch, so the ledger now has the last wave's time. On paper: ending a late wave and starting again smaller. That costs quick jobs nothing, but repeats calls where nothing has failed.
 
@@ -20,4 +21,4 @@ Since waves are timed, a save can come before the shuffle, so a host with a slow
 
 **Test.** `slow_reducers.rs`, `appending::timed_waves_give_the_serial_runs_files`, `named_outputs::so_they_are_under_timed_waves`, and `bad_tasks::a_reducer_that_always_hangs_fails_or_crashes_fails_the_job`. Expected to fail: `known_issues::saved::reducers_that_turn_slow_are_saved_in_time`.
 
-**Cost.** A job with a reducer of its own now always writes its map output to storage, and has more waves and more parts. A reducer that takes long to start is started about ten times as often.
+**Cost.** A job with a reducer of its own now always writes its map output to storage, and has more waves and more parts. A reducer that takes long to start is started about four times as often.

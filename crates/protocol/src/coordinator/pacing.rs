@@ -53,6 +53,9 @@ const WAVES_A_SAVE: u32 = 4;
 /// No wave is limited to less than one in this many of the bytes that are left, which is about one sample of a survey.
 const SMALLEST_SHARE: u64 = 1024;
 
+/// Two waves whose times differ by less than one part in so many are taken to differ by that much.
+const FINEST_TIMING: u32 = 64;
+
 /// A quick reducer gets through at least so many bytes in a second of one thread.
 const QUICK_RATE: f64 = (8 << 20) as f64;
 
@@ -75,6 +78,8 @@ pub struct Timings {
     waves: BTreeMap<Stage, Timing>,
     /// The shortest wave of each stage. That may be all fixed costs, such as a reducer's start.
     quickest: BTreeMap<Stage, Duration>,
+    /// The first wave of each stage.
+    first: BTreeMap<Stage, Timing>,
     /// Of the last wave that ended.
     planning: Duration,
     /// The bytes that a thread reduced in a second, in the last wave of each stage.
@@ -179,6 +184,7 @@ impl Pacing {
         let took = now - self.wave_start;
         self.times.waves.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
         self.times.quickest.entry(load.stage).and_modify(|it| *it = took.min(*it)).or_insert(took);
+        self.times.first.entry(load.stage).or_insert(Timing { bytes: load.bytes, took });
         let thread_seconds = took.saturating_sub(planning).as_secs_f64() * load.threads as f64;
         if load.bytes > 0 && thread_seconds > 0.0 {
             self.times.rates.insert(load.stage, load.bytes as f64 / thread_seconds);
@@ -263,7 +269,10 @@ impl Pacing {
         match last.and_then(|it| it.bytes_in(time)) {
             // A small wave would make a quick reducer seem slow.
             Some(bytes) if !is_quick || last.is_some_and(|it| it.took > time / 2) => {
-                Limit::Bytes(bytes)
+                let is_slow = |first: &&Timing| 2 * first.took > self.planned_time();
+                let first = self.times.first.get(&stage).filter(is_slow);
+                let by_slope = first.zip(last).map(|(&first, last)| last.grown_from(first, time));
+                Limit::Bytes(bytes.max(by_slope.unwrap_or(0)))
             }
             _ if is_quick => {
                 Limit::Bytes((QUICK_RATE * time.as_secs_f64() * threads as f64) as u64)
@@ -280,7 +289,11 @@ impl Pacing {
     fn time_between_saves(&self, stage: Stage) -> Duration {
         let quickest = self.times.quickest.get(&stage).copied().unwrap_or_default();
         let worthwhile = (PLANNINGS_A_WAVE * self.times.planning).max(2 * quickest);
-        (self.save_every.tasks / WAVES_A_SAVE).max(worthwhile).clamp(ROUND, FOR_EVER)
+        self.planned_time().max(worthwhile).min(FOR_EVER)
+    }
+
+    fn planned_time(&self) -> Duration {
+        (self.save_every.tasks / WAVES_A_SAVE).max(ROUND)
     }
 
     /// How much one thread can reduce long before the next wave is due, and before the map ends. That
@@ -337,6 +350,17 @@ impl Timing {
         let factor = if ratio > 1.0 { ratio.max(2.0) } else { ratio };
         (self.bytes > 0).then_some((self.bytes as f64 * factor) as u64)
     }
+
+    /// The same, by what its bytes beyond those of a `smaller` piece of work have added to its time. That
+    /// leaves out a reducer's start. It is 0 if this says nothing.
+    fn grown_from(self, smaller: Self, time: Duration) -> u64 {
+        if self.bytes <= smaller.bytes || self.took >= time {
+            return 0;
+        }
+        let added = self.took.saturating_sub(smaller.took).max(time / FINEST_TIMING);
+        let room = (time - self.took).div_duration_f64(added);
+        self.bytes.saturating_add(((self.bytes - smaller.bytes) as f64 * room) as u64)
+    }
 }
 
 impl Limit {
@@ -390,6 +414,33 @@ mod tests {
         let mut pacing = after_two_losses(Timings::default());
         pacing.handle_wave_start(STAGE, seconds(3600 - 14));
         assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
+    }
+
+    #[test]
+    fn a_reducer_that_is_slow_to_start_gets_few_waves_and_one_that_is_slow_throughout_short_ones() {
+        let waves = |start: f64, for_all: f64| {
+            let limits = SaveLimits { is_reducer_quick: false, ..seconds(60).into() };
+            let mut pacing = Pacing::new(limits, None, Timings::default());
+            let (ledger, all) = (
+                Ledger::new(1, crate::shape::Shape::of(&logstep_api::Plan::new(1)).unwrap()),
+                1 << 30,
+            );
+            let (mut left, mut times) = (all, Vec::new());
+            while left > 0 {
+                let bytes = pacing.limit_for_saving(STAGE, 1, &ledger).of(left).min(left);
+                let took = Duration::from_secs_f64(start + for_all * bytes as f64 / all as f64);
+                pacing.handle_wave_start(STAGE, Duration::ZERO);
+                let load = Load { stage: STAGE, bytes, is_limited: true, threads: 1 };
+                pacing.handle_wave_end(load, Duration::ZERO, took);
+                left -= bytes;
+                times.push(took);
+            }
+            times
+        };
+        assert!(waves(17.0, 0.0).len() <= 4);
+        for for_all in [100.0, 1000.0, 10_000.0] {
+            assert!(waves(17.0, for_all).into_iter().all(|took| took < seconds(60)));
+        }
     }
 
     #[test]

@@ -1,8 +1,8 @@
 # Bugs
 
 One page for each: how it showed, its cause, the fix, its test, and what the fix cost. Most were found by ten reviews of bc4a6a6, and
-carry their review's name and number. Those marked *new* came from checking the fixes, and some were caused by one. The open ones are
-also among the README's [known issues](../../README.md#known-issues).
+carry their review's name and number. Those marked *new* came from checking the fixes, and some were caused by one. The last section has those of 0.2.0.
+The open ones are also among the README's [known issues](../../README.md#known-issues), or [the limits](../../docs/limits.md) if no fix is possible.
 
 ## What the fixes cost
 
@@ -210,14 +210,14 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A host whose storage stalls is dropped, and never excluded](new-control-host-with-stalled-storage-is-not-excluded.md).
 - new: [The only host left did not take over while its trial hung](new-control-hung-trial-blocks-a-takeover.md).
 - new: [Hosts that had been left behind exited 1 beside a complete job](new-control-failed-commit-beside-a-complete-job.md).
-- new: [An input that most hosts lacked for a moment ended the launch](new-control-input-hidden-for-a-moment.md). **Open.**
+- new: [An input that most hosts lacked for a moment ended the launch](new-control-input-hidden-for-a-moment.md).
 - new: [Of two hosts with a failing link, the junior may be excluded, whichever end is bad](new-control-junior-of-two-is-blamed.md).
 - new: [Several tasks that each take down their host take down all](new-control-killer-tasks-excuse-each-other.md).
 - new: [The only member holds the job though none of its reads returns](new-control-last-member-cannot-read.md).
 - new: [A last member failed at its first error in a save or a commit](new-control-last-member-fails-at-one-error.md).
 - new: [A host that had joined late exited 1 from a complete job, if its log was hidden by then](new-control-late-host-with-a-wrong-mount-exits-1.md).
 - new: [Errors of storage on the leader's host alone fail the job on all hosts](new-control-leader-with-storage-errors-fails-the-job.md).
-- new: [A second leader whose commits hung was never replaced](new-control-leaders-whose-commits-hang.md). **Open.**
+- new: [A second leader whose commits hung was never replaced](new-control-leaders-whose-commits-hang.md).
 - new: [A listing waited for ever for a host whose writes hung](new-control-listing-waits-for-a-hung-host.md).
 - new: [A host was excluded for a reducer that it had made good alone](new-control-lone-host-blamed-later.md).
 - new: [A long task that only one host could run failed the job](new-control-long-task-on-the-only-able-host.md).
@@ -354,7 +354,7 @@ also among the README's [known issues](../../README.md#known-issues).
 - jobs 3: [Python reruns gave the old answer after an edit](jobs-03-python-stale-reruns.md).
 - jobs 4: [An edit to a script left the old output in place](jobs-04-stale-scripts.md).
 - jobs 5: [With no fault, a second attempt truncated a Python task's file](jobs-05-second-attempt-truncates-file.md).
-- jobs 5: [A second attempt could spoil a file that a `stream` mapper writes](jobs-05-stream-second-attempt-spoils-file.md).
+- jobs 5: [A second attempt could spoil a file that a `stream` mapper writes](jobs-05-stream-second-attempt-spoils-file.md). **Open.**
 - jobs 6: [Rewriting a command changed its answer](jobs-06-rewriting-changes-the-answer.md).
 - jobs 8: [`overwrite=True` deleted another job's output](jobs-08-python-replaces-foreign-output.md).
 - jobs 9: [`--overwrite` dropped the files of a list that was a pipe](jobs-09-list-read-twice.md).
@@ -462,3 +462,115 @@ also among the README's [known issues](../../README.md#known-issues).
 - new: [A variable that differed between hosts was mixed into the answer, and then blocked the resume](new-stream-variable-differs-by-host.md).
 - new: [A program that died of a broken socket was excused by another pipe](new-stream-broken-socket-once-excused.md).
 - new: [An edit was missed if a task had written the file, or only its mode or type had changed](new-stream-written-file-not-compared.md).
+
+## Found in 0.2.0
+
+- [A closed output folder was opened to its whole group](access-closed-folder-opened-to-its-group.md).
+- [Colleagues were shut out](access-colleagues-shut-out.md).
+- [`--deliver` ignored a default ACL](access-delivery-ignores-default-acl.md).
+- [Accuracy fell between 0.1.0 and 0.2.0](call-accuracy-fell.md).
+- [Variants vanished under ALT contigs that logstep did not know](call-alt-contigs-unknown.md).
+- [`--caller bcftools` dropped improper pairs, and counted some mates twice](call-bcftools-loses-and-doubles-reads.md).
+- [`--cnv` gave a patient another patient's event](call-cnv-of-another-patient.md).
+- [A reused CRAM may list the reads of one position in another order than a fresh one](call-cram-ties-follow-the-lanes.md). **Open.**
+- [A lane that was cut short was taken for whole](call-cut-lane-taken-for-whole.md).
+- [Long duplications were filtered however deep the pile](call-deep-duplications-filtered.md).
+- [Heteroplasmy of 2% to 3% was not always listed](call-deep-heteroplasmy-not-listed.md).
+- [Duplicates counted in `DP` and `AD`](call-duplicates-counted-in-depth.md).
+- [A true trio of exomes was called unrelated](call-exome-kinship.md).
+- [At 6x, `GQ` was too hopeful](call-gq-too-hopeful.md).
+- [The guide's `bcftools csq` command hid heterozygous stop codons](call-guides-csq-drops-heterozygotes.md).
+- [A gVCF had `N` for `REF` in Y's pseudo-autosomal regions](call-gvcf-ref-masked.md).
+- [Interleaved mates were taken for single reads](call-interleaved-file-accepted.md).
+- [Lines of a pedigree or a BED file were dropped in silence](call-lines-dropped-in-silence.md).
+- [Long amplicons and second libraries lost their variants](call-long-inserts-improper.md).
+- [One lane was taken for two patients, if its path was spelt in two ways](call-one-lane-under-two-patients.md). **Open.**
+- [Calls depended on the order of the reads](call-order-of-reads.md).
+- [Phase flipped at a region's border](call-phase-flips-at-a-border.md).
+- [Insertions from 70 bases were filtered, though reads spanned them](call-spanned-insertion-filtered.md).
+- [A duplicate's supplementary record may lack the flag](call-supplementary-duplicate-unflagged.md). **Open.**
+- [With two mitochondria, variants were called twice](call-two-mitochondria.md).
+- [One truncated lane kept the whole cluster idle under `--keep-going`](cut-lane-holds-back-everybody.md).
+- [A delivered folder outlives swapped mates, or its own repair](delivery-keeps-a-stale-folder.md).
+- [`--dry-run` and `status` disagreed with the real run](dry-run-gives-another-verdict.md).
+- [A disk that is full for some seconds ends a job that is listing its sources](full-disk-ends-a-listing.md). **Open.**
+- [On GlusterFS, a launch with no fault hung](gluster-waiting-note-hangs-launch.md).
+- [The guide's plink2 loop lost a shard](guide-plink-loop-drops-a-shard.md).
+- [The guide's withdrawal kept the patient, or dropped others](guide-withdrawal-picks-wrong-people.md).
+- [A node that hung or was killed left a draft in a finished job's state folder](hung-node-leaves-a-draft.md).
+- [The advice for a damaged index discarded a campaign](index-changes-its-kind.md).
+- [A masked reference that kept its date was called against the old index](index-misses-an-edited-reference.md).
+- [A file with no blocks was never checked, and Lustre's files on tape were recalled](inputs-file-without-blocks-unchecked.md).
+- [A bad sample of several waves held back all later ones under `--keep-going`](large-bad-sample-blocks-all.md).
+- [Each epoch begins the last check of the inputs again](last-check-of-inputs-restarts.md). **Open.**
+- [The loss of one host discards the whole wave](loss-discards-a-whole-wave.md). **Open.**
+- [With `--cram`, a deep spot in a sample of many lanes overflowed a node](memory-deep-spot-in-many-lanes.md).
+- [Under `memory.high`, a job stalled and did not spill](memory-high-is-ignored.md).
+- [Repeated keys of 10 to 40 KB overflow a node](memory-long-repeated-keys.md). **Open.**
+- [Each unsaved task takes about 1 KB outside `--memory`](memory-receipts-of-many-tasks.md). **Open.**
+- [`--cnv` spilled into the host's `/tmp`](memory-spill-into-tmp.md).
+- [`zstd --long` inputs overflow a node](memory-zstd-long-window.md). **Open.**
+- [One host that spoiled its writes failed the job everywhere](one-host-spoils-writes-fails-all.md). **Open.**
+- [An output with its own project quota failed `--overwrite` after all the work](output-with-own-project.md).
+- [`--overwrite` deletes the CRAMs that the sheet names](overwrite-deletes-a-reused-samples-input.md).
+- [`--overwrite` deletes the only CRAM](overwrite-deletes-the-only-cram.md).
+- [A late host with the earlier command replaced the newer job](overwrite-late-host-replaces-newer-job.md). **Open.**
+- [Lost evidence hides that lanes are gone](overwrite-lost-evidence-hides-lost-lanes.md).
+- [`--overwrite` replaces another kind of job's output](overwrite-takes-another-kind-of-output.md).
+- [`--overwrite` discarded a suspended job's work](overwrite-takes-paused-job-for-dead.md).
+- [A resume missed a constant that only a query named](python-constant-in-a-query.md).
+- [A failed script left status 0 in `LOGSTEP_EXITS`](python-failure-leaves-exit-0.md).
+- [Hosts' scripts could differ in a pipe, and a notebook in its settings](python-hosts-differ-unseen.md).
+- [Other hosts' scripts deleted, doubled or lost a job's files](python-other-hosts-spoil-files.md).
+- [A reducer that was done again found its own earlier change](python-reducer-adds-twice.md).
+- [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md).
+- [On NFS, a script missed the files that other hosts' tasks had made](python-script-misses-files-on-nfs.md).
+- [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md). **Open.**
+- [Workers each went through what the script had opened](python-scripts-open-objects.md). **Open.**
+- [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md).
+- [`undo` did not bring back a Python job's work](python-undo.md). **Open.**
+- [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md). **Open.**
+- [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md).
+- [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md). **Open.**
+- [A finished job whose lanes are gone fails its rerun](rerun-fails-with-lanes-gone.md).
+- [A rerun never wrote a `provenance.json` that had had no room](rerun-leaves-provenance-missing.md).
+- [A finished job is called running, on several hosts](rerun-on-several-hosts-called-running.md).
+- [A rerun passes an output with shards of an earlier one](rerun-passes-stale-shards.md).
+- [`--assume-unchanged` has to be given again if its launch saved nothing](resume-assume-unchanged-forgotten.md). **Open.**
+- [A new work folder, or a move with absolute paths, cost a campaign all its work](resume-new-paths-cost-all-work.md).
+- [A repaired lane was refused after a stop or a kill](resume-repaired-lane-refused-after-stop.md).
+- [A finished release ignores a corrected `--reuse`](reuse-corrected-batch-ignored.md).
+- [A resume fails once its `--reuse` is gone](reuse-gone-fails-a-resume.md).
+- [Earlier evidence turns off the sheet's `lanes`](reuse-ignores-the-count-of-lanes.md).
+- [A new patient gets an earlier patient's genotypes](reuse-path-used-again.md).
+- [`--reuse OLD --overwrite` puts back superseded evidence](reuse-puts-back-superseded-evidence.md).
+- [A resume gives up a saved sample for older evidence, or for some of its lanes](reuse-resume-reverts-saved-sample.md).
+- [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md). **Open.**
+- [After a kill between the seal and the rename, an edit takes `--overwrite`](seal-unpublished-takes-overwrite.md). **Open.**
+- [A short outage, a passing ENOSPC or five kills at a commit failed every host](short-outage-fails-all-hosts.md).
+- [A Slurm task waited for others that had been told to stop](signalled-tasks-are-awaited.md).
+- [One bad sample ended a campaign at its first time limit](slurm-bad-sample-ends-the-campaign.md).
+- [Faults that were seen while others were mended](small-open-faults.md). **Open.**
+- [A damaged record or plan bars all saved work](state-damaged-log-bars-saved-work.md). **Open.**
+- [What could not be read was taken to be absent](storage-errors-taken-for-absence.md).
+- [`--assume-unchanged` is ignored for a compressed input of `stream`](stream-assume-unchanged-ignored-for-gzip.md). **Open.**
+- [A failed last stage counted, and a sound command failed](stream-failed-stage-counts.md). **Open.**
+- [`stream` read every input at every launch](stream-inputs-recalled-from-tape.md).
+- [`stream` read every input at each launch, and so recalled it from tape](stream-recalls-inputs-from-tape.md).
+- [A damaged copy of a shared file, or a swept link, changed the answer](stream-shared-file-unchecked.md).
+- [`simulate`, `demo` and `index` replaced the user's files](tools-replace-the-users-files.md).
+- [Two of a user's MPICH launches on one host failed each other](two-mpich-launches-on-one-host.md).
+- [`undo` does not bring back delivered folders](undo-leaves-delivered-folders.md).
+- [`undo` could not take back the `--overwrite` of a finished job, and could take back an older one](undo-of-finished-job-refused.md).
+- [An upgrade discarded a campaign, and `--trust-dates` did not keep it](upgrade-discards-campaign.md).
+- [A file's date changed, and mixed a resume](used-date-mixes-resume.md). **Open.**
+- [`$WINDOW` differed between hosts, and Snakemake's variables cost all saved work](used-everyday-variables.md). **Open.**
+- [A finished job stood under a `PATH` that found another tool](used-finished-job-other-path.md).
+- [A moved project resumed with another tool, or lost its work](used-move-mixes-versions.md).
+- [A new file in the working folder mixed a resume](used-new-file-mixes-resume.md). **Open.**
+- [The work of a host that lacked a mount counted](used-odd-host-counts.md). **Open.**
+- [An edit of a table in /tmp mixed two versions](used-tmp-not-compared.md). **Open.**
+- [Two contents of a file went into one output if a task might have made the second](used-two-contents-excused.md). **Open.**
+- [A link in a `#!` line, and six rare calls, hid a file from the tracer](used-untraced-ways-to-a-file.md).
+- [A resume of 0.1.0's work mixed versions that 0.1.0 refused](used-upgrade-mixes-versions.md).
+- [`--assume-unchanged` must be repeated until a launch saves something](used-word-lapses.md). **Open.**

@@ -1613,8 +1613,9 @@ fn so_is_a_lane_with_other_content() {
 }
 
 /// Starts three hosts, of which the last two do not find the input at these of their looks for it.
-fn start_with_most_blind(job: &Job, numbers: RangeInclusive<usize>) -> [Host; 3] {
-    let list = format!("{} --threads 1 --start-wait 5m --suspect-after 5m", Job::loopback_hosts(3));
+fn start_with_most_blind(job: &Job, numbers: RangeInclusive<usize>, wait: &str) -> [Host; 3] {
+    let list =
+        format!("{} --threads 1 --start-wait {wait} --suspect-after 5m", Job::loopback_hosts(3));
     [0, 1, 2].map(|index| {
         let options = format!("{list} --host-index {index}");
         let looks = Calls { name: "statx", path: "*in0*", numbers: numbers.clone() };
@@ -1628,7 +1629,7 @@ fn start_with_most_blind(job: &Job, numbers: RangeInclusive<usize>) -> [Host; 3]
 #[test]
 fn an_input_that_is_hidden_from_most_hosts_for_a_moment_does_not_end_the_launch() {
     let job = Job::grouping(b"b\na\n");
-    job.finish(start_with_most_blind(&job, 1..=8));
+    job.finish(start_with_most_blind(&job, 1..=8, "5m"));
 }
 
 #[test]
@@ -1664,7 +1665,7 @@ fn start_with_most_unmounted(plans: usize) -> (Job, [Host; 3]) {
 #[test]
 fn one_that_stays_hidden_from_them_is_refused_with_their_names() {
     let job = Job::grouping(b"b\na\n");
-    for host in start_with_most_blind(&job, 1..=1000) {
+    for host in start_with_most_blind(&job, 1..=1000, "30s") {
         host.wait().assert_refused(&["on host", ".2", " and ", ".3", "in0"]);
     }
 }

@@ -10,7 +10,7 @@
 A stop waits for a timed wave that is not late, for at most 30 s.
 
 Waves are at least twice as long as the quickest, which may be all a reducer's start. Where keys are few, each thread gets one.
-Waves of such a reducer at first only doubled, so a start of 17 s was paid eleven times, and the reproduction of two flapping hosts ran out of time. They now grow by what further bytes have added to the first wave's time.
+Waves of such a reducer at first only doubled, so a start of 17 s was paid eleven times, and the reproduction of two flapping hosts ran out of time. They now grow by what further bytes have added to the first wave's time. If even the first outlasts `--save-every`, the second takes a thirty-second of the bytes.
 
 **Tried first.** Each new leader began with a small wave of its own. A reducer that kills leaders then crept towards its key by three keys an epoch, so the ledger now has the last wave's time. On paper: ending a late wave and starting again smaller. That costs quick jobs nothing, but repeats calls where nothing has failed.
 

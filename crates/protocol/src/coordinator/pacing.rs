@@ -89,7 +89,7 @@ pub struct Timings {
 }
 
 /// The most telling of the recent pieces of some kind of work.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Timing {
     bytes: u64,
     took: Duration,
@@ -272,7 +272,11 @@ impl Pacing {
                 let is_slow = |first: &&Timing| 2 * first.took > self.planned_time();
                 let first = self.times.first.get(&stage).filter(is_slow);
                 let by_slope = first.zip(last).map(|(&first, last)| last.grown_from(first, time));
-                Limit::Bytes(bytes.max(by_slope.unwrap_or(0)))
+                // If even the smallest wave is too long, only a far larger one tells whether that is all start.
+                let is_too_long = |first: &&Timing| first.took > self.save_every.tasks;
+                let probe = first.filter(is_too_long).filter(|&&first| last == Some(first));
+                let probe = probe.map(|it| it.bytes.saturating_mul(SMALLEST_SHARE.isqrt()));
+                Limit::Bytes(bytes.max(by_slope.max(probe).unwrap_or(0)))
             }
             _ if is_quick => {
                 Limit::Bytes((QUICK_RATE * time.as_secs_f64() * threads as f64) as u64)
@@ -438,8 +442,10 @@ mod tests {
             times
         };
         assert!(waves(17.0, 0.0).len() <= 4);
+        assert!(waves(100.0, 0.0).len() <= 3);
         for for_all in [100.0, 1000.0, 10_000.0] {
-            assert!(waves(17.0, for_all).into_iter().all(|took| took < seconds(60)));
+            let times = waves(17.0, for_all);
+            assert!(times.iter().all(|&took| took < 3 * times[0]), "{times:?}");
         }
     }
 

@@ -43,6 +43,7 @@ pub use inspection::{Dates, Verification, check_sizes, outputs_in, verify};
 use joining::{Joins, Recipe, Workshop};
 use layout::Making;
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
+use logstep_io::fs;
 use logstep_protocol::{
     appended::STRIPE_BYTES, message::orders::AssemblyOp, saved::files::Content,
 };
@@ -257,7 +258,10 @@ fn make_folder<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) ->
         .with_context(|| format!("cannot create {}", folder.path().display()))?;
     // One level at a time, so that a process that wakes after the clean-up makes no removed folder again.
     for path in named::subfolders(names).into_iter().map(|it| folder.path().join(it)) {
-        ensure_dir(&path).with_context(|| format!("cannot create {}", path.display()))?;
+        // NFS may fail a call that it has carried out.
+        fs::create_dir(&path)
+            .or_else(|error| if fs::try_is_dir(&path)? { Ok(()) } else { Err(error) })
+            .with_context(|| format!("cannot create {}", path.display()))?;
     }
     Ok(dates)
 }

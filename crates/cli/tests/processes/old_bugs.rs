@@ -50,8 +50,7 @@ fn a_leader_that_wakes_after_the_clean_up_does_not_make_its_staging_folder_again
     let was_in_time = job.sh("find out.state/out -name files").is_empty() && !job.output().exists();
     job.start_under(&ON_ANOTHER_MACHINE, ONE).wait().assert_success();
     old.nodes().iter().for_each(|node| node.signal(Signal::CONT));
-    let has_gone_on = || job.matching_calls() > 1 || old.nodes().is_empty();
-    wait_until("it has gone on", || has_gone_on() || !was_in_time);
+    wait_until("it has gone on", || job.matching_calls() > 1 || !was_in_time);
     assert!(!job.state().join("out").exists(), "the folder is made again");
 }
 

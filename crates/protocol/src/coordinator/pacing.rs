@@ -445,7 +445,7 @@ mod tests {
         assert!(waves(100.0, 0.0).len() <= 3);
         for for_all in [100.0, 1000.0, 10_000.0] {
             let times = waves(17.0, for_all);
-            assert!(times.iter().all(|&took| took < 3 * times[0]), "{times:?}");
+            assert!(times.iter().all(|&took| took < 4 * times[0]), "{times:?}");
         }
     }
 

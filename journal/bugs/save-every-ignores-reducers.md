@@ -19,6 +19,8 @@ Waves of such a reducer at first only doubled, so a start of 17 s was paid eleve
 Since waves are timed, a save can come before the shuffle, so a host with a slow link may be excluded for "slow storage". It is the right host, but the wrong reason.
 `slow_hosts::a_host_with_a_slow_link_is_excluded_and_stays_out_until_it_is_mended` showed this, and had its input changed to four keys, which make one wave, to avoid it. No test shows it now.
 
+**Open** too: that reproduction of two flapping hosts still takes three waves of 17 s where it took one. It has no output within its 155 s in two runs of three, where 0.2.0 takes 104 to 130 s.
+
 **Test.** `slow_reducers.rs`, `appending::timed_waves_give_the_serial_runs_files`, `named_outputs::so_they_are_under_timed_waves`, and `bad_tasks::a_reducer_that_always_hangs_fails_or_crashes_fails_the_job`. Expected to fail: `known_issues::saved::reducers_that_turn_slow_are_saved_in_time`.
 
 **Cost.** A job with a reducer of its own now always writes its map output to storage, and has more waves and more parts. A reducer that takes long to start is started about four times as often.

@@ -4,8 +4,10 @@
 
 **Found by.** An independent test.
 
-**Cause.** Not profiled. By the code, a stored run's index has a whole key at each border within that key, and each thread reads whole indexes outside the budget.
+**Cause.** A stored run's index had a whole key at each border that falls among that key's values. So it was nearly as large as the run, and each thread reads whole indexes outside the budget.
 
-**Open.** Not yet tried.
+**Fix.** A border adds at most 64 bytes to what it shares with the one before. One that was cut short is marked, and a reader that cannot tell by it starts a block earlier.
 
-**Test.** `known_issues::memory::repeated_keys_of_twenty_kilobytes` is expected to fail.
+**Test.** `memory::repeated_keys_of_twenty_kilobytes`, and `long_repeated_keys_keep_the_index_small_and_are_all_found` in `store`.
+
+**Cost.** Where keys share a long start, a reader may take one more block for each 64 bytes of it. Runs that 0.2.0 saved keep their large indexes.

@@ -137,6 +137,11 @@ impl KeyWriter {
         key.clone_into(&mut self.last);
     }
 
+    /// The key that was added last.
+    pub(super) fn last(&self) -> &[u8] {
+        &self.last
+    }
+
     /// The list's size so far.
     pub fn bytes(&self) -> usize {
         self.bytes.len()

@@ -24,7 +24,7 @@ pub struct StoredRun {
 pub struct Index {
     pub(super) blocks: Vec<Extent>,
     /// For each block, a separator: a key that is at most its first key, and at least the last key
-    /// of the block before.
+    /// of the block before. One whose number is 1 is only the start of such a key.
     pub(super) borders: KeyList,
     pub(super) sketch: Sketch,
 }
@@ -60,10 +60,12 @@ impl Index {
     pub(super) fn blocks_of(&self, range: &KeyRange) -> VecDeque<Extent> {
         let (mut borders, mut blocks) = (self.borders.reader(), VecDeque::new());
         for &block in &self.blocks {
-            if borders.advance().is_none() || range.ends_by(borders.key()) {
+            let Some(number) = borders.advance() else { break };
+            let (border, is_whole) = (borders.key(), number == 0);
+            if range.ends_by(border) {
                 break;
             }
-            if *borders.key() < *range.from {
+            if *border < *range.from && (is_whole || !range.from.starts_with(border)) {
                 blocks.clear();
             }
             blocks.push_back(block);

@@ -209,6 +209,25 @@ fn a_run_written_by_several_threads_keeps_ties_in_order_and_is_read_by_any_range
 }
 
 #[test]
+fn long_repeated_keys_keep_the_index_small_and_are_all_found() {
+    let (_dir, folder) = folder();
+    for prefix in [0, 500] {
+        let key = |number: u16| {
+            let (group, last) = ((number / 4).to_be_bytes(), [number as u8 % 4]);
+            [&vec![1; prefix][..], &group, &[2; 20_000], &last].concat()
+        };
+        let pairs = Vec::from_iter((0..800).map(|at| (key(at / 4), 0, vec![at as u8; 9000])));
+        let run = store(&[Piece::whole(run_of(0, &pairs, &folder))], prefix as u64, 1, &folder);
+        let Run::Stored { run: stored, .. } = &run else { unreachable!() };
+        assert!(stored.index(&None, &folder).unwrap().borders.bytes() < 64 << 10);
+        for pairs in pairs.chunks(4) {
+            let found = read(&[Piece::whole(run.clone())], KeyRange::only(&pairs[0].0), &folder);
+            assert!(found.unwrap() == pairs);
+        }
+    }
+}
+
+#[test]
 fn sketches_weigh_a_hot_key_among_long_shared_prefixes() {
     let (_dir, folder) = folder();
     let key = |n: u32| [&[b'p'; 500][..], &n.to_be_bytes()].concat();

@@ -5,7 +5,7 @@ use logstep_io::thread;
 use super::{
     Appender, BLOCK_BYTES, BlockPacker, Error, Extent, Index, KeyList, KeyRange, Record,
     Resolution, Sketch, Slices, StoredRun,
-    keys::{KeyWriter, separator},
+    keys::{KeyWriter, separator, shared_len},
     sketch::Sampler,
 };
 
@@ -15,6 +15,9 @@ const WRITE_BYTES: usize = 512 << 10;
 /// A small run has small blocks, about so many. A wave reads whole blocks of every run, so many short
 /// waves would otherwise read each byte several times.
 const BLOCKS: usize = 512;
+
+/// A border adds at most so much to the index, however long its key is.
+const BORDER_BYTES: usize = 64;
 
 /// Writes the blocks of one slice, from its records in order.
 struct SliceWriter<'a> {
@@ -87,7 +90,9 @@ impl<'a> SliceWriter<'a> {
             }
         }
         if self.packer.block().is_empty() {
-            self.borders.push(separator(&self.last_key, record.key), 0);
+            let whole = separator(&self.last_key, record.key);
+            let kept = whole.len().min(shared_len(self.borders.last(), whole) + BORDER_BYTES);
+            self.borders.push(&whole[..kept], u64::from(kept < whole.len()));
         }
         self.sampler.add_record(record.key, self.packer.push(record));
         Ok(())

@@ -4,8 +4,10 @@
 
 **Found by** an independent test of [the rules for outside faults](../outside-faults.md).
 
-**Cause.** A listing's error reaches the leader as text, so `coordinator/planner` takes it for one of the inputs, and tries again for only four seconds.
+**Cause.** A listing's error reached the leader as text, so `coordinator/planner` took it for one of the inputs, and tried again for only four seconds.
 
-**Open.** Pass on the error's origin, and give it up by `timing::Outages`. That is not built.
+**Fix.** The node also says whether the error may be an outage. Such a listing is tried for as long as any other work that storage fails.
 
-**Test.** Expected to fail: `known_issues::outside_faults::a_listing_outlasts_a_full_disk`.
+**Test.** `outside_faults::a_listing_outlasts_a_full_disk`.
+
+**Cost.** A disk that stays full ends the launch after 30 s.

@@ -6,10 +6,10 @@ use anyhow::{Context as _, Result};
 use logstep_inputs::listing::{changes, pages::Writer};
 use logstep_io::sync::{Mutex, mpsc};
 use logstep_protocol::{
-    saved::listing::{Batch, BatchId, BatchResult, Listing, SEQUENCE_RANGES},
+    saved::listing::{Batch, BatchId, BatchResult, Listing, SEQUENCE_RANGES, Unlisted},
     sequences::Sequences,
 };
-use logstep_state::errors::wrong_mount_in;
+use logstep_state::errors::{may_be_an_outage, wrong_mount_in};
 use logstep_store::{run::Appender, storage::patiently};
 
 use super::{
@@ -60,7 +60,10 @@ impl Lister {
             if is_wrong_mount && node_state.uplink.has_company {
                 return;
             }
-            let listings = listings.map_err(|error| format!("{error:#}"));
+            let listings = listings.map_err(|error| Unlisted {
+                message: format!("{error:#}"),
+                may_be_an_outage: may_be_an_outage(&error),
+            });
             node_state.uplink.measure_memory();
             let _ = finished.send(BatchResult { id: batch.id, listings });
             node_state.uplink.news.notify_one();

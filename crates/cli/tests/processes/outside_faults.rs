@@ -160,3 +160,12 @@ fn hosts_that_wait_for_others_each_write_a_note_of_their_own() {
     wait_until("the status has one", || job.status()["waiting_for"].is_string());
     job.finish(early.into_iter().chain([start(3)]));
 }
+
+#[test]
+fn a_listing_outlasts_a_full_disk() {
+    let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
+    // Three attempts a second make this about 20 s.
+    let writes = Calls { name: "pwrite64", path: "*.listing", numbers: 1..=60 };
+    let exit = job.start_faulty(writes, Fault::Error(Errno::NOSPC), "--threads 1").wait();
+    assert!(exit.status.success(), "a full disk has ended the listing");
+}

@@ -79,7 +79,16 @@ pub struct BatchResult {
     /// The batch.
     pub id: BatchId,
     /// A durable listing for each source, or a message for the user.
-    pub listings: Result<Vec<Listing>, String>,
+    pub listings: Result<Vec<Listing>, Unlisted>,
+}
+
+/// Why a node could not list a batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unlisted {
+    /// For the user.
+    pub message: String,
+    /// Whether storage was full, or gave an error that may pass.
+    pub may_be_an_outage: bool,
 }
 
 impl Listing {

@@ -1,25 +1,10 @@
 //! Faults of storage, or of one host, that should cost only time.
 
-use rustix::io::Errno;
-
-use crate::{
-    delivery,
-    harness::{
-        Job,
-        file_faults::{Calls, Fault},
-        wait_until,
-    },
+use crate::harness::{
+    Job,
+    file_faults::{Calls, Fault},
+    wait_until,
 };
-
-#[test]
-#[should_panic(expected = "a full disk has ended the listing")]
-fn a_listing_outlasts_a_full_disk() {
-    let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
-    // Three attempts a second make this about 20 s.
-    let writes = Calls { name: "pwrite64", path: "*.listing", numbers: 1..=60 };
-    let exit = job.start_faulty(writes, Fault::Error(Errno::NOSPC), "--threads 1").wait();
-    assert!(exit.status.success(), "a full disk has ended the listing");
-}
 
 #[test]
 #[should_panic(expected = "a spoilt record has ended the job")]

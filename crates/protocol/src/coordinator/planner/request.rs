@@ -10,7 +10,7 @@ use logstep_timing::{OUTAGE, POLL, UNSEEN};
 
 use crate::{
     members::{MemberHost, Members},
-    saved::listing::Listing,
+    saved::listing::{Listing, Unlisted},
 };
 
 /// So many attempts may fail on one host before it is asked no more, but for once after each stall: its
@@ -32,7 +32,7 @@ pub struct ListingRequest {
     first: usize,
     /// Each host's listing of each source.
     found: Vec<(SocketAddr, Vec<Listing>)>,
-    failures: Vec<(SocketAddr, String)>,
+    failures: Vec<(SocketAddr, Unlisted)>,
     /// When hosts first gave it up, and before when it is neither asked for again nor concluded.
     pause: Option<(Duration, Duration)>,
 }
@@ -53,17 +53,18 @@ impl ListingRequest {
         self.committed.is_some()
     }
 
-    pub fn handle_answer(&mut self, host: SocketAddr, listings: Result<Vec<Listing>, String>) {
+    pub fn handle_answer(&mut self, host: SocketAddr, listings: Result<Vec<Listing>, Unlisted>) {
         match listings {
             Ok(_) if self.has_listed(host) => {}
             Ok(listings) => self.found.push((host, listings)),
-            Err(message) => self.failures.push((host, message)),
+            Err(failure) => self.failures.push((host, failure)),
         }
     }
 
     /// Starts afresh after a pause, for the first few seconds in which most hosts fail. Their mount may be
     /// about to come, as when thousands of hosts wait for an automounter. The same goes if listings differ only in
-    /// their stamps, as when the files were touched between them. Says whether it has dropped such listings.
+    /// their stamps, as when the files were touched between them. Storage that is full or down gets as long as it does
+    /// for any other work. Says whether it has dropped such listings.
     pub fn outlast_failures(&mut self, members: &Members, now: Duration) -> bool {
         if self.wanted(members) > 0 || self.seconded().is_some() {
             return false;
@@ -75,7 +76,8 @@ impl ListingRequest {
             self.pause.get_or_insert((now, now + OUTAGE));
         } else if is_split || self.failed_hosts() > self.found.len() {
             let since = self.pause.map_or(now, |(since, _)| since);
-            if now < since + UNSEEN.limit {
+            let is_outage = self.failures.iter().any(|(_, it)| it.may_be_an_outage);
+            if now < since + if is_outage { OUTAGE } else { UNSEEN.limit } {
                 self.pause = Some((since, now + POLL.limit));
                 self.first = lister.unwrap_or(self.first);
                 self.failures.clear();
@@ -134,8 +136,8 @@ impl ListingRequest {
         let (lone_lister, listings) = match (self.seconded(), &self.found[..], self.failures.last())
         {
             (Some(listings), ..) => (None, listings),
-            (None, found, Some((_, message))) if self.failed_hosts() > found.len() => {
-                return Err(message.clone());
+            (None, found, Some((_, failure))) if self.failed_hosts() > found.len() => {
+                return Err(failure.message.clone());
             }
             (None, [(lister, listings)], _) => (Some(*lister), &listings[..]),
             (None, ..) => return Err(self.describe_dispute()),

@@ -6,7 +6,7 @@ use logstep_store::run::Extent;
 
 use super::*;
 use crate::{
-    saved::{entry::Entry, ledger::fixtures::reduced},
+    saved::{entry::Entry, ledger::fixtures::reduced, listing::Unlisted},
     shape::Shape,
 };
 
@@ -102,6 +102,10 @@ fn is_of(source: u32) -> impl Fn(&(Rank, Batch)) -> bool {
     move |(_, batch)| batch.sources[0].0 == source
 }
 
+fn unlisted(message: &str) -> Result<Vec<Listing>, Unlisted> {
+    Err(Unlisted { message: message.into(), may_be_an_outage: false })
+}
+
 #[test]
 fn a_sources_tasks_are_dealt_and_its_group_completes_before_the_others_are_listed() {
     let mut bench = Bench::new();
@@ -129,7 +133,7 @@ fn a_source_fails_the_job_only_once_it_has_failed_on_three_hosts_for_a_few_secon
                 continue;
             }
             ranks.insert(attempt.0.0);
-            let result = BatchResult { id: attempt.1.id, listings: Err("missing".into()) };
+            let result = BatchResult { id: attempt.1.id, listings: unlisted("missing") };
             if let Err(why) = bench.planner.handle_results(vec![result], &bench.members, bench.now)
             {
                 return assert_eq!((&*why, ranks), ("missing", [0, 1, 2].into()));
@@ -142,7 +146,7 @@ fn a_source_fails_the_job_only_once_it_has_failed_on_three_hosts_for_a_few_secon
 fn a_source_that_all_hosts_lack_for_a_moment_is_listed_again() {
     let mut bench = Bench::new();
     while bench.now < Duration::from_secs(1) {
-        let missing = |(_, it): (_, Batch)| BatchResult { id: it.id, listings: Err("".into()) };
+        let missing = |(_, it): (_, Batch)| BatchResult { id: it.id, listings: unlisted("") };
         let results = bench.batches().into_iter().map(missing).collect();
         bench.now += Duration::from_millis(50);
         let outcome = bench.planner.handle_results(results, &bench.members, bench.now);
@@ -310,8 +314,7 @@ fn nor_if_the_other_has_just_met_errors_that_pass() {
         assert!(bench.now < Duration::from_secs(120), "the listing is held up");
         for (rank, batch) in bench.batches() {
             if rank == Rank(0) && bench.now < OVERDUE {
-                let results =
-                    vec![BatchResult { id: batch.id, listings: Err("it is full".into()) }];
+                let results = vec![BatchResult { id: batch.id, listings: unlisted("it is full") }];
                 bench.planner.handle_results(results, &bench.members, bench.now).unwrap();
             } else if rank == Rank(0) || batch.is_review {
                 bench.succeed(&batch);
@@ -364,8 +367,7 @@ fn a_host_that_fails_at_once_does_not_end_the_job_before_another_has_answered() 
         if failing.is_empty() {
             slow.drain(..).for_each(|(_, batch)| bench.succeed(&batch));
         }
-        let fail =
-            |(_, batch): (_, Batch)| BatchResult { id: batch.id, listings: Err("no".into()) };
+        let fail = |(_, batch): (_, Batch)| BatchResult { id: batch.id, listings: unlisted("no") };
         let results = failing.into_iter().map(fail).collect();
         bench.planner.handle_results(results, &bench.members, bench.now).unwrap();
         if let Some(listings) = bench.planner.poll_commit(bench.now + LOOK_OFTEN) {

@@ -4,8 +4,10 @@
 
 **Found by.** An independent test.
 
-**Cause.** By the code, `node/receipt_book` keeps the receipts of unsaved tasks outside the pool, and copies them for a save. Only `--save-every` bounds their number.
+**Cause.** `node/receipt_book` kept the receipts of unsaved tasks outside the pool, and copied them for a save. Only `--save-every` bounded their number. The leader then loaded all of a phase's at once.
 
-**Open.** Not yet tried. A node should report how full its book is, and the leader start a save for that, as it does for time.
+**Fix.** The book spills: once accepted tasks have 2,048 receipts, the next mapper writes them to the file that their phase will name. The leader loads 16 such files at a time.
 
-**Test.** `known_issues::memory::the_receipts_of_very_many_unsaved_tasks` is expected to fail.
+**Test.** `memory::the_receipts_of_very_many_unsaved_tasks`.
+
+**Cost.** A synced file for each 2,048 receipts, where there was one for each node and phase. Those of a node that is lost stay in `receipts/`, at about 40 KB each.

@@ -12,12 +12,13 @@
 
 pub mod audit;
 mod format_9;
+mod mixed;
 pub mod review;
 pub mod store;
 mod trail;
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -33,6 +34,9 @@ use logstep_state::{commit_log::CommitLog, errors::outlast_trouble, plans::Depen
 /// Readings that are settled at once. Most only wait for a stamp, and the others hold a few megabytes.
 const THREADS: usize = 8;
 
+/// A warning counts no more files that are gone than these.
+const MOST_GONE: usize = 1001;
+
 /// Saved work, and the log that tells of it.
 #[derive(Clone, Copy)]
 pub struct Work<'a> {
@@ -41,6 +45,30 @@ pub struct Work<'a> {
     pub ledger: &'a Ledger,
     /// The plan that it is held against.
     pub planned: &'a Dependencies,
+}
+
+/// The readings that have been settled lately. Many records may have one alike, such as a shared file's.
+#[derive(Default)]
+struct Seen(HashSet<u64>);
+
+impl Seen {
+    /// It forgets them all once it has so many, which costs only time.
+    const MOST: usize = 1 << 17;
+
+    fn id_of(reading: &Reading) -> u64 {
+        audit::hash_of(&(&reading.file, reading.receipt))
+    }
+
+    /// Says whether the reading is new.
+    fn insert(&mut self, reading: &Reading) -> bool {
+        self.0.insert(Self::id_of(reading))
+    }
+
+    fn make_room(&mut self) {
+        if self.0.len() > Self::MOST {
+            self.0.clear();
+        }
+    }
 }
 
 /// Holds each reading against its file. Also gives each one's receipts as they now are.
@@ -86,6 +114,7 @@ pub fn warning_of(gone: &[PathBuf]) -> Option<String> {
     let gone = BTreeSet::from_iter(gone);
     let others = match gone.len() {
         ..2 => String::new(),
+        MOST_GONE.. => format!(", like at least {} other inputs", MOST_GONE - 1),
         count => format!(", like {} other inputs", count - 1),
     };
     let first = gone.first()?.display();

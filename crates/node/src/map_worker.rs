@@ -154,6 +154,8 @@ impl<'a> Worker<'a> {
     /// first of another batch.
     fn run_batch(&mut self, tasks: &RangeSet, cx: &Context) -> Result<Output> {
         let Self { runtime, sorter, combine_sorter } = self;
+        let node_state = &runtime.node_state;
+        runtime.receipt_book.spill(|| node_state.mapper.held(), &node_state.files.anchor)?;
         let deadline = Instant::now() + 2 * BATCH_TIME;
         let (mut out, mut count, mut counters) =
             (Collector::new(runtime, cx, sorter), 0, Counters::new());

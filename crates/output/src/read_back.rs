@@ -27,11 +27,11 @@ use logstep_protocol::{
 };
 use logstep_state::files::SCRATCH;
 use logstep_store::{
+    note::{self, Pace},
     run::{Error, Flaw, Folder, Reader},
     storage::refresh,
     sum::Sum,
 };
-use logstep_timing::ROUND;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -217,8 +217,7 @@ impl Bookmarks {
         self.read_on(file, stretch, mark, |mark| self.put(&key, whole, mark, path), progress)
     }
 
-    /// Reads what is left of a stretch, and gives the sum of all of it. Slow storage gets a bookmark
-    /// each time that the reading has lasted twice as long, so that a kill costs at most half of it.
+    /// Reads what is left of a stretch, and gives the sum of all of it.
     fn read_on(
         &self,
         file: &Reader,
@@ -227,14 +226,13 @@ impl Bookmarks {
         put: impl Fn(Bookmark),
         progress: Progress,
     ) -> Result<Sum, Error> {
-        let (began, mut due, mut marked) = (Instant::now(), ROUND, mark.read.bytes);
+        let (began, mut pace, mut marked) = (Instant::now(), Pace::start(), mark.read.bytes);
         let (mut outcome, first) = (Ok(()), mark.read.bytes);
         while outcome.is_ok() && stretch.start + mark.read.bytes < stretch.end {
-            if mark.read.bytes > marked
-                && (mark.read.bytes - marked >= self.step || began.elapsed() >= due)
+            if mark.read.bytes > marked && (pace.is_due() || mark.read.bytes - marked >= self.step)
             {
                 put(mark);
-                (due, marked) = (due.max(2 * began.elapsed()), mark.read.bytes);
+                marked = mark.read.bytes;
             }
             let start = stretch.start + mark.read.bytes;
             // A second's worth at most, and a quarter of what has been read so far.
@@ -278,18 +276,18 @@ impl Bookmarks {
 
     /// Whether the file `name` was read to its end, and had this sum, since it was given this date.
     pub fn vouch_for(&self, name: &str, sum: Sum, date: SystemTime) -> bool {
-        let mark = self.load::<Bookmark>(&self.path_of(name, sum));
+        let mark = note::find::<Bookmark>(&self.path_of(name, sum));
         mark.is_some_and(|mark| (mark.read, mark.date) == (sum, date))
     }
 
     /// What [`Self::put_note`] has stored.
     pub fn find_note<T: DeserializeOwned>(&self, key: &str) -> Option<T> {
-        self.load(&self.path_of_note(key))
+        note::find(&self.path_of_note(key))
     }
 
     /// Stores some other note of progress on `file`, which may be lost in the same ways.
     pub fn put_note(&self, key: &str, note: &impl Serialize, file: &Path) {
-        self.store(&self.path_of_note(key), note, file);
+        note::put(&self.path_of_note(key), note, file);
     }
 
     /// Has a client forget which notes it has found missing.
@@ -298,29 +296,12 @@ impl Bookmarks {
     }
 
     fn find(&self, name: &str, sum: Sum) -> Option<Bookmark> {
-        self.covers(sum).then(|| self.load(&self.path_of(name, sum)))?
+        self.covers(sum).then(|| note::find(&self.path_of(name, sum)))?
     }
 
     fn put(&self, name: &str, sum: Sum, mark: Bookmark, file: &Path) {
         if self.covers(sum) {
-            self.store(&self.path_of(name, sum), &mark, file);
-        }
-    }
-
-    fn load<T: DeserializeOwned>(&self, path: &Path) -> Option<T> {
-        let bytes = fs::read(path).ok()?;
-        let (note, checksum) = bytes.split_last_chunk()?;
-        (xxh3_64(note).to_le_bytes() == *checksum).then(|| postcard::from_bytes(note).ok())?
-    }
-
-    fn store(&self, path: &Path, note: &impl Serialize, file: &Path) {
-        if let Ok(mut bytes) = postcard::to_stdvec(note) {
-            bytes.extend(xxh3_64(&bytes).to_le_bytes());
-            let write = || fs::write(path, &bytes);
-            // A reader that wakes after the job has ended must not make the folder again.
-            if write().is_err() && matches!(fs::try_exists(file), Ok(true)) {
-                let _ = fs::create_dir_all(path.with_file_name("")).and_then(|()| write());
-            }
+            note::put(&self.path_of(name, sum), &mark, file);
         }
     }
 

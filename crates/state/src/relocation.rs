@@ -18,6 +18,7 @@ use anyhow::Result;
 use logstep_api::{Input, Setting};
 use logstep_io::fs;
 use logstep_protocol::message::record::{Launch, Sealed};
+use serde::{Deserialize, Serialize};
 
 use super::{
     errors::is_trouble,
@@ -28,7 +29,7 @@ use super::{
 pub const OUTPUT: &str = "--output";
 
 /// A folder that had one path, and has another.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Relocation {
     from: PathBuf,
     to: PathBuf,

@@ -8,6 +8,7 @@
 pub mod anchor;
 pub mod checksums;
 pub mod log;
+pub mod note;
 pub mod ranges;
 pub mod retry;
 pub mod run;

@@ -4,7 +4,7 @@ use rustix::io::Errno;
 
 use crate::{
     harness::{
-        Job, MIB, data,
+        Job, MIB, Signal, data,
         file_faults::{Calls, Fault},
         wait_until,
     },
@@ -381,4 +381,17 @@ fn a_shared_file_that_is_edited_as_it_is_loaded_is_not_used() {
     host.wait().assert_refused(&["table was edited", "changed while the job ran"]);
     job.assert_no_output();
     job.finish([job.start("--nodes 1")]);
+}
+
+#[test]
+fn a_new_leader_goes_on_with_the_last_check_of_the_inputs() {
+    let job = Job::new().args(["logstep", "stream", "--input", "in"]);
+    // So many have their receipts in a file.
+    job.sh("mkdir in; seq 3000 | split -l 1 -a 4 - in/; touch hold");
+    let host = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Hold, "--threads 1");
+    wait_until("the check is passed", || job.matching_calls() > 0);
+    // Only a check that begins again fails to read them.
+    job.sh("for file in out.state/receipts/*/*; do rm $file && mkdir $file; done");
+    host.nodes().iter().for_each(|node| node.signal(Signal::KILL));
+    assert!(host.wait().status.success(), "the last check of the inputs began again");
 }

@@ -64,6 +64,22 @@ fn a_job_of_ten_times_the_clusters_memory() {
 }
 
 #[test]
+fn the_receipts_of_very_many_unsaved_tasks() {
+    let lines: String = (0..250_000).map(|number| format!("{number}\n")).collect();
+    let job = Job::grouping(lines.as_bytes()).args(["--task-lines", "1"]);
+    assert_fits(&job, "--nodes 1 --threads 2 --save-every 1h");
+}
+
+#[test]
+fn repeated_keys_of_twenty_kilobytes() {
+    let input = data::lines(600 * MIB, |number, _, line| {
+        let mut rng = fastrand::Rng::with_seed(number % 8000);
+        line.extend((0..20_000).map(|_| rng.u8(b'A'..=b'Z')));
+    });
+    assert_fits(&Job::grouping(&input), "--nodes 2 --threads 8");
+}
+
+#[test]
 fn nothing_is_spilled_while_memory_is_free() {
     let _turn = machine::take_turn(1);
     let job = Job::new().args(["groups", "--one-group", "--bytes", "17000", "--save-every", "1h"]);

@@ -5,121 +5,254 @@
 //! tasks, or under one. So is any file whose receipts are an earlier launch's, unless planning has settled
 //! those. If any file's stamp has moved as the job ran, all are looked at again, since an edit of many files
 //! may have reached some before their tasks and others after.
+//!
+//! All that may take longer than an epoch lasts, so the leader leaves a bookmark, and later leaders of the launch go
+//! on from it. A new launch starts again, since any file may have been edited in between.
+
+#[cfg(test)]
+mod tests;
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::VecDeque,
     hash::{Hash, Hasher},
     ops::Range,
-    path::PathBuf,
-    sync::Arc,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Result, ensure};
-use logstep_api::{FileStamp, Input, Job, Progress, Trust};
+use logstep_api::{FileStamp, Input, Job, Progress, Trust, parallel};
 use logstep_io::fs;
 use logstep_protocol::{
-    message::record::{BadTasks, Halt, Launch},
+    message::record::{BadTasks, Halt, Launch, Record},
     saved::intake::{Findings, Reading},
 };
 use logstep_state::{JobSpec, commit_log::CommitLog, files::SCRATCH, refusal::listed};
-use logstep_store::ranges::RangeSet;
+use logstep_store::{
+    note::{self, Pace},
+    ranges::RangeSet,
+};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{differences, settle, store, trail::Trail, warning_of};
+use super::{
+    MOST_GONE, Seen, differences,
+    mixed::Stamps,
+    settle, store,
+    trail::{Place, Trail},
+    warning_of,
+};
 
-/// A round takes a node some seconds, so that a failure costs little.
+/// A round takes a node some seconds at most.
 const BYTES_A_NODE: u64 = 1 << 30;
-const READINGS_A_NODE: usize = 1 << 12;
-/// The orders for a round are some megabytes at most.
-const MOST_READINGS: usize = 1 << 17;
+/// Looking at a file's stamp counts for so many bytes.
+const BYTES_A_LOOK: u64 = 256 << 10;
+/// The orders for a round are a few megabytes at most.
+const MOST_READINGS: usize = 1 << 14;
+
+/// The bookmark's name in the scratch folder.
+const BOOKMARK: &str = "audit";
 
 /// One epoch's audit.
 pub struct Audit {
-    job: Arc<dyn Job>,
-    /// There is none if nothing is in doubt, which spares reading all receipts a second time.
-    trail: Option<Trail>,
-    /// Hashes of the names of the files whose receipts differ.
-    mixed: HashSet<u64>,
-    /// Hashes of the readings that have been queued. Many tasks may have one alike.
-    seen: HashSet<u64>,
+    trail: Trail,
+    /// As it will be once the readings that have been given out have passed.
+    mark: Bookmark,
+    /// What is left of the batch at the bookmark's place.
     queue: VecDeque<Reading>,
-    /// How many readings have been given out, and how many of those earlier epochs had passed.
-    given: u64,
-    passed: u64,
-    /// The file in which that is kept for later epochs.
-    bookmark: PathBuf,
+    seen: Seen,
+    scratch: PathBuf,
+    /// A folder that exists until the job has ended.
+    work: PathBuf,
+    pace: Pace,
+}
+
+/// How far an audit has come.
+#[derive(Clone, Serialize, Deserialize)]
+struct Bookmark {
+    /// Stands for the launch and the tasks.
+    key: u64,
+    /// The receipts are those of the log's first so many records.
+    records: u64,
+    pass: Pass,
+    /// That of the trail, before the batch at hand.
+    place: Place,
+    /// The [id](Seen::id_of) of the last reading of that batch that has passed.
+    last: Option<u64>,
+    stamps: Stamps,
+    are_all_current: bool,
+    /// The size of the next round: twice that of one that has ended, and a quarter of one that has not.
+    round_bytes: u64,
     gone: Vec<PathBuf>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Pass {
+    /// The leader takes the stamps of all receipts.
+    Gathering,
+    /// It compares them.
+    Comparing,
+    /// The nodes settle what is in doubt.
+    Settling,
+    Over,
+}
+
+/// What an audit is of.
+pub struct Scope<'a> {
+    pub launch: &'a Launch,
+    pub log: &'a CommitLog,
+    /// The log ends with these records, which are this epoch's.
+    pub records: Range<u64>,
+    /// Some saved tasks.
+    pub tasks: RangeSet,
+    /// The plan's.
+    pub inputs: &'a [Input],
+    /// A folder that exists until the job has ended.
+    pub work: &'a Path,
+}
+
 impl Audit {
-    /// Of some saved `tasks`. The log ends with the `records` of this epoch.
-    pub fn new(
-        spec: &JobSpec,
-        launch: &Launch,
-        log: &CommitLog,
-        records: Range<u64>,
-        tasks: RangeSet,
-        inputs: &[Input],
-    ) -> Result<Self> {
-        let trail = Trail::of_tasks(log, records, tasks, inputs)?;
-        let (mut stamps, mut all, mut digest) = (Vec::new(), trail.clone(), launch.id);
-        let mut are_all_current = true;
-        while let Some(batch) = all.next_batch()? {
-            are_all_current &= batch.is_current;
-            let of = |it: &Reading| (hash_of(&it.file), hash_of(&it.receipt.stamp));
-            let mut more = Vec::from_iter(batch.readings.iter().map(of));
-            more.dedup();
-            digest = hash_of(&(digest, &more));
-            stamps.extend(more);
-        }
+    /// Finds out what is in doubt, as far as no earlier epoch has.
+    pub fn new(scope: Scope, progress: Progress) -> Result<Self> {
+        let Scope { launch, log, records, tasks, inputs, work } = scope;
+        let (mut shared, mut touched) = (Vec::new(), Vec::new());
         // Hosts load a shared file without receipts, and only while it has its planned size and date.
         for file in launch.files_with_receipts() {
             let now = FileStamp::of(&file.path).ok().filter(|now| now.is_like(file.stamp));
-            stamps.extend(now.map(|now| (hash_of(&file.path), hash_of(&now))));
+            shared.extend(now.map(|now| (&*file.path, now)));
+            touched.push(now.is_some_and(|now| now != file.stamp));
         }
-        stamps.sort_unstable();
-        stamps.dedup();
-        let mixed = stamps.windows(2).filter(|it| it[0].0 == it[1].0).map(|it| it[0].0);
-        let mixed = HashSet::from_iter(mixed);
-        let digest = mixed.iter().fold(digest, |sum: u64, file| sum.wrapping_add(*file));
-        let bookmark = spec.state.join(SCRATCH).join(format!("audit-{digest:016x}"));
-        let trail = (!are_all_current || !mixed.is_empty()).then_some(trail);
-        let (seen, queue, gone) = Default::default();
-        Ok(Self {
-            job: Arc::clone(&spec.job),
-            trail,
-            mixed,
-            seen,
-            queue,
-            given: 0,
-            passed: 0,
-            bookmark,
-            gone,
-        })
+        let (key, files) =
+            (hash_of(&(launch.id, tasks.ranges(), touched)), tasks.len().max(inputs.len() as u64));
+        let trail = Trail::of_tasks(log, records.clone(), tasks.clone(), inputs)?;
+        let fresh = Bookmark {
+            key,
+            records: records.end,
+            pass: Pass::Gathering,
+            place: trail.place.clone(),
+            last: None,
+            stamps: Stamps::new(files),
+            are_all_current: true,
+            round_bytes: u64::MAX,
+            gone: Vec::new(),
+        };
+        let scratch = log.anchor().home().join(SCRATCH);
+        let go_on = |mark: Bookmark| {
+            let mut audit = Self {
+                trail: trail.clone(),
+                mark: Bookmark { records: records.end, ..mark },
+                queue: VecDeque::new(),
+                seen: Seen::default(),
+                scratch: scratch.clone(),
+                work: work.to_owned(),
+                pace: Pace::start(),
+            };
+            audit.find_doubts(&shared, &fresh.place, progress).map(|()| audit)
+        };
+        let is_of_no_bearing = |(_, record)| match record {
+            Ok(Record::Phase(phase)) => !phase.receipts.tasks.meets(&tasks),
+            other => matches!(other, Ok(Record::Epoch(_))),
+        };
+        let holds = |mark: &Bookmark| {
+            let later = records.end.checked_sub(mark.records).filter(|_| mark.key == key);
+            later.is_some_and(|it| {
+                log.read_back(records.end, 8).take(it as usize).all(is_of_no_bearing)
+            })
+        };
+        // Its sheets may be lost.
+        match note::find(&scratch.join(BOOKMARK)).filter(holds).map(go_on) {
+            Some(Ok(audit)) => Ok(audit),
+            _ => go_on(fresh.clone()),
+        }
+    }
+
+    /// Makes the leader's own passes. The `shared` files have these stamps now, and the trail has this `start`.
+    fn find_doubts(
+        &mut self,
+        shared: &[(&Path, FileStamp)],
+        start: &Place,
+        progress: Progress,
+    ) -> Result<()> {
+        self.trail.place.clone_from(&self.mark.place);
+        while self.mark.pass == Pass::Gathering {
+            progress(0)?;
+            let Bookmark { key, records, stamps, are_all_current, pass, .. } = &mut self.mark;
+            if let Some(batch) = self.trail.next_batch()? {
+                *are_all_current &= batch.is_current;
+                batch.readings.iter().for_each(|it| stamps.add(&it.file, it.receipt.stamp));
+            } else {
+                shared.iter().for_each(|&(file, stamp)| stamps.add(file, stamp));
+                *pass = Pass::Comparing;
+            }
+            let prefix = format!("{BOOKMARK}-{key:016x}-{records}");
+            if stamps.is_full()
+                || *pass == Pass::Comparing && stamps.has_sheets()
+                || self.pace.is_due()
+            {
+                self.mark.stamps.write_out(&self.scratch, &prefix, &self.work)?;
+                self.mark.place.clone_from(&self.trail.place);
+                self.put(&self.mark, progress)?;
+            }
+        }
+        while self.mark.pass == Pass::Comparing {
+            progress(0)?;
+            if self.mark.stamps.compare_some(&self.scratch)? {
+                let has_doubts = !self.mark.are_all_current || self.mark.stamps.are_mixed();
+                self.mark.pass = if has_doubts { Pass::Settling } else { Pass::Over };
+                self.mark.place.clone_from(start);
+                self.trail.place.clone_from(start);
+                self.put(&self.mark, progress)?;
+                self.mark.stamps.clear_up(&self.scratch);
+                return Ok(());
+            } else if self.pace.is_due() {
+                self.put(&self.mark, progress)?;
+            }
+        }
+        if let Some(last) = self.mark.last {
+            self.queue_batch()?;
+            if let Some(at) = self.queue.iter().position(|it| Seen::id_of(it) == last) {
+                self.queue.drain(..=at);
+                self.mark.last = Some(last);
+            }
+        }
+        // So that the next leader has no more records to look through than this one had.
+        self.put(&self.mark, progress)
     }
 
     /// The next readings for so many nodes to settle. There are none once all have passed.
-    pub fn next_round(&mut self, nodes: usize) -> Result<Vec<Reading>> {
-        let (mut round, mut bytes, passed) = (Vec::new(), 0, self.given);
-        while round.len() < MOST_READINGS.min(nodes * READINGS_A_NODE)
-            && bytes < nodes as u64 * BYTES_A_NODE
-            && let Some(reading) = self.next_in_doubt()?
+    pub fn next_round(
+        &mut self,
+        job: &dyn Job,
+        nodes: usize,
+        progress: Progress,
+    ) -> Result<Vec<Reading>> {
+        while self.mark.pass == Pass::Settling && self.queue.is_empty() {
+            progress(0)?;
+            if !self.queue_batch()? {
+                self.mark.pass = Pass::Over;
+            }
+            if self.mark.pass == Pass::Over || self.pace.is_due() {
+                self.put(&self.mark, progress)?;
+            }
+        }
+        if self.queue.is_empty() {
+            return Ok(Vec::new());
+        }
+        let most_bytes = self.mark.round_bytes.clamp(1, nodes as u64 * BYTES_A_NODE);
+        let (mut round, mut bytes, passed) = (Vec::new(), 0, self.mark.clone());
+        while round.len() < MOST_READINGS
+            && bytes < most_bytes
+            && (!self.queue.is_empty() || self.queue_batch()?)
+            && let Some(reading) = self.queue.pop_front()
         {
-            if self.given == 0 {
-                // Without it the reading starts again, which costs only time.
-                let kept = fs::read(&self.bookmark).ok().and_then(|it| it.try_into().ok());
-                self.passed = kept.map_or(0, u64::from_le_bytes);
-            }
-            self.given += 1;
-            if self.given > self.passed {
-                bytes += reading.receipt.sum.map_or(0, |sum| sum.bytes);
-                round.push(reading);
-            }
+            bytes += reading.receipt.sum.map_or(0, |sum| sum.bytes) + BYTES_A_LOOK;
+            self.mark.last = Some(Seen::id_of(&reading));
+            round.push(reading);
         }
-        if passed > 0 && !round.is_empty() {
-            _ = self.bookmark.parent().map(fs::create_dir);
-            _ = fs::write(&self.bookmark, passed.to_le_bytes());
-        }
+        self.mark.round_bytes = most_bytes.max(2 * bytes);
+        self.put(&Bookmark { round_bytes: bytes / 4, ..passed }, progress)?;
+        let stamps = &self.mark.stamps;
+        let mixed = Vec::from_iter(round.extract_if(.., |it| stamps.are_mixed_for(&it.file)));
+        round.extend(parallel::map(&mixed, |it| with_recall(job, it.clone())));
         Ok(round)
     }
 
@@ -127,7 +260,11 @@ impl Audit {
     /// at the same tasks' input as it is planned.
     pub fn handle(&mut self, findings: Findings) -> Result<(), Halt> {
         if findings.changed.is_empty() {
-            self.gone.extend(findings.gone);
+            let gone = &mut self.mark.gone;
+            gone.extend(findings.gone);
+            gone.sort();
+            gone.dedup();
+            gone.truncate(MOST_GONE);
             return Ok(());
         }
         let cause = format!(
@@ -141,23 +278,25 @@ impl Audit {
 
     /// What the user should know, once it has passed.
     pub fn warning(&self) -> Option<String> {
-        warning_of(&self.gone)
+        warning_of(&self.mark.gone)
     }
 
-    fn next_in_doubt(&mut self) -> Result<Option<Reading>> {
-        while self.queue.is_empty()
-            && let Some(trail) = &mut self.trail
-            && let Some(batch) = trail.next_batch()?
-        {
-            self.queue.extend(batch.readings.into_iter().filter(|it| {
-                (!batch.is_current || !self.mixed.is_empty())
-                    && self.seen.insert(hash_of(&(&it.file, it.receipt)))
-            }));
+    /// Queues what is in doubt of the trail's next batch, and says whether there was one.
+    fn queue_batch(&mut self) -> Result<bool> {
+        (self.mark.place, self.mark.last) = (self.trail.place.clone(), None);
+        let Some(batch) = self.trail.next_batch()? else { return Ok(false) };
+        if !batch.is_current || self.mark.stamps.are_mixed() {
+            self.seen.make_room();
+            self.queue.extend(batch.readings.into_iter().filter(|it| self.seen.insert(it)));
         }
-        Ok(self.queue.pop_front().map(|it| match self.mixed.contains(&hash_of(&it.file)) {
-            true => with_recall(&*self.job, it),
-            false => it,
-        }))
+        Ok(true)
+    }
+
+    /// A leader that knows of a later epoch leaves that one's bookmark alone.
+    fn put(&self, mark: &Bookmark, progress: Progress) -> Result<()> {
+        progress(0)?;
+        note::put(&self.scratch.join(BOOKMARK), mark, &self.work);
+        Ok(())
     }
 }
 

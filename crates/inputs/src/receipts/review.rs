@@ -13,7 +13,7 @@ use logstep_protocol::saved::intake::{Findings, Intake, Reading, Review};
 use logstep_state::{JobSpec, relocation, warn};
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
-use super::{THREADS, Work, format_9, settle, store, trail::Trail};
+use super::{Seen, THREADS, Work, format_9, settle, store, trail::Trail};
 use crate::listing::pages;
 
 /// Planning holds at most so many readings against their files, and reads at most so much. That takes
@@ -58,7 +58,7 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
         }
     }
     // Later launches will have other stamps in their plans, so these are saved with this one.
-    let substitutes = with_sums(spec, by_stamps_alone(spec, work, &trail.unexplained)?);
+    let substitutes = with_sums(spec, by_stamps_alone(spec, work, &trail.unexplained())?);
     let mut renews = BTreeSet::from_iter(substitutes.iter().map(|it| it.file.clone()));
     let mut readings = store::merged([readings, substitutes].concat());
 
@@ -89,7 +89,7 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
         renewed.extend(receipts.into_iter().map(|receipt| Reading { receipt, ..reading.clone() }));
     }
     renewed.retain(|reading| renews.contains(&reading.file));
-    let renewed = Intake { tasks: trail.unexplained, readings: renewed, files: Vec::new() };
+    let renewed = Intake { tasks: trail.unexplained(), readings: renewed, files: Vec::new() };
     // This host may merely lack a mount, so the nodes look again.
     let (is_complete, read_bytes) =
         (is_complete && findings.gone.is_empty(), read_bytes.into_inner());
@@ -101,19 +101,17 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
 pub fn of_finished(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result<Findings> {
     let (trust, mut findings) = (spec.options.trust(), Findings::default());
     let Some(mut trail) = trail_of(spec, work)? else { return Ok(findings) };
-    let (mut seen, mut is_over) = (HashSet::new(), false);
+    let (mut seen, mut is_over) = (Seen::default(), false);
     while !is_over && findings.changed.is_empty() {
         let mut readings = Vec::new();
         while !is_over && readings.len() < MOST_READINGS {
             let batch = trail.next_batch()?.map(|batch| batch.readings);
             is_over = batch.is_none();
-            let last = || by_stamps_alone(spec, work, &trail.unexplained);
+            let last = || by_stamps_alone(spec, work, &trail.unexplained());
             readings.extend(batch.map_or_else(last, Ok)?);
         }
-        readings.retain(|reading| {
-            seen.insert(super::audit::hash_of(&(&reading.file, reading.receipt)))
-                && !trust.assumes(&spec.job.path_of(&reading.file))
-        });
+        seen.make_room();
+        readings.retain(|it| seen.insert(it) && !trust.assumes(&spec.job.path_of(&it.file)));
         let bytes: u64 = sizes_in_doubt(spec, &readings).into_iter().sum();
         if bytes > MOST_BYTES {
             warn(&[format!("{}. They are read now{SPARING}", doubt_of(bytes))]);
@@ -136,7 +134,7 @@ pub fn finds_all(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result
         let batch = trail.next_batch()?.map(|batch| batch.readings);
         is_over = batch.is_none();
         let mut readings =
-            batch.map_or_else(|| by_stamps_alone(spec, work, &trail.unexplained), Ok)?;
+            batch.map_or_else(|| by_stamps_alone(spec, work, &trail.unexplained()), Ok)?;
         readers.add(&readings.iter().map(|it| &it.tasks).collect());
         readings.dedup_by(|a, b| a.file == b.file);
         let look = |it: &Reading| fs::try_exists(spec.job.path_of(&it.file)).inspect(|_| tick());

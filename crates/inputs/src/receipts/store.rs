@@ -31,15 +31,30 @@ use crate::listing::pages;
 pub const IN_AN_ANSWER: usize = 2 << 10;
 pub const IN_A_RECORD: usize = 1 << 10;
 
-/// Gives an intake whose readings take at most so many bytes. The rest are durable in a file.
+/// The most readings in one file, which take about half a megabyte of memory.
+pub const IN_A_FILE: usize = 1 << 11;
+
+/// Gives an intake whose readings take at most so many bytes. The rest are durable in files.
 pub fn save(intake: Intake, most_bytes: usize, state: &Anchor) -> Result<Intake> {
-    let Intake { tasks, readings, files } = intake;
-    let content = Intake { tasks: RangeSet::default(), readings: merged(readings), files };
-    let bytes = stored::encode(&content)?;
-    if bytes.len() <= most_bytes {
-        return Ok(Intake { tasks, ..content });
+    let Intake { tasks, readings, mut files } = intake;
+    let mut readings = merged(readings);
+    let more = readings.split_off(IN_A_FILE.min(readings.len()));
+    let save_some = |some: &&[Reading]| {
+        write(&stored::encode(&Intake { readings: some.to_vec(), ..Intake::default() })?, state)
+    };
+    for sum in parallel::map(&Vec::from_iter(more.chunks(IN_A_FILE)), save_some) {
+        files.push(sum?);
     }
-    let bytes = pages::pack(&bytes)?;
+    let content = Intake { tasks: RangeSet::default(), readings, files };
+    let bytes = stored::encode(&content)?;
+    Ok(match bytes.len() <= most_bytes {
+        true => Intake { tasks, ..content },
+        false => Intake { tasks, readings: Vec::new(), files: vec![write(&bytes, state)?] },
+    })
+}
+
+fn write(content: &[u8], state: &Anchor) -> Result<Sum> {
+    let bytes = pages::pack(content)?;
     let sum = Sum::of(&bytes);
     let path = path_of(sum, state.home());
     let folders = Vec::from_iter(path.ancestors().skip(1).take(3));
@@ -55,21 +70,12 @@ pub fn save(intake: Intake, most_bytes: usize, state: &Anchor) -> Result<Intake>
         path: path.clone(),
         cause,
     })?;
-    Ok(Intake { tasks, readings: Vec::new(), files: vec![sum] })
+    Ok(sum)
 }
 
-/// All its readings, unless a file of them is damaged or gone.
-pub fn load(intake: &Intake, state: &Anchor) -> Result<Option<Vec<Reading>>> {
-    let mut readings = intake.readings.clone();
-    let load_file = |&sum: &Sum| match read(sum, state)? {
-        Some(bytes) => load(&stored::decode(&pages::unpack(&bytes)?)?, state),
-        None => Ok(None),
-    };
-    for loaded in parallel::map(&intake.files, load_file) {
-        let Some(more) = loaded? else { return Ok(None) };
-        readings.extend(more);
-    }
-    Ok(Some(readings))
+/// What one file holds, unless it is damaged or gone. It may name further files.
+pub fn load(file: Sum, state: &Anchor) -> Result<Option<Intake>> {
+    read(file, state)?.map(|bytes| Ok(stored::decode(&pages::unpack(&bytes)?)?)).transpose()
 }
 
 /// Sorts readings by their file, and makes one of those that differ only in their tasks.

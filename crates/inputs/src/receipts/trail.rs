@@ -1,9 +1,9 @@
 //! Finding the receipts that still count, by reading the log from its end.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    collections::{BTreeSet, HashSet, VecDeque},
+    mem,
     ops::Range,
-    path::PathBuf,
     sync::Arc,
 };
 
@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use logstep_api::{Input, parallel};
 use logstep_io::fs;
 use logstep_protocol::{
-    message::record::Record,
+    message::record::{Halt, Record},
     saved::{
         intake::{Intake, Reading, Review},
         ledger::Ledger,
@@ -21,40 +21,64 @@ use logstep_state::{
     commit_log::{CommitLog, unless_lost},
     relocation::Relocation,
 };
-use logstep_store::{anchor::Anchor, ranges::RangeSet, storage::patiently};
+use logstep_store::{ranges::RangeSet, storage::patiently, sum::Sum};
+use serde::{Deserialize, Serialize};
 
-use super::store;
+use super::{audit::hash_of, store};
 
-/// How many records are read at once, and how many files of receipts, which may be megabytes each.
+/// How many records are read at once, and how many for one batch.
 const RECORDS_AT_ONCE: u64 = 32;
-const FILES_AT_ONCE: usize = 8;
-/// No more records are added once they have so many tasks, since a task's receipts take half a kilobyte.
-const TASKS_AT_ONCE: u64 = 1 << 15;
+const RECORDS_A_BATCH: usize = 126;
 
-/// The receipts of some saved tasks. It gives those of one record at a time, the latest first.
+/// How many files of receipts are read for one batch. It takes no further one once they have so many
+/// bytes, since 0.2.0 put any number of readings in a file.
+const FILES_A_BATCH: usize = 16;
+const BYTES_A_BATCH: u64 = 256 << 10;
+
+/// The receipts of some saved tasks. It gives a few megabytes at a time, the latest first.
 #[derive(Clone)]
 pub struct Trail {
-    state: Anchor,
-    unread: VecDeque<Source>,
-    loaded: VecDeque<(Source, Option<Vec<Reading>>)>,
+    log: CommitLog,
     /// The names of the inputs, which may have moved with the project.
     inputs: Arc<HashSet<String>>,
     /// From each place where the project has lain.
     moves: Vec<Relocation>,
-    /// The files whose earlier readings a [`Review`] has replaced.
-    renewed: HashSet<PathBuf>,
-    /// The tasks whose receipts have been lost so far, or were never taken.
-    pub unexplained: RangeSet,
+    pub place: Place,
 }
 
-/// The readings of one record.
+/// How far a trail has been followed. Another process of the same launch can go on from it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Place {
+    /// How many records are left to read.
+    records: u64,
+    /// Those from this one on were written where the project lies now.
+    first_recent: u64,
+    /// The tasks whose records have yet to come.
+    sought: RangeSet,
+    /// The tasks of records that name a lost file.
+    lost: RangeSet,
+    /// That of the last opening that has been passed.
+    relocation: Relocation,
+    /// The reviews that have been passed, and how many records the last launch's has settled.
+    reviews: Vec<(Review, Relocation)>,
+    settled: Option<u64>,
+    /// These wait for their epoch's opening, which says where the project lay.
+    unplaced: VecDeque<Source>,
+    unread: VecDeque<Source>,
+    /// Hashes of the files whose earlier readings a [`Review`] has replaced, and will once it is read to its end.
+    renewed: BTreeSet<u64>,
+    renewing: BTreeSet<u64>,
+}
+
+/// Some readings. There may be none, if the trail has only come further in the log.
 pub struct Batch {
     pub readings: Vec<Reading>,
     /// Whether the last launch has made them, or has settled them as it was planned.
     pub is_current: bool,
 }
 
-#[derive(Clone)]
+/// What is left of one record's receipts.
+#[derive(Clone, Serialize, Deserialize)]
 struct Source {
     intake: Intake,
     /// The tasks for which it counts: those that have not been given up or done again since.
@@ -76,90 +100,73 @@ impl Trail {
     pub fn of_tasks(
         log: &CommitLog,
         recent: Range<u64>,
-        mut unexplained: RangeSet,
+        sought: RangeSet,
         inputs: &[Input],
     ) -> Result<Self> {
-        let (state, mut unread) = (log.anchor().clone(), VecDeque::<Source>::new());
-        // The last opening that has been passed, which says where the project lay, and the sources up to it.
-        let (mut relocation, mut placed) = (Relocation::default(), 0);
-        // The reviews that have been passed, and how many records the last launch's has settled.
-        let (mut reviews, mut settled) = (Vec::<(Review, _)>::new(), None);
-        for (position, record) in log.read_back(recent.end, RECORDS_AT_ONCE) {
-            if unexplained.is_empty() && (recent.contains(&position) || placed == unread.len()) {
-                break;
-            }
-            let is_current = settled.is_none_or(|records| position < records);
-            // The launch before may have saved more while a review was made, which that does not cover.
-            for (review, relocation) in reviews.extract_if(.., |(it, _)| position < it.records) {
-                let (intake, tasks) = (review.renewed, unexplained.clone());
-                unexplained.remove(&intake.tasks);
-                unread.push_back(Source { intake, tasks, is_review: true, is_current, relocation });
-            }
-            match unless_lost(record)? {
-                Some(Record::Epoch(opening)) => {
-                    unexplained.remove(&opening.launch.discards);
-                    relocation = Relocation::since_record(&opening.launch, state.home());
-                    let phases = unread.range_mut(placed..).filter(|it| !it.is_review);
-                    phases.for_each(|it| it.relocation.clone_from(&relocation));
-                    placed = unread.len();
-                    if let Some(review) = opening.launch.review {
-                        settled.get_or_insert(if review.is_complete { review.records } else { 0 });
-                        reviews.push((review, relocation.clone()));
-                    }
-                }
-                Some(Record::Phase(phase)) => {
-                    let tasks = phase.receipts.tasks.within(&unexplained);
-                    unexplained.remove(&tasks);
-                    let intake = phase.receipts;
-                    unread.push_back(Source {
-                        intake,
-                        tasks,
-                        is_review: false,
-                        is_current,
-                        relocation: relocation.clone(),
-                    });
-                }
-                Some(_) => {}
-                // It may have done any earlier task again, from other bytes, so no earlier receipt is sure.
-                None => break,
-            }
-        }
-        unread.retain(|source| !source.tasks.is_empty());
-        let inputs = Arc::new(inputs.iter().map(|it| it.name.clone()).collect());
         Ok(Self {
-            moves: Relocation::all(state.home())?,
-            state,
-            unread,
-            loaded: VecDeque::new(),
-            inputs,
-            renewed: HashSet::new(),
-            unexplained,
+            log: log.clone(),
+            inputs: Arc::new(inputs.iter().map(|it| it.name.clone()).collect()),
+            moves: Relocation::all(log.anchor().home())?,
+            place: Place {
+                records: recent.end,
+                first_recent: recent.start,
+                sought,
+                ..Place::default()
+            },
         })
     }
 
+    /// The tasks whose receipts are lost, or were never taken. It is for after the last batch.
+    pub fn unexplained(&self) -> RangeSet {
+        self.place.sought.plus(&self.place.lost)
+    }
+
     pub fn next_batch(&mut self) -> Result<Option<Batch>> {
-        if self.loaded.is_empty() {
-            let (mut next, mut tasks) = (Vec::new(), 0);
-            while next.len() < FILES_AT_ONCE
-                && tasks < TASKS_AT_ONCE
-                && let Some(source) = self.unread.pop_front()
-            {
-                tasks += source.intake.tasks.len();
-                next.push(source);
+        let Some(&Source { is_current, .. }) = self.place.unread.front() else {
+            if self.place.is_through_the_log() {
+                return Ok(None);
             }
-            let load = |source: &Source| store::load(&source.intake, &self.state);
-            let loaded: Vec<_> = match next.iter().any(|source| !source.intake.files.is_empty()) {
-                true => parallel::map(&next, load).into_iter().collect::<Result<_>>()?,
-                false => next.iter().map(load).collect::<Result<_>>()?,
-            };
-            self.loaded.extend(next.into_iter().zip(loaded));
+            self.read_records()?;
+            return Ok(Some(Batch { readings: Vec::new(), is_current: true }));
+        };
+        let (mut sources, files) = self.place.take_sources();
+        let loaded = parallel::map(&files, |&(_, file)| store::load(file, self.log.anchor()));
+        for ((at, _), loaded) in files.into_iter().zip(loaded) {
+            let source = &mut sources[at];
+            if let Some(Intake { readings, files, .. }) = loaded? {
+                source.intake.readings.extend(readings);
+                source.intake.files.extend(files);
+            } else {
+                self.place.lost.add(&source.intake.tasks.within(&source.tasks));
+                // What is left of a review replaces nothing.
+                source.is_review = false;
+                self.place.renewing.clear();
+            }
         }
-        let Some((source, readings)) = self.loaded.pop_front() else { return Ok(None) };
-        let Source { intake, tasks, is_review, is_current, relocation } = source;
-        let mut readings = readings.unwrap_or_else(|| {
-            self.unexplained.add(&intake.tasks.within(&tasks));
-            Vec::new()
-        });
+        let mut readings = Vec::new();
+        for source in &mut sources {
+            readings.extend(self.take_readings(source)?);
+        }
+        sources.retain(|source| !source.intake.files.is_empty());
+        sources.into_iter().rev().for_each(|source| self.place.unread.push_front(source));
+        Ok(Some(Batch { readings, is_current }))
+    }
+
+    fn read_records(&mut self) -> Result<()> {
+        let Self { log, place, .. } = self;
+        let mut records = log.read_back(place.records, RECORDS_AT_ONCE).take(RECORDS_A_BATCH);
+        while !place.is_through_the_log()
+            && let Some((position, record)) = records.next()
+        {
+            place.pass(position, unless_lost(record)?, log);
+        }
+        Ok(())
+    }
+
+    /// Those of a source's loaded readings that count, under the names that their files have now.
+    fn take_readings(&mut self, source: &mut Source) -> Result<Vec<Reading>> {
+        let Source { intake, tasks, is_review, relocation, .. } = source;
+        let mut readings = mem::take(&mut intake.readings);
         for reading in readings.iter_mut().filter(|it| relocation.of(&it.file).is_some()) {
             let mut name = reading.file.display().to_string();
             relocation.follow(&mut name, &self.inputs);
@@ -169,14 +176,19 @@ impl Trail {
             let followed = parallel::map(&readings, |it| self.at_each_place(it));
             readings = followed.into_iter().collect::<Result<Vec<_>>>()?.concat();
         }
+        let Place { renewed, renewing, .. } = &mut self.place;
         readings.retain_mut(|reading| {
-            reading.tasks = reading.tasks.within(&tasks);
-            !reading.tasks.is_empty() && !self.renewed.contains(&reading.file)
+            reading.tasks = reading.tasks.within(tasks);
+            !reading.tasks.is_empty()
+                && (renewed.is_empty() || !renewed.contains(&hash_of(&reading.file)))
         });
-        if is_review {
-            self.renewed.extend(readings.iter().map(|reading| reading.file.clone()));
+        if *is_review {
+            renewing.extend(readings.iter().map(|reading| hash_of(&reading.file)));
+            if intake.files.is_empty() {
+                renewed.append(renewing);
+            }
         }
-        Ok(Some(Batch { readings, is_current }))
+        Ok(readings)
     }
 
     /// A source's file may be listed at its old path, or where it has moved with the project. So its reading
@@ -192,5 +204,86 @@ impl Trail {
             }
         }
         Ok(if found.is_empty() { vec![reading.clone()] } else { found })
+    }
+}
+
+impl Place {
+    fn is_through_the_log(&self) -> bool {
+        self.records == 0 || self.sought.is_empty() && self.unplaced.is_empty()
+    }
+
+    /// Takes the record at `position`, unless that is lost.
+    fn pass(&mut self, position: u64, record: Option<Record>, log: &CommitLog) {
+        let is_current = self.settled.is_none_or(|records| position < records);
+        // The launch before may have saved more while a review was made, which that does not cover.
+        for (review, relocation) in self.reviews.extract_if(.., |(it, _)| position < it.records) {
+            let (intake, tasks) = (review.renewed, self.sought.clone());
+            self.sought.remove(&intake.tasks);
+            self.unplaced.push_back(Source {
+                intake,
+                tasks,
+                is_review: true,
+                is_current,
+                relocation,
+            });
+        }
+        let is_placed = position >= self.first_recent || matches!(record, Some(Record::Epoch(_)));
+        self.records = position;
+        match record {
+            Some(Record::Epoch(opening)) => {
+                self.sought.remove(&opening.launch.discards);
+                self.relocation = Relocation::since_record(&opening.launch, log.anchor().home());
+                let phases = self.unplaced.iter_mut().filter(|it| !it.is_review);
+                phases.for_each(|it| it.relocation.clone_from(&self.relocation));
+                if let Some(review) = opening.launch.review {
+                    self.settled.get_or_insert(if review.is_complete { review.records } else { 0 });
+                    self.reviews.push((review, self.relocation.clone()));
+                }
+            }
+            Some(Record::Phase(phase)) if phase.receipts.tasks.meets(&self.sought) => {
+                let (intake, relocation) = (phase.receipts, self.relocation.clone());
+                let tasks = intake.tasks.within(&self.sought);
+                self.sought.remove(&tasks);
+                self.unplaced.push_back(Source {
+                    intake,
+                    tasks,
+                    is_review: false,
+                    is_current,
+                    relocation,
+                });
+            }
+            Some(Record::Halt(Halt::Undone { records })) => self.records = records.min(position),
+            Some(_) => {}
+            // It may have done any earlier task again, from other bytes, so no earlier receipt is sure.
+            None => self.records = 0,
+        }
+        if is_placed || self.records == 0 {
+            self.unread.append(&mut self.unplaced);
+        }
+    }
+
+    /// The sources of the next batch, and the files to load, each with its source's place among those. A review
+    /// comes alone, since all of it bears on what follows.
+    fn take_sources(&mut self) -> (Vec<Source>, Vec<(usize, Sum)>) {
+        let (mut sources, mut files) = (Vec::<Source>::new(), Vec::<(_, Sum)>::new());
+        let has_room = |files: &[(_, Sum)]| {
+            files.len() < FILES_A_BATCH
+                && files.iter().map(|(_, it)| it.bytes).sum::<u64>() < BYTES_A_BATCH
+        };
+        let go_together =
+            |a: &Source, b: &Source| !a.is_review && !b.is_review && a.is_current == b.is_current;
+        while has_room(&files)
+            && let Some(mut source) = self
+                .unread
+                .pop_front_if(|next| sources.last().is_none_or(|it| go_together(it, next)))
+        {
+            while has_room(&files)
+                && let Some(file) = source.intake.files.pop()
+            {
+                files.push((sources.len(), file));
+            }
+            sources.push(source);
+        }
+        (sources, files)
     }
 }

@@ -14,7 +14,10 @@ use logstep_api::{Input, Stage};
 use logstep_host::messages::{Ending, ToHost};
 use logstep_inputs::{
     names::disputed,
-    receipts::{audit::Audit, store},
+    receipts::{
+        audit::{Audit, Scope},
+        store,
+    },
     shared, used,
 };
 use logstep_io::thread;
@@ -264,7 +267,9 @@ impl Committer {
         let inputs = self.inputs.get_or_insert_with(|| {
             plans::read_dependencies(&spec.state, launch.id).map(|it| it.inputs).unwrap_or_default()
         });
-        let audit = Audit::new(spec, launch, &self.writer.log(), records, tasks, inputs)?;
+        let (log, work) = (&self.writer.log(), self.runtime.folders.runs.path());
+        let scope = Scope { launch, log, records, tasks, inputs, work };
+        let audit = Audit::new(scope, &while_leading(&self.writer, &self.runtime))?;
         self.audit(write_id, groups, Box::new(audit))
     }
 
@@ -274,7 +279,8 @@ impl Committer {
         groups: Option<RangeSet>,
         mut audit: Box<Audit>,
     ) -> Result<Outcome, Stop> {
-        let round = audit.next_round(self.writer.opening.view.node_count())?;
+        let (job, nodes) = (self.runtime.job(), self.writer.opening.view.node_count());
+        let round = audit.next_round(job, nodes, &while_leading(&self.writer, &self.runtime))?;
         if round.is_empty() {
             self.warning = audit.warning();
             return self.stage(write_id, groups);
@@ -408,6 +414,21 @@ impl Committer {
         output::remove_work(self.runtime.job(), &self.writer.log(), sealed);
         output::review_replaced(self.runtime.job(), self.writer.opening.launch.log, sealed);
         Stop::Sealed(Ok(()))
+    }
+}
+
+/// Notes that long work gets on, and fails once the node has heard of a later epoch.
+fn while_leading(
+    writer: &EpochWriter,
+    JobRuntime { node_state, .. }: &JobRuntime,
+) -> impl Fn(u64) -> io::Result<()> + Sync {
+    let epoch = writer.opening.view.epoch;
+    move |_| {
+        node_state.monitor.note_progress();
+        match node_state.files.epoch() > epoch {
+            true => Err(io::Error::other("a later epoch has begun")),
+            false => Ok(()),
+        }
     }
 }
 

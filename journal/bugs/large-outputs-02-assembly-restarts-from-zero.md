@@ -14,12 +14,16 @@ Later, one patient's CRAM under a kill every 20 s never got through its 42 s of 
 goes on with it if it has them all (`output/begun.rs`). The reading of a joined file has bookmarks for each stretch.
 The VCF goes on in the same way. Its sum is not known beforehand, so its writers stop only where all that they have written is checked.
 
-**Open.** A file is joined anew if one of its writers is lost. It has one for each 64 MiB, and 256 at most, so among 8,000 hosts that is one loss in thirty. To go on, an epoch would have to
-use a file that a lost node had open. A run in which that node is dead, and one in which it is paused before a write, look the same, and in the second it writes to the published output.
+Last, a file was still joined anew whenever one of its writers was lost, since that one may only be paused. Now a *guarded* writer checks each byte before it writes it, so one that wakes late writes only what is
+there already. Guarded writers leave receipts as they go, and nobody waits for them. The VCF's parts have a checksum for each MiB, so it is always guarded. A CRAM's section has only one sum, and must first be read for the
+sums of its blocks (`output/vetting.rs`). For all files that would be 200 TB more to read. So such a file is given up once, at the first loss of a writer, and is guarded from then on.
+
+We also weighed asking storage before each write whether the writer is still wanted. That costs a request for each MiB, and a client's cache may answer it.
 
 **Test.** `output/joining/tests.rs`, `a_later_launch_does_not_join_a_file_again`, `a_file_of_a_few_megabytes_is_read_only_once_in_a_launch`, `launches_too_short_for_a_file_read_it_between_them`
 and `a_launch_reads_again_what_was_read_only_once_or_long_ago`. Also `epochs_too_short_for_one_file_join_it_and_read_it_between_them`, and the one after it.
-Expected to fail: `a_file_is_joined_though_each_epoch_loses_one_of_its_writers`.
+For lost writers, `a_file_is_joined_though_each_epoch_loses_one_of_its_writers` and the four after it.
 
 **Cost.** A tick for each round: one more for a small output, and by estimate a few hundred for 200 TB. A link and a small write for each file, and 2 s on a file server before the reading. A damaged section costs a second join of its file.
 After a withdrawn seal, the VCF is joined again. Launches that are too short read most files twice, and [the window for silent damage](known-11-damage-after-the-last-reading.md) is wider for them. Messages between nodes have changed.
+A CRAM that loses a writer is begun twice, and its sections are read once more. A guarded writer that wakes after the job has ended may move the date of a published file, though it changes no byte.

@@ -14,6 +14,7 @@ use logstep_protocol::{
 };
 use logstep_state::files::{self, Folders};
 use logstep_store::{
+    note::Pace,
     run::{Error, Extent, Flaw, Folder, MAX_UNREADABLE},
     storage::{patiently, refresh},
     sum::{Sum, Summer},
@@ -24,6 +25,7 @@ use super::{
     begun,
     packs::{self, PackReader},
     read_back::{Bookmarks, Progress, Reading},
+    vetting::Vetting,
     writer::Writer,
 };
 
@@ -37,6 +39,13 @@ pub struct Site<'a> {
     pub bookmarks: Bookmarks,
     /// The id of the launch.
     pub launch: u64,
+}
+
+/// How a copy checks its parts. See [`AssemblyOp::Copy`].
+#[derive(Clone, Copy)]
+pub struct Care {
+    pub is_thorough: bool,
+    pub is_guarded: bool,
 }
 
 /// Takes the bytes of a copy.
@@ -70,26 +79,18 @@ pub fn reads(name: &str, rest: Range<u64>, nodes: usize) -> Vec<AssemblyOp> {
     rest.clone().step_by(stretch as usize).map(read).collect()
 }
 
-/// At most one stretch of the joined file for each node.
-pub fn copies(
-    name: &str,
-    parts: &[Body],
-    nodes: usize,
-    stripe: u64,
-    is_thorough: bool,
-) -> Vec<AssemblyOp> {
-    let total: u64 = parts.iter().map(Body::bytes).sum();
+/// At most one stretch of a joined file of `total` bytes for each node.
+pub fn divide(total: u64, nodes: usize, stripe: u64) -> Vec<Range<u64>> {
     let stretch = total.div_ceil(nodes as u64).next_multiple_of(stripe).max(stripe);
-    let starts = (0..total.max(1)).step_by(stretch as usize);
-    copies_of(name, parts, starts.map(|at| at..total.min(at + stretch)), is_thorough)
+    (0..total.max(1)).step_by(stretch as usize).map(|at| at..total.min(at + stretch)).collect()
 }
 
 /// The operations that write these stretches of the joined file, which must ascend.
-pub fn copies_of(
+pub fn copies(
     name: &str,
     parts: &[Body],
-    stretches: impl Iterator<Item = Range<u64>>,
-    is_thorough: bool,
+    stretches: Vec<Range<u64>>,
+    Care { is_thorough, is_guarded }: Care,
 ) -> Vec<AssemblyOp> {
     let (mut parts, mut part_start) = (parts.iter().peekable(), 0);
     let copy = |stretch: Range<u64>| {
@@ -104,15 +105,15 @@ pub fn copies_of(
             }
             (part_start, _) = (part_end, parts.next());
         }
-        AssemblyOp::Copy { name: name.to_owned(), offset: stretch.start, sources, is_thorough }
+        AssemblyOp::Copy {
+            name: name.to_owned(),
+            offset: stretch.start,
+            sources,
+            is_thorough,
+            is_guarded,
+        }
     };
-    stretches.map(copy).collect()
-}
-
-/// The stretch that a copy writes.
-pub fn stretch_of(op: &AssemblyOp) -> Option<Range<u64>> {
-    let AssemblyOp::Copy { offset, sources, .. } = op else { return None };
-    Some(*offset..offset + sources.iter().map(|(_, it)| it.end - it.start).sum::<u64>())
+    stretches.into_iter().map(copy).collect()
 }
 
 /// On how many threads a node that has `threads` does these operations. Linking a small file takes ten
@@ -133,7 +134,7 @@ pub fn threads_for<'a>(
 pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Vec<Error>> {
     carry_out(op.clone(), site, progress).map_err(|error| match (op, error) {
         (AssemblyOp::Copy { sources, .. }, first @ Error::Damaged { .. }) => {
-            read_on(first, &sources, site.folders, progress)
+            read_on(first, &sources, site, progress)
         }
         (_, error) => vec![error],
     })
@@ -144,16 +145,16 @@ pub fn run(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, V
 fn read_on(
     first: Error,
     sources: &[(Body, Range<u64>)],
-    folders: &Folders,
+    site: &Site,
     progress: Progress,
 ) -> Vec<Error> {
-    let mut errors = vec![first];
+    let (mut errors, care) = (vec![first], Care { is_thorough: true, is_guarded: false });
     for in_one_file in sources.chunk_by(|(a, _), (b, _)| a.file() == b.file()) {
-        let file = folders.path_of(in_one_file[0].0.file());
+        let file = site.folders.path_of(in_one_file[0].0.file());
         if errors.iter().any(|it| matches!(it, Error::Damaged { path, .. } if *path == file)) {
             continue;
         }
-        errors.extend(copy(in_one_file, true, folders, &mut |_| progress(), progress).err());
+        errors.extend(copy(in_one_file, care, site, &mut |_| progress(), progress).err());
         let may_pass = |it: &&Error| matches!(it, Error::Damaged { flaw, .. } if flaw.may_pass());
         let is_outage = errors.iter().filter(may_pass).count() > MAX_UNREADABLE;
         if is_outage || !matches!(errors.last(), Some(Error::Damaged { .. })) {
@@ -168,7 +169,11 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
     let is_wanted = progress().is_ok();
     match op {
         // A copy has to leave its receipt all the same.
-        AssemblyOp::Link { .. } | AssemblyOp::Read { .. } if !is_wanted => Err(Error::Cancelled),
+        AssemblyOp::Link { .. } | AssemblyOp::Vet { .. } | AssemblyOp::Read { .. }
+            if !is_wanted =>
+        {
+            Err(Error::Cancelled)
+        }
         AssemblyOp::Link { part, name, date } => {
             let (folder, sum) = (&folders.out, part.sum);
             let reading =
@@ -190,6 +195,7 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                             offset: 0,
                             sources,
                             is_thorough: true,
+                            is_guarded: false,
                         },
                         site,
                         progress,
@@ -201,26 +207,52 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
             }?;
             Ok(Content { file: name, ..part })
         }
-        AssemblyOp::Copy { name, offset, sources, is_thorough } => {
+        AssemblyOp::Vet { part, range } => {
+            Vetting { part: &part, folders, notes: bookmarks }.vet(range, progress).or_else(
+                |error| {
+                    // The copy meets any damage again, and has it reported with that of other files.
+                    if matches!(error, Error::Damaged { .. }) { Ok(Vec::new()) } else { Err(error) }
+                },
+            )?;
+            Ok(part)
+        }
+        AssemblyOp::Copy { name, offset, sources, is_thorough, is_guarded } => {
             let bytes = sources.iter().map(|(_, it)| it.end - it.start).sum();
             let is_resumable = bookmarks.are_kept_for(Sum { bytes: offset + bytes, crc: 0 });
+            let leave_receipt = |sum| {
+                if is_resumable {
+                    begun::leave_receipt((staging, &name), offset, sum, bookmarks);
+                }
+            };
             let write = || {
                 let file = staging.write_from(name.clone(), offset)?;
-                let mut writer = Writer::<_, Summer>::new(&file, 1 << 20);
-                let sum =
-                    match copy(&sources, is_thorough, folders, &mut |it| writer.push(it), progress)
-                    {
-                        // The leader takes this for a wrong sum, and has all such files tried again together.
-                        Err(Error::Damaged { .. }) if !is_thorough => Sum { bytes, crc: 0 },
-                        Err(Error::Cancelled) if is_resumable => writer.finish()?.sum(),
-                        copied => copied.and_then(|()| writer.finish())?.sum(),
-                    };
+                let (mut writer, mut pace) =
+                    (Writer::<_, Summer>::new(&file, 1 << 20), Pace::start());
+                let mut out = |bytes: &[u8]| {
+                    writer.push(bytes)?;
+                    let written = writer.checksums().sum();
+                    if is_guarded && written.bytes > 0 && pace.is_due() {
+                        file.sync().map(|()| leave_receipt(written))?;
+                    }
+                    Ok(())
+                };
+                let sum = match copy(
+                    &sources,
+                    Care { is_thorough, is_guarded },
+                    site,
+                    &mut out,
+                    progress,
+                ) {
+                    // The leader takes this for a wrong sum, and has all such files tried again together.
+                    Err(Error::Damaged { .. }) if !is_thorough => Sum { bytes, crc: 0 },
+                    // What is buffered is dropped, so that the next writer starts on a page of its own.
+                    Err(Error::Cancelled) if is_resumable => writer.checksums().sum(),
+                    copied => copied.and_then(|()| writer.finish())?.sum(),
+                };
                 file.sync().map(|()| sum)
             };
             let sum = if is_wanted { write()? } else { Sum::default() };
-            if is_resumable {
-                begun::leave_receipt((staging, &name), offset, sum, bookmarks);
-            }
+            leave_receipt(sum);
             (is_wanted && sum.bytes == bytes)
                 .then_some(Content { file: name, offset, sum })
                 .ok_or(Error::Cancelled)
@@ -290,8 +322,8 @@ fn recover(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Res
 
 fn copy(
     sources: &[(Body, Range<u64>)],
-    is_thorough: bool,
-    folders: &Folders,
+    Care { is_thorough, is_guarded }: Care,
+    Site { folders, bookmarks, .. }: &Site,
     out: Sink,
     progress: Progress,
 ) -> Result<(), Error> {
@@ -304,7 +336,11 @@ fn copy(
             }
             Body::File(part) => {
                 copy_packed(&std::mem::take(&mut packed), folders, out, progress)?;
-                copy_file(part, wanted, is_thorough, folders, out, progress)?;
+                let vetting = Vetting { part, folders, notes: bookmarks };
+                match is_guarded {
+                    true => vetting.copy(wanted, is_thorough, &mut *out, progress),
+                    false => copy_file(part, wanted, is_thorough, folders, out, progress),
+                }?;
             }
         }
     }

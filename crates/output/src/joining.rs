@@ -3,10 +3,9 @@
 //! All of that may take longer than a cluster goes without a failure, so it is done in *rounds*. In
 //! each, all nodes share a few files, and the next epoch keeps what the finished rounds have done.
 //!
-//! Once each writer of a file has
-//! answered, nobody has it open or will open it again, and the leader gives it a second name beside
-//! the staging folder. Later staging folders link it from there. A file whose round did not end is used
-//! only if its writers [have all closed it](super::begun), since one of them may only be paused.
+//! Once each writer of a file has answered, nobody will change a byte of it, and the leader gives it a
+//! second name beside the staging folder. Later staging folders link it from there. They also
+//! [go on](super::begun) with a file whose round did not end.
 
 #[cfg(test)]
 mod tests;
@@ -15,6 +14,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     io::ErrorKind,
     iter, mem,
+    ops::Range,
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -37,10 +37,11 @@ use logstep_timing::DATE_LAG;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    assembly,
-    begun::Begun,
+    assembly::{self, Care},
+    begun::{self, Begun},
     named::list_of,
     read_back::{Bookmark, Bookmarks, Reading},
+    vetting,
 };
 
 /// An epoch's first rounds have so many bytes for each node, or else one file.
@@ -53,8 +54,7 @@ const GROWTH: u64 = 4;
 /// A round takes no further file once it has so many operations, which the leader must send.
 const MOST_OPS: usize = 1 << 15;
 
-/// So many nodes are enough to keep storage busy. A file is joined anew if one of its writers is lost,
-/// so in a large cluster most losses then cost it nothing.
+/// So many nodes are enough to keep storage busy. In a large cluster most losses then cost a file nothing.
 const MOST_WRITERS: usize = 256;
 
 /// A file that is to be joined.
@@ -67,6 +67,8 @@ pub struct Recipe {
     /// Whether nodes check each part that they copy from, for which they must read all of it, and report
     /// one that is damaged.
     is_thorough: bool,
+    /// Whether nodes check each byte before they write it. That stays so for as long as the file does.
+    is_guarded: bool,
     /// How far it has come, if a later epoch could go on with it.
     begun: Option<Begun>,
 }
@@ -132,6 +134,8 @@ struct Leftovers {
 enum Round {
     #[default]
     None,
+    /// They prepare for the same files' [`Self::Joining`].
+    Vetting,
     Joining(Vec<Recipe>),
     Reading(Vec<(Joined, Bookmark)>),
 }
@@ -139,7 +143,8 @@ enum Round {
 impl Recipe {
     pub fn new(name: String, bodies: Vec<Body>) -> Self {
         let key = xxh3_128(&postcard::to_stdvec(&(&name, &bodies)).expect("plain data serializes"));
-        let mut recipe = Self { name, bodies, key, is_thorough: false, begun: None };
+        let is_guarded = !bodies.iter().any(|body| matches!(body, Body::File(_)));
+        let mut recipe = Self { name, bodies, key, is_thorough: false, is_guarded, begun: None };
         recipe.is_thorough = recipe.expected().is_none();
         recipe
     }
@@ -168,25 +173,20 @@ impl Recipe {
 
     /// The operations that join it.
     pub fn copies(&self, nodes: usize) -> Vec<AssemblyOp> {
+        let care = Care { is_thorough: self.is_thorough, is_guarded: self.is_guarded };
+        assembly::copies(&self.name, &self.bodies, self.open_stretches(nodes), care)
+    }
+
+    /// What is left to write, in one stretch for each writer.
+    fn open_stretches(&self, nodes: usize) -> Vec<Range<u64>> {
         if let Some(Begun { stretches, .. }) = &self.begun {
-            return assembly::copies_of(
-                &self.name,
-                &self.bodies,
-                stretches.open.iter().cloned(),
-                self.is_thorough,
-            );
+            return stretches.open.clone();
         }
         // Do not have many nodes read all of one part.
         let read_whole = |body: &&Body| self.is_thorough && matches!(body, Body::File(_));
         let longest = self.bodies.iter().filter(read_whole).map(Body::bytes).max().unwrap_or(0);
         let stripe = longest.max(1).next_multiple_of(STRIPE_BYTES);
-        assembly::copies(
-            &self.name,
-            &self.bodies,
-            nodes.min(MOST_WRITERS),
-            stripe,
-            self.is_thorough,
-        )
+        assembly::divide(self.bytes(), nodes.min(MOST_WRITERS), stripe)
     }
 }
 
@@ -211,14 +211,20 @@ impl Joins {
                 .as_ref()
                 .filter(|_| rest.is_none())
                 .inspect(|(path, _)| _ = fs::remove_file(path));
-            anyhow::Ok((whole, rest))
+            let is_guarded = match &rest {
+                Some(begun) => begun.stretches.is_guarded,
+                None => recipe.is_guarded || whole.is_none() && shop.has_missed_a_writer(recipe),
+            };
+            anyhow::Ok((whole, rest, is_guarded))
         });
         let (mut unjoined, mut undated) = (VecDeque::new(), Vec::new());
         for (recipe, adopted) in recipes.into_iter().zip(adopted) {
             match adopted? {
-                (Some(file), _) => undated.push(file),
-                (None, None) => unjoined.push_back(recipe),
-                (None, begun) => unjoined.push_front(Recipe { begun, ..recipe }),
+                (Some(file), ..) => undated.push(file),
+                (None, None, is_guarded) => unjoined.push_back(Recipe { is_guarded, ..recipe }),
+                (None, begun, is_guarded) => {
+                    unjoined.push_front(Recipe { begun, is_guarded, ..recipe })
+                }
             }
         }
         Ok(Self {
@@ -252,8 +258,9 @@ impl Joins {
 
     /// Takes all nodes' answers to the last round, and gives the next round, unless all is done.
     pub fn advance(&mut self, stretches: Vec<Content>) -> Result<Option<Vec<AssemblyOp>>> {
+        let is_vetted = matches!(self.round, Round::Vetting);
         match mem::take(&mut self.round) {
-            Round::None => {}
+            Round::None | Round::Vetting => {}
             Round::Joining(recipes) => self.keep(recipes, stretches)?,
             Round::Reading(files) => self.vouch(&files, stretches),
         }
@@ -282,6 +289,13 @@ impl Joins {
             let mut recipes;
             (recipes, ops, bytes) =
                 take_round(waiting, budget, |it| (it.copies(nodes), it.bytes()));
+            let new = recipes.iter().filter(|it| it.is_guarded && it.begun.is_none());
+            let vettings = Vec::from_iter(new.flat_map(|it| vetting::ops_for(&it.bodies)));
+            if !is_vetted && !vettings.is_empty() {
+                recipes.into_iter().rev().for_each(|recipe| waiting.push_front(recipe));
+                self.round = Round::Vetting;
+                return Ok(Some(vettings));
+            }
             let started = parallel::map(&recipes, |recipe| self.shop.start(recipe));
             iter::zip(&mut recipes, started)
                 .for_each(|(it, new)| it.begun = it.begun.take().or(new));
@@ -426,12 +440,19 @@ impl Workshop {
     /// Lets later epochs go on with a file that is about to be begun. A small one is not worth it.
     fn start(&self, recipe: &Recipe) -> Option<Begun> {
         let is_suspect = recipe.is_thorough && recipe.expected().is_some();
-        let is_large = self.bookmarks.are_kept_for(Sum { bytes: recipe.bytes(), crc: 0 });
-        if !is_large || is_suspect || recipe.begun.is_some() {
+        if !self.is_large(recipe) || is_suspect || recipe.begun.is_some() {
             return None;
         }
-        let open = recipe.copies(self.nodes).iter().filter_map(assembly::stretch_of).collect();
-        Begun::start((&self.staging, &recipe.name), recipe.key, open, &self.bookmarks)
+        let (file, open) = ((&self.staging, &*recipe.name), recipe.open_stretches(self.nodes));
+        Begun::start(file, recipe.key, open, recipe.is_guarded, &self.bookmarks)
+    }
+
+    fn has_missed_a_writer(&self, recipe: &Recipe) -> bool {
+        self.is_large(recipe) && begun::has_missed_a_writer(recipe.key, &self.bookmarks)
+    }
+
+    fn is_large(&self, recipe: &Recipe) -> bool {
+        self.bookmarks.are_kept_for(Sum { bytes: recipe.bytes(), crc: 0 })
     }
 
     /// Gives a file a name in the staging folder, unless it is gone, or no longer the user's.

@@ -30,6 +30,7 @@ pub mod replaced;
 mod replacement;
 #[cfg(test)]
 mod tests;
+mod vetting;
 mod whereabouts;
 pub mod writer;
 

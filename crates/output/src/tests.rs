@@ -121,6 +121,7 @@ fn measure(nodes: u64, samples: u64, joined_bytes: u64, file_bytes: u64) -> Resu
             let bytes = sources.iter().map(|(_, wanted)| wanted.end - wanted.start).sum();
             Content { file: name, offset, sum: Sum { bytes, crc: offset } }
         }
+        AssemblyOp::Vet { part, .. } => part,
         AssemblyOp::Read { name, .. } => Content { file: name, ..Content::default() },
     };
     let (mut orders, mut assembled, mut stretches, mut is_last) = (0, 0, Vec::new(), false);

@@ -52,6 +52,11 @@ impl<F: Deref<Target = Appender>, C: Checksums> Writer<F, C> {
         Ok(self.checksums)
     }
 
+    /// Those of what it has written so far.
+    pub fn checksums(&self) -> &C {
+        &self.checksums
+    }
+
     pub fn push(&mut self, mut bytes: &[u8]) -> Result<(), Error> {
         while let Some(fitting) = bytes.split_off(..self.buffer_bytes - self.buffer.len()) {
             self.buffer.extend_from_slice(fitting);

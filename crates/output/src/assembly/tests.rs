@@ -63,6 +63,18 @@ fn is_damage(result: Result<Content, Error>) -> bool {
     matches!(result, Err(Error::Damaged { .. }))
 }
 
+/// At most one stretch of the joined file for each node.
+fn copies(
+    name: &str,
+    parts: &[Body],
+    nodes: usize,
+    stripe: u64,
+    is_thorough: bool,
+) -> Vec<AssemblyOp> {
+    let stretches = divide(parts.iter().map(Body::bytes).sum(), nodes, stripe);
+    super::copies(name, parts, stretches, Care { is_thorough, is_guarded: false })
+}
+
 #[test]
 fn stretches_written_in_any_order_join_into_the_parts_end_to_end() {
     let bench = Bench::new();

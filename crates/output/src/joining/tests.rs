@@ -47,6 +47,13 @@ impl Bench {
         Body::File(Content { file, offset: 0, sum: Sum::of(&text) })
     }
 
+    fn packed(&self, text: &[u8]) -> Body {
+        let pack = self.folders.runs.write_from("0.pack".into(), 0).unwrap();
+        let mut writer = Writer::<_, Vec<_>>::new(&pack, 1 << 20);
+        writer.push(text).unwrap();
+        packs::append_table(&pack, &writer.finish().unwrap()).unwrap()
+    }
+
     fn epoch(&self, launch: u64, nodes: usize) -> Epoch<'_> {
         self.epochs.update(|it| it + 1);
         let staging = self.folders.out.child(&format!("{}-1.staging", self.epochs.get()));
@@ -87,6 +94,16 @@ impl Bench {
 impl Epoch<'_> {
     fn next_round(&mut self) -> Option<Vec<AssemblyOp>> {
         self.joins.advance(mem::take(&mut self.answers)).unwrap()
+    }
+
+    /// Does any vetting, and gives the round after it.
+    fn next_copies(&mut self) -> Vec<AssemblyOp> {
+        let ops = self.next_round().unwrap();
+        if !matches!(ops[0], AssemblyOp::Vet { .. }) {
+            return ops;
+        }
+        ops.into_iter().for_each(|op| drop(assembly::run(op, &self.site, &|| Ok(())).unwrap()));
+        self.next_round().unwrap()
     }
 
     /// Does at most so many rounds, and says whether that was all.
@@ -289,10 +306,7 @@ fn epochs_too_short_for_one_file_join_it_and_read_it_between_them() {
 #[test]
 fn they_also_join_one_of_packed_parts() {
     let (mut bench, text) = (Bench::new(0, [0; 2]), vec![7; 16 << 20]);
-    let pack = bench.folders.runs.write_from("0.pack".into(), 0).unwrap();
-    let mut writer = Writer::<_, Vec<_>>::new(&pack, 1 << 20);
-    writer.push(&text).unwrap();
-    bench.files = vec![vec![packs::append_table(&pack, &writer.finish().unwrap()).unwrap()]];
+    bench.files = vec![vec![bench.packed(&text)]];
     bench.traffic();
     for _ in 0..2 {
         let (mut epoch, calls) = (bench.epoch(1, 1), Cell::new(0));
@@ -306,11 +320,35 @@ fn they_also_join_one_of_packed_parts() {
     assert_eq!(bench.traffic()[1], 8);
 }
 
-/// A known issue.
+/// Has an epoch's writers all lost before they leave a receipt, and gives the next with its first copies.
+fn after_a_lost_writer(bench: &Bench, nodes: usize) -> (Epoch<'_>, Vec<AssemblyOp>) {
+    let mut first = bench.epoch(1, nodes);
+    first.next_round().unwrap();
+    first.site.staging.write_from("0".into(), 0).unwrap().append(&[0]).unwrap();
+    let mut epoch = bench.epoch(1, nodes);
+    let copies = epoch.next_copies();
+    (epoch, copies)
+}
+
 #[test]
-#[should_panic(expected = "it is joined from the first byte")]
 fn a_file_is_joined_though_each_epoch_loses_one_of_its_writers() {
-    let bench = Bench::new(1, [STRIPE_BYTES, MIB]);
+    let bench = Bench::new(1, [2 * STRIPE_BYTES + MIB / 2, MIB / 2]);
+    bench.traffic();
+    let (mut epoch, mut copies) = after_a_lost_writer(&bench, 3);
+    for left in [3, 2] {
+        assert_eq!(copies.len(), left, "it is joined from the first byte");
+        assembly::run(copies.remove(0), &epoch.site, &|| Ok(())).unwrap();
+        epoch = bench.epoch(1, 3);
+        copies = epoch.next_copies();
+    }
+    assert!(bench.epoch(1, 3).finish().is_vouched_for());
+    assert_eq!(bench.traffic(), [3 * 129 - 1, 129]);
+}
+
+#[test]
+fn one_of_packed_parts_goes_on_from_the_first_such_loss() {
+    let mut bench = Bench::new(0, [0; 2]);
+    bench.files = vec![vec![bench.packed(&vec![7; (STRIPE_BYTES + MIB) as usize])]];
     let mut first = bench.epoch(1, 2);
     assembly::run(first.next_round().unwrap().remove(0), &first.site, &|| Ok(())).unwrap();
     assert_eq!(
@@ -318,6 +356,65 @@ fn a_file_is_joined_though_each_epoch_loses_one_of_its_writers() {
         1,
         "it is joined from the first byte"
     );
+}
+
+#[test]
+fn a_guarded_writer_that_is_lost_leaves_what_it_had_synced() {
+    let bench = Bench::new(1, [4 * MIB; 2]);
+    let (paused, mut copies) = after_a_lost_writer(&bench, 1);
+    bench.traffic();
+    let is_over = Cell::new(false);
+    let progress = || {
+        match bench.folders.out.traffic().written.load(Relaxed) / MIB {
+            2 => thread::sleep(logstep_timing::ROUND),
+            5 if !is_over.replace(true) => {
+                bench.traffic();
+                assert!(bench.epoch(1, 1).finish().is_vouched_for());
+                assert!(bench.traffic()[1] < 8);
+            }
+            _ => {}
+        }
+        Ok(())
+    };
+    assembly::run(copies.remove(0), &paused.site, &progress).unwrap();
+    assert!(is_over.get());
+}
+
+#[test]
+fn a_guarded_writer_that_wakes_late_changes_no_byte_though_its_part_is_damaged_by_then() {
+    for keeps_notes in [true, false] {
+        let bench = Bench::new(1, [3 * MIB; 2]);
+        let (paused, mut copies) = after_a_lost_writer(&bench, 1);
+        let later = bench.epoch(1, 1).finish();
+        assert!(later.is_vouched_for());
+        let section = bench.files[0][1].file().to_owned();
+        bench.folders.runs.write_from(section, MIB + 5).unwrap().append(b"damage").unwrap();
+        if !keeps_notes {
+            files::delete_all(&[bench.dir.path().join(files::SCRATCH)]);
+        }
+        assembly::run(copies.remove(0), &paused.site, &|| Ok(())).unwrap();
+        let joined = fs::read(later.site.staging.path_of("0")).unwrap();
+        assert_eq!(Sum::of(&joined), later.joins.contents[0].sum);
+    }
+}
+
+#[test]
+fn a_vetted_part_is_called_damaged_only_if_it_still_is() {
+    for is_mended in [false, true] {
+        let bench = Bench::new(1, [3 * MIB; 2]);
+        let write = |byte| {
+            let section = bench.files[0][0].file().to_owned();
+            bench.folders.runs.write_from(section, 5).unwrap().append(&[byte]).unwrap();
+        };
+        write(9);
+        after_a_lost_writer(&bench, 1);
+        write(if is_mended { 0 } else { 9 });
+        let mut last = bench.epoch(1, 1);
+        match last.run(100) {
+            Ok(is_done) => assert!(is_mended && is_done && last.is_vouched_for()),
+            Err(errors) => assert!(!is_mended && matches!(errors[..], [Error::Damaged { .. }])),
+        }
+    }
 }
 
 #[test]

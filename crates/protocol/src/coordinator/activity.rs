@@ -245,7 +245,8 @@ impl Coordinator {
     }
 
     fn assemble(&self, write_id: WriteId, ops: Vec<AssemblyOp>, is_for_delivery: bool) -> Step {
-        let reads_back = !ops.iter().all(|op| matches!(op, AssemblyOp::Copy { .. }));
+        let reads_back =
+            !ops.iter().all(|op| matches!(op, AssemblyOp::Copy { .. } | AssemblyOp::Vet { .. }));
         let assembly = self.members.assign(ops, &self.unread.readers);
         Step::Assemble { write_id, assembly, is_for_delivery, reads_back }
     }

@@ -293,6 +293,15 @@ pub enum AssemblyOp {
         /// Whether to read and check all of a part's file, though only some of it is wanted. If not,
         /// the leader checks the sum of the whole joined file, and a damaged part only gives a wrong sum.
         is_thorough: bool,
+        /// Whether to check each byte before it is written. A writer that wakes late then does no harm.
+        is_guarded: bool,
+    },
+    /// Note the sums of the blocks in a stretch of a part, for guarded copies. It gives the part.
+    Vet {
+        /// The part.
+        part: Content,
+        /// The stretch.
+        range: Range<u64>,
     },
     /// Read back a stretch of a joined file. Its sum is that of no bytes, if that fails.
     Read {

@@ -229,6 +229,7 @@ impl Worker {
                     AssemblyOp::Link { name, .. }
                     | AssemblyOp::Copy { name, .. }
                     | AssemblyOp::Read { name, .. } => content(name),
+                    AssemblyOp::Vet { part, .. } => part.clone(),
                 });
                 Answer::Assembled(done.collect())
             }

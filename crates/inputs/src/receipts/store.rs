@@ -75,7 +75,7 @@ fn write(content: &[u8], state: &Anchor) -> Result<Sum> {
 
 /// What one file holds, unless it is damaged or gone. It may name further files.
 pub fn load(file: Sum, state: &Anchor) -> Result<Option<Intake>> {
-    read(file, state)?.map(|bytes| Ok(stored::decode(&pages::unpack(&bytes)?)?)).transpose()
+    read(file, state)?.map(|bytes| stored::decode(&pages::unpack(&bytes)?)).transpose()
 }
 
 /// Sorts readings by their file, and makes one of those that differ only in their tasks.

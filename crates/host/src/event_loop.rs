@@ -540,6 +540,7 @@ impl EventLoop {
                     console: self.console.clone(),
                     suspect_after: self.workload.options().suspect_after,
                     has_company: self.conduct.has_company(),
+                    is_watching: self.workload.job().is_some_and(|it| it.job.watching().is_some()),
                 };
                 self.late_looks = Some(LateLooks::lead(self.late_looks.take(), &opening, &means));
                 if !opening.launch.discards.is_empty() {

@@ -6,8 +6,10 @@
 //! it asks another host to plan too. All that runs beside the work, and only the output waits for it.
 //!
 //! A slow host cannot be told from one that hangs for good, so that wait has a limit. The output then goes
-//! ahead with a warning, unless some folder is barren. That is how a missing mount looks, so the job stops.
-//! It does so too if a host that the user has named was never seen.
+//! ahead, unless that host's [table on record](logstep_inputs::names::tables) may show it other inputs. If
+//! some folder is barren, as under a missing mount, every host that the user has named must have been seen.
+//!
+//! Once the work is done, each table is also asked about [what users' code has missed](logstep_inputs::used::second_look).
 
 mod asking;
 
@@ -65,6 +67,8 @@ pub(super) struct LateLooks {
     known: Vec<u64>,
     /// Those that are to be heard once more, from when the work is done.
     again: Option<BTreeSet<Mounts>>,
+    /// Those that have been asked about what tasks have used.
+    asked_about_uses: BTreeSet<Mounts>,
     /// The hosts that have been found to lack some input, and the tables of those, each with the reason.
     unfit: BTreeMap<SocketAddr, String>,
     lacking: BTreeMap<Mounts, String>,
@@ -98,12 +102,15 @@ pub(super) struct Means {
     pub suspect_after: Duration,
     /// Whether the user has named several hosts.
     pub has_company: bool,
+    /// Whether the job runs a user's own code.
+    pub is_watching: bool,
 }
 
 /// What has come of asking one host.
 pub(super) struct Answer {
     launch: u64,
     host: SocketAddr,
+    is_about_uses: bool,
     look: Result<(Look, Verdict), Unanswered>,
 }
 
@@ -120,6 +127,7 @@ impl LateLooks {
             unstarted: launch.unstarted.iter().copied().collect(),
             known: Vec::from_iter(launch.signature),
             again: None,
+            asked_about_uses: BTreeSet::new(),
             unfit: BTreeMap::new(),
             lacking: BTreeMap::new(),
             tried: BTreeSet::new(),
@@ -165,12 +173,15 @@ impl LateLooks {
         }
     }
 
-    pub fn handle_answer(&mut self, Answer { launch, host, look }: Answer, now: Duration) {
+    pub fn handle_answer(&mut self, answer: Answer, now: Duration) {
+        let Answer { launch, host, is_about_uses, look } = answer;
         if launch != self.launch().id {
             return;
         }
         let took = self.looking.remove(&host).map_or(Duration::ZERO, |since| now - since);
         match look {
+            // If it has failed, the leader goes by its table.
+            Ok(_) if is_about_uses => self.asked_about_uses.extend(self.hosts.get(&host)),
             Ok((look, Verdict::Disputed)) => self.objection = Some(self.describe(&[(host, look)])),
             Ok((look, verdict))
                 if look.names.is_whole && (self.confirmers.is_none() || look.outcome.is_some()) =>
@@ -254,7 +265,7 @@ impl LateLooks {
 
     /// Whether the output is to wait.
     pub fn is_incomplete(&self) -> bool {
-        let may_lack_a_mount = self.barren_folder().is_some();
+        let may_lack_a_mount = self.barren_folder().is_some() || self.may_differ_in_uses();
         !self.patience.is_zero() && (may_lack_a_mount || self.wanted().next().is_some())
             || self.objection.is_some()
     }
@@ -269,6 +280,10 @@ impl LateLooks {
         !self.confirmers.as_ref().is_some_and(Vec::is_empty)
             && self.announced.is_subset(&self.heard)
             && self.unstarted.is_empty()
+    }
+
+    fn may_differ_in_uses(&self) -> bool {
+        self.means.is_watching && self.announced.len() > 1
     }
 
     fn launch(&self) -> &Launch {
@@ -300,17 +315,24 @@ impl LateLooks {
 
     /// The hosts whose answer would tell something.
     fn wanted(&self) -> impl Iterator<Item = (SocketAddr, Mounts)> {
-        let again = self.again.as_ref().filter(|it| !it.is_empty());
+        let asks_about_uses = self.again.is_some() && self.may_differ_in_uses();
         let may_be_any = self.objection.is_none()
-            && (again.is_some()
+            && (asks_about_uses
+                || self.again.as_ref().is_some_and(|it| !it.is_empty())
                 || self.confirmers.is_some()
                 || !self.announced.is_subset(&self.heard));
         let hosts = may_be_any.then_some(&self.hosts).into_iter().flatten();
-        hosts.map(|(&host, &mounts)| (host, mounts)).filter(move |(host, mounts)| {
-            !self.heard.contains(mounts)
-                || again.is_some_and(|it| it.contains(mounts))
-                || self.is_confirmer(*host)
+        hosts.map(|(&host, &mounts)| (host, mounts)).filter(move |&(host, mounts)| {
+            self.is_to_look(host, mounts)
+                || asks_about_uses && !self.asked_about_uses.contains(&mounts)
         })
+    }
+
+    /// Whether a host is to look for inputs.
+    fn is_to_look(&self, host: SocketAddr, mounts: Mounts) -> bool {
+        !self.heard.contains(&mounts)
+            || self.again.as_ref().is_some_and(|it| it.contains(&mounts))
+            || self.is_confirmer(host)
     }
 
     /// Whether a host is to say what it makes of a lone planner's plan.
@@ -376,15 +398,30 @@ impl LateLooks {
     fn ask(&self, host: SocketAddr, mounts: Mounts) {
         let Means { witness, events, .. } = self.means.clone();
         let (launch, is_lone) = (self.launch().id, self.confirmers.is_some());
-        let question = Question::about(self.launch(), is_lone, self.known.clone());
+        let is_about_uses = !self.is_to_look(host, mounts);
+        let (question, topic) = match is_about_uses {
+            true => (Question::Used { launch }, launch),
+            false => {
+                (Question::about(self.launch(), is_lone, self.known.clone()), self.launch().names)
+            }
+        };
+        let is_news = is_about_uses || !self.heard.contains(&mounts);
         // A member with mounts that were heard at the launch, and if possible with others than this host's.
         let members = self.epoch.view.hosts.iter();
         let controls =
             members.filter(|it| it.address != host && self.launch().mounts.contains(&it.mounts));
         let control = controls.min_by_key(|it| it.mounts == mounts).map(|it| it.address);
         task::spawn(async move {
-            let look = asking::ask(&witness, host, question, control, is_lone).await;
-            let _ = events.send(Event::Looked(Box::new(Answer { launch, host, look })));
+            let ask = async {
+                let (look, verdict) =
+                    asking::ask(&witness, host, question, control, is_lone).await?;
+                if is_news && verdict != Verdict::Disputed && look.has_seen_all_it_may() {
+                    asking::note_heard(&witness, topic, mounts).await?;
+                }
+                Ok((look, verdict))
+            };
+            let answer = Answer { launch, host, is_about_uses, look: ask.await };
+            let _ = events.send(Event::Looked(Box::new(answer)));
         });
     }
 }

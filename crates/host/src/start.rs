@@ -7,6 +7,7 @@ use logstep_collective::{
     membership::{Config, LogStatus, Roster, Seat},
     view::{Host, HostId, Mounts, NodeId},
 };
+use logstep_inputs::names::tables::Table;
 use logstep_io::{
     fs, process,
     sync::mpsc::{self, RecvTimeoutError},
@@ -50,6 +51,7 @@ struct Findings {
     log_status: LogStatus<LoggedEpoch, Ending>,
     placement: Placement,
     absent: BTreeSet<Seat>,
+    mounts: Mounts,
     secret: Secret,
 }
 
@@ -87,12 +89,12 @@ async fn take_part(
     findings: Findings,
     signals: StopSignals,
 ) -> Result<Ending> {
-    let Findings { log_client, log_status, placement, absent, secret } = findings;
+    let Findings { log_client, log_status, placement, absent, mounts, secret } = findings;
     check_room(&placement)?;
     let secret = secret.found_at(workload.meeting_place());
     let origin = xxh3_64(workload.meeting_place().as_os_str().as_encoded_bytes());
     let endpoint = listen(placement.address(), id.0, secret, Some(origin)).await?;
-    let config = configure(workload, &placement, absent, id, endpoint.port());
+    let config = configure(workload, &placement, absent, mounts, id, endpoint.port());
     let node_config = NodeConfig {
         id: NodeId { host: id, serial: 0 },
         address: placement.address(),
@@ -222,7 +224,10 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let may_discard =
         workload.options().overwrite && (log_status.opening.is_some() || log_client.is_blind);
     let absent = if may_discard { BTreeSet::new() } else { lost_by_previous_job(&placement) };
-    Ok(Some(Findings { log_client, log_status, placement, absent, secret }))
+    let table = Table::own();
+    let mounts = table.digest();
+    table.leave(&log_client.anchor, workload.options());
+    Ok(Some(Findings { log_client, log_status, placement, absent, mounts, secret }))
 }
 
 /// The secret of the state folder that this host first found, even if a mount has come over that since.
@@ -363,6 +368,7 @@ fn configure(
     workload: &dyn Workload,
     placement: &Placement,
     absent: BTreeSet<Seat>,
+    mounts: Mounts,
     id: HostId,
     port: u16,
 ) -> Config {
@@ -373,7 +379,7 @@ fn configure(
         id,
         address: addresses[placement.index],
         build: builds::of(workload),
-        mounts: Mounts(logstep_inputs::names::roots::table() as u32),
+        mounts,
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
         nodes: Vec::new(),

@@ -5,10 +5,11 @@
 //! one of them has found and another lacks is [`disputed`], and no later launch may do without it.
 //! See journal/frozen-names.md.
 
-mod barren;
+pub(crate) mod barren;
 pub mod disputed;
 pub mod file;
 pub mod roots;
+pub mod tables;
 #[cfg(test)]
 mod tests;
 

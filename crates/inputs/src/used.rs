@@ -8,7 +8,8 @@
 //! - It makes new entries durable before it answers a save or a wave, so no work is saved without them.
 //!   Each phase says how much of the table there was, so that none can be lost unnoticed (`census`).
 //! - Before it stages the output, the leader holds all nodes' entries against each other and against storage
-//!   (`check_agreement`), and hears the hosts whose attempts did not count (`dissent`).
+//!   (`check_agreement`), and hears the hosts whose attempts did not count (`dissent`), or that have
+//!   other mounts (`second_look`).
 //! - The next launch holds them all against storage, and takes them over (`review`).
 //!
 //! All three go by one rule (`comparer`). It excuses what the job's own processes have done to a name or a
@@ -38,6 +39,7 @@ mod guesses;
 mod journal;
 mod review;
 mod search_paths;
+pub mod second_look;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -155,6 +157,7 @@ pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64, hosts: usiz
              --overwrite. If hosts may differ in it, give --host-path"
         );
     }
+    second_look::check_unheard(spec, anchor, launch, &comparer)?;
     let work = work_folder(&spec.state, head.work);
     if let Some(dissent) = dissent::find(anchor, &work, &comparer, Some(hosts))? {
         bail!(

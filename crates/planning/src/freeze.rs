@@ -2,7 +2,7 @@
 
 use anyhow::{Error, Result, bail};
 use logstep_collective::view::Mounts;
-use logstep_inputs::names::{self, Frozen, Unplanned, disputed, file::Reader};
+use logstep_inputs::names::{self, Frozen, Unplanned, disputed, file::Reader, tables};
 use logstep_io::{fs, thread, time::Instant};
 use logstep_state::JobSpec;
 use logstep_store::anchor::Anchor;
@@ -162,6 +162,9 @@ impl Round {
         heard.dedup();
         // The hosts that have not been asked lack whatever those with their mounts do.
         for (asked, look) in &views.looks {
+            if !heard.contains(&asked.mounts) && look.has_seen_all_it_may() {
+                tables::note_heard(anchor, frozen.digest, asked.mounts)?;
+            }
             let is_lacking = !look.names.less.is_empty() && !heard.contains(&asked.mounts);
             let alike = peers.others.iter().filter(|it| is_lacking && it.mounts == asked.mounts);
             let reason = format!("host {}, with the same mounts, {look}", asked.address.ip());

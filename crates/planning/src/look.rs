@@ -4,7 +4,10 @@ use std::{ffi::OsString, fmt, io::ErrorKind, path::PathBuf};
 
 use anyhow::{Error, Result};
 use logstep_api::Setting;
-use logstep_inputs::names::{self, Comparison, file::Reader, roots};
+use logstep_inputs::{
+    names::{self, Comparison, file::Reader, roots},
+    used,
+};
 use logstep_io::fs;
 use logstep_protocol::message::record::{Launch, Sight};
 use logstep_state::{
@@ -55,6 +58,11 @@ pub enum Question {
         roots: Vec<OsString>,
         /// The signatures that have been found to give the launch's names. A host with one need not look.
         known: Vec<u64>,
+    },
+    /// Whether it finds anything that a launch's tasks have missed. If so, it leaves word on storage.
+    Used {
+        /// The launch's id.
+        launch: u64,
     },
     /// Whether it sees this file, which has just been made.
     File(PathBuf),
@@ -122,6 +130,10 @@ pub fn answer(spec: &JobSpec, anchor: &Anchor, question: &Question) -> Option<Lo
             let look = look(spec, anchor, (launch, names), true, plan);
             Look { signature: roots::signature_since(&mounts, roots), ..look }
         }
+        Question::Used { launch } => {
+            let is_whole = used::second_look::take(spec, anchor, launch).is_ok();
+            Look { names: Comparison { is_whole, ..Comparison::default() }, ..Look::default() }
+        }
         Question::File(ref path) => {
             let outcome = match is_seen(path).ok()? {
                 true => Outcome::Plan(Sight::default()),
@@ -181,6 +193,11 @@ impl Look {
     pub fn confirms(&self, plan: &Sight) -> bool {
         !self.names.differs()
             && matches!(&self.outcome, Some(Outcome::Plan(own)) if own.digest == plan.digest)
+    }
+
+    /// Whether only its host's mounts or rights have kept any name from it.
+    pub fn has_seen_all_it_may(&self) -> bool {
+        self.names.is_whole || matches!(self.outcome, Some(Outcome::Blind(_)))
     }
 
     /// Whether two hosts have the same names, and could launch the same job together.

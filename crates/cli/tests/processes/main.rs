@@ -78,6 +78,7 @@ mod streaming;
 mod striping;
 mod two_versions;
 mod undoing;
+mod unheard_hosts;
 mod unreadable;
 mod upgrades;
 mod used_files;

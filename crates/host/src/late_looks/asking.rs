@@ -5,7 +5,8 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use logstep_inputs::names::{Comparison, disputed};
+use logstep_collective::view::Mounts;
+use logstep_inputs::names::{Comparison, disputed, tables};
 use logstep_planning::look::{Look, Outcome, Question};
 
 use crate::{
@@ -22,6 +23,13 @@ pub enum Verdict {
     Lacking,
     /// It finds some input that the job would miss. That name has been stored.
     Disputed,
+}
+
+/// Puts on record that a table of `mounts` has been heard on a `topic`. See [`tables`].
+pub async fn note_heard(witness: &Witness, topic: u64, mounts: Mounts) -> Result<(), Unanswered> {
+    let state = witness.state().clone();
+    let noted = detached(move || tables::note_heard(&state, topic, mounts)).await;
+    noted.ok().and_then(Result::ok).ok_or(Unanswered::Unknown)
 }
 
 /// A lone planner that finds further names now may just have got their mount, so it is no control for those.

@@ -15,7 +15,8 @@ use logstep_io::{
     fs::{self, FileKind},
     mounts::Mount,
 };
-use xxhash_rust::xxh3::xxh3_64;
+
+use super::tables::Table;
 
 /// More roots than this are replaced by folders above them.
 const MOST: usize = 64;
@@ -70,10 +71,7 @@ pub fn table() -> u64 {
 }
 
 fn signature_in(mounts: &[Mount], roots: &[OsString]) -> u64 {
-    let below = |mount: &&Mount| roots.iter().any(|root| mount.point.starts_with(root));
-    let holder = |root| mounts.iter().rfind(|mount| Path::new(root).starts_with(&mount.point));
-    let mounts = roots.iter().filter_map(holder).chain(mounts.iter().filter(below));
-    xxh3_64(Vec::from_iter(mounts.map(Mount::describe)).join("\n").as_bytes())
+    Table::of(mounts).signature(roots)
 }
 
 #[cfg(test)]

@@ -25,6 +25,9 @@ use crate::names::roots::signature;
 
 const EXTENSION: &str = ".dissent";
 
+/// A host that looks over the whole table leaves word of so many paths.
+pub const MOST_OF_A_HOST: usize = 16;
+
 #[derive(Serialize, Deserialize)]
 struct Dissent {
     /// The path, with and without its links.
@@ -49,12 +52,7 @@ pub fn note(
     found: &Version,
     difference: &str,
 ) -> Result<()> {
-    let finds_more = match (&*jobs.version.as_found(), &*found.as_found()) {
-        (Version::Listing(jobs), Version::Listing(own)) => {
-            own.keys().any(|it| !jobs.contains_key(it))
-        }
-        (jobs, _) => matches!(jobs, Version::Absent | Version::Forbidden),
-    };
+    let finds_more = is_more(found, &jobs.version);
     let path = path::absolute(Path::new(".").join(&jobs.path))?;
     let roots = Vec::from_iter(fs::resolve(&path).into_iter().chain([path]).map(OsString::from));
     let signature = signature(&roots);
@@ -71,6 +69,17 @@ pub fn note(
         difference: difference.to_owned(),
     };
     journal::create(anchor, &file, &journal::frame(&[dissent][..])?)
+}
+
+/// Whether a host has `found` something where the `jobs` version has nothing.
+pub fn is_more(found: &Version, jobs: &Version) -> bool {
+    let is_nothing = |it: &Version| matches!(it, Version::Absent | Version::Forbidden);
+    match (&*jobs.as_found(), &*found.as_found()) {
+        (Version::Listing(jobs), Version::Listing(own)) => {
+            own.keys().any(|it| !jobs.contains_key(it))
+        }
+        (jobs, own) => is_nothing(jobs) && !is_nothing(own),
+    }
 }
 
 /// What a host with other mounts than this one has found, if that is more. Another content is enough if several

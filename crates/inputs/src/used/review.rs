@@ -26,8 +26,6 @@ use super::{
 
 /// No message lists more.
 const MOST_DIFFERENCES: usize = 1000;
-/// A host leaves word of so many.
-const MOST_DISSENTS: usize = 16;
 
 /// What a new launch finds of the paths and the variables that saved work has used.
 #[derive(Default)]
@@ -206,7 +204,7 @@ impl Review {
                 let finding = finding?;
                 if matches!(finding, Finding::Differs(_))
                     && !is_of_reducer
-                    && differing.len() < MOST_DISSENTS
+                    && differing.len() < dissent::MOST_OF_A_HOST
                 {
                     differing.push(used.clone());
                 }

@@ -13,7 +13,7 @@ use anyhow::{Error, Result};
 use logstep_api::{Input, Stage};
 use logstep_host::messages::{Ending, ToHost};
 use logstep_inputs::{
-    names::disputed,
+    names::{disputed, tables},
     receipts::{
         audit::{Audit, Scope},
         store,
@@ -304,6 +304,11 @@ impl Committer {
             disputed::check(&node_state.files.anchor, &self.writer.opening.launch)?;
             return self.stage_delivery(&name, &groups);
         }
+        tables::check(
+            &node_state.files.anchor,
+            &node_state.spec.options,
+            &self.writer.opening.launch,
+        )?;
         disputed::settle(&node_state.files.anchor, &self.writer.opening.launch)?;
         if let Some(dispatch) = &mut self.dispatch {
             dispatch.close(&self.writer, runtime)?;

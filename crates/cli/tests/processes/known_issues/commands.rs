@@ -1,10 +1,8 @@
 //! What the watcher cannot tell of a user's commands.
 
 use crate::{
-    harness::{Job, machine, wait_until},
     two_versions::rerun_after_a_timeless_edit,
     used_files::{four_tasks, partly_saved},
-    views::start_without,
 };
 
 #[test]
@@ -78,22 +76,4 @@ fn a_number_in_a_variable_called_host_is_compared() {
     let job = partly_saved("echo $HOST", ":", &["env", "HOST=9606"]);
     let exit = job.start_under(&["env", "HOST=10090"], "").wait();
     assert!(!exit.status.success(), "the resume has mixed two values");
-}
-
-#[test]
-#[should_panic(expected = "the blind host has finished the job")]
-fn a_sound_host_is_heard_though_it_has_not_come_to_the_file() {
-    assert!(machine::have_root(), "the blind host has finished the job, but it takes root to show");
-    let job = Job::numbered(1, "until [ -e go ]; do sleep 0.1; done; cat notes/all", "");
-    let (job, list) = (job.args(["--host-path", "go"]).comparing(), Job::loopback_hosts(2));
-    job.sh("mkdir notes; touch notes/all");
-    let options = |index| {
-        format!("{list} --threads 1 --host-index {index} --start-wait 100ms --task-timeout 1h")
-    };
-    let blind = start_without(&job, "notes", &options(0));
-    wait_until("it has the only task", || !job.attempts().is_empty());
-    let _sound = job.start(&options(1));
-    wait_until("the other has joined", || job.sh("cat host-*.log").contains("2 hosts"));
-    job.write("go", "");
-    assert!(!blind.wait().status.success(), "the blind host has finished the job");
 }

@@ -35,13 +35,15 @@ only sound host hangs or meets errors.
 
 **Since 0.2.0.** A review showed two hosts that finished on half the input before a third had started. With such a folder, the output now needs every named host to have been seen, and waits 30 s for that.
 A Rust job without `find_inputs` is now compared by planning it and listing its sources, which costs each host that looks a whole listing.
-A mount point that holds a marker gives no such sign. To wait for every named host there too would let one dead machine in 8,000 stop any job.
+A folder that holds only markers now counts as one without input. A marker is an empty file, or one of up to 4 KiB that is hidden or named like `README` or `NOT_MOUNTED`.
+A mount point may hold anything else too. So each host leaves its table of mounts in the state folder as it starts (`inputs/names/tables`). There is no output while a table that has not been heard has another mount among the inputs, though its host be paused or dead.
+Tables that differ elsewhere stop nothing. That costs one or two small files for each host and start, and the leader reads 8,000 of them once. A host with an odd mount there that dies before it has looked now stops the job, with its work saved.
 
-**No system can avoid the rest.** Hosts that all lack the mount get the same answer to every call as they would if the folder were empty. `cat` and `--serial` lose the same
+**No system can avoid the rest.** If all hosts that ever start lack the mount, they get the same answer to every call as they would if the folder held just that, and the others were dead. To wait for every named host would let one dead machine in 8,000 stop any job. `cat` and `--serial` lose the same
 lines there. The guide says so, and the sheet's `lanes` lets the user say what is expected.
 
 **Test.** `late_looks::a_lone_host_of_several_does_not_seal_with_a_barren_folder_and_keeps_its_work` and those after it, the first two of `odd_hosts`, and the simulator's seeds from 2,000,000,000,000.
-Expected to fail, for the rest: `known_issues::inputs::a_folder_with_only_a_marker_is_missed_by_hosts_that_finish_before_a_third_is_let_in`.
+`unheard_hosts` has the markers and the tables on record.
 
 **Cost of the first fix.** None if all hosts have the same mounts. Otherwise planning takes twice as long, and each of the eight commonest
 tables lists every source once before its tasks are dealt, even if only one host has it. A table that comes later costs two more listings of each. One host with a mount of its own that

@@ -10,9 +10,10 @@
 
 An independent test of the fix found marks in the input of `. ./lib <table`, marks that `declare -f` handed to dash, a loop before `||` that excused every round, and nine sound idioms that failed. All but two of those idioms are mended.
 
-**Open.** Text that `eval` takes from a variable, or `source` from a pipe, has no marks. A last stage that fails there fails the attempt even before `||`, and the message gives the way to write it. `a | awk '{ exit 1 }' && b` fails too, as in 0.1.0, since a cut gzip file gives the same status.
-Under `shopt -s lastpipe`, a last stage in braces has no process, and its failure before `&&` is missed. 0.1.0 refused that option.
+Text that `eval` takes from a variable had no marks, so `a | b || c` failed there. It now passes through a here-document, which the tracer marks. Under `shopt -s lastpipe` a last stage in braces has no process, and its failure before `&&` counted. A subshell now repeats its status.
 
-**Test.** In `jobs/stream`: `generated_idioms_fail_if_a_stage_does_unheeded_and_give_bashs_answer_otherwise`, on 512 commands, and the lists in `tests.rs`, which have 0.1.0's failing pipelines again. Expected to fail, in `known_issues::commands`: `text_that_eval_takes_from_a_variable_may_deal_with_a_last_stage` and `a_last_stage_that_runs_in_the_shell_itself_is_judged`.
+**What no fix can tell.** `a | awk '{ exit 1 }' && b` fails, as in 0.1.0. An `awk` that says "no" and one that gives up on a bad line end alike, and the second must not count. The message says to write `if`.
 
-**Cost.** A parser of about 600 lines. A marked command stops two or four more times, at about 20 µs each. Pipelines in an exported function are judged in any bash that runs it, as in 0.1.0.
+**Test.** In `jobs/stream`: `generated_idioms_fail_if_a_stage_does_unheeded_and_give_bashs_answer_otherwise`, on 512 commands, and the lists in `tests.rs`, which have 0.1.0's failing pipelines again. The test after it has `lastpipe` and `eval`.
+
+**Cost.** A parser of about 600 lines. A marked command stops two or four more times, at about 20 µs each. A last stage before `&&`, or a compound one, costs a further fork. Pipelines in an exported function are judged in any bash that runs it, as in 0.1.0.

@@ -7,10 +7,11 @@
 **Cause.** `stat` gives every field, so no call shows that a date is wanted.
 
 **Fix.** The process shows it: `make`, `stat`, `date` and `ls -t`, or words such as `-nt` and `getmtime` in its arguments or its script. The dates that such a process sees are compared, to the second.
-Comparing the date of every file that is only looked at was not chosen. Python only looks at a cached module, so a `touch` or a `cp -r` would cost most jobs their work.
+Modes and owners are compared likewise, for `ls -l`, `stat`, `-perm` or `st_mode`.
+Where nothing shows it, all three count for any file that an attempt looks at and does not read. Shells and plain tools such as `cp` are known not to want them, and Python's look at a cached module is left out.
 
-**Open.** A program that shows no such sign, such as Perl with `-M`, still mixes. So do owners and modes from `stat`.
+**What no fix can tell.** A program that shows no sign, reads a file and also goes by its date makes the same calls as one that only reads it. Refusing the first would let a `touch` or a `cp -r` of its sources cost every job its work.
 
-**Test.** Three rows of `used_files::CHANGES`. Expected to fail: `known_issues::commands::a_date_is_compared_though_nothing_shows_that_a_program_goes_by_it`.
+**Test.** The rows of `used_files::CHANGES` that say "dated" or "of mode", and those of `HARMLESS` with a `chmod`.
 
-**Cost.** The tracer reads each script of up to 1 MiB as it starts. A copy of such a project must keep its dates.
+**Cost.** The tracer reads each script of up to 1 MiB as it starts. A file that is only looked at takes two more calls and entries. Its `touch` takes `--assume-unchanged`, and its `chmod` takes `--trust-dates`.

@@ -9,9 +9,8 @@
 **Fix.** Only variables that say where a process runs are always the host's. The others are compared if the command, or a function that it calls, names them. An everyday word must also show who has set it, as `WINDOW` does by `STY`, since a script may name it too.
 Having `--overwrite` discard only for named variables was not chosen: a script's new setting would then be ignored.
 
-**Open.** A `$HOST` that is a number is taken for the host's own, since launch scripts number hosts so. A taxon's id there still mixes.
-Expected to fail: `known_issues::commands::a_number_in_a_variable_called_host_is_compared`.
+Launch scripts number hosts by `$HOST`, so any number there was the host's own, and a taxon's id mixed. It now is only if it equals `--host-index`.
 
-**Test.** `variables::a_variable_is_frozen_and_compared_whatever_it_is_called`, the requeue in `ordinary_use`, and `test_used.py`.
+**Test.** `variables::a_variable_is_frozen_and_compared_whatever_it_is_called`, `two_versions::a_number_in_a_variable_called_host_is_compared`, the requeue in `ordinary_use`, and `test_used.py`.
 
 **Cost.** A named `$JOB_ID` or `$NCPUS` that differs needs `--host-var`. 0.2.0 kept no such value, so a job that it began is refused until that option vouches for it.

@@ -11,9 +11,10 @@ At first that word lasted for one launch, and an independent test got the blind 
 A blind host may also win every long task, so an attempt compares what it has found with the first one's after 5 s, 10 s, 20 s and so on.
 Likewise, once any input of `stream` has another change time than was planned, the last check looks at all of them.
 
-**Open.** A blind leader is still missed if it wins every task before a sound host's attempt has come to a path that the first attempt used. To ask one host of each table of mounts before the output would close that. It was not built.
-Expected to fail: `known_issues::commands::a_sound_host_is_heard_though_it_has_not_come_to_the_file`.
+A blind leader could still win every task before a sound host had come to the path. So before the output, one host of each table of mounts looks for all that tasks have found absent, and lists what they have listed (`used/second_look`).
+For a host that cannot, its [table on record](new-launch-all-who-are-asked-lack-a-mount.md) speaks: the job stops if it has another mount where tasks have missed something, and the leader finds that mount point bare.
 
-**Test.** `odd_hosts`, and `two_versions::inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_output`.
+**Test.** `odd_hosts`, the last two of `unheard_hosts`, and `two_versions::inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_output`.
 
 **Cost.** The leader alone looks at each entry once more, which was not timed for millions. An edit of a mapper's script stops the job even after the last mapper has ended.
+If tables of mounts differ, eight hosts at a time read the table of paths, and the output waits for that, or for a hung one, for 30 s at most.

@@ -8,9 +8,9 @@
 
 **Fix.** What tasks read in `/tmp`, `$TMPDIR`, `/dev/shm`, `/var` and `/usr/local` is compared by content, unless they have made it. It may be gone at a resume, as after a requeue, until a task misses it. Credentials are left out.
 
-**Open.** There, a listing, a flag that is only tested, and a file that only its maker has read are not compared, so a change of one still mixes. Those need tasks' own changes to be written down, which for `/tmp` is a write to shared storage for every temporary file.
-Without that, comparing them would refuse any job with a lock or a per-host cache there. That was not built.
+Attempts must also agree on whether a path there exists, and on the names in a subfolder. An attempt writes down what it leaves behind there as it ends, which excuses locks and per-host caches. Its temporary files are gone by then, and cost shared storage nothing.
+The names in `/tmp` or `$TMPDIR` itself are other programs', and are not compared.
 
-**Test.** `two_versions::a_table_in_tmp_is_compared` and the next. Expected to fail: `known_issues::commands::a_listing_of_a_folder_in_tmp_is_compared`.
+**Test.** `two_versions::a_table_in_tmp_is_compared` and the next three.
 
-**Cost.** Each node sums such a file once, up to 16 GiB, since copies have their own dates. Copies that differ only in a header, as gzip's do, need `--host-path`.
+**Cost.** Each node sums such a file once, up to 16 GiB, since copies have their own dates. Copies that differ only in a header, as gzip's do, need `--host-path`, and so does a flag there by which a user steers tasks.

@@ -106,6 +106,9 @@ class Job:
             self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
             patiently(self._set_out)
         salt, host_vars = self._runs.id, self._listed("host_var")
+        # Launch scripts number their hosts so. Any other number may be a taxon's.
+        if os.environ.get("HOST") == str(self._options.get("host_index")):
+            host_vars = [*host_vars, "HOST"]
         self._frozen = _frozen.Frozen(self._state, self._run, salt, host_vars)
         self._script_inputs = ScriptInputs(
             self._as_given, assumed, self._listed("host_path"), has_others=bool(self._place.launch)

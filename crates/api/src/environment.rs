@@ -71,7 +71,8 @@ impl Environment {
     /// All variables for a command: these, and this process's for those that are the host's own.
     pub fn on_this_host(&self, names: &VariableNames) -> BTreeMap<OsString, OsString> {
         let shared = Self::of_this_process(names);
-        let hosts = env::vars_os().filter(|(name, _)| shared.get(name).is_none());
+        // The host that has frozen these may have taken its `$HOST` for its index.
+        let hosts = env::vars_os().filter(|(name, _)| shared.get(name).is_none() || name == "HOST");
         hosts.chain(Self::of(&self.0, names).0).collect()
     }
 

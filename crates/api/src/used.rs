@@ -211,6 +211,12 @@ impl Use {
                 Some("was written while a task had it open for reading".into())
             }
             _ if was == now => None,
+            (Version::Answer(Question::ModeAndOwner, _), Version::Answer(..)) => (!trust.dates)
+                .then(|| {
+                    format!(
+                        "was {was}, and is now {now} (if no task goes by that, give --trust-dates)"
+                    )
+                }),
             (Version::Listing(old), Version::Listing(new)) => {
                 let names = old.keys().chain(new.keys()).filter(|&it| old.get(it) != new.get(it));
                 let counts = |name: &&OsString| !Version::is_of_database_log(name.as_ref());
@@ -250,9 +256,15 @@ impl Use {
         }
     }
 
+    /// Whether it is a listing of the working folder of which any name may have gone into the answer. That has
+    /// the path `.`, where an import's or a known pattern's has the empty one.
+    pub fn is_full_listing(&self) -> bool {
+        self.path == Path::new(".")
+    }
+
     /// Its path, for people.
     pub fn name(&self) -> impl fmt::Display {
-        match self.path.as_os_str().is_empty() {
+        match self.path.as_os_str().is_empty() || self.is_full_listing() {
             true => Path::new("the working folder").display(),
             false => self.path.display(),
         }

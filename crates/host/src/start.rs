@@ -226,7 +226,9 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let absent = if may_discard { BTreeSet::new() } else { lost_by_previous_job(&placement) };
     let table = Table::own();
     let mounts = table.digest();
-    table.leave(&log_client.anchor, workload.options());
+    if has_company {
+        table.leave(&log_client.anchor, workload.options());
+    }
     Ok(Some(Findings { log_client, log_status, placement, absent, mounts, secret }))
 }
 

@@ -157,7 +157,6 @@ pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64, hosts: usiz
              --overwrite. If hosts may differ in it, give --host-path"
         );
     }
-    second_look::check_unheard(spec, anchor, launch, &comparer)?;
     let work = work_folder(&spec.state, head.work);
     if let Some(dissent) = dissent::find(anchor, &work, &comparer, Some(hosts))? {
         bail!(
@@ -167,7 +166,9 @@ pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64, hosts: usiz
     }
     // A copy of the state folder would lack the latest entries.
     anchor.find(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
-    let Some((used, difference)) = found else { return Ok(()) };
+    let Some((used, difference)) = found else {
+        return second_look::check_unheard(spec, anchor, launch, &comparer);
+    };
     comparer.note_met(anchor, &used)?;
     bail!(
         "the job's tasks have used two versions of one path, so there is no output: {difference}. Give \
@@ -275,7 +276,12 @@ pub fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launc
 
 /// Whether a use binds later ones more than an `earlier` one does, which it does not contradict.
 fn is_closer_look(used: &Use, earlier: &Use) -> bool {
-    let closeness = |it: &Use| (it.version.is_read(), !matches!(it.version, Version::ReadBack(_)));
+    let closeness = |Use { version, .. }: &Use| {
+        (
+            version.is_read() || matches!(version, Version::Listing(_)),
+            !matches!(version, Version::ReadBack(_)),
+        )
+    };
     closeness(used) > closeness(earlier)
 }
 

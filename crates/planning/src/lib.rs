@@ -128,6 +128,10 @@ pub fn prepare(
     })?;
     let sight = planned.sight(&out, None)?;
     frozen.warn();
+    // Each host of several has done that as it started.
+    if logstep_launcher::host_number(&spec.options).is_none() {
+        logstep_inputs::names::tables::Table::own().leave(anchor, &spec.options);
+    }
     if let Some(discard) = &discard {
         if sealed.is_none() {
             lost_inputs::keep_discarded(spec, &folders, outset.records, &discard.tasks)?;

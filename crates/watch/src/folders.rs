@@ -136,6 +136,11 @@ impl Folders {
         }
     }
 
+    /// Whether a folder of the host's own is one that all programs fill, as `/tmp` is.
+    pub(crate) fn is_common(&self, folder: &Path) -> bool {
+        folder == "/var/tmp" || self.known.iter().any(|(known, _)| known == folder)
+    }
+
     pub(crate) fn skips(&self, path: &Path) -> bool {
         self.skipped.as_deref() == Some(path)
     }

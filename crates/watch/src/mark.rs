@@ -37,6 +37,8 @@ pub enum Role {
     Eval,
     /// `source`: the next file that the shell opens is text for it to run.
     Source,
+    /// A subshell that only repeats the status of a last stage, which has no process under `lastpipe`.
+    Status,
 }
 
 /// What becomes of a command's status.
@@ -53,7 +55,8 @@ pub enum Fate {
 impl Mark {
     fn all() -> impl Iterator<Item = (i32, Self)> {
         let fates = [Fate::Dropped, Fate::Asked, Fate::Tested];
-        let roles = [Role::EarlyStage, Role::LastStage, Role::Call, Role::Eval, Role::Source];
+        let roles =
+            [Role::EarlyStage, Role::LastStage, Role::Call, Role::Eval, Role::Source, Role::Status];
         let pairs = roles.into_iter().flat_map(move |role| fates.map(|fate| (role, fate)));
         let marks = pairs.flat_map(|(role, fate)| {
             [false, true].map(|is_returned| Self { role, fate, is_returned })

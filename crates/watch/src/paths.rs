@@ -48,6 +48,16 @@ pub enum Access {
     Name { present: Option<Change>, absent: Option<Change> },
 }
 
+/// When a process is taken to go by the answer to a [`Question`].
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heed {
+    Never,
+    /// If it is about a file that the attempt does not read.
+    #[default]
+    IfUnread,
+    Always,
+}
+
 /// A path as a process has named it.
 pub struct Named {
     pub absolute: PathBuf,
@@ -91,7 +101,8 @@ pub struct Paths {
     listed: HashMap<PathBuf, Option<FileStamp>>,
     /// Each with whether a process has asked if it is one.
     links: HashSet<(PathBuf, bool)>,
-    asked: HashSet<(PathBuf, Question)>,
+    asked: HashMap<(PathBuf, Question), Heed>,
+    has_full_listing: bool,
     /// What needs no second look.
     uses: Vec<Use>,
     /// The inodes of the files that have been read and then renamed.
@@ -121,7 +132,8 @@ impl Paths {
             gate,
             job,
             is_script: false,
-            asked: HashSet::new(),
+            asked: HashMap::new(),
+            has_full_listing: false,
             changing: HashMap::new(),
             seen: HashMap::new(),
             listed: HashMap::new(),
@@ -145,7 +157,8 @@ impl Paths {
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
         let path = match (self.classify(named, access), access) {
-            ((Kind::Local, _), Access::List | Access::SetAttributes) => return Ok(()),
+            ((Kind::Local, _), Access::SetAttributes) => return Ok(()),
+            ((Kind::Local, path), Access::List) if self.folders.is_common(&path) => return Ok(()),
             ((Kind::Shared | Kind::Local, path), _) => path,
             (
                 (Kind::Sealed, _),
@@ -179,7 +192,7 @@ impl Paths {
         Ok(noted?)
     }
 
-    /// Only what is read counts in a host's own folder. So a link there counts by what it leads to, and a module
+    /// Only what is read is compared in a host's own folder. So a link there counts by what it leads to, and a module
     /// as read though Python has it in its cache.
     fn note_local(&mut self, path: &Path, access: Access) -> Result<()> {
         let is_read = access == Access::Read
@@ -279,18 +292,38 @@ impl Paths {
         !self.is_script && Version::is_of_database_log(real) && !self.changed.contains_key(real)
     }
 
-    /// Notes the answers that a call is about to get.
-    pub fn ask(&mut self, named: &Named, questions: Vec<Question>) -> Result<()> {
-        for question in questions {
-            if let (Kind::Shared, path) = self.classify(named, Access::Look)
-                && self.asked.insert((path.clone(), question.clone()))
-                && let version @ Version::Answer(..) =
-                    Version::of_answer(&self.folders.working().join(&path), question)?
-            {
-                self.uses.push(Use { path, version });
-            }
+    /// Notes an answer that a call is about to get.
+    pub fn ask(&mut self, named: &Named, question: Question, heed: Heed) -> Result<()> {
+        if heed == Heed::Never {
+            return Ok(());
+        }
+        let (Kind::Shared, path) = self.classify(named, Access::Look) else { return Ok(()) };
+        if heed == Heed::IfUnread && !self.is_unread_file(&path) {
+            return Ok(());
+        }
+        let known = self.asked.entry((path.clone(), question.clone())).or_insert(Heed::Never);
+        let is_first = *known == Heed::Never;
+        *known = heed.max(*known);
+        if is_first
+            && let version @ Version::Answer(..) =
+                Version::of_answer(&self.folders.working().join(&path), question)?
+        {
+            self.uses.push(Use { path, version });
         }
         Ok(())
+    }
+
+    fn is_unread_file(&self, path: &Path) -> bool {
+        matches!(self.seen.get(path), Some((Version::File { is_read: false, .. }, _)))
+    }
+
+    pub fn is_working_folder(&self, named: &Named) -> bool {
+        named.absolute == self.folders.working()
+    }
+
+    /// Notes that the listing of that folder is a [full one](Use::is_full_listing).
+    pub fn note_full_listing(&mut self) {
+        self.has_full_listing = !self.is_script;
     }
 
     /// Notes the name of a program that is run, or of a library, if nothing else of it is compared. A later
@@ -488,17 +521,13 @@ impl Paths {
         Ok(())
     }
 
-    /// A script runs again in each launch, and may then find more in a folder that it has made.
-    fn listing_counts(&self, folder: &Path) -> bool {
-        self.is_script || !self.is_changed(folder)
-    }
-
     fn list(&mut self, path: PathBuf) -> Result<()> {
-        if !self.listed.contains_key(&path) && self.listing_counts(&path) {
+        if !self.listed.contains_key(&path) {
             self.listed.insert(path.clone(), self.stamp_of_folder(&path));
             let folder = self.folders.working().join(&path);
             if let Version::Listing(mut names) = Version::of_listing(&folder)? {
-                names.retain(|name, _| self.folders.shares(&folder.join(name)));
+                let place = self.folders.place_of(&folder);
+                names.retain(|name, _| self.folders.place_of(&folder.join(name)) == place);
                 self.uses.push(Use { path, version: Version::Listing(names) });
             }
         }

@@ -1,8 +1,8 @@
 //! The thread that traces a tree of processes.
 
 mod calls;
-mod dates;
 mod following;
+mod habits;
 mod interpreters;
 mod mounts;
 mod pipelines;
@@ -26,15 +26,16 @@ use logstep_api::{Change, Question};
 use self::{
     calls::{Call, Target},
     following::Following,
+    habits::Habits,
     mounts::Container,
     pipelines::Pipelines,
     signals::Signals,
     tracee::{Stop, Tracee},
 };
 use crate::{
-    Fault, RELEASE, Role, SHELL, STATUSES, Touch,
+    EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
     mark::Nesting,
-    paths::{Access, Named, Trouble},
+    paths::{Access, Heed, Named, Trouble},
     tree::Tree,
 };
 
@@ -58,7 +59,10 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
         pipelines: Pipelines::default(),
     };
     let (process, program) = (Tracee(first).process_and_parent().0, Tracee(first).name().into());
-    tracer.add(first, Thread { process, program, ..Thread::default() });
+    tracer.add(
+        first,
+        Thread { process, program, habits: Habits::of(Tracee(first)), ..Thread::default() },
+    );
     tracer.note_open_files(Tracee(first));
     tracer.pipelines.ignore_pipes_of(Tracee(first));
     _ = report.send(Ok(()));
@@ -86,7 +90,9 @@ struct Thread {
     program: Rc<str>,
     /// Whether it is the shell whose pipelines are judged, or a fork of that.
     is_shell: bool,
-    heeds_dates: bool,
+    habits: Habits,
+    /// Whether its last calls are those with which an import comes to list the working folder.
+    is_importing: bool,
     nesting: Nesting,
     following: Vec<Following>,
     /// The marked text of the file that it has sourced last.
@@ -217,6 +223,13 @@ impl Tracer<'_> {
         match nesting.handle_close(descriptor).map(|mark| mark.role).filter(|_| self.has_begun) {
             Some(Role::EarlyStage) => self.pipelines.handle_early_stage(tracee),
             Some(Role::LastStage) => self.pipelines.handle_last_stage(tracee, nesting.fate()),
+            Some(Role::Status) => {
+                self.pipelines.handle_status(
+                    tracee,
+                    self.signals.parent_of(tracee.0),
+                    nesting.fate(),
+                );
+            }
             Some(Role::Call | Role::Eval | Role::Source) | None => return,
         }
         self.publish_stages();
@@ -260,6 +273,13 @@ impl Tracer<'_> {
             self.publish_stages();
             return Ok(());
         }
+        if name == EVALUATED.as_bytes()
+            && let Some((mark, _)) = self.tree.mark_sourced.get()
+        {
+            let text = sourcing::substitute_evaluated(tracee, *mark)?.map(Rc::new);
+            self.threads.entry(tracee.0).and_modify(|thread| thread._sourced = text);
+            return Ok(());
+        }
         let Some(named) = self.locate(tracee, target.folder, OsStr::from_bytes(&name).as_ref())
         else {
             return Ok(());
@@ -289,25 +309,34 @@ impl Tracer<'_> {
         };
         paths.note(&named, access)?;
         paths.note_code(&named.absolute, target.is_run);
-        // Python holds its cache against a module's date.
-        let heeds_date =
-            self.threads[&tracee.0].heeds_dates && !paths.is_script && !name.ends_with(b".py");
-        let questions =
-            target.questions.into_iter().filter(|it| heeds_date || *it != Question::Date);
-        paths.ask(&named, questions.collect())?;
+        let Some(thread) = self.threads.get_mut(&tracee.0) else { return Ok(()) };
+        for question in target.questions {
+            // Python holds its cache against a module's date.
+            let is_idle = paths.is_script || thread.habits.is_python && name.ends_with(b".py");
+            let heed = if is_idle && question.is_of_stat() {
+                Heed::Never
+            } else {
+                thread.habits.heed_of(&question)
+            };
+            paths.ask(&named, question, heed)?;
+        }
+        if access != Access::List {
+            thread.is_importing = thread.habits.is_python
+                && !named.was_relative
+                && paths.is_working_folder(&named)
+                && (access == Access::Look || thread.is_importing);
+        } else if !thread.is_importing && !thread.is_shell && paths.is_working_folder(&named) {
+            paths.note_full_listing();
+        }
         let followed = paths.presumed_read(&named, target.access).map(Following::new);
-        let thread = self.threads.get_mut(&tracee.0).filter(|it| it.container.is_none());
-        thread.into_iter().for_each(|it| it.following.extend(followed.clone()));
-        let (Some(thread), Some((mark, start_up))) =
-            (self.threads.get_mut(&tracee.0), self.tree.mark_sourced.get())
-        else {
-            return Ok(());
-        };
+        thread.following.extend(followed.filter(|_| thread.container.is_none()));
+        let Some((mark, start_up)) = self.tree.mark_sourced.get() else { return Ok(()) };
         let is_starting =
             !self.has_begun && start_up.as_ref().is_some_and(|it| it.as_bytes() == name);
         if target.access == Access::Read
             && (mem::take(&mut thread.nesting.is_sourcing) || is_starting && tracee.0 == self.first)
         {
+            thread.habits = thread.habits.after_sourcing(&named.absolute);
             thread._sourced = sourcing::substitute(tracee, &named.absolute, *mark)?.map(Rc::new);
         }
         Ok(())
@@ -374,7 +403,7 @@ impl Tracer<'_> {
 
     /// The kernel opens the interpreter of a script by itself.
     fn note_program(&mut self, tracee: Tracee) {
-        self.threads.entry(tracee.0).and_modify(|it| it.heeds_dates = dates::are_heeded_by(tracee));
+        self.threads.entry(tracee.0).and_modify(|it| it.habits = Habits::of(tracee));
         let program = tracee.program().filter(|_| !self.tree.is_paused.load(Ordering::Relaxed));
         let program = program.and_then(|it| self.host_path(tracee, it));
         program
@@ -400,7 +429,7 @@ impl Tracer<'_> {
         let mut paths = self.tree.paths();
         paths.note_code(&program.absolute, true);
         let noted = paths.note(program, Access::Read);
-        let noted = noted.and_then(|()| Ok(paths.ask(program, vec![Question::MayRun])?));
+        let noted = noted.and_then(|()| Ok(paths.ask(program, Question::MayRun, Heed::Always)?));
         if let Err(Trouble::Storage(error)) = noted {
             self.tree.note_fault(Fault::Storage(format!("{error:#}")));
         }

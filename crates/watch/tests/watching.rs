@@ -159,9 +159,9 @@ fn changes_pass_the_gate_first_and_are_no_uses() {
         if name == Path::new("kept") { Err(rustix::io::Errno::ROFS.into()) } else { Ok(()) }
     };
     let script = "mkdir -p old new; echo a >>log; echo b >new/f; cat new/f >/dev/null; mv new moved; \
-                  read <>db; rm -f none; echo 2>&1 >kept; cat kept";
+                  read <>db; : <>idle; rm -f none; echo 2>&1 >kept; cat kept";
     let mut shell = Shell::with(
-        "mkdir old; echo 1 | tee db >kept",
+        "mkdir old; echo 1 | tee db idle >kept",
         script,
         Some(Box::new(gate)),
         Stdio::inherit(),
@@ -169,7 +169,13 @@ fn changes_pass_the_gate_first_and_are_no_uses() {
     assert!(shell.line().ends_with("kept: Read-only file system"));
     assert_eq!(shell.line(), "1");
     assert!(shell.counts());
-    let uses = ["log: written by a task, with 2 bytes", "none: absent", "read db 2", "read kept 2"];
+    let uses = [
+        "log: written by a task, with 2 bytes",
+        "none: absent",
+        "read db 2",
+        "read kept 2",
+        "saw idle",
+    ];
     assert_eq!(shell.uses(), uses);
     use Change::*;
     let expected = [
@@ -179,6 +185,7 @@ fn changes_pass_the_gate_first_and_are_no_uses() {
         ("new", Remove),
         ("moved", Write),
         ("db", Update),
+        ("idle", Update),
         ("kept", Write),
     ];
     assert_eq!(*asked.lock().unwrap(), expected.map(|(name, change)| (name.to_owned(), change)));

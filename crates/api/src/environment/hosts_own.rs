@@ -65,10 +65,10 @@ pub fn is_listed(name: &str) -> bool {
     is_in(OF_THE_PLACE, name) || is_in(UNLESS_NAMED, name)
 }
 
-/// By its name, as under tcsh and zsh, or by its number. Otherwise `$HOST` may be an organism, or a server.
+/// As it does under tcsh and zsh. Otherwise `$HOST` may be an organism, or a server.
 fn tells_which_host(value: &str) -> bool {
     let machine = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    value.split('.').next() == machine.split('.').next() || value.parse::<u64>().is_ok()
+    value.split('.').next() == machine.split('.').next()
 }
 
 fn is_in(list: &[&str], name: &str) -> bool {

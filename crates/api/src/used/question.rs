@@ -2,7 +2,12 @@
 //!
 //! Only that answer is compared, so a `chmod` that leaves it alone is no change.
 
-use std::{ffi::OsString, io, os::unix::ffi::OsStrExt, path::Path};
+use std::{
+    ffi::OsString,
+    io,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::Path,
+};
 
 use rustix::{
     fs::{Access, access, getxattr, listxattr},
@@ -31,14 +36,28 @@ pub enum Question {
     AttributeNames,
     /// When a file was last written, as `make` asks.
     Date,
+    /// As `ls -l` asks of a file.
+    ModeAndOwner,
+    /// Whether anything is there. That is all that counts of a look in a host's own folder.
+    Presence,
 }
 
 impl Question {
+    /// The answer to [`Presence`](Self::Presence).
+    pub fn presence(is_there: bool) -> String {
+        if is_there { "present" } else { "absent" }.into()
+    }
+
     /// That for an attribute, unless it is the system's. `ls` and `cp` ask for access lists and security
     /// labels, which a `chmod` or a restore changes.
     pub fn of_attribute(name: OsString) -> Option<Self> {
         let is_in = |namespace: &str| name.as_bytes().starts_with(namespace.as_bytes());
         (is_in("user.") || is_in("trusted.")).then_some(Self::Attribute(name))
+    }
+
+    /// Whether every `stat` answers it, wanted or not.
+    pub fn is_of_stat(&self) -> bool {
+        matches!(self, Self::Date | Self::ModeAndOwner)
     }
 
     /// The answer, in words that can follow "is".
@@ -68,6 +87,13 @@ impl Question {
                 let date = humantime::format_rfc3339_seconds(FileStamp::from(&file).modified());
                 Ok(if file.is_file() { format!("dated {date}") } else { "no file".into() })
             }
+            Self::ModeAndOwner => Ok(match std::fs::metadata(path)? {
+                it if it.is_file() => {
+                    format!("of mode {:o} and owner {}:{}", it.mode() & 0o7777, it.uid(), it.gid())
+                }
+                _ => "no file".into(),
+            }),
+            Self::Presence => std::fs::exists(path).map(Self::presence),
             Self::AttributeNames => {
                 let list = attribute_bytes(|buffer| listxattr(path, buffer))?.unwrap_or_default();
                 let list = String::from_utf8_lossy(&list);

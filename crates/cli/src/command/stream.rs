@@ -90,7 +90,12 @@ counts/part-*, joined in name order, then equal
   cat books/*.txt | MAP | LC_ALL=C sort -s -t "$(printf '\t')" -k1,1 | REDUCE"#;
 
 impl Args {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(mut self) -> Result<ExitCode> {
+        // Launch scripts number their hosts so. Any other number may be a taxon's.
+        let index = self.cluster.host_index.map(|it| it.to_string());
+        if index.is_some() && std::env::var("HOST").ok() == index {
+            self.watch.host_var.push("HOST".into());
+        }
         let task_size = (self.task_size.map(TaskSize::Bytes))
             .or(self.task_lines.map(TaskSize::Lines))
             .or(self.whole_files.then_some(TaskSize::WholeFile));

@@ -593,7 +593,7 @@ fn hosts_whose_tables_differ_only_away_from_the_inputs_do_not_all_look_but_one_b
     }
     for last_mount in ["true", "mount --bind more far/below"] {
         let job = two_folders("cat");
-        job.sh("mkdir -p far/below more; touch far/below/empty more/empty more/new; ln -s ../far in/link");
+        job.sh("mkdir -p far/below more; echo 50 | tee -a far/below/1 more/1 more/new >>expected; ln -s ../far in/link");
         let mounts = |index| {
             let last = if index == 13 { last_mount } else { "true" };
             format!("mkdir own{index} && mount -t tmpfs none own{index} && {last}")

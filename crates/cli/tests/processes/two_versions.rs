@@ -79,6 +79,44 @@ fn so_is_a_cached_module_there_and_a_link_to_a_shared_file() {
 }
 
 #[test]
+fn so_are_a_listing_and_a_flag_there_unless_tasks_have_made_the_difference() {
+    let cases = [
+        ["ls $T", ": >$T/new", "now has the entry new"],
+        ["[ -e $T/flag ]", ": >$T/flag", "flag was absent"],
+        ["[ -e $T/old ]", "rm $T/old", "old was present"],
+        ["[ -e $T/old ]", "echo more >$T/old", ""],
+        ["ls $T; [ -e $T/0 -o -e $T/2 ]; : >$T/$LOGSTEP_TASK", ":", ""],
+    ];
+    side_by_side(&cases, |[uses, edit, said]| {
+        let folder = tempfile::tempdir_in("/tmp").unwrap();
+        let within = |text: &str| text.replace("$T", folder.path().to_str().unwrap());
+        let job =
+            partly_saved(&within(&format!("{{ {uses}; }} >&2; cat")), &within(": >$T/old"), &[]);
+        job.sh(&within(edit));
+        if said.is_empty() {
+            return assert_resumes(&job, &[], "");
+        }
+        job.run("").assert_refused(&[said]);
+        job.finish([job.start("--overwrite")]);
+    });
+}
+
+#[test]
+fn a_tasks_listing_of_a_folder_that_it_has_made_is_compared() {
+    let job =
+        partly_saved("case $LOGSTEP_TASK in 0 | 3) mkdir -p d; ls d >&2; esac; cat", ":", &[]);
+    job.sh(": >d/new");
+    job.run("").assert_refused(&["d now has the entry new"]);
+    job.finish([job.start("--overwrite")]);
+}
+
+#[test]
+fn a_number_in_a_variable_called_host_is_compared() {
+    let job = partly_saved("echo $HOST", ":", &["env", "HOST=9606"]);
+    job.start_under(&["env", "HOST=10090"], "").wait().assert_refused(&["$HOST has another value"]);
+}
+
+#[test]
 fn a_new_file_that_the_commands_pattern_fits_is_refused() {
     let job = partly_saved("echo *.sh >&2; cat", ": >a.sh", &[]);
     job.sh(": >b.sh; : >slurm-2.out");
@@ -91,7 +129,7 @@ fn a_new_file_that_the_commands_pattern_fits_is_refused() {
 #[test]
 fn a_name_that_comes_or_goes_in_the_working_folder_stops_the_job_once_a_task_uses_it() {
     let (map, set_up) =
-        ("sh all; cat", "echo 'for x in *.sh; do sh $x; done' >all; touch a.sh b.sh");
+        (". ./all; cat", "echo 'for x in *.sh; do sh $x; done' >all; touch a.sh b.sh");
     for (edit, name) in [(": >c.sh", "c.sh"), ("rm b.sh", "b.sh")] {
         let (job, exit) = edited_as_it_runs(map, set_up, edit);
         exit.assert_refused(&[name, "listing"]);
@@ -101,6 +139,25 @@ fn a_name_that_comes_or_goes_in_the_working_folder_stops_the_job_once_a_task_use
     job.sh(": >c.sh");
     job.run("").assert_refused(&["c.sh", "listing"]);
     job.finish([job.start("--overwrite")]);
+}
+
+#[test]
+fn any_name_there_but_a_logs_counts_for_a_program_that_may_only_count_them() {
+    let counts = [
+        "ls | grep -c txt",
+        "sh -c 'set -- *.txt; echo $#'",
+        "python3 -c 'import os; os.listdir()'",
+    ];
+    for count in counts {
+        let map = format!("{count} >&2; [ ! -e .late-$LOGSTEP_TASK ] && cat");
+        let job = four_tasks(&map, "touch a.txt .late-3");
+        job.run("--threads 1 --keep-going").assert_refused(&["task 3"]);
+        job.sh("rm .late-3 ran; touch b.txt slurm-2.out job.e77");
+        job.run("")
+            .assert_refused(&["cannot resume", "the working folder now has the entry b.txt"]);
+        job.sh("rm b.txt");
+        assert_resumes(&job, &[], "");
+    }
 }
 
 #[test]

@@ -680,7 +680,7 @@ fn excluded_by_hosts_on_a_copy(polled: [usize; 3], sound: &[usize]) {
 }
 
 #[test]
-fn a_host_whose_check_of_a_lone_plan_outlasts_the_job_still_finishes_it() {
+fn a_lone_plan_with_a_marker_gives_no_output_if_its_check_outlasts_the_job() {
     if !machine::have_root() {
         return;
     }
@@ -698,9 +698,10 @@ fn a_host_whose_check_of_a_lone_plan_outlasts_the_job_still_finishes_it() {
     second.signal_all(Signal::CONT);
     wait_until("it checks the plan", || job.matching_calls() > 0);
     job.write("go", "");
-    let _ = first.wait();
+    first.wait().assert_refused(&["in/b", "no second host"]);
     job.sh("rm hold");
-    second.wait().assert_refused(&["in/b/1"]);
+    second.wait().assert_refused(&["in/b"]);
+    job.assert_no_output();
 }
 
 #[test]
@@ -799,16 +800,17 @@ fn the_output_waits_for_a_host_with_other_mounts_that_has_yet_to_be_let_in() {
 }
 
 #[test]
-fn but_not_for_ever_and_that_host_then_names_what_the_output_lacks() {
+fn but_not_for_ever_and_the_job_then_stops() {
     if !machine::have_root() {
         return;
     }
     let (job, [first, second, third]) = with_a_sound_applicant("in/b", "", start_with_a_marker);
     for host in [first, second] {
-        host.wait().assert_success();
+        host.wait().assert_refused(&BARREN);
     }
-    job.sh("grep -q 'waits no longer for a host' host-*.log; rm hold");
-    third.wait().assert_refused(&["in/b/1 is a new input"]);
+    job.sh("rm hold");
+    third.wait().assert_refused(&["in/b"]);
+    job.assert_no_output();
 }
 
 #[test]

@@ -70,7 +70,11 @@ impl Comparer {
         is_excused: &dyn Fn(&Path) -> bool,
     ) -> Result<Option<String>> {
         let counts = |path: &Path| !self.may_differ(path) && !is_excused(path);
-        let mut of_note = |name: &Path| !self.changes.hold(name) && counts(name);
+        let mut of_note = |name: &Path| {
+            !(used.is_full_listing() && working_folder::may_be_log(name))
+                && !self.changes.hold(name)
+                && counts(name)
+        };
         let Some(how) = used.difference(other, &self.trust, &mut of_note) else { return Ok(None) };
         let differs = !self.is_harmless_change(used, other)? && counts(&used.path);
         Ok(differs.then(|| format!("{} {how}", used.name())))
@@ -82,7 +86,8 @@ impl Comparer {
         let reads = both.iter().filter(|it| it.is_read()).count();
         let is_missed = both.iter().any(|it| !it.is_read() && it.as_found().stamp().is_none());
         Ok(match both {
-            [Version::Listing(_), Version::Listing(_)] => false,
+            _ if both.iter().all(|it| matches!(*it.as_found(), Version::Listing(_))) => false,
+            _ if version.aspect() == Aspect::Answer(Question::Presence) => self.changes.hold(path),
             [Version::Made { .. }, _] => self.changes.may_have_undone(path),
             [Version::Answer(Question::Date, _), _] => self.changes.hold(path),
             [Version::Answer(..), Version::Answer(..)] => self.changes.have_set_attributes(path),
@@ -132,7 +137,9 @@ impl Comparer {
     }
 
     /// Those have [a rule of their own](mod@super::working_folder).
-    pub fn is_listing_of_working_folder(&self, Use { path, version }: &Use) -> bool {
-        version.aspect() == Aspect::Listing && self.working.join(path) == self.working
+    pub fn is_listing_of_working_folder(&self, used @ Use { path, version }: &Use) -> bool {
+        version.aspect() == Aspect::Listing
+            && !used.is_full_listing()
+            && self.working.join(path) == self.working
     }
 }

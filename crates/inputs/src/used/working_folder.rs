@@ -2,7 +2,8 @@
 //!
 //! Python lists that folder for any import, and the scheduler's logs come and go in it. So its listings
 //! need not be equal. Each only says that the names which it lacks were absent, and that matters once
-//! another attempt has used one of them.
+//! another attempt has used one of them. A program such as `ls` also gets a [full listing](Use::is_full_listing),
+//! in which all names count but those of logs.
 
 use std::{
     collections::BTreeSet,
@@ -72,6 +73,17 @@ pub fn name_in_folder<'a>(comparer: &Comparer, path: &'a Path) -> Option<&'a OsS
         Component::Normal(name) => Some(name),
         _ => None,
     }
+}
+
+/// Whether a name is hidden, as an editor's files are, or is such as schedulers and users give to a job's log.
+pub fn may_be_log(path: &Path) -> bool {
+    const WORDS: [&str; 8] = ["log", "logs", "out", "err", "stdout", "stderr", "slurm", "lsf"];
+    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+    // As in `job.o1234`.
+    let number = name.rsplit_once('.').and_then(|(_, it)| it.strip_prefix(['o', 'e']));
+    name.starts_with('.')
+        || number.is_some_and(|it| it.parse::<u64>().is_ok())
+        || name.split(|it: char| !it.is_alphabetic()).any(|word| WORDS.contains(&word))
 }
 
 fn is_spelt_out(comparer: &Comparer, name: &OsStr) -> bool {

@@ -1,9 +1,9 @@
 //! Puts the watcher's [`Mark`]s into a text, which say what becomes of each pipeline's status.
 //!
-//! A last stage that has none, as in the text that `eval` takes from a variable, must succeed. So whatever is
+//! A last stage that has none, as in the text that `source` takes from a pipe, must succeed. So whatever is
 //! not understood here can only make the watcher stricter.
 
-use logstep_watch::{Fate, Mark, Role};
+use logstep_watch::{EVALUATED, Fate, Mark, Role};
 
 use crate::syntax::{Command, Kind, List, Place, Script, Span, Statement, Substitution, unquoted};
 
@@ -30,20 +30,29 @@ fn with_marks(text: &[u8], fates: Fates) -> Vec<u8> {
         String::from_iter(text.iter().map(|&it| if it.is_ascii() { it.into() } else { '%' }));
     let mut marks = Vec::new();
     Marker { text: &ascii, offset: 0, marks: &mut marks }.script(fates);
-    marks.sort_by_key(|&(at, _)| at);
+    marks.sort_by_key(|(at, _)| *at);
     let (mut all, mut done) = (Vec::new(), 0);
     for (at, mark) in marks {
-        all.extend([&text[done..at], mark.to_string().as_bytes()].concat());
+        let added = match mark {
+            Addition::Mark(mark) => mark.to_string(),
+            Addition::Code(code) => code,
+        };
+        all.extend([&text[done..at], added.as_bytes()].concat());
         done = at;
     }
     [&all, &text[done..]].concat()
+}
+
+enum Addition {
+    Mark(Mark),
+    Code(String),
 }
 
 struct Marker<'a> {
     text: &'a str,
     /// That of the text, in the one that is being marked.
     offset: usize,
-    marks: &'a mut Vec<(usize, Mark)>,
+    marks: &'a mut Vec<(usize, Addition)>,
 }
 
 /// What becomes of the statuses in a list, or in a command.
@@ -63,6 +72,10 @@ impl Fates {
     const OF_COMMAND: Self = Self { has_caller: false, ..Self::DROPPED };
     /// Those of a sourced file, or of a function.
     const OF_CALLEE: Self = Self { is_returned: true, ..Self::DROPPED };
+
+    fn mark(self, role: Role) -> Mark {
+        Mark { role, fate: self.last, is_returned: self.is_returned }
+    }
 
     /// Those in a command that is not the last.
     fn of_other(self) -> Self {
@@ -103,11 +116,33 @@ impl Marker<'_> {
                     self.add(stage, Role::EarlyStage, Fates::DROPPED);
                     self.command(stage, fates.of_other());
                 }
-                if !early.is_empty() {
-                    self.add(last, Role::LastStage, fates);
+                if early.is_empty() {
+                    self.command(last, fates);
+                } else {
+                    self.last_stage(last, fates);
                 }
-                self.command(last, fates);
             }
+        }
+    }
+
+    /// Under `lastpipe`, which another text may have set, the shell runs all but a program by itself. So a
+    /// subshell repeats its status, for the watcher to see.
+    fn last_stage(&mut self, stage: &Command, fates: Fates) {
+        let may_hide = match stage.kind {
+            // Within quotes, the outer shell may expand the status.
+            _ if fates.last == Fate::Tested || self.offset > 0 => false,
+            // The trap sees most others.
+            Kind::Simple(_) => fates.last == Fate::Asked || self.text.contains("lastpipe"),
+            _ => !self.text[stage.span.clone()].starts_with('('),
+        };
+        if may_hide {
+            self.add_code(stage.span.start, "{ ".into());
+        }
+        self.add(stage, Role::LastStage, fates);
+        self.command(stage, fates);
+        if may_hide {
+            let [status, last] = [Role::Status, Role::LastStage].map(|role| fates.mark(role));
+            self.add_code(stage.span.end, format!("; (builtin exit $?){status}; }}{last}"));
         }
     }
 
@@ -155,15 +190,19 @@ impl Marker<'_> {
         else {
             return;
         };
-        let code = match (name, words.next(), words.next()) {
-            ("eval", code, None) | ("trap", code, Some(_)) => code,
-            _ => None,
+        let arguments = Vec::from_iter(words);
+        let is_marked = match (name, &arguments[..]) {
+            ("eval", &[(at, code)]) | ("trap", &[(at, code), _, ..]) => self.quoted_code(at, code),
+            _ => false,
         };
-        let is_careful = code.is_some_and(|(at, code)| self.quoted_code(at, code));
         match &*unquoted(name) {
             "source" | "." => self.add(command, Role::Source, fates),
-            "eval" if is_careful => self.add(command, Role::Call, fates.under(Fate::Tested)),
-            "eval" => self.add(command, Role::Eval, fates),
+            "eval" => {
+                if !is_marked {
+                    self.unknown_code(&arguments);
+                }
+                self.add(command, Role::Eval, fates);
+            }
             name if PLAIN_BUILTINS.contains(&name) => {}
             // A mark would say nothing new, and keep bash from running a last command in its own place.
             _ if (fates.is_returned || !fates.has_caller) && fates.last == Fate::Dropped => {}
@@ -171,24 +210,39 @@ impl Marker<'_> {
         }
     }
 
-    /// Marks a `word` that is code in quotes. An expansion could move a mark anywhere, so a word that has one gets
-    /// none. This then says whether it shows pipelines, and tests them all.
+    /// Marks a `word` if it is code in quotes, and says so. An expansion could move a mark anywhere, so a word that
+    /// has one gets none.
     fn quoted_code(&mut self, at: usize, word: &str) -> bool {
         let Some(quote @ ('\'' | '"')) = word.chars().next() else { return false };
         let ["", text, ""] = Vec::from_iter(word.split(quote))[..] else { return false };
-        let mut marks = Vec::new();
-        Marker { text, offset: self.offset + at + 1, marks: &mut marks }.script(Fates::OF_CALLEE);
-        if quote == '\'' || !text.contains(['$', '`', '\\']) {
-            self.marks.append(&mut marks);
+        let is_known = quote == '\'' || !text.contains(['$', '`', '\\']);
+        if is_known {
+            Marker { text, offset: self.offset + at + 1, marks: self.marks }
+                .script(Fates::OF_CALLEE);
         }
-        let last_stages = marks.iter().filter(|(_, mark)| mark.role == Role::LastStage);
-        last_stages.map(|(_, mark)| mark.fate).min() == Some(Fate::Tested)
+        is_known
+    }
+
+    /// Makes a here-document of the `arguments` of an `eval`, which a second one reads as [`EVALUATED`].
+    fn unknown_code(&mut self, arguments: &[(usize, &str)]) {
+        let Some((&(start, first), &(at, last))) = arguments.first().zip(arguments.last()) else {
+            return;
+        };
+        // Its quotes would end any that are around it.
+        if self.offset == 0 && first != "--" {
+            let reading = format!(r#"'{{ eval "$(<{EVALUATED})"; }} 77<<"LOGSTEP_EVAL"'"#);
+            self.add_code(start, format!(r#"{reading}$'\n#'"$?"$'\n' "#));
+            self.add_code(at + last.len(), r" $'\nLOGSTEP_EVAL' ".into());
+        }
     }
 
     fn add(&mut self, command: &Command, role: Role, fates: Fates) {
-        let mark = Mark { role, fate: fates.last, is_returned: fates.is_returned };
         // A stage's own redirections may fail, and those of `source` open other files.
         let at = if role == Role::Source { command.span.end } else { command.before_redirections };
-        self.marks.push((self.offset + at, mark));
+        self.marks.push((self.offset + at, Addition::Mark(fates.mark(role))));
+    }
+
+    fn add_code(&mut self, at: usize, code: String) {
+        self.marks.push((self.offset + at, Addition::Code(code)));
     }
 }

@@ -44,7 +44,7 @@ const GREP_HINT: &str = "\ngrep exits with 1 when it finds nothing. To allow tha
     `{ grep PATTERN || test $? = 1; }`, or `{ grep PATTERN || true; }` to allow its errors too.";
 const PIPEFAIL_HINT: &str = "\nUnder pipefail, bash fails a pipeline whose last stage has had enough, as \
     `head` has. Leave that option out: logstep checks every stage by itself.";
-const EVAL_HINT: &str = "\nIn text that `eval` takes from a variable, logstep cannot see an `if` or a `||` \
+const EVAL_HINT: &str = "\nIn an `eval` within quoted code, logstep cannot see an `if` or a `||` \
     after a pipeline. Deal with the failure within the stage, as in `a | { b || c; }`.";
 const AND_HINT: &str = "\n`&&` excuses only the \"no\" of grep, cmp or diff. If another program's status is an \
     answer too, write `if a | b; then c; fi`.";

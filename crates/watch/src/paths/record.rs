@@ -10,10 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Change, FileStamp, Question, Use, Version};
+use logstep_api::{Aspect, Change, FileStamp, Question, Use, Version};
 use rustix::io::Errno;
 
-use super::{Paths, entry_at};
+use super::{Heed, Paths, entry_at};
 
 impl Paths {
     /// Ends one record, and starts the next with the files that some `threads` still have open.
@@ -25,21 +25,24 @@ impl Paths {
         }
         let has_files = !self.open.is_empty() || !self.changing.is_empty();
         let held = if has_files { files_held_by(threads)? } else { HashSet::new() };
-        let mut uses = mem::take(&mut self.uses);
-        uses.retain(|it| match it.version {
-            Version::Listing(_) => self.listing_counts(&it.path),
-            Version::Answer(Question::Date, _) if !self.date_counts(&it.path) => false,
-            _ => !self.is_changed(&it.path),
-        });
+        let mut uses = self.take_answers_and_listings();
         for (path, (first, is_opened)) in mem::take(&mut self.seen) {
             let versions = self.versions_seen(&path, first, is_opened, &held)?;
             uses.extend(versions.into_iter().map(|version| Use { path: path.clone(), version }));
         }
         uses.extend(self.end_changes(&held)?);
-        for (real, _) in mem::take(&mut self.changed) {
-            let bytes = entry_at(&real)?.filter(|it| it.is_file()).map(|it| it.len());
-            let made = |bytes| Use { path: self.name_of(&real), version: Version::Made { bytes } };
-            uses.extend(bytes.map(made));
+        let changed = mem::take(&mut self.changed);
+        for real in changed.keys() {
+            let Some(left) = entry_at(real)? else { continue };
+            // Other attempts may come upon it. Temporary files are gone by now, and cost shared storage nothing.
+            if self.is_local(real) {
+                self.job.iter().try_for_each(|job| job.note_change(real, Change::Append))?;
+            } else if left.is_file() {
+                uses.push(Use {
+                    path: self.name_of(real),
+                    version: Version::Made { bytes: left.len() },
+                });
+            }
         }
         self.listed.clear();
         self.links.clear();
@@ -62,10 +65,41 @@ impl Paths {
         all.filter(|it| !self.is_local(&it.path) && !self.is_changed(&it.path)).collect()
     }
 
-    /// Not if the processes have touched the file, or have only looked for a program.
-    fn date_counts(&self, path: &Path) -> bool {
-        !self.updatable.contains(&self.real_path(path, true))
-            && !self.asked.contains(&(path.to_owned(), Question::MayRun))
+    fn take_answers_and_listings(&mut self) -> Vec<Use> {
+        let (mut uses, is_full) = (Vec::new(), mem::take(&mut self.has_full_listing));
+        for Use { path, version } in mem::take(&mut self.uses) {
+            let is_changed = self.is_changed(&path);
+            let version = match version {
+                // A script runs again in each launch, and may then find more in a folder that it has made.
+                Version::Listing(_) if self.is_script => version,
+                Version::Listing(_) if is_changed && self.stamp_of_folder(&path).is_none() => {
+                    continue;
+                }
+                Version::Listing(_) if is_changed || self.is_local(&path) => version.into_former(),
+                Version::Listing(_)
+                    if is_full && self.folders.working().join(&path) == self.folders.working() =>
+                {
+                    uses.push(Use { path: ".".into(), version: version.clone() });
+                    version
+                }
+                Version::Answer(question, _) if !self.answer_counts(&path, &question) => continue,
+                _ if is_changed => continue,
+                _ => version,
+            };
+            uses.push(Use { path, version });
+        }
+        uses
+    }
+
+    /// What `stat` has said does not if the processes have touched the file, or have only looked for a program.
+    fn answer_counts(&self, path: &Path, question: &Question) -> bool {
+        let heed_of = |question: &Question| self.asked.get(&(path.to_owned(), question.clone()));
+        !question.is_of_stat() || {
+            let real = self.real_path(path, true);
+            !self.updatable.contains(&real)
+                && heed_of(&Question::MayRun).is_none()
+                && (heed_of(question) == Some(&Heed::Always) || !self.open.contains_key(&real))
+        }
     }
 
     /// What the processes may have seen of a path that was at `first`.
@@ -174,8 +208,8 @@ impl Paths {
         }
     }
 
-    /// A host's own folders are full of other programs' locks and sockets, and no task's change there is
-    /// written down. So only what has been read there counts, or was not there to be read.
+    /// Each host's copy of a file has its own date, and may be gone at a resume. So of what has not been read in
+    /// a host's own folders, it only counts whether it was there, and only against other attempts.
     fn without_local_looks(&self, uses: Vec<Use>) -> Vec<Use> {
         let (local, mut uses): (Vec<_>, _) =
             uses.into_iter().partition(|it| self.is_local(&it.path));
@@ -184,9 +218,17 @@ impl Paths {
         let awaited: HashSet<_> =
             found.map(|it| it.path.clone()).filter(|it| !Version::is_of_database_log(it)).collect();
         for Use { path, version } in local {
+            if version == Version::Absent && awaited.contains(&path) {
+                continue;
+            }
+            let presence = Question::presence(version != Version::Absent);
+            let answer = Version::Answer(Question::Presence, presence).into_former();
+            let is_look = version.aspect() == Aspect::Target && !version.is_read();
+            let is_flag = is_look && !Version::is_of_database_log(&path);
+            uses.extend(is_flag.then(|| Use { path: path.clone(), version: answer }));
             if version.is_read() {
                 uses.push(Use { path, version });
-            } else if version == Version::Absent && !awaited.contains(&path) {
+            } else if version == Version::Absent || version.aspect() == Aspect::Listing {
                 uses.push(Use { path, version: version.into_former() });
             }
         }

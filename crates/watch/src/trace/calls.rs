@@ -151,7 +151,7 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
     let ask = |target: Option<Target>, questions| one(target.map(|it| Target { questions, ..it }));
     let run =
         |target: Option<Target>| ask(target.map(|it| Target { is_run: true, ..it }), rights(X_OK));
-    let stat = |target| ask(target, vec![Question::Date]);
+    let stat = |target| ask(target, vec![Question::Date, Question::ModeAndOwner]);
     let open_file = |access| target(int(0), None, access);
     let attribute = |place: usize| {
         let name = tracee.read_string(arguments[place]).map(OsString::from_vec);

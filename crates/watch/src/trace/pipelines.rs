@@ -122,6 +122,14 @@ impl Pipelines {
             .insert(stage.0, LastStage { fate, input: None, output: pipe_at(stage, 1) });
     }
 
+    /// For a subshell that ends as the last stage of its `parent` has.
+    pub fn handle_status(&mut self, subshell: Tracee, parent: Option<i32>, fate: Fate) {
+        if parent.is_some_and(|it| self.told_no.contains(&it)) {
+            self.told_no.insert(subshell.0);
+        }
+        self.handle_last_stage(subshell, fate);
+    }
+
     /// For a process that runs a new program.
     pub fn handle_exec(&mut self, process: Tracee) {
         if fs::read_link(process.entry("fd/1")).is_err() {

@@ -242,9 +242,27 @@ const PIPELINES: [(&str, bool, bool); 4] = [
 
 #[test]
 fn generated_idioms_fail_if_a_stage_does_unheeded_and_give_bashs_answer_otherwise() {
-    let idioms = CARELESS.map(|it| (it, false)).into_iter().chain(CAREFUL.map(|it| (it, true)));
+    try_idioms(&CARELESS, &CAREFUL, 512);
+}
+
+#[test]
+fn so_do_those_with_lastpipe_or_with_text_that_is_made_as_they_run() {
+    let careless = [
+        "(shopt -s lastpipe; s() { P; }; : | s && echo and; :)",
+        "(shopt -s lastpipe; s() { P && echo and; :; }; s) | cat",
+        "t='echo | false || :; P && echo and'; eval \"$t\"",
+    ];
+    let careful = [
+        "t='echo | cat; P || echo or'; eval \"$t\"",
+        "eval \"$(echo 'p() { P; }')\"; p || echo or",
+    ];
+    try_idioms(&careless, &careful, 160);
+}
+
+fn try_idioms(careless: &[&str], careful: &[&str], seeds: u64) {
+    let idioms = careless.iter().map(|it| (it, false)).chain(careful.iter().map(|it| (it, true)));
     let cases = Vec::from_iter(idioms.flat_map(|idiom| PIPELINES.map(|it| (idiom, it))));
-    let seeds = std::env::var("LOGSTEP_COMMANDS").map_or(512, |it| it.parse().unwrap());
+    let seeds = std::env::var("LOGSTEP_COMMANDS").map_or(seeds, |it| it.parse().unwrap());
     let mut failures = 0;
     for (seed, &((idiom, is_careful), (pipeline, early, last))) in
         (0..seeds).zip(cases.iter().cycle())
@@ -254,12 +272,7 @@ fn generated_idioms_fail_if_a_stage_does_unheeded_and_give_bashs_answer_otherwis
         let idiom = format!("{{ {}; echo after; }}", idiom.replace('P', pipeline));
         let script = around.replace("./tool 0", &idiom) + "; echo end";
         let trial = Trial::new(&script);
-        // See `known_issues::commands` for text that `eval` takes from a variable.
-        let is_known_issue =
-            around.contains("read -rd") && (is_careful && last || around.contains("bash -c"));
-        if is_known_issue
-            || String::from_utf8_lossy(&trial.under_bash().stderr).contains("syntax error")
-        {
+        if String::from_utf8_lossy(&trial.under_bash().stderr).contains("syntax error") {
             continue;
         }
         if (early || last && !is_careful) && trial.0.dir.path().join("ran").exists() {
@@ -340,6 +353,10 @@ fn odd_commands_give_bashs_answer() {
         "v=$(tr a b <<E\na $(echo c)\nE\n); echo $v; cat <(cat <<E\nd\nE\n)",
         "true | true\necho $LINENO",
         "# nothing",
+        r#"t='echo $?'; false; eval "$t"; t=; false; eval $t; echo $?; t='echo $_'; : x; eval "$t""#,
+        r#"f() { t='local v=$1; return'; false; eval "$t"; }; f a; echo $? $v "`eval echo $0 a`""#,
+        r#"set -e; t='false; exec 3>f'; eval "$t" || :; echo a >&3; eval set -- $t; cat f"#,
+        "shopt -s lastpipe; echo a | read v && echo $v; echo | { grep -q x; } && echo; echo ${PIPESTATUS[@]}",
         "echo cat >e; . ./e <0",
         "(cd . && sh -c 'echo $$ >id') & wait; [ $! = $(<id) ] && echo in its place; true",
         "<absent || echo no; v=1 <absent; if {fd}<absent; then :; fi; echo \"a$(2>&- <absent)\"",

@@ -85,6 +85,7 @@ pub(super) fn settle(
         if outset.records == 0 && matches!(objection, Objection::Final(_)) {
             // A job that was refused at once leaves nothing behind.
             let _ = fs::remove_dir(anchor.home().join("plans"));
+            tables::forget_all(anchor);
         }
         return Err(round.reject(anchor, objection, is_stable));
     }

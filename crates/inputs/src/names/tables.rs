@@ -209,6 +209,11 @@ pub fn mount_unlike(
     Ok(points.into_iter().flatten().next())
 }
 
+/// For a job that is refused before it has begun.
+pub fn forget_all(anchor: &Anchor) {
+    files::delete_all(&[folder_of(anchor)]);
+}
+
 fn folder_of(anchor: &Anchor) -> PathBuf {
     anchor.home().join(FOLDER)
 }

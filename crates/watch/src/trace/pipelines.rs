@@ -63,6 +63,10 @@ struct Pipe {
     has_reader: bool,
     /// The process that has taken the other end than its stage.
     partner: Option<i32>,
+    /// The shell that has started its stage.
+    shell: Option<i32>,
+    /// Its partner has taken it as the input of a last stage, and no mark has said what becomes of that.
+    feeds_unmarked_stage: bool,
     /// It is that of `>(...)`, so its reader is the stage.
     is_substituted: bool,
     /// A process has found that nobody reads it any more.
@@ -90,7 +94,7 @@ impl Pipelines {
             to == 1 && !pipe.is_substituted
         } else {
             if !pipe.has_reader && !pipe.is_substituted {
-                pipe.partner = Some(shell.0);
+                (pipe.partner, pipe.feeds_unmarked_stage) = (Some(shell.0), to == 0);
                 let last = LastStage { fate, input: Some(id), output: pipe_at(shell, 1) };
                 self.last_stages.extend(
                     (to == 0 && !self.last_stages.contains_key(&shell.0))
@@ -101,7 +105,7 @@ impl Pipelines {
             to == 0 && pipe.is_substituted
         };
         if is_stage && !pipe.has_stage {
-            pipe.has_stage = true;
+            (pipe.has_stage, pipe.shell) = (true, Some(shell.process_and_parent().1));
             self.stages.entry(shell.0).or_default().push(id);
             self.last_stages.remove(&shell.0);
         }
@@ -118,6 +122,8 @@ impl Pipelines {
     }
 
     pub fn handle_last_stage(&mut self, stage: Tracee, fate: Fate) {
+        let input = pipe_at(stage, 0).and_then(|id| self.pipes.get_mut(&id));
+        input.into_iter().for_each(|pipe| pipe.feeds_unmarked_stage = false);
         self.last_stages
             .insert(stage.0, LastStage { fate, input: None, output: pipe_at(stage, 1) });
     }
@@ -172,6 +178,14 @@ impl Pipelines {
             |id| self.pipes.get(&id).is_some_and(|it| it.is_broken && !it.is_substituted);
         let mut failed =
             Vec::from_iter(pipes.into_iter().flatten().filter(|&id| !is_broken(id)).map(Some));
+        let within = || parent.filter(|&it| self.runs_unmarked_stage(Tracee(it)));
+        let last = last.or_else(|| {
+            Some(LastStage {
+                fate: Fate::Asked,
+                input: None,
+                output: pipe_at(Tracee(within()?), 1),
+            })
+        });
         if let Some(LastStage { fate, input, output }) = last {
             let is_dealt_with = match fate {
                 Fate::Dropped => false,
@@ -210,6 +224,13 @@ impl Pipelines {
             let status = ExitStatus::from_raw(last << 8);
             self.failure.get_or_insert(Fault::Stage { stage: "the last stage".into(), status });
         }
+    }
+
+    /// Whether a shell does so by itself, as under `lastpipe`. Nothing will show that stage's status, so each of
+    /// its programs must succeed.
+    fn runs_unmarked_stage(&self, shell: Tracee) -> bool {
+        let input = pipe_at(shell, 0).and_then(|id| self.pipes.get(&id));
+        input.is_some_and(|it| it.feeds_unmarked_stage && it.shell == Some(shell.0))
     }
 
     pub fn take_failure(&mut self) -> Option<Fault> {

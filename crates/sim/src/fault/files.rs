@@ -135,7 +135,7 @@ pub fn spoil_mount(machine: MachineId, fault: BadMount, term: Term) {
 /// Has fewer than half of the hosts lack the mount of some inputs, of all, or of the output and the state.
 /// The others must finish the job, and have no excuse.
 pub fn leave_out_mounts() {
-    server(|server| server.put(&Path::new(MORE_INPUTS).join("input"), Vec::new()));
+    server(|server| server.put(&Path::new(MORE_INPUTS).join("input"), b"more".into()));
     let mut machines = site(|site| site.machines());
     for _ in 0..(machines.len() - 1) / 2 {
         let machine = machines.swap_remove(chance::index(machines.len()));
@@ -155,7 +155,7 @@ pub fn leave_out_mounts() {
 /// job for that, and must never finish it without those inputs.
 pub fn hide_inputs_from_most() {
     let folder = Path::new(MORE_INPUTS);
-    server(|server| server.put(&folder.join("input"), Vec::new()));
+    server(|server| server.put(&folder.join("input"), b"more".into()));
     let mut machines = site(|site| site.machines());
     for _ in 0..machines.len() - 1 - chance::index(machines.len().div_ceil(2)) {
         let machine = machines.swap_remove(chance::index(machines.len()));

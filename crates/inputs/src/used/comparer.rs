@@ -70,11 +70,8 @@ impl Comparer {
         is_excused: &dyn Fn(&Path) -> bool,
     ) -> Result<Option<String>> {
         let counts = |path: &Path| !self.may_differ(path) && !is_excused(path);
-        let mut of_note = |name: &Path| {
-            !(used.is_full_listing() && working_folder::may_be_log(name))
-                && !self.changes.hold(name)
-                && counts(name)
-        };
+        let is_log = |name: &Path| used.is_full_listing() && working_folder::may_be_log(name);
+        let mut of_note = |name: &Path| !is_log(name) && !self.changes.hold(name) && counts(name);
         let Some(how) = used.difference(other, &self.trust, &mut of_note) else { return Ok(None) };
         let differs = !self.is_harmless_change(used, other)? && counts(&used.path);
         Ok(differs.then(|| format!("{} {how}", used.name())))

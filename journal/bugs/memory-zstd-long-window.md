@@ -4,8 +4,13 @@
 
 **Found by.** An independent test.
 
-**Cause.** The decoder takes windows of up to 128 MiB outside the budget, on each thread, and in the host's survey of the inputs too.
+**Cause.** The decoder took windows of up to 128 MiB outside the budget, on each thread, and in the host's survey of the inputs too. That goes for `call`'s lanes as well.
 
-**Open.** Not yet tried. The survey should read each frame's window from its header, and have it charged to the budget, or refuse with the `--memory` that it needs.
+**Fix.** A decoder reads each frame's window from its header (`compressed/frame.rs`). One of over a quarter of the task's scratch space is borrowed from the node (`api/context/loans.rs`), which lends a quarter of its
+`--memory`, and at least 16 MiB. The pool gives up that room as it does for large pairs. Tasks wait their turn, and a window that can never fit is refused with the `--memory` that it needs. The survey goes by the same rule.
 
-**Test.** `known_issues::memory::the_window_of_a_long_zstd_frame` is expected to fail.
+A window cannot be spilled, since any match may point anywhere in it. gzip's is 32 KiB. xz and bzip2 files are decoded only by users' commands, and a CRAM's blocks already draw on an allowance.
+
+**Test.** `memory::threads_take_turns_with_long_zstd_windows`, and the two after it.
+
+**Cost.** `zstd --long` takes `--memory 512MiB`, or 1 GiB for a lane of two files, for each thread that is to read at once. Planning reads one such file at a time, unless `--memory` gives it more. `call` refuses only once a task meets the frame.

@@ -1,5 +1,7 @@
 //! What a call into a job may know about where it runs.
 
+mod loans;
+
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
@@ -19,6 +21,7 @@ use logstep_timing::CANCELLATION;
 use anyhow::{Context as _, ensure};
 use logstep_io::fs;
 
+pub use self::loans::{Borrower, Loan};
 use crate::{
     AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, TaskId, Trust,
     Use, UseTable,
@@ -60,6 +63,7 @@ pub struct NodeContext {
     handovers: Box<dyn Handovers>,
     building: Arc<Gate>,
     loading: Arc<Gate>,
+    loans: loans::Loans,
 }
 
 type Log = dyn Fn(Option<crate::TaskId>, &str) + Send + Sync;
@@ -434,6 +438,7 @@ impl NodeContext {
             large_pair_hook: OnceLock::new(),
             handovers,
             building: Arc::default(),
+            loans: <_>::default(),
             loading: Arc::default(),
         })
     }

@@ -46,7 +46,7 @@ pub use checksum::Checksum;
 pub use computing::CpuWatch;
 #[doc(hidden)]
 pub use context::name_of_loaded;
-pub use context::{Context, Counters, LargePair, NodeContext};
+pub use context::{Borrower, Context, Counters, LargePair, Loan, NodeContext};
 pub use delivery::{Delivered, Delivery};
 use derive_more::Display;
 pub use environment::{Environment, VariableNames};

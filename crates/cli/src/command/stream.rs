@@ -109,6 +109,7 @@ impl Args {
             reduce: self.reduce,
             shared: self.share,
             watch: self.watch,
+            memory_bytes: self.cluster.memory,
         };
         options.check_watching()?;
         Ok(logstep_engine::run(Stream::new(options), &self.output, &self.cluster))

@@ -12,7 +12,6 @@ mod inputs;
 mod launching;
 mod links;
 mod losses;
-mod memory;
 mod output;
 mod outside_faults;
 mod pauses;

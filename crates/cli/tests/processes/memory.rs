@@ -79,6 +79,55 @@ fn repeated_keys_of_twenty_kilobytes() {
     assert_fits(&Job::grouping(&input), "--nodes 2 --threads 8");
 }
 
+/// Counts the lines of eight files, whose zstd windows have so many `bits`.
+fn counting_in_zstd(bits: u8) -> Job {
+    let job = Job::new().args(["logstep", "stream", "--input", "in"]);
+    job.sh(&format!(
+        "mkdir in; echo 8000000 >expected
+        yes 'a line of a log, with some more text in it' | head -n 1000000 | zstd -q --long={bits} >in/0.zst
+        for copy in 1 2 3 4 5 6 7; do cp in/0.zst in/$copy.zst; done"
+    ));
+    job.args([
+        "--map",
+        r"wc -l | sed 's/^/lines\t/'",
+        "--reduce",
+        "awk '{n += $2} END {if (n) print n}'",
+    ])
+}
+
+#[test]
+fn threads_take_turns_with_long_zstd_windows() {
+    for task_size in ["1GiB", "15MiB"] {
+        assert_fits(
+            &counting_in_zstd(24).args(["--task-size", task_size]),
+            "--nodes 1 --threads 8",
+        );
+    }
+}
+
+#[test]
+fn a_zstd_window_that_fits_no_node_is_refused_with_the_memory_that_it_needs() {
+    let job = counting_in_zstd(27);
+    job.run("--nodes 1 --threads 4 --memory 32MiB").assert_refused(&["at least --memory 512MiB"]);
+    job.finish([job.start("--nodes 1 --threads 4 --memory 512MiB")]);
+}
+
+#[test]
+fn so_is_a_lane_whose_two_windows_do_not_fit_together() {
+    let data = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let job = Job::call(data.path(), "--patients 2 --genome-size 100k --depth 20");
+    job.sh(&format!(
+        "for lane in {}/reads/*/*.gz; do gzip -dc $lane | zstd -q --long=24 >packed; cat packed >$lane; done",
+        data.path().display()
+    ));
+    for tasks in ["", "--task-size 50KiB"] {
+        let options = |memory| format!("--nodes 1 --threads 4 {tasks} --memory {memory}MiB");
+        job.run(&options(64)).assert_refused(&["at least --memory 128MiB"]);
+        job.finish([job.start(&options(128))]);
+        job.sh("rm -r out out.state");
+    }
+}
+
 #[test]
 fn nothing_is_spilled_while_memory_is_free() {
     let _turn = machine::take_turn(1);

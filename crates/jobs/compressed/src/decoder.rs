@@ -7,6 +7,7 @@ use zstd::stream::raw::{self, Operation};
 use crate::{
     Bookmark, Format,
     bookmark::{Block, State},
+    frame::{HEADER_BYTES, Window},
     gzip::{self, Member},
     input::{File, Input},
 };
@@ -22,6 +23,7 @@ pub struct Decoder {
     pub text_offset: u64,
     /// Whether it has met the end of a BGZF file that has no end-of-file block.
     pub lacks_end: bool,
+    pub window: Window,
     stage: Stage,
     member: Member,
     bgzf: Decompressor,
@@ -49,6 +51,7 @@ impl Decoder {
             block: Block::default(),
             text_offset: 0,
             lacks_end: false,
+            window: Window::default(),
             stage: Stage::Plain,
             member: Member::new(),
             bgzf: Decompressor::new(),
@@ -180,10 +183,12 @@ impl Decoder {
                 return Ok(true);
             }
             Stage::BetweenFrames => {
+                self.window.begin_frame(self.input.peek(HEADER_BYTES)?);
                 self.stage = Stage::InFrame(raw::Decoder::new()?);
                 0
             }
             Stage::InFrame(frame) => {
+                self.window.cover(self.text_offset - self.block.text_offset)?;
                 let status = frame.run_on_buffers(self.input.peek(1)?, out);
                 let status = status.context("the zstd data is corrupt or cannot be decoded")?;
                 self.input.consume(status.bytes_read);

@@ -14,6 +14,7 @@ mod bookmark;
 mod decoder;
 pub mod deflater;
 mod format;
+mod frame;
 mod gzip;
 mod inflater;
 mod input;
@@ -24,5 +25,6 @@ mod tests;
 
 pub use bookmark::Bookmark;
 pub use format::{Format, binary_format};
+pub use frame::Lender;
 pub use reader::Reader;
 pub use skim::{End, Skim, Skimmed, Text};

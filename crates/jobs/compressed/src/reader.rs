@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 
-use crate::{Bookmark, Format, bookmark::Block, decoder::Decoder, input::File};
+use crate::{Bookmark, Format, Lender, bookmark::Block, decoder::Decoder, input::File};
 
 /// Reads a file's text. It holds about 450 KiB, and a zstd frame's window.
 ///
@@ -22,6 +22,8 @@ pub struct Reader {
     /// Of the decoder's text.
     unread: Range<usize>,
     needs_end: bool,
+    /// Where it is to start in a zstd frame. It goes there only once text is wanted, since that takes the window.
+    start: Option<u64>,
 }
 
 /// A [`Reader`] for code that takes the standard library's.
@@ -72,11 +74,23 @@ impl Reader {
     }
 
     pub(crate) fn in_block(file: File, size: u64, block: Block, text_offset: u64) -> Result<Self> {
-        let mut reader =
-            Self { decoder: Decoder::new(file, size).into(), unread: 0..0, needs_end: true };
+        let mut reader = Self {
+            decoder: Decoder::new(file, size).into(),
+            unread: 0..0,
+            needs_end: true,
+            start: None,
+        };
         reader.decoder.restart(block)?;
-        reader.skip_to(text_offset)?;
+        match reader.format() {
+            Format::Zstd => reader.start = Some(text_offset),
+            Format::Plain | Format::Gzip => reader.skip_to(text_offset)?,
+        }
         Ok(reader)
+    }
+
+    /// Has it ask for the memory of any further zstd window.
+    pub fn borrow_from(&mut self, lender: Lender) {
+        self.decoder.window.lender = Some(lender);
     }
 
     /// Takes a BGZF file that has no end-of-file block, as bcl2fastq writes them. Such a file may also
@@ -97,7 +111,7 @@ impl Reader {
 
     /// How much text lies before the next byte.
     pub fn text_offset(&self) -> u64 {
-        self.decoder.text_offset - self.unread.len() as u64
+        self.start.unwrap_or(self.decoder.text_offset - self.unread.len() as u64)
     }
 
     /// How far into the file it has read, which is a little further.
@@ -107,6 +121,7 @@ impl Reader {
 
     /// Some of the next text, which stays unread. It is empty only at the end.
     pub fn fill(&mut self) -> Result<&[u8]> {
+        self.start.take().map(|start| self.skip_to(start)).transpose()?;
         while self.unread.is_empty() {
             let goes_on = self.decoder.decode()?;
             self.unread = 0..self.decoder.text().len();

@@ -17,7 +17,7 @@ use memchr::{memchr_iter, memrchr};
 
 use self::scout::{Start, Stretch};
 pub use self::text::Text;
-use crate::{Bookmark, Format, decoder::Decoder, input::File};
+use crate::{Bookmark, Format, Lender, decoder::Decoder, input::File};
 
 /// About what a stretch takes, without its text.
 const STRETCH_BYTES: usize = 128 << 10;
@@ -91,6 +91,12 @@ impl<'a> Skim<'a> {
             frontier: None,
             text,
         })
+    }
+
+    /// Has it and its text ask for the memory of a zstd window, which is beyond what it keeps.
+    pub fn borrowing_from(mut self, lender: Lender) -> Self {
+        (self.decoder.window.lender, self.text.lender) = (Some(lender.clone()), Some(lender));
+        self
     }
 
     /// Goes from `start`, which is that of a record, to `end`.

@@ -58,10 +58,11 @@ impl Reader {
             .iter()
             .try_for_each(|it| source::check_size(folder, it))
             .map_err(Damage::unless_io)?;
-        let whole = |file| Source::whole(folder, file, cx);
+        let lender = &source::lender(files.len(), cx);
+        let whole = |file| Source::whole(folder, file, lender, cx);
         let sources = match slice.count {
             1 => files.iter().map(whole).collect::<Result<_>>()?,
-            _ => slices::open(folder, files, slice, cx)?,
+            _ => slices::open(folder, files, slice, lender, cx)?,
         };
         let file = |source: Source| File {
             path: source.file.path().to_owned(),

@@ -77,7 +77,12 @@ pub struct Options {
     pub shared: Vec<PathBuf>,
     /// How the commands are held to one version of what they use.
     pub watch: logstep_watch::Options,
+    /// `--memory`, if it is given. Planning then refuses a file that no node could read.
+    pub memory_bytes: Option<u64>,
 }
+
+/// Without that, planning has room for one of the largest zstd windows at a time.
+const PLANNING_BYTES: u64 = 512 << 20;
 
 /// Takes a stream of bytes, in pieces that mean nothing.
 type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
@@ -214,6 +219,7 @@ impl Job for Stream {
             &inputs::expand(inputs, own_folders)?,
             *task_size,
             &saved().unwrap_or_default(),
+            self.options.memory_bytes.unwrap_or(PLANNING_BYTES),
         )?;
         Ok(Plan {
             combine: combine.is_some(),

@@ -6,7 +6,7 @@
 use std::{fs::File, io, num::NonZeroU64, os::unix::fs::FileExt, path::Path, slice, sync::Arc};
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{FileStamp, Sum, Summer};
+use logstep_api::{Borrower, FileStamp, Sum, Summer};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
 use logstep_io::{fs::unreadable, sync::Mutex};
 use memchr::memchr_iter;
@@ -73,7 +73,7 @@ impl<'a> InputFile<'a> {
         self.stamp.bytes * if self.is_compressed { 4 } else { 1 }
     }
 
-    pub fn survey(&self, cut: Cut) -> Result<Survey> {
+    pub fn survey(&self, cut: Cut, cx: &logstep_api::Context) -> Result<Survey> {
         if !self.is_compressed && !matches!(cut, Cut::Lines { .. }) {
             return Ok(Survey {
                 bytes: self.stamp.bytes,
@@ -82,16 +82,17 @@ impl<'a> InputFile<'a> {
             });
         }
         let file = File::open(self.path).with_context(|| unreadable(self.path))?;
-        let survey = self.read_through(&file, cut);
+        let survey = self.read_through(&file, cut, cx.borrower(1));
         self.stamp.check(&file, self.path)?;
         survey.with_context(|| unreadable(self.path))
     }
 
-    fn read_through(&self, file: &File, cut: Cut) -> Result<Survey> {
+    fn read_through(&self, file: &File, cut: Cut, borrower: Borrower) -> Result<Survey> {
         // Skipping this much text takes less time than starting a command.
         let spacing = (self.stamp.bytes / 1024).clamp(256 << 10, 1 << 20);
         let summer = Arc::<Mutex<Summer>>::default();
         let mut reader = Reader::new(Summed(file.try_clone()?, summer.clone()), self.stamp.bytes)?;
+        reader.borrow_from(Arc::new(move |bytes| Ok(borrower.borrow(bytes, || {})?)));
         let (mut survey, mut next_bookmark) = (Survey::default(), spacing);
         // Bytes or line ends up to the next task's start, counting the one just before it.
         let mut left = match cut {

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Result;
 use derive_more::Display;
-use logstep_api::{Input, Plan, parallel};
+use logstep_api::{Context, Input, NodeContext, Plan, parallel};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -47,8 +47,10 @@ pub enum TaskSize {
 }
 
 /// Cuts up the files, and says which tasks depend on each. `earlier` are the data of an earlier plan, if any.
-pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8]) -> Result<Plan> {
+/// It reads them within `memory_bytes`, as a node would.
+pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8], memory_bytes: u64) -> Result<Plan> {
     let paths: Vec<&Path> = paths.iter().map(PathBuf::as_path).collect();
+    let cx = &Context::new(NodeContext::new([], PathBuf::new(), FILES_AT_ONCE, memory_bytes));
     let earlier = Recollection::of(earlier);
     let files = parallel::map_on(FILES_AT_ONCE, &paths, |&path| {
         let file @ InputFile { stamp, .. } = InputFile::opaque(path)?;
@@ -59,7 +61,10 @@ pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8]) -> Result<Plan> {
         }
     });
     let survey_of = |file: &InputFile, cut| {
-        earlier.as_ref().and_then(|it| it.survey(file, cut)).map_or_else(|| file.survey(cut), Ok)
+        earlier
+            .as_ref()
+            .and_then(|it| it.survey(file, cut))
+            .map_or_else(|| file.survey(cut, cx), Ok)
     };
     let files = files.into_iter().collect::<Result<Vec<_>>>()?;
     let cut = size.settle(files.iter().map(InputFile::estimate).sum());
@@ -67,6 +72,7 @@ pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8]) -> Result<Plan> {
     let surveys = surveys.into_iter().collect::<Result<Vec<_>>>()?;
 
     let mut planner = Planner {
+        cx: cx.clone(),
         cut,
         batches: files.len() > FEW_FILES,
         // The pipeline runs its mapper even if there is no text.
@@ -87,6 +93,7 @@ pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8]) -> Result<Plan> {
 }
 
 struct Planner {
+    cx: Context,
     cut: Cut,
     batches: bool,
     least_tasks: u64,
@@ -124,7 +131,7 @@ impl Planner {
             Cut::Lines { lines, .. } => {
                 // All of a file's tasks move if its first line is counted with an earlier file.
                 if opens_mid_line {
-                    survey = file.survey(Cut::Lines { lines, opens_mid_line })?;
+                    survey = file.survey(Cut::Lines { lines, opens_mid_line }, &self.cx)?;
                 }
                 let from = if opens_mid_line { " from its second line" } else { "" };
                 (

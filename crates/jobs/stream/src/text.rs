@@ -5,12 +5,14 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{self, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, FileStamp, InputFile, Receipt};
-use logstep_compressed::{Bookmark, Reader};
-use logstep_io::{fs::unreadable, sync::Mutex};
+use logstep_compressed::{Bookmark, Lender, Reader};
+use logstep_io::{fs::unreadable, sync::Mutex, time::Instant};
+use logstep_timing::ROUND;
 use memchr::memchr;
 
 use crate::{
@@ -27,13 +29,14 @@ pub struct Text<'a> {
 /// The decoders of a node's latest tasks. A zstd frame can be entered only at its start, so a task
 /// goes on from where an earlier one stopped, if it can.
 #[derive(Default)]
-pub struct Parked(Mutex<Vec<ParkedCursor>>);
+pub struct Parked(Arc<Mutex<Vec<ParkedCursor>>>);
 
 struct ParkedCursor {
     file: usize,
     /// No line starts between here and the cursor.
     task_end: u64,
     cursor: Cursor,
+    since: Instant,
 }
 
 /// Where the text comes from.
@@ -68,7 +71,7 @@ impl<'a> Text<'a> {
         // A line starts after a newline, so look from one byte before.
         let from = start.saturating_sub(1);
         let (is_mid_line, buffer) = (start > 0 || file.opens_mid_line, Vec::new());
-        let cursor = if file.is_compressed {
+        let mut cursor = if file.is_compressed {
             let bookmark = table.bookmark(&file, from)?;
             match parked.take(file.index, bookmark.block_text_offset().max(1)..start + 1) {
                 Some(earlier) => earlier,
@@ -87,6 +90,9 @@ impl<'a> Text<'a> {
             let supply = Supply::Plain(cx.await_storage(|| file.open(cx))?);
             Cursor { supply, offset: from, is_mid_line, buffer, unread: 0..0 }
         };
+        if let Supply::Decoder { decoder, .. } = &mut cursor.supply {
+            decoder.borrow_from(parked.lender(cx));
+        }
         let mut text = Self { file, cursor, cx };
         if text.offset() < start {
             while text.next(from)?.is_some() {}
@@ -144,7 +150,8 @@ impl<'a> Text<'a> {
             if cursors.len() >= self.cx.threads() {
                 cursors.remove(0);
             }
-            cursors.push(ParkedCursor { file: self.file.index, task_end, cursor: self.cursor });
+            let (file, cursor, since) = (self.file.index, self.cursor, Instant::now());
+            cursors.push(ParkedCursor { file, task_end, cursor, since });
         }
         Ok(())
     }
@@ -202,6 +209,15 @@ impl Supply {
 }
 
 impl Parked {
+    /// For a task's zstd window. While it has to wait, decoders that no task has taken up give back theirs.
+    fn lender(&self, cx: &Context) -> Lender {
+        let (borrower, cursors) = (cx.borrower(1), Arc::downgrade(&self.0));
+        let make_room = move || {
+            cursors.upgrade().inspect(|all| all.lock().retain(|it| it.since.elapsed() < ROUND));
+        };
+        Arc::new(move |bytes| Ok(borrower.borrow(bytes, &make_room)?))
+    }
+
     /// The furthest cursor in a file whose last task ended within `task_ends`.
     fn take(&self, file: usize, task_ends: Range<u64>) -> Option<Cursor> {
         let mut cursors = self.0.lock();

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range};
 use anyhow::{Result, ensure};
 
 use super::store::Store;
-use crate::{Reader, blind::Legend, bookmark::Block, input::File};
+use crate::{Lender, Reader, blind::Legend, bookmark::Block, input::File};
 
 /// The text of a slice.
 pub struct Text {
@@ -14,6 +14,7 @@ pub struct Text {
     store: Store,
     stored_bytes: usize,
     parts: VecDeque<Part>,
+    pub(super) lender: Option<Lender>,
 }
 
 /// Some of the text.
@@ -34,6 +35,7 @@ impl Text {
             store: Store::new(memory_bytes),
             stored_bytes: 0,
             parts: VecDeque::new(),
+            lender: None,
         }
     }
 
@@ -54,7 +56,9 @@ impl Text {
                 }
                 Part::Dropped { block, text } => {
                     let (file, block) = (self.file.clone(), std::mem::take(block));
-                    let reader = Box::new(Reader::in_block(file, self.size, block, text.start)?);
+                    let mut reader =
+                        Box::new(Reader::in_block(file, self.size, block, text.start)?);
+                    self.lender.iter().for_each(|lender| reader.borrow_from(lender.clone()));
                     *part = Part::Decoding { reader, end: text.end };
                     continue;
                 }

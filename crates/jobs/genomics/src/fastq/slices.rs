@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, Cursor, Damage, FileStamp, Handover, InputFile, SequenceId};
-use logstep_compressed::{Bookmark, End, Reader, Skim, Skimmed};
+use logstep_compressed::{Bookmark, End, Lender, Reader, Skim, Skimmed};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -33,6 +33,7 @@ pub fn open(
     folder: &Path,
     files: &[(PathBuf, FileStamp)],
     slice: Slice,
+    lender: &Lender,
     cx: &Context,
 ) -> Result<Vec<Source>> {
     // Later tasks wait for this one only once it has joined, so that comes before anything slow.
@@ -54,7 +55,7 @@ pub fn open(
         let (pace, room) = (Pace::new(slice_bytes), source::room_for(slice_bytes as u64, cx));
         file.read_part_keeping(room);
         let check_wanted = &|| cx.check_wanted();
-        let mut part = Part { file: &file, room, pace, slice, handover, check_wanted, cx };
+        let mut part = Part { file: &file, room, pace, slice, handover, check_wanted, lender, cx };
         let found = match records {
             None => part.in_first_file(),
             Some(records) => part.in_second_file(records),
@@ -105,6 +106,7 @@ struct Part<'f> {
     slice: Slice,
     handover: Box<dyn Handover>,
     check_wanted: &'f dyn Fn() -> Result<()>,
+    lender: &'f Lender,
     cx: &'f Context,
 }
 
@@ -173,7 +175,13 @@ impl<'f> Part<'f> {
 
     fn skim(&self) -> Result<Skim<'f>> {
         let memory_bytes = (self.cx.scratch_bytes() / 16 * 7).saturating_sub(self.room as usize);
-        Skim::new(self.file.clone(), self.file.bytes(), memory_bytes, self.check_wanted)
+        self.skim_within(memory_bytes)
+    }
+
+    fn skim_within(&self, memory_bytes: usize) -> Result<Skim<'f>> {
+        let skim =
+            Skim::new(self.file.clone(), self.file.bytes(), memory_bytes, self.check_wanted)?;
+        Ok(skim.borrowing_from(self.lender.clone()))
     }
 
     /// No task waits for the last, which need not skim.
@@ -205,7 +213,7 @@ impl<'f> Part<'f> {
             file.expect(offset..file.bytes());
             // Reading to the very end verifies the last checksum, and finds reads without mates.
             let reader = Reader::at(file.clone(), file.bytes(), &start.bookmark)?;
-            (Text::Unread(reader.allow_missing_end()), file.bytes(), u64::MAX, Wrapping(0))
+            (Text::rest_of(reader, self.lender), file.bytes(), u64::MAX, Wrapping(0))
         } else {
             let (next, text) = self.advance(skim, &start, end, self.slice.index + 1)?;
             (Text::Skimmed(text), next.bookmark.file_offset(), next.records, next.seam())
@@ -219,8 +227,7 @@ impl<'f> Part<'f> {
     fn catch_up(&mut self, start: &Start, end: End, slice: u64) -> Result<Start> {
         let offset = start.bookmark.file_offset();
         self.file.expect(offset..start.pace.likely(offset, slice - start.slice).start);
-        let skim = Skim::new(self.file.clone(), self.file.bytes(), 0, self.check_wanted)?;
-        Ok(self.advance(skim, start, end, slice)?.0)
+        Ok(self.advance(self.skim_within(0)?, start, end, slice)?.0)
     }
 
     /// Goes from `start` to `end`, and publishes that as the start of `slice`.

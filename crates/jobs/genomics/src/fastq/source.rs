@@ -4,11 +4,12 @@ use std::{
     num::Wrapping,
     ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, FileStamp, InputFile, Receipt};
-use logstep_compressed::Reader;
+use logstep_compressed::{Lender, Reader};
 
 /// Whole records of one file.
 pub struct Source {
@@ -28,18 +29,25 @@ pub enum Text {
     Skimmed(logstep_compressed::Text),
 }
 
+impl Text {
+    pub fn rest_of(mut reader: Reader, lender: &Lender) -> Self {
+        reader.borrow_from(lender.clone());
+        Self::Unread(reader.allow_missing_end())
+    }
+}
+
 impl Source {
     /// All of a file in `folder`, which must still have the size and the date that were listed.
     pub fn whole(
         folder: &Path,
         (name, listed): &(PathBuf, FileStamp),
+        lender: &Lender,
         cx: &Context,
     ) -> Result<Self> {
         let (file, share) = (InputFile::open(folder, name, *listed, cx)?, 0..listed.bytes);
         file.expect(share.clone());
         let reader = Reader::new(file.clone(), listed.bytes);
-        let text =
-            Text::Unread(reader.with_context(|| unreadable(file.path()))?.allow_missing_end());
+        let text = Text::rest_of(reader.with_context(|| unreadable(file.path()))?, lender);
         Ok(Self { file, share, records_before: 0, text, seams: Wrapping(0) })
     }
 
@@ -62,6 +70,12 @@ impl Source {
         let receipt = self.file.receipt_of(self.share.clone())?;
         self.file.close().map(|()| receipt)
     }
+}
+
+/// For the zstd windows of a lane of so many `files`.
+pub fn lender(files: usize, cx: &Context) -> Lender {
+    let borrower = cx.borrower(files);
+    Arc::new(move |bytes| Ok(borrower.borrow(bytes, || {})?))
 }
 
 /// Refuses a file of no bytes, unless its name says that it was never compressed.

@@ -7,7 +7,6 @@ mod calls;
 mod commands;
 mod ending;
 mod hosts;
-mod index;
 mod inputs;
 mod launching;
 mod links;

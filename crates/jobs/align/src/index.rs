@@ -45,6 +45,24 @@ impl Index {
         Ok(Self { masked, ordinary, alt, tables, genome })
     }
 
+    /// Whether an aligner has found it damaged, in which case no alignment is to be trusted.
+    pub fn has_proved_damaged(&self) -> bool {
+        self.fm_index().is_some_and(|it| it.transform().has_met_circle())
+    }
+
+    /// Whether no aligner [ever will](Self::has_proved_damaged). It reads the FM-index at random, once for
+    /// each base of both strands.
+    pub fn is_sound_throughout(&self) -> bool {
+        self.fm_index().is_none_or(|it| it.transform().is_free_of_circles())
+    }
+
+    fn fm_index(&self) -> Option<&FmIndex> {
+        match &self.tables {
+            Tables::Both(_, fm_index) | Tables::FmIndex(fm_index) => Some(fm_index),
+            Tables::Seeds(_) => None,
+        }
+    }
+
     /// The sequence that reads are aligned to. What is [masked](AltContigs::mask) is `N` in it.
     pub fn genome(&self) -> &Genome {
         &self.masked

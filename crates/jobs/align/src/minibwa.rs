@@ -9,6 +9,7 @@ mod fm_index;
 mod hits;
 #[cfg(test)]
 pub mod tests;
+mod walks;
 
 pub use self::{
     aligner::Aligner,

@@ -24,7 +24,7 @@ use std::{
     sync::{Mutex, OnceLock, PoisonError},
 };
 
-use anyhow::{Context as _, anyhow};
+use anyhow::{Context as _, anyhow, ensure};
 use logstep_align::Index;
 use logstep_api::{
     Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions,
@@ -177,6 +177,12 @@ impl Campaign {
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
             let reads = &mut LaneReads::new(reads, lane, slice);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
+            ensure!(
+                !index.has_proved_damaged(),
+                "the index of {} is damaged: {}",
+                self.reference.display(),
+                index::remedy(&self.reference)
+            );
             has_reads |= hashes.is_some();
             hashes.map_or(Ok(()), |hashes| relay::note_reads(lane, slice, hashes, out))
         };

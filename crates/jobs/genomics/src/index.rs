@@ -215,7 +215,8 @@ impl Manifest {
     fn is_sound(&self, reference: &Path) -> bool {
         let mut checksums = self.checksums(reference).into_iter();
         checksums.all(|(file, checksum)| Checksum::crc32_of(&file).ok() == Some(checksum.crc32))
-            && Index::open(reference, self.kind(), AltContigs::default()).is_ok()
+            && Index::open(reference, self.kind(), AltContigs::default())
+                .is_ok_and(|index| index.is_sound_throughout())
     }
 
     pub(crate) fn kind(&self) -> IndexKind {

@@ -10,7 +10,7 @@ use super::Header;
 use crate::Simd;
 
 /// Four counts, and 128 symbols.
-type Block = [[u8; 8]; 8];
+pub type Block = [[u8; 8]; 8];
 
 const THREADS: usize = 16;
 const LEAST_PART_BLOCKS: usize = 4096;
@@ -73,7 +73,7 @@ fn count_symbols(blocks: &[Block], mut totals: [u64; 4], mut left: u64) -> Optio
 
 /// The symbols of half a block, of which no more than `left` count. They are taken off that.
 #[inline(always)]
-fn tally(words: [u64; 2], left: &mut u64) -> [u64; 4] {
+pub fn tally(words: [u64; 2], left: &mut u64) -> [u64; 4] {
     const LOW_BITS: u64 = 0x5555_5555_5555_5555;
     let symbols = (*left).min(64);
     *left -= symbols;

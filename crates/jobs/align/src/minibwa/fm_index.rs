@@ -9,7 +9,7 @@ use std::{path::Path, ptr, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use minibwa_sys as sys;
 
-use super::{bounds, ffi};
+use super::{bounds, ffi, walks::Transform};
 use crate::{Genome, files, mapping::Mapping, with_suffix};
 
 /// An FM-index of both strands of a genome.
@@ -69,6 +69,11 @@ impl FmIndex {
         Ok(table.iter().flatten().flat_map(|word| word.to_le_bytes()).collect())
     }
 
+    pub fn transform(&self) -> &Transform {
+        // SAFETY: `open_without_kmers` has made it of one, which lives until `drop`.
+        unsafe { &*self.raw.bwt.cast() }
+    }
+
     pub(super) fn genome(&self) -> &Genome {
         &self.genome
     }
@@ -106,15 +111,18 @@ impl FmIndex {
 
         // SAFETY: `mb_bwt_init` returns a zeroed struct with its table of counts filled in, or
         // aborts. The header has been checked against the file's length, and its counts.
+        // The index keeps the file mapped.
         let bwt = unsafe {
-            let bwt = &mut *ffi::mb_bwt_init();
+            let blank = ffi::mb_bwt_init();
+            let mut bwt = blank.read();
+            libc::free(blank.cast());
             (bwt.primary, bwt.symbols) = (header.primary, header.symbols());
             bwt.cumulative[1..].copy_from_slice(&header.cumulative);
             bwt.block_words = (header.samples_offset() - Header::BYTES) / 8;
             bwt.blocks = file[Header::BYTES as usize..].as_ptr().cast();
             (bwt.sampling_bits, bwt.sample_count) = (header.sampling_bits, header.samples());
             bwt.samples = file[header.samples_offset() as usize..].as_ptr().cast();
-            ptr::from_mut(bwt)
+            Box::into_raw(Box::new(Transform::new(bwt))).cast::<ffi::Bwt>()
         };
         let raw = ffi::Index { methylated: 0, sequence: sequence.as_ptr(), bwt };
         let index =
@@ -130,8 +138,8 @@ impl FmIndex {
 
 impl Drop for FmIndex {
     fn drop(&mut self) {
-        // SAFETY: The struct came from `calloc`, and owns nothing.
-        unsafe { libc::free(self.raw.bwt.cast()) }
+        // SAFETY: It came from such a box.
+        drop(unsafe { Box::from_raw(self.raw.bwt.cast::<Transform>()) });
     }
 }
 

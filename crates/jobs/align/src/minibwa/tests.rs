@@ -8,17 +8,14 @@ pub fn build_index(fasta: &Path, prefix: &Path) {
     assert_eq!(unsafe { minibwa_sys::mb_index_build(fasta.as_ptr(), prefix.as_ptr(), 0, 1) }, 0);
 }
 
-/// GCC 12 leaves only two in each of these functions, unless it has the macro of `build.rs`.
+/// GCC 12 leaves only two in this function, unless it has the macro of `build.rs`.
 #[test]
 fn the_compiler_keeps_the_prefetches() {
     // Or the linker would leave it out of the test program.
     std::hint::black_box(minibwa_sys::mb_map_batch as *const ());
-    for function in ["mb_bwt_smem_batch", "mb_bwt_sa_batch"] {
-        let mut objdump = Command::new("objdump");
-        let code =
-            objdump.arg(format!("--disassemble={function}")).arg(env::current_exe().unwrap());
-        let code = String::from_utf8(code.output().unwrap().stdout).unwrap();
-        let found = code.matches("\tprefetch").count() + code.matches("\tprfm").count();
-        assert!(found > 2, "{function} has only {found} prefetches");
-    }
+    let mut objdump = Command::new("objdump");
+    let code = objdump.arg("--disassemble=mb_bwt_smem_batch").arg(env::current_exe().unwrap());
+    let code = String::from_utf8(code.output().unwrap().stdout).unwrap();
+    let found = code.matches("\tprefetch").count() + code.matches("\tprfm").count();
+    assert!(found > 2, "it has only {found} prefetches");
 }

@@ -14,10 +14,23 @@ Three later changes help longer indels. Under `--keep-duplicates`, a reverse mat
 An adapter is cut from anywhere in the clip of an unmerged mate. And a duplication's expected reads are reckoned from the depth beside it, not from the starts there, which had made homozygotes `0/1`.
 Of 1,800 simulated amplicons of 170 to 280 bases, at 2x150 and with an indel of 30 to 110, 1,380 have 15 bases of some read beyond the indel. Of those, 101 were missed or wrong and 20 failed `LowQD`. Now it is 42 and 1.
 
-**Open.** Most of the 42 that we looked into have under 18 bases beyond the indel, which assembly needs, or a mate too short to align. Of the other 420, nearly all are missed: their mates barely overlap or not at all, so no read shows the whole allele.
-That can happen from 20 bases: an independent test lost 8 of 12 insertions of 20 to 40 in the middle of amplicons of 240 to 270, whose mates then share 9 to 16 bases.
+**Mates that barely overlap.** Assembly needed 18 bases beyond an indel in one read. In an amplicon all reads end at one place, so an insertion that ran past it was lost without a trace, from 20 bases on.
+Now a contig with which its reads end alike is a *loose end* (`haplotype/loose_ends.rs`). It is finished by 12 bases that occur once nearby, by 6 that go on from the edge, or by an overlap of 6 with the other mates' contig.
+Failing that, the bases that were read are called as an insertion, filtered as `Imprecise`. Sheared libraries have no such contigs.
 
-**Test.** `amplicons::an_insertion_at_which_both_mates_are_clipped_is_called`, the two that use `call_jump`, and two in `read/mates/tests.rs`. `an_insertion_that_is_nearly_as_long_as_the_overlap_is_called` is expected to fail.
+These are 2,400 simulated amplicons on chromosome 20, of 170 to 330 bases, 200 deep at 2x150. The seed was not used in making the fix.
+
+| Of 602 insertions of 20 to 110 bases | Right, and pass | Filtered | Missed | Wrong, and pass |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 283 | 77 | 241 | 1 |
+| Now | 428 | 173 | 1 | 0 |
+
+The 289 amplicons without a variant have no record.
+
+**What has no fix.** A read that has fewer than six bases of an indel's far side, or of a duplication's second copy, is the same as one with a SNP or two at its end, or with none. If its mate does not reach there, no caller can tell.
+Of 905 small indels and runs of SNPs that were put into the last 25 bases of such reads, 109 are missed and 35 called otherwise, where 0.2.0 had 265 and 31. See [the limits](../../docs/limits.md#calls-from-short-reads).
+
+**Test.** Those of `amplicons` that have `insertion` in their names, the two that use `call_jump`, and two in `read/mates/tests.rs`.
 
 **Cost.** A search of all shifts for each overlapping pair that could not be merged before.
 No set of `bench/accuracy --small` changed beyond chance, at 30x or 300x. At 300x, `hla` moves by a tenth whenever 2% of the reads are dropped: over nine such runs it had 5,462 errors before,

@@ -1,7 +1,7 @@
 //! Weighs reads against whole haplotypes, where the aligner's word cannot be taken base by base.
 //!
 //! 1. The haplotypes are those that the reads spell (`proposals`), and those that their soft clips
-//!    assemble into (`assembly`). A clip that leads elsewhere is cut off (`breakpoint`).
+//!    assemble into (`assembly`, `loose_ends`). A clip that leads elsewhere is cut off (`breakpoint`).
 //! 2. Each read is laid on each haplotype (`candidates`), and each pair of haplotypes gets a
 //!    likelihood that allows for slips (`diplotypes`).
 //!    If several reads fit neither of the best pair, they are assembled too (`divergence`).
@@ -18,6 +18,7 @@ mod divergence;
 mod dosage;
 pub mod duplication;
 mod event;
+pub mod loose_ends;
 mod proposals;
 mod realignment;
 mod sites;
@@ -51,6 +52,8 @@ pub struct Window {
     pub snps: Vec<Event>,
     /// The events of each haplotype that was assembled. Some may lie outside it.
     pub assembled: Vec<Vec<Event>>,
+    /// The positions of those events that are [guessed](Assembled::Guess).
+    pub guesses: Vec<i32>,
     /// Those whose reads may reach into it.
     pub breakpoints: Vec<Breakpoint>,
     /// Whether a minor allele needs a site even if no genotype may have it.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use super::{
     breakpoint::{self, Breakpoint},
     event::Event,
+    loose_ends::LooseEnd,
 };
 use crate::{
     allele::{self, BASES},
@@ -19,11 +20,19 @@ use crate::{
 pub enum Assembled {
     /// Sequence that returns to the reference, by its events.
     Haplotype(Vec<Event>),
+    /// The same, with an insertion of which only some bases have been read.
+    Guess(Vec<Event>),
     Breakpoint(Breakpoint),
 }
 
 /// Assembles from `seeds`, which are reads clipped on `side` near one place, best first.
-pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
+/// A contig that only runs out of bases is added to the `loose` ends.
+pub fn assemble(
+    pile: &Pile,
+    seeds: &[&Read],
+    side: Side,
+    loose: &mut Vec<LooseEnd>,
+) -> Vec<Assembled> {
     let place = seeds[0].edge(side);
     let span = pile.reference.clamp(place - REACH..place + REACH);
     // A left clip is the mirror image of a right one, so contigs only ever grow to the right.
@@ -42,7 +51,8 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
     // At the far end of a deletion, the reads that matter are clipped too.
     let matters = |read: &&Read| read.clips != [0, 0] || read.span.contains(&place);
     let reads = Vec::from_iter(pile.over(span.clone()).map(|(_, read)| read).filter(matters));
-    let sample = reads.iter().step_by(reads.len().div_ceil(MOST_READS).max(1));
+    let step = reads.len().div_ceil(MOST_READS).max(1);
+    let sample = reads.iter().step_by(step);
     let reads: Vec<Text> = sample.map(|read| spell(read, span.clone())).collect();
 
     let (mut contigs, mut found, mut tries) = (Vec::<Vec<u8>>::new(), Vec::new(), 0);
@@ -59,7 +69,10 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
             continue;
         }
         tries += 1;
-        let mut contig = seed.bases[..seed.bases.len().min(stem as usize + TRUSTED)].to_vec();
+        // A clip starts with the reference's bases where the read has given those up to its mate.
+        let beyond = seed.bases.iter().zip(reference.iter().skip(start)).skip(stem as usize);
+        let trusted = stem as usize + beyond.take_while(|(a, b)| a == b).count() + TRUSTED;
+        let mut contig = seed.bases[..seed.bases.len().min(trusted)].to_vec();
         if let Some(bases) = grow(&mut contig, &reads, &reference, start) {
             contigs.push(bases[start..].to_vec());
             let bases = turned(bases);
@@ -72,7 +85,8 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
         }
         let clipped = contig.get(stem as usize..).unwrap_or_default();
         let faced = reference.get(start + stem as usize..).unwrap_or_default();
-        if clipped.len() >= FOREIGN && !breakpoint::resembles(clipped, faced) {
+        let is_foreign = clipped.len() >= FOREIGN && !breakpoint::resembles(clipped, faced);
+        let breakpoint = is_foreign.then(|| {
             let crosses = |(_, read): &(usize, &Read)| {
                 let lead = match side {
                     Side::Left => read.span.end - edge,
@@ -84,11 +98,28 @@ pub fn assemble(pile: &Pile, seeds: &[&Read], side: Side) -> Vec<Assembled> {
             };
             let near = pile.over(edge - breakpoint::OVERSHOOT..edge + breakpoint::OVERSHOOT);
             let reads = near.filter(crosses).map(|it| it.0).collect();
-            found.push(Assembled::Breakpoint(Breakpoint { position: edge, side, reads }));
-            contigs.push(contig);
+            Breakpoint { position: edge, side, reads }
+        });
+        if !clipped.is_empty() && is_where_reads_end(&contig, &reads, seeds.len() / step) {
+            loose.push(LooseEnd { side, edge, clip: clipped.to_vec(), breakpoint });
+        } else if let Some(breakpoint) = breakpoint {
+            found.push(Assembled::Breakpoint(breakpoint));
+        } else {
+            continue;
         }
+        contigs.push(contig);
     }
     found
+}
+
+/// Whether a good part of the `reads` that are `clipped` at a contig's edge end just where it does, and
+/// began alike.
+fn is_where_reads_end(contig: &[u8], reads: &[Text], clipped: usize) -> bool {
+    let Some(tip) = contig.last_chunk::<TIP>() else { return false };
+    let ending = reads.iter().filter(|read| read.bases.ends_with(tip));
+    let mut lengths = Vec::from_iter(ending.map(|read| read.bases.len()));
+    lengths.sort_unstable();
+    lengths.chunk_by(usize::eq).any(|alike| alike.len() >= STACK.max(clipped / 3))
 }
 
 /// How many of the bases before index `edge` of the `reference` a contig starts with. It must start
@@ -105,7 +136,7 @@ fn stem(reference: &[u8], edge: usize) -> usize {
 }
 
 /// How far from the clip the reference is searched, which bounds the length of a deletion.
-const REACH: i32 = 400;
+pub const REACH: i32 = 400;
 const LONGEST_CONTIG: usize = 500;
 const MOST_READS: usize = 600;
 const MOST_TRIES: usize = 3;
@@ -119,6 +150,9 @@ const FOREIGN: usize = 30;
 
 /// The last bases of a contig, by which reads and the reference are searched.
 pub const TIP: usize = 18;
+
+/// In a sheared library, so many reads do not end with the longest clip by chance.
+const STACK: usize = 6;
 
 /// The bases that one round of votes adds.
 const STRIDE: usize = 20;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use super::{
     Window,
+    assembly::TIP,
     candidates::{Candidates, Haplotype},
     diplotypes::{ORDINARY, SECOND_COPY},
     duplication,
@@ -50,6 +51,11 @@ pub fn sites(
             return None;
         }
         let mut counts = counter.count(&locus);
+        if window.guesses.iter().any(|guess| guess.abs_diff(position) as usize <= TIP) {
+            for ((allele, _), support) in locus.alleles.iter().zip(&mut counts.anchored) {
+                support.is_imprecise |= allele.change() > 0;
+            }
+        }
         let mut site = locus.site(&table, &mut counts)?;
         // A sequencer's artefact would not come with the other events of a divergent haplotype. And a
         // SNP in one of three copies has too small a share of either strand's reads to be judged so.

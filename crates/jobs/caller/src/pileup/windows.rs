@@ -7,7 +7,10 @@ use super::indel::{self, Indel};
 use crate::{
     errors::Slippage,
     evidence::heteroplasmy,
-    haplotype::{self, Assembled, Breakpoint, Event, Window},
+    haplotype::{
+        self, Assembled, Breakpoint, Event, Window,
+        loose_ends::{self, LooseEnd},
+    },
     pile::{Pile, Read, Side},
 };
 
@@ -21,10 +24,18 @@ pub fn find(
 ) -> Vec<Window> {
     let mut seeds = around_gaps(pile, indels, slippage, mitochondrion);
     let mut breakpoints = Vec::new();
-    let sides = [Side::Left, Side::Right].into_iter();
-    for found in sides.flat_map(|side| behind_clips(pile, side, mitochondrion)) {
+    let mut loose = Vec::new();
+    let mut assembled = behind_clips(pile, Side::Left, mitochondrion, &mut loose);
+    assembled.extend(behind_clips(pile, Side::Right, mitochondrion, &mut loose));
+    loose_ends::finish(pile, &mut assembled, &loose);
+    for found in assembled {
         match found {
             Assembled::Haplotype(events) => seeds.extend(around_events(pile, &events)),
+            Assembled::Guess(events) => {
+                let guesses = || events.iter().map(|event| event.position).collect();
+                let around = around_events(pile, &events);
+                seeds.extend(around.map(|it| Window { guesses: guesses(), ..it }));
+            }
             Assembled::Breakpoint(breakpoint) => breakpoints.push(breakpoint),
         }
     }
@@ -50,6 +61,7 @@ pub fn find(
                 last.span.end = last.span.end.max(seed.span.end);
                 last.longest_gap = last.longest_gap.max(seed.longest_gap);
                 last.assembled.append(&mut seed.assembled);
+                last.guesses.append(&mut seed.guesses);
             }
             _ if seed.span.len() <= Window::LONGEST => windows.push(seed),
             _ => {}
@@ -150,7 +162,12 @@ fn may_be_variant(pile: &Pile, cluster: &[Indel], end: i32, slippage: &Slippage)
 }
 
 /// Assembles wherever several reads are clipped on `side` at about one place.
-fn behind_clips(pile: &Pile, side: Side, mitochondrion: &Range<i32>) -> Vec<Assembled> {
+fn behind_clips(
+    pile: &Pile,
+    side: Side,
+    mitochondrion: &Range<i32>,
+    loose: &mut Vec<LooseEnd>,
+) -> Vec<Assembled> {
     let length = |read: &Read| read.clips[side as usize];
     let is_telling = |read: &&Read| pile.has_telling_clip(read, side);
     let mut clipped: Vec<&Read> = pile.reads.iter().filter(is_telling).collect();
@@ -169,7 +186,7 @@ fn behind_clips(pile: &Pile, side: Side, mitochondrion: &Range<i32>) -> Vec<Asse
         }
         // A read that was cut at a circle's origin may have too few aligned bases to start a contig.
         reads.sort_by_key(|read| (read.span.len() < haplotype::STEM, Reverse(length(read))));
-        found.extend(haplotype::assemble(pile, reads, side));
+        found.extend(haplotype::assemble(pile, reads, side, loose));
     }
     found
 }

@@ -102,11 +102,37 @@ fn mates_that_stay_apart_do_not_put_the_alleles_on_different_strands() {
     assert!(records.iter().any(|record| record[6] == "PASS"), "a true SNP is lost: {records:?}");
 }
 
-/// The mates then share five bases, and neither may reach far enough beyond the insertion.
+/// Each amplicon must have one record, of the right length or else imprecise. Gives how many pass.
+fn passing_insertions(bases: usize) -> usize {
+    let passes = |(number, records): &(usize, Vec<Vec<String>>)| {
+        let [record] = &records[..] else { panic!("{number}: {records:?}") };
+        let is_right = record[4].len() - record[3].len() == bases;
+        assert!(is_right || record[6].contains("Imprecise"), "{number}: {record:?}");
+        record[6] == "PASS"
+    };
+    call(bases, false).into_iter().enumerate().filter(passes).count()
+}
+
+/// The mates then share five or eight bases, and neither may reach far beyond the insertion.
 #[test]
-#[should_panic(expected = "an insertion is missed")]
 fn an_insertion_that_is_nearly_as_long_as_the_overlap_is_called() {
-    assert!(call(45, false).iter().all(|records| !records.is_empty()), "an insertion is missed");
+    assert!(passing_insertions(45) > AMPLICONS / 4);
+    assert!(passing_insertions(42) > AMPLICONS * 4 / 5);
+}
+
+#[test]
+fn an_insertion_with_bases_that_neither_mate_has_is_imprecise() {
+    assert_eq!(passing_insertions(70), 0);
+}
+
+#[test]
+fn an_unknown_adapter_at_the_end_of_single_reads_is_no_insertion() {
+    let mut cohort = Cohort::new(&[2000], &[]);
+    let amplicon = cohort.genome[1000..1075].to_owned();
+    let reads =
+        [reverse_complement(&amplicon), amplicon].map(|it| it + "TTGACCATGCGTAACGTTAGCCTAG");
+    cohort.add_lane("a", &[Vec::from_iter(reads.into_iter().cycle().take(200))]);
+    assert_eq!(cohort.genotypes_with(Builtin, "--keep-duplicates"), [""; 0]);
 }
 
 #[test]

@@ -285,3 +285,17 @@ cmp <(paste - - - - <r.fq | sort) <(samtools fastq --reference ref.fa out/sample
 "#;
     bash(&Job::new(), script);
 }
+
+#[test]
+fn a_reused_cram_equals_a_fresh_one_after_its_lanes_have_changed_places() {
+    let job = Job::new();
+    job.sh(
+        r#"logstep simulate --output . --patients 1 --genome-size 40k && logstep index ref.fa &&
+        mkdir a b && gzip -dc reads/*/*_R1.fq.gz >a/1.fq && sed '1~4s/^@/@x/' a/1.fq >b/2.fq &&
+        printf 'patient,sample,lane,fastq_1,fastq_2\np,s,1,a/1.fq,\np,s,2,b/2.fq,\n' >sheet.csv &&
+        call() { logstep call --reference ref.fa --samples sheet.csv --serial --cram "$@"; } &&
+        call --output old && mv a c && sed -i s,a/,c/, sheet.csv &&
+        call --output reused --reuse old && call --output fresh"#,
+    );
+    job.sh("cmp reused/samples/s.cram fresh/samples/s.cram");
+}

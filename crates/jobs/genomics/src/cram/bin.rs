@@ -1,7 +1,5 @@
 //! The stretches of a sample's file that are encoded apart, and their keys in the first shuffle.
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use crate::grid::ReadKey;
 
 /// A sample's pairs that are unmapped altogether are spread over at most so many bins.
@@ -21,9 +19,9 @@ pub enum Bin {
 }
 
 impl Bin {
-    /// Of the reads without a position in a batch whose first read has this name.
-    pub fn unmapped(first_name: &[u8]) -> Self {
-        Self::Unmapped((xxh3_64(first_name) % UNMAPPED_BINS) as u8)
+    /// Of the reads without a position in a batch with this hash.
+    pub fn unmapped(hash: u64) -> Self {
+        Self::Unmapped((hash % UNMAPPED_BINS) as u8)
     }
 
     /// Its place among its sample's bins.

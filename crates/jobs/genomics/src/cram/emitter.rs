@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use logstep_align::{Alignments, Genome, Hit, prefetch};
 use logstep_api::Emit;
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     bin::Bin,
@@ -76,8 +77,11 @@ impl<'a> Emitter<'a> {
         out: &mut dyn Emit,
     ) -> Result<()> {
         let Self { genome, row, coder, outlet, bodies, cigars } = self;
+        outlet.rank = rank;
         if index == 0 {
-            outlet.begin_batch(batch.get(0).name);
+            let fastq::Read { name, bases, qualities, .. } = batch.get(0);
+            let first = [name, bases, qualities].concat();
+            outlet.begin_batch(xxh3_64_with_seed(&first, row.place.into()));
             let sample = (0..batch.len()).step_by(SAMPLING).map(|read| batch.get(read).qualities);
             coder.code = Code::fit(sample);
         }

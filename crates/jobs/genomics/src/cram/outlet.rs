@@ -18,8 +18,10 @@ use crate::{
 /// Emits one task's records.
 pub struct Outlet {
     pub sample: u32,
-    /// Where the reads go that have no position.
-    unmapped: Bin,
+    /// The bin and the order of the batch's reads that have no position.
+    unmapped: (Bin, u64),
+    /// That of the fragment whose records are being sent.
+    pub rank: Rank,
     regions: Regions,
     flags_duplicates: bool,
     crowding: Crowding,
@@ -53,13 +55,13 @@ impl Outlet {
     pub fn new(sample: u32, options: &Options) -> Self {
         let (flags_duplicates, regions) = (!options.keep_duplicates, options.caller.regions());
         let crowding = Crowding { counts: Box::new([0; _]), pairs: 0 };
-        let (unmapped, (waiting, value)) = (Bin::Unmapped(0), Default::default());
-        Self { sample, unmapped, regions, flags_duplicates, crowding, waiting, value }
+        let (unmapped, (rank, waiting, value)) = ((Bin::Unmapped(0), 0), Default::default());
+        Self { sample, unmapped, rank, regions, flags_duplicates, crowding, waiting, value }
     }
 
-    /// Starts on a batch whose first read has this name.
-    pub fn begin_batch(&mut self, first_name: &[u8]) {
-        self.unmapped = Bin::unmapped(first_name);
+    /// Starts on a batch. No other of its sample should have the same `hash`.
+    pub fn begin_batch(&mut self, hash: u64) {
+        self.unmapped = (Bin::unmapped(hash), hash);
         self.crowding.counts.chunks(64).for_each(|line| prefetch(line, 0));
     }
 
@@ -149,7 +151,7 @@ impl Outlet {
                 if !is_in_time || region != home {
                     self.value.clear();
                     value::write_candidate(&candidate, &mut self.value)?;
-                    self.send_to(region, first, out)?;
+                    self.send_to(region, (first, Rank::BEST), out)?;
                 }
             }
         }
@@ -158,16 +160,22 @@ impl Outlet {
 
     fn send_value(&mut self, start: Option<u64>, out: &mut dyn Emit) -> Result<()> {
         if let Some(start) = start {
-            return self.send_to(self.regions.of(start), start, out);
+            return self.send_to(self.regions.of(start), (start, self.rank), out);
         }
         value::join(&mut self.value, &[]);
-        out.emit(&self.unmapped.key(self.sample), &self.value)
+        let (bin, order) = self.unmapped;
+        out.emit_ordered(&bin.key(self.sample), order, &self.value)
     }
 
-    fn send_to(&mut self, region: u32, start: u64, out: &mut dyn Emit) -> Result<()> {
+    fn send_to(
+        &mut self,
+        region: u32,
+        (start, rank): (u64, Rank),
+        out: &mut dyn Emit,
+    ) -> Result<()> {
         value::join(&mut self.value, &[]);
         let key = ReadKey::Region { sample: self.sample, region }.encode();
-        out.emit_ordered(&key, self.regions.order(region, start, Rank::BEST), &self.value)
+        out.emit_ordered(&key, self.regions.order(region, start, rank), &self.value)
     }
 }
 

@@ -14,6 +14,7 @@ use super::{
     batch::Batch,
     section::Section,
     shelf::Shelf,
+    sorter::Sorter,
     value::{self, DAMAGED},
     writer::Writer,
 };
@@ -33,6 +34,7 @@ const TURN_BYTES: usize = 8 << 10;
 /// Gives the caller its values of a bin, and meanwhile appends the bin's records to the file.
 pub struct Tee<'t, 's, 'p, 'a> {
     values: &'t mut Values<'p, 'a>,
+    sorter: Sorter,
     regions: Regions,
     /// Nothing in a bin of reads that have no position.
     region: Option<u32>,
@@ -75,7 +77,7 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
         let shelf = Shelf::new(cram.cx.scratch_bytes() / 4, cram.cx.scratch_dir());
         let (is_placed, waiting) = (region.is_some(), Vec::new());
         let cutter = Cutter { cram, crew, is_placed, section, shelf, waiting };
-        Self { values, regions, region, space, cutter }
+        Self { values, sorter: Sorter::default(), regions, region, space, cutter }
     }
 
     /// Encodes the last reads.
@@ -88,17 +90,21 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
     /// Gives the backlog its parts of the next values, and keeps the caller's.
     fn take_turn(&mut self) -> Result<()> {
         self.space.for_caller.clear();
-        while self.space.for_caller.len() < TURN_BYTES
-            && let Some(pair) = self.values.next_pair()?
-        {
+        while self.space.for_caller.len() < TURN_BYTES {
+            let next = match self.region {
+                Some(_) => self.sorter.next(self.values)?,
+                // Each batch has an order of its own, and its names compress best as they came.
+                None => self.values.next_read()?,
+            };
+            let Some((order, value)) = next else { break };
             let Workspace { for_caller, untaken, .. } = self.space;
-            let (part, read) = value::parts(pair.value).context(DAMAGED)?;
+            let (part, read) = value::parts(value).context(DAMAGED)?;
             if !read.is_empty() {
-                untaken.push_back((pair.order, for_caller.len()..for_caller.len() + read.len()));
+                untaken.push_back((order, for_caller.len()..for_caller.len() + read.len()));
                 for_caller.extend_from_slice(read);
             }
             if !part.is_empty() {
-                let start = self.region.map_or(0, |it| self.regions.start(it, pair.order));
+                let start = self.region.map_or(0, |it| self.regions.start(it, order));
                 self.cutter.take_back_mates(self.space, start)?;
                 self.space.backlog.add(part, start, !self.cutter.cram.options.keep_duplicates)?;
                 if self.space.backlog.is_full() {

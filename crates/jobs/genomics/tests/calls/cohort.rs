@@ -111,6 +111,12 @@ impl Cohort {
         self.rows.push('\n');
     }
 
+    /// Renames a file of reads, in the sheet too.
+    pub fn rename(&mut self, old: &str, new: &str) {
+        fs::rename(self.path(old), self.path(new)).unwrap();
+        self.rows = self.rows.replace(&format!(",{old}"), &format!(",{new}"));
+    }
+
     /// As [`call_with_phase`](Self::call_with_phase), but each genotype is unphased.
     pub fn call(&self, caller: Caller, options: &str) -> Vec<Vec<String>> {
         let mut records = self.call_with_phase(caller, options);

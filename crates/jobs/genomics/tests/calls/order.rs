@@ -69,6 +69,26 @@ fn neither_the_order_of_reads_nor_their_names_nor_their_lanes_change_any_result(
 }
 
 #[test]
+fn a_cram_has_the_same_bytes_however_the_paths_of_its_lanes_sort() {
+    let rng = &mut Rng::with_seed(1);
+    let mut cohort = with_repeat();
+    let mut pairs = awkward_pairs(&cohort, rng);
+    let mut foreign = || String::from_iter((0..READ).filter_map(|_| rng.choice(['A', 'C', 'T'])));
+    pairs.extend((0..500).map(|_| [foreign(), foreign()]));
+    rng.shuffle(&mut pairs);
+    pairs.chunks(pairs.len().div_ceil(30)).for_each(|it| add_lane(&mut cohort, "a", it));
+    let cram = |cohort: &Cohort| {
+        cohort.call(Builtin, "--cram");
+        fs::read(cohort.path("out/samples/a.cram")).unwrap()
+    };
+    let before = cram(&cohort);
+    for (lane, mate) in (1..=30).flat_map(|lane| [(lane, 0), (lane, 1)]) {
+        cohort.rename(&format!("{lane}_{mate}.fq"), &format!("{}_{mate}.fq", 99 - lane));
+    }
+    assert!(cram(&cohort) == before);
+}
+
+#[test]
 fn depths_flags_and_the_fraction_agree_that_shorter_and_single_copies_are_duplicates() {
     let mut cohort = Cohort::new(&[10_000], &[]);
     let snps = Vec::from_iter((500..9500).step_by(200).map(|at| cohort.snp(at)));

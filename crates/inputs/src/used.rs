@@ -54,13 +54,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{Place, Use, Version, parallel};
+use logstep_api::{Environment, Place, Use, Version, parallel};
 use logstep_io::process;
 use logstep_protocol::stored;
 use logstep_state::{JobSpec, commit_log::CommitLog, files};
 use logstep_store::{
     anchor::Anchor,
     retry::Outlast,
+    spare,
     storage::{refresh, until_seen},
 };
 use serde::{Deserialize, Serialize};
@@ -289,10 +290,11 @@ fn is_closer_look(used: &Use, earlier: &Use) -> bool {
 fn each_entry(folder: &Path, take: impl FnMut(Vec<Entry>) -> Result<()>) -> Result<()> {
     refresh(folder);
     let unreadable = || format!("cannot read {}", folder.display());
-    let mut paths = files::list(folder, |name| name.ends_with(USES) || name == HEAD)
+    let is_head = |name: &str| name.trim_end_matches(spare::ENDING) == HEAD;
+    let mut paths = files::list(folder, |name| name.ends_with(USES) || is_head(name))
         .with_context(unreadable)?;
     // Under a wrong mount the table would seem empty.
-    let head = paths.extract_if(.., |path| path.ends_with(HEAD)).next();
+    let head = paths.extract_if(.., |path| !path.to_string_lossy().ends_with(USES)).last();
     head.ok_or(io::Error::from(io::ErrorKind::NotFound)).with_context(unreadable)?;
     paths.sort_by_key(|path| ![false, true].map(|it| first_path(folder, it)).contains(path));
     journal::read_all(&paths, take)
@@ -312,6 +314,16 @@ fn find_head(state: &Path, launch: u64) -> Result<Option<Head>> {
     path.ancestors().skip(1).take(3).for_each(refresh);
     let frames = journal::read(&path)?;
     frames.and_then(|it| it.into_iter().next()).map(|it| stored::decode(&it)).transpose()
+}
+
+/// The variables in a `file` or in its spare, if either is there.
+fn load_environment(file: &Path) -> Result<Option<Environment>> {
+    match Environment::load(file) {
+        Ok(Some(found)) => Ok(Some(found)),
+        own => {
+            Environment::load(&spare::path_of(file)).ok().flatten().map_or(own, |it| Ok(Some(it)))
+        }
+    }
 }
 
 /// Where a launch has its copies of small shared files.

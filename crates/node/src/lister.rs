@@ -10,7 +10,7 @@ use logstep_protocol::{
     sequences::Sequences,
 };
 use logstep_state::errors::{may_be_an_outage, wrong_mount_in};
-use logstep_store::{run::Appender, storage::patiently};
+use logstep_store::{run::Appender, spare, storage::patiently};
 
 use super::{
     blocking::blocking,
@@ -95,9 +95,14 @@ fn list_durably(
         None => ListingFile { id: batch.id, file: begin()?, bytes: 0 },
     };
     let mut writer = Writer::after(start);
-    let write = |bytes: Vec<u8>| match bytes.is_empty() {
-        true => Ok(()),
-        false => Ok(file.append(&bytes).map(drop)?),
+    let folder = &runtime.folders.listings;
+    let write = |bytes: Vec<u8>| {
+        if !bytes.is_empty() {
+            let offset = file.append(&bytes)?;
+            // Without it, a damaged listing is made again from the files, if they are still there.
+            _ = spare::write_at(folder.anchor(), &folder.path_of(&id.file()), &bytes, offset);
+        }
+        Ok(())
     };
     let listings = list(batch, launch, (id, &mut writer), write, runtime)?;
     write(writer.take_bytes(0))?;

@@ -17,7 +17,10 @@ use logstep_protocol::{
     message::record::Sealed,
     saved::{ledger::Ledger, manifest::Manifest},
 };
-use logstep_store::run::{Folder, MARKER};
+use logstep_store::{
+    run::{Folder, MARKER},
+    spare,
+};
 
 use super::{
     commit_log::CommitLog,
@@ -88,6 +91,7 @@ pub fn sweep(view: &View, ledgers: &[Ledger], folders: &Folders, commit_log: &Co
     let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];
     let listings = ledgers.iter().flat_map(Ledger::listings);
     let listings = listings.map(|listing| folders.path_of(&listing.batch.file()));
+    let listings = listings.flat_map(|path| [spare::path_of(&path), path]);
     let manifests = Vec::from_iter(ledgers.iter().flat_map(Ledger::all_manifests));
     let live: BTreeSet<_> = manifests.iter().copied().flat_map(paths_of).chain(listings).collect();
     phases.retain(|path| !live.contains(path));

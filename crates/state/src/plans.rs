@@ -19,7 +19,7 @@ use logstep_protocol::{
     shape::Shape,
     stored::{self, Stored},
 };
-use logstep_store::{anchor::Anchor, ranges::RangeSet, retry::Outlast, storage};
+use logstep_store::{anchor::Anchor, ranges::RangeSet, retry::Outlast, spare, storage};
 use logstep_timing::CACHE_LIFE;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -167,14 +167,15 @@ pub fn read_node_plan(state: &Path, launch: u64) -> Result<NodePlan> {
 /// The job's own [data](logstep_api::Plan::data) in a launch's plan, and its sources.
 pub fn read_sections(state: &Path, launch: u64) -> Result<(Vec<u8>, Vec<Source>)> {
     let path = path_of(state, launch, "blueprint");
-    let read = || {
-        let bytes = fs::read(&path)?;
+    let read = |path: &Path| {
+        let bytes = fs::read(path)?;
         let (node_plan, rest): (NodePlan, _) = decode(&bytes)?;
         let (data, sources) =
             rest.split_at_checked(node_plan.data_bytes).context("it is cut short")?;
         anyhow::Ok((data.to_vec(), postcard::from_bytes(sources)?))
     };
-    read().with_context(|| format!("cannot read the plan {}", path.display()))
+    spare::read_either(&path, read)
+        .with_context(|| format!("cannot read the plan {}", path.display()))
 }
 
 /// Opens the node plan in a host's folder of shared files, with the two sections that follow it.
@@ -258,6 +259,7 @@ fn write_checked(anchor: &Anchor, path: &Path, head: &impl Serialize, rest: &[u8
     bytes.extend_from_slice(rest);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.rotate_right(8);
+    storage::patiently(|| spare::write(anchor, path, &bytes))?;
     // Backdate the file. Any later write then changes its time, so taking its stamp need not wait
     // for the clock to tick.
     Ok(storage::replace_within(anchor, path, bytes, |file| {
@@ -266,8 +268,8 @@ fn write_checked(anchor: &Anchor, path: &Path, head: &impl Serialize, rest: &[u8
 }
 
 fn read_head<T: Stored>(path: &Path) -> Result<T> {
-    let read = || decode(&fs::read(path)?).map(|(head, _)| head);
-    read().with_context(|| {
+    let read = |path: &Path| decode(&fs::read(path)?).map(|(head, _)| head);
+    spare::read_either(path, read).with_context(|| {
         format!("cannot read {}: check this host's mount, restore the file, or start again with another --state", path.display())
     })
 }

@@ -12,6 +12,7 @@ pub mod note;
 pub mod ranges;
 pub mod retry;
 pub mod run;
+pub mod spare;
 pub mod storage;
 pub mod stuck;
 pub mod sum;

@@ -4,6 +4,9 @@
 //! cannot undo a record that anyone has acted on, and leaves no gap. Records are never deleted, or
 //! a writer that was paused could take a number for the second time.
 //!
+//! Once a record is durable, its writer adds a hidden [spare](crate::spare), which stands for it if it is damaged
+//! or lost.
+//!
 //! The user may delete a whole log, though, and start another in its place. So every record says which
 //! log it is of, and a process that knows one log neither reads nor writes another.
 

@@ -9,6 +9,8 @@ use logstep_io::fs::{self, File, Metadata};
 
 use crate::{anchor::Anchor, retry::Outlast, stuck::write_until_it_returns};
 
+const EIO: i32 = 5;
+
 /// Whether a path is on a local file system, whose cache and modification times are never stale. An
 /// unknown kind of file system counts as remote.
 pub fn is_local(path: &Path) -> bool {
@@ -17,7 +19,6 @@ pub fn is_local(path: &Path) -> bool {
 
 /// Whether an error is `EIO`, which a file server in trouble gives at random.
 pub fn is_io_error(error: &io::Error) -> bool {
-    const EIO: i32 = 5;
     error.raw_os_error() == Some(EIO)
 }
 
@@ -135,11 +136,22 @@ pub fn create_once(
     let file = create(&draft)?;
     let written = file.write_all_at(bytes, 0).and_then(|()| file.sync_all());
     drop(file);
-    let linked = written.and_then(|()| fs::hard_link(&draft, path));
+    let checked = written.and_then(|()| check_reads_back(&draft, bytes, 0));
+    let linked = checked.and_then(|()| fs::hard_link(&draft, path));
     _ = fs::remove_file(&draft);
     match linked {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
         linked => linked,
+    }
+}
+
+/// Fails as storage in trouble does, unless a file has the `bytes` that have just been written at an `offset`.
+pub(crate) fn check_reads_back(path: &Path, bytes: &[u8], offset: u64) -> io::Result<()> {
+    let mut found = vec![0; bytes.len()];
+    match File::open(path)?.read_exact_at(&mut found, offset) {
+        Ok(()) if found == bytes => Ok(()),
+        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+        _ => Err(io::Error::from_raw_os_error(EIO)),
     }
 }
 

@@ -86,6 +86,7 @@ fn overwrite_does_again_only_the_phases_that_have_read_the_old_bytes() {
 fn a_copy_needs_no_plan_of_an_earlier_launch() {
     let job = interrupted();
     let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());
+    job.remove_spares();
     job.sh("rm $(ls -tr out.state/plans/*.basis | sed -n 1p)");
     copy(&job, "in0");
     job.finish([job.start(OPTIONS)]);
@@ -96,6 +97,7 @@ fn a_copy_needs_no_plan_of_an_earlier_launch() {
 fn damaged_old_records_cost_only_the_tasks_that_they_told_of() {
     let job = interrupted();
     let attempts = job.attempts().len();
+    job.remove_spares();
     job.sh("for record in $(sed 1d first-records); do
              printf ZZZZ | dd of=$record bs=1 seek=50 conv=notrunc
          done");
@@ -164,6 +166,7 @@ fn an_edit_is_noticed_though_the_record_of_a_task_that_was_done_again_is_damaged
     let redone = job.sh("ls out.state/log/?????????? | tail -n 2 | head -n 1");
     job.sh("touch go");
     job.run(options).assert_success();
+    job.remove_spares();
     job.sh(&format!("printf ZZZZ | dd of={} bs=1 seek=50 conv=notrunc", redone.trim()));
     mark(&job, "in/a");
     job.run("").assert_refused(&["in/a may have been edited"]);

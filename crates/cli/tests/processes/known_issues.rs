@@ -12,7 +12,6 @@ mod launching;
 mod links;
 mod losses;
 mod output;
-mod outside_faults;
 mod pauses;
 mod saved;
 mod seeds;

@@ -211,7 +211,11 @@ fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
     let _turn = machine::take_turn(8);
     let job = campaign_with_hidden_damage();
     // Without its last record, the log is that of a job which was killed before it could fail.
-    for loss in ["true", "rm -r out.state/scratch", "rm $(ls out.state/log/[0-9]* | tail -n 1)"] {
+    for loss in [
+        "true",
+        "rm -r out.state/scratch",
+        "rm out.state/log/.*-spare $(ls out.state/log/[0-9]* | tail -n 1)",
+    ] {
         job.reset();
         job.sh("cp R1.damaged R1; touch -r R1.sound R1");
         job.run("--nodes 2 --threads 1 --save-every 1ms")

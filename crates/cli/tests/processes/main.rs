@@ -69,6 +69,7 @@ mod sick_hosts;
 mod silence;
 mod slow_hosts;
 mod slow_reducers;
+mod spares;
 mod stalls;
 mod starting;
 mod state_folder;

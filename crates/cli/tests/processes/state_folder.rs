@@ -507,6 +507,7 @@ fn a_gap_in_the_log_is_refused_by_name() {
         job.sh(failing);
         job.run("--threads 1 --keep-going").assert_refused(&["task 5"]);
     }
+    job.remove_spares();
     // The search for the log's end lands on this one.
     job.sh("test -e out.state/log/0000000005; mv out.state/log/0000000004 kept; rm fail-5 ran");
     job.run(ONE).assert_refused(&["log/0000000004", "missing"]);
@@ -519,6 +520,7 @@ fn a_gap_in_the_log_is_refused_by_name() {
 fn so_it_is_on_several_hosts_whose_first_look_reads_back_into_it() {
     let job = Job::numbered(6, "[ $LOGSTEP_TASK != 5 ] || exit", "");
     job.run("--threads 1 --keep-going").assert_refused(&["task 5"]);
+    job.remove_spares();
     // The search for the log's end passes over this one.
     job.sh("cd out.state; test -e log/0000000002; test ! -e log/0000000003; rm heartbeat log/0000000001");
     for host in job.start_hosts(&[1, 1, 1], ONE) {
@@ -531,6 +533,7 @@ fn so_it_is_if_the_job_is_finished_and_its_own_records_are_needed() {
     let home = Job::new();
     let job = Job::call(&home.path("cohort"), "--patients 2 --genome-size 30k --depth 10");
     job.finish([job.start(ONE)]);
+    job.remove_spares();
     job.sh("cd out.state/log; rm $(ls | sed '1d;$d')");
     job.run(ONE).assert_refused(&["log/000000000", "missing"]);
     for host in job.start_hosts(&[1, 1, 1], "") {
@@ -544,6 +547,7 @@ fn a_finished_job_does_without_an_earlier_jobs_records_and_still_notices_an_edit
     let job = Job::call(&home.path("cohort"), "--patients 2 --genome-size 30k --depth 10");
     job.finish([job.start(ONE)]);
     job.run("--gvcf --overwrite").assert_success();
+    job.remove_spares();
     job.sh("rm out.state/log/000000000[01]");
     job.sh("cp -a out before; ls out.state/log >records");
     job.run("--gvcf").assert_success();
@@ -573,6 +577,7 @@ fn no_gap_in_the_log_is_filled_whatever_the_heartbeat_says() {
         job.sh(&format!("rm fail-{mended}"));
         job.run("--threads 1 --keep-going").assert_refused(&["task 5"]);
     }
+    job.remove_spares();
     job.sh("mv out.state whole; test -e whole/log/0000000008");
     for record in 3..=5 {
         let record = format!("out.state/log/{record:010}");

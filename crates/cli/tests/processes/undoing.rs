@@ -116,6 +116,7 @@ fn the_overwrite_of_a_finished_job_is_undone_though_undo_is_killed() {
         mistake.wait().assert_code(1);
         job.sh("rm go");
         if unwritten > 0 {
+            job.remove_spares();
             job.sh(&format!(
                 "rm $(ls out.state/log/[0-9]* | tail -n {unwritten}) && logstep undo out"
             ));

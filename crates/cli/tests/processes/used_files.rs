@@ -425,6 +425,7 @@ fn damage_to_the_table_is_never_taken_for_no_change() {
     ];
     side_by_side(&damages, |damage| {
         let job = partly_saved("cat word -", ": >word", &[]);
+        job.remove_spares();
         job.sh(&format!("cd out.state/used/launch-* && {damage}"));
         job.run("").assert_refused(&["out.state/used/launch-", "damaged or missing"]);
         job.finish([job.start("--overwrite")]);
@@ -439,7 +440,7 @@ fn entries_that_are_lost_as_the_job_runs_keep_it_from_making_an_output() {
     let job = four_tasks(map, ":");
     let host = job.start("--threads 1 --save-every 1ms");
     job.await_saved_over(0);
-    job.sh("rm out.state/used/launch-*/first-map.uses; touch go");
+    job.sh("rm out.state/used/launch-*/first-map.uses*; touch go");
     host.wait().assert_refused(&["first-map.uses", "--overwrite"]);
     job.finish([job.start("--overwrite")]);
 }

@@ -982,7 +982,7 @@ fn an_overwrite_gets_past_a_listing_that_is_lost() {
     job.sh(&format!("mv {0} good; echo 'not FASTQ' >{0}", bad.trim()));
     job.run("--keep-going").assert_refused(&["_R1.fq.gz"]);
     let saved = job.count("saved_tasks");
-    job.sh(&format!("mv good {}; find out.state -name '*.listing' -delete", bad.trim()));
+    job.sh(&format!("mv good {}; find out.state -name '*.listing*' -delete", bad.trim()));
     job.finish([job.start("--overwrite")]);
     assert!(job.reported("tasks_run") < saved as f64 / 2.0);
 }
@@ -1028,7 +1028,7 @@ fn a_late_host_that_cannot_read_the_launchs_inputs_at_the_end_exits_as_the_other
     let list = format!("{} --threads 1", Job::loopback_hosts(3));
     let early = [0, 1].map(|at| job.start(&format!("{list} --host-index {at} --start-wait 5s")));
     wait_until("the job runs", || job.path("mapping").exists() && job.count("live_nodes") == 2);
-    let (calls, fault) = (Calls::all("open*", "*.basis"), Fault::Error(Errno::NOENT));
+    let (calls, fault) = (Calls::all("open*", "*.basis?(-spare)"), Fault::Error(Errno::NOENT));
     let mut late = job.start_faulty(calls, fault, &format!("{list} --host-index 2"));
     wait_until("it is in or out", || late.has_exited() || job.count("live_nodes") == 3);
     assert!(!late.stderr().contains("excluded"), "it would be spared the check");
@@ -1043,7 +1043,7 @@ fn a_leader_that_cannot_read_them_at_the_end_still_writes_the_report() {
     let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
     let host = job.start("");
     wait_until("it maps", || job.path("mapping").exists());
-    job.sh("rm results/out.state/plans/*.basis; touch go");
+    job.sh("rm results/out.state/plans/*.basis*; touch go");
     job.finish([host]);
     assert_eq!(job.reported("input_bytes"), 120.0);
 }
@@ -1677,7 +1677,7 @@ fn a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance() {
     let job = two_folders("touch mapping; until [ -e go ]; do sleep 0.1; done; cat");
     let host = job.start("");
     wait_until("it maps", || job.path("mapping").exists());
-    job.sh("rm results/out.state/plans/*.basis; touch go");
+    job.sh("rm results/out.state/plans/*.basis*; touch go");
     job.finish([host]);
     let provenance = job.sh("cat results/out.state/provenance.json");
     assert!(["--map", "omissions", ".basis"].iter().all(|it| provenance.contains(it)));

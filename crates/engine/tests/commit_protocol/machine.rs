@@ -139,6 +139,11 @@ impl FileSystem for Model {
     fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>> {
         let (is_folder, bytes) = match flags.create || flags.create_new {
             true => change(path, || Call::Create(path.into())).map(|()| (false, Vec::new()))?,
+            // No record is damaged here, so none needs its spare.
+            false if path.to_string_lossy().ends_with(logstep_store::spare::ENDING) => {
+                return Err(ErrorKind::NotFound.into());
+            }
+            false if is_draft(path) => (false, HOST.with_borrow(|host| host.draft.to_vec())),
             false => match call(Call::Read(path.into()))? {
                 Reply::File(bytes) => (false, bytes.to_vec()),
                 _ => (true, Vec::new()),

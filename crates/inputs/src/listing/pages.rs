@@ -13,6 +13,7 @@ use logstep_state::files;
 use logstep_store::{
     anchor::Anchor,
     run::{Error, Extent, Folder, Reader},
+    spare,
 };
 
 const ITEMS_A_PAGE: usize = 64;
@@ -40,8 +41,16 @@ pub struct Writer {
 
 /// Reads one listing, a page at a time.
 pub struct Pages {
-    file: Reader,
+    file: Copies,
     directory: Directory,
+}
+
+/// The file of a listing, with its spare for any stretch that is damaged.
+pub struct Copies {
+    /// It is the spare if the file itself is gone.
+    first: Reader,
+    folder: Folder,
+    spare: String,
 }
 
 impl Writer {
@@ -95,7 +104,7 @@ impl Writer {
 impl Pages {
     /// Reads the directory of a listing that lies in `folder`.
     pub fn open(listing: &Listing, folder: &Folder) -> Result<Self> {
-        let file = folder.open(&listing.batch.file()).map_err(unreadable)?;
+        let file = Copies::open(listing, folder)?;
         Ok(Self { directory: read_directory(&file, listing)?, file })
     }
 
@@ -103,6 +112,26 @@ impl Pages {
     pub fn page_of(&self, task: u64) -> Result<Page> {
         let before = &self.directory[..self.directory.partition_point(|&(first, _)| first <= task)];
         before.last().map_or(Ok(Page::new()), |&(_, page)| read_page(&self.file, page))
+    }
+}
+
+impl Copies {
+    pub fn open(listing: &Listing, folder: &Folder) -> Result<Self> {
+        let name = listing.batch.file();
+        let spare = format!("{name}{}", spare::ENDING);
+        let first = or_if_damaged(folder.open(&name), || folder.open(&spare))?;
+        Ok(Self { first, folder: folder.clone(), spare })
+    }
+
+    fn read(&self, extent: Extent) -> Result<Vec<u8>> {
+        or_if_damaged(self.first.read(extent), || self.folder.open(&self.spare)?.read(extent))
+    }
+}
+
+fn or_if_damaged<T>(read: Result<T, Error>, other: impl Fn() -> Result<T, Error>) -> Result<T> {
+    match read {
+        Err(damage @ Error::Damaged { .. }) => other().map_err(|_| unreadable(damage)),
+        read => read.map_err(unreadable),
     }
 }
 
@@ -125,19 +154,19 @@ pub fn items_as<T: Stored>(
 
 /// The items of a listing whose batch's `file` is open already.
 pub fn items_in<'f>(
-    file: &'f Reader,
+    file: &'f Copies,
     listing: &Listing,
 ) -> impl Iterator<Item = Result<Numbered>> + use<'f> {
     let pages = each_of(read_directory(file, listing)).map(|it| read_page(file, it?.1));
     pages.flat_map(each_of)
 }
 
-fn read_directory(file: &Reader, listing: &Listing) -> Result<Directory> {
-    Ok(postcard::from_bytes(&file.read(listing.directory).map_err(unreadable)?)?)
+fn read_directory(file: &Copies, listing: &Listing) -> Result<Directory> {
+    Ok(postcard::from_bytes(&file.read(listing.directory)?)?)
 }
 
-fn read_page<T: Stored>(file: &Reader, extent: Extent) -> Result<Vec<T>> {
-    stored::decode(&unpack(&file.read(extent).map_err(unreadable)?)?)
+fn read_page<T: Stored>(file: &Copies, extent: Extent) -> Result<Vec<T>> {
+    stored::decode(&unpack(&file.read(extent)?)?)
 }
 
 /// Compresses a page.

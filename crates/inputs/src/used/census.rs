@@ -17,6 +17,7 @@ use logstep_protocol::{message::record::Record, stored};
 use logstep_state::{commit_log::CommitLog, files};
 use logstep_store::{
     anchor::Anchor,
+    spare,
     storage::{patiently, refresh, until_seen},
 };
 use serde::{Deserialize, Serialize};
@@ -65,10 +66,11 @@ impl Census {
         }
         let bytes = journal::frame(&sizes)?;
         let digest = xxh3_64(&bytes);
-        journal::create(anchor, &path_of(&folder, digest), &bytes)?;
+        journal::create_twice(anchor, &path_of(&folder, digest), &bytes)?;
         let replaced = self.last.replace((digest, sizes)).map(|(digest, _)| digest);
         if let Some(obsolete) = mem::replace(&mut self.replaced, replaced) {
-            _ = fs::remove_file(path_of(&folder, obsolete));
+            let path = path_of(&folder, obsolete);
+            _ = [spare::path_of(&path), path].map(fs::remove_file);
         }
         Ok(digest)
     }
@@ -84,7 +86,8 @@ pub fn check(state: &Path, launch: u64) -> Result<()> {
         let describe = || fs::unless_absent(File::open(&path))?.map(|it| it.metadata()).transpose();
         let found = until_seen(|| patiently(describe));
         let found = found.with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(found.is_some_and(|it| it.len() >= bytes), Damaged(path));
+        let is_whole = found.is_some_and(|it| it.len() >= bytes);
+        ensure!(is_whole || journal::restore(&path, bytes)?, Damaged(path));
         Ok(())
     };
     parallel::map(&Vec::from_iter(&sizes), check).into_iter().collect()

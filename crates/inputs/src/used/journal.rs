@@ -9,14 +9,14 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use logstep_api::parallel;
 use logstep_io::fs::{self, File};
 use logstep_protocol::stored::{self, Stored};
 use logstep_store::{
     anchor::Anchor,
-    run,
-    storage::{create_once, patiently},
+    run, spare,
+    storage::{create_once, patiently, replace},
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
@@ -87,6 +87,7 @@ impl Journal {
                 (self.anchor.create_new(&path)?, path, 0)
             }
         };
+        spare::write_at(&self.anchor, &path, frame, bytes)?;
         file.write_all_at(frame, bytes)?;
         self.unsynced.retain(|it| *it != path);
         match syncs {
@@ -128,33 +129,80 @@ pub fn create(anchor: &Anchor, path: &Path, bytes: &[u8]) -> Result<()> {
     Ok(patiently(create).map_err(failed("write", path))?)
 }
 
+/// The same with a spare, for a file that saved work rests on. Its name must never get other bytes.
+pub fn create_twice(anchor: &Anchor, path: &Path, bytes: &[u8]) -> Result<()> {
+    create(anchor, path, bytes)?;
+    if fs::read(path).is_ok_and(|first| first == bytes) {
+        _ = spare::write(anchor, path, bytes);
+    }
+    Ok(())
+}
+
+/// Puts a file's spare in its place, if that has at least so many sound `bytes`. Says whether it had.
+pub fn restore(path: &Path, bytes: u64) -> Result<bool> {
+    let Some(whole) = spare_of(path, bytes as usize) else { return Ok(false) };
+    replace(path, whole, |_| Ok(())).map_err(failed("write", path))?;
+    Ok(true)
+}
+
 /// An error of the engine's own storage, which does not count against the task that meets it.
 fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> run::Error {
     move |cause| run::Error::Io { action, path: path.to_owned(), cause }
 }
 
-/// The frames of a file, if it is there.
+/// The frames of a file or of its spare, if either is there.
 pub fn read(path: &Path) -> Result<Option<Vec<Vec<u8>>>> {
-    let bytes = match patiently(|| fs::read(path)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        read => read.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    let (mut frames, mut rest) = (Vec::new(), &bytes[..]);
-    while let Some((header, after)) = rest.split_first_chunk::<HEADER_BYTES>() {
-        let [length, length_sum, ..] = *header.as_chunks::<4>().0 else { break };
-        let has_length = crc32fast::hash(&length).to_le_bytes() == length_sum;
-        match after.split_at_checked(u32::from_le_bytes(length) as usize) {
-            None if has_length => break,
-            Some((frame, next)) if has_length && xxh3_64(frame).to_le_bytes() == header[8..] => {
-                frames.push(frame.to_vec());
-                rest = next;
-            }
-            // After a crash, a file may have its new size and zeros for its last bytes.
-            _ if rest.ends_with(&[0; HEADER_BYTES]) => break,
-            _ => bail!(Damaged(path.to_owned())),
-        }
+    let own = fs::if_present(patiently(|| fs::read(path))).with_context(|| fs::unreadable(path))?;
+    let frames = own.as_deref().map(Frames::of);
+    let length = own.map_or(0, |it| it.len());
+    if frames.as_ref().is_none_or(|it| it.bytes < length.max(1))
+        && let Some(whole) = spare_of(path, length.max(1))
+    {
+        return Ok(Some(Frames::of(&whole).all));
     }
-    Ok(Some(frames))
+    ensure!(frames.as_ref().is_none_or(|it| !it.ends_in_damage), Damaged(path.to_owned()));
+    Ok(frames.map(|it| it.all))
+}
+
+/// The whole frames of a file's spare, if they have at least so many `bytes`.
+fn spare_of(path: &Path, bytes: usize) -> Option<Vec<u8>> {
+    let mut spare = patiently(|| fs::read(spare::path_of(path))).ok()?;
+    spare.truncate(Frames::of(&spare).bytes);
+    (spare.len() >= bytes).then_some(spare)
+}
+
+/// The sound frames that a file starts with.
+struct Frames {
+    all: Vec<Vec<u8>>,
+    /// Their size in the file.
+    bytes: usize,
+    /// Whether what follows them is more than a crash can leave.
+    ends_in_damage: bool,
+}
+
+impl Frames {
+    fn of(file: &[u8]) -> Self {
+        let (mut all, mut rest, mut ends_in_damage) = (Vec::new(), file, false);
+        while let Some((header, after)) = rest.split_first_chunk::<HEADER_BYTES>() {
+            let [length, length_sum, ..] = *header.as_chunks::<4>().0 else { break };
+            let has_length = crc32fast::hash(&length).to_le_bytes() == length_sum;
+            match after.split_at_checked(u32::from_le_bytes(length) as usize) {
+                None if has_length => break,
+                Some((frame, next))
+                    if has_length && xxh3_64(frame).to_le_bytes() == header[8..] =>
+                {
+                    all.push(frame.to_vec());
+                    rest = next;
+                }
+                _ => {
+                    // After a crash, a file may have its new size and zeros for its last bytes.
+                    ends_in_damage = !rest.ends_with(&[0; HEADER_BYTES]);
+                    break;
+                }
+            }
+        }
+        Self { all, bytes: file.len() - rest.len(), ends_in_damage }
+    }
 }
 
 /// Gives `take` the values of each frame of some files, in order.

@@ -119,22 +119,24 @@ impl Review {
             search_paths: Some(environment.map(SearchPaths::of).unwrap_or_default()),
             moved_by: has_moved.then_some(launch).or(earlier.as_ref().and_then(|it| it.moved_by)),
         };
-        journal::create(anchor, &folder.join(HEAD), &journal::frame(&head)?)?;
+        journal::create_twice(anchor, &folder.join(HEAD), &journal::frame(&head)?)?;
         if let Some(environment) = environment.filter(|_| earlier.is_none() || has_moved) {
-            environment.save(&head.environment_file(state))?;
+            let file = head.environment_file(state);
+            environment.save(&file)?;
+            environment.save(&logstep_store::spare::path_of(&file))?;
         }
         for (is_of_reducer, Carried { common, rare }) in
             [(false, mappers), (true, reducers.unwrap_or_default())]
         {
             if !common.is_empty() {
-                journal::create(
+                journal::create_twice(
                     anchor,
                     &first_path(&folder, is_of_reducer),
                     &journal::frame(&common)?,
                 )?;
             }
             for frame in rare {
-                journal::create(
+                journal::create_twice(
                     anchor,
                     &folder.join(format!("{:016x}{USES}", fastrand::u64(..))),
                     &frame,

@@ -135,7 +135,7 @@ impl Table {
         let work = head.work;
         let path = head.environment_file(&spec.state);
         let load = |_| {
-            let found = until_seen(|| Environment::load(&path))?.map(Arc::new);
+            let found = until_seen(|| super::load_environment(&path))?.map(Arc::new);
             let found = found.ok_or(io::Error::from(io::ErrorKind::NotFound));
             found.with_context(|| format!("cannot read {}", path.display()))
         };
@@ -161,7 +161,7 @@ impl Table {
             None => {
                 let bytes = journal::frame(&own[..own.len().min(MOST_COMMON_ENTRIES)])?;
                 let (anchor, own_path) = (anchor.clone(), path.clone());
-                let create = move || Ok(journal::create(&anchor, &own_path, &bytes));
+                let create = move || Ok(journal::create_twice(&anchor, &own_path, &bytes));
                 // If this host's writes hang, that is for its next save to show, and is no fault of the task.
                 let Some(created) = Patience::default().wait_for(create)? else {
                     return Ok(Vec::new());

@@ -25,7 +25,7 @@ impl Resumed {
         own: &Environment,
         watching: &Watching,
     ) -> Result<Option<Self>> {
-        let Some(frozen) = Environment::load(&head.environment_file(state))? else {
+        let Some(frozen) = super::load_environment(&head.environment_file(state))? else {
             return Ok(None);
         };
         if head.search_paths.is_none()

@@ -3,7 +3,7 @@
 //! Any call may fail though it took effect, and "not found" may be stale.
 
 use std::{
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind},
     path::PathBuf,
 };
 
@@ -11,7 +11,7 @@ use logstep_io::fs::{self, File};
 
 use crate::{
     anchor::Anchor,
-    storage::{create_dir_durably, ensure_dir, sync_metadata},
+    storage::{check_reads_back, create_dir_durably, ensure_dir, sync_metadata},
     stuck::Patience,
 };
 
@@ -45,11 +45,21 @@ impl Folder {
 
     /// Creates a file that must not exist yet. Its content is durable on return, its name is not.
     pub fn create(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.write(name, bytes, File::sync_all)?;
+        check_reads_back(&self.path(name), bytes, 0).inspect_err(|error| self.anchor.note(error))
+    }
+
+    /// The same for a file that need not be durable, nor even sound.
+    pub fn create_spare(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.write(name, bytes, |_| Ok(()))
+    }
+
+    fn write(&self, name: &str, bytes: &[u8], end: fn(&File) -> io::Result<()>) -> io::Result<()> {
         let (path, bytes, anchor) = (self.path(name), bytes.to_vec(), self.anchor.clone());
         let written = self.patience.wait_for(move || {
-            let mut file = anchor.create_new(&path)?;
-            file.write_all(&bytes)?;
-            file.sync_all()
+            let file = anchor.create_new(&path)?;
+            file.write_all_at(&bytes, 0)?;
+            end(&file)
         });
         let written = written.inspect_err(|error| self.anchor.note(error));
         written?.ok_or_else(|| io::Error::new(ErrorKind::TimedOut, "a write did not return"))

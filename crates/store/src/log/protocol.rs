@@ -20,10 +20,14 @@ use super::{
 use crate::{
     anchor::{Anchor, Replaced, WrongMount},
     retry::Outlast,
-    storage::is_full,
+    spare,
+    storage::{is_full, is_io_error, until_seen},
 };
 
 pub(super) const RECORDS_A_FOLDER: u64 = 4096;
+
+/// Gives the name of a position's file, or of its spare.
+type Naming = fn(u64) -> String;
 
 /// One writer's access to the log of a state folder. Every call blocks for as long as storage does.
 #[derive(Debug)]
@@ -75,15 +79,17 @@ impl Log {
         self.persevere(|| {
             // If the next record exists, its writer saw this one durable, so this one needs no
             // sync.
-            let followed = self.exists(position.saturating_add(1))?;
-            let envelope = match self.fetch(position)? {
+            let followed = self.has(position.saturating_add(1), name)?;
+            let envelope = match self.fetch(position) {
                 // Some file systems refuse even a sync while they are full.
-                Some(seen) if !followed => Some(
+                Ok(Some(seen)) if !followed => Some(
                     Outlast::Outage.errors(LogError::lacks_room, || self.settle(seen.clone()))?,
                 ),
-                None if followed => return Err(self.missing(position)),
-                found => found,
+                fetched => self.or_spare(position, fetched)?,
             };
+            if envelope.is_none() && followed {
+                return Err(self.missing(position));
+            }
             envelope.map(|envelope| self.admit(&envelope).map(|_| envelope.record)).transpose()
         })
     }
@@ -103,6 +109,8 @@ impl Log {
     ) -> Result<Appended, LogError> {
         let winner = self.persevere(|| self.claim(position, record, new))?;
         self.admit(&winner)?;
+        // A loser does so too, since the winner may have died.
+        let _ = self.folder.create_spare(&spare_name(position), &winner.encode());
         let ours = winner.writer == self.writer && winner.record == record;
         Ok(if ours { Appended::Won } else { Appended::Lost(winner.record) })
     }
@@ -155,13 +163,45 @@ impl Log {
         // If this fails, the leftover draft is harmless.
         let _ = self.folder.remove(&draft);
         checked?;
-        let seen = match linked {
-            Ok(()) => ours,
-            // Over NFS, "already exists" may answer a retransmission of this very link, which
-            // succeeded. Only the file's content tells who won.
-            Err(cause) => self.fetch(position)?.ok_or_else(|| self.io(position, cause))?,
+        let Err(cause) = linked else {
+            return match self.settle(ours.clone()) {
+                // Its name is durable, and its spare will stand for it.
+                Err(LogError::Damaged { .. }) => self.keep_spare(&ours).map(|()| ours),
+                settled => settled,
+            };
         };
-        self.settle(seen)
+        // Over NFS, "already exists" may answer a retransmission of this very link, which
+        // succeeded. Only the file's content tells who won.
+        match self.fetch(position) {
+            Ok(Some(seen)) => self.settle(seen),
+            fetched => self.or_spare(position, fetched)?.ok_or_else(|| self.io(position, cause)),
+        }
+    }
+
+    /// Gives a damaged record a spare, which must then be as durable as the record would have been.
+    fn keep_spare(&self, envelope: &Envelope) -> Result<(), LogError> {
+        let spare = spare_name(envelope.position);
+        let created = self.folder.create(&spare, &envelope.encode());
+        created
+            .and_then(|()| self.folder.sync_name(&spare))
+            .map_err(|cause| self.io(envelope.position, cause))
+    }
+
+    /// Takes the spare of a record that was not `fetched`, or not whole. Only a durable record has one.
+    fn or_spare(
+        &self,
+        position: u64,
+        fetched: Result<Option<Envelope>, LogError>,
+    ) -> Result<Option<Envelope>, LogError> {
+        let spare = || Ok(self.fetch_as(position, spare_name).unwrap_or(None));
+        let spare: Result<_, LogError> = match &fetched {
+            Ok(None) => spare(),
+            Err(LogError::Io { cause, .. }) if is_io_error(cause) => spare(),
+            // If it was spoilt on its way to storage, its writer is about to make the spare.
+            Err(LogError::Damaged { .. }) => until_seen(spare),
+            _ => Ok(None),
+        };
+        spare?.map_or(fetched, |spare| Ok(Some(spare)))
     }
 
     /// Makes a record durable. It is read again afterwards, since the server may have crashed and
@@ -176,9 +216,10 @@ impl Log {
     /// The id in the last of `len` records. A cache may be hiding that one, and the first does as well.
     fn id_on_storage(&self, len: u64) -> Result<LogId, LogError> {
         let last = len.saturating_sub(1);
-        let envelope = match self.fetch(last)? {
+        let fetch = |position| self.or_spare(position, self.fetch(position));
+        let envelope = match fetch(last)? {
             Some(envelope) => envelope,
-            None => self.fetch(0)?.ok_or_else(|| self.missing(last))?,
+            None => fetch(0)?.ok_or_else(|| self.missing(last))?,
         };
         self.admit(&envelope)
     }
@@ -192,6 +233,10 @@ impl Log {
     }
 
     fn fetch(&self, position: u64) -> Result<Option<Envelope>, LogError> {
+        self.fetch_as(position, name)
+    }
+
+    fn fetch_as(&self, position: u64, name: Naming) -> Result<Option<Envelope>, LogError> {
         let read = self.folder.read(&name(position));
         let Some(bytes) = read.map_err(|cause| self.io(position, cause))? else { return Ok(None) };
         match Envelope::decode(&bytes) {
@@ -204,6 +249,10 @@ impl Log {
     }
 
     fn exists(&self, position: u64) -> Result<bool, LogError> {
+        Ok(self.has(position, name)? || self.has(position, spare_name)?)
+    }
+
+    fn has(&self, position: u64, name: Naming) -> Result<bool, LogError> {
         self.folder.exists(&name(position)).map_err(|cause| self.io(position, cause))
     }
 
@@ -259,10 +308,18 @@ impl LogError {
     }
 }
 
-/// The first records lie in the log's own folder, and later ones in subfolders.
 fn name(position: u64) -> String {
+    format!("{}{position:010}", subfolder(position))
+}
+
+fn spare_name(position: u64) -> String {
+    format!("{}.{position:010}{}", subfolder(position), spare::ENDING)
+}
+
+/// The first records lie in the log's own folder, and later ones in subfolders.
+fn subfolder(position: u64) -> String {
     match position / RECORDS_A_FOLDER {
-        0 => format!("{position:010}"),
-        folder => format!("part-{folder:06}/{position:010}"),
+        0 => String::new(),
+        folder => format!("part-{folder:06}/"),
     }
 }

@@ -253,6 +253,11 @@ impl Job {
         self.reset();
     }
 
+    /// Leaves the state folder as earlier releases made it, where a damaged file has no spare.
+    pub fn remove_spares(&self) {
+        self.sh("find . -name '*-spare' -delete");
+    }
+
     pub fn reset(&self) {
         for dir in [self.output.clone(), self.state()].iter().filter(|dir| dir.exists()) {
             fs::remove_dir_all(dir).unwrap();

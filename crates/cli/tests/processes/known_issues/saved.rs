@@ -36,15 +36,6 @@ fn reducers_that_turn_slow_are_saved_in_time() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged record bars the saved work")]
-fn a_job_resumes_though_a_record_of_its_log_is_damaged() {
-    let job = Job::numbered(4, "[ $LOGSTEP_TASK != 3 ] || [ -e go ] || exit 1", "");
-    job.run("--keep-going").assert_code(1);
-    job.sh("touch go; truncate -s 20 $(ls out.state/log/[0-9]* | tail -n 2 | head -n 1)");
-    assert!(job.run("").status.success(), "a damaged record bars the saved work");
-}
-
-#[test]
 #[should_panic(expected = "the saved work took --overwrite")]
 fn a_job_that_was_killed_before_its_rename_takes_an_edit_as_an_unfinished_one_does() {
     let mut job = Job::numbered(4, "", "");

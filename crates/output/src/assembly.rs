@@ -300,7 +300,7 @@ fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result
 
 /// Gives a part its saved name again, if a withdrawn folder has it as `name`. Publishing deletes the
 /// saved names, and one damaged file must not cost the work behind all the others.
-fn recover(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result<bool, Error> {
+fn recover(saved: &str, name: &str, Site { folders, .. }: &Site) -> Result<bool, Error> {
     let path = folders.out.path_of(saved);
     let failed = |cause| Error::Io { action: "create", path: path.clone(), cause };
     // A cached listing may be older than the withdrawal.
@@ -309,7 +309,11 @@ fn recover(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Res
     let mut withdrawn = withdrawn.map_err(failed)?;
     withdrawn.sort_by_cached_key(|folder| fs::metadata(folder).map(|it| it.modified).ok());
     // Some clients keep their listing even so.
-    withdrawn.extend(files::withdrawn_before(staging.path()));
+    let note = files::last_withdrawn(folders.runs.anchor().home());
+    let last = fs::if_present(patiently(|| fs::read_to_string(&note))).map_err(failed)?;
+    withdrawn.extend(
+        last.and_then(|it| Some(folders.out.path().join(std::path::Path::new(&it).file_name()?))),
+    );
     for folder in withdrawn.iter().rev() {
         match patiently(|| fs::hard_link(folder.join(name), &path)) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => {}

@@ -31,7 +31,9 @@ use logstep_store::{
     anchor::Anchor,
     log::LogId,
     run::{Error, Traffic},
-    storage::{ensure_dir, is_listed, is_local, patiently, sync_dir, sync_metadata},
+    storage::{
+        ensure_dir, is_listed, is_local, patiently, replace_within, sync_dir, sync_metadata,
+    },
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, FALTERING, OVERDUE, POLL};
 
@@ -88,7 +90,7 @@ fn settle(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -> Res
     let mut has_restaged = false;
     loop {
         let error = put_in_place(commit_log, sealed, &folders).err();
-        let error = error.map(|error| withdraw_if_damaged(sealed, error));
+        let error = error.map(|error| withdraw_if_damaged(commit_log.anchor(), sealed, error));
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
         match (find(commit_log, sealed)?, error) {
             (Finding::InPlace, _) => return Ok(Fate::Published),
@@ -190,10 +192,13 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
 }
 
 /// Gives the error back, with any failure to withdraw the folder.
-fn withdraw_if_damaged(sealed: &Sealed, error: anyhow::Error) -> anyhow::Error {
+fn withdraw_if_damaged(state: &Anchor, sealed: &Sealed, error: anyhow::Error) -> anyhow::Error {
     if !matches!(error.downcast_ref(), Some(Error::Damaged { .. })) {
         return error;
     }
+    // Without this note, the folder is found by a listing.
+    let name = withdrawn(sealed).into_os_string().into_encoded_bytes();
+    let _ = replace_within(state, &files::last_withdrawn(state.home()), name, |_| Ok(()));
     match fs::rename(&sealed.staging, withdrawn(sealed)) {
         Ok(()) => error,
         Err(cause) => anyhow::Error::new(cause)

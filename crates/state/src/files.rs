@@ -335,12 +335,9 @@ pub fn staging_name(epoch: Epoch, write_id: WriteId, launch: u64) -> String {
     format!("{epoch}-{write_id}-{launch:016x}.staging")
 }
 
-/// The name that the folder of the phase before `staging`'s has, if it has been withdrawn.
-pub fn withdrawn_before(staging: &Path) -> Option<PathBuf> {
-    let (epoch, rest) = staging.file_stem()?.to_str()?.split_once('-')?;
-    let (write_id, launch) = rest.split_once('-')?;
-    let before = write_id.parse::<u64>().ok()?.checked_sub(1)?;
-    Some(staging.with_file_name(format!("{epoch}-{before}-{launch}.{WITHDRAWN}")))
+/// The file with the name of the folder that was withdrawn last. A client's cached listing may not show that.
+pub fn last_withdrawn(state: &Path) -> PathBuf {
+    state.join("plans").join(WITHDRAWN)
 }
 
 /// The second name of a file that has been joined in `staging`. The key stands for its parts.

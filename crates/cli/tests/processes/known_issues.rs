@@ -14,6 +14,5 @@ mod losses;
 mod output;
 mod pauses;
 mod saved;
-mod seeds;
 mod state;
 mod storage;

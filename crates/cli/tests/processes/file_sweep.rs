@@ -89,8 +89,13 @@ fn spoil_a_delivery(job: &mut Job, call: usize) -> bool {
     println!("{fault:?} at call {call}: {}", exit.stderr);
     assert_ne!(exit.status.code(), Some(101));
     job.sh("test ! -e dir/P0001 || logstep verify dir/P0001");
-    // A destination that refuses every change keeps the replaced folder until the next run.
+    // A destination that refuses every change keeps the replaced folder. That must be named, and be all that is amiss.
     let has_left_the_old = count > 3 && exit.stderr.contains("dir/_replaced");
+    if exit.status.success() && has_left_the_old {
+        job.sh("mv dir/_replaced left");
+        delivery::assert_as_fresh(job);
+        job.sh("mv left dir/_replaced");
+    }
     if !exit.status.success() || has_left_the_old {
         job.run("--threads 1 --overwrite").assert_success();
     }

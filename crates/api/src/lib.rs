@@ -61,6 +61,7 @@ pub use listing::{Item, Source};
 pub use logstep_io::process::{print_line, printable, shell_word};
 pub use logstep_store::{
     checksums,
+    storage::rename,
     sum::{Sum, Summer},
 };
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};

@@ -124,6 +124,15 @@ fn a_campaign_is_delivered_and_replaced_though_nfs_repeats_every_call() {
 }
 
 #[test]
+fn a_cohort_is_simulated_and_indexed_though_nfs_repeats_every_call() {
+    let script =
+        "logstep simulate --output . --patients 1 --genome-size 10k && logstep index ref.fa";
+    let job = Job::new().args(["sh", "-c", script]);
+    job.start_faulty(changes_of_names(), Fault::Repeat, "").wait().assert_success();
+    assert!(job.matching_calls() > 10);
+}
+
+#[test]
 fn a_launchers_hosts_meet_though_nfs_repeats_every_call() {
     let (job, step) = (Job::grouping(b"b\na\n"), Step::new(2, 1));
     let start = |rank| {

@@ -7,12 +7,12 @@ mod alt;
 mod dictionary;
 mod fasta;
 mod roles;
+mod scratch;
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File, Permissions},
+    fs::{self, File},
     io::{self, BufRead, BufReader, Write},
-    os::unix::fs::PermissionsExt,
     panic,
     path::{Path, PathBuf},
     thread,
@@ -90,10 +90,7 @@ pub fn build_with(
     let stamp = FileStamp::of(reference)?;
     let folder = std::path::absolute(reference)?.with_file_name("");
     let unwritable = || format!("cannot write the index in {}", folder.display());
-    // Its files have known names, at which nobody else may put a link.
-    let private = Permissions::from_mode(0o700);
-    let scratch =
-        tempfile::Builder::new().prefix(".logstep-index-").permissions(private).tempdir_in(&folder);
+    let scratch = scratch::Scratch::make_in(&folder);
 
     let existing = check(reference)
         .ok()
@@ -324,7 +321,7 @@ fn write_files(
     for (from, to) in files(prefix, kind).iter().zip(files(reference, kind)) {
         let file = File::open(from)?;
         file.sync_all()
-            .and_then(|()| fs::rename(from, &to))
+            .and_then(|()| logstep_api::rename(from, &to))
             .with_context(|| format!("cannot write {}", to.display()))?;
         file_bytes.push(file.metadata()?.len());
     }
@@ -356,7 +353,7 @@ fn replace_manifest(
     writeln!(file, "{}", serde_json::to_string_pretty(manifest)?)?;
     take_access(draft, &path, rule)?;
     file.sync_all()?;
-    Ok(fs::rename(draft, path)?)
+    Ok(logstep_api::rename(draft, &path)?)
 }
 
 fn take_access(new: &Path, old: &Path, rule: AccessRule) -> Result<()> {

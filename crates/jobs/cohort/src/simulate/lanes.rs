@@ -52,6 +52,6 @@ pub fn write_sheet(folder: &Path, lanes: &[Lane]) -> Result<()> {
     }
     let (draft, sheet) = (folder.join(format!("{SHEET}.partial")), folder.join(SHEET));
     fs::write(&draft, text)
-        .and_then(|()| fs::rename(&draft, &sheet))
+        .and_then(|()| logstep_store::storage::rename(&draft, &sheet))
         .with_context(|| format!("writing {}", sheet.display()))
 }

@@ -64,7 +64,7 @@ impl<'a> Output<'a> {
         for name in [PathBuf::from(MARK)].iter().chain(&names) {
             let path = self.folder.join(name);
             fs::create_dir_all(path.with_file_name(""))
-                .and_then(|()| fs::rename(draft.join(name), &path))
+                .and_then(|()| logstep_store::storage::rename(&draft.join(name), &path))
                 .with_context(|| self.writing())?;
         }
         Ok(())

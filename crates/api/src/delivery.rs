@@ -1,6 +1,9 @@
 //! An output of its own for each named group, which appears as soon as that group is done.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 use anyhow::Result;
 
@@ -44,6 +47,12 @@ pub trait Delivery: Sync {
     /// How the inputs or the settings of an `old` folder differ from those of the `new` one that is
     /// ready for the group in a `slot`, if they do.
     fn compare(&self, slot: u32, old: &Path, new: &Path, cx: &Context) -> Result<Option<String>>;
+
+    /// The groups whose data some `folders` hold under another name, each with that name. A group's own folder is
+    /// then open to nobody who is shut out of that name's.
+    fn former_names(&self, _folders: &[PathBuf]) -> Result<Vec<[String; 2]>> {
+        Ok(Vec::new())
+    }
 
     /// Says, before [`Job::plan`](crate::Job::plan), which groups' folders have come or will come of the
     /// saved work. If the job took those for inputs, it would change by running, and could not resume.

@@ -73,7 +73,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         warn(&[format!("--overwrite replaces {}", output.display())]);
     }
     let slots = Slots::assign(&mut plan, &Slots::default())?;
-    warn(&planning::deliveries::admit_serial(spec, &slots, &plan.sources)?);
+    let former_names = planning::deliveries::admit_serial(spec, &slots, &plan.sources)?;
     let name = output.file_name().unwrap_or_default().display();
     let scratch = output.with_file_name(format!(".{name}.serial-{:016x}", fastrand::u64(..)));
     ownership::claim(&scratch)?;
@@ -84,7 +84,14 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         used::Table::of(spec, None).into_iter().for_each(|it| serial.node.set_use_table(it));
         let warnings = serial.write(&staging)?;
         let cx = Context::new(serial.node.clone());
-        deliveries::deliver(spec, serial.parcels.lock().values(), (&scratch, &staging), tag, &cx)?;
+        deliveries::deliver(
+            spec,
+            serial.parcels.lock().values(),
+            &former_names,
+            (&scratch, &staging),
+            tag,
+            &cx,
+        )?;
         commit(spec, &staging, &tag.beside(output))?;
         warn(&warnings);
         replaced::review(&**job, output, tag);

@@ -443,7 +443,8 @@ fn deliver(
     let delivery = runtime.job().delivery().context("this host was not given --deliver")?;
     let (staging, outbox) = (depot.folder.path().join(staging), depot.folder.child(&outbox));
     let overwrite = node_state.spec.options.overwrite;
-    let courier = Courier { delivery, cx, depot, staging, outbox, batch, overwrite };
+    let former_names = &runtime.plan.former_names;
+    let courier = Courier { delivery, cx, depot, staging, outbox, batch, overwrite, former_names };
     let deliver = |(_, parcel): &(_, Parcel)| {
         cx.check_wanted()?;
         node_state.monitor.note_progress();

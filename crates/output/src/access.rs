@@ -51,6 +51,34 @@ pub fn take_over_access(place: &Path, new: &Path, links: Links) -> Result<()> {
     Destination::open(place)?.admit(new, links)
 }
 
+/// Takes from the folder `new`, and from all in it, the rights that are denied in an `old` one with the same data.
+pub fn close_as(old: &Path, new: &Path) -> Result<()> {
+    fn close(old: &Path, new: &Path, orphans: &[Access]) -> io::Result<()> {
+        let Some(present) = access_of(new)? else { return Ok(()) };
+        let due = match access_of(old)? {
+            Some(old) => present.narrowed_to(&old),
+            None if present.is_folder() => present.clone(),
+            None => orphans.iter().fold(present.clone(), |due, orphan| due.narrowed_to(orphan)),
+        };
+        if present.is_folder() {
+            let entries = entries_in(new)?;
+            entries
+                .iter()
+                .try_for_each(|it| close(&old.join(it.file_name()), &it.path(), orphans))?;
+        }
+        // That leaves a folder's owner the right to rename it.
+        let due = present.clone().replacing(&due);
+        if due == present {
+            return Ok(());
+        }
+        patiently(|| fs::set_access(new, &due).and_then(|()| sync_dir(new)))
+    }
+    let mut orphans = Vec::new();
+    find_orphans(old, new, &mut orphans).and_then(|()| close(old, new, &orphans)).with_context(
+        || format!("cannot give {} the permissions of {}", new.display(), old.display()),
+    )
+}
+
 impl Destination {
     pub fn open(path: &Path) -> Result<Self> {
         let open = || match fs::symlink_metadata(path)?.is_dir() {

@@ -13,6 +13,7 @@ use logstep_state::{
     plans::{self, Deliveries},
     refusal::refuse,
     slots::Slots,
+    warn,
 };
 use logstep_store::ranges::RangeSet;
 
@@ -27,7 +28,7 @@ use super::{history::saved_by, planned::Planned};
 /// `saved` work has delivered stand. Gives warnings for the user.
 pub fn admit(
     spec: &JobSpec,
-    Planned { plan, dependencies, .. }: &mut Planned,
+    Planned { plan, dependencies, former_names, .. }: &mut Planned,
     saved: Option<&Ledger>,
     may_overwrite: bool,
 ) -> Result<Vec<String>> {
@@ -44,6 +45,7 @@ pub fn admit(
     let is_as_before = earlier.as_ref().is_some_and(|it| it.destination == destination);
     let found = Inventory::take(spec, delivery, slots, (delivered, is_as_before))?;
     let remade = found.check_can_replace(spec, &plan.sources)?;
+    *former_names = found.former_names(delivery)?;
 
     let taken_away = match is_as_before && !may_overwrite {
         true => delivered.within(&found.vacant),
@@ -62,12 +64,14 @@ pub fn admit(
     Ok(warnings)
 }
 
-/// The same for the reference run, which has no saved work.
-pub fn admit_serial(spec: &JobSpec, slots: &Slots, sources: &[Source]) -> Result<Vec<String>> {
+/// The same for the reference run, which has no saved work. It prints its warnings, and gives the groups'
+/// [former names](logstep_api::Delivery::former_names).
+pub fn admit_serial(spec: &JobSpec, slots: &Slots, sources: &[Source]) -> Result<Vec<[String; 2]>> {
     let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
     let found = Inventory::take(spec, delivery, slots, (&RangeSet::default(), false))?;
     found.check_can_replace(spec, sources)?;
-    Ok(found.warnings(delivery.destination(), slots, &RangeSet::default()))
+    warn(&found.warnings(delivery.destination(), slots, &RangeSet::default()));
+    found.former_names(delivery)
 }
 
 /// Refuses to call the job that `launch` has finished this command's, unless it has delivered what this one

@@ -165,6 +165,7 @@ pub fn prepare(
         places: dependencies.slots.places(),
         launch: id,
         copies,
+        former_names: planned.former_names,
     };
     if let Some(review) = review {
         review.write(spec, anchor, id, outset.records)?;

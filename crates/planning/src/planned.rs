@@ -51,6 +51,8 @@ pub struct Planned {
     pub(super) drops_parts: bool,
     /// For a job that is watching.
     pub(super) review: Option<Review>,
+    /// See [`logstep_api::Delivery::former_names`].
+    pub(super) former_names: Vec<[String; 2]>,
 }
 
 /// What a launch has to give up.
@@ -238,5 +240,6 @@ pub fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         distrusts_cursors: false,
         drops_parts: false,
         review: None,
+        former_names: Vec::new(),
     })
 }

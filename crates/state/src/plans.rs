@@ -57,6 +57,9 @@ pub struct NodePlan {
     /// Where deliveries are made ready, if the output's files cannot be linked into them.
     #[serde(default)]
     pub copies: Option<PathBuf>,
+    /// See [`Delivery::former_names`](logstep_api::Delivery::former_names).
+    #[serde(default)]
+    pub former_names: Vec<[String; 2]>,
 }
 
 /// What the saved work of a launch depends on. Its first leader reads it, and so does a later launch.

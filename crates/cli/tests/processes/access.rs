@@ -252,3 +252,21 @@ fn a_kill_between_the_two_renames_of_a_serial_run_opens_nothing() {
     job.finish([job.start(options)]);
     assert_eq!(job.sh("stat -c %a out"), "710\n");
 }
+
+#[test]
+fn a_renamed_samples_folder_is_closed_as_its_old_one_was() {
+    for (names, heir) in [("D=A B C", "D"), ("A=B B=A C", "B")] {
+        for how in ["", "--serial"] {
+            let job =
+                crate::last_copy::project().args(["--cram", "--overwrite", "--deliver", "dir"]);
+            job.run(how).assert_success();
+            let open = job.sh("stat -c %a dir/C");
+            job.sh(&format!(
+                "chmod 710 dir/A; chmod 600 dir/A/A.cram; rm -r dir/C; sh sheet {names}"
+            ));
+            job.run(how).assert_success();
+            let modes = job.sh(&format!("stat -c %a dir/{heir} dir/{heir}/{heir}.cram dir/C"));
+            assert_eq!(modes, format!("710\n600\n{open}"), "{names} {how}");
+        }
+    }
+}

@@ -243,12 +243,15 @@ fn a_new_patient_does_not_inherit_the_evidence_of_one_whose_folder_is_used_again
 }
 
 #[test]
-fn a_patient_needs_no_vouching_for_a_new_name_of_their_sample() {
+fn nor_does_a_patients_new_sample_inherit_that_of_their_withdrawn_one() {
     let job = project();
     job.sh("sed -i s/^A,A/p,A/ sheet.csv");
     call(&job, "--output batch");
-    job.sh("rm -r reads; sed -i s/^p,A/p,D/ sheet.csv");
-    job.run("--reuse batch").assert_success();
+    job.sh("sed -i s/^p,A/p,D/ sheet.csv");
+    call(&job, "--reuse batch --output renamed");
+    job.sh("rm -r reads");
+    job.run("--reuse batch").assert_refused(&["that A had", "--assume-unchanged reads/A"]);
+    job.run("--reuse batch --assume-unchanged reads/A").assert_success();
 }
 
 #[test]
@@ -316,5 +319,39 @@ fn several_hosts_pass_a_finished_job_whose_reuse_has_been_dropped() {
     job.sh("rm -r reads batch");
     for options in ["", "--overwrite"] {
         job.start_hosts(&[1, 1], options).into_iter().for_each(|it| it.wait().assert_success());
+    }
+}
+
+#[test]
+fn another_task_size_costs_no_sample_and_no_delivered_folder() {
+    let job = project().args(["--cram", "--gvcf"]);
+    call(&job, "--cram --gvcf --output fresh");
+    call(&job, "--cram --gvcf --output batch --deliver dir --task-size 8KiB");
+    job.sh("rm -r reads");
+    job.run("--reuse batch --deliver dir").assert_success();
+    job.sh("diff -r -x evidence -x checksums.tsv fresh out");
+}
+
+#[test]
+fn a_link_to_another_patients_lane_is_named() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 40k && logstep index ref.fa &&
+        cat reads/*/*_R1.fq.gz >a.fq.gz && ln -s a.fq.gz b.fq.gz");
+    job.write("sheet.csv", "patient,sample,fastq_1,fastq_2\na,a,a.fq.gz,\nb,b,b.fq.gz,\n");
+    assert!(job.run("--serial").stderr.contains("b.fq.gz"), "nothing names the link");
+}
+
+#[test]
+fn a_link_that_mixes_two_patients_reads_is_refused_with_a_way_on() {
+    for link in ["ln -s ../A/00001_$it.fq.gz", "ln reads/A/00001_$it.fq.gz"] {
+        let job = project();
+        call(&job, "--output fresh");
+        job.sh(&format!("for it in R1 R2; do {link} reads/B/00009_$it.fq.gz; done"));
+        job.run("")
+            .assert_refused(&["reads/B/00009_R1.fq.gz of sample B is the file reads/A/00001_R1"]);
+        job.assert_no_output();
+        job.sh("rm reads/B/00009*; sed -i 's,B/,B/0,g' sheet.csv");
+        job.run("--overwrite").assert_success();
+        job.sh("diff -r -x evidence -x checksums.tsv fresh out");
     }
 }

@@ -18,6 +18,7 @@ use logstep_store::run::Folder;
 pub fn deliver<'a>(
     spec: &JobSpec,
     mut parcels: impl Iterator<Item = &'a Parcel>,
+    former_names: &[[String; 2]],
     (scratch, output): (&Path, &Path),
     tag: Tag,
     cx: &Context,
@@ -32,7 +33,8 @@ pub fn deliver<'a>(
         takes_copies: copies.is_some(),
     };
     let (staging, overwrite) = (outbox.path_of("staging"), spec.options.overwrite);
-    let courier = Courier { delivery, cx, depot, staging, outbox, batch: 0, overwrite };
+    let courier =
+        Courier { delivery, cx, depot, staging, outbox, batch: 0, overwrite, former_names };
     let delivered = parcels.try_for_each(|parcel| {
         for name in parcel.files.keys() {
             let path = courier.staging.join(name);

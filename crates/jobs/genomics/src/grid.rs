@@ -63,6 +63,8 @@ pub enum EvidenceKey {
     Tract(u32),
     /// The fingerprints of two groups of samples, which are to be [compared](crate::qc::Kinships).
     Tile { beside: u32, tile: u32 },
+    /// The samples that have an input file with this checksum.
+    File { beside: u32, crc: u64 },
 }
 
 impl Blocks {
@@ -152,6 +154,11 @@ impl EvidenceKey {
         Self::Tile { beside: beside as u32, tile }
     }
 
+    /// And so are files.
+    pub fn of_file(crc: u64, genome_size: u64) -> Self {
+        Self::File { beside: (crc % (genome_size / WINDOW as u64).max(1)) as u32, crc }
+    }
+
     pub fn encode(self) -> Vec<u8> {
         match self {
             Self::Header => Vec::new(),
@@ -159,10 +166,16 @@ impl EvidenceKey {
             Self::Sample { beside, column } => join(beside, column).to_vec(),
             Self::Tract(tract) => join(NO_WINDOW, tract).to_vec(),
             Self::Tile { beside, tile } => join(beside, TILES + tile).to_vec(),
+            Self::File { beside, crc } => [&beside.to_be_bytes()[..], &crc.to_be_bytes()].concat(),
         }
     }
 
     pub fn decode(key: &[u8]) -> Result<Self> {
+        if let Some((beside, crc)) = key.split_first_chunk()
+            && let Ok(crc) = crc.try_into().map(u64::from_be_bytes)
+        {
+            return Ok(Self::File { beside: u32::from_be_bytes(*beside), crc });
+        }
         match key.try_into() {
             Ok(block) => Ok(Self::Block(u32::from_be_bytes(block))),
             Err(_) if key.is_empty() => Ok(Self::Header),

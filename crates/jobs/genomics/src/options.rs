@@ -137,6 +137,9 @@ pub struct Options {
     pub trust: Trust,
 }
 
+/// Saved tasks depend on this option, but a sample's files do not.
+pub(crate) const TASK_SIZE: &str = "--task-size";
+
 impl Options {
     /// Whether evidence may take the place of some sample's reads.
     pub(crate) fn may_reuse(&self) -> bool {
@@ -169,13 +172,13 @@ impl Options {
             .collect()
     }
 
-    /// Those of them that decide a sample's evidence.
+    /// Those of them that a sample's evidence records.
     pub(crate) fn evidence_settings(&self) -> [Setting; 3] {
         let task_size = self.task_size.map_or("(none)".into(), |size| size.to_string());
         [
             Setting::new("--caller", self.caller),
             Setting::new("--keep-duplicates", self.keep_duplicates),
-            Setting::new("--task-size", task_size),
+            Setting::new(TASK_SIZE, task_size),
         ]
     }
 }

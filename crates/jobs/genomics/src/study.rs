@@ -51,6 +51,9 @@ pub type Provenance = BTreeMap<String, String>;
 pub const TARGETS: &str = "--targets";
 pub const NO_TARGETS: &str = "none";
 
+/// The provenance has this unless they are those that release 0.2.0 knew without a list.
+pub const ALT_BY_NAME: &str = "the set of ALT contigs known by name";
+
 /// The positions that depth and breadth are over: the targets, or else all that are not N.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Territory {
@@ -163,8 +166,7 @@ impl Study {
         }
         if !unlisted.is_implied {
             let spans = Intervals::from_iter(unlisted.spans.clone());
-            self.provenance
-                .insert("the set of ALT contigs known by name".into(), describe(&spans)?);
+            self.provenance.insert(ALT_BY_NAME.into(), describe(&spans)?);
         }
         let copies: Intervals = on_y.iter().chain(unlisted.spans.clone()).collect();
         self.alt_contigs.add(unlisted.spans);

@@ -20,7 +20,7 @@ use logstep_store::{
 
 use super::{Depot, outbox};
 use crate::{
-    access::{Links, take_over_access},
+    access::{Links, close_as, take_over_access},
     check_has_only_its_own, check_sizes,
     checksums::{LIST, List},
     inspection, make_folder, named, sync_rename,
@@ -39,6 +39,8 @@ pub struct Courier<'a> {
     /// Tells the batch from others in the same outbox.
     pub batch: u32,
     pub overwrite: bool,
+    /// See [`Delivery::former_names`].
+    pub former_names: &'a [[String; 2]],
 }
 
 /// What has the name of a group's folder in the destination.
@@ -113,6 +115,10 @@ impl Courier<'_> {
         }
         let links = if self.depot.takes_copies { Links::ArePrivate } else { Links::MayBePublished };
         take_over_access(&place, new, links)?;
+        for [_, former] in self.former_names.iter().filter(|[name, _]| *name == parcel.name) {
+            // If that has been replaced, its successor has taken over its access.
+            close_as(&destination.join(former), new)?;
+        }
         // This replaces an empty folder, and fails on anything else.
         let is_taken = |kind| {
             matches!(

@@ -2,16 +2,18 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Delivered, Delivery, Source, parallel};
-use logstep_io::fs::unreadable;
+use logstep_api::{Delivered, Delivery, EVIDENCE_MANIFEST, Source, parallel};
+use logstep_io::fs::{File, unreadable};
 use logstep_output::{
     check_has_only_its_own,
     checksums::LIST,
     delivery::parcel::{Occupant, REMEDY, describe_misfit, mark_of},
+    replaced::SHELF,
 };
 use logstep_protocol::{
     message::record::{Record, SavedPhase},
@@ -24,7 +26,10 @@ use logstep_state::{
     refusal::listed,
     slots::Slots,
 };
-use logstep_store::{ranges::RangeSet, storage::refresh};
+use logstep_store::{
+    ranges::RangeSet,
+    storage::{is_trouble, refresh},
+};
 
 use super::destination::{HIDDEN, check_places};
 use crate::safeguards;
@@ -130,6 +135,28 @@ impl Inventory {
             .into_iter()
             .collect::<Result<()>>()?;
         safeguards::check_none_is_read(&places, &*spec.job, sources)
+    }
+
+    /// See [`Delivery::former_names`]. An earlier launch may have replaced such a folder already.
+    pub fn former_names(&self, delivery: &dyn Delivery) -> Result<Vec<[String; 2]>> {
+        let destination = delivery.destination();
+        let mut folders = Vec::from_iter(self.strays.iter().map(|it| destination.join(it)));
+        folders.extend(self.misfits.iter().map(|(_, place, _)| place.clone()));
+        // Another account's may be closed, and are then none of this job's.
+        let entries_in = |folder: &Path| match files::list(folder, |_| true) {
+            Err(error) if is_trouble(&error) => Err(error).with_context(|| unreadable(folder)),
+            listed => Ok(listed.unwrap_or_default()),
+        };
+        for shelf in entries_in(&destination.join(SHELF))? {
+            folders.extend(entries_in(&shelf)?);
+        }
+        let is_closed = |it: &PathBuf| {
+            File::open(it.join(EVIDENCE_MANIFEST))
+                .is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
+        };
+        let mut closed = parallel::map(&folders, is_closed).into_iter();
+        folders.retain(|_| closed.next() == Some(false));
+        panics::catch("former_names", || delivery.former_names(&folders))
     }
 
     pub fn warnings(

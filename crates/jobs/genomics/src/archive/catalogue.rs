@@ -49,9 +49,6 @@ pub struct Candidate {
     pub has_unwanted_cram: bool,
     /// The same for windows beyond the targets.
     pub has_unwanted_windows: bool,
-    /// Whose it was. Only the host that has found it knows.
-    #[serde(skip)]
-    pub patient: String,
     /// Why it cannot be taken, though it still says what the sample's files were.
     #[serde(skip)]
     pub unfit: Option<String>,
@@ -131,11 +128,8 @@ impl Catalogue {
     ) -> Vec<Candidate> {
         let Paths { absolute, as_written } = sample.paths;
         let candidate = |index: usize| {
-            let (
-                output,
-                Entry { sample: name, patient, paths, libraries, cram, receipt, .. },
-                maker,
-            ) = &self.entries[index];
+            let (output, Entry { sample: name, paths, libraries, cram, receipt, .. }, maker) =
+                &self.entries[index];
             // Sheets in different folders may spell different samples' files alike.
             let moved = (*name == sample.name).then_some((as_written, paths.as_written));
             let mut rows = [(absolute, paths.absolute)].into_iter().chain(moved);
@@ -162,7 +156,6 @@ impl Catalogue {
                 lacks_cram: needs_cram && cram.is_none(),
                 has_unwanted_cram,
                 has_unwanted_windows: self.is_wider,
-                patient: patient.as_ref().unwrap_or(name).clone(),
                 unfit: None,
                 likeness,
                 is_spelt_alike,

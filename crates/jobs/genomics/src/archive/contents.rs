@@ -137,16 +137,28 @@ impl Contents {
 
     /// Its files, by path.
     pub fn inputs(&self) -> Vec<Input> {
-        let input = |records: &[Record]| {
+        let input = |(crc, path, stamp): (Option<u64>, _, FileStamp)| Input {
+            path,
+            bytes: stamp.bytes,
+            crc64nvme: crc.map(|crc| format!("{crc:016x}")),
+        };
+        self.files().map(input).collect()
+    }
+
+    /// The checksum, the path and the stamp of each that was read from end to end.
+    pub fn whole_files(&self) -> impl Iterator<Item = (u64, String, FileStamp)> {
+        self.files().filter_map(|(crc, path, stamp)| Some((crc?, path, stamp)))
+    }
+
+    fn files(&self) -> impl Iterator<Item = (Option<u64>, String, FileStamp)> {
+        self.records.chunk_by(|a, b| a.file() == b.file()).filter_map(|records| {
             let receipts = records.iter().flat_map(|record| &record.receipts);
             // A file that was touched while it was read has one content all the same.
             let stamp = receipts.clone().next()?.stamp;
             let joined = Receipt::joined(receipts.map(|&it| Receipt { stamp, ..it }).collect());
             let whole = joined.iter().find_map(|it| it.sum.filter(|sum| sum.bytes == stamp.bytes));
-            let crc64nvme = whole.map(|sum| format!("{:016x}", sum.crc));
-            Some(Input { path: records[0].path.clone(), bytes: stamp.bytes, crc64nvme })
-        };
-        self.records.chunk_by(|a, b| a.file() == b.file()).filter_map(input).collect()
+            Some((whole.map(|sum| sum.crc), records[0].path.clone(), stamp))
+        })
     }
 
     /// Gives each file one record. One that was touched while it was half read has had two versions, of

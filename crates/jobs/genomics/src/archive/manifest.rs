@@ -13,8 +13,9 @@ use super::{Extent, Maker, Receipt, format_1};
 use crate::{
     cram::{self, Checksums},
     digests::{self, CallerVersion},
+    options::TASK_SIZE,
     sheet::{Paths, is_absence},
-    study::{NO_TARGETS, Provenance, Sample, Study, TARGETS},
+    study::{ALT_BY_NAME, NO_TARGETS, Provenance, Sample, Study, TARGETS},
 };
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,9 +31,6 @@ pub struct Manifest {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub sample: String,
-    /// There is none if the patient has the sample's name, or in the evidence of release 0.2.0 and before.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub patient: Option<String>,
     pub paths: Paths,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub libraries: Option<u64>,
@@ -71,7 +69,6 @@ impl Manifest {
     ) -> Result<(String, Vec<u8>)> {
         let entry = |(sample, (receipt, maker)): (&Sample, (_, Maker))| Entry {
             sample: sample.name.clone(),
-            patient: (sample.patient != sample.name).then(|| sample.patient.clone()),
             paths: sample.paths,
             libraries: sample.libraries,
             made_by: Some(maker.evidence),
@@ -166,6 +163,15 @@ impl Manifest {
                 // Another version may have had to use another index of the same reference.
                 (INDEX_DIGEST, ..)
                     if CallerVersion::of_digest(then(&build)) != CallerVersion::this() =>
+                {
+                    None
+                }
+                (TASK_SIZE, ..) => None,
+                // Release 0.2.0 did not record that an empty list had turned those off.
+                (ALT_BY_NAME, ..)
+                    if CallerVersion::of_digest(then(&build)) != CallerVersion::this()
+                        && !self.made_with.contains_key(name)
+                        && study.alt_contigs.spans().is_empty() =>
                 {
                     None
                 }

@@ -20,7 +20,9 @@ use super::{Campaign, finished, joint::SampleNote, plan, replaced, reuse::unless
 use crate::{
     Options,
     archive::{self, Candidate, Catalogue, Choice, Chunk, Manifest},
-    cram, digests, qc,
+    cram, digests,
+    options::TASK_SIZE,
+    qc,
     sheet::{RowSet, is_absence},
     study::{self, Provenance, Sample, Study},
 };
@@ -105,19 +107,21 @@ impl Delivery for Campaign {
         let differing = found.iter().zip(&differences).filter(|(folder, difference)| {
             difference.is_some() && !folder.is_from_saved_work && self.options.replaces.is_some()
         });
-        let mut readable = Vec::new();
-        for folder in differing.map(|(it, _)| self.destination().join(it.name)) {
-            let opened = unless_trouble(Catalogue::open(slice::from_ref(&folder), None))?;
-            readable.extend(opened.is_ok().then_some(folder));
-        }
-        let doomed = Catalogue::open(&readable, None)?;
-        for sample in &study.samples {
-            let is_renamed = |it: &Candidate| it.has_same_rows() && it.sample != sample.name;
-            for old in doomed.find(sample, false).into_iter().filter(is_renamed) {
-                self.is_chosen(&old.archived.output, samples[&*sample.name], false, &others)?;
-            }
+        let doomed = Vec::from_iter(differing.map(|(it, _)| self.destination().join(it.name)));
+        for (sample, old) in renamed_in(&doomed, &study)? {
+            self.is_chosen(&old.archived.output, samples[&*sample.name], false, &others)?;
         }
         Ok(differences)
+    }
+
+    fn former_names(&self, folders: &[PathBuf]) -> Result<Vec<[String; 2]>> {
+        if folders.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (.., study) =
+            plan::without_sources(&self.reference, &self.sheet, &self.options, |_| {})?;
+        let renamed = renamed_in(folders, &study)?.into_iter();
+        Ok(renamed.map(|(sample, old)| [sample.name.clone(), old.sample]).collect())
     }
 
     fn compare(&self, slot: u32, old: &Path, new: &Path, cx: &Context) -> Result<Option<String>> {
@@ -266,6 +270,21 @@ impl Campaign {
     }
 }
 
+/// Each sample whose rows have had another name in one of some `folders`, with that evidence.
+fn renamed_in<'a>(folders: &[PathBuf], study: &'a Study) -> Result<Vec<(&'a Sample, Candidate)>> {
+    let if_readable = |folder: &PathBuf| {
+        let opened = unless_trouble(Catalogue::open(slice::from_ref(folder), None))?;
+        Ok(opened.is_ok().then(|| folder.clone()))
+    };
+    let readable = parallel::map(folders, if_readable).into_iter().filter_map(Result::transpose);
+    let catalogue = Catalogue::open(&readable.collect::<Result<Vec<_>>>()?, None)?;
+    let renamed = |sample: &'a Sample| {
+        let is_renamed = move |it: &Candidate| it.has_same_rows() && it.sample != sample.name;
+        catalogue.find(sample, false).into_iter().filter(is_renamed).map(move |it| (sample, it))
+    };
+    Ok(study.samples.iter().flat_map(renamed).collect())
+}
+
 /// The outputs that `--reuse` names. A destination of `--deliver` stands for the folders in it, apart from
 /// those that this job delivers for the samples in `own`.
 pub fn outputs_to_reuse(
@@ -348,7 +367,7 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
     let new = settings(sample, study, options)?;
     let difference = |name: &String| {
         let [then, now] = [&old, &new].map(|it| it.get(name).map_or("not set", String::as_str));
-        (then != now).then(|| format!("{name} was {then}, and is now {now}"))
+        (then != now && name != TASK_SIZE).then(|| format!("{name} was {then}, and is now {now}"))
     };
     let names = BTreeSet::from_iter(old.keys().chain(new.keys()));
     let differences = Vec::from_iter(names.into_iter().filter_map(difference));

@@ -17,7 +17,7 @@ use self::{
 };
 use super::{
     artefact::{Counts, Origin, Piece},
-    joint::SampleNote,
+    joint::{SampleNote, shared_lanes},
     reuse::{self, ReusedCram},
 };
 use crate::{
@@ -129,6 +129,7 @@ impl Finisher<'_> {
         profile.share_fingerprint(column, study, genome, out)?;
         (profile.tally, profile.twins) = (counts.tally, counts.twins);
         let contents = Contents::from_bytes(&contents)?;
+        shared_lanes::emit(&contents, column, genome.size(), out)?;
         for inputs in Inputs::pieces(contents.inputs(), study.samples.len()) {
             self.tell(column, &SampleNote::Inputs(inputs), out)?;
         }

@@ -1,5 +1,6 @@
 //! The last stage: from the evidence of all samples to the cohort's files.
 
+pub mod shared_lanes;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ use logstep_align::Genome;
 use logstep_api::{Context, Finish, Pairs, Part, Result, Setting, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
 
+use self::shared_lanes::SharedLanes;
 use super::reuse::ReusedCram;
 use crate::{
     Caller, Options,
@@ -56,6 +58,7 @@ pub struct Note {
     summary: Summary,
     receipts: BTreeMap<u32, (Receipt, Maker)>,
     inputs: BTreeMap<u32, Inputs>,
+    shared_lanes: SharedLanes,
 }
 
 impl Note {
@@ -63,13 +66,14 @@ impl Note {
     pub fn merge(parts: &[WrittenPart]) -> Result<Self> {
         let mut all = Self::default();
         for part in parts {
-            let Self { shards, unreliable, summary, receipts, inputs } =
+            let Self { shards, unreliable, summary, receipts, inputs, shared_lanes } =
                 postcard::from_bytes(&part.note)?;
             all.shards.append(shards, part.offset);
             all.unreliable.append(unreliable);
             all.summary.merge(summary);
             all.receipts.extend(receipts);
             all.inputs.extend(inputs);
+            all.shared_lanes.merge(shared_lanes);
         }
         Ok(all)
     }
@@ -102,6 +106,9 @@ impl Joint<'_> {
                 EvidenceKey::Sample { column, .. } => {
                     self.note_sample(column, &mut values, &mut output.note, cx)?
                 }
+                EvidenceKey::File { .. } => {
+                    output.note.shared_lanes.add(&mut values, &self.study.samples)?
+                }
                 EvidenceKey::Tile { tile, .. } => {
                     let found = Kinships::of_tile(tile, &mut values, &self.study.samples)?;
                     output.note.summary.kinships.merge(found);
@@ -121,6 +128,7 @@ impl Joint<'_> {
         let all = Note::merge(std::slice::from_ref(whole))?;
         ensure!(all.receipts.len() == self.study.samples.len(), "some samples have no evidence");
         let mut report = all.summary.report(self.study, self.genome);
+        report.warnings.extend(all.shared_lanes.check(&self.study.samples)?);
         let makers = all.receipts.values().map(|(_, maker)| maker);
         let samples = Vec::from_iter(self.study.samples.iter().zip(makers));
         report.warnings.extend(Maker::warnings(samples.iter().copied()));

@@ -1,7 +1,7 @@
 //! Telling a corrected name from a path that has been used again.
 //!
 //! Once a sample's files are gone, only its rows find its evidence. But a folder for uploads may have held another
-//! patient's reads before, and be empty because the new ones are late.
+//! sample's reads before, and be empty because the new ones are late.
 
 use std::{collections::HashMap, path::Path};
 
@@ -25,7 +25,7 @@ pub struct Strangers {
 
 impl Strangers {
     /// Finds them among the candidates of `all` the `samples`. A name that is still in the sheet is no stranger
-    /// if both have other rows than they had, as after a swap. Any other must have been the same patient's.
+    /// if both have other rows than they had, as after a swap. The same patient is no tie, since one may have several samples.
     pub fn mark(samples: &[Sample], all: &mut [Candidates]) {
         let is_swapped = |(sample, candidates): (&Sample, &Candidates)| {
             let is_known =
@@ -34,9 +34,8 @@ impl Strangers {
         };
         let is_swapped = HashMap::<_, _>::from_iter(samples.iter().zip(&*all).map(is_swapped));
         for (sample, candidates) in samples.iter().zip(all) {
-            let is_stranger = |old: &&Candidate| match is_swapped.get(&old.sample) {
-                Some(&has_moved_on) => !(has_moved_on && is_swapped[&sample.name]),
-                None => old.patient != sample.patient,
+            let is_stranger = |old: &&Candidate| {
+                !(is_swapped[&sample.name] && is_swapped.get(&old.sample) == Some(&true))
             };
             let names =
                 other_names(sample, candidates).filter(is_stranger).map(|it| it.sample.clone());

@@ -1,0 +1,104 @@
+//! Finds a lane that two samples have under different paths.
+//!
+//! Samples are listed apart, so each sends the checksums of its files to the last stage, where equal ones meet.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use logstep_api::{Emit, Values};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{archive::Contents, grid::EvidenceKey, study::Sample};
+
+/// A smaller file may be a placeholder without reads.
+const LEAST_BYTES: u64 = 512;
+
+/// So many samples are named.
+const MOST_NAMED: usize = 10;
+
+/// One sample's hold on a file.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Holder {
+    column: u32,
+    path: String,
+    /// The file's inode and date, which a link shares and a copy does not.
+    identity: (u64, i64),
+    /// A digest of the checksums of all the sample's files.
+    all_files: u64,
+}
+
+/// For the first few samples that have a file of an earlier one, those two.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SharedLanes {
+    /// Where the very file is mixed with other reads of another patient, whose genotypes are then nobody's.
+    mixtures: BTreeMap<u32, [Holder; 2]>,
+    /// The rest may be meant, as in a rehearsal with one genome under many names.
+    others: BTreeMap<u32, [Holder; 2]>,
+}
+
+/// Sends the files of the sample in a `column`.
+pub fn emit(contents: &Contents, column: u32, genome_size: u64, out: &mut dyn Emit) -> Result<()> {
+    let files = contents.whole_files().filter(|(.., stamp)| stamp.bytes >= LEAST_BYTES);
+    let files = BTreeMap::from_iter(files.map(|(crc, path, stamp)| (crc, (path, stamp))));
+    let all_files = xxh3_64(&Vec::from_iter(files.keys().flat_map(|crc| crc.to_le_bytes())));
+    for (crc, (path, stamp)) in files {
+        let holder = Holder { column, path, identity: (stamp.inode, stamp.modified_ns), all_files };
+        let key = EvidenceKey::of_file(crc, genome_size).encode();
+        out.emit_ordered(&key, column.into(), &postcard::to_stdvec(&holder)?)?;
+    }
+    Ok(())
+}
+
+impl SharedLanes {
+    /// Takes the holders of one checksum.
+    pub fn add(&mut self, values: &mut Values, samples: &[Sample]) -> Result<()> {
+        let person = |it: &Holder| {
+            samples.get(it.column as usize).map(|it| it.person).context("a file has no sample")
+        };
+        let (mut earliest, mut by_identity) = (None, BTreeMap::new());
+        while let Some(value) = values.next_value()? {
+            let holder: Holder = postcard::from_bytes(value)?;
+            let earliest = earliest.get_or_insert_with(|| holder.clone());
+            let linked = by_identity.entry(holder.identity).or_insert_with(|| holder.clone());
+            if person(linked)? != person(&holder)? && linked.all_files != holder.all_files {
+                note(&mut self.mixtures, [linked.clone(), holder]);
+            } else if earliest.column != holder.column {
+                note(&mut self.others, [earliest.clone(), holder]);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.mixtures.into_values().for_each(|pair| note(&mut self.mixtures, pair));
+        other.others.into_values().for_each(|pair| note(&mut self.others, pair));
+    }
+
+    /// Refuses any mixture, and gives a warning for each of the others.
+    pub fn check(&self, samples: &[Sample]) -> Result<Vec<String>> {
+        let describe = |pair: &[Holder; 2], likeness| {
+            let [first, second] = pair.each_ref().map(|Holder { path, column, .. }| {
+                format!("{path} of sample {}", samples[*column as usize].name)
+            });
+            format!("{second} {likeness} {first}")
+        };
+        ensure!(
+            self.mixtures.is_empty(),
+            "two patients' reads are mixed: {}. Remove the wrong link, name that sample's files one by one \
+             in the sheet or with other wildcards, and run again with --overwrite",
+            Vec::from_iter(self.mixtures.values().map(|it| describe(it, "is the file"))).join("; ")
+        );
+        Ok(self.others.values().map(|it| describe(it, "has the same bytes as")).collect())
+    }
+}
+
+/// The result does not depend on the order in which pairs come.
+fn note(pairs: &mut BTreeMap<u32, [Holder; 2]>, pair: [Holder; 2]) {
+    if pairs.get(&pair[1].column).is_none_or(|kept| pair < *kept) {
+        pairs.insert(pair[1].column, pair);
+    }
+    if pairs.len() > MOST_NAMED {
+        pairs.pop_last();
+    }
+}

@@ -8,8 +8,9 @@
 
 **Fix.** Every path is compared as the way to it from the sheet's real folder (`sheet/overlap.rs`).
 
-**Open.** A link to another patient's lane, or a copy of it, still shows only in the warnings of kinship and contamination. Each sample's files are listed apart, and rehearsals are made of such links on purpose.
+A link or a copy has another path. So each sample sends the checksums of its files to the last stage, where equal ones meet (`campaign/joint/shared_lanes`).
+If the very file is mixed with other reads of another patient, the job is refused. A copy, or a whole sample under a second name, is named in a warning, since rehearsals and trial mixtures are made so on purpose.
 
-**Test.** `a_path_is_the_same_from_above_the_sheet_or_from_the_top`. `known_issues::calls::a_link_to_another_patients_lane_is_named` is expected to fail.
+**Test.** `a_path_is_the_same_from_above_the_sheet_or_from_the_top`. `choice_of_evidence::a_link_to_another_patients_lane_is_named`, and the test after it.
 
-**Cost.** One more look at the sheet's folder.
+**Cost.** One more look at the sheet's folder. A pair of about 100 bytes for each file, or 2 GB for ten million lanes. The refusal comes at the job's end, when the sample may have been delivered. `--overwrite` then aligns only that sample again.

@@ -80,7 +80,6 @@ About 108,000 seeds were run meanwhile, on five builds, and six failed, none wit
 
 What is left:
 
-- A client that keeps its cached listing does not find a folder that an earlier epoch has withdrawn, so the work behind that folder's sound files is done again. Listing it again for some seconds would cost that for each part that is truly lost.
 - After one stall, an unrelated one in the same step of a wave is waited for four times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
@@ -89,6 +88,6 @@ What is left:
 - Under a pause every 8 s, four hosts with nodes of 256 KB ended no wave for two minutes: its planning and shuffle alone filled the gap.
 - The simulator forgets which exclusions it has judged whenever any host joins. So it still fails a restarted command that repeats an old one.
 
-**Test.** Expected to fail, in that order: `known_issues::seeds::a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output`, `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last four have none. At 5d5d6d5f, seed 93496 shows the long task.
+**Test.** Expected to fail, in that order: `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last four have none. At 5d5d6d5f, seed 93496 shows the long task.
 
 **Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

@@ -6,9 +6,9 @@
 
 **Cause.** With no file to compare, equal rows were taken for a corrected name.
 
-**Fix.** That holds only if the patient is the same, if names have been swapped, or with `--assume-unchanged` for the folder (`campaign/renames`). Otherwise the sample takes its own evidence, or is refused.
-A warning was built first. It left the wrong answer with status 0.
+**Fix.** That holds only if names have been swapped, or with `--assume-unchanged` for the folder (`campaign/renames`). Otherwise the sample takes its own evidence, or is refused.
+A warning was built first. It left the wrong answer with status 0. So did trusting the same patient, whose new sample then took the calls of their withdrawn one.
 
-**Test.** `choice_of_evidence::a_new_patient_does_not_inherit_the_evidence_of_one_whose_folder_is_used_again`, and `a_patient_needs_no_vouching_for_a_new_name_of_their_sample`.
+**Test.** `choice_of_evidence::a_new_patient_does_not_inherit_the_evidence_of_one_whose_folder_is_used_again`, and the test after it.
 
-**Cost.** Correcting both names after archiving takes the option. A patient's new sample in the folder of an earlier one, which has left the sheet, still passes for that one.
+**Cost.** Correcting a sample's name after archiving takes the option.

@@ -1,13 +1,17 @@
-# A damaged record or plan bars all saved work
+# A damaged record or plan barred all saved work
 
-**Showed.** One of the log's last records is cut short. The job refuses to resume until it is restored. So it does for a damaged plan, or table of used paths.
+**Showed.** One of the log's last records was cut short, and the job refused to resume. So it did for a damaged plan, table of used paths or file of variables, and for the listing of a sample whose lanes were archived.
 
-**Found by.** A review, at 96c0ee4b.
+**Found by.** A review, at 96c0ee4b, and a sweep that cut or removed each file of a stopped job in turn.
 
-**Cause.** Each is stored once. Skipping a record is not sound, since it may have discarded work or released files.
+**Cause.** Each was stored once. Skipping a record is not sound, since it may have discarded work or released files.
 
-**Open.** Two ways were weighed, and neither was built. Two copies within the file would outlast a flipped bit, but no truncation or loss. A second file would, but adds a sync to each commit and a step to its protocol.
+**Fix.** Each has a spare beside it, which is read if the file is damaged or gone (`store/spare`). A record's spare is written only once the record is durable, and is not synced, so the commit protocol is as it was.
+A position that has a spare counts as taken.
 
-**Test.** Expected to fail: `known_issues::saved::a_job_resumes_though_a_record_of_its_log_is_damaged`, and Python's `test_a_damaged_step_is_done_again`.
+**Tried first.** On paper: each record carrying the one before. That needs no second file, but leaves the last one bare. Two copies within a file outlast no truncation.
 
-**Cost.** Without a backup, the job starts afresh. No answer is wrong.
+**Test.** `spares.rs` among the process tests.
+
+**Cost.** A second file for each record, plan, listing and table, and one more look-up at each look at the log's end. Each append to a table is written twice and read once.
+If both copies are lost, or an earlier release wrote the file, the job is refused as before.

@@ -46,7 +46,11 @@ fn of_racing_writers_one_wins_and_the_rest_learn_its_record() {
         let won = record == [i as u8];
         assert_eq!(outcome, if won { Appended::Won } else { Appended::Lost(record.clone()) });
     }
-    assert_eq!(fs::read_dir(dir.path().join("state/log")).unwrap().count(), 1);
+    let names =
+        fs::read_dir(dir.path().join("state/log")).unwrap().map(|it| it.unwrap().file_name());
+    let mut names = Vec::from_iter(names);
+    names.sort();
+    assert_eq!(names, [".0000000000-spare", "0000000000"]);
 }
 
 #[test]
@@ -77,6 +81,8 @@ fn a_damaged_or_misplaced_record_is_refused_by_name() {
     log.append(0, b"first").unwrap();
     fs::copy(log.path(0), log.path(1)).unwrap();
     fs::write(log.path(0), b"").unwrap();
+    assert_eq!(log.read(0).unwrap().unwrap(), b"first");
+    fs::write(log.path(0).with_file_name(".0000000000-spare"), b"").unwrap();
     for position in 0..2 {
         let error = log.read(position).unwrap_err().to_string();
         assert!(error.contains(&format!("{} is damaged", log.path(position).display())));

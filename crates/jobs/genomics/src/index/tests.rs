@@ -1,3 +1,5 @@
+use std::{fs::Permissions, os::unix::fs::PermissionsExt};
+
 use std::time::{Duration, SystemTime};
 
 use logstep_align::Genome;

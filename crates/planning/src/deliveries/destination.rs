@@ -50,11 +50,12 @@ pub fn make_destination(
     files::delete_all(
         &[files::leftovers(&hidden, |it| it.ends_with(".probe")), probes.into()].concat(),
     );
-    if matches!(can_link, Ok(false)) {
+    // After an error the folder stays, since another host may have launched with it meanwhile.
+    if !can_link? {
         return Ok(Some(hidden));
     }
     let _ = patiently(|| fs::remove_dir(&hidden));
-    can_link.map(|_| None)
+    Ok(None)
 }
 
 /// Tries, under two new names, whether a link from the first's folder to the second's would do for a copy.

@@ -4,23 +4,18 @@
 
 **Found by.** An independent test, at 96c0ee4b.
 
-**Cause.** What reducers have done is saved as their wave ends, and only memory limited a wave until hosts were being lost.
+**Cause.** What reducers had done was saved only as their wave ended, and only memory limited a wave until hosts were being lost.
 
-**Fix.** A wave aims at a quarter of `--save-every`, and at least a second. A user's reducer first gets a thousandth of the bytes, which times it. Built-in reducers are taken to manage 8 MiB a second, and need no such wave.
-A stop waits for a timed wave that is not late, for at most 30 s.
+**Fix.** [Stints](../stints.md). A call of the last reducer ends at a key once it has had a third of `--save-every`, or when the job is stopped. Its part is committed while the wave goes on.
+A wave of an earlier stage that outlasts `--save-every`, and 20 s, is given up for smaller ones. Only a Rust job's own `chain` can cause that.
 
-Waves are at least twice as long as the quickest, which may be all a reducer's start. Where keys are few, each thread gets one.
-Waves of such a reducer at first only doubled, so a start of 17 s was paid eleven times, and the reproduction of two flapping hosts ran out of time. They now grow by what further bytes have added to the first wave's time. If even the first outlasts `--save-every`, the second takes a thirty-second of the bytes.
+**Tried first.** [Timed waves](new-timed-waves.md), which made other bugs.
 
-**Tried first.** Each new leader began with a small wave of its own. A reducer that kills leaders then crept towards its key by three keys an epoch, so the ledger now has the last wave's time. On paper: ending a late wave and starting again smaller. That costs quick jobs nothing, but repeats calls where nothing has failed.
+**Limit.** Only a call that has returned can be saved, and lines that a command has read cannot be taken back. So one that reads far ahead of its work, as `sort | slow` does, overruns
+if its keys turn far slower than those before, or if it takes over a second to start. A key that never ends keeps that call's earlier keys unsaved, which is at most one stint of work.
 
-**Open.** A wave is sized by the one before, so one whose keys are far slower than those outlasts the limit. Ending it early would take saving ranges that are not a prefix of the keys, which the ledger cannot hold.
+**Test.** `slow_reducers.rs`, `test_reducers_that_turn_slow_are_saved_as_they_go` in `python/tests/test_workers.py`, `named_outputs::so_they_are_if_calls_are_ended_early`,
+and `appending::a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_same_files`.
 
-Since waves are timed, a save can come before the shuffle, so a host with a slow link may be excluded for "slow storage". It is the right host, but the wrong reason.
-`slow_hosts::a_host_with_a_slow_link_is_excluded_and_stays_out_until_it_is_mended` showed this, and had its input changed to four keys, which make one wave, to avoid it. No test shows it now.
-
-**Open** too: that reproduction of two flapping hosts still takes three waves of 17 s where it took one. It has no output within its 155 s in two runs of three, where 0.2.0 takes 104 to 130 s.
-
-**Test.** `slow_reducers.rs`, `appending::timed_waves_give_the_serial_runs_files`, `named_outputs::so_they_are_under_timed_waves`, and `bad_tasks::a_reducer_that_always_hangs_fails_or_crashes_fails_the_job`. Expected to fail: `known_issues::saved::reducers_that_turn_slow_are_saved_in_time`.
-
-**Cost.** A job with a reducer of its own now always writes its map output to storage, and has more waves and more parts. A reducer that takes long to start is started about four times as often.
+**Cost.** A job whose last wave reduces for over a stint writes its map output to storage, and has a part for each thread and stint.
+A `stream` reducer that reads within a second is started once more on each thread, or up to three times more if it has fixed costs of many seconds after that.

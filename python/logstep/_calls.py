@@ -64,9 +64,6 @@ class Step:
         self._source, self._shared = tasks, shared
         self._map, self._combine, self._reduce = map, combine, reduce
 
-    def has_reducer(self) -> bool:
-        return self._reduce is not None
-
     def task_count(self) -> int:
         if isinstance(self._source, Result):
             return self._source._task_count()

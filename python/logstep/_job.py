@@ -400,7 +400,6 @@ class Job:
         # Another job's output counts by its pairs, and not by how those lie in files.
         arguments += [f"--host-path={it}" for it in (self._state, *identity.outputs)]
         arguments += [f"--input-place={it}" for it in self._files.places]
-        arguments += ["--no-reducer"] * (not step.has_reducer())
         arguments += [f"--published={self._output}"]
         arguments += ["--replaces"] * bool(patiently(self._destination.spare_from_step))
         lists = {"written": verdict.written, "named-inputs": self._files.inputs}

@@ -1,16 +1,18 @@
 """A process that runs one step's functions for one thread of a node.
 
-The worker first sends its process id, in four bytes, and gets one byte once the node watches it. A
-frame is two lengths of four bytes, a key, and a value.
+The worker first sends its process id, in four bytes, and gets one byte once the node watches it.
+The next brings a `Bell`. A frame is two lengths of four bytes, a key, and a value.
 For each call, the node sends a letter and a number in eight bytes:
 
     m  Map this task.
-    r  Reduce the frames that follow, up to an empty one.
+    r  Reduce the frames that follow, up to an empty one. If the bell rings, stop after a key with
+       fewer bytes than this, and pass over the others.
     i  Fail with an account of how the worker with this id has died.
 
 The worker answers with frames. The last has no key, and its value is empty or says what went wrong.
 Before it may come others with no key: a zero byte and the end of what the call wrote to `sys.stderr`,
-a byte of one if the worker asks to be replaced, and a byte of two if shared storage is full.
+a byte of one if the worker asks to be replaced, a byte of two if shared storage is full, and a byte
+of three and the key after which it has stopped.
 """
 
 from __future__ import annotations
@@ -28,6 +30,7 @@ from functools import partial
 from typing import Any, BinaryIO, TextIO
 
 from . import _stops
+from ._bell import Bell
 from ._calls import Failure, Frames, Step
 from ._causes import Causes
 from ._common import Watch
@@ -88,6 +91,7 @@ def serve(
     deaths: dict[int, Death],
 ) -> None:
     """Answers calls until one fails or the node hangs up."""
+    bell = Bell(node)
     faulthandler.enable(2)
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
@@ -105,7 +109,10 @@ def serve(
                 raise JobFailed(_account(deaths.get(number), step))
             trail.at("the reading of its input")
             task = number if kind == b"m" else None
-            frames = step.reduce(_frames(requests), trail) if task is None else step.map(task, trail)
+            if task is None:
+                frames = _reduce(step, _frames(requests), trail, bell, key_bytes=number)
+            else:
+                frames = step.map(task, trail)
             for key, value in frames:
                 out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
             watch.check(partial(draws.look, task))
@@ -131,6 +138,17 @@ def serve(
             out.write(_LENGTHS.pack(0, 1) + b"\2")
         out.write(_LENGTHS.pack(0, len(problem)) + problem)
         out.flush()
+
+
+def _reduce(step: Step, given: Frames, trail: Trail, bell: Bell, key_bytes: int) -> Frames:
+    bell.silence()
+    for key, record in step.reduce(given, trail):
+        yield key, record
+        if len(key) < key_bytes and bell.has_rung():
+            yield b"", b"\3" + key
+            break
+    for _ in given:
+        pass
 
 
 def _has_filled(state: str, error: BaseException | None) -> bool:

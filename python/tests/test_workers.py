@@ -2,7 +2,9 @@
 
 import json
 import os
+import signal
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -150,3 +152,24 @@ def test_a_slow_task_is_not_started_a_second_time(run):
         with logstep.Job("out", threads=2) as job: job.run(range(20), map=work)
     """)
     assert ran().count("0") == 1
+
+
+@pytest.mark.parametrize("how, most_repeated", [("SIGKILL", 80), ("SIGINT", 0)])
+def test_reducers_that_turn_slow_are_saved_as_they_go(run, start, how, most_repeated):
+    text = """
+        def add(key, values):
+            time.sleep(0.1 * (key >= 3000 and not os.path.exists("go")))
+            with open("ran", "a") as file: file.write(f"{key}\\n")
+            return sum(values)
+        with logstep.Job("out", threads=1, save_every="8s") as job:
+            pairs = [(key, 1) for key in range(3600)]
+            assert list(job.run(pairs, reduce=add, chunksize=1000)) == pairs
+    """
+    script = start(text)
+    while script.poll() is None and not (Path("ran").exists() and "3100" in ran()):
+        time.sleep(0.05)
+    script.send_signal(getattr(signal, how))
+    script.communicate()
+    Path("go").touch()
+    run(text)
+    assert len(ran()) - 3600 <= most_repeated

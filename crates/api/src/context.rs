@@ -23,8 +23,8 @@ use logstep_io::fs;
 
 pub use self::loans::{Borrower, Loan};
 use crate::{
-    AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, TaskId, Trust,
-    Use, UseTable,
+    AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, Stint, TaskId,
+    Trust, Use, UseTable,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
 };
@@ -39,6 +39,8 @@ pub struct Context {
     outputs: Option<Arc<NamedOutputs>>,
     /// Present if it may append to them.
     sink: Option<Arc<dyn AppendSink>>,
+    /// Present if it may be ended before its range of keys is.
+    stint: Option<Arc<Stint>>,
 }
 
 /// Sums that a job keeps, by name.
@@ -93,7 +95,7 @@ struct Gate {
 impl Context {
     /// The context of a new call, which can be cancelled apart from all others.
     pub fn new(node: Arc<NodeContext>) -> Self {
-        Self { node, call: Arc::default(), outputs: None, sink: None }
+        Self { node, call: Arc::default(), outputs: None, sink: None, stint: None }
     }
 
     /// The same call, allowed to make named outputs.
@@ -106,6 +108,20 @@ impl Context {
     #[must_use]
     pub fn with_append_sink(&self, sink: Arc<dyn AppendSink>) -> Self {
         Self { sink: Some(sink), ..self.clone() }
+    }
+
+    /// The same call, within these limits.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_stint(&self, stint: Arc<Stint>) -> Self {
+        Self { stint: Some(stint), ..self.clone() }
+    }
+
+    /// The limits of a call of the last reducer, unless it is one of a serial run.
+    #[doc(hidden)]
+    #[inline]
+    pub fn stint(&self) -> Option<&Stint> {
+        self.stint.as_deref()
     }
 
     /// Starts a file of the output folder, such as `samples/a.cram`. It appears with the rest of the
@@ -380,7 +396,13 @@ impl Context {
     #[doc(hidden)]
     pub fn fork(&self) -> Self {
         let call = Call { cancelled: self.call.cancelled.clone(), ..Call::default() };
-        Self { node: self.node.clone(), call: Arc::new(call), outputs: None, sink: None }
+        Self {
+            node: self.node.clone(),
+            call: Arc::new(call),
+            outputs: None,
+            sink: None,
+            stint: None,
+        }
     }
 
     /// Waits until no other reducer or combiner on this node has a large pair loaded.

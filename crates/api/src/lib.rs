@@ -33,6 +33,7 @@ mod plan;
 mod receipt;
 pub mod size;
 mod stamp;
+mod stint;
 mod used;
 
 use std::{
@@ -74,6 +75,8 @@ pub use plan::{Input, Novelty, Plan, Proportions, Setting};
 pub use receipt::{Progress, Receipt, Settled, Trust, Verdict};
 use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
+#[doc(hidden)]
+pub use stint::Stint;
 #[doc(hidden)]
 pub use used::UseTable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
@@ -255,10 +258,9 @@ pub trait Job: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// Whether a thread surely reduces several megabytes of pairs in a second. If not, each stage begins with a small
-    /// wave that times it, so that finished calls are saved within `--save-every`. The map's output must then
-    /// be saved first.
-    fn is_reducer_quick(&self) -> bool {
+    /// Whether a thread surely [chains](Self::chain) several megabytes of pairs in a second. If not, a wave whose
+    /// calls outlast `--save-every` is given up for smaller ones.
+    fn is_chain_quick(&self) -> bool {
         false
     }
 
@@ -291,7 +293,7 @@ pub trait Job: Send + Sync + 'static {
 
     /// Reduces a range of keys of the last stage to a part of the output.
     ///
-    /// Where ranges are cut depends on the cluster, so what is written for one key must not depend
+    /// Where ranges are cut depends on the cluster and the clock, so what is written for one key must not depend
     /// on its neighbours. A range is empty only if the whole stage is. A key can also be given
     /// files of its own, with [`Context::create_output`].
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()>;

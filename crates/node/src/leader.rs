@@ -214,9 +214,9 @@ impl Leader {
         let served = self.runtime.get().filter(|runtime| !runtime.is_storage_local);
         let task_bytes = served.map_or(0, |runtime| runtime.plan.task_bytes);
         let [groups, tasks] = spec.options.save_every.limits(ledger.shape().has_named_groups());
-        let (since_crash, is_reducer_quick) = (self.since_crash, spec.job.is_reducer_quick());
+        let (since_crash, is_chain_quick) = (self.since_crash, spec.job.is_chain_quick());
         let (save_every, keep_going) =
-            (SaveLimits { groups, tasks, since_crash, is_reducer_quick }, spec.options.keep_going);
+            (SaveLimits { groups, tasks, since_crash, is_chain_quick }, spec.options.keep_going);
         self.started = Instant::now();
         let group_overhead = self.runtime.get().map_or(0, |runtime| runtime.group_overhead);
         let settings = Settings { save_every, keep_going, task_bytes, group_overhead };

@@ -7,7 +7,10 @@ use logstep_io::{
     sync::{Condvar, Mutex},
     time::{Instant, timeout},
 };
-use logstep_protocol::task_queue::{Attempts, Batch, TaskQueue};
+use logstep_protocol::{
+    message::orders::Supply,
+    task_queue::{Attempts, Batch, TaskQueue},
+};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::LONGEST_TICK;
 use tokio::sync::Notify;
@@ -89,5 +92,10 @@ impl Mapper {
             }
             state = self.work_dealt.wait(state);
         }
+    }
+
+    /// Whether the leader has said that the job is stopping.
+    pub fn is_closed(&self) -> bool {
+        self.state.lock().task_queue.pace().supply == Supply::Closed
     }
 }

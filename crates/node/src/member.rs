@@ -1,6 +1,6 @@
 //! A node's part in one epoch: tick after tick, a report up the tree and orders down.
 
-use std::{collections::BTreeSet, future::pending, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, iter, mem, sync::Arc, time::Duration};
 
 use anyhow::anyhow;
 use logstep_api::{Counters, Stage};
@@ -14,7 +14,7 @@ use logstep_net::{Endpoint, LinkError, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
     message::{
-        answer::{Answer, Answers, SaveAnswers},
+        answer::{Answers, SaveAnswers},
         health::{HealthOrders, Work},
         orders::{Command, Orders, Slice, Step, ToChild, WriteId},
         record::EpochRecord,
@@ -146,7 +146,7 @@ struct Member<'a> {
     /// Whether its last report said that it is leaving.
     has_said_it_leaves: bool,
     orders: UnboundedSender<Order>,
-    steps: Awaited<Answer>,
+    steps: Awaited<Answers>,
     /// The latest save. The leader has given up on any before it.
     save: Awaited<SaveAnswers>,
     /// What the job counted in tasks that are about to be saved, for the next report. They go in
@@ -279,12 +279,13 @@ impl Member<'_> {
             evidence.tasks.extend(task_queue.poll_sample(now).map(|timed| (self.me, timed)));
             (task_queue.poll_claims(hungry, now), task_queue.as_leaver())
         });
+        node_state.monitor.end_stints(node_state.mapper.is_closed());
         self.has_said_it_leaves = leavers.nodes > 0;
         if !claims.finished.is_empty() {
             node_state.uplink.measure_memory();
         }
         // The answers come first. The last may lead to the seal, after which no usage is recorded.
-        let (save, step) = (self.save.take(), self.steps.take().map(Answers::one));
+        let (save, step) = (self.save.take(), self.steps.take_sum());
         let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         add_counters(&mut usage.counters, mem::take(&mut self.counters));
         let mut report = Report {
@@ -432,6 +433,14 @@ async fn wait_until(deadline: Option<Instant>) {
         Some(deadline) if deadline <= Instant::now() => task::yield_now().await,
         Some(deadline) => sleep_until(deadline).await,
         None => pending().await,
+    }
+}
+
+impl Awaited<Answers> {
+    /// A step is still under way after an [early](Answers::early) answer.
+    fn take_sum(&mut self) -> Option<Answers> {
+        let all = iter::from_fn(|| self.answers.try_recv().ok()).collect();
+        Answers::sum(all, 0).inspect(|sum| self.under_way &= sum.nodes == 0)
     }
 }
 

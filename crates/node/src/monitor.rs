@@ -197,6 +197,13 @@ impl Monitor {
         }
     }
 
+    /// Ends the calls of the last reducer whose time is up, or all if the job `is_stopping`.
+    pub fn end_stints(&self, is_stopping: bool) {
+        let state = self.state.lock();
+        let stints = state.running.values().filter_map(|entry| entry.cx.as_ref()?.stint());
+        stints.for_each(|stint| stint.handle_tick(is_stopping));
+    }
+
     /// This node's part of a report.
     pub fn report(&self, me: Rank) -> HealthReport {
         let state = &mut *self.state.lock();

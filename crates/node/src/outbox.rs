@@ -15,7 +15,9 @@ use logstep_protocol::{
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{BLOCK_BYTES, BlockPacker, Error, KeyRange, Merge, Piece, Resolution, Run, Sketch},
+    run::{
+        BLOCK_BYTES, BlockPacker, Error, KeyRange, KeySet, Merge, Piece, Resolution, Run, Sketch,
+    },
 };
 use tokio::sync::mpsc::Sender;
 
@@ -54,6 +56,8 @@ pub struct Sent {
 /// Where a node's pairs go.
 pub struct Routes<'a> {
     pub splitters: &'a Splitters,
+    /// The keys that go nowhere, since they are reduced already.
+    pub reduced: &'a KeySet,
     pub nodes: usize,
     pub me: Rank,
     /// The node to send to first.
@@ -80,7 +84,7 @@ impl Outbox {
     pub fn new(pieces: Vec<Piece>, stage: Stage, keys: KeyRange, runtime: &JobRuntime) -> Self {
         let units = pieces.iter().map(|piece| &piece.units).collect();
         let groups = runtime.plan.shape.groups_fed_by(stage, &units);
-        Self { pieces, scope: Scope { stage, groups, keys } }
+        Self { pieces, scope: Scope { stage, groups, keys, reduced: KeySet::default() } }
     }
 
     /// Reads the indexes of stored runs, as many as there is room to keep. Returns every error.
@@ -119,9 +123,11 @@ impl Outbox {
         resolution: Option<Resolution>,
         runtime: &JobRuntime,
     ) -> Result<Sketch, Error> {
-        let Scope { stage, groups, keys } = &self.scope;
+        let Scope { stage, groups, keys, reduced } = &self.scope;
         let in_scope = |key: &[u8]| {
-            keys.contains(key) && groups.contains(runtime.plan.shape.group_of_key(*stage, key))
+            keys.contains(key)
+                && !reduced.contains(key)
+                && groups.contains(runtime.plan.shape.group_of_key(*stage, key))
         };
         let sketch_one = |it: &Piece| Ok(it.run.sketch(&runtime.folders.runs)?.filter(in_scope));
         let sketch = sum_sketches(&self.pieces, &sketch_one, resolution, runtime)?;
@@ -279,6 +285,10 @@ impl<'a> Courier<'a> {
         let (mut finder, mut to) = (self.routes.splitters.finder(), Rank(0));
         let mut packer = BlockPacker::new(BLOCK_BYTES);
         while let Some(record) = records.next_record()? {
+            if self.routes.reduced.contains(record.key) {
+                self.routes.monitor.note_progress();
+                continue;
+            }
             let reducer = finder.reducer_of(record.key).context(NO_REDUCER)?;
             if reducer != to || packer.is_too_full_for(&record) {
                 self.ship(&mut packer, mem::replace(&mut to, reducer))?;

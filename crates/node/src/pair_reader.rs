@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use logstep_api::{Context, LargePair, Pair, PairSource};
+use logstep_api::{Context, LargePair, Pair, PairSource, Stint};
 use logstep_protocol::shape::GroupPrefix;
 use logstep_store::run::{Error, KeyRange, Merge, MergeLimits, Piece, Resolved};
 
@@ -113,6 +113,26 @@ impl<'a> PairReader<'a> {
         self.check()
     }
 
+    /// Ends the pairs if the next has another key, and leaves those from there on to another call.
+    #[cold]
+    fn step_within_key(&mut self) -> Result<()> {
+        fn start(key: &[u8]) -> &[u8] {
+            &key[..key.len().min(Stint::KEY_BYTES)]
+        }
+        let last =
+            self.records.current().map(|record| start(record.key).to_vec()).unwrap_or_default();
+        self.step()?;
+        let next = self.records.current().map(|record| start(record.key));
+        if next != Some(&last) {
+            self.place = Place::After;
+            if let Some((next, stint)) = next.zip(self.cx.stint()) {
+                let shared = last.iter().zip(next).take_while(|(a, b)| a == b).count();
+                stint.end_before(next.iter().copied().take(shared + 1).collect());
+            }
+        }
+        Ok(())
+    }
+
     #[inline]
     fn check(&self) -> Result<()> {
         self.failure.as_ref().map_or(Ok(()), |failure| Err(anyhow::anyhow!("{failure}")))
@@ -132,6 +152,9 @@ impl PairSource for PairReader<'_> {
         }
         match self.place {
             Place::Before => self.place = Place::Within,
+            Place::Within if self.cx.stint().is_some_and(Stint::takes_no_more_keys) => {
+                self.step_within_key()?;
+            }
             Place::Within => {
                 self.step()?;
                 let goes_on =

@@ -1,15 +1,18 @@
 //! Reducing a node's range of keys on all its threads, and making the result durable.
 
+mod parts;
+
 use std::{
     path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, Layout, Pairs, Part, Stage, parallel};
+use logstep_api::{Context, Layout, Pairs, Stage, parallel};
 use logstep_collective::view::Epoch;
 use logstep_host::allocator;
 use logstep_io::{
@@ -18,28 +21,27 @@ use logstep_io::{
     time::Instant,
 };
 use logstep_output::{
-    layout::MOST_PART_FILES,
     linked::Linked,
-    named, notes, packs,
+    named,
     read_back::{Bookmarks, Reading},
-    writer::{Checksums, Writer},
 };
 use logstep_protocol::{
     file_names::Own,
     message::{
-        answer::Answer,
+        answer::{Answer, Answers},
         health::Work,
         orders::{Supply, WriteId},
         usage::Usage,
     },
-    saved::files::{Body, Content, SavedPart, SavedRuns},
+    saved::files::SavedRuns,
     shape::prefix,
 };
 use logstep_state::{panics, timeline};
 use logstep_store::{
-    run::{Appender, Extent, KeyRange, MergeLimits, OwnedFile, Piece, Reservation, Sorter, Ties},
-    sum::{Sum, Summer},
+    run::{KeyRange, KeySet, MergeLimits, OwnedFile, Piece, Reservation, Sorter, Ties},
+    sum::Sum,
 };
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
     collector::Collector,
@@ -63,6 +65,8 @@ pub struct Delivery {
     pub stage: Stage,
     /// The node's range of keys, if it has one, with its index among all ranges of the wave.
     pub range: Option<(u32, KeyRange)>,
+    /// The keys that are reduced already. Only pieces that are read in place still have them.
+    pub reduced: KeySet,
     /// Those that are read in place also have keys beyond that range.
     pub pieces: Vec<Piece>,
     /// About how much they have within it.
@@ -92,18 +96,10 @@ pub struct Reduction<'a> {
     pub write_id: WriteId,
     pub even_if_empty: bool,
     pub has_whole_groups: bool,
-}
-
-/// What one call of `Job::reduce` wrote.
-struct Written {
-    bytes: Bytes,
-    note: Vec<u8>,
-    named: Vec<(String, Content)>,
-}
-
-enum Bytes {
-    OwnFile(Content),
-    InPack(Vec<Extent>),
+    /// How long a call of the last reducer may go on.
+    pub stint: Duration,
+    /// For [early](Answers::early) ones.
+    pub answers: &'a UnboundedSender<Answers>,
 }
 
 impl Input {
@@ -112,7 +108,12 @@ impl Input {
         let makes_parts =
             runtime.plan.layout == Layout::Parts && runtime.plan.shape.is_last(delivery.stage);
         let calls = if makes_parts { Calls::OneAThread } else { Calls::Many };
-        let subranges = subranges::of(keys, (&delivery.pieces, delivery.bytes), calls, runtime)?;
+        let subranges = subranges::of(
+            (keys, &delivery.reduced),
+            (&delivery.pieces, delivery.bytes),
+            calls,
+            runtime,
+        )?;
         delivery.pieces.append(&mut delivery.parked);
 
         let is_chain = delivery.stage == Stage::FIRST && !runtime.plan.shape.is_last(Stage::FIRST);
@@ -137,14 +138,15 @@ impl Reduction<'_> {
     /// files that start on other nodes is returned still unwritten, for the wave's next step.
     pub fn run(&self, delivery: Delivery) -> Result<(Answer, Fragments)> {
         let runtime = self.runtime;
-        let (mut saved_runs, mut parts, mut appended) = <(_, _, Fragments)>::default();
+        let (mut saved_runs, mut parts, mut has_more, mut appended) =
+            <(_, _, _, Fragments)>::default();
         let (place, keys) = delivery.range.clone().unwrap_or_default();
         if delivery.range.is_none()
             || delivery.pieces.is_empty() && delivery.parked.is_empty() && !self.even_if_empty
         {
             // This node has nothing to reduce.
         } else if runtime.plan.shape.is_last(delivery.stage) {
-            parts = Vec::from_iter(self.reduce_all(place, &Input::new(delivery, &keys, runtime)?)?);
+            (parts, has_more) = self.reduce_all(place, &Input::new(delivery, &keys, runtime)?)?;
             // The job may be about to end, and its exit would wait for the kernel to do this.
             _ = thread::spawn("trim", allocator::trim);
         } else {
@@ -153,7 +155,7 @@ impl Reduction<'_> {
                 self.chain_all(Input::new(delivery, &keys, runtime)?, starting)?;
         }
         let fragments = appended.describe(place, runtime);
-        Ok((Answer::Reduced { saved_runs, fragments, parts }, appended))
+        Ok((Answer::Reduced { saved_runs, fragments, parts, has_more }, appended))
     }
 
     /// The files that are sure to start in a node's range of keys.
@@ -178,13 +180,15 @@ impl Reduction<'_> {
             let (to_saver, made) = channel();
             let to_saver = (supply != Supply::Plenty).then_some(to_saver);
             let reduce = move || {
-                let chain = |index, pairs: &mut PairReader, cx: &Context| {
-                    let gatherer = Gatherer::new(heads.clone(), index);
-                    self.chain(stage, pairs, (gatherer, to_saver.clone()), cx)
-                };
-                self.on_each_range(&input, chain, |index, (runs, fragments)| {
+                self.on_each_range(&input, |index| {
+                    let chain = |pairs: &mut PairReader, cx: &Context| {
+                        let gatherer = Gatherer::new(heads.clone(), index);
+                        self.chain(stage, pairs, (gatherer, to_saver.clone()), cx)
+                    };
+                    let (runs, fragments) =
+                        self.call(&input, &input.subranges[index].keys, Context::clone, chain)?;
                     heads.add(index, fragments);
-                    runs
+                    Ok(runs)
                 })
             };
             let mut saver = Saver::new(stage.next(), self.epoch, self.write_id, runtime);
@@ -195,54 +199,50 @@ impl Reduction<'_> {
         })
     }
 
-    /// Runs `work` on each subrange, and retries it if it fails. The pairs stay in the delivery, so
-    /// each attempt reads them afresh. What the one that counts has made goes to `pass_on` at once, with
-    /// the subrange's index.
-    fn on_each_range<T, U: Send>(
+    /// Makes one call for some `keys`, and retries it if it fails. The pairs stay in the delivery, so each attempt
+    /// reads them afresh. `limit` makes an attempt's context from the call's.
+    fn call<T>(
         &self,
-        Input { delivery, subranges, threads, limits, .. }: &Input,
-        work: impl Fn(usize, &mut PairReader, &Context) -> Result<T> + Sync,
-        pass_on: impl Fn(usize, T) -> U + Sync,
-    ) -> Result<Vec<U>> {
+        Input { delivery, limits, .. }: &Input,
+        keys: &KeyRange,
+        mut limit: impl FnMut(&Context) -> Context,
+        work: impl Fn(&mut PairReader, &Context) -> Result<T>,
+    ) -> Result<T> {
         let runtime = self.runtime;
-        let (prefixed, limits) = (runtime.plan.shape.has_prefix(delivery.stage), *limits);
+        let prefixed = runtime.plan.shape.has_prefix(delivery.stage);
+        let (cx, started) = (self.cx.fork(), Instant::now());
+        let named = Work::Reduce(abridged(keys));
+        let done = attempt::retry(&cx, || {
+            let cx = &limit(&cx);
+            let call = Call { cx, input: None, is_trial: false, is_watched: false };
+            let _watched = runtime.node_state.monitor.watch_call(named.clone(), call);
+            let mut pair_reader =
+                PairReader::open(&delivery.pieces, keys.clone(), prefixed, *limits, runtime, cx)?;
+            let done = work(&mut pair_reader, cx);
+            pair_reader.conclude(done)
+        });
+        let usage =
+            Usage { reducing: started.elapsed(), counters: cx.take_counters(), ..Usage::default() };
+        runtime.node_state.uplink.usage().add(usage);
+        done.with_context(|| format!("{named} failed"))
+    }
+
+    /// Has the node's threads `reduce` the subrange of each index.
+    fn on_each_range<T: Send>(
+        &self,
+        Input { subranges, threads, .. }: &Input,
+        reduce: impl Fn(usize) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
         timeline::mark(&"Calls");
-        let reduce = |index: usize| {
-            let keys = &subranges[index].keys;
-            let (cx, started) = (self.cx.fork(), Instant::now());
-            let named = Work::Reduce(abridged(keys));
-            let done = attempt::retry(&cx, || {
-                let call = Call { cx: &cx, input: None, is_trial: false, is_watched: false };
-                let _watched = runtime.node_state.monitor.watch_call(named.clone(), call);
-                let mut pair_reader = PairReader::open(
-                    &delivery.pieces,
-                    keys.clone(),
-                    prefixed,
-                    limits,
-                    runtime,
-                    &cx,
-                )?;
-                let done = work(index, &mut pair_reader, &cx);
-                pair_reader.conclude(done)
-            });
-            let usage = Usage {
-                reducing: started.elapsed(),
-                counters: cx.take_counters(),
-                ..Usage::default()
-            };
-            runtime.node_state.uplink.usage().add(usage);
-            done.with_context(|| format!("{named} failed"))
-        };
         let (mut order, has_failed) = (Vec::from_iter(0..subranges.len()), AtomicBool::new(false));
         order.sort_by_key(|&index| !subranges[index].is_urgent);
         let mut results = parallel::map_on(*threads, &order, |&index| {
-            let result =
-                (!has_failed.load(Relaxed)).then(|| reduce(index).map(|made| pass_on(index, made)));
+            let result = (!has_failed.load(Relaxed)).then(|| reduce(index));
             has_failed.fetch_or(matches!(result, Some(Err(_))), Relaxed);
             (index, result)
         });
         timeline::mark(&"Save");
-        runtime.node_state.uplink.measure_memory();
+        self.runtime.node_state.uplink.measure_memory();
         results.sort_by_key(|&(index, _)| index);
         results.into_iter().filter_map(|(_, result)| result).collect()
     }
@@ -273,79 +273,6 @@ impl Reduction<'_> {
         }
         out.check()?;
         Ok((out.finish(&groups.into_iter().collect())?, gatherer.finish()?))
-    }
-
-    /// Calls `Job::reduce` on each range, and makes all that they wrote durable as one part.
-    fn reduce_all(&self, place: u32, input: &Input) -> Result<Option<SavedPart>> {
-        let runtime = self.runtime;
-        let pack = runtime.pack(self.epoch, self.write_id);
-        // Past so many parts the output's files are joined, so a file for each would gain nothing.
-        let has_own_files = runtime.plan.layout == Layout::Parts
-            && place as usize * input.subranges.len() < MOST_PART_FILES;
-        let reduce = |_, pair_reader: &mut PairReader, cx: &Context| {
-            if pair_reader.next_group()?.is_none() && !self.even_if_empty {
-                return Ok(None);
-            }
-            match has_own_files {
-                true => self.reduce_to_own_file(pair_reader, cx).map(Some),
-                false => self.reduce_to(&pack, Bytes::InPack, pair_reader, cx).map(Some),
-            }
-        };
-        let reduced = self.on_each_range(input, reduce, |_, written| written)?;
-        if reduced.iter().all(Option::is_none) {
-            return Ok(None);
-        }
-
-        let mut part = SavedPart { place, ..SavedPart::default() };
-        let (mut notes, mut packed) = (Vec::new(), Vec::new());
-        for Written { bytes, note, named } in reduced.into_iter().flatten() {
-            match bytes {
-                Bytes::OwnFile(content) => {
-                    notes.push((content.sum.bytes, note));
-                    part.bodies.push(Body::File(content));
-                }
-                Bytes::InPack(extents) => {
-                    notes.push((extents.iter().map(|extent| extent.bytes).sum(), note));
-                    packed.extend(extents);
-                }
-            }
-            part.named.extend(named);
-        }
-        if !has_own_files {
-            part.bodies.push(packs::append_table(&pack, &packed)?);
-        }
-        let note = notes::merge_own(&notes, runtime.job(), self.cx)?;
-        part.note = (!note.is_empty()).then(|| packs::append(&pack, &note)).transpose()?;
-        pack.sync()?;
-        Ok(Some(part))
-    }
-
-    fn reduce_to_own_file(&self, pair_reader: &mut PairReader, cx: &Context) -> Result<Written> {
-        let name = self.runtime.node_state.files.new_name(Own::Part);
-        let (file, owner) = self.runtime.folders.out.create(name.clone())?;
-        let bytes =
-            |summer: Summer| Bytes::OwnFile(Content { file: name, offset: 0, sum: summer.sum() });
-        let written = self.reduce_to(&file, bytes, pair_reader, cx)?;
-        file.sync()?;
-        owner.keep();
-        Ok(written)
-    }
-
-    fn reduce_to<C: Checksums + Send>(
-        &self,
-        file: &Appender,
-        bytes: impl FnOnce(C) -> Bytes,
-        pair_reader: &mut PairReader,
-        cx: &Context,
-    ) -> Result<Written> {
-        let named = self.named_outputs();
-        let cx = &cx.with_outputs(named.outputs.clone());
-        let mut writer = Writer::new(file, self.buffer_bytes());
-        let mut part = Part::new(&mut writer);
-        let job = self.runtime.job();
-        panics::catch("reduce", || job.reduce(&mut Pairs::new(pair_reader), &mut part, cx))?;
-        let note = part.note;
-        Ok(Written { bytes: bytes(writer.finish()?), note, named: named.keep()? })
     }
 
     fn named_outputs(&self) -> named::Attempt {

@@ -13,7 +13,7 @@ use logstep_output::{
 };
 use logstep_protocol::{
     message::{
-        answer::{Answer, Damage, Opinions, Shuffled, Survey},
+        answer::{Answer, Answers, Damage, Opinions, Shuffled, Survey},
         health::Work,
         orders::{AssemblyOp, Parcel, Step, Twins, WriteId},
         record::EpochRecord,
@@ -25,7 +25,9 @@ use logstep_state::{
     cleanup,
     commit_log::CommitLog,
     errors::{is_storage_error, origin_of},
-    files, timeline,
+    files,
+    manifests::keys_of_parts,
+    timeline,
 };
 use logstep_store::{
     log::LogId,
@@ -107,7 +109,7 @@ impl Steps {
         mut self,
         peers: &mut Communicator,
         mut orders: UnboundedReceiver<Order>,
-        answers: UnboundedSender<Answer>,
+        answers: UnboundedSender<Answers>,
     ) -> Result<(), Break> {
         let node_state = self.runtime.node_state.clone();
         loop {
@@ -120,7 +122,7 @@ impl Steps {
             node_state.meter.end_shuffle();
             let work = work_of(&order.step);
             let watched = node_state.monitor.watch(work.clone());
-            let answer = match self.take(order, peers).await {
+            let answer = match self.take(order, peers, &answers).await {
                 Ok(answer) => {
                     drop(watched);
                     answer
@@ -144,21 +146,30 @@ impl Steps {
                     }
                 },
             };
-            let _ = answers.send(answer);
+            let _ = answers.send(Answers::one(answer));
             node_state.uplink.news.notify_one();
         }
     }
 
-    async fn take(&mut self, order: Order, peers: &mut Communicator) -> Result<Answer, Trouble> {
+    async fn take(
+        &mut self,
+        order: Order,
+        peers: &mut Communicator,
+        answers: &UnboundedSender<Answers>,
+    ) -> Result<Answer, Trouble> {
         let Order { step, tasks, unsaved, superseded } = order;
         superseded.stop().await;
         let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
         let (answer, next) = match (step, mem::take(&mut self.wave)) {
-            (Step::Survey { stage, keys, manifests, scans, .. }, abandoned) => {
+            (Step::Survey { stage, keys, manifests, scans, parts_ahead, .. }, abandoned) => {
                 drop(abandoned);
                 let (saved, members) = ((manifests, scans), peers.nodes.clone());
-                let survey =
-                    move || survey(stage, keys, (tasks, unsaved), saved, &members, &runtime);
+                let survey = move || {
+                    let ahead = Vec::from_iter(parts_ahead.into_iter().map(|(_, it)| it));
+                    let reduced = keys_of_parts(&ahead, &runtime.folders).map_err(Error::from)?;
+                    survey(stage, keys, (tasks, unsaved), saved, &members, &runtime)
+                        .map(|(survey, outbox)| (Survey { reduced, ..survey }, outbox))
+                };
                 let (survey, outbox) = blocking(survey).await?;
                 (Answer::Surveyed(survey), WaveState::Surveyed(outbox))
             }
@@ -175,10 +186,10 @@ impl Steps {
                 (Answer::Shuffled(shuffled), WaveState::Shuffled(delivery))
             }
             (
-                Step::Reduce { write_id, even_if_empty, has_whole_groups },
+                Step::Reduce { write_id, even_if_empty, has_whole_groups, stint },
                 WaveState::Shuffled(delivery),
             ) => {
-                let launch = self.launch;
+                let (launch, answers) = (self.launch, answers.clone());
                 let reduce = move || {
                     Reduction {
                         runtime: &runtime,
@@ -188,6 +199,8 @@ impl Steps {
                         write_id,
                         even_if_empty,
                         has_whole_groups,
+                        stint,
+                        answers: &answers,
                     }
                     .run(delivery)
                     .and_then(|reduced| runtime.sync_uses().map(|()| reduced))
@@ -278,11 +291,12 @@ impl Steps {
         let sending = runtime.node_state.monitor.watch(Work::Send);
         let inbox = Arc::new(Inbox::new(runtime.clone()));
         let for_sender = inbox.clone();
-        let first = mesh.topology().first_destination(me);
+        let (first, reduced) = (mesh.topology().first_destination(me), scope.reduced.clone());
         let sent = blocking(move || {
             let _sending = sending;
             let routes = Routes {
                 splitters: &splitters,
+                reduced: &reduced,
                 nodes: node_count,
                 me,
                 first,
@@ -314,7 +328,15 @@ impl Steps {
         pieces.extend(in_place);
         Ok((
             Shuffled { sent: tally.sent, received: tally.received, loads },
-            Delivery { stage: scope.stage, range, pieces, bytes, parked, _memory: (claim, memory) },
+            Delivery {
+                stage: scope.stage,
+                range,
+                reduced: scope.reduced,
+                pieces,
+                bytes,
+                parked,
+                _memory: (claim, memory),
+            },
         ))
     }
 }
@@ -371,7 +393,17 @@ fn survey(
     let mut outbox = Outbox::new(recalled.chain(unsaved.pieces).collect(), stage, keys, runtime);
     let (groups, sketch) = (outbox.scope().groups.clone(), sketch(&mut outbox, None, runtime)?);
     let room = outbox.room(members.len(), runtime);
-    Ok((Survey { tasks: runtime.used(tasks)?, pieces: saved.count, groups, sketch, room }, outbox))
+    Ok((
+        Survey {
+            tasks: runtime.used(tasks)?,
+            pieces: saved.count,
+            groups,
+            sketch,
+            room,
+            ..Survey::default()
+        },
+        outbox,
+    ))
 }
 
 fn sketch(

@@ -1,4 +1,4 @@
-//! Cutting a node's range of keys into *subranges*, each of which is one call of a reducer.
+//! Cutting a node's range of keys into *subranges*, each of which one thread reduces.
 //!
 //! The leader cuts a range for each node, since a range for each thread would take millions of
 //! samples. The node has all the pairs of its range, so it can cut that more finely.
@@ -8,7 +8,7 @@
 
 use logstep_api::parallel;
 use logstep_protocol::message::{answer::add_sketches, splitters::cut};
-use logstep_store::run::{BLOCK_BYTES, Error, KeyRange, Merge, Piece, Resolution, Sketch};
+use logstep_store::run::{BLOCK_BYTES, Error, KeyRange, KeySet, Merge, Piece, Resolution, Sketch};
 
 use super::runtime::JobRuntime;
 
@@ -47,18 +47,20 @@ pub struct Subrange {
 }
 
 /// Ascending subranges, which together are `whole`. The pieces have about so many `bytes` in that.
+/// Keys that are `reduced` already weigh nothing.
 pub fn of(
-    whole: &KeyRange,
+    (whole, reduced): (&KeyRange, &KeySet),
     (pieces, bytes): (&[Piece], u64),
     calls: Calls,
     runtime: &JobRuntime,
 ) -> Result<Vec<Subrange>, Error> {
     let threads = runtime.node_state.budget.threads;
+    let due =
+        || sketch(whole, pieces, bytes, runtime).map(|it| it.filter(|key| !reduced.contains(key)));
     let starts = match calls {
         Calls::OneAThread if threads == 1 => vec![(whole.from.clone(), false)],
         Calls::OneAThread => {
-            let starts =
-                cut(&sketch(whole, pieces, bytes, runtime)?, &whole.from, &vec![1; threads]);
+            let starts = cut(&due()?, &whole.from, &vec![1; threads]);
             starts.into_iter().map(|start| (start, false)).collect()
         }
         Calls::Many => {
@@ -66,7 +68,7 @@ pub fn of(
             let in_memory = (pieces.len() as u64 * MEMORY_SEEK_BYTES)
                 .min(bytes / threads as u64 / FIRST_CUTS / 2);
             let least = LEAST_BYTES + in_memory + stored * STORED_SEEK_BYTES;
-            taper(&sketch(whole, pieces, bytes, runtime)?, &whole.from, threads as u64, least)
+            taper(&due()?, &whole.from, threads as u64, least)
         }
     };
     let ends = starts.iter().skip(1).map(|(start, _)| Some(start.clone()));

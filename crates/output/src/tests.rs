@@ -93,7 +93,7 @@ fn measure(nodes: u64, samples: u64, joined_bytes: u64, file_bytes: u64) -> Resu
             (format!("samples/P{file:05}.g.vcf.gz.tbi"), content)
         };
         parts.push(SavedPart {
-            place: host as u32,
+            keys: None,
             bodies: vec![packs::append_table(&pack, &extents)?],
             note: Some(packs::append(&pack, &note)?),
             named: (host..5 * samples).step_by(nodes as usize).map(named).collect(),

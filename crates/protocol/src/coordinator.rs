@@ -491,7 +491,7 @@ impl Coordinator {
         let (others, hosts) = (held.minus(&in_wave), self.members.hosts().len());
         let is_due = self.saves.has_more() && !others.is_empty()
             || self.pacing.is_save_due(scheduler.longest_wait(&others, now), hosts, now);
-        let is_needed = self.activity.needs_saved(held) || self.health.expects_crash(now);
+        let is_needed = self.activity.needs_saved(held, now) || self.health.expects_crash(now);
         // A wave that waits for its save keeps hosts from joining, so the save must not wait for those.
         let is_wanted = (is_due || is_needed) && (self.is_busy() || !self.is_epoch_near());
         let is_for_leavers = self.levels.leavers.hold_tasks && !self.is_stopping();
@@ -503,18 +503,17 @@ impl Coordinator {
             let slice = Slice { bytes, is_for_leavers, spared };
             self.saves.start(write_id, self.next.sequence, held.clone(), slice.clone());
             self.next.commands.push(Command::Save(write_id, slice));
-        } else if let Course::Stopping { halt, .. } = &self.course
-            && !(*halt == Halt::Stopped && self.is_wave_about_to_end(now))
+        } else if let Course::Stopping { halt, deadline } = &self.course
+            && !(halt.cause().is_none() && now < *deadline + OVERDUE && self.may_reducers_end())
         {
             self.halt(halt.clone());
         }
     }
 
     /// Whether reducers are at work, and a moment's wait should save all that they have done.
-    fn is_wave_about_to_end(&self, now: Duration) -> bool {
+    fn may_reducers_end(&self) -> bool {
         matches!(&self.activity, Activity::Wave(wave) if wave.has_reducers_work())
             && self.levels.silent == 0
-            && self.pacing.is_wave_on_time(now)
     }
 
     /// The tasks that the wave under way will soon make durable, in far fewer bytes than a save would.

@@ -362,7 +362,7 @@ impl Reader {
                 self.report.listings.extend(listings.into_iter().map(|it| (it.source, it)));
                 return;
             }
-            Entry::Delivered(_) => return,
+            Entry::Delivered(_) | Entry::Parts(_) => return,
             Entry::Discarded(loss) if loss.files.is_empty() => return,
             Entry::Discarded(loss) => EventKind::Repair { files: loss.files },
             Entry::Reduced(wave) => {

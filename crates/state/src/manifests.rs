@@ -14,7 +14,7 @@ use logstep_protocol::saved::{
 use logstep_protocol::stored::{self, Stored};
 use logstep_store::{
     ranges::RangeSet,
-    run::{Error, Extent, Flaw, Folder, Reader},
+    run::{Error, Extent, Flaw, Folder, KeySet, Reader},
 };
 
 use super::files::Folders;
@@ -56,7 +56,7 @@ impl<'a> ManifestReader<'a> {
         Ok(pieces)
     }
 
-    /// The parts of the output, in key order.
+    /// The parts of the output.
     pub fn parts(&self) -> Result<Vec<SavedPart>, Error> {
         decode(self.folder, &self.file, self.directory.parts)
     }
@@ -108,7 +108,15 @@ pub fn entry_for(
 pub fn saved_output(ledger: &Ledger, folders: &Folders) -> Result<SavedOutput, Error> {
     let parts = parallel::map(ledger.parts(), |it| ManifestReader::open(it, folders)?.parts());
     let appended = appended_by(&(0..u64::MAX).into(), ledger, folders);
-    Ok(SavedOutput { parts: flattened(parts)?, appended: appended? })
+    let mut parts = flattened(parts)?;
+    parts.sort_by(|a, b| a.first_key().cmp(&b.first_key()));
+    Ok(SavedOutput { parts, appended: appended? })
+}
+
+/// The keys of the parts that some manifests list.
+pub fn keys_of_parts(manifests: &[Manifest], folders: &Folders) -> Result<KeySet, Error> {
+    let parts = parallel::map(manifests, |it| ManifestReader::open(it, folders)?.parts());
+    Ok(flattened(parts)?.into_iter().filter_map(|part| part.keys).collect())
 }
 
 /// What the reducers of some `groups` have appended to files, in the order of their waves.
@@ -181,9 +189,11 @@ fn locate(files: Vec<String>, ledger: &Ledger, folders: &Folders) -> Result<Loss
         parallel::map(manifests, units_lost).into_iter().filter_map(Result::transpose).collect()
     };
     let of_stage = |stage| Ok(lost_in(ledger.manifests(stage))?.iter().collect());
+    // A wave's first manifest owns its packs, though only a later one may name them.
+    let has_pack_of_parts = ledger.parts().iter().any(|it| files.iter().any(|file| it.owns(file)));
     Ok(Loss {
         units: ledger.shape().stages().map(of_stage).collect::<Result<_, Error>>()?,
-        parts: !lost_in(ledger.parts())?.is_empty(),
+        parts: has_pack_of_parts || !lost_in(ledger.parts())?.is_empty(),
         files: files.clone(),
     })
 }

@@ -9,6 +9,7 @@ mod block;
 mod builder;
 mod cursor;
 mod folder;
+mod key_set;
 mod keys;
 mod large;
 mod merge;
@@ -33,6 +34,7 @@ use bytes::Bytes;
 pub use folder::{
     Appender, Error, Extent, Flaw, Folder, MARKER, Medium, OwnedFile, Reader, open_to_write,
 };
+pub use key_set::KeySet;
 pub use keys::{KeyList, KeyRange, KeyReader, KeyWriter};
 pub use large::{LargeWriter, Resolved};
 pub use merge::{Merge, MergeLimits};

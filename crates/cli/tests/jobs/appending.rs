@@ -20,9 +20,9 @@ struct Appending {
     /// Chain many bytes, and fail one call of the first group at its very end.
     #[arg(long)]
     stumble: bool,
-    /// Do not declare the reducer quick, so that its waves are timed.
-    #[arg(long)]
-    timed: bool,
+    /// Take so many milliseconds to chain each key.
+    #[arg(long, default_value_t = 0)]
+    ponder: u64,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -53,6 +53,7 @@ impl Job for Appending {
                 format!("{group} {key:4}\n").repeat(lines).as_bytes(),
             )?;
             out.emit(&[group], &[key])?;
+            thread::sleep(Duration::from_millis(self.ponder));
             if self.stumble && group == 0 {
                 (0..20).try_for_each(|_| out.emit(&[group], &[key; 10_000]))?;
                 has_first_key |= key == 0;
@@ -62,10 +63,6 @@ impl Job for Appending {
             return Err(std::io::Error::other("it stumbled").into());
         }
         Ok(())
-    }
-
-    fn is_reducer_quick(&self) -> bool {
-        !self.timed
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {

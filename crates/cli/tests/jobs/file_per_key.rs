@@ -20,9 +20,6 @@ struct FilePerKey {
     joined: Option<usize>,
     #[arg(long)]
     forget_to_finish: bool,
-    /// Do not declare the reducer quick, so that its waves are timed.
-    #[arg(long)]
-    timed: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -39,10 +36,6 @@ impl Job for FilePerKey {
 
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, _: &Context) -> Result<()> {
         out.emit(&[task as u8 % self.keys], format!("{task}\n").as_bytes())
-    }
-
-    fn is_reducer_quick(&self) -> bool {
-        !self.timed
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {

@@ -40,10 +40,6 @@ impl Job for Groups {
         (0..100).try_for_each(|key| out.emit(&[key, (task / GROUP_TASKS) as u8], &value))
     }
 
-    fn is_reducer_quick(&self) -> bool {
-        true
-    }
-
     /// Passes on the first byte of each value.
     fn chain(&self, _: Stage, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let mut log = fs::File::options().create(true).append(true).open("chained")?;

@@ -40,10 +40,11 @@ fn each_byte_is_written_once_and_read_once() {
 }
 
 #[test]
-fn timed_waves_give_the_serial_runs_files() {
-    let (_turn, job) = (machine::take_turn(2), job().args(["--timed"]));
-    job.finish([job.start("--nodes 2 --threads 1 --memory 1GiB")]);
-    assert!(job.sh("ls out/part-*").lines().count() > 2, "there was only one wave");
+fn a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_same_files() {
+    let (_turn, job) = (machine::take_turn(2), job().args(["--ponder", "90"]));
+    job.finish([job.start("--nodes 2 --threads 1 --memory 1GiB --save-every 1s")]);
+    let waves = job.sh(r#"grep -Eo '"stage": ?1' out.state/report.json"#);
+    assert!(waves.lines().count() > 2, "there was only one wave");
 }
 
 #[test]

@@ -9,7 +9,6 @@ mod hosts;
 mod inputs;
 mod launching;
 mod links;
-mod losses;
 mod output;
 mod pauses;
 mod saved;

@@ -20,12 +20,12 @@ fn they_are_those_of_the_serial_run() {
 }
 
 #[test]
-fn so_they_are_under_timed_waves() {
-    let job = Job::new().args(["file_per_key", "--timed"]);
-    job.run("--nodes 2 --threads 1").assert_success();
+fn so_they_are_if_calls_are_ended_early() {
+    let job = Job::new().args(["file_per_key"]);
+    job.run("--nodes 1 --threads 1 --save-every 1s").assert_success();
     check(&job);
     job.sh("logstep verify out");
-    assert!(job.sh("ls out/part-*").lines().count() > 2, "there was only one wave");
+    assert!(job.sh("ls out/part-*").lines().count() > 1, "there was only one call");
 }
 
 #[test]

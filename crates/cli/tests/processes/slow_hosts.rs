@@ -13,12 +13,8 @@ struct Scene {
 
 impl Scene {
     fn new(count: usize, options: &str) -> Option<Self> {
-        Self::of(&data::skewed(48 * MIB), count, options)
-    }
-
-    fn of(input: &[u8], count: usize, options: &str) -> Option<Self> {
         let rig = Rig::up(count)?;
-        let mut job = Job::paced(input, 24);
+        let mut job = Job::paced(&data::skewed(48 * MIB), 24);
         job.store_in(&rig.shared());
         job.write("hold", "");
         job.allow(0);
@@ -47,9 +43,7 @@ impl Scene {
 
 #[test]
 fn a_host_with_a_slow_link_is_excluded_and_stays_out_until_it_is_mended() {
-    // With a key for each host there is one wave, so no save shows the slow link before the shuffle does.
-    let input = data::keyed(48 * MIB, |line, _| (line % 4).to_string());
-    let Some(scene) = Scene::of(&input, 4, "") else { return };
+    let Some(scene) = Scene::new(4, "") else { return };
     scene.rig.act("throttle 2 2");
     scene.await_exclusion(2, "its link is slow");
     let epoch = scene.job.count("epoch");

@@ -6,10 +6,15 @@ const KEYS: usize = 400;
 
 /// Each key takes its reducer a tenth of a second, until there is a file `hurry`, and is noted in `reduced`.
 fn job() -> Job {
+    job_behind("")
+}
+
+/// The same, with some earlier stages of a `pipeline`.
+fn job_behind(pipeline: &str) -> Job {
     let input: String = (0..KEYS).map(|key| format!("{key:05}\t{key:0300}\n")).collect();
     let reduce =
         r#"while read -r line; do [ -e hurry ] || sleep 0.1; echo "$line"; echo >>reduced; done"#;
-    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce]);
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", &format!("{pipeline}{reduce}")]);
     job.write("reduced", "");
     job
 }
@@ -27,7 +32,15 @@ fn repeated(job: &Job) -> usize {
 
 #[test]
 fn a_crash_loses_no_more_of_the_reducers_work_than_save_every() {
-    let job = job();
+    assert_a_crash_loses_little(job());
+}
+
+#[test]
+fn nor_if_the_reducer_reads_far_ahead_of_its_work() {
+    assert_a_crash_loses_little(job_behind("sort | "));
+}
+
+fn assert_a_crash_loses_little(job: Job) {
     let host = job.start("--threads 2 --save-every 8s");
     wait_until("most keys are reduced", || reduced(&job) >= KEYS * 7 / 8);
     host.kill();
@@ -47,4 +60,55 @@ fn a_stop_loses_none() {
     job.write("hurry", "");
     let _ = host.wait();
     assert_eq!(repeated(&job), 0);
+}
+
+#[test]
+fn reducers_that_turn_slow_are_saved_in_time() {
+    let input: String = (1000..4000).map(|key| format!("{key}\n")).collect();
+    let reduce = r#"while read -r key; do
+        [ $key -lt 3700 ] || [ -e hurry ] || sleep 0.1; echo $key; echo $key >>reduced
+    done"#;
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce, "--threads", "1"]);
+    job.write("reduced", "");
+    let host = job.start("--save-every 8s");
+    wait_until("slow keys have taken ten seconds", || reduced(&job) >= 2800 * "1000\n".len());
+    host.kill();
+    job.sh("touch hurry");
+    job.finish([job.start("")]);
+    let repeated = job.sh("sort reduced | uniq -d").lines().count();
+    assert!(repeated <= 80, "{repeated} keys were reduced again");
+}
+
+#[test]
+fn a_reducer_that_is_slow_to_start_is_started_once() {
+    let input: String = (1000..4000).map(|key| format!("{key}\n")).collect();
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", "echo >>reduced; sleep 5; cat"]);
+    job.finish([job.start("--nodes 1 --threads 2 --save-every 1s")]);
+    assert_eq!(reduced(&job), 2);
+}
+
+#[test]
+fn no_key_is_divided_between_two_calls() {
+    let lines = (1000..1400).flat_map(|key| (0..key % 7).map(move |it| format!("{key}\t{it}\n")));
+    let reduce = r#"sleep 1.1; while read -r line; do sleep 0.01; echo "$line"; done"#;
+    let job = Job::grouping(String::from_iter(lines).as_bytes()).args(["--reduce", reduce]);
+    job.finish([job.start("--nodes 2 --threads 1 --save-every 1s")]);
+    assert!(job.sh("ls out/part-*").lines().count() > 2, "no call was ended early");
+    assert_eq!(job.sh("for part in out/part-*; do cut -f1 $part | uniq; done | uniq -d"), "");
+}
+
+#[test]
+fn what_the_other_hosts_have_reduced_outlives_the_loss_of_one() {
+    let input: String = (1000..4000).map(|key| format!("{key}\n")).collect();
+    let reduce = "sleep 1.1; if [ $HOST = 1 ]; then touch held; sleep 600; fi
+        tee -a reduced$HOST; touch done$HOST";
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce]);
+    let mut hosts = job.start_numbered(3, "--threads 1 --start-wait 5m --save-every 30s");
+    wait_until("one host holds up a wave", || {
+        ["done0", "held", "done2"].iter().all(|sign| job.path(sign).exists())
+    });
+    wait_until("the tasks and the others' parts are saved", || job.count("saved_phases") >= 2);
+    hosts.remove(1).kill();
+    job.finish(hosts);
+    assert!(job.sh("sort reduced* | uniq -d").is_empty(), "a sound host's reducers ran again");
 }

@@ -204,7 +204,7 @@ impl Logged {
                     Entry::Discarded(_) => {
                         ensure!(scenario.trouble == Trouble::Damage, "sound work was given up");
                     }
-                    Entry::Reduced(_) => self.is_part_sealed = false,
+                    Entry::Reduced(_) | Entry::Parts(_) => self.is_part_sealed = false,
                     Entry::Listed(_) | Entry::Delivered(_) => {}
                 }
             }

@@ -138,9 +138,15 @@ impl Members {
                 self.write(&file)?;
                 let body = Body::File(Content { sum: Sum::of(file.as_bytes()), file, offset: 0 });
                 let parts = vec![SavedPart { bodies: vec![body], ..SavedPart::default() }];
-                Answer::Reduced { saved_runs: SavedRuns::default(), fragments: Vec::new(), parts }
+                Answer::Reduced {
+                    saved_runs: SavedRuns::default(),
+                    fragments: Vec::new(),
+                    parts,
+                    has_more: false,
+                }
             }
             Step::Reduce { write_id, .. } => Answer::Reduced {
+                has_more: false,
                 saved_runs: self.write_pairs(write_id, 0)?,
                 fragments: Vec::new(),
                 parts: Vec::new(),

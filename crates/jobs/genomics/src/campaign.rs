@@ -359,7 +359,7 @@ impl Job for Campaign {
         }
     }
 
-    fn is_reducer_quick(&self) -> bool {
+    fn is_chain_quick(&self) -> bool {
         true
     }
 

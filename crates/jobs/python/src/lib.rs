@@ -73,9 +73,6 @@ pub struct Options {
     /// NAME=DIGEST of something that the work depends on. Names that start with `reduce` are the reducer's
     #[arg(long)]
     setting: Vec<String>,
-    /// Whether the step only groups its pairs
-    #[arg(long)]
-    no_reducer: bool,
     /// The digest of the Python module
     #[arg(long)]
     module: String,
@@ -141,10 +138,6 @@ impl Job for Step {
     }
 
     /// A part is a row of records, one for each key: a length, a checksum, and a pickle.
-    fn is_reducer_quick(&self) -> bool {
-        self.options.no_reducer
-    }
-
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let (mut borders, mut content) = (Borders::default(), 0u128);
         let first = pairs.next_pair()?.map(|it| (it.key.to_vec(), it.value.to_vec()));

@@ -2,9 +2,11 @@
 
 use std::{
     collections::HashSet,
-    io::{self, BufReader, BufWriter, ErrorKind, Read, Write},
+    io::{self, BufReader, BufWriter, ErrorKind, IoSlice, Read, Write},
+    mem::MaybeUninit,
     net::Shutdown,
     os::{
+        fd::{AsFd, OwnedFd},
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixStream},
     },
@@ -12,10 +14,16 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use logstep_api::{Context, CpuWatch, FullDisk, Pairs, TaskId};
+use logstep_api::{Context, CpuWatch, FullDisk, Pairs, Stint, TaskId};
 use logstep_io::sync::Mutex;
 use logstep_watch::{Interim, Watcher};
-use rustix::{net::sockopt::socket_peercred, process::geteuid};
+use rustix::{
+    event::{EventfdFlags, eventfd},
+    net::{
+        SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg, sockopt::socket_peercred,
+    },
+    process::geteuid,
+};
 
 use crate::watch::Watch;
 
@@ -33,6 +41,8 @@ pub struct Workers {
 
 struct Worker {
     stream: UnixStream,
+    /// Asks it to end a reduce after its current key. The stream may hold hours of further ones.
+    bell: OwnedFd,
     /// A function may change its task, so a second attempt needs a new fork of the script.
     mapped: HashSet<u64>,
     /// Likewise, it may change what `shared` has for its key. This is the greatest so far.
@@ -74,11 +84,14 @@ pub struct Replies<'a> {
     cx: &'a Context,
     /// Set if the worker has grown so much that it should take no more calls.
     retires: &'a mut bool,
+    /// The key after which it has obeyed the bell.
+    stopped_after: &'a mut Option<Vec<u8>>,
 }
 
 /// Reads for as long as the call is wanted.
 struct Patient<'a> {
     stream: &'a UnixStream,
+    bell: &'a OwnedFd,
     cx: &'a Context,
     cpu: Option<CpuWatch>,
     watcher: Option<&'a Watcher>,
@@ -128,6 +141,7 @@ impl Workers {
     }
 
     fn connect(&self, cx: &Context) -> Result<Worker> {
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let connect = || {
             let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(&self.address)?)?;
             // Once the script's dispatcher has died, anyone can bind its name.
@@ -135,14 +149,22 @@ impl Workers {
             ensure!(peer == geteuid(), "another user has taken their socket");
             stream.set_read_timeout(Some(CANCEL_PERIOD))?;
             let mut pid = [0; 4];
-            Patient { stream: &stream, cx, cpu: None, watcher: None, interim: Interim::default() }
-                .read_exact(&mut pid)?;
+            Patient {
+                stream: &stream,
+                bell: &bell,
+                cx,
+                cpu: None,
+                watcher: None,
+                interim: Interim::default(),
+            }
+            .read_exact(&mut pid)?;
             Ok((stream, u32::from_le_bytes(pid)))
         };
         let (mut stream, pid) = connect().context("cannot reach the script's Python workers")?;
         let watcher = self.watch.attach(pid, cx)?;
         stream.write_all(&[0]).context(Died)?;
-        Ok(Worker { stream, mapped: HashSet::new(), reduced: Vec::new(), pid, watcher })
+        send_descriptor(&stream, &bell).context(Died)?;
+        Ok(Worker { stream, bell, mapped: HashSet::new(), reduced: Vec::new(), pid, watcher })
     }
 }
 
@@ -159,21 +181,37 @@ impl Worker {
                 self.mapped.insert(task);
                 (b'm', task, Some(CpuWatch::new(self.pid)))
             }
-            Request::Reduce { .. } => (b'r', 0, Some(CpuWatch::new(self.pid))),
+            Request::Reduce { .. } => {
+                (b'r', Stint::KEY_BYTES as u64, Some(CpuWatch::new(self.pid)))
+            }
             Request::Inquest { pid } => (b'i', pid.into(), None),
         };
-        let (mut stream, mut retires) = (&self.stream, false);
+        let (mut stream, bell) = (&self.stream, &self.bell);
+        let (mut retires, mut stopped_after) = (false, None);
         stream.write_all(&[&[kind][..], &number.to_le_bytes()].concat()).context(Died)?;
         let (watcher, interim) = (self.watcher.as_ref(), Interim::default());
-        let replies =
-            BufReader::with_capacity(BUFFER_BYTES, Patient { stream, cx, cpu, watcher, interim });
+        let replies = BufReader::with_capacity(
+            BUFFER_BYTES,
+            Patient { stream, bell, cx, cpu, watcher, interim },
+        );
         converse(
             Requests {
                 stream: BufWriter::with_capacity(BUFFER_BYTES, stream),
                 last_key: &mut self.reduced,
             },
-            Replies { stream: replies, request, cx, retires: &mut retires },
+            Replies {
+                stream: replies,
+                request,
+                cx,
+                retires: &mut retires,
+                stopped_after: &mut stopped_after,
+            },
         )?;
+        if let Some(key) = stopped_after {
+            let stint = cx.stint().filter(|_| key.len() < Stint::KEY_BYTES);
+            stint.context("its Python worker stopped unasked")?.end_after(&key);
+            self.reduced = key;
+        }
         Ok(retires)
     }
 }
@@ -244,6 +282,7 @@ impl Replies<'_> {
                 }
                 ([], [1]) => *self.retires = true,
                 ([], [2]) => is_disk_full = true,
+                ([], [3, key @ ..]) => *self.stopped_after = Some(key.to_vec()),
                 ([], traceback) => {
                     let text = String::from_utf8_lossy(traceback).into_owned();
                     return Err(if is_disk_full { FullDisk(text).into() } else { anyhow!(text) });
@@ -257,6 +296,9 @@ impl Replies<'_> {
 impl Read for Patient<'_> {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
         loop {
+            if self.cx.stint().is_some_and(Stint::is_over) {
+                rustix::io::write(self.bell, &1u64.to_ne_bytes())?;
+            }
             match self.stream.read(bytes) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock && !self.cx.is_cancelled() => {
                     self.cpu.iter_mut().for_each(|cpu| cpu.poll(self.cx));
@@ -266,6 +308,15 @@ impl Read for Patient<'_> {
             }
         }
     }
+}
+
+fn send_descriptor(stream: &UnixStream, descriptor: &OwnedFd) -> io::Result<()> {
+    let descriptors = [descriptor.as_fd()];
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = SendAncillaryBuffer::new(&mut space);
+    control.push(SendAncillaryMessage::ScmRights(&descriptors));
+    sendmsg(stream, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL)?;
+    Ok(())
 }
 
 fn write_frame(stream: &mut impl Write, key: &[u8], value: &[u8]) -> io::Result<()> {

@@ -267,16 +267,11 @@ impl Job for Stream {
         splitter.finish()
     }
 
-    fn is_reducer_quick(&self) -> bool {
-        self.options.reduce.is_none()
-    }
-
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        let mut source = |sink: Sink| lines::join(pairs, sink, cx);
         let sink = &mut |bytes: &[u8]| Ok(out.write_all(bytes)?);
         match &self.options.reduce {
-            None => source(sink),
-            Some(script) => self.shell("--reduce", script, cx)?.filter(source, sink),
+            None => lines::join(pairs, sink, cx),
+            Some(script) => self.shell("--reduce", script, cx)?.reduce(pairs, sink),
         }
     }
 

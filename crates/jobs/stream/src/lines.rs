@@ -24,9 +24,17 @@ pub struct Splitter<'a> {
 
 /// Gives `sink` a line for each pair.
 pub fn join(pairs: &mut Pairs, sink: Sink, cx: &Context) -> Result<()> {
-    let mut buffer = Vec::with_capacity(buffer_bytes(cx));
-    while let Some(pair) = pairs.next_pair()? {
+    join_up_to(u64::MAX, pairs, sink, cx).map(drop)
+}
+
+/// The same, until it has given `enough` bytes. Returns how many it has.
+pub fn join_up_to(enough: u64, pairs: &mut Pairs, sink: Sink, cx: &Context) -> Result<u64> {
+    let (mut buffer, mut given) = (Vec::with_capacity(buffer_bytes(cx)), 0);
+    while given < enough
+        && let Some(pair) = pairs.next_pair()?
+    {
         let bytes = pair.key.len() + pair.value.len();
+        given += bytes as u64 + 1;
         if buffer.len() + bytes >= buffer.capacity() {
             sink(&buffer)?;
             buffer.clear();
@@ -41,7 +49,17 @@ pub fn join(pairs: &mut Pairs, sink: Sink, cx: &Context) -> Result<()> {
         }
         buffer.push(b'\n');
     }
-    sink(&buffer)
+    sink(&buffer).map(|()| given)
+}
+
+/// The first place at which the lines of a key surely end, with that key. It is shorter than `key_bytes`. The
+/// `text` may start and end within a line.
+pub fn end_of_a_key(text: &[u8], key_bytes: usize) -> Option<(usize, &[u8])> {
+    let starts = || memchr_iter(b'\n', text).map(|newline| newline + 1);
+    let lines =
+        || starts().zip(starts().skip(1)).map(|(at, next)| (next, key_of(&text[at..next - 1])));
+    let mut neighbours = lines().zip(lines().skip(1));
+    neighbours.find(|((_, key), (_, next))| key != next && key.len() < key_bytes).map(|it| it.0)
 }
 
 impl<'a> Splitter<'a> {
@@ -118,6 +136,23 @@ impl<'a> Splitter<'a> {
 }
 
 fn emit(out: &mut dyn Emit, line: &[u8]) -> Result<()> {
-    let (key, value) = line.split_at(memchr(b'\t', line).unwrap_or(line.len()));
+    let (key, value) = line.split_at(key_of(line).len());
     out.emit(key, value)
+}
+
+fn key_of(line: &[u8]) -> &[u8] {
+    &line[..memchr(b'\t', line).unwrap_or(line.len())]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_whole_lines_show_where_a_key_ends() {
+        let end = |text: &'static str| end_of_a_key(text.as_bytes(), 4);
+        assert_eq!(end("b\t1\nab\t2\nab\nac\t1\nad\n"), Some((12, &b"ab"[..])));
+        assert_eq!(end("b\t1\nab\t2\nab\t3\na"), None);
+        assert_eq!(end("\nlong\nm\nn\n"), Some((8, &b"m"[..])));
+    }
 }

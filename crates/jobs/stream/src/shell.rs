@@ -3,6 +3,8 @@
 //! One thread polls all three of its pipes, so neither side can wait for the other for ever, and a
 //! cancellation is seen even while the command is silent.
 
+mod reducing;
+
 use std::{
     fmt::Display,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
@@ -32,6 +34,7 @@ const STDERR_SHOWN_BYTES: usize = 2 << 10;
 const STDERR_KEPT_BYTES: usize = 16 << 10;
 /// How late a cancellation or an exit may be noticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
+const SHORTEST_WAIT: Duration = Duration::from_micros(50);
 
 /// A scheduler signals one process after another, so a command may get its signal before the node does.
 /// The node waits for its own for a twentieth of the command's time, within these limits.
@@ -81,6 +84,12 @@ impl<'a> Shell<'a> {
     /// has found a fault or the engine a second version of a path. The source goes on to its end in any
     /// case.
     pub fn filter(self, source: impl FnOnce(Sink) -> Result<()>, sink: Sink) -> Result<()> {
+        let mut running = self.start(sink)?;
+        source(&mut |bytes| running.feed(bytes))?;
+        running.finish()
+    }
+
+    fn start(self, sink: Sink<'a>) -> Result<Running<'a>> {
         let option = self.option;
         let mut running =
             self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
@@ -88,8 +97,7 @@ impl<'a> Shell<'a> {
             watcher.mark_sourced_files_with(marked, running.shell.bash.start_up.clone());
         }
         running.feed(b"\n")?;
-        source(&mut |bytes| running.feed(bytes))?;
-        running.finish()
+        Ok(running)
     }
 
     fn spawn(self, sink: Sink<'a>) -> Result<Running<'a>> {
@@ -124,7 +132,9 @@ impl<'a> Shell<'a> {
             stderr: Some(stderr),
             stderr_end: Vec::new(),
             buffer: vec![0; buffer_bytes(self.cx).min(PIPE_BYTES)],
-            exit_wait: Duration::from_micros(50),
+            exit_wait: SHORTEST_WAIT,
+            last_write: Instant::now(),
+            last_try_to_end: Instant::now(),
             shell: self,
             sink,
         })
@@ -150,6 +160,18 @@ struct Running<'a> {
     buffer: Vec<u8>,
     /// How long to wait next for an exit that should follow the end of the output.
     exit_wait: Duration,
+    last_write: Instant,
+    last_try_to_end: Instant,
+}
+
+/// What a turn waits for, besides the command's output.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Awaited {
+    /// In the pipe of its input.
+    Room,
+    /// Of what is in that pipe. No event tells of it.
+    Reading,
+    Exit,
 }
 
 impl Running<'_> {
@@ -160,8 +182,11 @@ impl Running<'_> {
             && !bytes.is_empty()
         {
             match stdin.write(bytes) {
-                Ok(written) => bytes = &bytes[written..],
-                Err(error) if try_again(&error) && !self.is_done() => self.turn()?,
+                Ok(written) => (bytes, self.last_write) = (&bytes[written..], Instant::now()),
+                Err(error) if try_again(&error) && !self.is_done() => {
+                    self.turn(Awaited::Room)?;
+                    self.end_if_due()?;
+                }
                 // It wants no more. Learn now, not after the rest of the input, whether it failed.
                 Err(error) if try_again(&error) || error.kind() == ErrorKind::BrokenPipe => {
                     self.finish()?;
@@ -181,7 +206,7 @@ impl Running<'_> {
         ensure!(!self.shell.cx.is_cancelled(), "cancelled");
         let was_running = self.stdin.take().is_some();
         while !self.is_done() {
-            self.turn()?;
+            self.turn(Awaited::Exit)?;
         }
         self.drain_stderr()?;
         if !was_running {
@@ -225,8 +250,8 @@ impl Running<'_> {
     }
 
     /// Waits a short while for something to happen, and deals with it.
-    fn turn(&mut self) -> Result<()> {
-        self.wait().context("cannot wait for a command")?;
+    fn turn(&mut self, awaited: Awaited) -> Result<()> {
+        self.wait(awaited).context("cannot wait for a command")?;
         ensure!(!self.shell.cx.is_cancelled(), "cancelled");
         (self.sink)(read(&mut self.stdout, &mut self.buffer)?)?;
         self.read_stderr()?;
@@ -248,9 +273,11 @@ impl Running<'_> {
         Ok(())
     }
 
-    fn wait(&mut self) -> io::Result<()> {
+    fn wait(&mut self, awaited: Awaited) -> io::Result<()> {
         let mut limit = LONGEST_WAIT;
-        if self.stdout.is_none() {
+        if awaited == Awaited::Reading {
+            limit = (self.last_write.elapsed() / 4).clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        } else if self.stdout.is_none() {
             limit = self.exit_wait;
             self.exit_wait = LONGEST_WAIT.min(limit * 2);
         }
@@ -264,7 +291,8 @@ impl Running<'_> {
         }
         let outputs = [&self.stdout, &self.stderr].into_iter().flatten();
         let mut pipes: Vec<_> = outputs.map(|pipe| PollFd::new(pipe, PollFlags::IN)).collect();
-        pipes.extend(self.stdin.iter().map(|pipe| PollFd::new(pipe, PollFlags::OUT)));
+        let stdin = self.stdin.iter().filter(|_| awaited == Awaited::Room);
+        pipes.extend(stdin.map(|pipe| PollFd::new(pipe, PollFlags::OUT)));
         match poll(&mut pipes, Some(&Timespec::try_from(limit).map_err(io::Error::other)?)) {
             Ok(_) | Err(Errno::INTR) => Ok(()),
             Err(error) => Err(error.into()),

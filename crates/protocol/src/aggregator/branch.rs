@@ -133,7 +133,7 @@ impl Branch {
     fn pass_step(&mut self, step: &Step) -> Step {
         let Self { ranks, groups: own_groups, .. } = self;
         match step {
-            Step::Survey { stage, keys, unsaved, manifests, scans } => {
+            Step::Survey { stage, keys, unsaved, manifests, scans, parts_ahead } => {
                 *own_groups = RangeSet::default();
                 Step::Survey {
                     stage: *stage,
@@ -141,12 +141,12 @@ impl Branch {
                     unsaved: self.tasks.within(unsaved),
                     manifests: manifests.clone(),
                     scans: addressed(ranks, scans),
+                    parts_ahead: addressed(ranks, parts_ahead),
                 }
             }
-            Step::Sample(Scope { stage, groups, keys }, resolution) => {
-                *own_groups = own_groups.within(groups);
-                let (groups, keys) = (own_groups.clone(), keys.clone());
-                Step::Sample(Scope { stage: *stage, groups, keys }, *resolution)
+            Step::Sample(scope, resolution) => {
+                *own_groups = own_groups.within(&scope.groups);
+                Step::Sample(Scope { groups: own_groups.clone(), ..scope.clone() }, *resolution)
             }
             Step::Shuffle { splitters, bytes_per_pair, giants } => Step::Shuffle {
                 splitters: splitters.needed_by(ranks, own_groups),

@@ -128,6 +128,7 @@ fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered
     };
     combine(&mut aggregator, [having(0..9), having(0..9)], NOW);
     let survey = Step::Survey {
+        parts_ahead: Vec::new(),
         stage,
         keys: keys.clone(),
         unsaved: <_>::default(),
@@ -137,7 +138,7 @@ fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered
     command(&mut aggregator, Command::Step(survey));
     combine(&mut aggregator, [having(0..2), having(3..4)], NOW);
     combine(&mut aggregator, [Report::default(), having(4..7)], NOW);
-    let scope = Scope { stage, groups: (1..6).into(), keys };
+    let scope = Scope { stage, groups: (1..6).into(), keys, reduced: <_>::default() };
     let sample = Step::Sample(scope, Resolution { stride: 1, max_bytes: 1 });
     let groups =
         command(&mut aggregator, Command::Step(sample)).into_iter().map(|share| match share {

@@ -82,9 +82,11 @@ impl Activity {
     }
 
     /// Whether it cannot be committed before some of the `held` tasks are saved.
-    pub fn needs_saved(&self, held: &RangeSet) -> bool {
+    pub fn needs_saved(&self, held: &RangeSet, now: Duration) -> bool {
         match self {
-            Self::Wave(wave) => wave.is_partial() && held.meets(wave.unsaved()),
+            Self::Wave(wave) => {
+                (wave.is_partial() || wave.has_parts_due(now)) && held.meets(wave.unsaved())
+            }
             Self::AwaitingSave(..) => true,
             _ => false,
         }
@@ -125,6 +127,7 @@ impl Coordinator {
             Activity::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
                 change.into_iter().for_each(|change| self.commits.push(change));
             }
+            Activity::Wave(wave) => self.keep_wave_saved(wave, now),
             Activity::Idle if self.health.is_judging(now) || self.must_save_first(now) => {}
             Activity::Idle if self.is_output_held() => {}
             Activity::Idle if self.health.host_status.objection.is_some() => {}
@@ -138,6 +141,24 @@ impl Coordinator {
             Activity::Idle if self.levels.silent == 0 => self.start_wave(now),
             unchanged => self.activity = unchanged,
         }
+    }
+
+    /// Keeps what the reducers of a wave have finished within `--save-every`.
+    fn keep_wave_saved(&mut self, mut wave: Box<Wave>, now: Duration) {
+        // As in `AwaitingSave`, the other keys must be reduced from the same map output.
+        if wave.has_parts_due(now) && self.ledger.saved_tasks().covers(wave.unsaved()) {
+            let change = wave.take_parts(&mut self.next.write_id, now);
+            change.into_iter().for_each(|change| self.commits.push(change));
+        }
+        if let Some((load, time)) = wave.load().zip(wave.needless_time(now))
+            && !self.ledger.shape().is_last(load.stage)
+            && self.levels.silent == 0
+            && !self.is_stopping()
+            && self.pacing.give_up_if_late(load, time)
+        {
+            self.health.renew_for_a_smaller_wave(now);
+        }
+        self.activity = Activity::Wave(wave);
     }
 
     /// Takes answers to the step under way, and goes on once every node has answered.
@@ -271,7 +292,8 @@ impl Coordinator {
             let each = self.pacing.bytes_a_thread(stage, map_left, now);
             let mut wave = wave.sized_by(self.pacing.limit(stage, self.futile_epochs(), now), each);
             wave.limit_for_saving =
-                Some(self.pacing.limit_for_saving(stage, self.members.threads(), &self.ledger));
+                self.pacing.limit_for_saving(stage, self.members.threads(), &self.ledger);
+            wave.stint = self.pacing.stint();
             wave.group_overhead = self.group_overhead;
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
@@ -321,6 +343,9 @@ impl Coordinator {
                     }
                     false => self.commits.push(change),
                 }
+            }
+            Next::Stopped(change) => {
+                self.activity = Activity::AwaitingSave(change, wave.unsaved().clone());
             }
             Next::AuditFailed(what) => self.halt(audit_failed(what)),
         }

@@ -318,6 +318,11 @@ impl Health {
         self.renew(now + ROUND, Cause::LastSave);
     }
 
+    /// Ends the epoch, and with it a wave that is too long.
+    pub fn renew_for_a_smaller_wave(&mut self, now: Duration) {
+        self.renew(now, Cause::Verdict);
+    }
+
     /// Whether the epoch is about to end, so that nothing is worth starting.
     pub fn is_renewing(&self) -> bool {
         matches!(self.epoch, EpochState::Ending { .. } | EpochState::Over)

@@ -129,7 +129,12 @@ mod tests {
                 |(at, &(rank, _)): (usize, _)| (vec![(200 * at / reducers.len()) as u8], rank);
             let splitters = Splitters::new((0..).zip(&reducers).map(start), false);
             let lost = hosts.remove(victim(splitters.finder().reducer_of(&[150]).unwrap()).index());
-            let scope = Scope { stage: Stage::FIRST, groups: 0.into(), keys: KeyRange::ALL };
+            let scope = Scope {
+                stage: Stage::FIRST,
+                groups: 0.into(),
+                keys: KeyRange::ALL,
+                reduced: <_>::default(),
+            };
             lost_reducers.handle_epoch_end(members, scope, splitters);
             lost_reducers.handle_epoch(&[HostId(lost)].into());
             hosts.push(lost);

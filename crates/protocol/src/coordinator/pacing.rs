@@ -4,16 +4,19 @@
 //! one under way, and one that lasts longer than the time between two losses would never end. So where
 //! hosts are lost often, both are kept much shorter than that time.
 //!
-//! What reducers have done is saved only as their wave ends, so `--save-every` limits waves too. A user's
-//! reducer may take any time for a byte, so its first wave is a small one, by which the next is sized.
+//! Before the last stage, what reducers have done is saved only as their wave ends, so `--save-every` limits those
+//! waves too. One that outlasts it is given up for smaller ones.
 //!
 //! While there is mapping to do, a small wave is left to as few nodes as can reduce it in good time. So
 //! the files grow with the work, and not with hosts times waves.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use logstep_api::Stage;
-use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, OUTAGE, ROUND};
+use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, ROUND, STALL};
 
 use crate::{losses::Gaps, saved::ledger::Ledger};
 
@@ -53,8 +56,8 @@ const WAVES_A_SAVE: u32 = 4;
 /// No wave is limited to less than one in this many of the bytes that are left, which is about one sample of a survey.
 const SMALLEST_SHARE: u64 = 1024;
 
-/// Two waves whose times differ by less than one part in so many are taken to differ by that much.
-const FINEST_TIMING: u32 = 64;
+/// A call of the last reducer, its wait on the node, and its wait at the leader each get a share of `--save-every`.
+const STINTS_A_SAVE: u32 = 3;
 
 /// A quick reducer gets through at least so many bytes in a second of one thread.
 const QUICK_RATE: f64 = (8 << 20) as f64;
@@ -68,8 +71,8 @@ pub struct SaveLimits {
     pub tasks: Duration,
     /// How long before this epoch all nodes were lost, if they ever were.
     pub since_crash: Option<Duration>,
-    /// See [`Job::is_reducer_quick`](logstep_api::Job::is_reducer_quick).
-    pub is_reducer_quick: bool,
+    /// See [`Job::is_chain_quick`](logstep_api::Job::is_chain_quick).
+    pub is_chain_quick: bool,
 }
 
 /// How the waves and saves that this node has led have gone, in this epoch and earlier ones.
@@ -78,8 +81,8 @@ pub struct Timings {
     waves: BTreeMap<Stage, Timing>,
     /// The shortest wave of each stage. That may be all fixed costs, such as a reducer's start.
     quickest: BTreeMap<Stage, Duration>,
-    /// The first wave of each stage.
-    first: BTreeMap<Stage, Timing>,
+    /// The stages of which a wave has been given up as too long.
+    slow: BTreeSet<Stage>,
     /// Of the last wave that ended.
     planning: Duration,
     /// The bytes that a thread reduced in a second, in the last wave of each stage.
@@ -103,8 +106,6 @@ pub struct Pacing {
     last_wave: Option<Duration>,
     /// The same for any stage.
     wave_start: Duration,
-    /// When it is late, if it was sized by the time that an earlier wave of a slow reducer took.
-    wave_deadline: Option<Duration>,
     /// Whether it has left work for the next.
     is_behind: bool,
     /// When the slice that is under way began, and what each node may write in it.
@@ -133,7 +134,7 @@ pub struct Load {
 
 impl From<Duration> for SaveLimits {
     fn from(limit: Duration) -> Self {
-        Self { groups: limit, tasks: limit, since_crash: None, is_reducer_quick: true }
+        Self { groups: limit, tasks: limit, since_crash: None, is_chain_quick: true }
     }
 }
 
@@ -144,7 +145,6 @@ impl Pacing {
             gaps,
             last_wave: None,
             wave_start: Duration::ZERO,
-            wave_deadline: None,
             is_behind: false,
             slice: None,
             times,
@@ -166,10 +166,6 @@ impl Pacing {
 
     pub fn handle_wave_start(&mut self, stage: Stage, now: Duration) {
         self.wave_start = now;
-        let is_timed =
-            !self.save_every.is_reducer_quick && self.times.quickest.contains_key(&stage);
-        self.wave_deadline =
-            is_timed.then(|| now + OUTAGE.min(WAVES_A_SAVE * self.time_between_saves(stage)));
         if stage == Stage::FIRST {
             self.last_wave = Some(now);
         }
@@ -184,7 +180,6 @@ impl Pacing {
         let took = now - self.wave_start;
         self.times.waves.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
         self.times.quickest.entry(load.stage).and_modify(|it| *it = took.min(*it)).or_insert(took);
-        self.times.first.entry(load.stage).or_insert(Timing { bytes: load.bytes, took });
         let thread_seconds = took.saturating_sub(planning).as_secs_f64() * load.threads as f64;
         if load.bytes > 0 && thread_seconds > 0.0 {
             self.times.rates.insert(load.stage, load.bytes as f64 / thread_seconds);
@@ -254,50 +249,39 @@ impl Pacing {
         Some(bytes.map_or(Limit::OneIn(shares), Limit::Bytes))
     }
 
-    /// The limit that `--save-every` sets to the next wave, among so many `threads`.
-    ///
-    /// A new leader goes by the `ledger`. If each began with a small wave, a reducer that kills leaders would take
-    /// hundreds of epochs to reach its key.
-    pub fn limit_for_saving(&self, stage: Stage, threads: u64, ledger: &Ledger) -> Limit {
-        let logged = ledger
-            .last_wave()
-            .filter(|it| it.0 == stage)
-            .map(|(_, bytes, took)| Timing { bytes, took });
+    /// The limit that `--save-every` sets to the next wave, among so many `threads`. A new leader goes by the `ledger`.
+    pub fn limit_for_saving(&self, stage: Stage, threads: u64, ledger: &Ledger) -> Option<Limit> {
+        let logged = ledger.last_wave().filter(|it| it.0 == stage);
+        let logged = logged.map(|(_, bytes, took)| Timing { bytes, took });
         let (time, last) =
             (self.time_between_saves(stage), self.times.waves.get(&stage).copied().or(logged));
-        let is_quick = self.save_every.is_reducer_quick;
-        match last.and_then(|it| it.bytes_in(time)) {
-            // A small wave would make a quick reducer seem slow.
-            Some(bytes) if !is_quick || last.is_some_and(|it| it.took > time / 2) => {
-                let is_slow = |first: &&Timing| 2 * first.took > self.planned_time();
-                let first = self.times.first.get(&stage).filter(is_slow);
-                let by_slope = first.zip(last).map(|(&first, last)| last.grown_from(first, time));
-                // If even the smallest wave is too long, only a far larger one tells whether that is all start.
-                let is_too_long = |first: &&Timing| first.took > self.save_every.tasks;
-                let probe = first.filter(is_too_long).filter(|&&first| last == Some(first));
-                let probe = probe.map(|it| it.bytes.saturating_mul(SMALLEST_SHARE.isqrt()));
-                Limit::Bytes(bytes.max(by_slope.max(probe).unwrap_or(0)))
-            }
-            _ if is_quick => {
-                Limit::Bytes((QUICK_RATE * time.as_secs_f64() * threads as f64) as u64)
-            }
-            _ => Limit::OneIn(SMALLEST_SHARE),
-        }
+        // A small wave would make a quick reducer seem slow.
+        let is_telling = |it: &Timing| it.took > time / 2 || self.times.slow.contains(&stage);
+        let timed = last.filter(is_telling).and_then(|it| it.bytes_in(time));
+        let if_quick = (QUICK_RATE * time.as_secs_f64() * threads as f64) as u64;
+        (!ledger.shape().is_last(stage)).then_some(Limit::Bytes(timed.unwrap_or(if_quick)))
     }
 
-    /// Whether the wave under way is known to be short, and is not late yet.
-    pub fn is_wave_on_time(&self, now: Duration) -> bool {
-        self.wave_deadline.is_some_and(|deadline| now < deadline)
+    /// Says whether a wave whose reducers have `lasted` so long is to make way for smaller ones.
+    pub fn give_up_if_late(&mut self, Load { stage, bytes, .. }: Load, lasted: Duration) -> bool {
+        let is_late = !self.save_every.is_chain_quick
+            && lasted > STALL.first.max(WAVES_A_SAVE * self.time_between_saves(stage));
+        if is_late {
+            self.times.waves.entry(stage).or_default().add_unfinished(bytes, lasted);
+            self.times.slow.insert(stage);
+        }
+        is_late
+    }
+
+    /// How long a call of the last reducer may go on.
+    pub fn stint(&self) -> Duration {
+        (self.save_every.tasks / STINTS_A_SAVE).clamp(ROUND, FOR_EVER)
     }
 
     fn time_between_saves(&self, stage: Stage) -> Duration {
         let quickest = self.times.quickest.get(&stage).copied().unwrap_or_default();
         let worthwhile = (PLANNINGS_A_WAVE * self.times.planning).max(2 * quickest);
-        self.planned_time().max(worthwhile).min(FOR_EVER)
-    }
-
-    fn planned_time(&self) -> Duration {
-        (self.save_every.tasks / WAVES_A_SAVE).max(ROUND)
+        (self.save_every.tasks / WAVES_A_SAVE).max(worthwhile).clamp(ROUND, FOR_EVER)
     }
 
     /// How much one thread can reduce long before the next wave is due, and before the map ends. That
@@ -353,17 +337,6 @@ impl Timing {
         let ratio = time.div_duration_f64(self.took);
         let factor = if ratio > 1.0 { ratio.max(2.0) } else { ratio };
         (self.bytes > 0).then_some((self.bytes as f64 * factor) as u64)
-    }
-
-    /// The same, by what its bytes beyond those of a `smaller` piece of work have added to its time. That
-    /// leaves out a reducer's start. It is 0 if this says nothing.
-    fn grown_from(self, smaller: Self, time: Duration) -> u64 {
-        if self.bytes <= smaller.bytes || self.took >= time {
-            return 0;
-        }
-        let added = self.took.saturating_sub(smaller.took).max(time / FINEST_TIMING);
-        let room = (time - self.took).div_duration_f64(added);
-        self.bytes.saturating_add(((self.bytes - smaller.bytes) as f64 * room) as u64)
     }
 }
 
@@ -421,32 +394,15 @@ mod tests {
     }
 
     #[test]
-    fn a_reducer_that_is_slow_to_start_gets_few_waves_and_one_that_is_slow_throughout_short_ones() {
-        let waves = |start: f64, for_all: f64| {
-            let limits = SaveLimits { is_reducer_quick: false, ..seconds(60).into() };
-            let mut pacing = Pacing::new(limits, None, Timings::default());
-            let (ledger, all) = (
-                Ledger::new(1, crate::shape::Shape::of(&logstep_api::Plan::new(1)).unwrap()),
-                1 << 30,
-            );
-            let (mut left, mut times) = (all, Vec::new());
-            while left > 0 {
-                let bytes = pacing.limit_for_saving(STAGE, 1, &ledger).of(left).min(left);
-                let took = Duration::from_secs_f64(start + for_all * bytes as f64 / all as f64);
-                pacing.handle_wave_start(STAGE, Duration::ZERO);
-                let load = Load { stage: STAGE, bytes, is_limited: true, threads: 1 };
-                pacing.handle_wave_end(load, Duration::ZERO, took);
-                left -= bytes;
-                times.push(took);
-            }
-            times
-        };
-        assert!(waves(17.0, 0.0).len() <= 4);
-        assert!(waves(100.0, 0.0).len() <= 3);
-        for for_all in [100.0, 1000.0, 10_000.0] {
-            let times = waves(17.0, for_all);
-            assert!(times.iter().all(|&took| took < 4 * times[0]), "{times:?}");
-        }
+    fn a_wave_that_outlasts_save_every_makes_way_for_smaller_ones() {
+        let limits = SaveLimits { is_chain_quick: false, ..seconds(60).into() };
+        let mut pacing = Pacing::new(limits, None, Timings::default());
+        let plan = logstep_api::Plan { stages: 2, ..logstep_api::Plan::new(1) };
+        let ledger = Ledger::new(1, crate::shape::Shape::of(&plan).unwrap());
+        let load = Load { stage: STAGE, bytes: 1000, is_limited: false, threads: 1 };
+        assert_eq!([59, 75].map(|it| pacing.give_up_if_late(load, seconds(it))), [false, true]);
+        assert_eq!(pacing.limit_for_saving(STAGE, 1, &ledger), Some(Limit::Bytes(100)));
+        assert_eq!(pacing.limit_for_saving(STAGE.next(), 1, &ledger), None);
     }
 
     #[test]
@@ -493,7 +449,7 @@ mod tests {
                 groups: seconds(60),
                 tasks: seconds(1800),
                 since_crash,
-                is_reducer_quick: true,
+                is_chain_quick: true,
             };
             let pacing = Pacing::new(limits, losses, Timings::default());
             (0..9999).find(|&waited| pacing.is_save_due(Some(seconds(waited)), 16, Duration::ZERO))

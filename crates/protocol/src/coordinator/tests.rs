@@ -102,6 +102,7 @@ impl Bench {
         self.answer_step(sampled());
         self.answer_step(Answer::Shuffled(Shuffled::default()));
         self.answer_step(Answer::Reduced {
+            has_more: false,
             saved_runs: SavedRuns::default(),
             fragments: Vec::new(),
             parts: Vec::new(),

@@ -5,7 +5,8 @@
 //! 1. *Survey*: nodes find their pairs and sketch them coarsely. The leader takes the keys that fit.
 //! 2. *Sample*: they sketch those keys finely. The leader cuts them into ranges.
 //! 3. *Shuffle*: each pair goes to the node of its range.
-//! 4. *Reduce*: the job's reducers run, and their parts or pairs are made durable.
+//! 4. *Reduce*: the job's reducers run, and their parts or pairs are made durable. In the last stage, a long
+//!    reduce has its parts committed as it goes, and a later wave passes over their keys.
 //! 5. *Write*, only if several nodes have [appended](crate::appended) to one file: that is written.
 
 use std::{iter, mem, time::Duration};
@@ -14,8 +15,9 @@ use logstep_api::Stage;
 use logstep_collective::view::Rank;
 use logstep_store::{
     ranges::RangeSet,
-    run::{Resolution, Sketch},
+    run::{KeySet, Resolution, Sketch},
 };
+use logstep_timing::FOR_EVER;
 
 use super::{
     pacing::{Limit, Load},
@@ -30,7 +32,7 @@ use crate::{
         splitters::Splitters,
     },
     saved::{
-        files::{Reduced, WaveMeasures},
+        files::{Change, Reduced, SavedPart, WaveMeasures},
         intake::Intake,
         ledger::Ledger,
         manifest::{Manifest, Scan},
@@ -54,8 +56,14 @@ pub struct Wave {
     pub answers: Option<Answers>,
     /// What reducing each group of the first stage costs beyond its bytes.
     pub group_overhead: u64,
-    /// What keeps it within `--save-every`.
+    /// What keeps it within `--save-every`, unless it is of the last stage.
     pub limit_for_saving: Option<Limit>,
+    /// If it is: how long a call may go on, and how long finished parts wait for their commit.
+    pub stint: Duration,
+    /// When it last had some of its parts committed.
+    last_early_commit: Option<Duration>,
+    /// Whether a far smaller wave would still keep all threads busy.
+    is_divisible: bool,
     step: Kind,
     scope: Scope,
     /// Whether it covers only part of a group. That may be the group's last part.
@@ -82,6 +90,8 @@ pub struct Wave {
 pub enum Next {
     Step(Step),
     Commit(Box<Reduced>),
+    /// The job is stopping, and its reducers have come only so far.
+    Stopped(Option<Change>),
     AuditFailed(&'static str),
 }
 
@@ -122,7 +132,7 @@ impl Wave {
         if let Some((_, key)) = ledger.open(stage) {
             keys.from = key.to_vec();
         }
-        let scope = Scope { stage, groups, keys };
+        let scope = Scope { stage, groups, keys, reduced: KeySet::default() };
         let unsaved = if stage == Stage::FIRST { held.within(&units) } else { RangeSet::default() };
 
         let narrowed = |all: &Manifest| Manifest { units: all.units.within(&units), ..all.clone() };
@@ -136,13 +146,18 @@ impl Wave {
         let scans = shares.into_iter().flat_map(|(rank, share)| iter::repeat(rank).zip(share));
 
         let (keys, scans) = (scope.keys.clone(), scans.collect());
-        let step = Step::Survey { stage, keys, unsaved: unsaved.clone(), manifests, scans };
+        let parts_ahead = members.spread(ledger.parts_ahead(stage));
+        let step =
+            Step::Survey { stage, keys, unsaved: unsaved.clone(), manifests, scans, parts_ahead };
         let measures = WaveMeasures { nodes: members.nodes(), ..WaveMeasures::default() };
         (
             Self {
                 answers: None,
                 group_overhead: 0,
                 limit_for_saving: None,
+                stint: FOR_EVER,
+                last_early_commit: None,
+                is_divisible: false,
                 step: Kind::Survey,
                 scope,
                 partial: false,
@@ -235,7 +250,9 @@ impl Wave {
             (Kind::Survey, Answer::Surveyed(survey)) if survey.pieces != self.pieces => {
                 Next::AuditFailed("the saved pairs of a wave")
             }
-            (Kind::Survey, Answer::Surveyed(survey)) => {
+            (Kind::Survey, Answer::Surveyed(mut survey)) => {
+                self.scope.reduced = mem::take(&mut survey.reduced);
+                survey.sketch = survey.sketch.filter(|key| !self.scope.reduced.contains(key));
                 (self.intake, self.measures.planning) = (survey.tasks.intake(), took);
                 Next::Step(self.narrow(&survey, ledger, members))
             }
@@ -274,10 +291,18 @@ impl Wave {
                 // A job with no pairs at all still calls its reducer once: `wc -l` must print 0.
                 let even_if_empty =
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
-                Next::Step(Step::Reduce { write_id, even_if_empty, has_whole_groups: is_whole })
+                Next::Step(Step::Reduce {
+                    write_id,
+                    even_if_empty,
+                    has_whole_groups: is_whole,
+                    stint: self.stint,
+                })
             }
-            (Kind::Reduce(_, write_id), Answer::Reduced { saved_runs, fragments, mut parts }) => {
-                parts.sort_by_key(|part| part.place);
+            (Kind::Reduce(_, own), Answer::Reduced { parts, has_more: true, .. }) => {
+                Next::Stopped(self.early_commit(parts, own, write_id, now))
+            }
+            (Kind::Reduce(_, own), Answer::Reduced { saved_runs, fragments, parts, .. }) => {
+                let write_id = self.manifest_id(own, write_id);
                 let writing =
                     Writing { epoch: members.epoch(), write_id, is_whole, stripe: STRIPE_BYTES };
                 let Some(layout) = Layout::of(fragments, writing, |node| members.rank_of(node))
@@ -315,6 +340,43 @@ impl Wave {
         matches!(self.step, Kind::Reduce(..) | Kind::Write(_))
     }
 
+    /// For how long its reducers have been at work, if it could have been far smaller.
+    pub fn needless_time(&self, now: Duration) -> Option<Duration> {
+        (self.is_divisible && matches!(self.step, Kind::Reduce(..))).then(|| now - self.since)
+    }
+
+    /// Whether finished parts have waited so long that they are to be committed before it ends.
+    pub fn has_parts_due(&self, now: Duration) -> bool {
+        let sum = self.answers.as_ref().map(|it| &it.sum);
+        matches!(sum, Some(Answer::Reduced { parts, .. }) if !parts.is_empty())
+            && now - self.last_early_commit.unwrap_or(self.since) >= self.stint
+    }
+
+    /// Takes those parts out of the answers so far.
+    pub fn take_parts(&mut self, write_id: &mut WriteId, now: Duration) -> Option<Change> {
+        let Answer::Reduced { parts, .. } = &mut self.answers.as_mut()?.sum else { return None };
+        let Kind::Reduce(_, own) = self.step else { return None };
+        let parts = mem::take(parts);
+        self.early_commit(parts, own, write_id, now)
+    }
+
+    fn early_commit(
+        &mut self,
+        parts: Vec<SavedPart>,
+        own: WriteId,
+        last: &mut WriteId,
+        now: Duration,
+    ) -> Option<Change> {
+        let write_id = (!parts.is_empty()).then(|| self.manifest_id(own, last))?;
+        self.last_early_commit = Some(now);
+        Some(Change::Parts { write_id, parts })
+    }
+
+    /// Packs are kept as long as the manifest with their id. So the wave's first takes its `own`.
+    fn manifest_id(&self, own: WriteId, last: &mut WriteId) -> WriteId {
+        if self.last_early_commit.is_none() { own } else { last.advance() }
+    }
+
     /// Narrows the wave to the keys that fit in memory: whole groups if at least one fits, and
     /// otherwise part of the first. Returns the next step.
     fn narrow(&mut self, survey: &Survey, ledger: &Ledger, members: &Members) -> Step {
@@ -326,8 +388,9 @@ impl Wave {
             [threads, fewest_threads.into()].map(|it| survey.room.saturating_mul(it));
         self.step = Kind::Sample(heavy);
         let for_saving = self.bytes_allowed(self.limit_for_saving, survey, ledger);
-        let for_saving = for_saving.max(a_key_for_each(threads, &survey.sketch));
-        let limit = self.bytes_allowed(self.limit, survey, ledger).min(for_saving);
+        let least =
+            a_key_for_each(threads, &survey.sketch).max(Limit::Bytes(0).of(survey.sketch.weight()));
+        let limit = self.bytes_allowed(self.limit, survey, ledger).min(for_saving.max(least));
         if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(capacity), heavy) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
@@ -341,6 +404,7 @@ impl Wave {
             self.unsaved = self.unsaved.within(&shape.units_of(stage, &self.scope.groups));
         }
         let bytes = survey.sketch.filter(|key| self.scope.keys.contains(key)).weight();
+        self.is_divisible = bytes / 8 > least.max(survey.sketch.weights().next().unwrap_or(0));
         let is_limited = limit < capacity.min(survey.sketch.weight());
         let each = self.bytes_a_thread.unwrap_or(0).min(survey.room / 2);
         // Any number will do that changes from wave to wave.

@@ -6,7 +6,7 @@ use derive_more::Display;
 use logstep_collective::{router::Audit, view::HostId};
 use logstep_store::{
     ranges::RangeSet,
-    run::{Flaw, Resolution, Sketch},
+    run::{Flaw, KeySet, Resolution, Sketch},
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,8 @@ pub enum Answer {
         fragments: Vec<Fragment>,
         /// Or, from the last stage, the parts of the output.
         parts: Vec<SavedPart>,
+        /// Whether some keys were left, since the job is stopping.
+        has_more: bool,
     },
     /// The nodes have held some readings against their files.
     Audited(Findings),
@@ -90,6 +92,8 @@ pub struct Survey {
     pub sketch: Sketch,
     /// How many bytes of the wave each of their threads has room for, on the node with the least.
     pub room: u64,
+    /// The keys of the parts in the manifests that they were to read.
+    pub reduced: KeySet,
 }
 
 /// What some nodes moved in a shuffle.
@@ -158,6 +162,12 @@ impl Answers {
         Self { nodes: 1, sum: answer }
     }
 
+    /// Parts that a node has made durable while it reduces on. It has yet to answer.
+    pub fn early(parts: Vec<SavedPart>) -> Self {
+        let (saved_runs, fragments, has_more) = Default::default();
+        Self { nodes: 0, sum: Answer::Reduced { saved_runs, fragments, parts, has_more } }
+    }
+
     /// Adds up several. Fine sketches are large, so they are added in one pass.
     pub fn sum(all: Vec<Self>, seed: u64) -> Option<Self> {
         let sketches = all.iter().map(|answers| match &answers.sum {
@@ -202,6 +212,7 @@ impl Answer {
                 groups: a.groups.plus(&b.groups),
                 sketch: add_sketches(&a.sketch, &b.sketch, None, seed),
                 room: a.room.min(b.room),
+                reduced: a.reduced.plus(b.reduced),
             }),
             (Sampled(a, resolution), Sampled(b, _)) => {
                 Sampled(a.plus(&b, resolution, seed), resolution)
@@ -213,14 +224,15 @@ impl Answer {
                 Shuffled(a)
             }
             (
-                Reduced { mut saved_runs, fragments, parts },
-                Reduced { saved_runs: runs, fragments: others, parts: more },
+                Reduced { mut saved_runs, fragments, parts, has_more },
+                Reduced { saved_runs: runs, fragments: others, parts: more, has_more: theirs },
             ) => {
                 saved_runs.append(runs);
                 Reduced {
                     saved_runs,
                     fragments: joined(fragments, others),
                     parts: joined(parts, more),
+                    has_more: has_more || theirs,
                 }
             }
             (Assembled(a), Assembled(b)) => Assembled(joined(a, b)),

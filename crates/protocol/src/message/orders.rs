@@ -13,7 +13,7 @@ use logstep_api::Stage;
 use logstep_collective::view::Rank;
 use logstep_store::{
     ranges::RangeSet,
-    run::{KeyRange, Resolution},
+    run::{KeyRange, KeySet, Resolution},
     sum::Sum,
 };
 use logstep_timing::LONGEST_TICK;
@@ -179,6 +179,8 @@ pub enum Step {
         /// Which node looks through which part of the manifests, for pieces whose writers take no
         /// part in the wave.
         scans: Vec<(Rank, Scan)>,
+        /// Which node reads which manifest of parts, for keys that are reduced already.
+        parts_ahead: Vec<(Rank, Manifest)>,
     },
     /// Sketch finely the keys that the wave does cover.
     Sample(Scope, Resolution),
@@ -199,6 +201,8 @@ pub enum Step {
         even_if_empty: bool,
         /// Whether no other wave has keys of its groups.
         has_whole_groups: bool,
+        /// How long a call of the last reducer may go on.
+        stint: Duration,
     },
     /// Write what the reducers have appended to files, and make it durable.
     Write {
@@ -244,6 +248,8 @@ pub struct Scope {
     pub groups: RangeSet,
     /// The range that the keys lie in.
     pub keys: KeyRange,
+    /// Keys that are left out, since they are reduced already.
+    pub reduced: KeySet,
 }
 
 /// What goes into one group's [own output](logstep_api::Delivery).

@@ -4,11 +4,11 @@
 
 use logstep_api::Stage;
 use logstep_collective::view::Epoch;
-use logstep_store::ranges::RangeSet;
+use logstep_store::{ranges::RangeSet, run::KeySet};
 use serde::{Deserialize, Serialize};
 
 use crate::saved::{
-    files::{Change, WaveMeasures},
+    files::{Change, SavedRuns, WaveMeasures},
     listing::Listing,
     manifest::{Manifest, ManifestId},
 };
@@ -31,6 +31,8 @@ pub enum Entry {
     Discarded(Loss),
     /// The folders of these groups are in place, and durable. Each comes with the CRC of its list of checksums.
     Delivered(Vec<(u32, u64)>),
+    /// Some ranges of the last stage are reduced, though their wave has not ended.
+    Parts(Option<Manifest>),
 }
 
 /// The result of one wave.
@@ -75,6 +77,7 @@ impl Entry {
     /// The entry for a change of `epoch`, and the content of its manifest if it has one. The [`Loss`]
     /// of damaged files is returned with only those: the caller reads manifests to fill in the rest.
     pub fn of(change: &Change, epoch: Epoch) -> (Self, Vec<u8>) {
+        let no_runs = SavedRuns::default();
         let encode = |write_id, runs, appended, parts| {
             let encoded = Manifest::encode(ManifestId { epoch, write_id }, runs, appended, parts);
             encoded.map_or((None, Vec::new()), |(manifest, bytes)| (Some(manifest), bytes))
@@ -98,6 +101,12 @@ impl Entry {
                 };
                 (Self::Reduced(Box::new(wave)), bytes)
             }
+            Change::Parts { write_id, parts } => {
+                let early_keys =
+                    KeySet::from_iter(parts.iter().flat_map(|it| it.keys.clone())).span();
+                let (manifest, bytes) = encode(*write_id, &no_runs, &[], parts);
+                (Self::Parts(manifest.map(|it| Manifest { early_keys, ..it })), bytes)
+            }
             Change::Listed(listings) => (Self::Listed(listings.clone()), Vec::new()),
             Change::Delivered(groups) => (Self::Delivered(groups.clone()), Vec::new()),
             &Change::Abandoned { stage, group } => {
@@ -115,7 +124,7 @@ impl Entry {
     /// The manifest that it adds.
     pub fn manifest(&self) -> Option<&Manifest> {
         match self {
-            Self::Mapped { manifest, .. } => manifest.as_ref(),
+            Self::Mapped { manifest, .. } | Self::Parts(manifest) => manifest.as_ref(),
             Self::Reduced(wave) => wave.manifest.as_ref(),
             Self::Listed(_) | Self::Discarded(_) | Self::Delivered(_) => None,
         }

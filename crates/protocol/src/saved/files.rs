@@ -6,7 +6,7 @@ use logstep_api::Stage;
 use logstep_collective::view::NodeId;
 use logstep_store::{
     ranges::RangeSet,
-    run::{Extent, StoredRun},
+    run::{Extent, KeyRange, StoredRun},
     sum::Sum,
 };
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,13 @@ pub enum Change {
     Listed(Vec<Listing>),
     /// A range of keys is reduced.
     Reduced(Box<Reduced>),
+    /// Some ranges of the last stage are reduced, though their wave has not ended.
+    Parts {
+        /// Names the manifest.
+        write_id: WriteId,
+        /// There is at least one.
+        parts: Vec<SavedPart>,
+    },
     /// These files are damaged, and what was in them is to be made again.
     Discarded(Vec<String>),
     /// What waves have made of a group that is reduced in part is given up, so that other groups can have theirs.
@@ -67,7 +74,7 @@ pub struct Reduced {
     pub saved_runs: SavedRuns,
     /// The files of the output that were written along with those.
     pub appended: Vec<AppendedFile>,
-    /// Or, from the last stage, the parts of the output in key order.
+    /// Or, from the last stage, the parts of the output.
     pub parts: Vec<SavedPart>,
     /// What the unsaved tasks among those of its groups have read.
     pub intake: Intake,
@@ -89,13 +96,14 @@ pub struct SavedPiece {
     pub writer: NodeId,
 }
 
-/// What one node's reducers wrote in a wave of the last stage. Their keys are consecutive.
+/// What some calls of the last reducer wrote on one node. Their keys are consecutive.
 ///
 /// It holds only sums and references, so its size depends on neither the bytes nor the notes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SavedPart {
-    /// Its place among the parts of its wave.
-    pub place: u32,
+    /// All keys that those calls have reduced. A part of 0.2.0 or before does not say, and precedes any that does.
+    #[serde(default)]
+    pub keys: Option<KeyRange>,
     /// Its bytes, in order.
     pub bodies: Vec<Body>,
     /// The reducers' [notes](logstep_api::Part::note) merged into one, unless that is empty.
@@ -182,26 +190,27 @@ impl Change {
         match self {
             Self::Mapped { intake, .. } => intake.clone(),
             Self::Reduced(wave) => wave.intake.clone(),
-            Self::Listed(_) | Self::Discarded(_) | Self::Abandoned { .. } | Self::Delivered(_) => {
-                Intake::default()
-            }
+            Self::Parts { .. }
+            | Self::Listed(_)
+            | Self::Discarded(_)
+            | Self::Abandoned { .. }
+            | Self::Delivered(_) => Intake::default(),
         }
     }
 
     /// Each file that it saves, perhaps more than once.
     pub fn files(&self) -> impl Iterator<Item = &String> {
-        let (runs, wave) = match self {
-            Self::Mapped { saved_runs, .. } => (Some(saved_runs), None),
-            Self::Reduced(wave) => (Some(&wave.saved_runs), Some(wave)),
+        let (runs, appended, parts): (_, &[_], &[_]) = match self {
+            Self::Mapped { saved_runs, .. } => (Some(saved_runs), &[], &[]),
+            Self::Reduced(wave) => (Some(&wave.saved_runs), &wave.appended, &wave.parts),
+            Self::Parts { parts, .. } => (None, &[], parts),
             Self::Listed(_) | Self::Discarded(_) | Self::Abandoned { .. } | Self::Delivered(_) => {
-                (None, None)
+                (None, &[], &[])
             }
         };
         let runs = runs.into_iter().flat_map(SavedRuns::files).map(|(file, _)| file);
-        runs.chain(wave.into_iter().flat_map(|wave| {
-            let appended = wave.appended.iter().map(|it| &it.content.file);
-            appended.chain(wave.parts.iter().flat_map(SavedPart::files))
-        }))
+        let appended = appended.iter().map(|it| &it.content.file);
+        runs.chain(appended).chain(parts.iter().flat_map(SavedPart::files))
     }
 }
 
@@ -220,6 +229,11 @@ impl HasUnits for SavedPiece {
 }
 
 impl SavedPart {
+    /// What puts it in order among the others.
+    pub fn first_key(&self) -> Option<&[u8]> {
+        self.keys.as_ref().map(|keys| &*keys.from)
+    }
+
     /// Its size, without the named outputs.
     pub fn bytes(&self) -> u64 {
         self.bodies.iter().fold(0, |sum, body| sum.saturating_add(body.bytes()))

@@ -39,7 +39,7 @@ pub struct Ledger {
     /// The latest listing of each source.
     listings: BTreeMap<u32, Listing>,
     stages: Vec<StageLedger>,
-    /// The manifests of the output's parts, in key order.
+    /// The manifests of the output's parts. They are only ever dropped together.
     parts: Vec<Manifest>,
     /// Whether the parts cover the whole last stage.
     finished: bool,
@@ -194,9 +194,17 @@ impl Ledger {
         &self.stage(stage).manifests
     }
 
-    /// The manifests of the output's parts so far, in key order.
+    /// The manifests of the output's parts so far.
     pub fn parts(&self) -> &[Manifest] {
         &self.parts
+    }
+
+    /// Those that may have parts beyond the key at which a stage [goes on](Self::open). Its waves pass over their keys.
+    pub fn parts_ahead(&self, stage: Stage) -> Vec<Manifest> {
+        let open = self.open(stage).filter(|_| self.shape.is_last(stage));
+        let Some((_, key)) = open else { return Vec::new() };
+        let is_ahead = |it: &&Manifest| it.early_keys.as_ref().is_some_and(|it| !it.ends_by(key));
+        self.parts.iter().filter(is_ahead).cloned().collect()
     }
 
     /// The manifests that list files which reducers have appended to, in the order of their waves.
@@ -284,6 +292,14 @@ impl Ledger {
                 let took = planning.saturating_add(shuffling).saturating_add(reducing);
                 self.last_wave = Some((wave.stage, bytes, took));
                 self.advance(*wave)
+            }
+            Entry::Parts(manifest) => {
+                self.stages
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|last| _ = last.open.get_or_insert_default());
+                self.parts.extend(manifest);
+                Vec::new()
             }
             Entry::Discarded(loss) => {
                 self.discard(&loss);

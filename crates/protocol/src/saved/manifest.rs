@@ -12,7 +12,10 @@ use std::{num::NonZeroUsize, ops::Range};
 
 use derive_more::Display;
 use logstep_collective::view::Epoch;
-use logstep_store::{ranges::RangeSet, run::Extent};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Extent, KeyRange},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -61,6 +64,9 @@ pub struct Manifest {
     pub loose_files: u64,
     /// Whether it lists any [`AppendedFile`].
     pub has_appended: bool,
+    /// If it lists parts that were saved before their wave ended: a range that holds all their keys, and others too.
+    #[serde(default)]
+    pub early_keys: Option<KeyRange>,
 }
 
 /// Where the lists of a manifest lie in its file.
@@ -72,7 +78,7 @@ pub struct Directory {
     pub large: Extent,
     /// Holds the [`AppendedFile`]s.
     pub appended: Extent,
-    /// Holds the parts, in key order.
+    /// Holds the parts.
     pub parts: Extent,
 }
 
@@ -122,6 +128,7 @@ impl Manifest {
             bytes: runs.pieces.iter().fold(0, |sum, piece| sum.saturating_add(piece.run.bytes)),
             loose_files: files.iter().filter(|file| !is_pack(file)).count() as u64,
             has_appended: !appended.is_empty(),
+            early_keys: None,
         };
         Some((manifest, bytes))
     }

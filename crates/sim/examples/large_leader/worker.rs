@@ -183,9 +183,10 @@ impl Worker {
                     }
                     _ => RangeSet::from(0),
                 };
-                let scope = Scope { stage, groups: groups.clone(), keys };
+                let scope = Scope { stage, groups: groups.clone(), keys, reduced: <_>::default() };
                 let sketch = self.sketch(&scope, TASK_BYTES * 16);
                 Answer::Surveyed(Survey {
+                    reduced: <_>::default(),
                     tasks: unsaved.into(),
                     pieces,
                     groups,
@@ -216,9 +217,10 @@ impl Worker {
                     let saved_runs = self.save(self.received.clone(), write_id);
                     let fragments =
                         self.received.iter().map(|group| self.fragment(group)).collect();
-                    Answer::Reduced { fragments, saved_runs, parts: Vec::new() }
+                    Answer::Reduced { fragments, saved_runs, parts: Vec::new(), has_more: false }
                 }
                 _ => Answer::Reduced {
+                    has_more: false,
                     fragments: Vec::new(),
                     saved_runs: <_>::default(),
                     parts: vec![self.part(write_id)],
@@ -292,7 +294,8 @@ impl Worker {
         let file = |serial| content(format!("{}-{host}.0-{serial}.part", self.epoch));
         let named = names.zip((1000..).map(file)).collect();
         let (note, bodies) = (Some(table.clone()), vec![Body::Packed { table, bytes: 300 << 20 }]);
-        SavedPart { place, bodies, note, named }
+        let keys = Some(KeyRange::only(&place.to_be_bytes()));
+        SavedPart { keys, bodies, note, named }
     }
 }
 

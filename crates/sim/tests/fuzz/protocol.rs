@@ -171,6 +171,7 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
                     Step::Sample(_, resolution) => Answer::Sampled(sketch, *resolution),
                     Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
                     Step::Reduce { .. } => Answer::Reduced {
+                        has_more: false,
                         saved_runs: <_>::default(),
                         fragments: Vec::new(),
                         parts: Vec::new(),

@@ -2,7 +2,6 @@ use crate::{
     harness::{
         Job,
         file_faults::{Calls, Fault},
-        wait_until,
     },
     reruns::{finished_campaign, start_without},
 };
@@ -16,23 +15,6 @@ fn a_late_lone_host_does_not_replace_a_newer_job_that_has_finished() {
         let _ = job.run("");
     }
     assert!(job.sh("cat out/part-*") == "new\n", "the newer job was replaced");
-}
-
-#[test]
-#[should_panic(expected = "finished reducers were not saved")]
-fn reducers_that_turn_slow_are_saved_in_time() {
-    let input: String = (0..200).map(|key| format!("{key:03}\t{key:0300}\n")).collect();
-    let reduce = r#"while read -r line; do
-        case $line in 199*) [ -e go ] || { sleep 5; touch late; sleep 600; };; esac
-        echo "$line"; echo >>reduced
-    done"#;
-    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce, "--threads", "1"]);
-    let host = job.start("--save-every 1s");
-    wait_until("the last key has taken five seconds", || job.path("late").exists());
-    host.kill();
-    job.sh("rm reduced; touch go");
-    job.finish([job.start("")]);
-    assert!(job.sh("cat reduced").len() == 1, "finished reducers were not saved");
 }
 
 #[test]

@@ -89,7 +89,7 @@ fn the_notes_of_the_real_campaign_are_merged_in_little_memory() -> Result<()> {
         let name = pack_name(Epoch(1), WriteId(1), HostId(place.into()));
         let note = append_to_pack(&folders.runs.write_from(name, 0)?, &note)?;
         let bodies = vec![Body::Packed { table: note.clone(), bytes: PART_BYTES }];
-        Ok(SavedPart { place, bodies, note: Some(note), named: Vec::new() })
+        Ok(SavedPart { keys: None, bodies, note: Some(note), named: Vec::new() })
     };
     let parts = parallel::map(&Vec::from_iter(0..NODES), save);
     let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;

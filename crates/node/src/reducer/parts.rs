@@ -1,0 +1,207 @@
+//! The last stage: calls of `Job::reduce`, and the parts that they make.
+//!
+//! A call lasts at most one [`Stint`], and its thread then goes on with another. If the node's calls are all
+//! quick, they make one part. Otherwise it reports what they have finished while it reduces on.
+
+use std::{mem, sync::Arc};
+
+use anyhow::{Result, ensure};
+use logstep_api::{Context, Layout, Pairs, Part, Stint};
+use logstep_io::{sync::Mutex, time::Instant};
+use logstep_output::{
+    layout::MOST_PART_FILES,
+    notes, packs,
+    writer::{Checksums, Writer},
+};
+use logstep_protocol::{
+    file_names::Own,
+    message::answer::Answers,
+    saved::files::{Body, Content, SavedPart},
+};
+use logstep_state::panics;
+use logstep_store::{
+    run::{Appender, Extent, KeyRange},
+    sum::Summer,
+};
+
+use super::{Input, Reduction};
+use crate::pair_reader::PairReader;
+
+/// Where a node's calls put their bytes, and wait to be reported.
+struct Shelf {
+    pack: Appender,
+    has_own_files: bool,
+    /// It is locked while they are made durable. If that fails, it has the error instead, since a
+    /// second sync of the pack could succeed without the bytes.
+    calls: Mutex<Result<Vec<Finished>>>,
+}
+
+/// A call that has returned.
+struct Finished {
+    keys: KeyRange,
+    began: Instant,
+    /// Nothing if it had no pairs.
+    written: Option<Written>,
+}
+
+/// What one call of `Job::reduce` wrote.
+struct Written {
+    bytes: Bytes,
+    note: Vec<u8>,
+    named: Vec<(String, Content)>,
+}
+
+enum Bytes {
+    OwnFile(Content),
+    InPack(Vec<Extent>),
+}
+
+impl Reduction<'_> {
+    /// Calls `Job::reduce` on each subrange, and makes what they wrote durable. Gives the parts that it has not
+    /// reported yet, and whether it has left keys since the job is stopping.
+    pub(super) fn reduce_all(&self, place: u32, input: &Input) -> Result<(Vec<SavedPart>, bool)> {
+        let shelf = Shelf {
+            pack: self.runtime.pack(self.epoch, self.write_id),
+            // Past so many parts the output's files are joined, so a file for each would gain nothing.
+            has_own_files: self.runtime.plan.layout == Layout::Parts
+                && place as usize * input.subranges.len() < MOST_PART_FILES,
+            calls: Mutex::new(Ok(Vec::new())),
+        };
+        let are_whole =
+            self.on_each_range(input, |index| self.reduce_subrange(input, index, &shelf));
+        let calls = mem::replace(&mut *shelf.calls.lock(), Ok(Vec::new()))?;
+        let has_more = are_whole?.contains(&false);
+        Ok((self.make_parts(calls, &shelf)?, has_more))
+    }
+
+    /// Says whether it has come to the end.
+    fn reduce_subrange(&self, input: &Input, index: usize, shelf: &Shelf) -> Result<bool> {
+        let Input { delivery, subranges, .. } = input;
+        let mut due = delivery.reduced.gaps_in(&subranges[index].keys);
+        due.reverse();
+        let mut stint = Stint::first(self.stint, delivery.bytes / subranges.len() as u64);
+        while let Some(mut keys) = due.pop() {
+            if self.runtime.node_state.mapper.is_closed() {
+                return Ok(false);
+            }
+            let (began, mut attempt) = (Instant::now(), Arc::new(stint));
+            let limit = |cx: &Context| {
+                attempt = Arc::new(attempt.again());
+                cx.with_stint(attempt.clone())
+            };
+            let written =
+                self.call(input, &keys, limit, |pairs, cx| self.reduce(pairs, shelf, cx))?;
+            if let Some(from) = attempt.rest_from().filter(|from| keys.contains(from)) {
+                due.push(KeyRange { to: keys.to.replace(from.clone()), from });
+            }
+            stint = attempt.next(began.elapsed());
+            self.shelve(Finished { keys, began, written }, shelf)?;
+        }
+        Ok(true)
+    }
+
+    /// Reports all calls on the shelf, once the work of any has grown old.
+    fn shelve(&self, call: Finished, shelf: &Shelf) -> Result<()> {
+        let shelved = &mut *shelf.calls.lock();
+        if let Ok(calls) = shelved {
+            calls.push(call);
+            if calls.iter().any(|call| call.began.elapsed() > self.stint / 2) {
+                *shelved = self.report(mem::take(calls), shelf).map(|()| Vec::new());
+            }
+        }
+        ensure!(shelved.is_ok(), "its parts could not be saved");
+        Ok(())
+    }
+
+    fn report(&self, calls: Vec<Finished>, shelf: &Shelf) -> Result<()> {
+        let parts = self.make_parts(calls, shelf)?;
+        self.runtime.sync_uses()?;
+        let _ = self.answers.send(Answers::early(parts));
+        Ok(())
+    }
+
+    /// A durable part for each row of calls whose keys are consecutive.
+    fn make_parts(&self, mut calls: Vec<Finished>, shelf: &Shelf) -> Result<Vec<SavedPart>> {
+        calls.sort_by(|a, b| a.keys.from.cmp(&b.keys.from));
+        let rows = calls.chunk_by_mut(|one, next| one.keys.to.as_ref() == Some(&next.keys.from));
+        let rows = rows.filter(|row| row.iter().any(|call| call.written.is_some()));
+        let parts = rows.map(|row| self.make_part(row, shelf)).collect::<Result<Vec<_>>>()?;
+        if !parts.is_empty() {
+            shelf.pack.sync()?;
+        }
+        Ok(parts)
+    }
+
+    fn make_part(
+        &self,
+        row: &mut [Finished],
+        Shelf { pack, has_own_files, .. }: &Shelf,
+    ) -> Result<SavedPart> {
+        let keys =
+            KeyRange { from: row[0].keys.from.clone(), to: row[row.len() - 1].keys.to.clone() };
+        let mut part = SavedPart { keys: Some(keys), ..SavedPart::default() };
+        let (mut notes, mut packed) = (Vec::new(), Vec::new());
+        for Written { bytes, note, named } in row.iter_mut().filter_map(|it| it.written.take()) {
+            match bytes {
+                Bytes::OwnFile(content) => {
+                    notes.push((content.sum.bytes, note));
+                    part.bodies.push(Body::File(content));
+                }
+                Bytes::InPack(extents) => {
+                    notes.push((extents.iter().map(|extent| extent.bytes).sum(), note));
+                    packed.extend(extents);
+                }
+            }
+            part.named.extend(named);
+        }
+        if !has_own_files {
+            part.bodies.push(packs::append_table(pack, &packed)?);
+        }
+        let note = notes::merge_own(&notes, self.runtime.job(), self.cx)?;
+        part.note = (!note.is_empty()).then(|| packs::append(pack, &note)).transpose()?;
+        Ok(part)
+    }
+
+    fn reduce(
+        &self,
+        pair_reader: &mut PairReader,
+        shelf: &Shelf,
+        cx: &Context,
+    ) -> Result<Option<Written>> {
+        if pair_reader.next_group()?.is_none() && !self.even_if_empty {
+            return Ok(None);
+        }
+        match shelf.has_own_files {
+            true => self.reduce_to_own_file(pair_reader, cx).map(Some),
+            false => self.reduce_to(&shelf.pack, Bytes::InPack, pair_reader, cx).map(Some),
+        }
+    }
+
+    fn reduce_to_own_file(&self, pair_reader: &mut PairReader, cx: &Context) -> Result<Written> {
+        let name = self.runtime.node_state.files.new_name(Own::Part);
+        let (file, owner) = self.runtime.folders.out.create(name.clone())?;
+        let bytes =
+            |summer: Summer| Bytes::OwnFile(Content { file: name, offset: 0, sum: summer.sum() });
+        let written = self.reduce_to(&file, bytes, pair_reader, cx)?;
+        file.sync()?;
+        owner.keep();
+        Ok(written)
+    }
+
+    fn reduce_to<C: Checksums + Send>(
+        &self,
+        file: &Appender,
+        bytes: impl FnOnce(C) -> Bytes,
+        pair_reader: &mut PairReader,
+        cx: &Context,
+    ) -> Result<Written> {
+        let named = self.named_outputs();
+        let cx = &cx.with_outputs(named.outputs.clone());
+        let mut writer = Writer::new(file, self.buffer_bytes());
+        let mut part = Part::new(&mut writer);
+        let job = self.runtime.job();
+        panics::catch("reduce", || job.reduce(&mut Pairs::new(pair_reader), &mut part, cx))?;
+        let note = part.note;
+        Ok(Written { bytes: bytes(writer.finish()?), note, named: named.keep()? })
+    }
+}

@@ -13,13 +13,14 @@ use crate::harness::{Job, ms};
 
 const PATIENTS: usize = 8;
 const NODES: usize = 2;
+const STAGES: usize = 3;
 
 /// What a run came to.
 #[derive(Debug)]
 struct Counts {
     largest_message: usize,
     largest_record: usize,
-    /// The most that the state folder held, apart from the log, the output and its bookmarks.
+    /// The most that the state folder held, apart from the log and the output.
     files: usize,
     phases: usize,
     requests: usize,
@@ -56,14 +57,13 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
     job.write("sheet.csv", sheet);
     job.set("--samples", "sheet.csv");
 
-    let mut host =
-        job.start(&format!("--cram --gvcf --task-size 1KiB --nodes {NODES} --threads 4"));
+    let mut host = job.start(&format!(
+        "--cram --gvcf --task-size 1KiB --nodes {NODES} --threads 4 --save-every 1h"
+    ));
     let mut files = 0;
     while !host.has_exited() {
-        let count = |folder: &str| sizes_in(&job.state().join(folder)).len();
-        files = files.max(["listings", "manifests", "runs", "scratch"].map(count).iter().sum());
-        // An output file of over 1 MiB has one. The receipts of so many lanes make evidence that large.
-        assert!(count("scratch/bookmarks") <= PATIENTS);
+        let folders = ["listings", "manifests", "runs", "scratch"];
+        files = files.max(folders.iter().map(|it| sizes_in(&job.state().join(it)).len()).sum());
         thread::sleep(ms(50));
     }
     host.wait().assert_success();
@@ -88,13 +88,10 @@ fn assert_provenance_names(job: &Job, lanes: usize) {
     }
 }
 
-/// The size of each file below a path, which may be changing. Bookmarks count only if it is their folder.
+/// The size of each file below a path, which may be changing.
 fn sizes_in(path: &Path) -> Vec<usize> {
     match fs::read_dir(path) {
-        Ok(entries) => {
-            let entries = entries.flatten().filter(|entry| entry.file_name() != "bookmarks");
-            entries.flat_map(|entry| sizes_in(&entry.path())).collect()
-        }
+        Ok(entries) => entries.flatten().flat_map(|entry| sizes_in(&entry.path())).collect(),
         Err(_) => fs::metadata(path).iter().map(|file| file.len() as usize).collect(),
     }
 }
@@ -107,7 +104,14 @@ fn compare(apart: Duration) {
     // every eight further lanes.
     assert!(many.largest_message < few.largest_message + PATIENTS * (8400 + 290) / 8);
     assert!(many.largest_record < few.largest_record + 1024);
-    assert!(many.files < 10 + 4 * NODES + 3 * many.phases);
+    // Nothing is saved for its age, so a slow machine takes no more phases than a quick one.
+    assert_eq!([few.phases, many.phases], [STAGES; 2]);
+    // Each node has up to four listings, and each phase a pack and a manifest. The others are three leases,
+    // two files of cursors, the audit's bookmark and the pack of the VCF's header.
+    let most_files = 7 + 4 * NODES + 2 * STAGES;
+    assert!(few.files <= most_files);
+    // An output file of over 1 MiB has a bookmark. The receipts of so many lanes make evidence that large.
+    assert!(many.files <= most_files + PATIENTS);
     // A page of a listing serves dozens of lanes, and each lane takes a few requests for its stamp.
     // A slice's cursor takes a few.
     assert!(many.requests < few.requests + PATIENTS * (84 * 425 + 290 * 3 * 5));

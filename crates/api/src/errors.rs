@@ -1,6 +1,6 @@
 //! The errors by which a job tells the engine what a failure means.
 
-use std::io;
+use std::{io, path::PathBuf};
 
 /// The error of a task that has found damage in its input.
 ///
@@ -45,6 +45,12 @@ pub struct Changed(pub Vec<String>);
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct FullDisk(pub String);
+
+/// The context for an error in writing to [`Context::scratch_dir`](crate::Context::scratch_dir). The engine then
+/// takes it as one of its own writes, and so outlasts a disk that is full for a moment.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write in {}", .0.display())]
+pub struct Unwritable(pub PathBuf);
 
 /// The error of [`Job::list`](crate::Job::list) for a source that should have files, and has none.
 ///

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind::ReadOnlyFilesystem};
 
 use anyhow::{Error, Result};
-use logstep_api::{Damage, FullDisk};
+use logstep_api::{Damage, FullDisk, Unwritable};
 use logstep_protocol::message::health::Origin;
 use logstep_store::{
     anchor::WrongMount,
@@ -55,9 +55,9 @@ pub fn may_come_of_a_mount(error: &Error) -> bool {
     may_be_an_outage(error) || system_errors(error).any(|it| kinds.contains(&it.kind()))
 }
 
-/// Whether it was the engine's own reading or writing that failed.
+/// Whether it was the engine's own reading or writing that failed, or a job's in the scratch folder.
 pub fn is_storage_error(error: &Error) -> bool {
-    error.chain().any(|link| store_error(link).is_some())
+    error.is::<Unwritable>() || error.chain().any(|link| store_error(link).is_some())
 }
 
 /// The error of a task that the engine has ended, though it may only have been long.

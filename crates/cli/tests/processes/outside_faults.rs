@@ -178,3 +178,21 @@ fn a_listing_outlasts_a_full_disk() {
     let exit = job.start_faulty(writes, Fault::Error(Errno::NOSPC), "--threads 1").wait();
     assert!(exit.status.success(), "a full disk has ended the listing");
 }
+
+#[test]
+fn the_scratch_files_of_a_sliced_bam_outlast_a_full_disk() {
+    let data = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut job =
+        Job::call(data.path(), "--patients 1 --genome-size 50k --depth 20 --task-pairs 999999");
+    job.sh(&format!(
+        "samtools import -1 {0}/reads/*/*R1* -2 {0}/reads/*/*R2* -o a.bam
+        printf 'patient,sample,lane,bam\\nP,P,L,a.bam\\n' >sheet.csv",
+        data.path().display()
+    ));
+    job.set("--samples", "sheet.csv");
+    let writes = Calls { name: "pwrite64", path: "*/scratch/strays/*", numbers: 1..=10 };
+    let host =
+        job.start_faulty(writes, Fault::Error(Errno::NOSPC), "--threads 1 --task-size 256KiB");
+    host.wait().assert_success();
+    assert!(job.matching_calls() > 10);
+}

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_api::Unwritable;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Each value is followed by a checksum of it and its number, which is checked if it comes from the file.
@@ -33,7 +34,7 @@ impl<'a> Spool<'a> {
 
     pub fn push(&mut self, value: &[u8]) -> Result<()> {
         if self.memory.len() + value.len() > self.memory_limit {
-            self.spill().with_context(|| format!("cannot spill to {}", self.folder.display()))?;
+            self.spill().with_context(|| Unwritable(self.folder.into()))?;
         }
         self.memory.extend_from_slice(value);
         self.memory.extend(checksum(self.borders.len() - 1, value));

@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_align::prefetch;
+use logstep_api::Unwritable;
 
 use super::blocks::{self, BLOCK_BYTES, Place};
 
@@ -168,7 +169,7 @@ fn write_run(mut entries: Merge, folder: &Path) -> Result<File> {
         }
         writer.finish().map(|_| file)
     };
-    write().with_context(|| format!("cannot write in {}", folder.display()))
+    write().with_context(|| Unwritable(folder.into()))
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, SequenceId};
+use logstep_api::{Context, SequenceId, Unwritable};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -35,7 +35,7 @@ impl StrayFiles {
 
     /// Writes a slice's file, all at once.
     pub fn write(&self, slice: u64, strays: &Sorted) -> Result<()> {
-        let unwritable = || format!("cannot write in {}", self.folder.display());
+        let unwritable = || Unwritable(self.folder.clone());
         fs::create_dir_all(&self.folder).with_context(unwritable)?;
         let draft = NamedTempFile::new_in(&self.folder).with_context(unwritable)?;
         let (file, mut offsets) = (draft.as_file(), vec![8 * self.shares]);

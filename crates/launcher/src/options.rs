@@ -180,6 +180,12 @@ impl SaveEvery {
 }
 
 impl ClusterOptions {
+    /// What a host may hold as it plans: as much as a lone node on it could, if that is known.
+    pub fn memory_for_planning(&self) -> Option<u64> {
+        let default = || crate::resources::Resources::of_this_machine().node_size(self, 1, 0).ok();
+        self.memory.or_else(|| default().map(|(bytes, _)| bytes))
+    }
+
     /// What the user has vouched for.
     pub fn trust(&self) -> Trust {
         Trust { dates: self.trust_dates, assumed: self.assume_unchanged.clone() }

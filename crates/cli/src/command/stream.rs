@@ -109,7 +109,7 @@ impl Args {
             reduce: self.reduce,
             shared: self.share,
             watch: self.watch,
-            memory_bytes: self.cluster.memory,
+            memory_bytes: self.cluster.memory_for_planning(),
         };
         options.check_watching()?;
         Ok(logstep_engine::run(Stream::new(options), &self.output, &self.cluster))

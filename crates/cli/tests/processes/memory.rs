@@ -79,6 +79,10 @@ fn repeated_keys_of_twenty_kilobytes() {
     assert_fits(&Job::grouping(&input), "--nodes 2 --threads 8");
 }
 
+/// The commands that count lines.
+const COUNTING: [&str; 4] =
+    ["--map", r"wc -l | sed 's/^/lines\t/'", "--reduce", "awk '{n += $2} END {if (n) print n}'"];
+
 /// Counts the lines of eight files, whose zstd windows have so many `bits`.
 fn counting_in_zstd(bits: u8) -> Job {
     let job = Job::new().args(["logstep", "stream", "--input", "in"]);
@@ -87,12 +91,7 @@ fn counting_in_zstd(bits: u8) -> Job {
         yes 'a line of a log, with some more text in it' | head -n 1000000 | zstd -q --long={bits} >in/0.zst
         for copy in 1 2 3 4 5 6 7; do cp in/0.zst in/$copy.zst; done"
     ));
-    job.args([
-        "--map",
-        r"wc -l | sed 's/^/lines\t/'",
-        "--reduce",
-        "awk '{n += $2} END {if (n) print n}'",
-    ])
+    job.args(COUNTING)
 }
 
 #[test]
@@ -126,6 +125,18 @@ fn so_is_a_lane_whose_two_windows_do_not_fit_together() {
         job.finish([job.start(&options(128))]);
         job.sh("rm -r out out.state");
     }
+}
+
+#[test]
+fn the_plan_of_very_many_tasks_in_gzip_files() {
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "--task-size", "256KiB"]);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let lines = Vec::from_iter(
+        (1..=30_000).map(|at| if at % 100 == 0 { b'\n' } else { rng.u8(b'!'..=b'~') }),
+    );
+    job.write("text", lines.repeat(500));
+    job.sh("mkdir in; gzip text; for copy in $(seq 30); do cp text.gz in/$copy.gz; done; echo 4500000 >expected");
+    assert_fits(&job.args(COUNTING), "--nodes 1 --threads 4");
 }
 
 #[test]

@@ -77,13 +77,17 @@ impl Bookmark {
         self.block.text_offset
     }
 
+    /// Its size in memory.
+    pub fn bytes(&self) -> u64 {
+        (size_of::<Self>() + self.block.state.window().len()) as u64
+    }
+
     pub(crate) fn new(mut block: Block, text_offset: u64) -> Self {
         if let State::InMember { window, .. } = &mut block.state {
             let mut compressor = Compressor::new(CompressionLvl::new(1).unwrap_or_default());
             let mut packed = vec![0; compressor.deflate_compress_bound(window.len())];
             let bytes = compressor.deflate_compress(window, &mut packed);
-            packed.truncate(bytes.expect("the buffer is as large as the bound"));
-            *window = packed;
+            *window = packed[..bytes.expect("the buffer is as large as the bound")].to_vec();
         }
         Self { block, text_offset }
     }

@@ -77,7 +77,7 @@ pub struct Options {
     pub shared: Vec<PathBuf>,
     /// How the commands are held to one version of what they use.
     pub watch: logstep_watch::Options,
-    /// `--memory`, if it is given. Planning then refuses a file that no node could read.
+    /// What planning may hold: `--memory`, or the host's. It refuses a file that cannot be read within that.
     pub memory_bytes: Option<u64>,
 }
 

@@ -6,7 +6,7 @@
 use std::{fs::File, io, num::NonZeroU64, os::unix::fs::FileExt, path::Path, slice, sync::Arc};
 
 use anyhow::{Context, Result, bail};
-use logstep_api::{Borrower, FileStamp, Sum, Summer};
+use logstep_api::{FileStamp, NodeContext, Sum, Summer};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
 use logstep_io::{fs::unreadable, sync::Mutex};
 use memchr::memchr_iter;
@@ -52,6 +52,30 @@ pub struct Survey {
     pub bookmarks: Vec<Bookmark>,
 }
 
+/// The memory that the surveys of one plan share.
+pub struct Room {
+    /// Lends the windows of decoders, as a node would.
+    cx: logstep_api::Context,
+    /// How many bytes of bookmarks there may be for each byte of a compressed file.
+    bookmark_share: f64,
+}
+
+impl Room {
+    /// For these `files`, which are surveyed on so many `threads`.
+    pub fn new(memory_bytes: u64, files: &[InputFile], threads: usize) -> Self {
+        let compressed = files.iter().filter(|it| it.is_compressed).map(|it| it.stamp.bytes);
+        Self {
+            cx: logstep_api::Context::new(NodeContext::new([], "".into(), threads, memory_bytes)),
+            // A plan is copied a few times before it is stored.
+            bookmark_share: (memory_bytes / 8) as f64 / compressed.sum::<u64>().max(1) as f64,
+        }
+    }
+
+    fn for_bookmarks_of(&self, file: &InputFile) -> u64 {
+        (file.stamp.bytes as f64 * self.bookmark_share) as u64
+    }
+}
+
 impl<'a> InputFile<'a> {
     /// A file whose content is none of our business.
     pub fn opaque(path: &'a Path) -> Result<Self> {
@@ -73,7 +97,7 @@ impl<'a> InputFile<'a> {
         self.stamp.bytes * if self.is_compressed { 4 } else { 1 }
     }
 
-    pub fn survey(&self, cut: Cut, cx: &logstep_api::Context) -> Result<Survey> {
+    pub fn survey(&self, cut: Cut, room: &Room) -> Result<Survey> {
         if !self.is_compressed && !matches!(cut, Cut::Lines { .. }) {
             return Ok(Survey {
                 bytes: self.stamp.bytes,
@@ -82,18 +106,19 @@ impl<'a> InputFile<'a> {
             });
         }
         let file = File::open(self.path).with_context(|| unreadable(self.path))?;
-        let survey = self.read_through(&file, cut, cx.borrower(1));
+        let survey = self.read_through(&file, cut, room);
         self.stamp.check(&file, self.path)?;
         survey.with_context(|| unreadable(self.path))
     }
 
-    fn read_through(&self, file: &File, cut: Cut, borrower: Borrower) -> Result<Survey> {
+    fn read_through(&self, file: &File, cut: Cut, room: &Room) -> Result<Survey> {
         // Skipping this much text takes less time than starting a command.
-        let spacing = (self.stamp.bytes / 1024).clamp(256 << 10, 1 << 20);
+        let mut spacing = (self.stamp.bytes / 1024).clamp(256 << 10, 1 << 20);
         let summer = Arc::<Mutex<Summer>>::default();
         let mut reader = Reader::new(Summed(file.try_clone()?, summer.clone()), self.stamp.bytes)?;
+        let (borrower, most_bytes) = (room.cx.borrower(1), room.for_bookmarks_of(self));
         reader.borrow_from(Arc::new(move |bytes| Ok(borrower.borrow(bytes, || {})?)));
-        let (mut survey, mut next_bookmark) = (Survey::default(), spacing);
+        let (mut survey, mut next_bookmark, mut held_bytes) = (Survey::default(), spacing, 0);
         // Bytes or line ends up to the next task's start, counting the one just before it.
         let mut left = match cut {
             Cut::Whole => u64::MAX,
@@ -118,8 +143,15 @@ impl<'a> InputFile<'a> {
             };
             reader.consume(before_start);
             if self.is_compressed && reader.text_offset() + 1 >= next_bookmark {
+                let (marks, new) = (&mut survey.bookmarks, reader.bookmark()?);
+                held_bytes += new.bytes();
+                marks.push(new);
+                if held_bytes > most_bytes {
+                    *marks = marks.drain(..).skip(1).step_by(2).collect();
+                    held_bytes = marks.iter().map(Bookmark::bytes).sum();
+                    spacing = reader.text_offset() / marks.len().max(1) as u64;
+                }
                 next_bookmark = reader.text_offset() + 1 + spacing;
-                survey.bookmarks.push(reader.bookmark()?);
             }
             reader.consume(1);
             if let Cut::Lines { .. } = cut {

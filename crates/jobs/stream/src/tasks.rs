@@ -12,12 +12,12 @@ use std::{
 
 use anyhow::Result;
 use derive_more::Display;
-use logstep_api::{Context, Input, NodeContext, Plan, parallel};
+use logstep_api::{Input, Plan, parallel};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     recollection::{Notes, Recollection},
-    survey::{Cut, InputFile, Survey},
+    survey::{Cut, InputFile, Room, Survey},
     table::{Builder, File},
 };
 
@@ -50,7 +50,6 @@ pub enum TaskSize {
 /// It reads them within `memory_bytes`, as a node would.
 pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8], memory_bytes: u64) -> Result<Plan> {
     let paths: Vec<&Path> = paths.iter().map(PathBuf::as_path).collect();
-    let cx = &Context::new(NodeContext::new([], PathBuf::new(), FILES_AT_ONCE, memory_bytes));
     let earlier = Recollection::of(earlier);
     let files = parallel::map_on(FILES_AT_ONCE, &paths, |&path| {
         let file @ InputFile { stamp, .. } = InputFile::opaque(path)?;
@@ -60,19 +59,18 @@ pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8], memory_bytes: u64
             None => InputFile::recognise(path, stamp),
         }
     });
-    let survey_of = |file: &InputFile, cut| {
-        earlier
-            .as_ref()
-            .and_then(|it| it.survey(file, cut))
-            .map_or_else(|| file.survey(cut, cx), Ok)
-    };
     let files = files.into_iter().collect::<Result<Vec<_>>>()?;
+    let room = Room::new(memory_bytes, &files, FILES_AT_ONCE);
+    let survey_of = |file: &InputFile, cut| {
+        let known = earlier.as_ref().and_then(|it| it.survey(file, cut));
+        known.map_or_else(|| file.survey(cut, &room), Ok)
+    };
     let cut = size.settle(files.iter().map(InputFile::estimate).sum());
     let surveys = parallel::map_on(FILES_AT_ONCE, &files, |file| survey_of(file, cut));
     let surveys = surveys.into_iter().collect::<Result<Vec<_>>>()?;
 
     let mut planner = Planner {
-        cx: cx.clone(),
+        room,
         cut,
         batches: files.len() > FEW_FILES,
         // The pipeline runs its mapper even if there is no text.
@@ -93,7 +91,7 @@ pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8], memory_bytes: u64
 }
 
 struct Planner {
-    cx: Context,
+    room: Room,
     cut: Cut,
     batches: bool,
     least_tasks: u64,
@@ -131,7 +129,7 @@ impl Planner {
             Cut::Lines { lines, .. } => {
                 // All of a file's tasks move if its first line is counted with an earlier file.
                 if opens_mid_line {
-                    survey = file.survey(Cut::Lines { lines, opens_mid_line }, &self.cx)?;
+                    survey = file.survey(Cut::Lines { lines, opens_mid_line }, &self.room)?;
                 }
                 let from = if opens_mid_line { " from its second line" } else { "" };
                 (

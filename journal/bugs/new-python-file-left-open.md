@@ -12,8 +12,9 @@ A format with a trailer, or a library with buffers of its own, needs closing, an
 So a call now fails if it leaves a file open in a package's object that has a `close`, or in compiled code. Logs, locks, SQLite's databases and scratch files in `/tmp` pass.
 `fflush(NULL)` was built and taken out again: it would also write, once for each worker, what the script had buffered in C.
 
-**Open.** A wrapper that a later call puts around a file which is open already is not found. To search for one after every call took 17 s for 1.
+A wrapper that a later call put around a file which was open already was not found, and to search for one after every call took 17 s for 1. But a wrapper refers to the layer below it, or opens its descriptor.
+So the search is now made when a known file's count of references has changed.
 
-**Test.** `test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote`, in `python/tests/test_everyday.py`, and the four after it. One case of `test_a_file_that_a_later_call_wraps_anew_is_flushed` is expected to fail.
+**Test.** `test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote`, in `python/tests/test_everyday.py`, and the four after it.
 
 **Cost.** A function that flushes a kept HDF5 file by itself now fails too. A listing of the worker's descriptors after each call, and a search of its youngest objects when those have changed, or of all for a file that C has opened.

@@ -6,10 +6,11 @@
 
 **Cause.** A fork has its own copy of each such object. Packages' readers were all taken to seek, and every readable descriptor got its own offset.
 
-**Fix.** A call fails if it changes that database, or moves one of those readers in code that never seeks. A global `np.memmap` is read-only, like other arrays. Workers share the offset of `sys.stdout`.
+**Fix.** A call fails if it changes that database. A global `np.memmap` is read-only, like other arrays. Workers share the offset of `sys.stdout`.
 
-**Open.** Other packages' sequential readers, such as `wave`'s, are still taken to seek. Their files' positions move just as those of indexed readers do, so to fail all would refuse `zipfile` and `pyfaidx`.
+At first, sequential readers were known by name, which missed `wave`'s. Now a worker hears each `seek` on a shared file, also within a package's object. A call fails if it reads before it seeks, and leaves the file at another place.
+`zipfile` and `pyfaidx` seek first. pysam seeks in C, so it still goes by the methods that the code names.
 
-**Test.** `test_what_the_script_has_opened_is_not_gone_through_by_each_worker` in `python/tests/test_everyday.py`, whose last case is expected to fail, and the test after it.
+**Test.** `test_what_the_script_has_opened_is_not_gone_through_by_each_worker` in `python/tests/test_everyday.py`, the test after it, and the ordinary script "readers that seek, or go back".
 
-**Cost.** Tasks cannot fill temporary tables through the script's connection.
+**Cost.** Tasks cannot fill temporary tables through the script's connection. A reader that skips its `seek` when it is in place already must be opened in the function.

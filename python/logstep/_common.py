@@ -8,6 +8,7 @@ A *cursor* is a generator or a file: something that moves on as it is used.
 from __future__ import annotations
 
 import gc
+import io
 import mmap
 import pickle
 import random
@@ -17,6 +18,7 @@ from functools import partial
 from types import ModuleType
 from typing import Any, Callable, Iterable
 
+from ._c_generators import CGenerator
 from ._errors import JobFailed, warn
 from ._objects import is_a
 from ._own_code import is_installed_file
@@ -29,10 +31,16 @@ _TWISTER = "numpy.random.MT19937"
 _FEW_ITEMS = 100
 _SHORT_TUPLE = 4
 _LOOK_EVERY = 64
+# So much of the arrays is compared after each call.
+_WRITABLE_BYTES = 1 << 20
 _VARIABLES = vars(ModuleType)["__dict__"].__get__
 SHARED = (
     "all tasks share the random generator in `{}`, so each worker would repeat the same draws: "
     "make one in each task, as in `default_rng([seed, task])`"
+)
+_SHARED_FILE = (
+    "all tasks share the open file `{}`, so each worker would read the same lines: open it inside "
+    "the function, or `seek` first"
 )
 _UNSEEDED = (
     "a function draws from `{}` without seeding it. The script's seed does not apply in workers, "
@@ -95,6 +103,8 @@ def global_name(generator: Any) -> str | None:
 
 
 def state(cursor: Any) -> Any:
+    if isinstance(cursor, CGenerator):
+        return cursor.state()
     if is_a(cursor, "torch.Generator"):
         return bytes(cursor.get_state().tolist())
     if is_generator(cursor):
@@ -191,11 +201,40 @@ def _watched_bits(bits: Any, seed: Callable[..., Any]) -> Any:
     return Watched(0)
 
 
+class _Sought:
+    """In a worker, a shared file in which the code may seek.
+
+    Each call must do so before it reads, or else leave the file where it has found it.
+    """
+
+    def __init__(self, variable: str, file: Any) -> None:
+        self.variable, self._file = variable, file
+        file.seek = partial(self._seek, file.seek)
+        self._before = state(file)
+        # Until the call has sought, this is None.
+        self._has_read_first: bool | None = None
+
+    @staticmethod
+    def is_possible(file: Any) -> bool:
+        return isinstance(file, io.IOBase) and not (file.closed or file.writable())
+
+    def has_gone_on(self) -> bool:
+        """After each call. A lazy reader closes the file once it has all of it."""
+        before, self._before = self._before, state(self._file)
+        has_read_first, self._has_read_first = self._has_read_first, None
+        return has_read_first is not False and self._before != before and not self._file.closed
+
+    def _seek(self, seek: Callable[..., Any], offset: int, whence: int = io.SEEK_SET) -> Any:
+        if whence != io.SEEK_CUR and self._has_read_first is None:
+            self._has_read_first = state(self._file) != self._before
+        return seek(offset, whence)
+
+
 class Watch:
     """Notices when a call changes what tasks have in common. The script makes it for its workers.
 
     `cursors` are those that the code does not put where each task needs them, with `seed` or `seek`.
-    `doubtful` are those of which it does not show that, since it seeds an argument or an attribute.
+    `doubtful` are those that it may put there, as an installed package's reader does with its file.
     `of_packages` are generators that only installed code names. They are treated as `random` is.
     """
 
@@ -211,6 +250,9 @@ class Watch:
         self._cursors = [(variable, it, state(it)) for variable, it in cursors]
         self._doubtful = {id(it): (name, it) for name, it in doubtful if _Seeded.is_possible(it)}
         self._seeded: list[_Seeded] = []
+        self._files = {id(it): (name, it) for name, it in doubtful if _Sought.is_possible(it)}
+        self._sought: list[_Sought] = []
+        self._writable: list[tuple[str, Any, bytes]] = []
         self._renewed = {**_globals(), **of_packages}
         self._calls_seed = calls_seed
         self._calls = 0
@@ -220,19 +262,30 @@ class Watch:
         self._has_warned = mmap.mmap(-1, len(self._renewed) + len(variables))
 
     def protect_arrays(self) -> None:
-        """Before workers are forked. Makes those in variables and in small containers read-only."""
-        stack, seen = [read() for _, read in self._variables], set()
+        """Before workers are forked. Makes those in variables and in small containers read-only.
+
+        The smallest are compared instead, since compiled code often asks for one as if to write it.
+        """
+        stack, seen, arrays = [(name, read()) for name, read in self._variables], set(), []
         while stack and "numpy" in sys.modules:
-            thing = stack.pop()
-            if type(thing) is sys.modules["numpy"].ndarray or is_a(thing, "numpy.memmap"):
-                thing.flags.writeable = False
-            elif id(thing) not in seen:
+            name, thing = stack.pop()
+            if id(thing) not in seen:
                 seen.add(id(thing))
-                stack += few_items(thing)
+                stack += [(name, it) for it in few_items(thing)]
+                if type(thing) is sys.modules["numpy"].ndarray or is_a(thing, "numpy.memmap"):
+                    arrays.append((name, thing))
+        room = _WRITABLE_BYTES
+        for name, array in sorted(arrays, key=lambda pair: pair[1].nbytes):
+            room -= array.nbytes
+            if room >= 0 and not _is_mapped(array):
+                self._writable.append((name, array, array.tobytes("A")))
+            else:
+                array.flags.writeable = False
 
     def start(self) -> None:
         """In a new worker. Any library may draw from the global generators, so they are renewed."""
         self._seeded = [_Seeded(*pair) for pair in self._doubtful.values()]
+        self._sought = [_Sought(*pair) for pair in self._files.values()]
         looks = []
         for name, generator in self._renewed.items():
             _renew(generator)
@@ -255,10 +308,16 @@ class Watch:
                     f"a function changes the database in `{variable}`, of whose connection each "
                     "worker has only a copy: yield the rows, and insert them in the script"
                 )
-            raise JobFailed(
-                f"all tasks share the open file `{variable}`, so each worker would read the same "
-                "lines: open it inside the function, or `seek` first"
-            )
+            raise JobFailed(_SHARED_FILE.format(variable))
+        for file in self._sought:
+            if file.has_gone_on():
+                raise JobFailed(_SHARED_FILE.format(file.variable))
+        for variable, array, content in self._writable:
+            if array.tobytes("A") != content:
+                raise JobFailed(
+                    f"a function changes `{variable}`. A global array is read-only in a worker: use "
+                    "its `.copy()` there"
+                )
         for generator in self._seeded:
             if generator.has_drawn_unseeded():
                 raise JobFailed(SHARED.format(generator.variable))
@@ -271,6 +330,13 @@ class Watch:
             if not self._has_warned[number] and look() != first:
                 self._has_warned[number] = 1
                 warn(warning)
+
+
+def _is_mapped(array: Any) -> bool:
+    """A write to it might reach a file, or another process."""
+    while is_a(array, "numpy.ndarray"):
+        array = array.base
+    return isinstance(array, (mmap.mmap, memoryview))
 
 
 def _renew(generator: Any) -> None:

@@ -20,6 +20,8 @@ from itertools import compress
 from pathlib import Path
 from typing import Any, Callable
 
+from . import _c_generators
+from ._c_generators import CGenerator
 from ._common import SHARED, few_items, global_name, in_cache, is_generator, state
 from ._errors import JobFailed
 from ._objects import is_a
@@ -54,7 +56,8 @@ class Draws:
     def prepare(self, watched_elsewhere: list[Any]) -> None:
         """In the script. A worker's search finds only what was made after its fork."""
         self._known = {id(it): it for it in (*watched_elsewhere, *self._in_variables())}
-        self._watched = [_Watched(it, state(it)) for it in self._new_generators(everywhere=True)]
+        generators = *self._new_generators(everywhere=True), *_c_generators.inherited()
+        self._watched = [_Watched(it, state(it)) for it in generators]
 
     def look(self, task: int | None) -> None:
         """After a call. A reducer has no task."""
@@ -117,6 +120,8 @@ class Draws:
             remember(self._folder / name, self._name_of(watched.generator))
 
     def _name_of(self, generator: Any) -> str:
+        if isinstance(generator, CGenerator):
+            return generator.name
         for variable, read in self._variables:
             value = read()
             if any(it is generator for it in (value, *few_items(value), *in_cache(value))):
@@ -148,6 +153,8 @@ def _has_been_drawn_from(generator: Any) -> bool:
 
 def _seed_of(generator: Any) -> Any:
     """Or what stands for it. A twister's words last for some hundred draws."""
+    if isinstance(generator, CGenerator):
+        return generator.name
     if isinstance(generator, random.Random):
         return generator.getstate()[1][:-1]
     if is_a(generator, "torch.Generator"):

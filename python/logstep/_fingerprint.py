@@ -7,6 +7,7 @@ differs from process to process, and shows which equal strings happen to be one 
 from __future__ import annotations
 
 import hashlib
+import io
 import marshal
 import os
 import random
@@ -71,6 +72,7 @@ class Fingerprint:
         names: Of the globals and attributes in the code.
         variables: Each global or enclosing variable, with a function that reads its present value.
         cursors: The random generators and open files that it met, by their variables' names.
+        held_files: Likewise, those within installed packages' objects.
         locks: Likewise.
     """
 
@@ -86,6 +88,7 @@ class Fingerprint:
         self.texts: set[Any] = set()
         self.variables: list[tuple[str, Callable[[], Any]]] = []
         self.cursors: list[tuple[str, Any]] = []
+        self.held_files: list[tuple[str, Any]] = []
         self.classes: dict[type, None] = {}
         self.installed: set[str] = set()
         self.names: set[str] = set()
@@ -373,17 +376,18 @@ class _Walk:
         is_output = thing is sys.stdout or thing is sys.stderr
         if hasattr(kind, "readline") and self._installed_above is None and not is_output:
             found.cursors.append((self.variable, thing))
+        elif isinstance(thing, io.IOBase):
+            found.held_files.append((self.variable, thing))
         if is_a(thing, "sqlite3.Connection", "pysam.HTSFile"):
             found.cursors.append((self.variable, thing))
         return parts
 
 
 def _keeps_its_files(kind: type) -> bool:
-    """An installed package's reader of an indexed file seeks in it, in code that we do not read."""
+    """An installed package's reader may seek in its file, in code that we do not read."""
     package = str(kind.__module__).partition(".")[0]
     holders = "builtins", "collections", "types", "argparse", "functools"
-    is_sequential = kind.__name__ == "FortranFile"
-    return package not in holders and not is_sequential and not is_own(kind.__module__)
+    return package not in holders and not is_own(kind.__module__)
 
 
 def _name(module: str | None, name: str) -> str:

@@ -151,6 +151,7 @@ class Identity:
         cursors = [pair for pair in cursors if not any(it.rewinds.name(pair[1]) for it in prints)]
         doubtful = [pair for pair in cursors if any(it.rewinds.cover(pair[1]) for it in prints)]
         cursors = [pair for pair in cursors if not any(it.rewinds.cover(pair[1]) for it in prints)]
+        doubtful += [pair for it in prints for pair in it.held_files if pair[0] != "tasks"]
         calls_seed = any(it.rewinds.seeds_globals for it in prints)
         return Watch(self._variables, cursors, doubtful, unnamed, calls_seed)
 

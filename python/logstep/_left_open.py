@@ -21,7 +21,7 @@ from typing import Any
 from ._errors import JobFailed
 from ._own_code import is_own
 
-_BUFFERED = frozenset({io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom})
+_LAYERS = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom, io.FileIO
 # Their objects add nothing to a file as they close it.
 _PLAIN_PACKAGES = {"_io", "builtins", "codecs", "contextlib", "tempfile", "logging", "loguru", "tqdm"}
 _TEMPORARY = "/dev/", "/proc/", "/sys/", "/run/", "/tmp/", "/var/tmp/"
@@ -37,7 +37,7 @@ class LeftOpen:
         self._inherited = _written_files(set())
         self._files: dict[int, int] = {}
         self._objects: weakref.WeakKeyDictionary[Any, int] = weakref.WeakKeyDictionary()
-        self._counts: Counter[int] = Counter()
+        self._holders: Counter[int] = Counter()
         self._has_opened = False
         sys.addaudithook(self._hear)
         # Compiled code opens files unheard, but a new descriptor shows here.
@@ -52,7 +52,9 @@ class LeftOpen:
         """A look at the descriptors costs a watched worker more than a small call does."""
         if event == "open" and arguments[2] & os.O_ACCMODE != os.O_RDONLY:
             self._has_opened = True
-            if not isinstance(arguments[0], int):
+            if isinstance(arguments[0], int):
+                self._files.pop(arguments[0], None)
+            else:
                 self._opened_by_python.add(os.path.basename(os.fsdecode(arguments[0])))
 
     def flush(self) -> None:
@@ -62,13 +64,15 @@ class LeftOpen:
             return
         self._has_opened = False
         files = _written_files(set(self._inherited))
-        for file in list(self._objects):
-            if _descriptor(file) not in files:
-                del self._objects[file]
+        self._objects = weakref.WeakKeyDictionary(
+            {file: it for file, it in self._objects.items() if _descriptor(file) in files}
+        )
         new = {it for it, inode in files.items() if self._files.get(it) != inode}
-        # An object that has gone may have another in its place, with the same descriptor.
-        self._search(new | (self._counts - Counter(self._objects.values())).keys() & files.keys())
-        self._files, self._counts = files, Counter(self._objects.values())
+        # A new wrapper refers to the layer below it, or has taken the place of one that has gone.
+        holders = self._count_holders()
+        new.update(it for it in files if holders[it] != self._holders[it])
+        self._search(new)
+        self._files, self._holders = files, self._count_holders()
         for file in list(self._objects):
             # Another thread may close it.
             with suppress(ValueError):
@@ -81,6 +85,13 @@ class LeftOpen:
                 )
         if not files:
             self._opened_by_python.clear()
+
+    def _count_holders(self) -> Counter[int]:
+        """The references to each descriptor's objects."""
+        holders: Counter[int] = Counter()
+        for file, descriptor in self._objects.items():
+            holders[descriptor] += sys.getrefcount(file)
+        return holders
 
     def _unfinished_by(self, descriptor: int, *, is_new: bool) -> str | None:
         """In words, what may have more to write to a file."""
@@ -103,13 +114,14 @@ class LeftOpen:
         return True
 
     def _search(self, descriptors: set[int]) -> None:
-        """The young objects are few, and come first. A text file is younger than its buffer."""
+        """The young objects are few, and come first. A wrapper is younger than the raw file."""
         for generation in range(3):
+            found = set()
             for it in gc.get_objects(generation) if descriptors else ():
-                if type(it) in _BUFFERED and (descriptor := _descriptor(it)) in descriptors:
+                if issubclass(type(it), _LAYERS) and (descriptor := _descriptor(it)) in descriptors:
                     self._objects[it] = descriptor
-            buffers = (it for it in self._objects.items() if type(it[0]) is not io.TextIOWrapper)
-            descriptors = descriptors - {descriptor for _, descriptor in buffers}
+                    found.update([descriptor] if isinstance(it, io.FileIO) else [])
+            descriptors = descriptors - found
 
 
 def _wrapper_of(files: list[Any]) -> str | None:

@@ -107,6 +107,13 @@ ORDINARY = {
             seed(n), random.seed(n), OWN.seed(-n - 9)
             return normal(), random.random(), OWN.random(), default_rng([1, n]).random()
     """,
+    "readers that seek, or go back": """
+        import numpy, wave
+        with wave.open("sound", "w") as file:
+            file.setparams((1, 1, 1, 0, "NONE", "")), file.writeframes(bytes(range(99)))
+        SOUND, TEXT = wave.open("sound"), open(__file__)
+        f = lambda n: (SOUND.setpos(n), SOUND.readframes(1), TEXT.read(n), TEXT.seek(0))
+    """,
     "scipy": """
         import numpy as np
         from scipy import interpolate, sparse, spatial
@@ -230,6 +237,7 @@ class Repeated(Exception):
     """Workers have made the same draws."""
 
 
+LIBC = "import ctypes; c = ctypes.CDLL(None); "
 # Each worker makes that many calls, and is then replaced.
 DRAWS = """
     import functools, random, numpy
@@ -261,9 +269,12 @@ DRAWS = """
         ("import types", "kept(lambda: types.SimpleNamespace(r=random.Random(0))).r.random()", 2),
         ("", "kept(lambda: random.Random(0)).random()", 1),
         ("rng = functools.lru_cache(lambda: random.Random(0))", "rng().random()", 1),
+        ("import ctypes", "ctypes.CDLL(None).rand()", 1),
+        (LIBC + "c.srand(7)", "[c.random() for _ in range(1 + 99 * n)][0]", 2),
+        (LIBC + "c.srand48(7)", "c.lrand48()", 2),
         pytest.param(
-            *("import ctypes", "ctypes.CDLL(None).rand()", 1),
-            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="Python cannot see it"),
+            *(LIBC, "c.rand_r(kept(lambda: (ctypes.c_int * 1)()))", 2),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it is like any variable"),
         ),
     ],
 )
@@ -288,6 +299,9 @@ def test_nor_one_that_each_worker_makes_on_first_use(start, run, setup, draw, ca
         ("bits = functools.lru_cache(lambda: numpy.random.PCG64(0))", "bits().jumped(n).random_raw()"),
         ("each = functools.lru_cache(None)(lambda: [*map(random.Random, range(4))])", "each()[n].random()"),
         ("def anew(): global it; it = random.Random(0)", "anew() or it.random() + n"),
+        (LIBC, "(c.srand(n + 2), c.srand48(n)) and (c.rand(), c.lrand48())"),
+        (LIBC, "[c.srand(7), *(c.rand() for _ in range(1 + n))][-1]"),
+        (LIBC, "kept(c.rand) + n"),
     ],
 )
 def test_but_a_worker_may_keep_one_whose_draws_are_sound(run, setup, draw):
@@ -370,8 +384,9 @@ def test_a_job_may_run_in_a_fork_of_a_program_that_has_used_openmp(run):
     """)
 
 
-def test_an_array_that_all_tasks_share_is_read_only(run):
-    script = f"import numpy\nit = numpy.zeros(8)\ndef f(n): it[n] += 1\n{HARNESS}"
+@pytest.mark.parametrize("size", [8, 1 << 20])
+def test_an_array_that_all_tasks_share_is_read_only(run, size):
+    script = f"import numpy\nit = numpy.zeros({size})\ndef f(n): it[n] += 1\n{HARNESS}"
     assert "read-only in a worker" in run(script, status=1)
 
 
@@ -423,11 +438,12 @@ def test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote(run):
 def test_a_new_file_for_each_task_does_not_have_all_old_objects_searched(run):
     script = """
         import gc
-        def search(generation=2, search=gc.get_objects):
-            generation < 2 or print("searched")
+        def search(generation=None, search=gc.get_objects):
+            assert generation != 2
+            generation is None and print("searched")
             return search(generation)
         def trace(*objects, trace=gc.get_referrers):
-            print("searched")
+            print("traced")
             return trace(*objects)
         def log(n):
             gc.disable()
@@ -437,39 +453,35 @@ def test_a_new_file_for_each_task_does_not_have_all_old_objects_searched(run):
         with logstep.Job("out", threads=1) as job:
             job.run(range(500), map=log)
     """
-    assert run(script).count("searched") < 100
+    said = run(script)
+    # For generators, after calls 1, 2, 4 to 64. For holders, twice for files 1 to 16, 32 to 256.
+    assert said.count("searched") <= 7 and said.count("traced") <= 40
     assert {Path(f"log{n}").read_text() for n in range(500)} == {"begun"}
-
-
-class Unfinished(Exception):
-    pass
 
 
 @pytest.mark.parametrize(
     "mode, buffer",
     [
         ("w", "sys.kept.detach()"),
-        pytest.param(
-            *("wb", "sys.kept"),
-            marks=pytest.mark.xfail(strict=True, raises=Unfinished, reason="no object has gone"),
-        ),
+        ("wb", "sys.kept"),
+        ("wb", "open(sys.kept.fileno(), 'wb', closefd=False)"),
+        ("wb", "io.BufferedWriter(sys.kept.raw)"),
     ],
 )
 def test_a_file_that_a_later_call_wraps_anew_is_flushed(run, mode, buffer):
     run(f"""
-        import io
+        import gc, io
         def write(n):
             if n:
                 sys.text = io.TextIOWrapper({buffer})
-                sys.text.write("row")
+                sys.text.write("row"), gc.collect()
             else:
                 sys.kept = open("rows", "{mode}")
             return []
         with logstep.Job("out", nodes=1, threads=1) as job:
             job.run(range(2), map=write)
     """)
-    if Path("rows").read_text() != "row":
-        raise Unfinished
+    assert Path("rows").read_text() == "row"
 
 
 @pytest.mark.parametrize(
@@ -527,11 +539,10 @@ def test_a_packages_generator_that_workers_would_repeat_is_refused(run, kind):
             "int(f.read_ints()[0])",
             "share the open file `f`",
         ),
-        pytest.param(
+        (
             "import wave; w = wave.open('a', 'w'); w.setparams((1, 1, 1, 0, 'NONE', '')); "
             "w.writeframes(b'abcd'); w.close(); f = wave.open('a')",
             *("f.readframes(1)", "share the open file `f`"),
-            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="such a reader may seek"),
         ),
     ],
 )
@@ -563,11 +574,20 @@ class ReadOnly(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=ReadOnly, reason="a write would reach only some later tasks")
-def test_compiled_code_may_ask_for_a_global_array_as_if_to_write_it(start):
-    script = """
+@pytest.mark.parametrize(
+    "size",
+    [
+        1,
+        pytest.param(
+            1 << 20,
+            marks=pytest.mark.xfail(strict=True, raises=ReadOnly, reason="too large to compare"),
+        ),
+    ],
+)
+def test_compiled_code_may_ask_for_a_global_array_as_if_to_write_it(start, size):
+    script = f"""
         import ctypes, numpy
-        table = numpy.ones(1)
+        table = numpy.ones({size})
         read = lambda _: [(0, ctypes.c_double.from_buffer(table).value)]
         with logstep.Job("out") as job: print(list(job.run([0], map=read)))
     """

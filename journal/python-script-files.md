@@ -1,6 +1,6 @@
 # The files of a Python script
 
-Code: `guard`, `history` and `pass` in `crates/cli/src/command/python_script`, `crates/watch/src/paths/observer.rs`, and `_guard` and `_lead` in `python/logstep`.
+Code: `guard`, `history`, `made` and `pass` in `crates/cli/src/command/python_script`, `crates/watch/src/paths/observer.rs`, and `_guard` and `_lead` in `python/logstep`.
 The contract is in [docs/python.md](../docs/python.md#the-scripts-own-files).
 
 ## The problem
@@ -39,7 +39,7 @@ The last is `if not exists(table): write_header()`, followed by an append.
 
 These do not count, since each refused everyday scripts:
 
-- a look at a file that only the script writes, as pandas and `shutil.copy` take before they write;
+- a package's look at a file that only the script writes, as pandas and `shutil.copy` take before they write;
 - the listings of `shutil.rmtree` and `rm -r`, and those of the working folder that an import makes;
 - new names in a folder in which the script has listed only inputs;
 - a log that `logging` or loguru appends to, and the home's hidden folders.

@@ -16,12 +16,12 @@ Besides, a resume parted a file from its hard link, and refused `gzip -f`. Anoth
 
 **Fix.** Cases 1 to 4, the link, `gzip` and the handler. A script that has left work to the first host waits for it at its exit. Once another job has begun, any change of a task's file breaks a need.
 
-**Open.** Case 5. The calls are those of pandas, which looks before it writes, and of a cache that is built only once. To count them would refuse nearly every rerun. Plain Python, stopped and run again, goes wrong in the same way.
+Case 5 [has a page of its own](python-script-asks-for-its-own-file.md).
 
-Clearing above the block is not prevented, since the job's state folder is not known there. The resume is refused, or with `overwrite=True` the step is done again.
+**Open.** Clearing above the block is not prevented, since the job's state folder is not known there. The resume is refused, or with `overwrite=True` the step is done again.
 
 A SQLite database that the script has made is refused on a rerun even if the script drops its tables first. The system calls do not tell that from adding rows. Removing the file helps.
 
-**Test.** The last eight of `python/tests/test_script_files.py`. The last three are expected to fail.
+**Test.** `python/tests/test_script_files.py`, from `test_a_guarded_result_is_written_though_the_first_host_is_lost_in_it` on. The last two are expected to fail.
 
 **Cost.** Such hosts exit only when the first does.

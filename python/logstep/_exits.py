@@ -26,10 +26,8 @@ class _Exit:
     status = 0
 
 
-def prepare(*, has_others: bool) -> None:
+def prepare() -> None:
     """At each job."""
-    if has_others:
-        sys.exit = _exit
     if _Exit.folder or not (folder := os.environ.get("LOGSTEP_EXITS")):
         return
     _Exit.folder, _Exit.process = Path(folder).absolute(), os.getpid()
@@ -42,11 +40,6 @@ def prepare(*, has_others: bool) -> None:
 
 def expect(request: SystemExit) -> None:
     _Exit.status = status_of(request)
-
-
-def may_fail() -> bool:
-    """Whether the script has asked to exit with an error of its own. It may have caught that."""
-    return 0 < _Exit.status < 128 and _Exit.status != STOPPED
 
 
 def status_of(request: SystemExit) -> int:

@@ -2,21 +2,28 @@
 
 from __future__ import annotations
 
+import atexit
 import os
+import re
 import signal
 import sys
 import threading
 from contextlib import suppress
+from types import FrameType
 from typing import Any, Callable, ClassVar, NamedTuple, NoReturn
 
 from . import _exits
 from ._errors import JobFailed, say
+from ._own_code import is_own
 from ._watcher import WATCHER, ask
 
 # By this the watcher calls a script away from its own code.
 _SIGNAL = signal.SIGRTMAX - 3
 _LOGGERS = "logging", "loguru"
 _IMPORTERS = "importlib", "_frozen_importlib", "pkgutil", "pkg_resources"
+# The standard library's functions that only tell what is there. The first few are in C.
+_LOOKS = {"stat", "lstat", "access"}
+_QUESTIONS = re.compile(r"l?stat|l?exists|is_?(file|dir)|get(size|.time)|[ir]?glob|iterdir|_?walk")
 _RESUME = "a resume runs the script's own code again, but skips the saved steps"
 _HINDRANCES = {
     "spent": (
@@ -29,6 +36,16 @@ _HINDRANCES = {
         "job is not finished, overwrite=True begins it again. If the script can do without that "
         "file, name it or its folder in assume_unchanged=. To avoid this, give each step a folder "
         "of its own, and remove nothing until the job is over"
+    ),
+    "asked": (
+        "the script asks whether {path} is there, which an earlier launch has made, and then may "
+        "not do what that launch did. Remove that file, or name it in assume_unchanged= if the "
+        "answer does not matter. To avoid this, write each file in every launch, without asking"
+    ),
+    "cut": (
+        "the script takes {path} as it is, but an earlier launch was broken off while it wrote "
+        "that. Remove it, or name it in assume_unchanged= if it is whole. To avoid this, write "
+        "such a file under another name, and then rename it"
     ),
     "held": "the lost first host may still write to {path}: end it, and run the script again",
     "clears": (
@@ -71,11 +88,35 @@ def take_on(leave_own_code: Callable[[Bar], NoReturn]) -> None:
     if not WATCHER.is_watching or _Guarded.process is not None:
         return
     _Guarded.process, _Guarded.working = os.getpid(), os.getcwd()
+
+    def heed(_: int, frame: FrameType | None) -> None:
+        if bar := ask("bar"):
+            end_after(lambda: leave_own_code(Bar(**bar)))
+        ask("expect", intent=_asker(frame))
+
     if threading.current_thread() is threading.main_thread():
-        signal.signal(_SIGNAL, lambda *_: end_after(lambda: leave_own_code(Bar(**ask("bar")))))
+        signal.signal(_SIGNAL, heed)
+        # Python drops its handlers before it closes its files.
+        atexit.register(signal.signal, _SIGNAL, signal.SIG_IGN)
     sys.addaudithook(_hear)
     home = os.path.realpath(os.path.expanduser("~"))
     ask("guard", process=os.getpid(), signal=_SIGNAL, working=os.getcwd(), home=home)
+
+
+def is_guarded() -> bool:
+    """Whether this is the watched script itself, and no fork of it."""
+    return _Guarded.process == os.getpid()
+
+
+def _asker(frame: FrameType | None) -> str | dict[str, Any]:
+    """As an `Intent`, whether it is the user's own code that has just looked for a file."""
+    called = None
+    while frame and not is_own(frame.f_globals.get("__name__")):
+        called, frame = frame.f_code.co_name, frame.f_back
+    if not frame or called and not _QUESTIONS.fullmatch(called):
+        return "not_asked"
+    # A compiled function has no frame, and may be a package's.
+    return {"asked": {"may_look": bool(called or _LOOKS.intersection(frame.f_code.co_names))}}
 
 
 def end_after(call: Callable[[], NoReturn]) -> NoReturn:

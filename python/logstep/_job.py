@@ -20,6 +20,7 @@ from ._keys import Key
 from ._objects import is_a
 from ._outline import Outline
 from ._output import Output
+from ._own_code import read_sources, source_of
 from ._result import LIST, REPAIR, Result
 from ._runs import Runs
 from ._saved import CACHE_SECONDS, SavedStep, Verdict, has_work
@@ -91,7 +92,7 @@ class Job:
             ):
                 _watcher.watch()
             _lead.guard_script()
-            _exits.prepare(has_others=bool(self._place.launch))
+            _exits.prepare()
             _watcher.ask("exempt", state=self._state, output=self._output)
             self._lead = _lead.Lead(self._place, lambda: self._end(None), self._outset)
             if _lead.is_alone():
@@ -127,6 +128,7 @@ class Job:
             "overwrites": self._overwrites and not has_taken_over,
             "takes_over": has_taken_over,
             "trusts_dates": bool(self._options.get("trust_dates")),
+            "code": digest(sorted(map(source_of, set(read_sources().values())))),
             "assumed": list(map(os.path.realpath, self._listed("assume_unchanged"))),
         }
 

@@ -218,6 +218,7 @@ class Lead:
         """Before a step. Returns what the lead has decided about it."""
         if len(_SCRIPT.jobs) >= len(_SCRIPT.replayed):
             _restore_stdout()
+        self._end_stretch()
         job = self.outermost().number
         role = ask_of(job, "await_note")
         self.outermost()._heed(role)
@@ -226,11 +227,17 @@ class Lead:
             raise JobFailed(f"the first host's script has left the job before step {step}")
         return reached["step"]
 
+    def _end_stretch(self) -> None:
+        """Before a step, or as the script exits."""
+        if bar := ask_of(self.number, "end_stretch"):
+            _SCRIPT.jobs[-1].fail_all(Bar(**bar).in_words())
+
     def leave(self, error: BaseException | None) -> None:
         """At the end of the `with` block."""
         self._spare_follower(error)
         self._is_open, self._left_with = False, _reached_by(error)
         if error:
+            ask("expect", intent="break")
             ask_of(self.number, "fail", has_tidied=_guard.has_tidied_for(error))
         if not self._outer:
             ask_of(self.number, "leave_block", reached=self._left_with)
@@ -277,15 +284,16 @@ class Lead:
                 if reached == "next_job":
                     self.keep_company(self._place.start_wait)
 
-    def _await_work_left(self) -> None:
+    def _end_well(self) -> None:
         """At the exit. The lead may yet be lost in what this script has left to it."""
-        if _SCRIPT.has_left_work_to_another and self._left_with == "end":
-            try:
+        try:
+            self._end_stretch()
+            if _SCRIPT.has_left_work_to_another:
                 with paused():
                     self._end(waits=True)
-            except (JobFailed, OSError, SystemExit, KeyboardInterrupt):
-                # Python would drop it, and exit with 0.
-                _guard.end_after(_raise_again)
+        except (JobFailed, OSError, SystemExit, KeyboardInterrupt):
+            # Python would drop it, and exit with 0.
+            _guard.end_after(_raise_again)
 
     def _heed(self, role: dict[str, Any]) -> None:
         self.is_guest = role["is_guest"]
@@ -319,16 +327,21 @@ def _end_jobs() -> None:
         and _SCRIPT.jobs[-1]._left_with == "end"
     ):
         with suppress(JobFailed, OSError), paused():
+            ask("expect", intent="break")
             _SCRIPT.jobs[-1]._spare_follower(error)
     for job in _SCRIPT.jobs:
         if job._caller[0] == os.getpid():
-            if not error and job._left_with == "end" and _exits.may_fail() and WATCHER.is_watching:
-                # The watcher tells the others, once it has the status.
-                continue
-            if not error:
-                job._await_work_left()
+            if not error and job._left_with == "end":
+                job._end_well()
+                if job is _SCRIPT.jobs[-1].outermost() and _is_exit_told():
+                    continue
             with suppress(JobFailed, OSError):
                 job._end(waits=False, reached=_reached_by(error) if error else job._left_with)
+
+
+def _is_exit_told() -> bool:
+    """Whether the watcher tells the other scripts of it, with its status."""
+    return bool(_SCRIPT.leads and _guard.is_guarded())
 
 
 def _unless_failed(reached: Any) -> Any:

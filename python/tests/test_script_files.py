@@ -103,6 +103,11 @@ def test_rows_are_not_added_to_a_database_twice(run, halted):
             "between": "with h5py.File('old', 'w') as it: it['t'] = time.time()",
         },
         {"above": "import pandas", "between": "pandas.DataFrame([1]).to_csv('old')"},
+        {"above": "import pandas", "between": "pandas.DataFrame([time.time()]).to_csv('new')"},
+        {"above": "import h5py", "between": "h5py.File('new', 'w').close()"},
+        {"before": "os.path.exists('a') and os.remove('a')", "between": "open('a', 'w').write('x')"},
+        {"between": "os.path.isdir('d') or os.mkdir('d'), open(f'd/{time.time()}', 'w')"},
+        {"between": "glob.glob('*.in'), open(f'log{time.time()}', 'w'), open('a1', 'w')"},
     ],
 )
 def test_everyday_scripts_resume_and_run_again(run, halted, parts):
@@ -132,9 +137,16 @@ def test_a_file_after_the_last_step_costs_no_host_and_no_warning(launch):  # noq
         assert "idle" not in said and Path("a/b/result").read_text() == "x"
 
 
-def test_hosts_that_stand_by_exit_as_the_first_does_below_the_block(launch):  # noqa: F811
-    scripts = launch("host or write('0')", script=ROUNDS + "    write('last'), sys.exit(3)")
+@pytest.mark.parametrize("end", ["sys.exit(3)", "raise SystemExit(3)", "exit(3)", "os._exit(3)"])
+def test_hosts_that_stand_by_exit_as_the_first_does_below_the_block(launch, end):  # noqa: F811
+    scripts = launch("host or write('0')", script=ROUNDS + f"    write('last'); {end}")
     assert_ends(scripts, [3, 3, 3], "round\n0")
+
+
+def test_a_first_host_that_is_stopped_below_the_block_is_replaced(launch):  # noqa: F811
+    ending = "    write('last', lambda: host or (os.kill(os.getpid(), 15), time.sleep(600)))"
+    assert_ends(launch("job.is_first_host and write('0')", script=ROUNDS + ending), [75, 0, 0], "round\n0")
+    assert Path("table").read_text() == "round\nlast"
 
 
 def test_hosts_stand_by_through_a_later_job(launch):  # noqa: F811
@@ -237,11 +249,75 @@ class Refused(Exception):
     """A sound script has failed."""
 
 
-@pytest.mark.xfail(strict=True, raises=Spoilt, reason="packages look too, before they write")
-def test_a_script_that_asks_for_its_own_file_gets_the_first_answer_again(start, halted):
-    between = "new = not os.path.exists('table'); open('table', 'w').write(str(new))"
+def files_here():
+    paths = (it for it in Path().rglob("*") if not it.parts[0].startswith("out"))
+    return {it: it.is_dir() or it.read_bytes() for it in paths}
+
+
+@pytest.mark.parametrize(
+    "parts, own",
+    [
+        ({"between": "new = not os.path.exists('a'); open('a', 'w').write(str(new))"}, "a"),
+        ({"between": "new = os.access('a', 0); open('a', 'w').write(str(new))"}, "a"),
+        ({"between": "os.system('test -e a; echo $? >a')"}, "a"),
+        ({"between": "open('a-2' if os.path.isfile('a') else 'a', 'w').write('x')"}, "a"),
+        ({"before": "os.mkdir('run%d' % len(glob.glob('run*')))"}, "run0"),
+        (
+            {
+                "before": "had = os.path.exists('a'); open('b', 'w').write(str(had))",
+                "between": "open('a', 'w').write('x')",
+            },
+            "a",
+        ),
+    ],
+)
+def test_a_script_does_nothing_else_for_finding_its_own_file(run, halted, parts, own):
+    script, files = halted(**parts), files_here()
+    assert f"the script asks whether {own} is there" in run(script, status=1)
+    assert files_here() == files
+    os.system(f"rm -r {own}")
+    assert "step 1 is reused" in run(script) and files_here() == files
+
+
+ONCE = """
+    def once(blow):
+        if not os.path.exists("result"):
+            with open("result", "w", buffering={buffering}) as file:
+                file.write("first\\n"), os.path.exists("go") or blow(), file.write("second")
+    with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
+    once(lambda: ({blow}, time.sleep(600)))
+"""
+
+
+@pytest.mark.parametrize(
+    "blow, buffering, status",
+    [
+        ("os.kill(os.getpid(), 9)", 1, -9),
+        ("os.kill(os.getpid(), 9)", -1, -9),
+        ("os.kill(os.getpid(), 15)", -1, 75),
+        ("os._exit(3)", 1, 3),
+    ],
+)
+def test_a_file_that_was_cut_short_is_not_taken_for_done(run, blow, buffering, status):
+    run(script := ONCE.format(blow=blow, buffering=buffering), status=status)
+    Path("go").touch()
+    assert "the script takes result as it is" in run(script, status=1)
+    os.remove("result"), run(script), run(script)
+    assert Path("result").read_text() == "first\nsecond"
+
+
+def test_nor_by_the_host_that_takes_over(launch):  # noqa: F811
+    ending = "    if job.is_first_host and not os.path.exists('result'):\n"
+    ending += "        with open('result', 'w') as it: die(), it.write('x')"
+    scripts = launch("job.is_first_host and write('0')", script=ROUNDS + ending)
+    assert "takes result as it is" in assert_ends(scripts, [-9, 1, 1], "round\n0")
+
+
+@pytest.mark.xfail(strict=True, raises=Spoilt, reason="so it is with a cache, and a timing")
+def test_what_a_script_learns_of_its_own_file_gets_into_no_other(start, halted):
+    between = "had = os.path.exists('a'); had or open('a', 'w'); open('b', 'w').write(str(had))"
     start(halted(between=between)).communicate(timeout=120)
-    if Path("table").read_text() != "True":
+    if Path("b").read_text() != "False":
         raise Spoilt
 
 

@@ -40,7 +40,7 @@ pub use crate::{
     folders::Folders,
     interim::Interim,
     mark::{Fate, Mark, Marker, Role},
-    paths::observer::{Act, Observer, Touch, interrupt},
+    paths::observer::{Act, Brink, Observer, Touch, interrupt},
 };
 use crate::{paths::Paths, tree::Tree};
 
@@ -200,6 +200,17 @@ impl Watcher {
     /// From now on, every call on a shared path is put to an observer, even during a pause.
     pub fn observe(&self, observer: Observer) {
         _ = self.tree.observer.set(observer);
+    }
+
+    /// From now on, each [`Brink`] waits for a function.
+    pub fn at_brink(&self, call: impl Fn(Brink) + Send + Sync + 'static) {
+        _ = self.tree.at_brink.set(Box::new(call));
+    }
+
+    /// What the processes have open, without links.
+    pub fn held_files(&self) -> Result<std::collections::HashSet<PathBuf>> {
+        let threads = Vec::from_iter(self.tree.state().threads.iter().copied());
+        paths::files_held_by(&threads)
     }
 
     /// While it is paused, it takes no notice of paths.

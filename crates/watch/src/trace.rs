@@ -33,7 +33,7 @@ use self::{
     tracee::{Stop, Tracee},
 };
 use crate::{
-    EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
+    Brink, EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
     mark::Nesting,
     paths::{Access, Heed, Named, Trouble},
     tree::Tree,
@@ -66,7 +66,7 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
     tracer.note_open_files(Tracee(first));
     tracer.pipelines.ignore_pipes_of(Tracee(first));
     _ = report.send(Ok(()));
-    while let Some((tracee, stop)) = Tracee::next_stop() {
+    while let Some((tracee, stop)) = tracer.next().next_stop() {
         tracer.handle(tracee, stop);
     }
 }
@@ -102,6 +102,14 @@ struct Thread {
 }
 
 impl Tracer<'_> {
+    /// The thread to wait for.
+    fn next(&self) -> Tracee {
+        let Some(at_brink) = self.tree.at_brink.get() else { return Tracee::ANY };
+        let (next, status) = Tracee::peek();
+        status.filter(|_| next.0 == self.first).inspect(|&it| at_brink(Brink::Exit(it)));
+        next
+    }
+
     fn handle(&mut self, tracee: Tracee, stop: Stop) {
         if !self.threads.contains_key(&tracee.0) {
             self.early.insert(tracee.0);
@@ -196,6 +204,7 @@ impl Tracer<'_> {
             }
             Call::Mark { descriptor } => return self.handle_mark(tracee, descriptor),
             Call::Kill { whom, signal } => {
+                self.tree.at_brink.get().inspect(|it| it(Brink::Signal));
                 let processes = self.threads.iter().map(|(&id, thread)| (id, thread.process));
                 return self.signals.handle_kill(tracee, process, whom, signal, processes);
             }

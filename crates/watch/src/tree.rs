@@ -12,7 +12,7 @@ use anyhow::Result;
 use logstep_api::Use;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Fault, Marker, Observer, paths::Paths};
+use crate::{Brink, Fault, Marker, Observer, paths::Paths};
 
 pub struct Tree {
     state: Mutex<State>,
@@ -23,6 +23,7 @@ pub struct Tree {
     pub mark_sourced: OnceLock<(Marker, Option<OsString>)>,
     pub is_paused: AtomicBool,
     pub observer: OnceLock<Observer>,
+    pub at_brink: OnceLock<Box<dyn Fn(Brink) + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -54,6 +55,7 @@ impl Tree {
             mark_sourced: OnceLock::new(),
             is_paused: false.into(),
             observer: OnceLock::new(),
+            at_brink: OnceLock::new(),
         }
     }
 

@@ -11,6 +11,7 @@ mod history;
 mod job;
 mod lead;
 mod ledger;
+mod made;
 mod pass;
 mod records;
 mod requests;
@@ -74,9 +75,10 @@ impl Args {
         let status = File::open(format!("/proc/{}/stat", self.script))?;
         let listener = UnixListener::from(io::stdin().as_fd().try_clone_to_owned()?);
         let script = Arc::new(Script::default());
-        let (serving, beating) = (Arc::clone(&script), Arc::clone(&script));
+        let [serving, beating, following] = [(); 3].map(|()| Arc::clone(&script));
         thread::spawn(move || serve(&listener, &serving));
         thread::spawn(move || beating.show_life());
+        thread::spawn(move || following.follow_files(LOOK_PERIOD));
         while let Some(is_stopped) = is_stopped(&status) {
             script.note_running(!is_stopped);
             script.await_end(LOOK_PERIOD);

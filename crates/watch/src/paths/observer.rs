@@ -31,6 +31,15 @@ pub struct Touch<'a> {
     pub fails_with: Option<i32>,
 }
 
+/// A moment after which the watcher may get no other.
+#[derive(Clone, Copy)]
+pub enum Brink {
+    /// A process is about to send a signal.
+    Signal,
+    /// The first process has exited with this status. Its parent may then kill all that it has left.
+    Exit(i32),
+}
+
 /// What a call does to a path, given what is there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Act {

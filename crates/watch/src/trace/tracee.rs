@@ -64,10 +64,28 @@ pub enum Stop {
 }
 
 impl Tracee {
-    /// Waits for any thread that the calling one traces, unless there is none left.
-    pub fn next_stop() -> Option<(Self, Stop)> {
-        let (tracee, status) = Self(-1).wait().ok()?;
+    /// Stands for any thread that the calling one traces.
+    pub const ANY: Self = Self(-1);
+
+    /// Waits for it, unless it has gone.
+    pub fn next_stop(self) -> Option<(Self, Stop)> {
+        let (tracee, status) = self.wait().ok()?;
         Some((tracee, tracee.stop_of(status)))
+    }
+
+    /// Waits for the thread that stops next, and leaves that stop to be taken. If it has exited, this
+    /// also gives its status, of which its parent cannot have learnt yet.
+    pub fn peek() -> (Self, Option<i32>) {
+        let flags = libc::WEXITED | libc::WNOWAIT | libc::__WALL | libc::__WNOTHREAD;
+        // SAFETY: `siginfo_t` holds only numbers, and the call writes only to it.
+        unsafe {
+            let mut info = mem::zeroed::<libc::siginfo_t>();
+            while checked(libc::waitid(libc::P_ALL, 0, &mut info, flags).into())
+                .is_err_and(|it| it.kind() == io::ErrorKind::Interrupted)
+            {}
+            let next = Some(info.si_pid()).filter(|&it| it > 0).map_or(Self::ANY, Self);
+            (next, (info.si_code == libc::CLD_EXITED).then(|| info.si_status()))
+        }
     }
 
     /// Starts to trace a process, and has it install a seccomp filter.

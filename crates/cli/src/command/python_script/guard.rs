@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    io,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -27,6 +27,9 @@ use super::{
     script::Script,
 };
 
+/// These look for a file only because the user's command says so.
+const ASKING_PROGRAMS: [&str; 7] = ["sh", "bash", "dash", "test", "[", "ls", "find"];
+
 /// What the script says of itself, once it can take the signal.
 #[derive(Clone, Deserialize)]
 pub struct Ward {
@@ -35,6 +38,18 @@ pub struct Ward {
     working: PathBuf,
     /// Packages keep their caches in its hidden folders.
     home: PathBuf,
+}
+
+impl Ward {
+    /// Otherwise that would kill it, as once it has run another program in its place.
+    fn takes_signal(&self) -> bool {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process));
+        let caught = status.ok().and_then(|status| {
+            let mask = status.lines().find_map(|it| it.strip_prefix("SigCgt:"))?;
+            u64::from_str_radix(mask.trim(), 16).ok()
+        });
+        caught.is_some_and(|it| it >> (self.signal - 1) & 1 == 1)
+    }
 }
 
 /// Why a call was refused. Paths are as people would name them.
@@ -67,6 +82,13 @@ pub enum Intent {
     List,
     /// It opens a log, to which every host and every launch may add.
     Log(PathBuf),
+    /// The user's own code has made the calls that it was asked about, or only those that list.
+    Asked {
+        may_look: bool,
+    },
+    NotAsked,
+    /// It leaves what it was doing, for an error.
+    Break,
     Stop,
 }
 
@@ -82,6 +104,8 @@ struct State {
     refused_update: Option<Bar>,
     clearing: Option<PathBuf>,
     lists: bool,
+    /// The calls for which it has been interrupted, to say whose they are.
+    questions: Vec<(PathBuf, Act)>,
     logs: BTreeSet<PathBuf>,
     is_stopping: bool,
     /// What the script has needed since it was last in a `with` block.
@@ -123,7 +147,7 @@ impl Guard {
         std::mem::take(&mut state.prelude)
     }
 
-    pub fn expect(&self, intent: Intent, script: &Script) {
+    pub fn expect(&self, intent: Intent, script: &Script) -> Result<()> {
         match intent {
             Intent::Clear(_) | Intent::List if script.is_paused() => {}
             Intent::Log(file) => _ = self.0.lock().logs.insert(real(&file)),
@@ -135,8 +159,20 @@ impl Guard {
                 self.0.lock().clearing = Some(folder);
             }
             Intent::List => self.0.lock().lists = true,
-            Intent::Stop => self.0.lock().is_stopping = true,
+            Intent::Asked { may_look } => {
+                let questions = std::mem::take(&mut self.0.lock().questions);
+                for (path, act) in questions.iter().filter(|it| may_look || it.1 == Act::List) {
+                    note_asked(path, *act, script)?;
+                }
+            }
+            Intent::NotAsked => self.0.lock().questions.clear(),
+            Intent::Break => script.break_off(),
+            Intent::Stop => {
+                self.0.lock().is_stopping = true;
+                script.break_off();
+            }
         }
+        Ok(())
     }
 
     /// While the calling process waits.
@@ -155,7 +191,9 @@ impl Guard {
             return Ok(());
         }
         if self.bar().is_none() {
-            let Some(bar) = self.judge(touch, script).map_err(as_errno)? else { return Ok(()) };
+            let Some(bar) = self.judge(touch, script).map_err(as_errno)? else {
+                return self.find_asker(touch, &ward, script).map_err(as_errno);
+            };
             if touch.act == Act::Update {
                 self.0.lock().refused_update = Some(bar);
                 return Err(Errno::ROFS.into());
@@ -170,6 +208,21 @@ impl Guard {
         if touch.act.is_change() {
             end_if_a_program(touch, script);
             return Err(Errno::ROFS.into());
+        }
+        Ok(())
+    }
+
+    /// If a call finds what an earlier launch has made. Only the script knows which code it is in.
+    fn find_asker(&self, touch: &Touch, ward: &Ward, script: &Script) -> Result<()> {
+        let (Touch { path, act, .. }, mut matters) = (touch, false);
+        for job in script.recorded_jobs().iter().filter(|_| !act.is_change()) {
+            matters |= job.in_pass(|it, at| it.leftovers.show(at, path, *act)) == Some(true);
+        }
+        if matters && ASKING_PROGRAMS.contains(&touch.program) {
+            note_asked(path, *act, script)?;
+        } else if matters && touch.process == ward.process && ward.takes_signal() {
+            self.0.lock().questions.push((path.clone(), *act));
+            interrupt(ward.process, ward.signal);
         }
         Ok(())
     }
@@ -255,6 +308,11 @@ impl Guard {
         }
         Ok(())
     }
+}
+
+fn note_asked(path: &Path, act: Act, script: &Script) -> Result<()> {
+    let jobs = script.recorded_jobs();
+    jobs.iter().filter_map(|job| job.in_pass(|it, stretch| it.ask(stretch, path, act))).collect()
 }
 
 /// Waits until the lead has made a folder, and then fails as the call would. Succeeds if the lead has gone

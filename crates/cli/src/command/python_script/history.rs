@@ -14,6 +14,8 @@ use anyhow::Result;
 use logstep_api::{Trust, Use, Version};
 use serde::{Deserialize, Serialize};
 
+use super::made::{Made, Writing};
+
 /// What the script has found at a path, and would have to find again.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Need {
@@ -32,6 +34,8 @@ pub enum Need {
 pub enum Event {
     /// The step is about to run, so whatever has come after it before was of another history.
     Began(u64),
+    /// A pass sets out, with this digest of the user's code.
+    Code(String),
     /// In a stretch.
     At(u64, OsString, Deed),
     /// The script has come to another job, whose tasks may change any path.
@@ -45,6 +49,10 @@ pub enum Deed {
     Needs(Need),
     /// It has opened the file only to begin it anew, as HDF5 does.
     NeedsNoContent,
+    /// It puts something where nothing was.
+    Makes,
+    /// Of a file that it has made.
+    Writes(Writing),
     Changes,
     /// A change that leaves nothing of what was at the path, or below it.
     Clears,
@@ -67,6 +75,10 @@ pub enum Hindrance {
     Clears,
     /// A lost lead may have the file open, and it has another name, so no new one can take its place.
     Held,
+    /// The script goes by whether its own file is there.
+    Asked,
+    /// It takes a file as it is, though an earlier pass was broken off while it wrote that.
+    Cut,
 }
 
 #[derive(Default)]
@@ -80,6 +92,10 @@ pub struct History {
     /// The paths that it has changed in stretches that are now of another history.
     once_changed: HashSet<PathBuf>,
     has_other_jobs: bool,
+    pub made: BTreeMap<PathBuf, Made>,
+    /// The digest of the latest pass's code, and of that which has last changed anything.
+    code: String,
+    pub code_of_changes: String,
     /// The latest step that has begun. Those after it are void.
     pub began: Option<u64>,
 }
@@ -90,6 +106,7 @@ impl History {
         match event {
             Event::Began(step) => self.forget_from(step),
             Event::At(stretch, path, deed) => self.add(stretch, working.join(path), deed),
+            Event::Code(code) => self.code = code,
             Event::OtherJob => self.has_other_jobs = true,
             Event::Ended => {}
         }
@@ -106,7 +123,10 @@ impl History {
                 let needs = self.needs.entry(path).or_default();
                 needs.retain(|it| !matches!(it, (at, Need::Content(_)) if *at == stretch));
             }
+            Deed::Makes => _ = self.made.insert(path, Made { stretch, writing: Writing::Closed }),
+            Deed::Writes(now) => _ = self.made.entry(path).and_modify(|it| it.writing = now),
             Deed::Changes | Deed::Clears => {
+                self.code_of_changes.clone_from(&self.code);
                 if matches!(deed, Deed::Clears) {
                     self.cleared.insert((stretch, path.clone()));
                 }
@@ -122,6 +142,7 @@ impl History {
         }
         self.needs.values_mut().for_each(|needs| needs.retain(|it| it.0 < step));
         self.cleared.retain(|it| it.0 < step);
+        self.made.retain(|_, it| it.stretch < step);
         self.by_script.retain(|path, all| {
             if *all.end() >= step {
                 self.once_changed.insert(path.clone());

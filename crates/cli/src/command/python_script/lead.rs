@@ -41,7 +41,7 @@ use super::records::{HeldFolder, date_of, is_read_only, read, replace, write_onc
 pub const BEAT: Duration = Duration::from_millis(250);
 
 /// A lead that shows no life for so long is replaced.
-const SILENCE: Duration = Duration::from_secs(10);
+pub const SILENCE: Duration = Duration::from_secs(10);
 
 /// And so is one that is this slow to come back from a step which others have finished.
 const STUCK: Duration = Duration::from_secs(30);

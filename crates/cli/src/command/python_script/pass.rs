@@ -17,6 +17,7 @@ use serde::Deserialize;
 
 use super::{
     history::{Deed, Event, Hindrance, History, Need, Obstacle, names_in},
+    made::{Leftovers, Unclosed, Writing, is_there},
     records::TermLines,
 };
 
@@ -33,6 +34,8 @@ pub struct Outset {
     /// From a lead that may only be paused. A new launch has knocked, and found none.
     pub takes_over: bool,
     pub trusts_dates: bool,
+    /// A digest of the user's own.
+    pub code: String,
     /// The files and folders that the user vouches for, without links.
     pub assumed: Vec<PathBuf>,
 }
@@ -46,9 +49,11 @@ pub struct Pass {
     /// They matter only once something is changed, and are written before that.
     unwritten: Vec<Event>,
     /// The last stretch in which earlier passes have changed each path.
-    leftovers: HashMap<PathBuf, u64>,
+    changed_before: HashMap<PathBuf, u64>,
     /// Those of them that this pass has read, though a plain run would not have made them yet.
     read_too_early: HashSet<PathBuf>,
+    pub leftovers: Leftovers,
+    pub unclosed: Unclosed,
     /// The files that a paused script may still have open.
     may_be_held: HashSet<PathBuf>,
     /// The latest stretch in which this pass has cleared each path.
@@ -93,12 +98,16 @@ impl Pass {
                 history.apply(event, working);
             }
         }
-        Ok(Self {
+        let mut made = history.made.clone();
+        made.retain(|path, _| !outset.assumed.iter().any(|it| path.starts_with(it)));
+        let mut pass = Self {
             lines,
             term,
             working: working.to_owned(),
+            changed_before: history.left_by_script(),
+            leftovers: Leftovers::new(made, history.code_of_changes == outset.code),
+            unclosed: Unclosed::default(),
             outset,
-            leftovers: history.left_by_script(),
             history,
             may_be_held,
             unwritten: Vec::new(),
@@ -109,7 +118,9 @@ impl Pass {
             just_opened: None,
             has_synced: false,
             is_failing: false,
-        })
+        };
+        pass.add(Event::Code(pass.outset.code.clone()));
+        Ok(pass)
     }
 
     /// See [`History::obstacle`].
@@ -128,7 +139,8 @@ impl Pass {
         self.is_failing = false;
         if is_new {
             self.outset.last_saved = step;
-            self.leftovers.clear();
+            self.changed_before.clear();
+            self.leftovers.forget_all();
             self.add(Event::Began(step));
             self.write()?.sync_data()?;
         }
@@ -142,6 +154,7 @@ impl Pass {
             return Ok(None);
         }
         let obstacle = self.obstacle_to(stretch, path, act)?;
+        let obstacle = obstacle.or_else(|| self.leftover_behind(stretch, path, act));
         if let Some(obstacle) = obstacle.filter(|it| !self.is_assumed(&it.path)) {
             return Ok(Some(obstacle));
         }
@@ -181,7 +194,7 @@ impl Pass {
             return Ok(None);
         }
         let is_later = |step| step > stretch && step <= self.outset.last_saved;
-        let left_in = self.leftovers.get(path).copied();
+        let left_in = self.changed_before.get(path).copied();
         let left_in =
             left_in.into_iter().chain(self.history.steps_changing(path).filter(|&it| is_later(it)));
         let Some(left_in) = left_in.max().filter(|&it| it >= stretch) else { return Ok(None) };
@@ -195,6 +208,27 @@ impl Pass {
             return Ok(None);
         }
         Ok(spent())
+    }
+
+    fn leftover_behind(&self, stretch: u64, path: &Path, act: Act) -> Option<Obstacle> {
+        let is_new = self.history.began > Some(stretch) && !self.changed_before.contains_key(path);
+        act.is_change().then(|| self.leftovers.behind(path, act, is_new))?
+    }
+
+    /// See [`Leftovers::ask`].
+    pub fn ask(&mut self, stretch: u64, path: &Path, act: Act) -> Result<()> {
+        self.leftovers.ask(stretch, path, act, &self.working)
+    }
+
+    /// Records which of its files are still `held` open.
+    pub fn note_held(&mut self, stretch: u64, held: &HashSet<PathBuf>) {
+        let news = self.unclosed.update(held);
+        for (path, writing) in &news {
+            self.note(stretch, path, Deed::Writes(*writing));
+        }
+        if !news.is_empty() {
+            _ = self.write();
+        }
     }
 
     fn note_needs(&mut self, stretch: u64, path: &Path, act: Act) -> Result<()> {
@@ -219,6 +253,13 @@ impl Pass {
 
     fn note_change(&mut self, stretch: u64, path: &Path, act: Act) -> io::Result<()> {
         self.note(stretch, path, if clears(act) { Deed::Clears } else { Deed::Changes });
+        if !is_there(path) {
+            self.note(stretch, path, Deed::Makes);
+        }
+        if act == Act::Begin && self.history.made.contains_key(path) {
+            self.note(stretch, path, Deed::Writes(Writing::Begun));
+            self.unclosed.add(path);
+        }
         if clears(act) {
             self.take_for_own(stretch, path);
         }
@@ -277,6 +318,7 @@ impl Pass {
     /// What the script finds there from now on, it would make again in any pass.
     pub fn take_for_own(&mut self, stretch: u64, path: &Path) {
         self.cleared.insert(path.to_owned(), stretch);
+        self.leftovers.forget(path);
     }
 
     fn is_own(&self, stretch: u64, path: &Path) -> bool {

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use super::{
     engine,
     guard::{Bar, Intent, Ward},
+    history::Obstacle,
     job::{Job, OwnFolders, Prelude},
     lead::{Lead, Past, Place, Reached},
     pass::Outset,
@@ -109,6 +110,8 @@ enum Action {
     },
     /// What the script has done above the block counts from now on.
     TakePrelude,
+    /// What keeps the script from leaving its stretch.
+    EndStretch,
     /// See [`Pass::fail`](super::pass::Pass::fail).
     Fail {
         has_tidied: bool,
@@ -179,7 +182,7 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::Exempt { state, output } => {
             json!(script.guard.exempt(OwnFolders::new(&state, &output)))
         }
-        Request::Expect { intent } => json!(script.guard.expect(intent, script)),
+        Request::Expect { intent } => json!(script.guard.expect(intent, script)?),
         Request::Bar => json!(script.guard.bar()),
         Request::RefusedUpdate => json!(script.guard.refused_update()),
         Request::EndPrograms => json!(script.end_programs()),
@@ -217,6 +220,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             json!({ "leads": lead.leads(), "is_guest": lead.is_guest(), "reached": reached }),
         )
     };
+    let bar = |it: Obstacle| Bar::Hindered { path: job.name_of(&it.path), kind: it.kind };
     Ok(match action {
         Action::Role => {
             job.leads_now()?;
@@ -233,13 +237,18 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         Action::SetOut { outset, replays } => {
             let obstacle = script.term_in(job).map(|term| job.set_out(term, outset, replays));
             let obstacle = obstacle.transpose()?.flatten();
-            json!(obstacle.map(|it| Bar::Hindered { path: job.name_of(&it.path), kind: it.kind }))
+            json!(obstacle.map(bar))
         }
         Action::TakePrelude => {
             json!(job.take_over_from(Prelude {
                 needs: script.guard.go_on(),
                 changed: script.changed()
             })?)
+        }
+        Action::EndStretch => {
+            script.note_open_files(true);
+            let obstacle = job.in_pass(|pass, stretch| pass.leftovers.obstacle(stretch));
+            json!(obstacle.transpose()?.flatten().map(bar))
         }
         Action::Fail { has_tidied } => {
             json!(job.in_pass(|pass, stretch| pass.fail(stretch, has_tidied)))

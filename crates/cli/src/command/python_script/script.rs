@@ -9,21 +9,26 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use logstep_api::{Change, Use, Version};
 use logstep_io::sync::Mutex;
-use logstep_watch::{Folders, Rules, Watcher};
+use logstep_watch::{Brink, Folders, Rules, Watcher};
 
 use super::{
     guard::Guard,
     job::{Changed, Job, Progress, real},
-    lead::{BEAT, Company, Lead, Note, Reached},
+    lead::{BEAT, Company, Lead, Note, Reached, SILENCE},
     ledger::SETTLED_A_STEP,
+    made::Unclosed,
     seen::{self, Seen},
 };
+
+/// The status of a job that has stopped, and those of handlers of SIGHUP, SIGUSR1, SIGUSR2, SIGTERM
+/// and SIGXCPU.
+const STOPPED: [u8; 6] = [75, 129, 138, 140, 143, 152];
 
 /// A script's changes are noted for so many of its latest jobs.
 const JOBS_TOLD: usize = 8;
@@ -37,6 +42,8 @@ pub struct Script {
     /// Whether it has been seen to run since the last beat.
     has_run: AtomicBool,
     has_ended: AtomicBool,
+    /// Held during a look at its open files.
+    looking: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -69,6 +76,11 @@ impl Script {
         watcher.take_for_script();
         let script = Arc::clone(self);
         watcher.observe(Box::new(move |touch| script.guard.admit(&touch, &script)));
+        let script = Arc::clone(self);
+        watcher.at_brink(move |brink| match brink {
+            Brink::Signal => script.note_open_files(true),
+            Brink::Exit(status) => script.handle_exit(status),
+        });
         watcher.pause(self.state.lock().pauses > 0);
         _ = self.watcher.set((watcher, working.to_owned()));
         Ok(())
@@ -326,6 +338,49 @@ impl Script {
         }
     }
 
+    /// Records, for as long as the script runs, when it closes the files that it has made.
+    pub fn follow_files(&self, period: Duration) {
+        let mut looked = Instant::now();
+        loop {
+            thread::sleep(period);
+            if looked.elapsed() > BEAT || self.with_unclosed(|it| it.has_new()).contains(&true) {
+                self.note_open_files(false);
+                looked = Instant::now();
+            }
+        }
+    }
+
+    /// If the script `waits` for this, all its calls so far have taken effect.
+    pub fn note_open_files(&self, waits: bool) {
+        let _turn = self.looking.lock();
+        let Some((watcher, _)) = self.watcher.get() else { return };
+        if !self.with_unclosed(|it| it.is_empty()).contains(&false) {
+            return;
+        }
+        if waits {
+            self.with_unclosed(Unclosed::watch_fresh);
+        }
+        // A process that is killed loses its program before its files.
+        let is_alive = |_: &_| fs::read_link(format!("/proc/{}/exe", watcher.pid())).is_ok();
+        let Some(held) = watcher.held_files().ok().filter(is_alive) else { return };
+        for job in self.recorded_jobs() {
+            job.in_pass(|pass, stretch| pass.note_held(stretch, &held));
+        }
+        self.with_unclosed(Unclosed::watch_fresh);
+    }
+
+    /// The files that it was writing are not whole, even if it closes them on its way out.
+    pub fn break_off(&self) {
+        self.with_unclosed(Unclosed::give_up_open);
+        self.note_open_files(true);
+        self.with_unclosed(Unclosed::give_up_open);
+    }
+
+    fn with_unclosed<T>(&self, call: impl Fn(&mut Unclosed) -> T) -> Vec<T> {
+        let jobs = self.recorded_jobs();
+        jobs.iter().filter_map(|job| job.in_pass(|pass, _| call(&mut pass.unclosed))).collect()
+    }
+
     /// Returns early if the script has ended.
     pub fn await_end(&self, limit: Duration) {
         match self.watcher.get().filter(|(watcher, _)| watcher.status().is_none()) {
@@ -334,27 +389,32 @@ impl Script {
         }
     }
 
+    /// Before its launcher learns of that. Python does not tell its own exit handlers the status.
+    fn handle_exit(&self, status: i32) {
+        let exits = self.state.lock().exits.take();
+        _ = exits.map(|folder| fs::File::create(folder.join(status.to_string())));
+        let is_past_block = |job: &Arc<Job>| {
+            matches!(*job.progress(), Progress { has_left: true, has_ended: false, .. })
+        };
+        if let Some(job) = self.led_job().filter(is_past_block).filter(|_| self.term().is_some()) {
+            let reached = match u8::try_from(status).unwrap_or(1) {
+                0 => Reached::End,
+                // It has been told to stop, and another may go on in its place.
+                status if STOPPED.contains(&status) => return,
+                status => Reached::Exit(status),
+            };
+            let has_told = self.leave_note(&job, reached).is_ok();
+            job.progress().has_ended = has_told;
+        }
+    }
+
     /// Returns once no process is left that needs the watcher.
     pub fn handle_end(&self) {
         self.has_ended.store(true, Ordering::Relaxed);
-        let status = self.watcher.get().and_then(|(watcher, _)| watcher.wait(BEAT)?.code());
-        if let Some((folder, status)) = self.state.lock().exits.take().zip(status) {
-            _ = fs::File::create(folder.join(status.to_string()));
-        }
+        // The tracer may still be at its exit.
+        self.watcher.get().inspect(|(watcher, _)| _ = watcher.wait(SILENCE));
         self.settle();
         let jobs = self.state.lock().jobs.clone();
-        let is_past_block = |job: &Job| {
-            matches!(*job.progress(), Progress { has_left: true, has_ended: false, .. })
-        };
-        if let Some(job) = self
-            .led_job()
-            .filter(|_| status.is_some() && self.term().is_some())
-            .filter(|job| is_past_block(job))
-        {
-            // It has skipped its exit handlers, or they could not tell its status.
-            let failure = status.and_then(|it| u8::try_from(it).ok()).filter(|&it| it != 0);
-            _ = self.leave_note(&job, failure.map_or(Reached::End, Reached::Exit));
-        }
         let unended = jobs.iter().filter(|job| !job.progress().has_ended);
         for lead in unended.filter_map(|job| job.lead.as_ref()) {
             lead.resign();

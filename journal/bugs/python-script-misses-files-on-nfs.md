@@ -6,7 +6,7 @@
 
 **Cause.** The client remembers that a name was absent. The script's watcher had each folder checked only once in its life.
 
-**Fix.** It has each checked again after every step.
+**Fix.** It has each checked again after every step. A host that waits for the first one to make a folder now asks afresh too: it used to miss that, and stand idle.
 
 **Test.** None in CI, since it takes two NFS clients. The bug and its fix were shown in guests from `rig/guests.sh`.
 

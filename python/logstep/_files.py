@@ -69,6 +69,14 @@ class Files:
         """As the script reaches a step. One that `is_new` voids all that came after it before."""
         ask_of(self._job, "begin_step", step=step, is_new=is_new)
 
+    def note_working(self, step: int) -> None:
+        """Before the engine is started."""
+        ask_of(self._job, "note_working", step=step, working=os.getcwd())
+
+    def may_be_cached(self, step: int) -> bool:
+        """Whether this host may still see, as it was before, a file that a step has changed."""
+        return bool(ask_of(self._job, "may_have_cached", step=step))
+
     def settle(self, step: int) -> None:
         """In the lead, once the engine has left a step."""
         ask_of(self._job, "settle_step", step=step)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import time
 from contextlib import suppress
 from functools import cached_property, partial
 from pathlib import Path
@@ -106,6 +107,7 @@ class Job:
             assumed = list(map(os.path.abspath, self._listed("assume_unchanged")))
             self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
             patiently(self._set_out)
+            self._lead.stand_by_if_it_may_write()
         salt, host_vars = self._runs.id, self._listed("host_var")
         # Launch scripts number their hosts so. Any other number may be a taxon's.
         if os.environ.get("HOST") == str(self._options.get("host_index")):
@@ -323,6 +325,9 @@ class Job:
                 "back any files that it used as they were. Then remove the folders of this and all "
                 f"later steps from {self._state}, and run the script again"
             )
+        if self._place.launch and not verdict.was_saved:
+            # Nothing makes a FUSE client ask its server again.
+            time.sleep(CACHE_SECONDS * patiently(lambda: self._files.may_be_cached(number)))
         patiently(identity.draws.check)
         if identity.changes_from(result):
             self._step_of_other_salt = number
@@ -396,6 +401,7 @@ class Job:
         if not is_saved:
             self._has_worked = True
             patiently(self._destination.note_unfinished)
+            patiently(lambda: self._files.note_working(saved.number))
         arguments = [f"--output={folder}", f"--tasks={step.task_count()}"]
         arguments += [f"--setting={name}={value}" for name, value in identity.settings.items()]
         arguments += [f"--setting={REPAIR}={verdict.repair}"] if verdict.repair else []

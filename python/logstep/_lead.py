@@ -19,6 +19,7 @@ from typing import Any, Callable, Dict, NoReturn, Union
 from . import _engine, _exits, _guard, _restart, _stops
 from ._errors import JobFailed, warn
 from ._guard import Bar
+from ._storage import patiently
 from ._watcher import WATCHER, ask, ask_of, paused
 
 _STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
@@ -156,6 +157,12 @@ class Lead:
                 raise JobFailed(message)
             self.fail_all(message)
 
+    def stand_by_if_it_may_write(self) -> None:
+        """Through a file that it has opened above the block."""
+        if _SCRIPT.leads is False and (path := ask_of(self.number, "opened_early")):
+            cause = Bar("not_first", path).in_words()
+            _guard.end_after(lambda: self.outermost().stand_by(cause, stopped_at=path))
+
     def fail_all(self, message: str) -> NoReturn:
         ask_of(self.outermost().number, "fail_all", message=message)
         raise JobFailed(message)
@@ -229,7 +236,11 @@ class Lead:
 
     def _end_stretch(self) -> None:
         """Before a step, or as the script exits."""
-        if bar := ask_of(self.number, "end_stretch"):
+        try:
+            bar = patiently(lambda: ask_of(self.number, "end_stretch"))
+        except JobFailed as error:
+            _SCRIPT.jobs[-1].fail_all(str(error))
+        if bar:
             _SCRIPT.jobs[-1].fail_all(Bar(**bar).in_words())
 
     def leave(self, error: BaseException | None) -> None:
@@ -287,9 +298,11 @@ class Lead:
     def _end_well(self) -> None:
         """At the exit. The lead may yet be lost in what this script has left to it."""
         try:
-            self._end_stretch()
-            if _SCRIPT.has_left_work_to_another:
-                with paused():
+            with paused():
+                # The script may have removed the state folder by now.
+                with suppress(OSError):
+                    self._end_stretch()
+                if _SCRIPT.has_left_work_to_another:
                     self._end(waits=True)
         except (JobFailed, OSError, SystemExit, KeyboardInterrupt):
             # Python would drop it, and exit with 0.

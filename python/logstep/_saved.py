@@ -45,6 +45,8 @@ class Verdict(NamedTuple):
     written: list[Any]
     # The name of the record of what the script has read for it.
     inputs_record: str
+    # Whether the lead has found nothing to do. A host that comes late may find it saved in any case.
+    was_saved: bool
 
 
 def has_work(folder: str) -> bool:
@@ -169,6 +171,7 @@ class SavedStep:
             *(repair, is_damaged, findings.has_written),
             written=ask("newly_written") if has_others else [],
             inputs_record=self._inputs_record,
+            was_saved=bool(saved and not (is_damaged or is_changed)),
         )
 
     def adopt(self, verdict: Verdict, is_guest: bool) -> Verdict:

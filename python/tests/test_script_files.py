@@ -105,7 +105,7 @@ def test_rows_are_not_added_to_a_database_twice(run, halted):
         {"above": "import pandas", "between": "pandas.DataFrame([1]).to_csv('old')"},
         {"above": "import pandas", "between": "pandas.DataFrame([time.time()]).to_csv('new')"},
         {"above": "import h5py", "between": "h5py.File('new', 'w').close()"},
-        {"before": "os.path.exists('a') and os.remove('a')", "between": "open('a', 'w').write('x')"},
+        {"before": "os.path.exists('a') and os.remove('a')", "between": "os.system('date >a')"},
         {"between": "os.path.isdir('d') or os.mkdir('d'), open(f'd/{time.time()}', 'w')"},
         {"between": "glob.glob('*.in'), open(f'log{time.time()}', 'w'), open('a1', 'w')"},
     ],
@@ -145,7 +145,8 @@ def test_hosts_that_stand_by_exit_as_the_first_does_below_the_block(launch, end)
 
 def test_a_first_host_that_is_stopped_below_the_block_is_replaced(launch):  # noqa: F811
     ending = "    write('last', lambda: host or (os.kill(os.getpid(), 15), time.sleep(600)))"
-    assert_ends(launch("job.is_first_host and write('0')", script=ROUNDS + ending), [75, 0, 0], "round\n0")
+    scripts = launch("job.is_first_host and write('0')", script=ROUNDS + ending)
+    assert_ends(scripts, [75, 0, 0], "round\n0")
     assert Path("table").read_text() == "round\nlast"
 
 

@@ -183,7 +183,7 @@ fn is_housekeeping(path: &Path) -> bool {
 }
 
 /// Whether a file is known to be SQLite's.
-fn is_database(path: &Path) -> bool {
+pub fn is_database(path: &Path) -> bool {
     let mut start = [0; 16];
     let file = fs::File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path);
     file.and_then(|it| it.read_exact_at(&mut start, 0)).is_ok() && start == *b"SQLite format 3\0"

@@ -37,7 +37,7 @@ use logstep_api::{Change, Context, Use};
 
 pub use crate::{
     fault::Fault,
-    folders::Folders,
+    folders::{Folders, is_database},
     interim::Interim,
     mark::{Fate, Mark, Marker, Role},
     paths::observer::{Act, Brink, Observer, Touch, interrupt},
@@ -222,6 +222,11 @@ impl Watcher {
     /// From now on, it takes no notice of these files, or of these folders and all below them.
     pub fn ignore(&self, paths: &[PathBuf]) {
         paths.iter().for_each(|path| self.tree.paths().ignore(path));
+    }
+
+    /// From now on, this folder [is shared](Folders::sharing).
+    pub fn share(&self, folder: &Path) {
+        self.tree.paths().share(folder);
     }
 
     /// What an attempt has used, unless it does not count. It may wait for storage.

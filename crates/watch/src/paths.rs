@@ -150,6 +150,10 @@ impl Paths {
         }
     }
 
+    pub fn share(&mut self, folder: &Path) {
+        self.folders = self.folders.clone().sharing(folder);
+    }
+
     pub fn ignore(&mut self, path: &Path) {
         self.folders = self.folders.clone().ignoring(path);
     }

@@ -6,6 +6,7 @@
 //! `python/logstep/_watcher.py` is the other side. See `journal/python-scripts.md` for the reasons.
 
 mod engine;
+mod firsts;
 mod guard;
 mod history;
 mod job;
@@ -39,8 +40,8 @@ use rustix::{
 };
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
 
-pub use self::engine::report_end;
 use self::script::Script;
+pub use self::{engine::report_end, firsts::Firsts};
 
 /// How often it looks whether the script runs, is stopped or has ended.
 const LOOK_PERIOD: Duration = Duration::from_millis(20);
@@ -80,7 +81,7 @@ impl Args {
         thread::spawn(move || beating.show_life());
         thread::spawn(move || following.follow_files(LOOK_PERIOD));
         while let Some(is_stopped) = is_stopped(&status) {
-            script.note_running(!is_stopped);
+            script.note_running(!is_stopped, LOOK_PERIOD);
             script.await_end(LOOK_PERIOD);
         }
         script.handle_end();

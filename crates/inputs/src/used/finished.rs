@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Aspect, Trust, parallel};
+use logstep_api::{Aspect, Trust, Use, parallel};
 use logstep_protocol::message::record::Record;
 use logstep_state::{commit_log::CommitLog, files};
 
@@ -30,7 +30,7 @@ pub fn changed_since(
     trust: &Trust,
     is_excused: &(dyn Fn(&Path) -> bool + Sync),
 ) -> Result<Option<Vec<PathBuf>>> {
-    let Some(launch) = sealed_launch(state)? else { return Ok(None) };
+    let Some(launch) = last_launch(state, true)? else { return Ok(None) };
     let Some(head) = review::head_of(state, launch)? else { return Ok(Some(Vec::new())) };
     census::check(state, launch)?;
     let changes = Changes::new(state, Some(&head), working);
@@ -65,19 +65,28 @@ pub fn changed_by_tasks(state: &Path, working: &Path) -> Result<Vec<PathBuf>> {
     changed_by_launches(state, working, |_| true)
 }
 
-/// The files that the tasks of the job's last complete launch have read, as they have named them.
-pub fn read_by_tasks(state: &Path) -> Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    if let Some(launch) = sealed_launch(state)?
+/// What the tasks of the job's last complete launch have read.
+pub fn reads(state: &Path, working: &Path) -> Result<Vec<Use>> {
+    reads_of(state, working, last_launch(state, true)?)
+}
+
+/// The same for its latest launch, as far as that has saved its work.
+pub fn reads_so_far(state: &Path, working: &Path) -> Result<Vec<Use>> {
+    reads_of(state, working, last_launch(state, false)?)
+}
+
+fn reads_of(state: &Path, working: &Path, launch: Option<u64>) -> Result<Vec<Use>> {
+    let mut reads = Vec::new();
+    if let Some(launch) = launch
         && review::head_of(state, launch)?.is_some()
     {
         each_entry(&launch_folder(state, launch), |entries| {
-            let uses = entries.into_iter().map(|it| it.used);
-            paths.extend(uses.filter(|it| it.version.is_read()).map(|it| it.path));
+            let uses = entries.into_iter().map(|it| it.used).filter(|it| it.version.is_read());
+            reads.extend(uses.map(|it| Use { path: working.join(it.path), ..it }));
             Ok(())
         })?;
     }
-    Ok(paths)
+    Ok(reads)
 }
 
 fn changed_by_launches(
@@ -97,12 +106,14 @@ fn changed_by_launches(
     Ok(Vec::from_iter(paths))
 }
 
-fn sealed_launch(state: &Path) -> Result<Option<u64>> {
+fn last_launch(state: &Path, must_be_sealed: bool) -> Result<Option<u64>> {
     let (commit_log, mut is_sealed) = (CommitLog::open(state, "reader"), false);
     for record in commit_log.backwards(commit_log.count()?) {
         match record? {
             Record::Sealed(_) => is_sealed = true,
-            Record::Epoch(opening) if is_sealed => return Ok(Some(opening.launch.id)),
+            Record::Epoch(opening) if is_sealed || !must_be_sealed => {
+                return Ok(Some(opening.launch.id));
+            }
             _ => {}
         }
     }

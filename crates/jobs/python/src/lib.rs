@@ -7,6 +7,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod borders;
+mod fence;
 mod watch;
 mod worker;
 
@@ -84,12 +85,17 @@ pub struct Options {
 pub struct Step {
     options: Options,
     workers: Workers,
+    last_check: Check,
 }
+
+/// What a step must pass before it finishes.
+pub type Check = Box<dyn Fn() -> Result<()> + Send + Sync>;
 
 impl Step {
     /// Connects to no worker before the first call.
-    pub fn new(options: Options) -> Self {
-        Self { workers: Workers::new(&options.workers, Watch::new(options.watch.clone())), options }
+    pub fn new(options: Options, output: PathBuf, last_check: Check) -> Self {
+        let workers = Workers::new(&options.workers, Watch::new(options.watch.clone(), output));
+        Self { options, workers, last_check }
     }
 }
 
@@ -177,6 +183,7 @@ impl Job for Step {
     }
 
     fn finish(&self, whole: &WrittenPart, _: &Context) -> Result<Finish> {
+        (self.last_check)()?;
         let (borders, content): (Borders, u128) = postcard::from_bytes(&whole.note)?;
         let settings = self.settings().into_iter().map(|it| (it.name, it.value.into()));
         let places = borders.of_tasks();

@@ -5,13 +5,15 @@ use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Use, Version};
 use logstep_io::fs::{if_present, unreadable};
 use logstep_watch::{Folders, Rules, Watcher};
+
+use crate::fence::Fence;
 
 #[derive(clap::Args, Clone, Debug)]
 #[group(id = "python-watching")]
@@ -37,14 +39,16 @@ pub struct Options {
 
 pub struct Watch {
     options: Options,
+    fence: Arc<Fence>,
     folders: OnceLock<Folders>,
     /// By their real paths.
     written: OnceLock<HashMap<PathBuf, Version>>,
 }
 
 impl Watch {
-    pub fn new(options: Options) -> Self {
-        Self { options, folders: OnceLock::new(), written: OnceLock::new() }
+    pub fn new(options: Options, output: PathBuf) -> Self {
+        let fence = Arc::new(Fence::new(output));
+        Self { options, fence, folders: OnceLock::new(), written: OnceLock::new() }
     }
 
     /// For a new worker, which waits meanwhile.
@@ -52,7 +56,13 @@ impl Watch {
         if self.options.user.unwatched {
             return Ok(None);
         }
-        Watcher::attach(worker, Rules::for_calls(self.folders()?.clone(), cx)).map(Some)
+        let mut rules = Rules::for_calls(self.folders()?.clone(), cx);
+        let (fence, mut gate) = (Arc::clone(&self.fence), rules.gate.take());
+        fence.pass()?;
+        rules.gate = Some(Box::new(move |path, change| {
+            gate.as_mut().map_or(Ok(()), |gate| gate(path, change)).and_then(|()| fence.pass())
+        }));
+        Watcher::attach(worker, rules).map(Some)
     }
 
     pub fn folders(&self) -> Result<&Folders> {
@@ -62,7 +72,9 @@ impl Watch {
         let inputs: Vec<PathBuf> =
             serde_json::from_slice(&list_in(self.options.named_inputs.as_deref())?)?;
         let folders = Folders::new(&self.options.user.host_path)?.with_inputs(&inputs);
-        let folders = self.options.input_place.iter().fold(folders, |all, it| all.sharing(it));
+        let beside = self.options.published.as_deref().and_then(Path::parent);
+        let places = self.options.input_place.iter().map(PathBuf::as_path).chain(beside);
+        let folders = places.fold(folders, Folders::sharing);
         let ignored = self.options.published.iter().filter(|_| !self.options.replaces);
         Ok(self.folders.get_or_init(|| ignored.fold(folders, |folders, it| folders.ignoring(it))))
     }

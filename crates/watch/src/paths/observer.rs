@@ -73,12 +73,12 @@ impl Act {
 }
 
 impl Paths {
-    /// An NFS client remembers that a name was absent, until it learns that the folder has changed. Other
-    /// hosts' tasks may have changed it during a pause.
+    /// An NFS client remembers that a name was absent, until it learns that the folder has changed. It
+    /// also remembers sizes. Other hosts' tasks may have changed either during a pause.
     fn refresh_names(&mut self, path: &Path) {
         static HAS_NFS: LazyLock<bool> =
             LazyLock::new(|| fs::exists("/proc/fs/nfsfs").unwrap_or(true));
-        let folders = Vec::from_iter(path.ancestors().skip(1).filter(|_| *HAS_NFS));
+        let folders = Vec::from_iter(path.ancestors().filter(|_| *HAS_NFS));
         for folder in folders.into_iter().rev() {
             if self.refreshed.insert(folder.to_owned()) {
                 _ = statx(CWD, folder, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);

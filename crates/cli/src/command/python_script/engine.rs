@@ -19,6 +19,8 @@ use rustix::{
 };
 use serde::Deserialize;
 
+use super::lead::BEAT;
+
 /// Starts a line that gives the engine's exit status, or minus the signal that has killed it.
 const END: &[u8] = b"\0end ";
 
@@ -49,8 +51,12 @@ pub struct Launch {
 }
 
 /// Passes on what the engine says, and then its [`END`]. Each byte from the script is a signal for it.
-/// If the script hangs up, the engine is killed.
-pub fn run(launch: &Launch, mut script: &UnixStream) -> Result<()> {
+/// If the script hangs up, the engine is killed, and it is stopped while the script `is_suspended`.
+pub fn run(
+    launch: &Launch,
+    mut script: &UnixStream,
+    is_suspended: impl Fn() -> bool,
+) -> Result<()> {
     let (said, its_stderr) = io::pipe()?;
     umask(Mode::from_raw_mode(launch.umask));
     let mut engine = Command::new(OsString::from(&launch.program))
@@ -83,8 +89,15 @@ pub fn run(launch: &Launch, mut script: &UnixStream) -> Result<()> {
     });
 
     let mut reported: Option<Vec<u8>> = None;
+    let mut is_stopped = false;
     loop {
-        match next_events.recv_timeout(reported.as_ref().map_or(Duration::MAX, |_| EXIT_TIME)) {
+        if is_stopped != is_suspended() {
+            is_stopped = !is_stopped;
+            let signal = if is_stopped { Signal::STOP } else { Signal::CONT };
+            _ = kill_process(Pid::from_child(&engine), signal);
+        }
+        match next_events.recv_timeout(reported.as_ref().map_or(BEAT, |_| EXIT_TIME)) {
+            Err(mpsc::RecvTimeoutError::Timeout) if reported.is_none() => {}
             Ok(Event::Signal(signal)) => _ = kill_process(Pid::from_child(&engine), signal),
             Ok(Event::Line(line)) if line.starts_with(END) => reported = Some(line),
             Ok(Event::Line(line)) => _ = script.write_all(&[&line[..], b"\n"].concat()),

@@ -13,7 +13,7 @@ use std::{
 use anyhow::Result;
 use logstep_api::Version;
 use logstep_io::sync::Mutex;
-use logstep_watch::{Act, Touch, interrupt};
+use logstep_watch::{Act, Touch, interrupt, is_database};
 use rustix::{
     io::Errno,
     process::{Pid, Signal, kill_process},
@@ -36,7 +36,6 @@ pub struct Ward {
     pub process: u32,
     signal: i32,
     working: PathBuf,
-    /// Packages keep their caches in its hidden folders.
     home: PathBuf,
 }
 
@@ -112,6 +111,8 @@ struct State {
     prelude: HashMap<(PathBuf, Act), Need>,
     /// The files that it has changed above its first block, where no script knows whether it leads.
     changed_early: BTreeSet<PathBuf>,
+    /// Those that it has opened there for an update.
+    opened_early: BTreeSet<PathBuf>,
     /// Where logstep's own code changes things.
     own: Vec<OwnFolders>,
 }
@@ -138,6 +139,40 @@ impl Guard {
     pub fn changed_early(&self, job: &Job) -> Option<String> {
         let paths = std::mem::take(&mut self.0.lock().changed_early);
         paths.iter().find(|it| job.shares(it)).map(|it| job.name_of(it))
+    }
+
+    /// The first of a job's shared files that the script has kept open from then, and may write unseen.
+    pub fn opened_early(&self, job: &Job) -> Result<Option<String>> {
+        let (paths, open) = (self.0.lock().opened_early.clone(), job.open_files()?);
+        let is_sqlites = |it: &Path| Version::is_of_database_log(it) || is_database(it);
+        let mut unseen = paths.intersection(&open).filter(|it| job.shares(it) && !is_sqlites(it));
+        Ok(unseen.next().map(|it| job.name_of(it)))
+    }
+
+    /// Before the first write that is seen to a file, as all of SQLite's are.
+    pub fn admit_write(&self, path: &Path, script: &Script) -> io::Result<()> {
+        let state = self.0.lock();
+        let ward = state.ward.clone().filter(|_| state.opened_early.contains(path));
+        drop(state);
+        let Some((ward, job)) = ward.zip(script.led_job()).filter(|it| it.1.shares(path)) else {
+            return Ok(());
+        };
+        if job.leads_now().map_err(as_errno)? {
+            return Ok(());
+        }
+        if self.bar().is_none() {
+            self.0.lock().bar = Some(Bar::NotFirst { path: job.name_of(path) });
+            interrupt(job.process, ward.signal);
+        }
+        Err(Errno::ROFS.into())
+    }
+
+    /// Packages keep theirs in the home's hidden folders.
+    pub fn is_cache(&self, path: &Path) -> bool {
+        let Some(ward) = self.0.lock().ward.clone() else { return false };
+        let in_home = path.strip_prefix(&ward.home).ok().and_then(|it| it.iter().next());
+        let cache = in_home.filter(|it| it.as_encoded_bytes().starts_with(b"."));
+        cache.is_some_and(|it| !ward.working.starts_with(ward.home.join(it)))
     }
 
     /// As the script comes to a job or a step.
@@ -178,7 +213,7 @@ impl Guard {
     /// While the calling process waits.
     pub fn admit(&self, touch: &Touch, script: &Script) -> io::Result<()> {
         let Some(ward) = self.0.lock().ward.clone() else { return Ok(()) };
-        if !self.is_guarded(touch, &ward, script.is_paused()) {
+        if !self.is_guarded(touch, script.is_paused()) {
             return Ok(());
         }
         if let Some(errno) = touch.fails_with
@@ -228,13 +263,10 @@ impl Guard {
     }
 
     /// Whether a call is the script's own doing, and is on no cache or log.
-    fn is_guarded(&self, touch: &Touch, ward: &Ward, is_paused: bool) -> bool {
-        let (state, Touch { path, act, .. }) = (self.0.lock(), touch);
-        let in_home = path.strip_prefix(&ward.home).ok().and_then(|it| it.iter().next());
-        let cache = in_home.filter(|it| it.as_encoded_bytes().starts_with(b"."));
-        if cache.is_some_and(|it| !ward.working.starts_with(ward.home.join(it)))
-            || state.logs.contains(path)
-        {
+    fn is_guarded(&self, touch: &Touch, is_paused: bool) -> bool {
+        let (is_cache, Touch { path, act, .. }) = (self.is_cache(&touch.path), touch);
+        let state = self.0.lock();
+        if is_cache || state.logs.contains(path) {
             return false;
         }
         if is_paused {
@@ -277,8 +309,12 @@ impl Guard {
         }
         if act.is_change() && *act != Act::MakeName {
             script.doubt_company();
-            if script.led_job().is_none() && *act != Act::Update {
-                self.0.lock().changed_early.insert(path.clone());
+            if script.led_job().is_none() {
+                // Whoever opens a database makes its log.
+                match *act == Act::Update || Version::is_of_database_log(path) {
+                    true => self.0.lock().opened_early.insert(path.clone()),
+                    false => self.0.lock().changed_early.insert(path.clone()),
+                };
             }
         }
         if !script.is_in_block() {
@@ -318,7 +354,11 @@ fn note_asked(path: &Path, act: Act, script: &Script) -> Result<()> {
 /// Waits until the lead has made a folder, and then fails as the call would. Succeeds if the lead has gone
 /// on without.
 fn leave_to_lead(path: &Path, job: &Job, script: &Script) -> io::Result<()> {
-    let is_there = |path| Version::of_link(path).is_ok_and(|it| it != Version::Absent);
+    let is_there = |path: &Path| {
+        // An NFS client remembers that a name was absent, until its folder is opened.
+        _ = path.parent().map(fs::File::open);
+        Version::of_link(path).is_ok_and(|it| it != Version::Absent)
+    };
     if !path.parent().is_some_and(is_there) {
         // `Path.mkdir` then makes the parent.
         return Err(Errno::NOENT.into());

@@ -273,7 +273,7 @@ impl History {
     }
 
     /// The first stretch by whose end the job had changed a path.
-    fn first_change(&self, path: &Path) -> Option<u64> {
+    pub fn first_change(&self, path: &Path) -> Option<u64> {
         self.steps_changing(path).chain(self.by_script.get(path).map(|it| *it.start())).min()
     }
 

@@ -6,18 +6,19 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Change, Place, Trust, Version};
+use logstep_api::{Change, Place, Trust, Use, Version};
 use logstep_engine::used::finished;
 use logstep_io::sync::{Mutex, MutexGuard};
 use logstep_watch::{Act, Folders};
 use serde::Serialize;
 
 use super::{
+    firsts::{self, Firsts},
     history::{Deed, Event, Need, Obstacle},
     lead::{Lead, Note, Reached},
     ledger::{Ledger, Moment},
     pass::{Outset, Pass},
-    records::{HeldFolder, TermLines},
+    records::{self, HeldFolder, TermLines},
 };
 
 const PATHS_NAMED: usize = 5;
@@ -36,8 +37,10 @@ pub struct Job {
     /// None unless the script leads, and is watched.
     pass: Mutex<Option<Pass>>,
     history: TermLines,
+    /// With the last step whose reads it has.
+    firsts: Mutex<(Firsts, u64)>,
     /// The ledger and the history lie in it.
-    _held: HeldFolder,
+    held: HeldFolder,
 }
 
 /// A job's state folder and its output, without links.
@@ -123,6 +126,7 @@ impl Job {
         ignored: &[PathBuf],
     ) -> Result<Self> {
         let folders = Folders::new(ignored)?.sharing(&working);
+        let folders = output.parent().into_iter().fold(folders, Folders::sharing);
         let held = HeldFolder::open(&state)?;
         let lines = |name| TermLines { folder: held.join(name), run };
         let ledger = Mutex::new(Ledger::new(lines("changes"), working.clone()));
@@ -137,7 +141,8 @@ impl Job {
             ledger,
             pass: Mutex::default(),
             history: lines("history"),
-            _held: held,
+            firsts: Mutex::default(),
+            held,
         })
     }
 
@@ -182,6 +187,7 @@ impl Job {
         let mut pass = Pass::begin(self.history.clone(), term, &self.working, outset)?;
         // Another lead may have added to it.
         self.ledger.lock().unload();
+        *self.firsts.lock() = Default::default();
         let steps = self.steps()?;
         for step in 1..=steps {
             pass.history.add_step(step, self.changed_by(step)?);
@@ -216,12 +222,7 @@ impl Job {
     /// What the script changes above its block, it changes in every launch. That is none of the job's
     /// business, unless it keeps the file open.
     pub fn take_over_from(&self, Prelude { needs, changed }: Prelude) -> Result<()> {
-        let folder = PathBuf::from(format!("/proc/{}/fd", self.process));
-        let mut open: BTreeSet<_> =
-            folder.read_dir()?.flatten().flat_map(|it| it.path().read_link()).collect();
-        for log in ["1", "2"].iter().flat_map(|it| folder.join(it).read_link()) {
-            open.remove(&log);
-        }
+        let open = self.open_files()?;
         self.in_pass(|pass, _| {
             for ((path, act), need) in needs.into_iter().filter(|it| self.shares(&it.0.0)) {
                 let how = changed.get(&path).map(|it| it.how);
@@ -244,6 +245,17 @@ impl Job {
             }
         });
         Ok(())
+    }
+
+    /// Those of its script, apart from where that prints.
+    pub fn open_files(&self) -> Result<BTreeSet<PathBuf>> {
+        let folder = PathBuf::from(format!("/proc/{}/fd", self.process));
+        let mut open: BTreeSet<_> =
+            folder.read_dir()?.flatten().flat_map(|it| it.path().read_link()).collect();
+        for log in ["1", "2"].iter().flat_map(|it| folder.join(it).read_link()) {
+            open.remove(&log);
+        }
+        Ok(open)
     }
 
     /// In any launch, by a lead's script or by tasks.
@@ -340,8 +352,8 @@ impl Job {
     /// A path that the tasks before a step have changed, and that it would no longer find as it did.
     pub fn moved_on(&self, step: u64) -> Result<Option<PathBuf>> {
         let ledger = self.loaded_ledger()?;
-        let read = finished::read_by_tasks(&self.state_of(step))?;
-        let read = BTreeSet::from_iter(read.iter().map(|it| real(&self.working.join(it))));
+        let read = finished::reads(&self.state_of(step), &self.working_of(step)?)?;
+        let read = BTreeSet::from_iter(read.iter().map(|it| real(&it.path)));
         let has_moved_on = |path: &PathBuf| {
             let since = Moment { step, is_after: !read.contains(path) };
             ledger.has_changed(path, since) || ledger.has_removed(path, since)
@@ -419,7 +431,61 @@ impl Job {
 
     /// The paths that a step's tasks have changed.
     pub fn changed_by(&self, step: u64) -> Result<Vec<PathBuf>> {
-        finished::changed_by_tasks(&self.state_of(step), &self.working)
+        finished::changed_by_tasks(&self.state_of(step), &self.working_of(step)?)
+    }
+
+    /// Whether this host's client may still show what one of those was before the step.
+    pub fn may_have_cached(&self, step: u64) -> Result<bool> {
+        let table = std::fs::read("/proc/self/mounts")?;
+        let table = String::from_utf8_lossy(&table);
+        let of_fuse = |line: &str| match Vec::from_iter(line.split(' '))[..] {
+            [_, place, kind, options, ..]
+                if kind.starts_with("fuse") && options.starts_with("rw") =>
+            {
+                Some(PathBuf::from(place.replace(r"\040", " ")))
+            }
+            _ => None,
+        };
+        let mut mounts = Vec::from_iter(table.lines().filter_map(of_fuse));
+        mounts.retain(|it| self.folders.shares(it) || self.state.starts_with(it));
+        let is_on_one = |path: &PathBuf| mounts.iter().any(|it| path.starts_with(it));
+        Ok(!mounts.is_empty() && self.changed_by(step)?.iter().any(is_on_one))
+    }
+
+    /// Before a step runs in a `working` folder, from which the paths in its table start.
+    pub fn note_working(&self, step: u64, working: &Path) -> Result<()> {
+        if self.working_of(step)? != working {
+            let (file, below) = (self.working_file(step), working.strip_prefix(&self.working));
+            records::replace(&file, &below.unwrap_or(working))?;
+            std::fs::File::open(file)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn working_of(&self, step: u64) -> Result<PathBuf> {
+        let noted: Option<PathBuf> = records::read(&self.working_file(step))?;
+        Ok(noted.map_or(self.working.clone(), |it| self.working.join(it)))
+    }
+
+    fn working_file(&self, step: u64) -> PathBuf {
+        self.held.join(&format!("step-{step}.working"))
+    }
+
+    /// In the lead. Holds the job to one content of each input, with these further `reads` of the script's.
+    pub fn add_reads(&self, reads: Vec<Use>, is_own: impl Fn(&Path) -> bool) -> Result<()> {
+        let added = self.in_pass(|pass, stretch| {
+            let is_input = |it: &Path| self.shares(it) && pass.is_input(it) && !is_own(it);
+            let (firsts, last) = &mut *self.firsts.lock();
+            firsts.trusts_dates = pass.trust().dates;
+            for step in *last + 1..=stretch {
+                let reads = finished::reads(&self.state_of(step), &self.working_of(step)?)?;
+                firsts.add(reads, true, is_input)?;
+                *last = step;
+            }
+            firsts.add(reads, false, is_input)?;
+            Ok(firsts.store(&self.held.join(firsts::FILE))?)
+        });
+        added.unwrap_or(Ok(()))
     }
 
     fn state_of(&self, step: u64) -> PathBuf {

@@ -339,7 +339,12 @@ impl Pass {
         Ok(file)
     }
 
-    fn trust(&self) -> Trust {
+    /// Whether a file is to stay the same, since neither the job nor the user says otherwise.
+    pub fn is_input(&self, path: &Path) -> bool {
+        !self.is_assumed(path) && path.ancestors().all(|it| self.history.first_change(it).is_none())
+    }
+
+    pub fn trust(&self) -> Trust {
         Trust { dates: self.outset.trusts_dates, ..Trust::default() }
     }
 

@@ -103,6 +103,7 @@ enum Action {
         message: String,
     },
     ChangedEarly,
+    OpenedEarly,
     HasChangedFiles,
     SetOut {
         outset: Outset,
@@ -130,7 +131,14 @@ enum Action {
         step: u64,
         is_new: bool,
     },
+    NoteWorking {
+        step: u64,
+        working: PathBuf,
+    },
     SettleStep {
+        step: u64,
+    },
+    MayHaveCached {
         step: u64,
     },
     Compare {
@@ -158,7 +166,9 @@ pub fn answer(mut connection: &UnixStream, script: &Arc<Script>) {
     let mut line = String::new();
     let request = BufReader::new(connection).read_line(&mut line).map_err(Into::into);
     let answer = request.and_then(|_| match serde_json::from_str(&line)? {
-        Request::RunEngine(launch) => engine::run(&launch, connection).map(|()| None),
+        Request::RunEngine(launch) => {
+            engine::run(&launch, connection, || script.is_suspended()).map(|()| None)
+        }
         request => handle(request, script).map(Some),
     });
     let reply = match answer {
@@ -233,6 +243,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         }
         Action::FailAll { message } => json!(lead()?.fail_all(&message)),
         Action::HasChangedFiles => json!(job.has_changed_files()?),
+        Action::OpenedEarly => json!(script.guard.opened_early(job)?),
         Action::ChangedEarly => json!(script.guard.changed_early(job)),
         Action::SetOut { outset, replays } => {
             let obstacle = script.term_in(job).map(|term| job.set_out(term, outset, replays));
@@ -246,7 +257,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             })?)
         }
         Action::EndStretch => {
-            script.note_open_files(true);
+            script.end_stretch(job)?;
             let obstacle = job.in_pass(|pass, stretch| pass.leftovers.obstacle(stretch));
             json!(obstacle.transpose()?.flatten().map(bar))
         }
@@ -276,6 +287,8 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             }
             json!(job.begin_step(script.term_in(job), step, is_new)?)
         }
+        Action::NoteWorking { step, working } => json!(job.note_working(step, &working)?),
+        Action::MayHaveCached { step } => json!(job.may_have_cached(step)?),
         Action::SettleStep { step } => json!(script.settle_step(job, step)?),
         Action::Compare { step, working, trusts_dates, assumed, places } => {
             let trust = Trust { dates: trusts_dates, assumed };

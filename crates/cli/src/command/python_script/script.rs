@@ -58,6 +58,11 @@ struct State {
     changed_by_jobs: HashSet<PathBuf>,
     /// Whether it has changed a file since it last heard that the other scripts go on with it.
     may_be_alone: bool,
+    /// The files that it has opened for an update, and may write to unseen.
+    updatable: HashSet<PathBuf>,
+    /// What it has read since it last came to a step.
+    reads: Vec<Use>,
+    stopped_for: Duration,
     /// The folder in which to leave its exit status.
     exits: Option<PathBuf>,
 }
@@ -69,6 +74,9 @@ impl Script {
         // It keeps no folder busy.
         env::set_current_dir("/")?;
         let gate = Box::new(move |path: &Path, change| {
+            if change == Change::Write {
+                script.guard.admit_write(path, &script)?;
+            }
             script.note_change(path, change);
             Ok(())
         });
@@ -88,7 +96,11 @@ impl Script {
 
     /// Leaves these paths unwatched from now on, and returns the job's number.
     pub fn add(&self, job: Job, ignored: &[PathBuf]) -> usize {
-        self.watcher.get().inspect(|(watcher, _)| watcher.ignore(ignored));
+        if let Some((watcher, _)) = self.watcher.get() {
+            let [_, output] = job.own_folders();
+            output.parent().inspect(|it| watcher.share(it));
+            watcher.ignore(ignored);
+        }
         self.recorded_jobs()
             .iter()
             .for_each(|job| _ = job.in_pass(|pass, _| pass.meet_other_job()));
@@ -110,11 +122,27 @@ impl Script {
         watcher.pause(true);
         let uses = watcher.take_uses().inspect_err(|_| self.resume())?;
         self.settle();
-        let state = self.state.lock();
         let uses = uses.into_iter().map(|it| Use { path: working.join(it.path), ..it });
+        let reads =
+            uses.clone().filter(|it| it.version.is_read() && !self.guard.is_cache(&it.path));
+        let reads = Vec::from_iter(reads);
+        let mut state = self.state.lock();
+        state.reads.extend(reads);
         let is_own =
             |path: &Path| state.changed.get(path).is_some_and(|it| !it.has_left_alone(path));
         Ok(seen::in_uses(uses, is_own))
+    }
+
+    /// As the script comes to a step of a job, or exits. Fails if it has read a second version of a file.
+    pub fn end_stretch(&self, job: &Job) -> Result<()> {
+        self.note_open_files(true);
+        let mut state = self.state.lock();
+        let own = state.changed.keys().chain(&state.updatable).cloned();
+        let mut own = HashSet::<PathBuf>::from_iter(own);
+        own.extend(state.changed_by_jobs.iter().filter(|_| state.jobs.len() > 1).cloned());
+        let reads = std::mem::take(&mut state.reads);
+        drop(state);
+        job.add_reads(reads, |path| path.ancestors().any(|it| own.contains(it)))
     }
 
     /// Notes what a step's tasks have changed, if this script leads.
@@ -264,6 +292,8 @@ impl Script {
             let first = Changed { how: change, had_data, bytes_before };
             let changed = state.changed.entry(path.to_owned()).or_insert(first);
             changed.how = change.max(changed.how);
+        } else {
+            state.updatable.insert(path.to_owned());
         }
         if change != Change::Append {
             state.newly_changed.insert(path.to_owned());
@@ -314,8 +344,16 @@ impl Script {
         self.state.lock().jobs.iter().rfind(|job| job.lead.is_some()).cloned()
     }
 
-    pub fn note_running(&self, is_running: bool) {
+    pub fn note_running(&self, is_running: bool, period: Duration) {
         self.has_run.fetch_or(is_running, Ordering::Relaxed);
+        // The watcher's own pause says nothing of the script.
+        let stopped_for = &mut self.state.lock().stopped_for;
+        *stopped_for = if is_running { Duration::ZERO } else { *stopped_for + period };
+    }
+
+    /// Whether it has been stopped for so long that the other hosts should go on without it.
+    pub fn is_suspended(&self) -> bool {
+        self.state.lock().stopped_for > SILENCE
     }
 
     /// Shows life for as long as the script runs, even if that is in one long call.

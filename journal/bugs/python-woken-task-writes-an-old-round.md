@@ -1,0 +1,13 @@
+# A task that woke from a pause put an old round's file over a newer one
+
+**Showed.** A host was paused in round 1, and woken after round 2. Its task finished its rename, and the last step read round 1's file.
+
+**Found by.** An independent test of the clients.
+
+**Cause.** A worker runs on until its node has learnt that the job went on without it.
+
+**Fix.** Before a task changes a file, its node looks whether the step has been finished, unless it has just looked (`jobs/python/fence`). A write to a file that the task has open already is not seen, so tasks should still write under another name first.
+
+**Test.** `test_a_task_that_wakes_after_its_step_changes_no_file` in `python/tests/test_whole_job.py`.
+
+**Cost.** Up to four calls to storage a second, for each node whose tasks change files.

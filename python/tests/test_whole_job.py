@@ -1,0 +1,151 @@
+"""What holds within a step holds across steps too, wherever the job's files lie."""
+
+import os
+import signal
+import sqlite3
+from pathlib import Path
+
+import logstep
+import pytest
+from test_faults import await_true
+from test_lead import ROUNDS, assert_ends, ends_of, launch  # noqa: F401
+
+# The file is edited once there is a sign, while neither a task nor the script has it open.
+READS_TWICE = """
+    def read(_=0): return [(0, open("table").read())]
+    with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv, {options}) as job:
+        first = list({first})
+        open("paused", "w").close()
+        while not os.path.exists("go"): time.sleep(0.01)
+        job.run([(0, 0)])
+        job.run(first + list({second}))
+"""
+BY_TASKS = "job.run([0], map=read)"
+
+
+def edit_midway(start, script, text):
+    Path("table").write_text("old")
+    started = start(script)
+    await_true(Path("paused").exists)
+    Path("table").write_text(text), Path("go").touch()
+    return ends_of([started])
+
+
+@pytest.mark.parametrize(
+    "first, second", [(BY_TASKS, BY_TASKS), ("read()", BY_TASKS), (BY_TASKS, "read()")]
+)
+def test_an_input_that_is_edited_between_two_readings_stops_the_job(start, run, first, second):
+    script = READS_TWICE.format(first=first, second=second, options="")
+    statuses, said = edit_midway(start, script, "new")
+    assert statuses == [1] and "has read two versions" in said and "table" in said
+    run(script, status=1)
+    assert not os.path.exists("out")
+    run(script, "--overwrite")
+    assert list(logstep.read("out")) == [(0, "new")] * 2
+
+
+@pytest.mark.parametrize(
+    "text, options", [("old", ""), ("new", "assume_unchanged='table'"), ("new", "unwatched=True")]
+)
+def test_but_not_if_it_is_as_before_or_the_user_says_so(start, text, options):
+    script = READS_TWICE.format(first=BY_TASKS, second=BY_TASKS, options=options)
+    statuses, said = edit_midway(start, script, text)
+    assert statuses == [0], said
+
+
+FILLS_A_TABLE = """
+    with logstep.Job("{place}out", threads=1) as job:
+        {first}
+        open("{place}table", "w").write("head")
+        job.run([0], map=lambda _: [(0, open("{place}table", "a").write(" row"))])
+"""
+
+
+def test_a_script_that_changes_its_folder_does_not_empty_its_tasks_file(run):
+    os.mkdir("results")
+    run(script := FILLS_A_TABLE.format(place="", first="os.chdir('results')"))
+    assert "the script would remove" in run(script, status=1)
+    assert Path("results/table").read_text() == "head row"
+
+
+def test_nor_one_whose_output_lies_among_temporary_files(run, tmp_path_factory, monkeypatch):
+    project = tmp_path_factory.mktemp("scratch") / "project"
+    project.mkdir(), monkeypatch.setenv("TMPDIR", str(project.parent))
+    run(script := FILLS_A_TABLE.format(place=f"{project}/", first=""))
+    assert "the script would remove" in run(script, status=1)
+    assert (project / "table").read_text() == "head row"
+
+
+def test_only_the_first_host_writes_to_a_file_that_was_opened_above_the_block(launch):  # noqa: F811
+    Path("table").write_text("given"), Path("rows").touch()
+    script = "    rows = open('rows', 'r+')" + ROUNDS
+    scripts = launch("rows.seek(0, 2), rows.write('x'), rows.flush()", script=script)
+    assert_ends(scripts, [0, 0, 0], "given")
+    assert Path("rows").read_text() == "xx"
+
+
+@pytest.mark.parametrize("use, rows", [("insert into t values (1)", 2), ("select * from t", 0)])
+def test_or_to_such_a_database_which_all_may_read(launch, use, rows):  # noqa: F811
+    Path("table").write_text("given")
+    # While this is open, the database's log stays.
+    ours = sqlite3.connect("db")
+    ours.executescript("pragma journal_mode=wal; create table t(x)")
+    script = "    db = __import__('sqlite3').connect('db', 120); db.execute('select * from t')"
+    scripts = launch(f"db.executescript('{use}')", script=script + ROUNDS)
+    assert ("idle" in assert_ends(scripts, [0, 0, 0], "given")) == bool(rows)
+    assert len(ours.execute("select * from t").fetchall()) == rows
+
+
+def test_the_others_go_on_without_a_host_whose_script_and_workers_are_stopped(launch):  # noqa: F811
+    script = """
+    def work(n):
+        if os.environ["HOST"] == "1" and not os.path.exists("signs/stopped"):
+            os.symlink(str(os.getpid()), "signs/stopped"), os.kill(os.getpid(), 19)
+        while not os.path.lexists("signs/stopped"): time.sleep(0.01)
+        yield 0, n
+    with logstep.Job("out", start_wait="120s", host_var="HOST", **options) as job:
+        job.run(range(9), map=work)
+    """
+    scripts = launch("", script=script)
+    await_true(lambda: os.path.lexists("signs/stopped"))
+    scripts[1].send_signal(signal.SIGSTOP)
+    assert_ends(scripts[::2], [0, 0], 0)
+    scripts[1].send_signal(signal.SIGCONT)
+    assert_ends(scripts[1:2], [0], 0)
+
+
+def test_a_task_that_wakes_after_its_step_changes_no_file(launch):  # noqa: F811
+    script = """
+    def halt():
+        "Stops the node, and its host, until the script is past its steps."
+        node = open("/proc/self/status").read().split("TracerPid:")[1].split()[0]
+        engine = open(f"/proc/{{node}}/stat").read().split()[3]
+        os.symlink(f"{{node}} {{engine}}", "signs/halted"), until("signs/past", 600)
+    def work(n, turn):
+        if os.environ["HOST"] == "2" and not os.path.lexists("signs/halted"): halt()
+        while not os.path.lexists("signs/halted"): time.sleep(0.01)
+        yield 0, open(f"cell{{n}}", "w").write(turn)
+    how = dict(start_wait="120s", suspect_after="5s", host_var="HOST", nodes=1)
+    with logstep.Job("out", **how, **options) as job:
+        job.run(range(9), map=work, shared="a")
+    if job.is_first_host:
+        for n in range(9): open(f"cell{{n}}", "w").write("b")
+    """
+    scripts = launch("", script=script)
+    await_true(lambda: os.path.lexists("signs/halted"))
+    node, engine = map(int, os.readlink("signs/halted").split())
+    os.kill(engine, signal.SIGSTOP), os.kill(node, signal.SIGSTOP)
+    assert_ends(scripts[:2], [0, 0], 1)
+    Path("signs/past").touch(), os.kill(node, signal.SIGCONT)
+    await_true(lambda: "a" in cells() or not workers_of(node))
+    os.kill(engine, signal.SIGCONT)
+    assert_ends(scripts[2:], [0], 1)
+    assert cells() == {"b"}
+
+
+def cells():
+    return {it.read_text() for it in Path().glob("cell*")}
+
+
+def workers_of(node):
+    return os.popen(f"grep -ls 'TracerPid:.{node}$' /proc/[0-9]*/status").read()

@@ -143,7 +143,7 @@ class ScriptInputs:
         return {it: (it, now[it]) for it in both if compared(now[it]) != compared(first[it])}
 
     def _answers(self, seen: list[Seen]) -> _Answers:
-        """The latest for each question and path."""
+        """The latest for each question and path, but the first content: an edit may follow."""
         # Modules count by their outline. In hidden files, packages keep caches and credentials.
         sources = {os.path.abspath(path) for path in read_sources().values()}
         hidden, here = os.path.expanduser("~/."), os.path.join(os.getcwd(), "")
@@ -154,7 +154,9 @@ class ScriptInputs:
             is_exempt = os.path.normpath(path) in (searched if question == "listing" else sources)
             if not is_exempt and (path.startswith(here) or not path.startswith(hidden)):
                 # A project that is moved keeps its record.
-                answers[question][path[len(here) :] if path.startswith(here) else path] = answer
+                name = path[len(here) :] if path.startswith(here) else path
+                if question != "content" or name not in answers[question]:
+                    answers[question][name] = answer
         return answers
 
     def _streams(self) -> dict[str, str]:

@@ -7,7 +7,8 @@
 **Cause.** The client caches sizes and content for a second or two. Only NFS's folders were checked with the server after a step.
 
 **Fix.** On NFS, each file is now checked too. Nothing gets past the caches in a FUSE client's own process, so scripts on several hosts wait those out after a step that has changed files on such a mount.
+That alone was not enough: the kernel kept for good the pages of a file that its own host had written too. Those are now dropped.
 
 **Test.** None in CI, since it takes several clients of GlusterFS. The bug and its fix were shown with three, in namespaces.
 
-**Cost.** 4 s for each such step. A mount that is set to cache for longer can still show an old file.
+**Cost.** 3 s for each such step. A mount that is set to cache for longer can still show an old file.

@@ -73,9 +73,9 @@ class Files:
         """Before the engine is started."""
         ask_of(self._job, "note_working", step=step, working=os.getcwd())
 
-    def may_be_cached(self, step: int) -> bool:
-        """Whether this host may still see, as it was before, a file that a step has changed."""
-        return bool(ask_of(self._job, "may_have_cached", step=step))
+    def refresh_after(self, step: int) -> None:
+        """Returns once this host sees what other hosts' tasks have written."""
+        ask_of(self._job, "refresh_after", step=step)
 
     def settle(self, step: int) -> None:
         """In the lead, once the engine has left a step."""

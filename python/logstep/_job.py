@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import time
 from contextlib import suppress
 from functools import cached_property, partial
 from pathlib import Path
@@ -326,8 +325,7 @@ class Job:
                 f"later steps from {self._state}, and run the script again"
             )
         if self._place.launch and not verdict.was_saved:
-            # Nothing makes a FUSE client ask its server again.
-            time.sleep(CACHE_SECONDS * patiently(lambda: self._files.may_be_cached(number)))
+            patiently(lambda: self._files.refresh_after(number))
         patiently(identity.draws.check)
         if identity.changes_from(result):
             self._step_of_other_salt = number

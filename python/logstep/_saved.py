@@ -45,7 +45,7 @@ class Verdict(NamedTuple):
     written: list[Any]
     # The name of the record of what the script has read for it.
     inputs_record: str
-    # Whether the lead has found nothing to do. A host that comes late may find it saved in any case.
+    # Whether the lead has found nothing to do. A late host may find it saved in any case.
     was_saved: bool
 
 

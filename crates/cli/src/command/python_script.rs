@@ -7,6 +7,7 @@
 
 mod engine;
 mod firsts;
+mod fuse;
 mod guard;
 mod history;
 mod job;

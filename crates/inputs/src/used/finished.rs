@@ -65,6 +65,12 @@ pub fn changed_by_tasks(state: &Path, working: &Path) -> Result<Vec<PathBuf>> {
     changed_by_launches(state, working, |_| true)
 }
 
+/// Those of them that several nodes may have changed.
+pub fn changed_by_several(state: &Path, working: &Path) -> Result<Vec<PathBuf>> {
+    let paths = marked_by_launches(state, working, |_| true)?;
+    Ok(paths.chunk_by(PathBuf::eq).filter_map(|it| it.get(1).cloned()).collect())
+}
+
 /// What the tasks of the job's last complete launch have read.
 pub fn reads(state: &Path, working: &Path) -> Result<Vec<Use>> {
     reads_of(state, working, last_launch(state, true)?)
@@ -94,7 +100,18 @@ fn changed_by_launches(
     working: &Path,
     counts: impl Fn(&Head) -> bool,
 ) -> Result<Vec<PathBuf>> {
-    let (mut works, mut paths) = (BTreeSet::new(), BTreeSet::new());
+    let mut paths = marked_by_launches(state, working, counts)?;
+    paths.dedup();
+    Ok(paths)
+}
+
+/// In order, and each at least once for every node that has changed it.
+fn marked_by_launches(
+    state: &Path,
+    working: &Path,
+    counts: impl Fn(&Head) -> bool,
+) -> Result<Vec<PathBuf>> {
+    let (mut works, mut paths) = (BTreeSet::new(), Vec::new());
     for folder in files::list(&state.join(FOLDER), |_| true)? {
         let head = launch_of(&folder).map(|launch| find_head(state, launch)).transpose()?;
         works.extend(head.flatten().filter(&counts).map(|it| it.work));
@@ -103,7 +120,8 @@ fn changed_by_launches(
         let stored = changes::paths_in(&work_folder(state, work))?;
         paths.extend(stored.into_iter().map(|it| working.join(it)));
     }
-    Ok(Vec::from_iter(paths))
+    paths.sort();
+    Ok(paths)
 }
 
 fn last_launch(state: &Path, must_be_sealed: bool) -> Result<Option<u64>> {

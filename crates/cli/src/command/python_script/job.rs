@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use super::{
     firsts::{self, Firsts},
+    fuse,
     history::{Deed, Event, Need, Obstacle},
     lead::{Lead, Note, Reached},
     ledger::{Ledger, Moment},
@@ -434,22 +435,17 @@ impl Job {
         finished::changed_by_tasks(&self.state_of(step), &self.working_of(step)?)
     }
 
-    /// Whether this host's client may still show what one of those was before the step.
-    pub fn may_have_cached(&self, step: u64) -> Result<bool> {
-        let table = std::fs::read("/proc/self/mounts")?;
-        let table = String::from_utf8_lossy(&table);
-        let of_fuse = |line: &str| match Vec::from_iter(line.split(' '))[..] {
-            [_, place, kind, options, ..]
-                if kind.starts_with("fuse") && options.starts_with("rw") =>
-            {
-                Some(PathBuf::from(place.replace(r"\040", " ")))
-            }
-            _ => None,
-        };
-        let mut mounts = Vec::from_iter(table.lines().filter_map(of_fuse));
+    /// Returns once this host sees what other hosts' tasks have written in a step.
+    pub fn refresh_after(&self, step: u64) -> Result<()> {
+        let mut mounts = fuse::writable_mounts()?;
         mounts.retain(|it| self.folders.shares(it) || self.state.starts_with(it));
-        let is_on_one = |path: &PathBuf| mounts.iter().any(|it| path.starts_with(it));
-        Ok(!mounts.is_empty() && self.changed_by(step)?.iter().any(is_on_one))
+        let is_on_one = |path: &&PathBuf| mounts.iter().any(|it| path.starts_with(it));
+        if !mounts.is_empty() && self.changed_by(step)?.iter().any(|it| is_on_one(&it)) {
+            let files =
+                finished::changed_by_several(&self.state_of(step), &self.working_of(step)?)?;
+            fuse::outlast_caches(files.iter().filter(is_on_one))?;
+        }
+        Ok(())
     }
 
     /// Before a step runs in a `working` folder, from which the paths in its table start.

@@ -138,7 +138,7 @@ enum Action {
     SettleStep {
         step: u64,
     },
-    MayHaveCached {
+    RefreshAfter {
         step: u64,
     },
     Compare {
@@ -288,7 +288,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             json!(job.begin_step(script.term_in(job), step, is_new)?)
         }
         Action::NoteWorking { step, working } => json!(job.note_working(step, &working)?),
-        Action::MayHaveCached { step } => json!(job.may_have_cached(step)?),
+        Action::RefreshAfter { step } => json!(job.refresh_after(step)?),
         Action::SettleStep { step } => json!(script.settle_step(job, step)?),
         Action::Compare { step, working, trusts_dates, assumed, places } => {
             let trust = Trust { dates: trusts_dates, assumed };

@@ -97,6 +97,8 @@ pub struct Guard(Mutex<State>);
 #[derive(Default)]
 struct State {
     ward: Option<Arc<Ward>>,
+    /// During a rehearsal, what that has read or tried to change.
+    rehearsed: Option<BTreeSet<String>>,
     bar: Option<Bar>,
     /// Why the latest update in place was refused. That bars nothing, since SQLite then opens the file
     /// for reading, and HDF5 begins it anew.
@@ -121,6 +123,12 @@ impl Guard {
     /// At each start of the script.
     pub fn take_on(&self, ward: Option<Ward>) {
         *self.0.lock() = State { ward: ward.map(Arc::new), ..State::default() };
+    }
+
+    /// Between two calls, a child goes through the script's first lines, and may change nothing. The
+    /// second gives the files that it has used.
+    pub fn rehearse(&self, begins: bool) -> Option<BTreeSet<String>> {
+        std::mem::replace(&mut self.0.lock().rehearsed, begins.then(BTreeSet::new))
     }
 
     pub fn exempt(&self, own: OwnFolders) {
@@ -212,6 +220,11 @@ impl Guard {
 
     /// While the calling process waits.
     pub fn admit(&self, touch: &Touch, script: &Script) -> io::Result<()> {
+        if let Some(used) = &mut self.0.lock().rehearsed {
+            let is_used = touch.act == Act::Read || touch.act.is_change();
+            used.extend(is_used.then(|| touch.path.display().to_string()));
+            return if touch.act.is_change() { Err(Errno::ROFS.into()) } else { Ok(()) };
+        }
         let Some(ward) = self.0.lock().ward.clone() else { return Ok(()) };
         if !self.is_guarded(touch, script.is_paused()) {
             return Ok(());

@@ -34,6 +34,10 @@ enum Request {
         ignored: Vec<PathBuf>,
     },
     Guard(Ward),
+    /// See [`Guard::rehearse`](super::guard::Guard::rehearse).
+    Rehearse {
+        begins: bool,
+    },
     /// The folders of a job that is about to be entered.
     Exempt {
         state: PathBuf,
@@ -193,6 +197,7 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
             json!(script.guard.exempt(OwnFolders::new(&state, &output)))
         }
         Request::Expect { intent } => json!(script.guard.expect(intent, script)?),
+        Request::Rehearse { begins } => json!(script.guard.rehearse(begins)),
         Request::Bar => json!(script.guard.bar()),
         Request::RefusedUpdate => json!(script.guard.refused_update()),
         Request::EndPrograms => json!(script.end_programs()),

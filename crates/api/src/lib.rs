@@ -182,6 +182,11 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
+    /// Whether such an `item` is earlier work on all of these `files`, as they were once listed.
+    fn is_made_from(&self, _item: &Item, _files: &[(PathBuf, FileStamp)]) -> Result<bool> {
+        Ok(false)
+    }
+
     /// What a source's data stands for, without whatever only serves messages, such as a line number. While that
     /// stays the same, the source's files may not vanish one by one, and its saved work outlives them all.
     fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {

@@ -112,9 +112,21 @@ pub fn read(state: &Path) -> Result<Status> {
         (located, _) => located?,
     };
     match (sealed, &history.ending, life) {
-        (Some((sealed, InPlace | Altered | Unclear)), ..) => {
-            match output::check_is_whole(&anchor, sealed) {
-                Ok(()) => {
+        (Some((sealed, InPlace | Altered | Unclear)), _, life) => {
+            // Users may delete the state folder of a job that is complete. A colleague, who may not, cannot see this.
+            let old = output::unjudged_output(sealed)
+                .or_else(|it| if is_denied(&it) { Ok(None) } else { Err(it) })?;
+            match output::check_is_whole(&anchor, sealed).map(|()| old) {
+                Ok(Some(old)) => {
+                    let (state, who) = match life {
+                        Life::Working { .. } => (State::Running, "the job"),
+                        _ => (State::Stopped, "the same command"),
+                    };
+                    let task =
+                        format!("{who}, to keep or delete the old output in {}", old.display());
+                    (status.state, status.waiting_for) = (state, Some(task));
+                }
+                Ok(None) => {
                     (status.state, status.output) = (State::Complete, Some(sealed.output.clone()))
                 }
                 Err(error) => {

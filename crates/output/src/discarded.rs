@@ -1,28 +1,81 @@
-//! Laying out the files of groups whose saved work `--overwrite` discards, as the output that they never reached.
+//! Laying out the files of groups whose saved work `--overwrite` or a repair discards, as the output that they never reached.
 //!
 //! Their inputs may have been archived. So they are [replaced](crate::replaced) like any old output.
 
 use std::{collections::BTreeMap, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result};
+use logstep_api::{Job, Stage};
 use logstep_io::fs;
 use logstep_protocol::{
     file_names::is_part,
-    saved::files::{AppendedFile, Content},
+    saved::{
+        files::{AppendedFile, Content},
+        ledger::Ledger,
+    },
 };
-use logstep_state::files::{self, Folders};
-use logstep_store::run::{Error, Folder};
+use logstep_state::{
+    files::{self, Folders},
+    manifests, panics, plans,
+};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{Error, Folder},
+};
 
 use super::{access, checksums::List, make_folder, sync_rename, write_file, write_list};
 
 const README: (&str, &str) = (
     "README.txt",
-    "These files were saved by an unfinished job, whose work --overwrite has discarded.\n\
+    "These files were saved by an unfinished job, whose work --overwrite or a repair has discarded.\n\
      One that was saved in pieces is a folder here. To join it: cat FOLDER/* >FILE\n",
 );
 
+/// Keeps the files of the groups that lose these `tasks` of the `saved` work. A delivery is no copy, since the user
+/// may remove it. Their folder's name starts with `kept`. Says whether there were any.
+pub fn keep_files(
+    job: &dyn Job,
+    folders: &Folders,
+    saved: &Ledger,
+    tasks: &RangeSet,
+    kept: &Path,
+) -> Result<bool> {
+    if !saved.shape().has_named_groups() {
+        return Ok(false);
+    }
+    let groups =
+        saved.shape().groups_fed_by(Stage::FIRST, &tasks.within(&saved.consumed(Stage::FIRST)));
+    let files = match manifests::appended_by(&groups, saved, folders) {
+        // One lost manifest must not cost the files that others name.
+        Err(Error::Damaged { .. }) => {
+            let each =
+                groups.iter().map(|group| manifests::appended_by(&group.into(), saved, folders));
+            each.filter(|it| !matches!(it, Err(Error::Damaged { .. })))
+                .collect::<Result<Vec<_>, _>>()?
+                .concat()
+        }
+        files => files?,
+    };
+    if files.is_empty() {
+        return Ok(false);
+    }
+
+    let state = folders.runs.anchor().home();
+    let places = plans::read_dependencies(state, saved.launch())?.slots.places();
+    let noted = files.iter().filter(|it| !it.note.is_empty());
+    let notes = Vec::from_iter(
+        noted.filter_map(|it| Some(((*places.get(it.group as usize)?)?, it.note.clone()))),
+    );
+    let (data, _) = plans::read_sections(state, saved.launch())?;
+    let more = panics::catch("describe_discarded", || job.describe_discarded(&data, &notes))?;
+    if more.is_empty() {
+        return Ok(false);
+    }
+    keep(&files, more, folders, kept).map(|()| true)
+}
+
 /// Makes the folder `kept`, of some `saved` files and `more`. Like the state folder, it is its owner's alone.
-pub fn keep(
+fn keep(
     saved: &[AppendedFile],
     mut more: Vec<(String, Vec<u8>)>,
     folders: &Folders,

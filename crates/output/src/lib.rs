@@ -60,7 +60,7 @@ pub use publish::{
     sync_rename,
 };
 use read_back::{Bookmarks, Reading};
-pub use replacement::{check_has_only_its_own, check_output_is_free, is_output};
+pub use replacement::{check_has_only_its_own, check_output_is_free, is_output, unjudged_output};
 pub use whereabouts::{
     Whereabouts, check_is_whole, has_receipt, is_withdrawn, locate, what_is_lost,
 };

@@ -22,7 +22,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use logstep_api::{Job, parallel};
 use logstep_collective::view::Epoch;
-use logstep_io::fs::{self, FileKind, unreadable};
+use logstep_io::fs::{self, File, FileKind, unreadable};
 use logstep_state::{files, panics, warn};
 use logstep_store::{
     log::LogId,
@@ -240,6 +240,12 @@ fn move_contents(from: &Path, to: &Path) -> Result<()> {
     access::copy(from, to)?;
     sync_dir(parent(to))?;
     for entry in entries {
+        // Its owner needs to write in a folder in order to move it.
+        if let Some(found) =
+            files::describe(&entry)?.filter(|it| it.is_dir() && it.mode & 0o200 == 0)
+        {
+            let _ = File::open(&entry).and_then(|it| it.set_mode(found.mode | 0o200));
+        }
         patiently(|| files::rename(&entry, &to.join(entry.file_name().unwrap_or_default())))?;
     }
     Ok(sync_dir(to)?)

@@ -26,7 +26,7 @@ use logstep_store::{
 
 use super::{
     access::{Destination, Links},
-    checksums::List,
+    checksums::{LIST, List},
     inspection, named,
     replaced::{self, Tag},
     whereabouts::{is_empty, parent},
@@ -201,6 +201,12 @@ pub(super) fn empty_trash_folders(job: &dyn Job, sealed: &Sealed) {
             replaced::empty_trash(job, &trash, &kept, &sealed.output);
         }
     }
+}
+
+/// The trash folder of a published output, for as long as the old output is still in it, and may be a last copy.
+pub fn unjudged_output(sealed: &Sealed) -> Result<Option<PathBuf>> {
+    let Some(trash) = sealed.replaces.map(|old| trash(sealed, old)) else { return Ok(None) };
+    Ok(describe(&trash.join(LIST))?.map(|_| trash))
 }
 
 /// The files that a list names, and then their folders, the deepest first.

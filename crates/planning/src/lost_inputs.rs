@@ -3,20 +3,26 @@
 //! A source's files may be archived once its tasks are saved. So `--overwrite` must neither take what is left of
 //! them for the whole, nor delete unseen what was made of them.
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::HashMap,
+    path::{self, Path},
+};
 
-use anyhow::{Result, ensure};
-use logstep_api::{Job, Setting, Source, Stage, parallel};
-use logstep_inputs::listing::changes::{digest_of, lists_earlier_work, look_for_files};
+use anyhow::{Result, bail};
+use logstep_api::{Job, Setting, Source, parallel, shell_word};
+use logstep_inputs::listing::{
+    changes::{are_all_gone, digest_of, earlier_work, first_gone},
+    pages,
+};
 use logstep_output::{discarded, replaced::Tag};
 use logstep_protocol::saved::{ledger::Ledger, listing::Listing};
 use logstep_state::{
     JobSpec,
     commit_log::{CommitLog, first_epoch},
     files::Folders,
-    manifests, panics, plans,
+    plans,
 };
-use logstep_store::{ranges::RangeSet, run::Error};
+use logstep_store::ranges::RangeSet;
 
 use super::Planned;
 
@@ -27,11 +33,14 @@ pub enum Holder {
     State,
     /// The job weighs it by itself, and has another source then, unless the output is damaged.
     Output,
+    /// It was in an output that has been moved or removed.
+    Nobody,
 }
 
-/// Refuses to give up the `discarded` tasks of a source that is wholly `saved`, and has lost files since.
+/// Refuses to give up the `discarded` tasks of a source of the `saved` work that has lost files since, if less would take
+/// their place.
 pub fn check(
-    JobSpec { job, state, output, .. }: &JobSpec,
+    JobSpec { job, state, output, options, .. }: &JobSpec,
     planned: &Planned,
     saved: &Ledger,
     discarded: &RangeSet,
@@ -42,48 +51,79 @@ pub fn check(
         return Ok(());
     }
     let (job, saved_tasks, sources) = (&**job, saved.saved_tasks(), &planned.plan.sources);
+    let trust = options.trust();
     let (_, old_sources) = plans::read_sections(state, saved.launch())?;
     let old_slots = plans::read_dependencies(state, saved.launch())?.slots;
     let old_names = HashMap::<_, _>::from_iter(old_slots.names());
     let slots: HashMap<_, _> =
         planned.dependencies.slots.names().into_iter().map(|(slot, name)| (name, slot)).collect();
+    let group_in = |slot: u64| {
+        let [first, end] =
+            [slot, slot + 1].map(|slot| sources.partition_point(|it| it.group < slot));
+        let new = &sources[first..end];
+        new.first().is_some_and(|it| !it.is_vacant()).then_some((first as u32, new))
+    };
+    // The groups that may have taken over another's files, by a new name or a swap of names.
+    let is_changed = |(name, slot): &(&&str, &u64)| {
+        old_names.get(slot) != Some(name)
+            || discarded.meets(&saved.shape().tasks_of(**slot..**slot + 1).into())
+    };
+    let changed = Vec::from_iter(slots.iter().filter(is_changed).filter_map(|it| group_in(*it.1)));
     let check = |listing: &&Listing| {
         let tasks = listing.task_range().into();
-        let is_at_stake = saved_tasks.covers(&tasks) && discarded.meets(&tasks);
-        let Some(old) = old_sources.get(listing.source as usize).filter(|_| is_at_stake) else {
+        let Some(old) =
+            old_sources.get(listing.source as usize).filter(|_| discarded.meets(&tasks))
+        else {
             return Ok(());
         };
         // State format 9 has no names, and its groups keep their numbers.
         let slot = old_names.get(&old.group).map_or(Some(&old.group), |name| slots.get(name));
-        let Some(&slot) = slot else { return Ok(()) };
-        let [first, end] =
-            [slot, slot + 1].map(|slot| sources.partition_point(|it| it.group < slot));
-        let new = &sources[first..end];
-        let Some(source) = new.first().filter(|it| !it.is_vacant()) else { return Ok(()) };
+        let namesake = slot.and_then(|&slot| group_in(slot));
         let is_as_before =
             |it: &Source| digest_of(job, it).is_ok_and(|it| it == listing.source_digest);
-        if holder == Holder::Output && !new.iter().any(is_as_before) {
+        if holder == Holder::Output && !namesake.is_some_and(|it| it.1.iter().any(is_as_before)) {
             return Ok(());
         }
-        let gone = look_for_files(job, listing, state).find(|it| !matches!(it, Ok((_, false))));
-        let Some((gone, _)) = gone.transpose()? else { return Ok(()) };
-        let way_on = match holder {
-            Holder::State => {
-                "To keep that work, take the source's other files away too, and finish the job with the \
-                 options that it had. To give it up, leave the source out, or name its files in another way"
-                    .to_owned()
+        // Where there is no work to lose, a bad file may have been taken away on purpose.
+        let is_held = holder != Holder::Nobody && saved_tasks.covers(&tasks);
+        if !is_held && !are_all_gone(job, listing, state)? {
+            return Ok(());
+        }
+        let Some(gone) = first_gone(job, listing, state)? else { return Ok(()) };
+        let asks_for_all = |(_, new): &(u32, &[Source])| job.asks_for_all_of(new, old);
+        let heir = namesake.iter().chain(&changed).copied().find(asks_for_all);
+        let Some((first, new)) = heir.or(namesake.filter(|_| is_held)) else { return Ok(()) };
+        let folder = gone.parent().unwrap_or(&gone);
+        let is_less = match earlier_work(job, (first, &new[0])) {
+            Ok(Some(item)) => {
+                let items = pages::items(listing, state).map(|it| Ok(it?.1.files));
+                !job.is_made_from(&item, &items.collect::<Result<Vec<_>>>()?.concat())?
             }
-            Holder::Output => format!("To do without them, move {} elsewhere", output.display()),
+            Err(error) if heir.is_none() || !is_held => return Err(error),
+            _ => heir.is_some() && is_held,
         };
-        ensure!(
-            !job.asks_for_all_of(new, old)
-                && !lists_earlier_work(job, (first.try_into()?, source))?,
+        if !is_less || !is_held && path::absolute(&gone)?.ancestors().any(|it| trust.assumes(it)) {
+            return Ok(());
+        }
+        let way_on = match holder {
+            _ if !is_held => format!(
+                "Earlier work on other files would take their place. If a folder has work on these, as \
+                 {}.replaced-* may, add that to --reuse. If the earlier work is right, give --assume-unchanged {}",
+                output.display(),
+                shell_word(Path::new(".").join(folder))
+            ),
+            Holder::Output => format!("To do without them, move {} elsewhere", output.display()),
+            _ => "To keep that work, take the source's other files away too, and finish the job with the \
+                  names and options that it had. To give it up, leave the source out, or name its files in \
+                  another way"
+                .to_owned(),
+        };
+        bail!(
             "--overwrite would do the work on {} again, but files that it has read are gone, such as {}. \
              Restore them. {way_on}",
             old.name,
             gone.display()
-        );
-        Ok(())
+        )
     };
     parallel::map(&Vec::from_iter(saved.listings()), check).into_iter().collect()
 }
@@ -94,51 +134,7 @@ pub fn is_its_kind(job: &dyn Job, settings: &[Setting]) -> bool {
     theirs.peek().is_none() || theirs.any(|it| ours.iter().any(|own| own.name == it.name))
 }
 
-/// [Keeps](discarded) the files of the groups that lose these `tasks` of the `saved` work, and that have not been
-/// delivered. Their folder's name starts with `kept`. Says whether there were any.
-pub fn keep_files(
-    job: &dyn Job,
-    folders: &Folders,
-    saved: &Ledger,
-    tasks: &RangeSet,
-    kept: &Path,
-) -> Result<bool> {
-    if !saved.shape().has_named_groups() {
-        return Ok(false);
-    }
-    let groups =
-        saved.shape().groups_fed_by(Stage::FIRST, &tasks.within(&saved.consumed(Stage::FIRST)));
-    let groups = groups.minus(saved.delivered());
-    let files = match manifests::appended_by(&groups, saved, folders) {
-        // One lost manifest must not cost the files that others name.
-        Err(Error::Damaged { .. }) => {
-            let each =
-                groups.iter().map(|group| manifests::appended_by(&group.into(), saved, folders));
-            each.filter(|it| !matches!(it, Err(Error::Damaged { .. })))
-                .collect::<Result<Vec<_>, _>>()?
-                .concat()
-        }
-        files => files?,
-    };
-    if files.is_empty() {
-        return Ok(false);
-    }
-
-    let state = folders.runs.anchor().home();
-    let places = plans::read_dependencies(state, saved.launch())?.slots.places();
-    let noted = files.iter().filter(|it| !it.note.is_empty());
-    let notes = Vec::from_iter(
-        noted.filter_map(|it| Some(((*places.get(it.group as usize)?)?, it.note.clone()))),
-    );
-    let (data, _) = plans::read_sections(state, saved.launch())?;
-    let more = panics::catch("describe_discarded", || job.describe_discarded(&data, &notes))?;
-    if more.is_empty() {
-        return Ok(false);
-    }
-    discarded::keep(&files, more, folders, kept).map(|()| true)
-}
-
-/// The same for a launch that discards these `tasks` of the first `records`.
+/// [Keeps](discarded) the files of the groups that lose these `tasks` of the first `records`.
 pub fn keep_discarded(
     spec: &JobSpec,
     folders: &Folders,
@@ -150,5 +146,5 @@ pub fn keep_discarded(
         return Ok(());
     };
     let kept = Tag { log: last.launch.log, epoch: last.view.epoch }.beside(&spec.output);
-    keep_files(&*spec.job, folders, &saved, tasks, &kept).map(drop)
+    discarded::keep_files(&*spec.job, folders, &saved, tasks, &kept).map(drop)
 }

@@ -64,11 +64,11 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
     if reasons.is_empty() {
         reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
     }
-    if !reasons.is_empty() && output::is_output(&spec.output, sealed.list)? {
+    if !reasons.is_empty() {
+        let is_there = output::is_output(&spec.output, sealed.list)?;
+        let holder = if is_there { Holder::Output } else { Holder::Nobody };
         let (saved, all) = (commit_log.ledger(*records)?, (0..u64::MAX).into());
-        saved
-            .iter()
-            .try_for_each(|it| lost_inputs::check(spec, planned, it, &all, Holder::Output))?;
+        saved.iter().try_for_each(|it| lost_inputs::check(spec, planned, it, &all, holder))?;
     }
     // A finished job has no saved work left but its output. It is for the job to take in what it can of that.
     let account = format!(

@@ -84,7 +84,7 @@ fn keep_files(job: &dyn Job, commit_log: &CommitLog, records: u64) -> Result<()>
     let kept =
         Tag { log: launch.log, epoch: view.epoch }.beside(&output).with_added_extension(UNDONE);
     let folders = Folders::new(anchor, &out, <_>::default());
-    if lost_inputs::keep_files(job, &folders, &saved, &(0..u64::MAX).into(), &kept)? {
+    if logstep_output::discarded::keep_files(job, &folders, &saved, &(0..u64::MAX).into(), &kept)? {
         warn(&[format!("what the undone run had saved is now in {}.*", kept.display())]);
     }
     Ok(())

@@ -77,6 +77,7 @@ mod strangers;
 mod strays;
 mod streaming;
 mod striping;
+mod superseded;
 mod two_versions;
 mod undoing;
 mod unheard_hosts;

@@ -42,7 +42,7 @@ pub fn list_checked(
     if settled.covers(&listing.task_range().into())
         && digest_of(job, source.1)? == listing.source_digest
         && are_all_gone(job, listing, state)?
-        && matches!(lists_earlier_work(job, source), Ok(true))
+        && matches!(earlier_work(job, source), Ok(Some(_)))
     {
         // The job had that to choose from, and chose the files. An error comes again below.
         return list_as_before(listing, state, add);
@@ -123,7 +123,7 @@ fn list_as_before(
 
 /// Each file of a `listing` that its tasks have read as an input, and whether it is gone. A listing that is lost
 /// has none.
-pub fn look_for_files(
+fn look_for_files(
     job: &dyn Job,
     listing: &Listing,
     state: &Path,
@@ -142,17 +142,26 @@ pub fn look_for_files(
     })
 }
 
-/// Whether the job lists [earlier work](Job::checksum_of) for a source.
-pub fn lists_earlier_work(job: &dyn Job, source: (u32, &Source)) -> Result<bool> {
-    let mut is_earlier_work = false;
+/// The [earlier work](Job::checksum_of) that the job lists for a source, if any.
+pub fn earlier_work(job: &dyn Job, source: (u32, &Source)) -> Result<Option<Item>> {
+    let mut found = None;
     super::list(job, source, |_, item| {
-        is_earlier_work |= job.checksum_of(&item).is_some();
+        if job.checksum_of(&item).is_some() {
+            found = Some(item);
+        }
         Ok(())
     })?;
-    Ok(is_earlier_work)
+    Ok(found)
 }
 
-fn are_all_gone(job: &dyn Job, listing: &Listing, state: &Path) -> Result<bool> {
+/// The first of a `listing`'s inputs that is gone, if any is.
+pub fn first_gone(job: &dyn Job, listing: &Listing, state: &Path) -> Result<Option<PathBuf>> {
+    let gone = look_for_files(job, listing, state).find(|it| !matches!(it, Ok((_, false))));
+    Ok(gone.transpose()?.map(|(path, _)| path))
+}
+
+/// Whether it has some, and all are.
+pub fn are_all_gone(job: &dyn Job, listing: &Listing, state: &Path) -> Result<bool> {
     let mut has_files = false;
     for file in look_for_files(job, listing, state) {
         if let (_, false) = file? {

@@ -27,8 +27,8 @@ use std::{
 use anyhow::{Context as _, anyhow, ensure};
 use logstep_align::Index;
 use logstep_api::{
-    Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan, Proportions,
-    Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
+    Context, Delivery, Emit, FileStamp, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan,
+    Proportions, Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
 };
 
 use self::{
@@ -307,6 +307,14 @@ impl Job for Campaign {
 
     fn checksum_of(&self, item: &Item) -> Option<u64> {
         Work::checksum_of(item)
+    }
+
+    fn is_made_from(&self, item: &Item, files: &[(PathBuf, FileStamp)]) -> Result<bool> {
+        let Work::Archived { archived, .. } = Work::of_item(item.clone(), 0)? else {
+            return Ok(false);
+        };
+        let inventory = archived.inventory()?;
+        Ok(files.iter().all(|file| inventory.has(sheet::Version::of(file))))
     }
 
     fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {

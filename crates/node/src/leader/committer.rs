@@ -1,6 +1,7 @@
 //! The leader's calls to storage. Every one blocks, and any may find that the epoch is over.
 
 mod deliveries;
+mod last_copies;
 
 use std::{
     collections::BTreeSet,
@@ -201,6 +202,9 @@ impl Committer {
         let damage = manifests::damage_behind(&entry, self.phases.ledger(), &folders).into_iter();
         let damage =
             damage.map(|error| damage_in(error.into(), host)).collect::<Result<Vec<_>>>()?;
+        if let Entry::Discarded(loss) = &entry {
+            self.keep_last_copies(loss)?;
+        }
         let manifest = entry.manifest().map(Manifest::file);
         let receipts = self.save_receipts(change.intake())?;
         let (mut record, mut released) =

@@ -49,6 +49,9 @@ pub struct Candidate {
     pub has_unwanted_cram: bool,
     /// The same for windows beyond the targets.
     pub has_unwanted_windows: bool,
+    /// Whether it is known to have been another patient's. Only the host that has found it knows.
+    #[serde(skip)]
+    pub has_other_patient: bool,
     /// Why it cannot be taken, though it still says what the sample's files were.
     #[serde(skip)]
     pub unfit: Option<String>,
@@ -128,8 +131,11 @@ impl Catalogue {
     ) -> Vec<Candidate> {
         let Paths { absolute, as_written } = sample.paths;
         let candidate = |index: usize| {
-            let (output, Entry { sample: name, paths, libraries, cram, receipt, .. }, maker) =
-                &self.entries[index];
+            let (
+                output,
+                Entry { sample: name, patient, paths, libraries, cram, receipt, .. },
+                maker,
+            ) = &self.entries[index];
             // Sheets in different folders may spell different samples' files alike.
             let moved = (*name == sample.name).then_some((as_written, paths.as_written));
             let mut rows = [(absolute, paths.absolute)].into_iter().chain(moved);
@@ -156,6 +162,7 @@ impl Catalogue {
                 lacks_cram: needs_cram && cram.is_none(),
                 has_unwanted_cram,
                 has_unwanted_windows: self.is_wider,
+                has_other_patient: patient.as_ref().is_some_and(|it| *it != sample.patient),
                 unfit: None,
                 likeness,
                 is_spelt_alike,

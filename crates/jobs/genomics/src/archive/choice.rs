@@ -4,9 +4,11 @@
 //! stand for it only if none is gone that one of its rows once named. If neither does, it is refused.
 //!
 //! Among evidence from the same rows, that from the most files wins. Two that each have a file which the other
-//! lacks are *rivals*, as after a mix-up, and are refused unless the files that are there tell.
+//! lacks are *rivals*, as after a mix-up, and are refused unless the files that are there tell. So is
+//! evidence of the sample's name whose rows were spelt otherwise, if it has such a file. Among equals, the newest
+//! caller wins.
 
-use std::collections::HashSet;
+use std::{cmp::Reverse, collections::HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Trust, print_line};
@@ -29,7 +31,7 @@ struct Compared<'c> {
     /// The files that it was made from.
     files: Inventory,
     /// See [`Recogniser::fingerprints`].
-    fingerprints: Option<HashSet<u64>>,
+    fingerprints: Option<HashMap<u64, String>>,
     /// Those that are there. Each has a version from `files` if it holds what that did.
     left: Inventory,
     /// The same of the sample's lanes, if none has lost a file.
@@ -55,6 +57,7 @@ pub fn choose(
         Ok(lanes) => lanes.iter().flat_map(Lane::found).collect(),
         Err(_) => RowSet::files_left(sets, folders)?,
     };
+    RowSet::check_none_has_gone_since_launch(sets, &files, folders)?;
     let compare = |candidate| {
         let candidate: &Candidate = candidate;
         // Files need not be read only to be aligned in any case.
@@ -65,7 +68,8 @@ pub fn choose(
                 format!("--reuse must compare the files of {sample}, unless they are taken away")
             })
     };
-    let all = candidates.iter().map(compare).collect::<Result<Vec<_>>>()?;
+    let mut all = candidates.iter().map(compare).collect::<Result<Vec<_>>>()?;
+    all.sort_by_cached_key(|it| it.candidate.maker.other_version().map(Reverse));
 
     let has_same_rows = |it: &&Compared| it.candidate.has_same_rows();
     let of_same_rows: Vec<_> = all.iter().filter(has_same_rows).collect();
@@ -81,6 +85,9 @@ pub fn choose(
             ensure!(chosen.is_unchanged(), "{why}: restore its files, or its `library` cells");
             print_line(&format!("logstep: warning: {why}, so it is aligned again"));
             return lanes.map(Choice::Reads);
+        }
+        if let Some(rival) = all.iter().find(|it| it.is_rival_by_other_rows(chosen, sets)) {
+            bail!(rival.candidate.rivals(candidate, &sample));
         }
         // Evidence of format 1 names no file.
         if files.files() > 0 {
@@ -129,14 +136,7 @@ fn choose_by_files<'a, 'c>(
     let Compared { files, left, .. } = fullest;
     let gone = files.files() - left.files();
     if let Some(rival) = fitting.iter().find(|other| gone > 0 && !fullest.includes(other)) {
-        bail!(
-            "{} and {} have evidence from different files for {sample}, and those are gone. Restore \
-             the right files, or take away the wrong evidence: leave it out of --reuse, or move it \
-             elsewhere if this job would replace it. If you need its other samples, first reuse \
-             them in a new output, with a sheet that lacks this one",
-            rival.candidate.output(),
-            fullest.candidate.output()
-        );
+        bail!(rival.candidate.rivals(fullest.candidate, sample));
     }
 
     let mut equals = fitting.iter().copied().filter(|other| other.files.files() == files.files());
@@ -217,13 +217,26 @@ impl<'c> Compared<'c> {
     /// Whether it was made from every file that the `other` was.
     fn includes(&self, other: &Self) -> bool {
         match (&self.fingerprints, &other.fingerprints) {
-            (Some(ours), Some(theirs)) => ours.is_superset(theirs),
+            (Some(ours), Some(theirs)) => theirs.keys().all(|it| ours.contains_key(it)),
             // Evidence of format 1 names no file.
             _ if other.files.files() == 0 => {
                 self.candidate.archived.receipt.reads == other.candidate.archived.receipt.reads
             }
             _ => self.files.includes(&other.files),
         }
+    }
+
+    /// Whether it has the sample's name and other rows, and a file that the `chosen` evidence lacks though the `sets`
+    /// of rows would find it. The files that are there may show that it is outdated.
+    fn is_rival_by_other_rows(&self, chosen: &Self, sets: &[RowSet]) -> bool {
+        let (Some(ours), Some(theirs)) = (&self.fingerprints, &chosen.fingerprints) else {
+            return false;
+        };
+        let mut further = ours.iter().filter(|(file, _)| !theirs.contains_key(file));
+        !(self.candidate.has_same_rows() || self.candidate.is_spelt_alike)
+            && chosen.left.files() < chosen.files.files()
+            && self.files.includes(&self.left)
+            && further.any(|(_, path)| sets.iter().any(|set| set.may_name(path.as_ref())))
     }
 
     /// Whether each file is in its old library. Files may have changed places under the same rows.
@@ -248,6 +261,22 @@ impl Candidate {
 
     fn has_same_lanes_in_its_rows(&self) -> bool {
         self.likeness == Likeness::Rows { has_same_lanes: true }
+    }
+
+    fn rivals(&self, other: &Self, sample: &str) -> String {
+        let (ours, theirs) = (self.output(), other.output());
+        let respell = match self.has_same_rows() {
+            true => String::new(),
+            false => {
+                format!(". To take that of {ours}, give the sample the rows that it had there")
+            }
+        };
+        format!(
+            "{ours} and {theirs} have evidence from different files for {sample}, and those are gone. Restore \
+             the right files, or take away the wrong evidence: leave it out of --reuse, or move it \
+             elsewhere if this job would replace it. If you need its other samples, first reuse \
+             them in a new output, with a sheet that lacks this one{respell}"
+        )
     }
 
     fn neither_is_whole(&self, sample: &str) -> String {

@@ -212,13 +212,13 @@ impl<'a> Recogniser<'a> {
         &self.inventory
     }
 
-    /// A hash of the name, size and checksum of each of those, if all have one. Unlike a version, it outlasts a
+    /// A hash of the name, size and checksum of each of those, with its path, if all have one. Unlike a version, it outlasts a
     /// new date, and tells apart files of one date.
-    pub fn fingerprints(&self) -> Option<HashSet<u64>> {
+    pub fn fingerprints(&self) -> Option<HashMap<u64, String>> {
         let (records, sums) = (&self.contents.records, self.contents.sums()?);
         let files = records.chunk_by(|a, b| a.file() == b.file()).zip(sums);
         let hash = |(records, (_, crc)): (&[Record], (u64, String))| {
-            xxh3_64_with_seed(crc.as_bytes(), records[0].outline)
+            (xxh3_64_with_seed(crc.as_bytes(), records[0].outline), records[0].path.clone())
         };
         Some(files.map(hash).collect()).filter(|_| !records.is_empty())
     }

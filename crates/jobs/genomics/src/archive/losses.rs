@@ -165,7 +165,10 @@ impl Loss {
             }
         }
         names.retain(|name, _| may_exist(&folder.join(name)));
-        let crams = names.keys().filter_map(|it| cram::delivered_name(it).strip_suffix(".cram"));
+        // One that was kept in pieces is a folder.
+        let crams = names.keys().map(|it| cram::delivered_name(it));
+        let crams = crams
+            .filter_map(|it| it.strip_suffix(".cram").or(it.split_once(".cram/").map(|it| it.0)));
         let mut loss = Self { crams: crams.map(str::to_owned).collect(), ..Self::default() };
         if names.keys().any(|it| it.starts_with(FOLDER) && it.ends_with(".evidence")) {
             let table = fs::read_to_string(folder.join("qc.tsv")).unwrap_or_default();

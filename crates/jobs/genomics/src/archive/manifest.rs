@@ -31,6 +31,9 @@ pub struct Manifest {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub sample: String,
+    /// There is none in the evidence of release 0.2.0 and before.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub patient: Option<String>,
     pub paths: Paths,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub libraries: Option<u64>,
@@ -69,6 +72,7 @@ impl Manifest {
     ) -> Result<(String, Vec<u8>)> {
         let entry = |(sample, (receipt, maker)): (&Sample, (_, Maker))| Entry {
             sample: sample.name.clone(),
+            patient: Some(sample.patient.clone()),
             paths: sample.paths,
             libraries: sample.libraries,
             made_by: Some(maker.evidence),

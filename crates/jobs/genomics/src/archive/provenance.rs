@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
@@ -73,6 +73,7 @@ pub struct Edition(String);
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Recorded {
+    command: Vec<String>,
     settings: BTreeMap<String, String>,
     samples: Vec<RecordedSample>,
     compared_with: BTreeSet<Edition>,
@@ -111,6 +112,24 @@ impl Recorded {
     pub fn had_reuse(&self) -> bool {
         let none = Setting::of_paths("--reuse", None::<&PathBuf>);
         self.settings.get(&none.name).is_some_and(|it| *it != none.value)
+    }
+
+    /// Whether its `--reuse` may have named this `output`, which may have been spelt from another folder.
+    pub fn may_have_reused(&self, output: &Path) -> bool {
+        let steps = |path: &Path| {
+            PathBuf::from_iter(path.components().filter(|it| matches!(it, Component::Normal(_))))
+        };
+        let mut named = self.command.array_windows().filter_map(|[before, word]| {
+            if before == "--reuse" { Some(&**word) } else { word.strip_prefix("--reuse=") }
+        });
+        self.command.is_empty()
+            || named.any(|it| {
+                let [then, now] = [Path::new(it), output];
+                // A project may have been moved.
+                let is_moved =
+                    then.is_absolute() && now.is_absolute() && then.file_name() == now.file_name();
+                is_moved || now.ends_with(steps(then)) || then.ends_with(steps(now))
+            })
     }
 
     /// Whether it was given `--mix-callers`.

@@ -247,12 +247,15 @@ impl Campaign {
         Ok(true)
     }
 
-    /// Refuses to replace an `old` folder by a `new` one from the same rows, unless the new has all its files, or
+    /// Refuses to replace an `old` folder by a `new` one from the same rows or paths, unless the new has all its files, or
     /// is from the files that are there. Another job may have delivered it since this one was planned.
     fn check_is_no_step_back(&self, [old, new]: &[Candidate; 2]) -> Result<()> {
         let Ok(theirs) = unless_trouble(old.archived.contents())? else { return Ok(()) };
         let ours = new.archived.contents()?;
-        if !old.has_same_rows() || ours.includes(&theirs) != Some(false) {
+        let paths = HashSet::<_>::from_iter(theirs.inputs().into_iter().map(|it| it.path));
+        let is_same_sample =
+            old.has_same_rows() || ours.inputs().iter().any(|it| paths.contains(&it.path));
+        if !is_same_sample || ours.includes(&theirs) != Some(false) {
             return Ok(());
         }
         for file in ours.inputs() {

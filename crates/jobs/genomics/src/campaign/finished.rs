@@ -40,8 +40,15 @@ pub fn check_samples(
     let catalogue = catalogue.map_err(|why| Changed(vec![why.root_cause().to_string()]))?;
     let recorded = Recorded::read(output)?;
     let mut uncompared = Vec::new();
-    for named in those_left(outputs_to_reuse(study, options, &BTreeSet::new())?)? {
-        uncompared.extend((!recorded.was_compared_with(&named)?).then_some(named));
+    let all = outputs_to_reuse(study, options, &BTreeSet::new())?;
+    let left = BTreeSet::from_iter(those_left(all.clone())?);
+    for named in all {
+        // One that is gone, and that the job never had, may be meant to correct it. It is refused below.
+        let is_known = match left.contains(&named) {
+            true => recorded.was_compared_with(&named)?,
+            false => recorded.may_have_reused(&named),
+        };
+        uncompared.extend((!is_known).then_some(named));
     }
     let uncompared = Catalogue::open(&uncompared, None)?;
     // What `--reuse` has let pass, or would, is no change.

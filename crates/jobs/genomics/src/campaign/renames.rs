@@ -3,7 +3,10 @@
 //! Once a sample's files are gone, only its rows find its evidence. But a folder for uploads may have held another
 //! sample's reads before, and be empty because the new ones are late.
 
-use std::{collections::HashMap, path::Path};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Result, ensure};
 use logstep_api::{Trust, shell_word};
@@ -16,11 +19,12 @@ use crate::{
     study::Sample,
 };
 
-/// The names that a sample's rows have had, and that nothing in the sheet ties to it.
+/// The evidence of a sample's rows that nothing in the sheet ties to it.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Strangers {
     sample: String,
-    names: Vec<String>,
+    /// Each by its output, and the name that it has there.
+    names: Vec<(PathBuf, String)>,
 }
 
 impl Strangers {
@@ -34,11 +38,12 @@ impl Strangers {
         };
         let is_swapped = HashMap::<_, _>::from_iter(samples.iter().zip(&*all).map(is_swapped));
         for (sample, candidates) in samples.iter().zip(all) {
-            let is_stranger = |old: &&Candidate| {
-                !(is_swapped[&sample.name] && is_swapped.get(&old.sample) == Some(&true))
+            let is_stranger = |old: &&Candidate| match old.sample == sample.name {
+                true => old.has_other_patient,
+                false => !(is_swapped[&sample.name] && is_swapped.get(&old.sample) == Some(&true)),
             };
-            let names =
-                other_names(sample, candidates).filter(is_stranger).map(|it| it.sample.clone());
+            let strangers = candidates.all().filter(|it| it.has_same_rows()).filter(is_stranger);
+            let names = strangers.map(|it| (it.archived.output.clone(), it.sample.clone()));
             candidates.strangers = Self { sample: sample.name.clone(), names: names.collect() };
         }
     }
@@ -60,7 +65,8 @@ pub fn drop_strangers(
     trust: &Trust,
 ) -> Result<()> {
     let Strangers { sample, names } = std::mem::take(&mut candidates.strangers);
-    let is_stranger = |it: &Candidate| names.contains(&it.sample);
+    let is_stranger =
+        |it: &Candidate| names.contains(&(it.archived.output.clone(), it.sample.clone()));
     let Some(stranger) = candidates.all().find(|it| is_stranger(it)) else { return Ok(()) };
     let folder = folders.root().join(RowSet::common_folder(sets));
     let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { &folder };
@@ -69,13 +75,13 @@ pub fn drop_strangers(
     {
         return Ok(());
     }
+    let old = if stranger.sample == sample { "another patient's sample" } else { &stranger.sample };
     ensure!(
         candidates.all().any(|it| it.has_same_rows() && !is_stranger(it)),
         "the files of sample {sample} are gone or have not come, and its rows are those that {old} had in {}. \
          If it is {old} under a new name, say so with --assume-unchanged {}",
         stranger.archived.output.display(),
         shell_word(folder),
-        old = stranger.sample
     );
     candidates.named.retain(|it| !is_stranger(it));
     candidates.own.candidates.retain(|it| !is_stranger(it));

@@ -1,7 +1,7 @@
 //! Shell patterns in a sheet, matched with one listing of each folder however many rows share it.
 
 use std::{
-    collections::VecDeque,
+    collections::{HashMap, HashSet, VecDeque},
     fs, io, mem,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -73,6 +73,33 @@ impl Folders {
         Ok(frozen.transpose()?.flatten().unwrap_or(found))
     }
 
+    /// The files that the launch has found for a `cell`, as far as this process knows. Those of cells without
+    /// wildcards are read once for each folder, and are kept in `named`.
+    pub fn at_launch(
+        &self,
+        cell: &str,
+        named: &mut HashMap<PathBuf, HashSet<PathBuf>>,
+    ) -> Result<Vec<PathBuf>> {
+        let Some(frozen) = self.frozen.lock().clone() else { return Ok(Vec::new()) };
+        let path = Path::new(cell);
+        let Some((folder, name)) =
+            path.parent().zip(path.file_name()).filter(|_| !is_pattern(cell))
+        else {
+            return Ok(frozen.of(cell)?.unwrap_or_default());
+        };
+        if !named.contains_key(folder) {
+            let names = frozen.of(&of_named_files(folder))?.unwrap_or_default();
+            named.insert(folder.to_owned(), names.into_iter().collect());
+        }
+        Ok(Vec::from_iter(named[folder].contains(Path::new(name)).then(|| path.to_owned())))
+    }
+
+    /// Whether one of the sheet's paths is a link that leads nowhere.
+    pub fn is_dead_link(&self, path: &Path) -> Result<bool> {
+        let link = self.root.join(path);
+        is_dead_link(&link).with_context(|| format!("cannot read {}", link.display()))
+    }
+
     /// What it matches on this host now.
     pub fn search(&self, pattern: &str, dead_links: DeadLinks) -> Result<Matches> {
         if !pattern.contains(WILDCARDS) || is_file(&self.root.join(pattern))? {
@@ -110,8 +137,7 @@ impl Folders {
             listing.names(&full).with_context(|| format!("cannot list {}", full.display()))?;
         let Some(names) = names else {
             let link = self.root.join(folder);
-            let is_dead =
-                is_dead_link(&link).with_context(|| format!("cannot read {}", link.display()))?;
+            let is_dead = self.is_dead_link(folder)?;
             ensure!(
                 !is_dead || dead_links == DeadLinks::Skip,
                 "{} is a link that leads nowhere, and may stand for reads. Restore what it led to, or \
@@ -147,6 +173,11 @@ impl Folders {
         listings.push_front((path, listing.clone()));
         listing
     }
+}
+
+/// What stands for a pattern among a launch's names, for the files in a `folder` that the sheet names one by one.
+pub fn of_named_files(folder: &Path) -> String {
+    format!("the sheet's files in {}/", Path::new(".").join(folder).display())
 }
 
 /// Whether a cell may stand for several files.

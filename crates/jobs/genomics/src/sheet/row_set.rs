@@ -2,12 +2,13 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    fs, iter,
+    fs, io, iter,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use glob::Pattern;
 use logstep_api::{FileStamp, print_line};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,7 @@ use super::{
     Cell, Format, Lane, Place, Row, mates,
     origin::{self, Alias, LaneFile, Source},
     overlap::{self, Glob, Root},
-    pattern::{DeadLinks, Folders, is_pattern},
+    pattern::{DeadLinks, Folders, is_pattern, options},
     stamps,
 };
 
@@ -109,18 +110,55 @@ impl RowSet {
         Ok(found)
     }
 
-    /// Whether none of the files of some `sets` is there. A pattern's frozen names count as there.
+    /// Whether none of the files of some `sets` is there. A pattern's frozen names count as there, unless they
+    /// are links that lead nowhere.
     pub fn are_gone(sets: &[Self], folders: &Folders) -> Result<bool> {
         for set in sets {
-            let matches = set.matches(folders, DeadLinks::Skip)?;
-            let is_named = |(cell, paths): (&Cell, &Vec<_>)| {
-                paths.iter().all(|it| it == Path::new(&cell.text))
-            };
-            if !set.cells().zip(&matches).all(is_named) {
-                return Ok(false);
+            for (cell, paths) in set.cells().zip(set.matches(folders, DeadLinks::Skip)?) {
+                for path in paths.iter().filter(|&it| it != Path::new(&cell.text)) {
+                    if !folders.is_dead_link(path)? {
+                        return Ok(false);
+                    }
+                }
             }
         }
         Ok(Self::files_left(sets, folders)?.is_empty())
+    }
+
+    /// Fails if the launch has found a file of some `sets` that is not among those that are `left`. It may be out
+    /// of sight only for a moment, so no evidence may take its place.
+    pub fn check_none_has_gone_since_launch(
+        sets: &[Self],
+        left: &[LaneFile],
+        folders: &Folders,
+    ) -> Result<()> {
+        let left = HashSet::<_>::from_iter(left.iter().map(|it| &it.file.0));
+        let mut named = HashMap::new();
+        for Cell { text, place } in sets.iter().flat_map(Self::cells) {
+            for path in folders.at_launch(text, &mut named)? {
+                // A pattern matches a link, whether or not that leads anywhere.
+                if !(left.contains(&path) || is_pattern(text) && folders.is_dead_link(&path)?) {
+                    let path = folders.root().join(path);
+                    return Err(io::Error::from(io::ErrorKind::NotFound))
+                        .with_context(|| format!("{place}: cannot read {}", path.display()));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether one of its cells ends as a `path` does. Another sheet may have spelt that from another folder.
+    pub fn may_name(&self, path: &Path) -> bool {
+        fn backwards(path: &Path) -> impl Iterator<Item = &str> {
+            path.components().rev().map_while(|step| match step {
+                Component::Normal(name) => name.to_str(),
+                _ => None,
+            })
+        }
+        let agree = |(step, name): (&str, &str)| {
+            step == name || Pattern::new(step).is_ok_and(|it| it.matches_with(name, options()))
+        };
+        self.cells().any(|cell| backwards(cell.text.as_ref()).zip(backwards(path)).all(agree))
     }
 
     /// Refuses to let `what` stand for some `sets`, if its count of `files` contradicts their `lanes` cells.

@@ -10,7 +10,7 @@ use logstep_api::{Found, parallel};
 
 use super::{
     Cell, Row, Sheet,
-    pattern::{DeadLinks, Folders, Matches, is_file, is_pattern},
+    pattern::{DeadLinks, Folders, Matches, is_file, is_pattern, of_named_files},
 };
 
 /// Patterns that are searched at once. Each may take some megabytes.
@@ -49,9 +49,7 @@ impl Sheet {
             for name in names {
                 files.extend(is_file(&base.join(name))?.then(|| name.clone()));
             }
-            let pattern =
-                format!("the sheet's files in {}/", Path::new(".").join(folder).display());
-            add(Found { pattern, base, files, folders: Vec::new() })
+            add(Found { pattern: of_named_files(folder), base, files, folders: Vec::new() })
         };
         parallel::map_on(THREADS, &Vec::from_iter(by_folder), search).into_iter().collect()
     }

@@ -1,0 +1,172 @@
+//! Once a mix-up has been put right, nothing that befalls the reads or the state brings the wrong evidence back.
+
+use rustix::io::Errno;
+
+use crate::{
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+        wait_until,
+    },
+    last_copy::{MEND_C, SPOIL_C, SWAP, call, project},
+};
+
+/// Has a `batch` in which A and B are mixed up, and the right answer in `fresh`.
+fn corrected() -> Job {
+    let job = project().args(["--cram"]);
+    for (output, names) in [("batch", "A B"), ("fresh", "A B C")] {
+        job.sh(&format!("{SWAP}; sh sheet {names}"));
+        call(&job, &format!("--cram --output {output}"));
+    }
+    job
+}
+
+/// The same with an unfinished job, which has saved A and B.
+fn unfinished(options: &str) -> Job {
+    let job = corrected().args(["--keep-going", "--reuse", "batch"]);
+    job.sh(SPOIL_C);
+    job.run(options).assert_refused(&["truncated"]);
+    job.sh(MEND_C);
+    job
+}
+
+#[track_caller]
+fn assert_is_right(job: &Job) {
+    job.sh("diff -r -x evidence -x checksums.tsv fresh out");
+}
+
+#[test]
+fn a_correction_whose_rows_are_spelt_otherwise_is_a_rival_too() {
+    let job = corrected();
+    job.sh("sed -i s,/A/,/A/0,g sheet.csv");
+    call(&job, "--cram --output fix --deliver dir");
+    job.sh("rm -r reads/A; sh sheet A");
+    for options in ["--reuse batch --reuse fix", "--reuse batch --deliver dir --overwrite"] {
+        job.run(options)
+            .assert_refused(&["have evidence from different files", "the rows that it had"]);
+    }
+    job.run("--reuse fresh --reuse fix").assert_success();
+}
+
+#[test]
+fn a_saved_sample_is_not_given_up_for_a_new_name() {
+    let job = unfinished("");
+    job.sh("rm -r reads/A; sh sheet D=A B C");
+    job.run("--overwrite --assume-unchanged reads/A").assert_code(1);
+    job.sh("sh sheet A B C");
+    job.run("").assert_success();
+    assert_is_right(&job);
+
+    let job = project().args(["--keep-going", "--reuse", "batch"]);
+    job.sh(SWAP);
+    call(&job, "--output batch");
+    job.sh(&format!("{SWAP}; {SPOIL_C}"));
+    job.run("").assert_refused(&["truncated"]);
+    job.sh("rm -r reads/A; sh sheet D=A B");
+    job.run("--overwrite --assume-unchanged reads/A")
+        .assert_refused(&["names and options that it had"]);
+}
+
+#[test]
+fn a_repair_keeps_what_is_left_of_a_sample_whose_reads_are_gone() {
+    let job = unfinished("");
+    job.sh("rm -r reads/A; find out.state/runs -name '*.pack' -exec sh -c 'printf damage 1<>$0' {} ';'");
+    job.run("").assert_refused(&["What is left of it is now in"]);
+    job.run("--overwrite").assert_refused(&["add that to --reuse"]);
+    job.sh(
+        "for it in out.replaced-*; do cmp fresh/samples/A.cram $it/samples/A.cram && exit; done",
+    );
+}
+
+#[test]
+fn a_delivery_that_was_removed_does_not_count_as_a_copy() {
+    let job = unfinished("--deliver dir");
+    job.sh("rm -r reads/A dir/A; sh sheet B");
+    job.run("--deliver dir --overwrite").assert_success();
+    job.sh("cmp fresh/samples/A.cram out.replaced-*/samples/A.cram");
+}
+
+#[test]
+fn a_saved_sample_that_is_partly_purged_is_taken_from_its_delivered_folder() {
+    let job = unfinished("--deliver dir");
+    job.sh("rm reads/A/00000*");
+    job.run("--deliver dir --overwrite").assert_code(1);
+    job.run("--deliver dir --overwrite --reuse dir/A").assert_success();
+    assert_is_right(&job);
+}
+
+#[test]
+fn an_output_that_was_moved_away_is_not_made_again_from_what_it_has_corrected() {
+    let job = corrected().args(["--reuse", "batch", "--overwrite"]);
+    job.run("").assert_success();
+    job.sh("rm -r reads; mv out shipped");
+    job.run("").assert_refused(&["add that to --reuse", "--assume-unchanged ./reads/A"]);
+    call(&job, "--cram --output out --overwrite --reuse shipped");
+    assert_is_right(&job);
+}
+
+#[test]
+fn a_finished_job_does_not_pass_over_a_correction_that_is_not_there() {
+    let job = project();
+    call(&job, "--output batch");
+    job.run("--reuse batch").assert_success();
+    job.sh("rm -r reads batch");
+    for options in ["", "--overwrite"] {
+        job.run(&format!("--reuse ./batch {options}")).assert_success();
+        job.run(&format!("--reuse fix {options}")).assert_refused(&["--reuse fix"]);
+    }
+}
+
+#[test]
+fn another_patients_sample_of_the_same_name_takes_no_evidence() {
+    let job = project().args(["--reuse", "batch"]);
+    call(&job, "--output batch");
+    job.sh("rm -r reads/A; sed -i s/^A,A/bob,A/ sheet.csv");
+    job.run("").assert_refused(&["another patient's sample", "--assume-unchanged reads/A"]);
+    job.run("--assume-unchanged reads/A").assert_success();
+}
+
+#[test]
+fn a_sample_that_was_called_again_beats_its_evidence_of_an_older_caller() {
+    let job = project();
+    call(&job, "--output old");
+    call(&job, "--output again");
+    job.sh(r#"sed -i 's/"made_by": "/&x/' old/evidence/manifest.json"#);
+    for chore in ["true", "rm -r reads"] {
+        job.sh(chore);
+        job.reset();
+        job.run("--reuse old --reuse again --mix-callers").assert_success();
+        job.sh("cmp again/cohort.vcf.gz out/cohort.vcf.gz");
+    }
+}
+
+#[test]
+fn reads_that_are_out_of_sight_as_they_are_listed_do_not_count_as_archived() {
+    let one_by_one = "for it in A B C; do for lane in 0 1 2; do
+        echo $it,$it,1,reads/$it/0000${lane}_R1.fq.gz,reads/$it/0000${lane}_R2.fq.gz; done; done";
+    for sheet in ["sh sheet A B C", &format!("sh sheet; {one_by_one} >>sheet.csv")] {
+        let job = corrected().args(["--reuse", "batch"]);
+        job.sh(&format!("{sheet}; touch hold"));
+        let host = job.start_faulty(Calls::first("linkat", "*/log/*"), Fault::Hold, "");
+        wait_until("it has planned", || job.matching_calls() > 0);
+        job.sh("mv reads away; rm hold");
+        host.wait().assert_refused(&["cannot read reads/"]);
+        job.sh("mv away reads");
+        job.run("").assert_success();
+        job.sh("cmp fresh/cohort.vcf.gz out/cohort.vcf.gz");
+    }
+}
+
+#[test]
+fn a_job_is_not_complete_while_a_last_copy_lies_in_its_state_folder() {
+    let job = project().args(["--cram", "--overwrite"]);
+    job.run("").assert_success();
+    job.sh("cp out/samples/A.cram .; rm -r reads/A; sh sheet B");
+    let moves = Calls::all("rename", "*.replaced/*");
+    let _ = job.start_faulty(moves, Fault::Error(Errno::ACCESS), "").wait();
+    assert!(job.path("out/samples/B.cram").exists() && !job.path("out/samples/A.cram").exists());
+    assert_eq!(job.status()["state"], "stopped");
+    job.run("").assert_success();
+    assert_eq!(job.status()["state"], "complete");
+    job.sh("cmp A.cram out.replaced-*/samples/A.cram");
+}

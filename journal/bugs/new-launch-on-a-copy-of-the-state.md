@@ -15,16 +15,13 @@ A launch also records the state folder's inode number, and when the inode of its
 [both different](new-launch-remount-taken-for-a-copy.md), launches only if a second host shares its folder, and none that is asked has another. Before that, two hosts on a
 copy could exclude a sound third, and all exited 0.
 
-**Open.** A lone host cannot know if its folder is the one that the job last ran in, and it is the others that have moved to a copy,
-or if the copy keeps either of those, as a snapshot may. No fix is possible. Take a run in which the others have died, so that it must finish, and one in which they have
-moved to a copy, and start only after it has ended. They cannot write where it reads, and send it nothing, so each of its calls has the same result in both, and it does the same. Hosts that
-join stop the job. Expected to fail:
-`known_issues::launching::a_host_that_is_alone_on_a_state_folder_that_the_others_have_left_announces_no_phase`.
+A snapshot may keep both, but it is another mount. So the same holds if the folder's mount is not in the tables that the last launch's planners have left (`planning/mounts`).
 
-Requiring a second host whenever one of a list resumes was tried. It passes that test. But it refuses a sound host that is the only one left, which has done nothing else:
-`views::a_lone_host_whose_mount_has_other_inode_numbers_does_not_take_the_folder_for_a_copy` and two more failed. It was not kept.
+**Tried first.** Requiring a second host whenever one of a list resumes. That refuses a sound host that is the only one left.
 
-**Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the nine after it in
+**Limit.** No host can tell a snapshot that is mounted from the same source, and keeps both facts, from the folder itself: each of its calls has the same result. Hosts that join stop the job.
+
+**Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the ten after it in
 `crates/cli/tests/processes/views.rs`.
 
 **Cost.** One round trip and one empty file for each launch of several hosts, and one look-up for each epoch. A host on

@@ -10,9 +10,9 @@ When the others were killed, it published on the copy and exited 0.
 **Fix.** Each launch makes a file there, and its plan names it. A host that does not see that file fails its check of the plan, and its nodes write nothing there.
 
 Beside that file it notes the folder's inode number, and when the file's inode last changed (`launch/copies`). A copy fits none of its notes. A host that was started with others then launches only
-if a second host shares its folder, and none that is asked has another, [as for the state folder](new-launch-on-a-copy-of-the-state.md).
+if a second host shares its folder, and none that is asked has another, [as for the state folder](new-launch-on-a-copy-of-the-state.md). It also needs that second host if the folder is on another mount than at the last launch.
 
-**Open.** A command for one host still launches on such a copy, and so does a lone host on a snapshot that keeps either fact, or on a copy from before the job began. No fix is possible: each call gives it just what it
+**Open.** A command for one host still launches on such a copy. No fix is possible: each call gives it just what it
 would after the user had moved or restored the results, or removed the hidden folder, and then the job must finish.
 
 **Test.** `mounts::a_host_that_starts_alone_on_a_copy_of_the_hidden_folder_does_not_launch_there` and the one after it.

@@ -129,6 +129,11 @@ pub fn read_dir_unless_link(path: impl AsRef<Path>) -> io::Result<ReadDir> {
     Ok(ReadDir { names: machine::current().files.list_unless_link(&folder)?, folder })
 }
 
+/// What a symbolic link holds.
+pub fn read_link(path: impl AsRef<Path>) -> io::Result<PathBuf> {
+    machine::current().files.read_link(path.as_ref())
+}
+
 /// Where a path leads, with no symbolic link and no `..` in it. Its last names need not exist.
 pub fn resolve(path: impl AsRef<Path>) -> io::Result<PathBuf> {
     let path = path::absolute(path)?;

@@ -4,14 +4,13 @@ use std::{io::ErrorKind, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use logstep_api::{Changed, NoFiles, Plan, Source};
-use logstep_collective::view::Mounts;
 use logstep_inputs::{
     listing::checks,
     names::{self, Comparison, file::Reader},
     receipts::{self, Work, review},
     shared, used,
 };
-use logstep_io::{fs, time::Instant};
+use logstep_io::fs;
 use logstep_output::{self as output, Fate, Whereabouts};
 use logstep_protocol::message::record::{EpochRecord, Launch, Sealed};
 use logstep_state::{
@@ -32,9 +31,9 @@ use logstep_timing::OUTAGE;
 use super::{
     command::check_is_same_job,
     history::History,
+    mounts,
     planned::{Planned, complete, plan},
-    rerun::{self, Look, Pass, Purpose, Tick, Unchecked, is_storage_failure},
-    roll_call::RollCall,
+    rerun::{self, Look, Pass, Purpose, Tick, is_storage_failure, lacks_mount},
 };
 
 /// What a host has yet to make sure of, before it says that a job is complete.
@@ -71,7 +70,7 @@ pub fn check_completion(
     // Only another mount where inputs are searched for can show it what the launch has missed.
     let is_alike = launch.roots.is_empty()
         || launch.signature == Some(names::roots::signature(&launch.roots))
-        || has_mounts_of(launch);
+        || mounts::are_those_of(launch);
     let (spec, launch) = (spec.clone(), launch.clone());
     let check = move |tick: Tick| check_visible_inputs(&spec, &launch, tick);
     match rerun::while_it_advances(OUTAGE, check)? {
@@ -81,11 +80,6 @@ pub fn check_completion(
         Some(checked) => checked,
         None => rerun::after_failed_look(anyhow!("its look does not get on"), is_alike),
     }
-}
-
-/// Whether a host with just this one's mounts has planned the `launch`.
-fn has_mounts_of(launch: &Launch) -> bool {
-    launch.mounts.contains(&Mounts(names::roots::table() as u32))
 }
 
 /// Refuses to call a finished `launch` this command's, if the inputs have changed since it was planned.
@@ -101,7 +95,13 @@ fn check_inputs(spec: &JobSpec, launch: &Launch) -> Result<()> {
 }
 
 fn check_of_inputs(spec: &JobSpec, launch: &Launch) -> Purpose {
-    Purpose::CheckInputs { launch: launch.id, run: logstep_launcher::unique_launch(&spec.options) }
+    let options = &spec.options;
+    let company = (logstep_launcher::share(options).all, options.start_wait);
+    Purpose::CheckInputs {
+        launch: launch.id,
+        run: logstep_launcher::unique_launch(options),
+        company,
+    }
 }
 
 /// Has one host make a `check` of a finished `launch` for all. If it passes the inputs, others look for
@@ -113,47 +113,36 @@ fn share_check(
     check: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let Some(host) = logstep_launcher::host_number(&spec.options) else { return check() };
-    let began = Instant::now();
-    let pass = rerun::check_once(&spec.state, purpose, host, check);
-    if let Purpose::Publish(_) = purpose {
-        return pass.map(drop);
-    }
-    let checked = pass.and_then(|pass| pass.map_or(Ok(()), |pass| look_again(spec, launch, pass)));
-    let folder = purpose.folder_of_words(&spec.state);
-    let roll_call = RollCall { options: &spec.options, folder, host, took: began.elapsed() };
-    // A host whose word is missing counts as one that has not agreed.
-    let said = roll_call.say(checked.as_ref().err());
-    checked?;
-    match has_mounts_of(launch) || check_finds_all(spec, launch, host).is_ok() {
-        true => Ok(()),
-        false => said.and_then(|said| roll_call.await_all(said)).context(Unchecked::InputsAreGone),
+    match (rerun::check_once(&spec.state, purpose, host, check)?, purpose) {
+        (Some(pass), Purpose::CheckInputs { .. }) => look_again(spec, launch, pass),
+        _ => Ok(()),
     }
 }
 
 fn look_again(spec: &JobSpec, launch: &Launch, pass: Pass) -> Result<()> {
     let (spec, launch) = (spec.clone(), launch.clone());
-    pass.look_again(names::roots::signature(&launch.roots), move |look, tick| match look {
-        Look::Full => outlast_trouble(|| {
-            let commit_log = CommitLog::open(&spec.state, "checker");
-            check_is_unchanged(&spec, &launch, &commit_log, tick)
-        }),
-        Look::Visible => check_has_nothing_new(&spec, &launch, tick)
-            .and_then(|()| check_visible_receipts(&spec, &launch, tick)),
-        Look::Names => check_has_no_new_name(&spec, &launch),
+    pass.look_again(names::roots::signature(&launch.roots), move |look, tick| {
+        let visible = || {
+            check_has_nothing_new(&spec, &launch, tick)?;
+            check_visible_receipts(&spec, &launch, tick)
+        };
+        let full =
+            || check_is_unchanged(&spec, &launch, &CommitLog::open(&spec.state, "checker"), tick);
+        match look {
+            Look::Full => match outlast_trouble(full) {
+                // The pass is then of the hosts that were started with this one.
+                Err(error)
+                    if lacks_mount(&error)
+                        && logstep_launcher::unique_launch(&spec.options).is_some() =>
+                {
+                    visible()
+                }
+                checked => checked,
+            },
+            Look::Visible => visible(),
+            Look::Names => check_has_no_new_name(&spec, &launch),
+        }
     })
-}
-
-/// Fails unless the hosts with this one's mounts find every file that a finished `launch` rests on.
-fn check_finds_all(spec: &JobSpec, launch: &Launch, host: u64) -> Result<()> {
-    let (spec, launch) = (spec.clone(), launch.clone());
-    let share = move |tick: Tick| {
-        rerun::check_once_for_mounts(&spec.state, "absence", host, tick, |tick| {
-            let finds_all = |work: Work| review::finds_all(&spec, work, tick);
-            ensure!(with_saved_work(&spec, &launch, finds_all)? != Some(false), "inputs are gone");
-            Ok(())
-        })
-    };
-    rerun::while_it_advances(OUTAGE, share)?.context("the look does not get on")?
 }
 
 /// As [`check_inputs`], for a host that has been excluded. What it cannot find or read says nothing,
@@ -409,6 +398,11 @@ fn check_is_unchanged(
     commit_log: &CommitLog,
     tick: Tick,
 ) -> Result<()> {
+    if !mounts::are_those_of(launch) {
+        with_saved_work(spec, launch, |work| {
+            mounts::check_hide_no_input(spec, launch, work, tick)
+        })?;
+    }
     if may_take_in_an_output(spec, launch) && check_by_output(spec, launch.id, commit_log)? {
         return Ok(());
     }

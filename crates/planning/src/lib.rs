@@ -18,12 +18,12 @@ mod freeze;
 pub mod history;
 pub mod look;
 mod lost_inputs;
+mod mounts;
 pub mod out_folder;
 pub mod overwrite;
 pub mod peers;
 mod planned;
 mod rerun;
-mod roll_call;
 pub mod safeguards;
 mod shared_folders;
 mod survey;
@@ -123,6 +123,9 @@ pub fn prepare(
         )?;
     }
     let is_seconded = shared_folders::is_out_shared(spec, anchor, &out, witnesses > 1, peers)?;
+    if !is_seconded {
+        shared_folders::check_are_as_before(spec, anchor, &out, outset.records)?;
+    }
     let copies = deliveries::make_destination(spec, &out, |hidden| {
         shared_folders::is_out_shared(spec, anchor, hidden, witnesses > 1, peers).map(drop)
     })?;

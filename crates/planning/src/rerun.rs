@@ -74,6 +74,8 @@ pub enum Purpose {
         launch: u64,
         /// See [`logstep_launcher::unique_launch`].
         run: Option<u64>,
+        /// How many hosts there are at most, and how long one may take to start.
+        company: (u64, Duration),
     },
     /// It only publishes, for the hosts that have taken part in this launch.
     Publish(u64),
@@ -82,14 +84,9 @@ pub enum Purpose {
 impl Purpose {
     fn digest(self) -> u64 {
         match self {
-            Self::CheckInputs { launch, run } => command_digest() ^ launch ^ run.unwrap_or(0),
+            Self::CheckInputs { launch, run, .. } => command_digest() ^ launch ^ run.unwrap_or(0),
             Self::Publish(launch) => launch,
         }
-    }
-
-    /// The folder for the hosts' words on it.
-    pub fn folder_of_words(self, state: &Path) -> PathBuf {
-        folder_of(state, self.digest()).join("words")
     }
 }
 
@@ -149,13 +146,13 @@ pub enum Unchecked {
          other mounts, and cannot tell whether they hold new inputs. Check them, then run the same command again"
     )]
     LookHasFailed,
-    /// It may lack the mount of inputs that seem to be archived.
+    /// Inputs seem to be archived, where it has another mount than the job had.
     #[error(
-        "the job is finished, but this host does not find all that its output was made from, and has other \
-         mounts than the job had. Check them, or run the command on one host that has them all. The other \
-         hosts do not confirm that the job is unchanged"
+        "this host has another mount at {point} than the job had, and cannot tell whether inputs there have \
+         changed. Mend that, or give --assume-unchanged {point} if they are gone for good. It misses them at",
+        point = logstep_api::shell_word(.0)
     )]
-    InputsAreGone,
+    LacksMount(PathBuf),
 }
 
 /// One host has passed a finished job, and another finds it changed. Either may lack a mount, so that is
@@ -175,7 +172,11 @@ pub fn check_once(
     check: impl FnOnce() -> Result<()>,
 ) -> Result<Option<Pass>> {
     let (folder, progress) = (folder_of(state, purpose.digest()), &|| last_check::progress(state));
-    take_turn(&Rounds { progress, folder, host, takes_earlier: true }, check)
+    let company = match purpose {
+        Purpose::CheckInputs { company, .. } => Some(company),
+        Purpose::Publish(_) => None,
+    };
+    take_turn(&Rounds { progress, folder, host, takes_earlier: true }, company, check)
 }
 
 /// As [`check_once`], for the hosts that have this one's mounts and `question`. `check` calls its argument as
@@ -311,16 +312,22 @@ fn take_ticking_turn(
             }
         }
     };
-    take_turn(&Rounds { progress, folder, host, takes_earlier: false }, || check(&show)).map(drop)
+    take_turn(&Rounds { progress, folder, host, takes_earlier: false }, None, || check(&show))
+        .map(drop)
 }
 
 fn folder_of(state: &Path, name: u64) -> PathBuf {
     state.join(RERUNS).join(format!("{name:016x}"))
 }
 
-fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<Option<Pass>> {
-    match rounds.await_turn() {
-        Ok(Turn::Accept { round, verdict: Verdict::Passed { took, mounts }, is_earlier }) => {
+/// A host that [lacks a mount](Unchecked::LacksMount) leaves the verdict to its `company`.
+fn take_turn(
+    rounds: &Rounds,
+    company: Option<(u64, Duration)>,
+    check: impl FnOnce() -> Result<()>,
+) -> Result<Option<Pass>> {
+    let accept = |round, verdict, is_earlier| match verdict {
+        Verdict::Passed { took, mounts } => {
             let is_alike = mounts == with_own_mounts(0);
             Ok(Some(Pass {
                 round: rounds.path(round),
@@ -330,7 +337,10 @@ fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<Opti
                 is_earlier,
             }))
         }
-        Ok(Turn::Accept { verdict: Verdict::Refused { message, .. }, .. }) => Err(anyhow!(message)),
+        Verdict::Refused { message, .. } => Err(anyhow!(message)),
+    };
+    match rounds.await_turn() {
+        Ok(Turn::Accept { round, verdict, is_earlier }) => accept(round, verdict, is_earlier),
         Ok(Turn::Check { round, refusals, refusers }) => {
             let began = Instant::now();
             let result = check().map(|()| None);
@@ -347,7 +357,11 @@ fn take_turn(rounds: &Rounds, check: impl FnOnce() -> Result<()>) -> Result<Opti
             };
             // Should this fail, the others lose only time.
             let _ = rounds.announce(round, &verdict);
-            result
+            let company = company.filter(|_| result.as_ref().is_err_and(lacks_mount));
+            match company.and_then(|it| rounds.await_better_placed(round, verdict, it)) {
+                Some((round, verdict)) => accept(round, verdict, false),
+                None => result,
+            }
         }
         // The state folder of a finished job may well be read-only.
         Err(_) => check().map(|()| None),
@@ -426,6 +440,25 @@ impl Rounds<'_> {
         None
     }
 
+    /// The first verdict after that of this `round` which is more than a miss, if one of so many `hosts` gives it.
+    fn await_better_placed(
+        &self,
+        mut round: u64,
+        mut verdict: Verdict,
+        (hosts, patience): (u64, Duration),
+    ) -> Option<(u64, Verdict)> {
+        while let Verdict::Refused { weight: before, by, .. } = verdict {
+            if before >= CONCLUSIVE || by.len() as u64 >= hosts {
+                return None;
+            }
+            (round, verdict) = self.await_verdict(&mut vec![round + 1], patience)?;
+            if matches!(verdict, Verdict::Refused { weight, .. } if weight > before + MISS) {
+                break;
+            }
+        }
+        Some((round, verdict))
+    }
+
     /// Begins a round, unless another host has. Making its folder would not tell, since NFS may repeat that call.
     fn claim(&self, round: u64) -> io::Result<()> {
         ensure_dir(self.path(round))?;
@@ -465,6 +498,10 @@ impl Rounds<'_> {
     }
 }
 
+pub fn lacks_mount(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Unchecked::LacksMount(_)))
+}
+
 pub fn is_storage_failure(error: &anyhow::Error) -> bool {
     system_errors(error).last().is_some_and(|cause| cause.kind() != io::ErrorKind::NotFound)
 }
@@ -493,7 +530,7 @@ mod tests {
 
     use super::*;
 
-    const CHECK: Purpose = Purpose::CheckInputs { launch: 1, run: None };
+    const CHECK: Purpose = Purpose::CheckInputs { launch: 1, run: None, company: (50, ROUND) };
 
     /// Runs 50 hosts, and gives how many checked and how many refused.
     fn run(state: &Path, refuses: impl Fn(u32) -> bool + Sync) -> (u32, usize) {
@@ -541,7 +578,7 @@ mod tests {
         for host in 0..2 {
             assert!(check_once(state.path(), CHECK, host, || Err(anyhow!("changed"))).is_err());
         }
-        let next = Purpose::CheckInputs { launch: 2, run: None };
+        let next = Purpose::CheckInputs { launch: 2, run: None, company: (50, ROUND) };
         assert!(check_once(state.path(), next, 2, || Ok(())).is_ok());
     }
 

@@ -2,7 +2,10 @@
 //!
 //! A copy of either has the same secret and the same log. So only a file that has just been made tells.
 
-use logstep_state::JobSpec;
+use logstep_state::{
+    JobSpec,
+    commit_log::{CommitLog, first_epoch},
+};
 use logstep_timing::ROUND;
 use std::path::Path;
 
@@ -15,6 +18,7 @@ use super::{
     agreement::{Objection, Views},
     copies,
     look::{Look, Outcome, Question},
+    mounts,
     peers::{Peer, Peers},
 };
 
@@ -72,6 +76,33 @@ pub(super) fn check_all_have_moved(
         peers.me.address.ip(),
         other.address.ip()
     )))
+}
+
+/// For a host that is one of several, and that no other has confirmed. A snapshot may keep all by which a folder
+/// is known, but it is another mount.
+pub(super) fn check_are_as_before(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    out: &Path,
+    records: u64,
+) -> Result<()> {
+    if logstep_launcher::host_number(&spec.options).is_none() {
+        return Ok(());
+    }
+    let last = first_epoch(CommitLog::anchored(anchor, "planner").backwards(records))?;
+    for folder in [anchor.home(), out] {
+        if last
+            .as_ref()
+            .map_or(Ok(false), |it| mounts::is_on_another(folder, anchor, &it.launch))?
+        {
+            return Err(anchor.refuse(folder)).context(format!(
+                "{} lies on another mount than the job last had, so it may be a copy, and no other host has \
+                 been seen to share it. If it is the right one, start a second host too, or run on one host only",
+                folder.display()
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Has other hosts look for a file that this one makes in `folder`.

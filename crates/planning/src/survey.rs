@@ -4,7 +4,10 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
 use logstep_collective::view::Epoch;
-use logstep_inputs::listing::checks::{self, Preview, Size};
+use logstep_inputs::{
+    listing::checks::{self, Preview, Size},
+    receipts::Work,
+};
 use logstep_output::{self as output, Whereabouts};
 use logstep_protocol::{
     message::record::{EpochRecord, FolderMark, OldOutput, Sight},
@@ -12,7 +15,7 @@ use logstep_protocol::{
 };
 use logstep_state::{
     JobSpec, cleanup,
-    commit_log::CommitLog,
+    commit_log::{CommitLog, first_epoch},
     refusal::{listed, refuse},
 };
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
@@ -20,6 +23,7 @@ use logstep_store::{anchor::Anchor, ranges::RangeSet};
 use super::{
     Discard, deliveries, earlier_run,
     history::History,
+    mounts,
     out_folder::{check_parts_are_in, out_folder},
     overwrite,
     planned::{Planned, plan},
@@ -65,6 +69,15 @@ pub fn examine(
     may_overwrite: bool,
 ) -> Result<(Option<Discard>, Option<Ledger>)> {
     upgrade::check_keeps_work(spec, history, planned)?;
+    let History { commit_log, records, .. } = *history;
+    if let Some(last) =
+        first_epoch(commit_log.backwards(records))?.filter(|it| !mounts::are_those_of(&it.launch))
+        && let Some(ledger) =
+            &commit_log.ledger(records)?.filter(|it| it.shape().has_named_groups())
+    {
+        let work = Work { commit_log, records, ledger, planned: &planned.dependencies };
+        mounts::check_hide_no_input(spec, &last.launch, work, &|| {})?;
+    }
     let discard = may_overwrite.then(|| overwrite::assess(spec, history, planned));
     let mut discard = discard.transpose()?.flatten();
     if history.finished.is_some() && discard.is_none() {

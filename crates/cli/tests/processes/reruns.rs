@@ -42,29 +42,61 @@ fn a_host_without_the_reads_mount_does_not_call_a_stale_output_complete() {
     run_without(&job, ["other", "other"], "--start-wait 5s").iter().for_each(Exit::assert_success);
     job.sh("cp reads/P0003/* reads/P0001");
     let [alone] = run_without(&job, ["reads"], "--start-wait 5s");
-    alone.assert_refused(&["does not find all", "have been heard"]);
+    alone.assert_refused(&["has another mount at", "reads"]);
     for options in ["--start-wait 2s", "--start-wait 2s --overwrite"] {
         run_without(&job, ["other", "reads"], options).iter().for_each(|it| it.assert_code(1));
     }
 }
 
 #[test]
-fn hosts_that_find_the_reads_archived_agree_after_one_was_started_alone() {
+fn nor_does_it_if_it_is_the_only_host_or_comes_just_after_an_earlier_rerun() {
     let Some(job) = finished_campaign() else { return };
     let hosts = Job::loopback_hosts(2);
-    let start = |index: usize| {
-        start_without(&job, "reads", &format!("{hosts} --host-index {index} --start-wait 4m"))
-    };
-    let words = || job.sh("find out.state -name '*.word' 2>/dev/null || true").lines().count();
-    let alone = start(0);
-    wait_until("it has spoken", || words() == 1);
-    alone.kill();
-    // As if it had waited in vain.
-    job.sh("touch -d '7 minutes ago' out.state/reruns/*/words/0.word");
-    let first = start(1);
-    wait_until("the other host has spoken", || words() == 2);
-    start(0).wait().assert_success();
-    first.wait().assert_success();
+    let [first, second] = [0, 1].map(|it| format!("{hosts} --host-index {it} --start-wait 5s"));
+    start_without(&job, "other", &first).wait().assert_success();
+    job.sh("cp reads/P0003/* reads/P0001");
+    for options in [&second, "", "--overwrite", "--dry-run", "--overwrite --gvcf"] {
+        start_without(&job, "reads", options).wait().assert_refused(&["has another mount at"]);
+    }
+    start_without(&job, "reads", "--assume-unchanged reads").wait().assert_success();
+}
+
+#[test]
+fn nor_does_it_resume_a_job_whose_saved_lanes_it_takes_for_archived() {
+    let Some(job) = finished_campaign() else { return };
+    job.reset();
+    job.sh("mv reads/P0001 other; ln -s ../other/P0001 reads; cp reads/P0002/00000_R1.fq.gz .
+            truncate -s -9 reads/P0002/00000_R1.fq.gz");
+    job.run("--keep-going").assert_refused(&["truncated"]);
+    job.sh("mv 00000_R1.fq.gz reads/P0002");
+    start_without(&job, "other", "").wait().assert_refused(&["has another mount at", "other"]);
+    job.sh("rm -r other/P0001");
+    job.run("").assert_success();
+}
+
+#[test]
+fn hosts_that_find_the_reads_archived_or_unchanged_speak_for_those_without_the_mount() {
+    let Some(job) = finished_campaign() else { return };
+    for chore in ["true", "rm -r reads/*"] {
+        for options in ["--start-wait 10m", "--start-wait 10m --overwrite"] {
+            job.sh(&format!("{chore} || true; rm -rf out.state/reruns"));
+            let options = format!("{} {options} --host-index", Job::loopback_hosts(3));
+            let start = |(index, hidden): (usize, &str)| {
+                let host = start_without(&job, hidden, &format!("{options} {index}"));
+                let verdicts = "ls out.state/reruns/*/*/verdict 2>/dev/null || true";
+                wait_until("it has looked", || job.sh(verdicts).lines().count() > index);
+                host
+            };
+            let hosts =
+                Vec::from_iter(["reads", "reads", "other"].into_iter().enumerate().map(start));
+            hosts.into_iter().for_each(|host| host.wait().assert_success());
+        }
+    }
+    for _ in 0..3 {
+        run_without(&job, ["other"], "--start-wait 10m").iter().for_each(Exit::assert_success);
+        run_without(&job, ["other"; 2], "--start-wait 10m").iter().for_each(Exit::assert_success);
+    }
+    assert_eq!(job.count("epoch"), 1);
 }
 
 #[test]
@@ -81,17 +113,6 @@ fn a_dry_run_gives_the_verdict_of_the_real_one() {
         job.run("--dry-run").assert_code(code);
         job.run("").assert_code(code);
     }
-}
-
-#[test]
-fn hosts_that_all_find_the_reads_archived_or_unchanged_call_it_complete() {
-    let Some(job) = finished_campaign() else { return };
-    for hidden in [["reads", "reads", "reads"], ["reads", "other", "reads"]] {
-        for options in ["--start-wait 10m", "--start-wait 10m --overwrite"] {
-            run_without(&job, hidden, options).iter().for_each(Exit::assert_success);
-        }
-    }
-    assert_eq!(job.count("epoch"), 1);
 }
 
 #[test]

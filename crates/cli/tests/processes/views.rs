@@ -609,14 +609,31 @@ fn a_lone_host_whose_mount_has_other_inode_numbers_does_not_take_the_folder_for_
         return;
     }
     let job = copied();
-    job.sh("touch go; mkdir top");
+    job.sh("mv copy later; mkdir top");
     // An overlay of two file systems numbers its folders afresh, as many clients do at each mount.
+    let script = r#"mount -t tmpfs none top && mkdir top/upper top/work || exit 2
+        remount() { mount -t overlay -o lowerdir=results,upperdir=top/upper,workdir=top/work,xino=off none results; }
+        remount && ! "$@" && umount results && remount && mv later copy && touch go &&
+        "$@" $0 && cat results/out/part-* | cmp - expected"#;
+    let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(3));
+    let wrapper = ["unshare", "--mount", "sh", "-c", script, &options];
+    job.start_under(&wrapper, "").wait().assert_success();
+}
+
+#[test]
+fn a_lone_host_of_a_list_does_not_publish_into_a_snapshot() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = copied();
+    job.sh("touch go; mkdir top");
     let script = r#"mount -t tmpfs none top && mkdir top/upper top/work &&
-        mount -t overlay -o lowerdir=results,upperdir=top/upper,workdir=top/work,xino=off none results &&
-        "$@" && cat results/out/part-* | cmp - expected"#;
+        mount -t overlay -o lowerdir=results,upperdir=top/upper,workdir=top/work none results && exec "$@""#;
     let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(3));
     let wrapper = ["unshare", "--mount", "sh", "-c", script, "sh"];
-    job.start_under(&wrapper, &options).wait().assert_success();
+    job.start_under(&wrapper, &options)
+        .wait()
+        .assert_refused(&["may be a copy", "start a second host"]);
 }
 
 #[test]
@@ -625,8 +642,8 @@ fn hosts_that_join_a_launch_on_a_copy_of_the_state_folder_stop_it() {
         return;
     }
     let job = copied();
-    // The first host has the folder that the job last ran in, so it cannot know.
-    job.sh("mv results old; mv copy results; mv old copy");
+    // The first host has the folder that the job last ran in, and no table of mounts, so it cannot know.
+    job.sh("mv results old; mv copy results; mv old copy; rm -r copy/out.state/mounts");
     let list = format!("{} --threads 1 --start-wait 100ms", Job::loopback_hosts(2));
     let first = job.start_under(&ON_THE_COPY, &format!("{list} --host-index 0"));
     wait_until("it maps", || job.path("mapping").exists());
@@ -1196,6 +1213,8 @@ fn most_hosts_cannot_overwrite_a_job_that_one_with_other_mounts_finds_unchanged(
     }
     let (job, _data) = two_runs();
     job.run("").assert_success();
+    // As for a job of an earlier release. With the tables, they would know that they lack a mount.
+    std::fs::remove_dir_all(job.state().join("mounts")).unwrap();
     let list = format!("{} --threads 1 --start-wait 5m --overwrite", Job::loopback_hosts(3));
     let blind = [0, 1].map(|at| {
         let host = start_without(&job, "data/run2", &format!("{list} --host-index {at}"));
@@ -1203,7 +1222,8 @@ fn most_hosts_cannot_overwrite_a_job_that_one_with_other_mounts_finds_unchanged(
         await_verdict(&job);
         host
     });
-    let _sound = job.start(&format!("{list} --host-index 2"));
+    job.sh("mkdir other");
+    let _sound = start_without(&job, "other", &format!("{list} --host-index 2"));
     for host in blind {
         host.wait().assert_refused(&["the hosts see different files", "nothing has changed"]);
     }
@@ -1681,4 +1701,32 @@ fn a_leader_that_cannot_read_the_plan_at_the_end_still_writes_the_provenance() {
     job.finish([host]);
     let provenance = job.sh("cat results/out.state/provenance.json");
     assert!(["--map", "omissions", ".basis"].iter().all(|it| provenance.contains(it)));
+}
+
+#[test]
+fn a_host_that_is_alone_on_a_state_folder_that_the_others_have_left_announces_no_phase() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = copied();
+    job.sh("mv results old; mv copy results; mv old copy; touch go");
+    let options = format!("{} --host-index 0 --start-wait 100ms", Job::loopback_hosts(3));
+    let exit = job.start_under(&ON_THE_COPY, &options).wait();
+    assert!(!exit.stderr.contains("saved phase"), "it has announced a phase");
+}
+
+#[test]
+fn a_host_that_lacks_some_inputs_of_a_finished_job_exits_as_the_others_do() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = two_folders("cat");
+    job.run("").assert_success();
+    let list = Job::loopback_hosts(2);
+    let blind = start_without(&job, "in/b", &format!("{list} --host-index 0"));
+    await_verdict(&job);
+    start_without(&job, "", &format!("{list} --host-index 1")).wait().assert_success();
+    let exit = blind.wait();
+    assert!(!exit.stderr.contains("is no longer an input"), "it has refused the finished job");
+    exit.assert_success();
 }

@@ -192,21 +192,9 @@ fn heard(anchor: &Anchor, topic: u64) -> Result<Vec<Mounts>> {
 }
 
 /// Those with these `digests`, as far as they are on record.
-fn recall(anchor: &Anchor, digests: &[Mounts]) -> Result<Vec<Table>> {
+pub fn recall(anchor: &Anchor, digests: &[Mounts]) -> Result<Vec<Table>> {
     let found = parallel::map(digests, |&it| read(&table_path(anchor, it)));
     found.into_iter().filter_map(Result::transpose).collect()
-}
-
-/// The point of a mount around these absolute `paths`, if this host is unlike each of some tables there.
-pub fn mount_unlike(
-    anchor: &Anchor,
-    digests: &[Mounts],
-    paths: &[OsString],
-) -> Result<Option<PathBuf>> {
-    let own = Table::own();
-    let point_of = |table: &Table| own.point_unlike(table, paths);
-    let points = Option::<Vec<_>>::from_iter(recall(anchor, digests)?.iter().map(point_of));
-    Ok(points.into_iter().flatten().next())
 }
 
 /// For a job that is refused before it has begun.

@@ -1,7 +1,7 @@
 //! Holding saved work against its inputs, on a host that plans a launch or finds the job finished.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
@@ -125,11 +125,11 @@ pub fn of_finished(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Resu
     Ok(findings)
 }
 
-/// Whether this host finds all that a finished job's work was made from. It cannot tell that of a source
-/// whose tasks have read no file, and have taken in earlier work instead. `tick` is called as it gets on.
-pub fn finds_all(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result<bool> {
-    let Some(mut trail) = trail_of(spec, work)? else { return Ok(true) };
-    let (mut readers, mut is_over) = (RangeSet::default(), false);
+/// Of the files that some work was made from, and that this host does not find, one for each folder. Also says
+/// whether any source has read no file, and has taken in earlier work instead. `tick` is called as it gets on.
+pub fn gone(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result<(Vec<PathBuf>, bool)> {
+    let Some(mut trail) = trail_of(spec, work)? else { return Ok((Vec::new(), false)) };
+    let (mut readers, mut is_over, mut gone) = (RangeSet::default(), false, BTreeMap::new());
     while !is_over {
         let batch = trail.next_batch()?.map(|batch| batch.readings);
         is_over = batch.is_none();
@@ -138,14 +138,19 @@ pub fn finds_all(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result
         readers.add(&readings.iter().map(|it| &it.tasks).collect());
         readings.dedup_by(|a, b| a.file == b.file);
         let look = |it: &Reading| fs::try_exists(spec.job.path_of(&it.file)).inspect(|_| tick());
-        for is_there in parallel::map_on(4 * THREADS, &readings, look) {
+        let folder_of = |it: &Reading| it.file.with_file_name("");
+        readings.retain(|it| !gone.contains_key(&folder_of(it)));
+        for (reading, is_there) in
+            readings.iter().zip(parallel::map_on(4 * THREADS, &readings, look))
+        {
             if !is_there? {
-                return Ok(false);
+                gone.insert(folder_of(reading), spec.job.path_of(&reading.file));
             }
         }
     }
     let mut sources = work.ledger.listings().map(|it| it.task_range());
-    Ok(sources.all(|tasks| tasks.is_empty() || readers.meets(&tasks.into())))
+    let has_unread = sources.any(|tasks| !tasks.is_empty() && !readers.meets(&tasks.into()));
+    Ok((gone.into_values().collect(), has_unread))
 }
 
 const SPARING: &str = ", to see if they have changed. --trust-dates spares that";

@@ -150,6 +150,11 @@ impl FileSystem for Linux {
         rustix::process::geteuid().as_raw()
     }
 
+    fn read_link(&self, path: &Path) -> io::Result<PathBuf> {
+        count_request();
+        fs::read_link(path)
+    }
+
     fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
         count_request();
         fs::canonicalize(path)

@@ -94,6 +94,11 @@ pub trait FileSystem: Sync {
         0
     }
 
+    /// What a symbolic link holds.
+    fn read_link(&self, _path: &Path) -> io::Result<PathBuf> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// The absolute path of something that exists, with no symbolic link and no `..` in it.
     fn canonicalize(&self, path: &Path) -> io::Result<PathBuf> {
         std::path::absolute(path)

@@ -1,9 +1,6 @@
-use crate::{
-    harness::{
-        Job,
-        file_faults::{Calls, Fault},
-    },
-    reruns::{finished_campaign, start_without},
+use crate::harness::{
+    Job,
+    file_faults::{Calls, Fault},
 };
 
 #[test]
@@ -49,19 +46,4 @@ fn assume_unchanged_lasts_though_its_launch_saves_nothing() {
     job.run("--assume-unchanged table").assert_refused(&["task 1"]);
     job.write("go", "");
     assert!(job.run("").status.success(), "the option was needed again");
-}
-
-#[test]
-#[should_panic(expected = "an earlier run's word was taken")]
-fn a_host_without_the_reads_mount_does_not_take_the_word_of_a_lone_start() {
-    let job =
-        finished_campaign().expect("an earlier run's word was taken, but it takes root to show");
-    let hosts = Job::loopback_hosts(2);
-    let run = |index: usize, hidden: &str| {
-        start_without(&job, hidden, &format!("{hosts} --host-index {index} --start-wait 10m"))
-            .wait()
-    };
-    run(0, "other").assert_success();
-    job.sh("cp reads/P0003/* reads/P0001");
-    assert!(!run(1, "reads").status.success(), "an earlier run's word was taken");
 }

@@ -323,10 +323,11 @@ fn several_hosts_pass_a_finished_job_whose_reuse_has_been_dropped() {
 }
 
 #[test]
-fn another_task_size_costs_no_sample_and_no_delivered_folder() {
-    let job = project().args(["--cram", "--gvcf"]);
-    call(&job, "--cram --gvcf --output fresh");
-    call(&job, "--cram --gvcf --output batch --deliver dir --task-size 8KiB");
+fn another_task_size_costs_no_evidence_and_no_delivered_folder() {
+    let job = project().args(["--gvcf"]);
+    call(&job, "--gvcf --output fresh");
+    call(&job, "--gvcf --output batch --deliver dir --task-size 8KiB");
+    job.run("--reuse batch --cram").assert_refused(&["--task-size was"]);
     job.sh("rm -r reads");
     job.run("--reuse batch --deliver dir").assert_success();
     job.sh("diff -r -x evidence -x checksums.tsv fresh out");

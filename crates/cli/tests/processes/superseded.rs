@@ -170,3 +170,14 @@ fn a_job_is_not_complete_while_a_last_copy_lies_in_its_state_folder() {
     assert_eq!(job.status()["state"], "complete");
     job.sh("cmp A.cram out.replaced-*/samples/A.cram");
 }
+
+#[test]
+fn links_whose_files_are_archived_do_not_bar_a_resume() {
+    let job = project().args(["--keep-going"]);
+    job.sh(&format!(
+        "mv reads/A sequencer; mkdir reads/A; ln -s $PWD/sequencer/* reads/A; {SPOIL_C}"
+    ));
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("rm -r sequencer; {MEND_C}"));
+    job.run("").assert_success();
+}

@@ -137,7 +137,7 @@ pub struct Options {
     pub trust: Trust,
 }
 
-/// Saved tasks depend on this option, but a sample's files do not.
+/// Saved tasks depend on this option, and so does the order of a CRAM file's records, but no evidence.
 pub(crate) const TASK_SIZE: &str = "--task-size";
 
 impl Options {

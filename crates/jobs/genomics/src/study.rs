@@ -176,6 +176,11 @@ impl Study {
         Ok((!par::is_empty(&copies)).then_some(input))
     }
 
+    /// Whether it is for `--cram`.
+    pub fn has_crams(&self) -> bool {
+        self.samples.first().is_some_and(|it| !it.lanes.is_empty())
+    }
+
     pub fn describe_par(&self) -> Result<String> {
         describe(&self.karyotype.par)
     }

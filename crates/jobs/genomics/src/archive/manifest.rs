@@ -170,7 +170,7 @@ impl Manifest {
                 {
                     None
                 }
-                (TASK_SIZE, ..) => None,
+                (TASK_SIZE, ..) if !study.has_crams() => None,
                 // Release 0.2.0 did not record that an empty list had turned those off.
                 (ALT_BY_NAME, ..)
                     if CallerVersion::of_digest(then(&build)) != CallerVersion::this()

@@ -370,7 +370,8 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
     let new = settings(sample, study, options)?;
     let difference = |name: &String| {
         let [then, now] = [&old, &new].map(|it| it.get(name).map_or("not set", String::as_str));
-        (then != now && name != TASK_SIZE).then(|| format!("{name} was {then}, and is now {now}"))
+        (then != now && (name != TASK_SIZE || options.cram))
+            .then(|| format!("{name} was {then}, and is now {now}"))
     };
     let names = BTreeSet::from_iter(old.keys().chain(new.keys()));
     let differences = Vec::from_iter(names.into_iter().filter_map(difference));

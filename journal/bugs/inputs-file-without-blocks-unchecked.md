@@ -8,8 +8,8 @@
 
 **Fix.** A file with at most one block is left unread only if its size, date and inode are as they were. If tasks have read it under two stamps, it is read again in any case.
 
-An edit in place that puts the date back, of a file that no later task reads, gives the same answers to `stat` as a `chmod` of a file on tape. Only a recall tells them apart, so it passes, with a warning.
+On a FUSE mount that is not known to count blocks, a file without any is not taken to be on tape at all (`io/linux/gateways`), so an edit in place that puts the date back is found too.
 
-**Test.** `a_file_without_blocks_is_left_unread_only_if_nothing_but_its_change_time_is_new`.
+**Test.** `a_file_without_blocks_is_left_unread_only_if_nothing_but_its_change_time_is_new`, and `gateways.rs` among the process tests.
 
 **Cost.** A `touch` or a restore of files on tape now has them recalled. `--trust-dates` spares the second.

@@ -14,10 +14,9 @@ ten million pairs, and still missed an edit in the rerun of a `--reuse`.
 **Fix.** [Receipts](../receipts.md): every task takes a checksum of what it reads, and that decides. The task that loads a sample's evidence hands in the receipts of its lanes, so a rerun
 or a resume of a `--reuse` checks those too.
 
-**Open.** On a mount that makes up change times, an edit in place that keeps the date moves no stamp. Only reading everything, every time, would find it.
-That is now done for the scripts and tables that tasks have read, up to 1 GiB or 4,096 files (`two_versions::an_edit_of_a_table_is_noticed_without_true_change_times`).
-It is not for inputs. A probe of the change time must write beside them, where users often may not, and a fresh file on a sound mount has equal times too. To read them on every FUSE mount would read a petabyte at each requeue.
-Expected to fail: `known_issues::commands::an_edit_of_an_input_is_noticed_without_true_change_times`.
+On a mount that makes up change times, an edit in place that keeps the date moves no stamp. The scripts and tables that tasks have read are always read again, up to 1 GiB or 4,096 files (`two_versions::an_edit_of_a_table_is_noticed_without_true_change_times`).
+An input is if it lies on FAT, 9p or a FUSE mount that is not known to be sound, and its change time is no later than its date (`io/linux/gateways`, tested in `gateways.rs`). There, a job that has been resumed reads its saved inputs once more, and so does each rerun, unless `--trust-dates` is given.
+A probe was not chosen, since it must write beside the inputs. A write through a memory map that is dirty already moves no time on any mount, and only reading every input every time would find it.
 
 **Mended since.** A sample of over 1 GiB is compared by the task that loads its evidence. On a host that lacked the lanes' mount that passed, since they may have been archived.
 Putting the number of touched files in the listing's item was tried. It stopped the wrong answer on three hosts. But a

@@ -1,13 +1,13 @@
-# `--assume-unchanged` is ignored for a compressed input of `stream`
+# `--assume-unchanged` was ignored for a compressed input of `stream`
 
 **Showed.** A gzip input that was partly saved was edited, and kept its size. The resume was refused in spite of the option.
 
-**Found by.** cli/tests/processes/
+**Found by.** A test on real processes.
 
 **Cause.** Planning reads such a file whole, and its checksum is part of the input's version. Versions are compared without the user's options.
 
-**Open.** Another text of the same compressed size may be cut into other tasks, so dropping the checksum would not be sound. The version would have to hold the cuts instead.
+**Fix.** A file that the user vouches for keeps the checksum of the saved plan, if it has as much text. Another size, or another number of tasks, is still refused, as for a plain file.
 
-**Test.** Expected to fail: `known_issues::saved::assume_unchanged_holds_for_a_compressed_input`.
+**Test.** `vouching::assume_unchanged_holds_for_a_compressed_input`.
 
-**Cost.** `--overwrite` does that file's tasks again.
+**Cost.** The option is needed again if that launch saves nothing, or once the file has been touched.

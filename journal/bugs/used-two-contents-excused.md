@@ -15,8 +15,9 @@ An empty `-wal` is as good as none, and only a write makes it a task's own. A fi
 | Every changed file refuses a resume | Refused tasks that read a file and then rewrite or remove it. Hence former versions. |
 | Know caches by the endings `-shm` and `.nbc` | An independent test mixed a table called `igh-shm`. A `-shm` now needs its database beside it. |
 
-**Open.** Nothing shows whether a task reads a file that it has mapped. So tasks that each fill in rows of one `numpy.memmap` are refused until `--host-path` names it.
+**What no fix can tell.** With a file mapped, `m[i] = 1` and `m[i] = m[i - 1] + 1` make the same system calls and touch the same page, and the second mixes two contents. So tasks that fill one `numpy.memmap` are refused until `--host-path` names it.
+On NFS that is unsafe in any case. An independent test lost 27 parts of 100 there, and 10 appended lines, with plain writes from two hosts and no locks, as any program would.
 
-**Test.** `two_versions`, `ordinary_use`, and `used_files::an_edit_of_what_a_killed_attempt_was_changing_is_refused`. Expected to fail: `known_issues::commands::tasks_may_each_fill_in_their_part_of_a_mapped_file`.
+**Test.** `two_versions`, `ordinary_use`, and `used_files::an_edit_of_what_a_killed_attempt_was_changing_is_refused`.
 
 **Cost.** Counters, and databases that several tasks write, need `--host-path`. So does unfinished work of 0.2.0 whose tasks each wrote and read one scratch file. A followed thread stops at up to 10,000 calls.

@@ -1,11 +1,13 @@
-# `--assume-unchanged` must be repeated until a launch saves something
+# `--assume-unchanged` had to be repeated until a launch saved something
 
-**Showed.** An edit was accepted, and that launch saved nothing. The next, without the option, was refused.
+**Showed.** An edit of a table was accepted, and that launch saved nothing. The next, without the option, was refused.
 
-**Found by.** An independent test.
+**Found by.** Two independent tests.
 
 **Cause.** A resume starts from the table of the launch that last saved work.
 
-**Open.** Not tried. Giving the option again keeps the work.
+**Fix.** A launch leaves the versions that it has accepted beside that table (`used/accepted`). They count as vouched for while they are unchanged.
 
-**Test.** Expected to fail: `known_issues::commands::an_edit_stays_accepted_though_that_launch_has_saved_nothing`.
+**Test.** The last two of `vouching.rs`, and `used_files::the_users_word_covers_no_later_edit`.
+
+**Cost.** One small file for each such launch.

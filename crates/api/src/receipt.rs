@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | the same stamp | The work stands. |
 //! | another size | The file has changed. |
-//! | any other difference | It is in doubt, and is read again. Its checksum decides. |
+//! | any other difference, or no change time | It is in doubt, and is read again. Its checksum decides. |
 //!
 //! Nothing short of reading tells a `chmod` from an edit whose date was put back. The user can spare
 //! that reading: see [`Trust`].
@@ -130,7 +130,8 @@ impl Receipt {
 impl Trust {
     /// The rule, for the file at `path`, whose stamp `was` one and is `now` another. It reads nothing.
     pub fn verdict(&self, path: &Path, was: FileStamp, now: FileStamp) -> Verdict {
-        if was.completed_from(now) == now || self.dates && was.is_like(now) || self.assumes(path) {
+        let is_same = was.completed_from(now) == now && now.shows_edits();
+        if is_same || self.dates && was.is_like(now) || self.assumes(path) {
             Verdict::Stands
         } else if was.bytes != now.bytes {
             Verdict::Changed

@@ -28,7 +28,7 @@ pub struct FileStamp {
     pub bytes: u64,
     /// Its date: when it was last written, in nanoseconds since 1970. Users can set that.
     pub modified_ns: i64,
-    /// When its inode last changed. No user can set that.
+    /// When its inode last changed. No user can set that. It is 0 on a mount that keeps no such time.
     #[serde(default)]
     pub changed_ns: i64,
     /// Its inode's number. Some clients of a file server make up their own.
@@ -49,6 +49,11 @@ impl FileStamp {
     /// When the file was last written.
     pub fn modified(self) -> SystemTime {
         date_of(self.modified_ns)
+    }
+
+    /// Whether every edit would give its file another.
+    pub fn shows_edits(self) -> bool {
+        self.changed_ns != 0
     }
 
     /// Whether the two have one size and one date, as all hosts must find of an input.

@@ -19,6 +19,8 @@
 //! used/launch-ID/head             what the launch has gone on from
 //! used/launch-ID/first-map.uses   what all nodes compare with, and the same for the reducer
 //! used/launch-ID/*.uses           each node's other entries, and the rest of earlier launches'
+//! used/launch-ID/*.accepted       the edits that later launches have accepted
+//! used/launch-ID/*surroundings    what else the finished job has gone by
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
 //! used/work-ID/environment        the variables, until the output is in place
 //! used/work-ID/*.changes          each node's changes
@@ -29,6 +31,7 @@
 //! The folder `work-ID` is named after the launch that began the saved work. No entry passes through the
 //! leader or the log, and no node reads another's unless it meets a second version.
 
+mod accepted;
 mod census;
 mod changes;
 mod comparer;
@@ -40,6 +43,7 @@ mod journal;
 mod review;
 mod search_paths;
 pub mod second_look;
+pub mod surroundings;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -112,6 +116,9 @@ struct Head {
     /// The last launch that has saved the environment anew, since the job had moved.
     #[serde(default)]
     moved_by: Option<u64>,
+    /// Whether its tasks have the variables that it was started with.
+    #[serde(default)]
+    has_planners_environment: bool,
 }
 
 impl Head {
@@ -168,7 +175,10 @@ pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64, hosts: usiz
     // A copy of the state folder would lack the latest entries.
     anchor.find(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
     let Some((used, difference)) = found else {
-        return second_look::check_unheard(spec, anchor, launch, &comparer);
+        second_look::check_unheard(spec, anchor, launch, &comparer)?;
+        // Without that list, `--overwrite` does the job again.
+        let _ = surroundings::list(spec, anchor, launch, &head, &comparer);
+        return Ok(());
     };
     comparer.note_met(anchor, &used)?;
     bail!(

@@ -5,6 +5,7 @@ mod children;
 mod clock;
 mod files;
 mod folders;
+mod gateways;
 mod huge_pages;
 mod local_dir;
 mod lustre;

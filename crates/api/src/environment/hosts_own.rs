@@ -43,8 +43,8 @@ pub fn is_hosts_own(name: &str, all: &BTreeMap<OsString, OsString>, names: &Vari
     {
         return true;
     }
-    if !is_in(UNLESS_NAMED, name) {
-        return is_in(OF_THE_PLACE, name);
+    if closest_in(UNLESS_NAMED, name) <= closest_in(OF_THE_PLACE, name) {
+        return is_listed(name);
     }
     // A script may name what the command does not, so an everyday word must also show who has set it.
     let is_set_by_others = match name {
@@ -62,7 +62,7 @@ pub fn is_hosts_own(name: &str, all: &BTreeMap<OsString, OsString>, names: &Vari
 
 /// Whether a variable of this name is ever the host's own without the user's word.
 pub fn is_listed(name: &str) -> bool {
-    is_in(OF_THE_PLACE, name) || is_in(UNLESS_NAMED, name)
+    closest_in(OF_THE_PLACE, name).or(closest_in(UNLESS_NAMED, name)).is_some()
 }
 
 /// As it does under tcsh and zsh. Otherwise `$HOST` may be an organism, or a server.
@@ -71,6 +71,21 @@ fn tells_which_host(value: &str) -> bool {
     value.split('.').next() == machine.split('.').next()
 }
 
-fn is_in(list: &[&str], name: &str) -> bool {
-    list.iter().any(|it| it.strip_suffix('*').map_or(*it == name, |start| name.starts_with(start)))
+/// The length of the longest entry that fits a name.
+fn closest_in(list: &[&str], name: &str) -> Option<usize> {
+    let fits =
+        |it: &&&str| it.strip_suffix('*').map_or(**it == name, |start| name.starts_with(start));
+    list.iter().filter(fits).map(|it| it.len()).max()
+}
+
+#[test]
+fn the_closer_entry_decides_for_a_variable_that_the_command_names() {
+    let may_differ = |name: &str| {
+        VariableNames { excused: Vec::new(), words: [name.into()].into() }.may_differ(name)
+    };
+    assert_eq!(
+        ["PBS_JOBID", "PMI_RANK", "FLUX_TASK_RANK", "SLURM_JOB_ID"].map(may_differ),
+        [true; 4]
+    );
+    assert_eq!(["PBS_ARRAYID", "SLURM_ARRAY_TASK_ID", "WORD"].map(may_differ), [false; 3]);
 }

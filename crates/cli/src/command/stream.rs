@@ -110,6 +110,7 @@ impl Args {
             shared: self.share,
             watch: self.watch,
             memory_bytes: self.cluster.memory_for_planning(),
+            trust: self.cluster.trust(),
         };
         options.check_watching()?;
         Ok(logstep_engine::run(Stream::new(options), &self.output, &self.cluster))

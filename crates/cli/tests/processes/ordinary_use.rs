@@ -141,3 +141,15 @@ fn inputs_whose_tasks_are_saved_are_not_read_again_and_so_may_be_on_tape() {
         }
     }
 }
+
+#[test]
+fn a_task_waits_for_a_lock_in_tmp_to_go() {
+    let lock = tempfile::NamedTempFile::new_in("/tmp").unwrap();
+    let map =
+        format!("while [ -e {} ]; do touch waiting; sleep 0.1; done; cat", lock.path().display());
+    let job = four_tasks(&map, ":");
+    let host = job.start("--threads 1");
+    crate::harness::wait_until("the first task waits", || job.path("waiting").exists());
+    drop(lock);
+    job.finish([host]);
+}

@@ -14,6 +14,7 @@ fn a_task_that_rewrites_what_others_read_stops_the_job() {
         "echo $LOGSTEP_TASK >>word; tail -1 word",
         r#"python3 -c 'f = open("word", "a+"); f.write("more"); f.seek(0); f.read()'"#,
         r#"python3 -c 'f = open("word", "r+"); f.write(f.read())'"#,
+        r#"python3 -c 'import mmap; f = open("word", "r+"); mmap.mmap(f.fileno(), 0)[0] += 1'"#,
         "sqlite3 word.db \"create table t$LOGSTEP_TASK(x)\"",
     ];
     side_by_side(&uses, |uses| {
@@ -171,7 +172,7 @@ fn a_moved_project_stops_if_its_command_looks_for_a_table_in_the_old_place() {
 
 /// Runs a `stream` job with these options, edits `$FILE` so that none of its times moves, and runs it again.
 /// Gives what that says. A write to a page that is mapped already is such an edit.
-pub fn rerun_after_a_timeless_edit(options: &str) -> String {
+fn rerun_after_a_timeless_edit(options: &str) -> String {
     let job = Job::new();
     job.write("run", format!("logstep stream --output out {options} 2>&1"));
     job.write(

@@ -13,7 +13,7 @@ use logstep_state::{JobSpec, plans, refusal::listed, warn};
 use logstep_store::{anchor::Anchor, ranges::RangeSet, storage::patiently};
 
 use super::{
-    Comparer, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, SearchPaths, USES, census,
+    Comparer, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, SearchPaths, USES, accepted, census,
     disagreement, dissent, each_entry,
     examiner::{Examiner, Finding},
     find_head, first_path, guesses, hash_of,
@@ -40,6 +40,8 @@ pub struct Review {
     /// That of the launch before, in the same case.
     head: Option<Head>,
     sought: Sought,
+    /// The launch before, and its entries that the user has vouched for, as they are now.
+    accepted: (u64, Vec<Entry>),
     mappers: Carried,
     /// Those that only reducers have used, unless any has changed.
     reducers: Option<Carried>,
@@ -99,7 +101,7 @@ impl Review {
 
     /// Makes the table of a new `launch`, which was planned after so many `records`.
     pub fn write(self, spec: &JobSpec, anchor: &Anchor, launch: u64, records: u64) -> Result<()> {
-        let Self { variables, mut warnings, head: earlier, mappers, reducers, .. } = self;
+        let Self { variables, mut warnings, head: earlier, mappers, reducers, accepted, .. } = self;
         let (watching, state) = (spec.job.watching().unwrap_or_default(), anchor.home());
         let work = earlier.as_ref().map_or(launch, |it| it.work);
         let (folder, work_folder) = (launch_folder(state, launch), work_folder(state, work));
@@ -108,6 +110,9 @@ impl Review {
             anchor.sync_dir(&state.join(FOLDER)).and_then(|()| anchor.sync_dir(state))
         };
         patiently(make).with_context(|| format!("cannot create {}", folder.display()))?;
+        if let (base, entries @ [_, ..]) = (accepted.0, &accepted.1[..]) {
+            accepted::keep(anchor, &launch_folder(state, base), entries)?;
+        }
         let has_moved = variables.as_ref().is_some_and(|it| it.has_moved);
         let environment =
             variables.as_ref().map(|it| &it.environment).or(watching.environment.as_ref());
@@ -117,6 +122,8 @@ impl Review {
             working: working_folder().into(),
             variables: variables::digests(&watching, work),
             search_paths: Some(environment.map(SearchPaths::of).unwrap_or_default()),
+            has_planners_environment: watching.environment.is_some()
+                && variables.iter().all(|it| it.others.is_empty()),
             moved_by: has_moved.then_some(launch).or(earlier.as_ref().and_then(|it| it.moved_by)),
         };
         journal::create_twice(anchor, &folder.join(HEAD), &journal::frame(&head)?)?;
@@ -176,7 +183,10 @@ impl Review {
         head: &Head,
         is_finished: bool,
     ) -> Result<()> {
-        let comparer = Comparer::new(spec, spec.options.trust(), Some(head))?;
+        let (folder, mut trust) = (launch_folder(&spec.state, launch), spec.options.trust());
+        trust.assumed.extend(accepted::standing(&folder, &trust.for_later_changes())?);
+        self.accepted.0 = launch;
+        let comparer = Comparer::new(spec, trust, Some(head))?;
         let Watching { may_lose_logs, patterns, .. } = spec.job.watching().unwrap_or_default();
         let is_cleared_away = |path: &Path| {
             is_finished
@@ -213,6 +223,12 @@ impl Review {
                 match finding {
                     Finding::Stands(_) if is_finished => {}
                     Finding::Stands(uses) => {
+                        let new = uses
+                            .iter()
+                            .filter(|&it| *it != used && comparer.trust.assumes(&it.path));
+                        self.accepted
+                            .1
+                            .extend(new.map(|it| Entry { used: it.clone(), is_of_reducer }));
                         if let Some(carried) = carried {
                             carried
                                 .add(uses.into_iter().map(|used| Entry { used, is_of_reducer }))?;
@@ -229,7 +245,6 @@ impl Review {
             }
             Ok(())
         };
-        let folder = launch_folder(&spec.state, launch);
         let is_whole = census::check(&spec.state, launch).and_then(|()| comparer.changes.refresh());
         // A launch that was stopped has not compared its nodes' entries, and some need not match storage.
         let compared = is_whole.and_then(|()| each_entry(&folder, compare)).and_then(|()| {

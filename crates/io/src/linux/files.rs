@@ -328,7 +328,7 @@ impl From<&fs::Metadata> for Metadata {
             (_, true) => FileKind::Folder,
             _ => FileKind::Other,
         };
-        Self {
+        let given = Self {
             kind,
             bytes: found.len(),
             modified: found.modified().unwrap_or(UNIX_EPOCH),
@@ -340,7 +340,8 @@ impl From<&fs::Metadata> for Metadata {
             owner: (found.uid(), found.gid()),
             is_offline: is_offline(found.len(), found.blocks()),
             links: found.nlink(),
-        }
+        };
+        super::gateways::believable(given, found.dev(), found.blocks())
     }
 }
 
@@ -354,7 +355,7 @@ fn metadata_of(found: &Statx) -> Metadata {
     let seconds = Duration::from_secs(tv_sec.unsigned_abs());
     let second = if tv_sec < 0 { UNIX_EPOCH - seconds } else { UNIX_EPOCH + seconds };
     let changed = found.stx_ctime;
-    Metadata {
+    let given = Metadata {
         kind,
         bytes: found.stx_size,
         modified: second + Duration::from_nanos(tv_nsec.into()),
@@ -366,7 +367,9 @@ fn metadata_of(found: &Statx) -> Metadata {
         owner: (found.stx_uid, found.stx_gid),
         is_offline: is_offline(found.stx_size, found.stx_blocks),
         links: found.stx_nlink.into(),
-    }
+    };
+    let device = rustix::fs::makedev(found.stx_dev_major, found.stx_dev_minor);
+    super::gateways::believable(given, device, found.stx_blocks)
 }
 
 /// A small file may have no blocks because its bytes lie in its inode. Lustre gives a released file one.

@@ -37,7 +37,7 @@ use std::{
 use anyhow::Context as _;
 use logstep_api::{
     Context, Emit, Environment, FileStamp, Found, Job, Pairs, Part, Place, Plan, Result, Setting,
-    TaskId, VariableNames, Watching,
+    TaskId, Trust, VariableNames, Watching,
 };
 
 use logstep_watch::Folders;
@@ -79,6 +79,8 @@ pub struct Options {
     pub watch: logstep_watch::Options,
     /// What planning may hold: `--memory`, or the host's. It refuses a file that cannot be read within that.
     pub memory_bytes: Option<u64>,
+    /// What the user has vouched for.
+    pub trust: Trust,
 }
 
 /// Without that, planning has room for one of the largest zstd windows at a time.
@@ -188,6 +190,7 @@ impl Job for Stream {
                 .flat_map(|script| bash::patterns_in(script))
                 .collect(),
             checks_finished: true,
+            has_host_paths: !self.options.watch.host_path.is_empty(),
             may_lose_logs: true,
         })
     }
@@ -220,6 +223,7 @@ impl Job for Stream {
             *task_size,
             &saved().unwrap_or_default(),
             self.options.memory_bytes.unwrap_or(PLANNING_BYTES),
+            &self.options.trust,
         )?;
         Ok(Plan {
             combine: combine.is_some(),

@@ -84,7 +84,16 @@ impl<'a> Recollection<'a> {
         Some(Survey { bytes, last_byte, checksum, sum, starts, bookmarks })
     }
 
+    /// The checksum that a file had, if it had as much text as in this `survey`.
+    pub fn checksum(&self, path: &Path, survey: &Survey) -> Option<u64> {
+        let file = self.table.files(*self.places.get(path)?).next()?;
+        self.notes.files.get(file.index)?.1.filter(|_| file.text_bytes == survey.bytes)
+    }
+
     fn file(&self, path: &Path, stamp: FileStamp) -> Option<File<'a>> {
-        self.table.files(*self.places.get(path)?).next().filter(|file| file.stamp == stamp)
+        self.table
+            .files(*self.places.get(path)?)
+            .next()
+            .filter(|file| file.stamp == stamp && stamp.shows_edits())
     }
 }

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Result;
 use derive_more::Display;
-use logstep_api::{Input, Plan, parallel};
+use logstep_api::{Input, Plan, Trust, parallel};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -48,7 +48,7 @@ pub enum TaskSize {
 
 /// Cuts up the files, and says which tasks depend on each. `earlier` are the data of an earlier plan, if any.
 /// It reads them within `memory_bytes`, as a node would.
-pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8], memory_bytes: u64) -> Result<Plan> {
+pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8], memory_bytes: u64, trust: &Trust) -> Result<Plan> {
     let paths: Vec<&Path> = paths.iter().map(PathBuf::as_path).collect();
     let earlier = Recollection::of(earlier);
     let files = parallel::map_on(FILES_AT_ONCE, &paths, |&path| {
@@ -85,7 +85,10 @@ pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8], memory_bytes: u64
         occurrences: HashMap::new(),
     };
     for (index, (file, survey)) in files.iter().zip(surveys).enumerate() {
-        planner.add(index, file, survey)?;
+        let vouched =
+            earlier.as_ref().filter(|_| survey.checksum.is_some() && trust.assumes(file.path));
+        let checksum = vouched.and_then(|it| it.checksum(file.path, &survey)).or(survey.checksum);
+        planner.add(index, file, Survey { checksum, ..survey })?;
     }
     planner.finish()
 }
@@ -129,7 +132,8 @@ impl Planner {
             Cut::Lines { lines, .. } => {
                 // All of a file's tasks move if its first line is counted with an earlier file.
                 if opens_mid_line {
-                    survey = file.survey(Cut::Lines { lines, opens_mid_line }, &self.room)?;
+                    let again = file.survey(Cut::Lines { lines, opens_mid_line }, &self.room)?;
+                    survey = Survey { checksum: survey.checksum, ..again };
                 }
                 let from = if opens_mid_line { " from its second line" } else { "" };
                 (

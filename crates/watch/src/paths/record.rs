@@ -213,12 +213,16 @@ impl Paths {
     fn without_local_looks(&self, uses: Vec<Use>) -> Vec<Use> {
         let (local, mut uses): (Vec<_>, _) =
             uses.into_iter().partition(|it| self.is_local(&it.path));
-        let found = local.iter().filter(|it| it.version != Version::Absent);
-        // Tasks wait for a file that one of them makes for the host.
-        let awaited: HashSet<_> =
-            found.map(|it| it.path.clone()).filter(|it| !Version::is_of_database_log(it)).collect();
+        let paths_where = |is_absent| {
+            let some = local.iter().filter(|it| (it.version == Version::Absent) == is_absent);
+            some.map(|it| it.path.clone())
+                .filter(|it| !Version::is_of_database_log(it))
+                .collect::<HashSet<_>>()
+        };
+        // Tasks wait for a file that one of them makes for the host, or for a lock to go.
+        let awaited = &paths_where(true) & &paths_where(false);
         for Use { path, version } in local {
-            if version == Version::Absent && awaited.contains(&path) {
+            if awaited.contains(&path) && !version.is_read() {
                 continue;
             }
             let presence = Question::presence(version != Version::Absent);

@@ -42,13 +42,3 @@ fn a_leader_that_wakes_after_the_end_and_is_killed_leaves_nothing() {
     let drafts = job.sh("find out.state -name 'report.json.*'");
     assert!(drafts.is_empty(), "it has left a file behind");
 }
-
-#[test]
-#[should_panic(expected = "an unchanged job was run again")]
-fn overwrite_runs_no_task_of_a_finished_job_of_commands_that_has_not_changed() {
-    let job = job("old");
-    job.finish([job.start(ONE)]);
-    job.sh("rm ran");
-    job.finish([job.start(&format!("{ONE} --overwrite"))]);
-    assert!(job.attempts().is_empty(), "an unchanged job was run again");
-}

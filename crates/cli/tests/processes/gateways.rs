@@ -1,0 +1,32 @@
+//! An edit is noticed on a mount that makes up change times or counts of blocks.
+
+use crate::harness::{Job, machine};
+
+#[test]
+fn an_edit_that_keeps_an_inputs_size_date_and_inode_is_noticed() {
+    if !machine::have_root() {
+        return;
+    }
+    let gateway = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/gateway.py");
+    for (field, cut) in [
+        ("times", "--task-size 64KiB"),
+        ("times", "--task-lines 9000"),
+        ("blocks", "--task-size 64KiB"),
+    ] {
+        let map = "[ ! -e fail-$LOGSTEP_TASK ] && cat";
+        let job = Job::new().args(["logstep", "stream", "--input", "mount/file", "--map", map]);
+        job.sh(
+            "mkdir mount; seq 100000 130000 | tee real >expected; touch -d 2020-01-01 real fail-3",
+        );
+        let outer = ["unshare", "--mount", "python3", gateway, field];
+        let start = || job.start_under(&outer, &format!("{cut} --keep-going"));
+        let begin_with =
+            |digit| job.sh(&format!("printf {digit} 1<>real; touch -d 2020-01-01 real"));
+        start().wait().assert_refused(&["task 3"]);
+        job.sh("rm fail-3");
+        begin_with(7);
+        start().wait().assert_refused(&["cannot resume", "mount/file"]);
+        begin_with(1);
+        job.finish([start()]);
+    }
+}

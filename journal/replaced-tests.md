@@ -31,11 +31,7 @@ Their bodies, and those of the tests that had changed, were compared by reading.
 ## Tested less
 
 - **Fault tests of `stream`** give their own folder as `--host-path`, since they steer commands by files in it. So the many kills and pauses meet a table of used paths that is nearly empty.
-  `used_files.rs` has one kill with a full table, and the simulator has no table.
-- **That the table is synced** has no test. Python's notes had one. That its loss or damage is refused is tested.
-- **An error of storage in listing a folder** is no longer injected for Python. One in looking at a file is.
-- **A late `stream` host with another value of a variable that the command names** is still refused (*tried*), but only a resume's refusal is tested.
-- **A resume from the middle of a lane** now waits until the cursors are stored before it kills. So it leaves out a kill between a save and its cursor.
+  `used_under_faults.rs` has kills and a pause with a full table, and the simulator has no table.
 - **A dry run's advice on `--memory`** is now tried on one node, and not on two. If one of several nodes maps far more than its share, it may still spill.
 - **The bytes moved at 6x** are held to 1.25 times the need with the reads of one thread. Four nodes may read half the input again, in second attempts.
 - **Older tests of insertions** accept `Imprecise` in place of `PASS`. New tests pin the border between the two.

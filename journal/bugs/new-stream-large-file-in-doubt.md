@@ -6,6 +6,10 @@
 
 **Cause.** The watcher sees which files a process opens, but not the bytes. A checksum takes a second reading, so it is taken only up to 64 MiB. The files that Python's `tasks` name share that much, with at least 1 MiB each.
 
-**Open.** Summing the inputs too made Python's binning 29% slower. One host could sum a large file that many tasks share, beside the work. That is not built.
+**Fix.** One node sums the large files that the first attempt has read, beside the work, up to 16 GiB in all (`used/large_files`). Those are the ones that tasks share.
 
-**Test.** Expected to fail: `known_issues::inputs::a_chmod_of_a_large_file_that_a_mapper_has_read_needs_no_option`.
+**Open.** A large file that only later tasks read still takes the option. Summing every task's inputs made Python's binning 29% slower.
+
+**Test.** `ordinary_use::a_large_file_that_all_tasks_read_gets_another_mode`. Expected to fail: `known_issues::inputs::a_chmod_of_a_large_file_that_one_task_has_read_needs_no_option`.
+
+**Cost.** Storage serves those files once more.

@@ -16,5 +16,5 @@ For a host that cannot, its [table on record](new-launch-all-who-are-asked-lack-
 
 **Test.** `odd_hosts`, the last two of `unheard_hosts`, and `two_versions::inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_output`.
 
-**Cost.** The leader alone looks at each entry once more, which was not timed for millions. An edit of a mapper's script stops the job even after the last mapper has ended.
+**Cost.** The leader alone looks at each entry [once more](used-last-check-taken-for-a-stall.md). An edit of a mapper's script stops the job even after the last mapper has ended.
 If tables of mounts differ, eight hosts at a time read the table of paths, and the output waits for that, or for a hung one, for 30 s at most.

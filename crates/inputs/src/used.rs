@@ -8,7 +8,7 @@
 //! - It makes new entries durable before it answers a save or a wave, so no work is saved without them.
 //!   Each phase says how much of the table there was, so that none can be lost unnoticed (`census`).
 //! - Before it stages the output, the leader holds all nodes' entries against each other and against storage
-//!   (`check_agreement`), and hears the hosts whose attempts did not count (`dissent`), or that have
+//!   (`last_check`), and hears the hosts whose attempts did not count (`dissent`), or that have
 //!   other mounts (`second_look`).
 //! - The next launch holds them all against storage, and takes them over (`review`).
 //!
@@ -25,6 +25,7 @@
 //! used/work-ID/environment        the variables, until the output is in place
 //! used/work-ID/*.changes          each node's changes
 //! used/work-ID/*.dissent          what hosts have found whose attempts did not count
+//! used/work-ID/*.sum              the checksums of large files
 //! used/work-ID/*.met              one for each path of which attempts have met two versions
 //! ```
 //!
@@ -40,6 +41,8 @@ mod examiner;
 pub mod finished;
 mod guesses;
 mod journal;
+mod large_files;
+mod last_check;
 mod review;
 mod search_paths;
 pub mod second_look;
@@ -57,14 +60,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail};
-use logstep_api::{Environment, Place, Use, Version, parallel};
+use anyhow::{Context, Result};
+use logstep_api::{Environment, Use, Version};
 use logstep_io::process;
 use logstep_protocol::stored;
 use logstep_state::{JobSpec, commit_log::CommitLog, files};
 use logstep_store::{
-    anchor::Anchor,
-    retry::Outlast,
     spare,
     storage::{refresh, until_seen},
 };
@@ -72,15 +73,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     census::Census,
+    last_check::check_agreement,
     review::{Review, changes_since_finished},
     table::Table,
 };
-use self::{
-    comparer::Comparer,
-    examiner::{Examiner, Finding},
-    search_paths::SearchPaths,
-    working_folder::Listed,
-};
+use self::{comparer::Comparer, search_paths::SearchPaths, working_folder::Listed};
 use crate::receipts::audit::hash_of;
 
 const FOLDER: &str = "used";
@@ -136,57 +133,6 @@ fn what_releases_have_stored_is_read() {
     logstep_protocol::stored::examples::read::<Head>();
 }
 
-/// Fails if any two nodes of a `launch` have used two versions of a path. All its work must be saved.
-/// It has so many `hosts`, with those that are excluded.
-pub fn check_agreement(spec: &JobSpec, anchor: &Anchor, launch: u64, hosts: usize) -> Result<()> {
-    let Some(watching) = spec.job.watching() else { return Ok(()) };
-    let (folder, head) = (launch_folder(&spec.state, launch), read_head(&spec.state, launch)?);
-    census::check(&spec.state, launch)
-        .context("cannot make the output (give --overwrite to do the work again)")?;
-    let comparer = Comparer::new(spec, spec.options.trust().for_later_changes(), Some(&head))?;
-    let found = disagreement(&folder, &comparer, |_| true)?;
-    let look = || disagreement_with_storage(&folder, &comparer, &head, &watching.patterns);
-    // This host alone may have lost a mount for a while.
-    let is_missed = |Use { path, version }: &Use| match version {
-        Version::Absent => false,
-        Version::Listing(_) if matches!(Version::of_listing(path), Ok(Version::Listing(now)) if now.is_empty()) => {
-            true
-        }
-        _ => matches!(Version::of(path), Ok(Version::Absent)),
-    };
-    let may_pass =
-        |looked: &Result<_>| hosts > 1 && matches!(looked, Ok(Some((used, _))) if is_missed(used));
-    if found.is_none()
-        && let Some((_, difference)) = Outlast::Outage.repeat(look, may_pass)?
-    {
-        bail!(
-            "a path is not as the job's tasks have found it, so there is no output: {difference}. If a host has \
-             lacked a mount, mend that and run the same command again. If the path has changed, give \
-             --overwrite. If hosts may differ in it, give --host-path"
-        );
-    }
-    let work = work_folder(&spec.state, head.work);
-    if let Some(dissent) = dissent::find(anchor, &work, &comparer, Some(hosts))? {
-        bail!(
-            "{dissent}. Those whose work has counted may be the wrong ones. Check their mounts, and give \
-             --overwrite to do the work again. If hosts may differ in it, give --host-path"
-        );
-    }
-    // A copy of the state folder would lack the latest entries.
-    anchor.find(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
-    let Some((used, difference)) = found else {
-        second_look::check_unheard(spec, anchor, launch, &comparer)?;
-        // Without that list, `--overwrite` does the job again.
-        let _ = surroundings::list(spec, anchor, launch, &head, &comparer);
-        return Ok(());
-    };
-    comparer.note_met(anchor, &used)?;
-    bail!(
-        "the job's tasks have used two versions of one path, so there is no output: {difference}. Give \
-         --overwrite to do their work again. If hosts may differ in it, give --host-path"
-    )
-}
-
 /// The first path in which those of a launch's entries that count contradict each other, and how.
 fn disagreement(
     folder: &Path,
@@ -223,35 +169,6 @@ fn disagreement(
         for entry in entries.into_iter().filter(&counts) {
             if found.is_none() {
                 found = difference_of(&entry)?.map(|how| (entry.used, how));
-            }
-        }
-        Ok(())
-    })?;
-    Ok(found)
-}
-
-/// The first path that is not as a launch's entry has it, and how. If each task has files of its own, nothing
-/// else shows a host that lacks their mount, or an edit of them all.
-fn disagreement_with_storage(
-    folder: &Path,
-    comparer: &Comparer,
-    head: &Head,
-    patterns: &[String],
-) -> Result<Option<(Use, String)>> {
-    comparer.changes.refresh()?;
-    // What tasks have made may lie on their own hosts.
-    let is_the_jobs = |path: &Path| comparer.changes.hold(path);
-    let (examiner, mut found) = (Examiner::new(comparer, head, patterns, &is_the_jobs), None);
-    each_entry(folder, |mut entries| {
-        entries.retain(|Entry { used, .. }| {
-            found.is_none()
-                && !matches!(used.version, Version::Former(_) | Version::Made { .. })
-                && comparer.place_of(&used.path) == Place::Shared
-        });
-        let findings = parallel::map(&entries, |it| examiner.examine(&it.used));
-        for (entry, finding) in entries.into_iter().zip(findings) {
-            if let Finding::Differs(how) = finding? {
-                found = Some((entry.used, how));
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use crate::{
     harness::{
         Job,
         file_faults::{Calls, Fault},
+        wait_until,
     },
     used_files::{assert_resumes, edited_as_it_runs, four_tasks, partly_saved},
 };
@@ -149,7 +150,21 @@ fn a_task_waits_for_a_lock_in_tmp_to_go() {
         format!("while [ -e {} ]; do touch waiting; sleep 0.1; done; cat", lock.path().display());
     let job = four_tasks(&map, ":");
     let host = job.start("--threads 1");
-    crate::harness::wait_until("the first task waits", || job.path("waiting").exists());
+    wait_until("the first task waits", || job.path("waiting").exists());
     drop(lock);
     job.finish([host]);
+}
+
+#[test]
+fn a_large_file_that_all_tasks_read_gets_another_mode() {
+    let map = "head -c 1 large >&2; until [ $LOGSTEP_TASK = 0 -o -e go ]; do sleep 0.1; done; cat";
+    let job = four_tasks(map, "printf a >large; truncate -s 100M large; touch fail-3");
+    let host = job.start("--threads 1 --keep-going");
+    wait_until("it is summed", || !job.sh("echo out.state/used/*/*.sum").contains('*'));
+    job.write("go", "");
+    host.wait().assert_refused(&["task 3"]);
+    job.sh("rm fail-3 ran; printf b 1<>large");
+    job.run("").assert_refused(&["cannot resume", "large was"]);
+    job.sh("printf a 1<>large; chmod g+w large");
+    assert_resumes(&job, &[], "");
 }

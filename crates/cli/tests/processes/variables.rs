@@ -189,3 +189,20 @@ fn a_host_that_joins_late_works_with_the_jobs_variables() {
     job.finish(hosts);
     assert_eq!(job.sh("cat at-0 at-1"), "0\n0\n");
 }
+
+#[test]
+fn it_does_no_task_with_another_value_of_a_variable_that_the_command_names() {
+    let map = "echo $WORD >>words; until [ -e go ]; do sleep 0.1; done";
+    let (job, hosts) = (Job::numbered(40, map, ""), Job::loopback_hosts(2));
+    let start = |index| {
+        let options = format!("{hosts} --host-index {index} --threads 1 --start-wait 100ms");
+        job.start_under(&["env", &format!("WORD=w{index}")], &options)
+    };
+    let first = start(0);
+    wait_until("it is at work", || job.path("words").exists());
+    let mut late = start(1);
+    wait_until("the other is out, or at work", || late.has_exited() || job.attempts().len() > 1);
+    job.write("go", "");
+    job.finish([first]);
+    assert_eq!(job.sh("sort -u words"), "w0\n");
+}

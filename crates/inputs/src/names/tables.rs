@@ -128,12 +128,17 @@ impl fmt::Display for Doubt {
 }
 
 /// Refuses to make the output of a `launch` if a host that has not been heard may find further inputs.
-pub fn check(anchor: &Anchor, options: &ClusterOptions, launch: &Launch) -> Result<()> {
+pub fn check(
+    anchor: &Anchor,
+    options: &ClusterOptions,
+    launch: &Launch,
+    tick: &dyn Fn(),
+) -> Result<()> {
     let Launch { names, mounts, roots, .. } = launch;
     if roots.is_empty() {
         return Ok(());
     }
-    awaiting_hosts(|| {
+    awaiting_hosts(tick, || {
         let hosts = unheard(anchor, options, *names, mounts)?;
         if hosts.is_empty() {
             return Ok(());
@@ -147,9 +152,10 @@ pub fn check(anchor: &Anchor, options: &ClusterOptions, launch: &Launch) -> Resu
     })
 }
 
-/// Repeats a `check` for a while if it ends in a [`Doubt`], since that host may only just have started.
-pub fn awaiting_hosts(check: impl FnMut() -> Result<()>) -> Result<()> {
-    Outlast::Outage.errors(Error::is::<Doubt>, check)
+/// Repeats a `check` for a while if it ends in a [`Doubt`], since that host may only just have started. `tick` is
+/// called each time.
+pub fn awaiting_hosts(tick: &dyn Fn(), mut check: impl FnMut() -> Result<()>) -> Result<()> {
+    Outlast::Outage.errors(Error::is::<Doubt>, || check().inspect_err(|_| tick()))
 }
 
 /// Notes that a host with this `table` has been heard on a `topic`, which is a digest or an id.

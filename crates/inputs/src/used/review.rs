@@ -18,7 +18,7 @@ use super::{
     examiner::{Examiner, Finding},
     find_head, first_path, guesses, hash_of,
     journal::{self, Damaged},
-    launch_folder, read_head,
+    large_files, launch_folder, read_head,
     search_paths::Sought,
     variables::{self, Resumed, has_another_value},
     work_folder, working_folder,
@@ -200,7 +200,7 @@ impl Review {
                 && used.version.aspect() == Aspect::Made
                 && comparer.changes.is_log(&used.path)
         };
-        let mut differing = Vec::new();
+        let (work, mut differing) = (work_folder(&spec.state, head.work), Vec::new());
         let compare = |mut entries: Vec<Entry>| {
             entries.retain(|it| {
                 let is_needed = if it.is_of_reducer { self.reducers.is_some() } else { true };
@@ -208,7 +208,9 @@ impl Review {
                     && !(is_finished && it.used.version.aspect() == Aspect::Made)
                     && seen.insert(hash_of(&postcard::to_stdvec(it).ok()))
             });
-            let findings = parallel::map(&entries, |it| examiner.examine(&it.used));
+            let findings = parallel::map(&entries, |it| {
+                examiner.examine(&large_files::with_sum(&work, it.used.clone())?)
+            });
             entries.iter().filter(|_| is_finished).for_each(|it| self.sought.add(&it.used));
             for (Entry { used, is_of_reducer }, finding) in entries.into_iter().zip(findings) {
                 let carried =
@@ -257,7 +259,6 @@ impl Review {
             compared => self.differences.extend(compared?.map(|(_, how)| how)),
         }
         if !is_finished {
-            let work = work_folder(&spec.state, head.work);
             let (anchor, host) =
                 (Anchor::new(&spec.state), logstep_launcher::host_number(&spec.options));
             self.differences.extend(dissent::find(&anchor, &work, &comparer, None)?);

@@ -48,8 +48,9 @@ pub(super) fn check_unheard(
     anchor: &Anchor,
     launch: u64,
     comparer: &Comparer,
+    tick: &dyn Fn(),
 ) -> Result<()> {
-    tables::awaiting_hosts(|| {
+    tables::awaiting_hosts(tick, || {
         let own = Table::own();
         let hosts = tables::unheard(anchor, &spec.options, launch, &[own.digest()])?;
         let mut points = BTreeMap::new();
@@ -62,6 +63,7 @@ pub(super) fn check_unheard(
             return Ok(());
         }
         each_miss(spec, launch, comparer, |misses| {
+            tick();
             let real = |it: &Use| {
                 let path = comparer.working.join(&it.path);
                 fs::resolve(&path).unwrap_or(path)

@@ -25,6 +25,7 @@ pub(super) fn list(
     launch: u64,
     head: &Head,
     comparer: &Comparer,
+    tick: &dyn Fn(),
 ) -> Result<()> {
     let watching = spec.job.watching().unwrap_or_default();
     let mut is_whole = head.has_planners_environment
@@ -36,6 +37,7 @@ pub(super) fn list(
     }
     let (folder, mut own) = (launch_folder(&spec.state, launch), BTreeMap::new());
     each_entry(&folder, |entries| {
+        tick();
         for entry in entries {
             let Use { path, version } = &entry.used;
             is_whole = is_whole

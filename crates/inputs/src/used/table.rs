@@ -22,7 +22,7 @@ use super::{
     Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, changes, dissent, first_path,
     is_closer_look,
     journal::{self, Journal},
-    launch_folder, read_head, work_folder,
+    large_files, launch_folder, read_head, work_folder,
 };
 
 type Key = (PathBuf, Aspect);
@@ -197,7 +197,12 @@ impl Table {
         if !entries.has_first[usize::from(is_of_reducer)] {
             // Such an entry would contradict the very use that it is of.
             let lasting = new.iter().filter(|it| it.used.version != Version::Updated);
-            for first in self.first_entries(&Vec::from_iter(lasting.cloned()), is_of_reducer)? {
+            let firsts = self.first_entries(&Vec::from_iter(lasting.cloned()), is_of_reducer)?;
+            opened
+                .storage
+                .iter()
+                .for_each(|(anchor, work)| large_files::sum(anchor, work, &firsts));
+            for first in firsts {
                 entries.listed.add(&opened.comparer, &first.used);
                 entries.known.entry(opened.comparer.key_of(&first.used)).or_insert(first);
             }

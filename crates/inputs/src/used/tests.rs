@@ -1,12 +1,19 @@
 //! Nodes' tables on one state folder. The tests on real processes cover resumes.
 
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use clap::{Args, Command, FromArgMatches};
 use logstep_api::{
     Change, Context, Emit, Job, Pairs, Part, Plan, Setting, TaskId, UseTable, Watching,
 };
 use logstep_launcher::options::ClusterOptions;
+use logstep_store::anchor::Anchor;
 use tempfile::TempDir;
 
 use super::*;
@@ -84,7 +91,7 @@ fn nodes_that_use_what_the_first_has_used_write_nothing_and_must_agree_with_it()
     assert!(error.to_string().contains("/a was absent, and is now a folder"), "{error}");
     cluster.attempt(&odd, &[("b", Version::Folder)]).expect("the failed attempt has added nothing");
     fs::create_dir(cluster.folder.path().join("b")).unwrap();
-    check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 1).unwrap();
+    check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 1, &|| {}).unwrap();
 }
 
 #[test]
@@ -94,8 +101,24 @@ fn two_versions_that_no_node_has_both_seen_are_found_before_the_output_is_made()
     cluster.attempt(&cluster.node(), &[("rare", Version::Absent)]).unwrap();
     cluster.attempt(&cluster.node(), &[("rare", Version::Folder)]).unwrap();
     let error =
-        check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 1).unwrap_err();
+        check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 1, &|| {})
+            .unwrap_err();
     assert!(error.to_string().contains("/rare was"), "{error}");
+}
+
+#[test]
+fn a_leader_shows_that_it_gets_on_and_the_next_goes_on_from_there() {
+    let (cluster, paths) = (Cluster::new(), 2 * last_check::BATCH + 1);
+    let names = Vec::from_iter((0..paths).map(|it| it.to_string()));
+    let found = Vec::from_iter(names.iter().map(|it| (it.as_str(), Version::Absent)));
+    cluster.attempt(&cluster.node(), &found).unwrap();
+    let ticks = || {
+        let (ticks, anchor) = (AtomicUsize::new(0), Anchor::new(&cluster.spec.state));
+        check_agreement(&cluster.spec, &anchor, LAUNCH, 1, &|| _ = ticks.fetch_add(1, Relaxed))
+            .unwrap();
+        ticks.into_inner()
+    };
+    assert_eq!(ticks() - ticks(), 2 * last_check::BATCH);
 }
 
 #[test]
@@ -108,7 +131,8 @@ fn a_leader_waits_for_a_path_that_it_misses_for_a_moment() {
         .current_dir(&cluster.folder)
         .spawn()
         .unwrap();
-    let checked = check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 2);
+    let checked =
+        check_agreement(&cluster.spec, &Anchor::new(&cluster.spec.state), LAUNCH, 2, &|| {});
     assert!(mount.wait().unwrap().success());
     checked.unwrap();
 }

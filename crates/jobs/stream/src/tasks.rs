@@ -48,7 +48,13 @@ pub enum TaskSize {
 
 /// Cuts up the files, and says which tasks depend on each. `earlier` are the data of an earlier plan, if any.
 /// It reads them within `memory_bytes`, as a node would.
-pub fn plan(paths: &[PathBuf], size: TaskSize, earlier: &[u8], memory_bytes: u64, trust: &Trust) -> Result<Plan> {
+pub fn plan(
+    paths: &[PathBuf],
+    size: TaskSize,
+    earlier: &[u8],
+    memory_bytes: u64,
+    trust: &Trust,
+) -> Result<Plan> {
     let paths: Vec<&Path> = paths.iter().map(PathBuf::as_path).collect();
     let earlier = Recollection::of(earlier);
     let files = parallel::map_on(FILES_AT_ONCE, &paths, |&path| {

@@ -297,11 +297,13 @@ impl Committer {
     fn stage(&mut self, write_id: WriteId, groups: Option<RangeSet>) -> Result<Outcome, Stop> {
         let (runtime, view) = (&self.runtime, &self.writer.opening.view);
         let node_state = &runtime.node_state;
+        let tick = || node_state.monitor.note_progress();
         used::check_agreement(
             &node_state.spec,
             &node_state.files.anchor,
             self.writer.opening.launch.id,
             view.hosts.len() + view.excluded.len(),
+            &tick,
         )?;
         let name = files::staging_name(view.epoch, write_id, self.writer.opening.launch.id);
         if let Some(groups) = groups {
@@ -312,6 +314,7 @@ impl Committer {
             &node_state.files.anchor,
             &node_state.spec.options,
             &self.writer.opening.launch,
+            &tick,
         )?;
         disputed::settle(&node_state.files.anchor, &self.writer.opening.launch)?;
         if let Some(dispatch) = &mut self.dispatch {

@@ -47,8 +47,9 @@ fn a_touch_of_lanes_that_one_host_has_listed_alone_does_not_stop_the_job_as_anot
 
 #[test]
 #[should_panic(expected = "the chmod took an option")]
-fn a_chmod_of_a_large_file_that_a_mapper_has_read_needs_no_option() {
-    let job = partly_saved("head -c 1 large >/dev/null; cat", "truncate -s 100M large", &[]);
+fn a_chmod_of_a_large_file_that_one_task_has_read_needs_no_option() {
+    let map = "[ $LOGSTEP_TASK != 1 ] || head -c 1 large >/dev/null; cat";
+    let job = partly_saved(map, "truncate -s 100M large", &[]);
     job.sh("chmod g+w large");
     if !job.run("--threads 1").status.success() {
         assert_resumes(&job, &[], "--trust-dates");

@@ -1,6 +1,6 @@
 """Runs a command with the file `real` shown as `mount/file`, by FUSE, with one made-up field.
 
-The first argument is `times`, for a change time that is the file's date, or `blocks`, for no blocks.
+The first argument is `times`, for a change time that is the file's date, or `blocks`, for none.
 """
 
 import os

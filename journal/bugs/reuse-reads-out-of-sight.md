@@ -6,7 +6,7 @@
 
 **Cause.** The listing made the choice again, and took what it did not find for archived.
 
-**Fix.** A file among the launch's frozen names that is gone fails the listing, as it does without `--reuse`.
+**Fix.** A file among the launch's frozen names that is gone fails the listing, as it does without `--reuse`. A pattern matches dead links too, so the launch also notes whether its first and last lead to files.
 
 **Test.** `superseded::reads_that_are_out_of_sight_as_they_are_listed_do_not_count_as_archived`.
 

@@ -352,7 +352,7 @@ impl Job for Campaign {
         if self.options.may_reuse() {
             sheet.find_named(add)?;
         }
-        sheet.find_matches(add)
+        sheet.find_matches(self.options.may_reuse(), add)
     }
 
     fn use_names(&self, names: Arc<dyn FrozenNames>) {

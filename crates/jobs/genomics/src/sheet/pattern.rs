@@ -94,6 +94,13 @@ impl Folders {
         Ok(Vec::from_iter(named[folder].contains(Path::new(name)).then(|| path.to_owned())))
     }
 
+    /// Whether one of those has surely been a file. A pattern also matches a link that leads nowhere.
+    pub fn was_file_at_launch(&self, cell: &str, path: &PathBuf) -> Result<bool> {
+        let frozen = self.frozen.lock().clone();
+        let live = || frozen.map_or(Ok(None), |names| names.of(&of_live_links(cell)));
+        Ok(!is_pattern(cell) || !self.is_dead_link(path)? || live()?.is_some_and(|it| it.contains(path)))
+    }
+
     /// Whether one of the sheet's paths is a link that leads nowhere.
     pub fn is_dead_link(&self, path: &Path) -> Result<bool> {
         let link = self.root.join(path);
@@ -178,6 +185,11 @@ impl Folders {
 /// What stands for a pattern among a launch's names, for the files in a `folder` that the sheet names one by one.
 pub fn of_named_files(folder: &Path) -> String {
     format!("the sheet's files in {}/", Path::new(".").join(folder).display())
+}
+
+/// The same for some links that a `pattern` matches, and that lead to files.
+pub fn of_live_links(pattern: &str) -> String {
+    format!("the files behind the links {pattern}")
 }
 
 /// Whether a cell may stand for several files.

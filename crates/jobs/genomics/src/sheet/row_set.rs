@@ -136,8 +136,7 @@ impl RowSet {
         let mut named = HashMap::new();
         for Cell { text, place } in sets.iter().flat_map(Self::cells) {
             for path in folders.at_launch(text, &mut named)? {
-                // A pattern matches a link, whether or not that leads anywhere.
-                if !(left.contains(&path) || is_pattern(text) && folders.is_dead_link(&path)?) {
+                if !left.contains(&path) && folders.was_file_at_launch(text, &path)? {
                     let path = folders.root().join(path);
                     return Err(io::Error::from(io::ErrorKind::NotFound))
                         .with_context(|| format!("{place}: cannot read {}", path.display()));

@@ -10,7 +10,7 @@ use logstep_api::{Found, parallel};
 
 use super::{
     Cell, Row, Sheet,
-    pattern::{DeadLinks, Folders, Matches, is_file, is_pattern, of_named_files},
+    pattern::{DeadLinks, Folders, Matches, is_file, is_pattern, of_live_links, of_named_files},
 };
 
 /// Patterns that are searched at once. Each may take some megabytes.
@@ -18,7 +18,7 @@ const THREADS: usize = 8;
 
 impl Sheet {
     /// See [`Job::find_inputs`](logstep_api::Job::find_inputs).
-    pub fn find_matches(&self, add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
+    pub fn find_matches(&self, may_reuse: bool, add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
         let listings = Folders::new(self.folder.clone());
         let cells = self.rows.iter().flat_map(|row| row.files.iter().map(move |cell| (row, cell)));
         let patterns = Vec::from_iter(cells.filter(|(_, cell)| is_pattern(&cell.text)));
@@ -28,6 +28,18 @@ impl Sheet {
             // In either case no lane can go missing unnoticed: the row is refused, or its sample is reused.
             if row.lanes.is_some() || files.is_empty() {
                 folders.clear();
+            }
+            // A link is matched even if it leads nowhere. Looking at two shows whether their files' mount is there.
+            let mut ends = Vec::new();
+            for end in files.iter().take(1).chain(files.iter().skip(1).last()).filter(|_| may_reuse) {
+                let path = self.folder.join(end);
+                if path.read_link().is_ok() && is_file(&path)? {
+                    ends.push(end.clone());
+                }
+            }
+            if !ends.is_empty() {
+                let (pattern, base) = (of_live_links(text), self.folder.clone());
+                add(Found { pattern, base, files: ends, folders: Vec::new() })?;
             }
             add(Found { pattern: text.clone(), base: self.folder.clone(), files, folders })
         };

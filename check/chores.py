@@ -156,6 +156,16 @@ class Consortium:
         for folder, lanes in self.versions.items():
             self.put(folder, lanes)
 
+    def take_delivery(self) -> None:
+        """A clinic has what it wanted, and deletes the folder."""
+        name = self.rng.choice(list(self.rows))
+        shutil.rmtree(self.root / DESTINATION / name, ignore_errors=True)
+        self.take_stock()
+
+    def lose_saved_work(self) -> None:
+        for output in self.saved:
+            shutil.rmtree(self.root / f"{output}.state/runs", ignore_errors=True)
+
     def run(self, line: list[str], output: str, is_killed: bool = False) -> tuple[int, str]:
         """Runs any command of a job, and holds it to rule 1."""
         self.note(f"\n{self.rows} { {it: sorted(self.present[it]) for it in FOLDERS} }")
@@ -228,9 +238,7 @@ class Consortium:
         require(status == 0 or not must_succeed, "a needless refusal")
         if status == 0:
             state = self.root / f"{command.output}.state"
-            visible += [
-                (state, it, age) for it, age in saved.items() if self.rows.get(it.name) == it.folder
-            ]
+            visible += [(state, it, age) for it, age in saved.items()]
             self.judge_samples(command, visible)
             self.judge_what_is_kept(command, said)
             self.saved.pop(command.output, None)
@@ -347,7 +355,7 @@ class Consortium:
             elif rng.random() < 0.4:
                 self.recall()
             for _ in range(rng.choice([0, 1, 1, 2, 3])):
-                self.do_chore({**of_files, **of_rows})
+                self.do_chore({**of_files, **of_rows, "take_delivery": 1, "lose_saved_work": 1})
             command = self.draw_command(command)
 
     def follow_the_guide(self) -> None:

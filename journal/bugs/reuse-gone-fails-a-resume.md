@@ -6,8 +6,8 @@
 
 **Cause.** The plan opened every output of `--reuse`.
 
-**Fix.** If that fails, what the missing outputs had is taken from the saved plan (`Job::plan_by_saved`), so saved samples stand as for archived lanes.
+**Fix.** If that fails, what the missing outputs had is taken from the saved plan (`Job::plan_by_saved`), so saved samples stand as for archived lanes. Lanes that are still there must have their old names, sizes and dates. A reused CRAM is linked in the first stage, so it is saved with its sample.
 
-**Test.** `choice_of_evidence::a_resume_needs_nothing_of_an_output_whose_samples_it_has_saved`.
+**Test.** `choice_of_evidence::a_resume_needs_nothing_of_an_output_whose_samples_it_has_saved`, and the test after it.
 
-**Cost.** The output is still needed for a sample whose lanes are there, since they are compared with it, and for a CRAM that is not delivered, which is linked only at the end.
+**Cost.** Lanes that have been touched or copied since the output was made can be compared only with that output.

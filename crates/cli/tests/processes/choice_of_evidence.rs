@@ -271,6 +271,22 @@ fn a_resume_needs_nothing_of_an_output_whose_samples_it_has_saved() {
 }
 
 #[test]
+fn nor_if_their_lanes_are_still_there_or_their_crams_are_wanted() {
+    let job = project().args(["--keep-going", "--cram", "--reuse", "batch"]);
+    call(&job, "--cram --output fresh");
+    job.sh("sh sheet A B");
+    call(&job, "--cram --output batch");
+    job.sh(&format!("{SPOIL_C}; rm -r reads/B; sh sheet B A C"));
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("{MEND_C}; rm -r batch batch.state; sh sheet A B C"));
+    job.sh("for it in R1 R2; do cp reads/C/00001_$it.fq.gz reads/A/late_$it.fq.gz; done");
+    job.run("").assert_refused(&["batch"]);
+    job.sh("rm reads/A/late*");
+    job.run("").assert_success();
+    job.sh("diff -r -x evidence -x checksums.tsv fresh out");
+}
+
+#[test]
 fn a_delivered_file_that_has_rotted_gives_way_to_a_sound_one() {
     let job = project().args(["--cram", "--overwrite", "--deliver", "dir"]);
     job.run("").assert_success();

@@ -144,7 +144,8 @@ fn a_sample_that_was_called_again_beats_its_evidence_of_an_older_caller() {
 fn reads_that_are_out_of_sight_as_they_are_listed_do_not_count_as_archived() {
     let one_by_one = "for it in A B; do for lane in 0 1 2; do
         echo $it,$it,1,reads/$it/0000${lane}_R1.fq.gz,reads/$it/0000${lane}_R2.fq.gz; done; done";
-    let links = "cp -rs $PWD/reads links; sed -i s,reads/,links/,g sheet.csv; sed -i /^C/d sheet.csv";
+    let links =
+        "cp -rs $PWD/reads links; sed -i s,reads/,links/,g sheet.csv; sed -i /^C/d sheet.csv";
     for sheet in ["sh sheet A B", &format!("sh sheet; {one_by_one} >>sheet.csv"), links] {
         let job = corrected().args(["--reuse", "batch"]);
         job.sh(&format!("{sheet}; touch hold"));

@@ -6,7 +6,7 @@ use super::{CALL, Project, STREAM};
 const AS_BEFORE: &str = "env -i LC_ALL=C PYTHONDONTWRITEBYTECODE=1 \
                          PATH=/mnt/release:/usr/bin:/bin PYTHONPATH=/mnt/release/python";
 
-fn restore(folder: &'static str) -> Option<Project> {
+pub(super) fn restore(folder: &'static str) -> Option<Project> {
     let project = Project::unpack("0.2.0", folder)?;
     let module = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
     project.sh(&format!(

@@ -9,7 +9,7 @@ mod windows;
 
 use anyhow::Context as _;
 use logstep_align::Genome;
-use logstep_api::{BadGroup, Context, Damage, Emit, Pairs, Result, Values};
+use logstep_api::{Context, Emit, Pairs, Result, Values};
 
 use self::{
     segments::{Segment, Segments},
@@ -18,7 +18,7 @@ use self::{
 use super::{
     artefact::{Counts, Origin, Piece},
     joint::{SampleNote, shared_lanes},
-    reuse::{self, ReusedCram},
+    reuse,
 };
 use crate::{
     Options,
@@ -121,9 +121,9 @@ impl Finisher<'_> {
         )?;
         let mut profile = windows.finish(out)?;
         let Rest { counts, archived_cram, inventory, contents } = rest;
-        if let Some(ArchivedCram { checksums, .. }) = archived_cram {
-            let cram = ReusedCram { reads: counts.tally.files, checksums };
-            self.take_reused_cram((slot, column), cram, out)?;
+        // Releases up to 0.2.0 did not take it in the first stage.
+        if let Some(cram) = archived_cram {
+            reuse::take_cram(&cram, counts.tally.files, (slot, &sample.name), cx)?;
         }
         gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
@@ -144,23 +144,6 @@ impl Finisher<'_> {
         // The status and a delivery need it long before the last stage.
         cx.note_output(&name, &postcard::to_stdvec(&note)?)?;
         self.tell(column, &note, out)
-    }
-
-    /// Unless the file is to be delivered, that is left to the last stage, which edits of the sheet seldom repeat.
-    fn take_reused_cram(
-        &self,
-        (slot, column): (u32, u32),
-        cram: ReusedCram,
-        out: &mut dyn Emit,
-    ) -> Result<()> {
-        if self.options.deliver.is_none() {
-            return self.tell(column, &SampleNote::ReusedCram(cram), out);
-        }
-        let sample = &self.study.samples[column as usize].name;
-        cram.take(column, sample, self.cx).map_err(|error| match error.is::<Damage>() {
-            true => BadGroup { slot, cause: error.to_string() }.into(),
-            false => error,
-        })
     }
 
     fn tell(&self, column: u32, note: &SampleNote, out: &mut dyn Emit) -> Result<()> {

@@ -12,7 +12,6 @@ use logstep_api::{Context, Finish, Pairs, Part, Result, Setting, Values, Written
 use serde::{Deserialize, Serialize};
 
 use self::shared_lanes::SharedLanes;
-use super::reuse::ReusedCram;
 use crate::{
     Caller, Options,
     annotation::Filter,
@@ -44,8 +43,6 @@ pub struct Joint<'a> {
 #[derive(Serialize, Deserialize)]
 pub enum SampleNote {
     Evidence(Box<(Profile, Receipt, Maker)>),
-    /// Its CRAM file is yet to be taken from an earlier output.
-    ReusedCram(ReusedCram),
     Inputs(Inputs),
 }
 
@@ -104,7 +101,7 @@ impl Joint<'_> {
                     output.records.end_block()?;
                 }
                 EvidenceKey::Sample { column, .. } => {
-                    self.note_sample(column, &mut values, &mut output.note, cx)?
+                    self.note_sample(column, &mut values, &mut output.note)?
                 }
                 EvidenceKey::File { .. } => {
                     output.note.shared_lanes.add(&mut values, &self.study.samples)?
@@ -145,14 +142,8 @@ impl Joint<'_> {
         Ok(Finish { tables: report.tables, warnings: report.warnings, ..finish })
     }
 
-    fn note_sample(
-        &self,
-        column: u32,
-        values: &mut Values,
-        note: &mut Note,
-        cx: &Context,
-    ) -> Result<()> {
-        let sample = self.study.samples.get(column as usize).context("a key names no sample")?;
+    fn note_sample(&self, column: u32, values: &mut Values, note: &mut Note) -> Result<()> {
+        self.study.samples.get(column as usize).context("a key names no sample")?;
         while let Some(value) = values.next_value()? {
             match postcard::from_bytes(value)? {
                 SampleNote::Evidence(all) => {
@@ -161,7 +152,6 @@ impl Joint<'_> {
                     note.receipts.insert(column, (receipt, maker));
                 }
                 SampleNote::Inputs(inputs) => note.inputs.entry(column).or_default().merge(inputs),
-                SampleNote::ReusedCram(cram) => cram.take(column, &sample.name, cx)?,
             }
         }
         Ok(())

@@ -10,6 +10,7 @@ use logstep_api::{BadGroup, Context, Emit, Result, Values};
 
 use super::{
     artefact::{self, Counts, Origin, Piece},
+    reuse,
     twins::{Lanes, Note},
 };
 use crate::{
@@ -123,14 +124,15 @@ pub fn sum_tallies(
     values: &mut Values,
     artefact: &artefact::Writer,
     out: &mut dyn Emit,
+    cx: &Context,
 ) -> Result<Counts> {
-    let (mut tally, mut seams) = (Tally::default(), Wrapping(0));
+    let (mut tally, mut seams, mut cram) = (Tally::default(), Wrapping(0), None);
     let (mut lanes, mut origin) = (Lanes::default(), Origin { maker, original: None });
     while let Some(pair) = values.next_pair()? {
         match pair.order {
             INVENTORY => artefact.add(Piece::Inventory, pair.value, out)?,
             CONTENTS => artefact.add(Piece::Contents, pair.value, out)?,
-            CRAM => artefact.add(Piece::ArchivedCram, pair.value, out)?,
+            CRAM => cram = Some(postcard::from_bytes(pair.value)?),
             ORIGIN => origin = postcard::from_bytes(pair.value)?,
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
             NOTE => lanes.add(postcard::from_bytes(pair.value)?),
@@ -144,6 +146,9 @@ pub fn sum_tallies(
         )
     };
     ensure!(seams.0 == 0, BadGroup { slot, cause: cause() });
+    if let Some(cram) = cram {
+        reuse::take_cram(&cram, tally.files, (slot, sample), cx)?;
+    }
     artefact.add_origin(&origin, out)?;
     Ok(Counts { tally, twins: lanes.twins() })
 }

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, io};
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, Trust, parallel, print_line};
+use logstep_api::{BadGroup, Context, Damage, Trust, parallel, print_line};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -18,8 +18,8 @@ use crate::{
         self, Archived, Candidate, Catalogue, Choice, Maker, Receipt, Section, WITHOUT_THEM,
         provenance::{Edition, Recorded},
     },
-    cram::{ArchivedCram, Checksums},
-    sheet::{Digest, Folders, RowSet, is_absence},
+    cram::ArchivedCram,
+    sheet::{Digest, Folders, RowSet, Version, is_absence},
     study::{Sample, Study},
 };
 
@@ -45,15 +45,6 @@ pub struct Candidates {
     pub own: Replaced,
     /// Those of both that may be somebody else's.
     pub strangers: Strangers,
-}
-
-/// The CRAM file that comes with a reused sample's evidence.
-#[derive(Serialize, Deserialize)]
-pub struct ReusedCram {
-    /// The files that both were made from.
-    pub reads: Digest,
-    /// These pick it from among several of those files. Work that release 0.1.0 has saved has another kind.
-    pub checksums: Checksums,
 }
 
 impl<'a> Outputs<'a> {
@@ -176,6 +167,20 @@ impl Candidates {
         Ok(())
     }
 
+    /// Whether some evidence is gone that was made from just the files of these `sets`, by their names, sizes and
+    /// dates. Saved work may then stand for it, and its receipts show any other edit.
+    pub fn has_lost_that_of(&self, sets: &[RowSet], folders: &Folders) -> bool {
+        let mut reads = Digest::default();
+        for set in sets {
+            let Ok(lanes) = set.lanes(folders) else { return false };
+            for lane in &lanes {
+                reads += Digest::of(lane, &Vec::from_iter(lane.files.iter().map(Version::of)));
+            }
+        }
+        let mut named = self.named.iter().map(|it| &it.archived);
+        named.any(|it| it.receipt.reads == reads && matches!(it.path().try_exists(), Ok(false)))
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Candidate> {
         self.own.candidates.iter().chain(&self.named)
     }
@@ -199,16 +204,25 @@ impl Candidates {
     }
 }
 
-impl ReusedCram {
-    /// Puts it in the output, for the `sample` in a `column`.
-    pub fn take(&self, column: u32, sample: &str, cx: &Context) -> Result<()> {
-        let cram = evidence_of(column, cx)?
-            .filter(|it| it.receipt.reads == self.reads)
-            .filter_map(|it| Some(ArchivedCram { checksums: it.cram?, output: it.output }))
-            .min_by_key(|it| it.checksums != self.checksums)
-            .context("no output that --reuse names has the CRAM file that was reused")?;
-        Suspects::mark_unless(cram.take(sample, cx), sample, cx)
-    }
+/// Puts the `cram` file in the output that comes with the evidence of some `reads`, for the `sample` in a `slot`.
+pub fn take_cram(
+    cram: &ArchivedCram,
+    reads: Digest,
+    (slot, sample): (u32, &str),
+    cx: &Context,
+) -> Result<()> {
+    // Work that release 0.1.0 has saved has another kind of checksums.
+    let found = evidence_of(cx.place_of_slot(slot)?, cx)?
+        .filter(|it| it.receipt.reads == reads)
+        .filter_map(|it| Some(ArchivedCram { checksums: it.cram?, output: it.output }))
+        .min_by_key(|it| it.checksums != cram.checksums)
+        .context("no output that --reuse names has the CRAM file that was reused")?;
+    Suspects::mark_unless(found.take(sample, cx), sample, cx).map_err(|error| {
+        match error.is::<Damage>() {
+            true => BadGroup { slot, cause: error.to_string() }.into(),
+            false => error,
+        }
+    })
 }
 
 /// Links the file of evidence that has this `receipt` into the output, for the `sample` in a `column`. Says

@@ -70,8 +70,14 @@ impl<'a> Weigher<'a> {
             }
             ReadKey::Tally { sample: slot } => {
                 let sample = &self.study.in_slot(slot, self.cx)?.name;
-                let Counts { tally, twins } =
-                    relay::sum_tallies((slot, sample), self.maker.clone(), values, artefact, out)?;
+                let Counts { tally, twins } = relay::sum_tallies(
+                    (slot, sample),
+                    self.maker.clone(),
+                    values,
+                    artefact,
+                    out,
+                    self.cx,
+                )?;
                 // Otherwise the second copy of each read is dropped as a duplicate.
                 if let Some([one, other]) = twins.as_ref().filter(|_| self.sieve.keeps_duplicates())
                 {

@@ -65,6 +65,7 @@ impl Rows {
                 .and_then(|()| self.candidates.choose(&self.sets, folders, &options.trust));
         let mark = |error| match RowSet::are_gone(&self.sets, folders) {
             Ok(true) => NoFiles(error).into(),
+            _ if self.candidates.has_lost_that_of(&self.sets, folders) => NoFiles(error).into(),
             _ => error,
         };
         let mut lanes = match choice.map_err(mark)? {

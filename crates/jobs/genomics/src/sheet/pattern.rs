@@ -98,7 +98,9 @@ impl Folders {
     pub fn was_file_at_launch(&self, cell: &str, path: &PathBuf) -> Result<bool> {
         let frozen = self.frozen.lock().clone();
         let live = || frozen.map_or(Ok(None), |names| names.of(&of_live_links(cell)));
-        Ok(!is_pattern(cell) || !self.is_dead_link(path)? || live()?.is_some_and(|it| it.contains(path)))
+        Ok(!is_pattern(cell)
+            || !self.is_dead_link(path)?
+            || live()?.is_some_and(|it| it.contains(path)))
     }
 
     /// Whether one of the sheet's paths is a link that leads nowhere.

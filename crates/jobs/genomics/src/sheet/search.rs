@@ -18,7 +18,11 @@ const THREADS: usize = 8;
 
 impl Sheet {
     /// See [`Job::find_inputs`](logstep_api::Job::find_inputs).
-    pub fn find_matches(&self, may_reuse: bool, add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
+    pub fn find_matches(
+        &self,
+        may_reuse: bool,
+        add: &(dyn Fn(Found) -> Result<()> + Sync),
+    ) -> Result<()> {
         let listings = Folders::new(self.folder.clone());
         let cells = self.rows.iter().flat_map(|row| row.files.iter().map(move |cell| (row, cell)));
         let patterns = Vec::from_iter(cells.filter(|(_, cell)| is_pattern(&cell.text)));
@@ -31,7 +35,8 @@ impl Sheet {
             }
             // A link is matched even if it leads nowhere. Looking at two shows whether their files' mount is there.
             let mut ends = Vec::new();
-            for end in files.iter().take(1).chain(files.iter().skip(1).last()).filter(|_| may_reuse) {
+            for end in files.iter().take(1).chain(files.iter().skip(1).last()).filter(|_| may_reuse)
+            {
                 let path = self.folder.join(end);
                 if path.read_link().is_ok() && is_file(&path)? {
                     ends.push(end.clone());

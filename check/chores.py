@@ -86,6 +86,7 @@ class Consortium:
         self.ages: dict[tuple[Path, Held], int] = {}  # That, as of when the sample came there.
         self.saved: dict[str, dict[Held, int]] = {}  # The same for each unfinished job.
         self.killed: set[str] = set()  # The state of these may have files that no record names.
+        self.taken: set[str] = set()  # The samples whose delivered folders have been deleted.
         self.usual_seconds = 0.5
         self.has_renamed = self.has_worked = False
         for donor, folder in enumerate(FOLDERS):
@@ -160,6 +161,7 @@ class Consortium:
         """A clinic has what it wanted, and deletes the folder."""
         name = self.rng.choice(list(self.rows))
         shutil.rmtree(self.root / DESTINATION / name, ignore_errors=True)
+        self.taken.add(name)
         self.take_stock()
 
     def lose_saved_work(self) -> None:
@@ -235,6 +237,7 @@ class Consortium:
             self.usual_seconds = time.monotonic() - start
         self.take_stock()
 
+        must_succeed &= not ("two patients" in said and self.has_lane_twice(visible))
         require(status == 0 or not must_succeed, "a needless refusal")
         if status == 0:
             state = self.root / f"{command.output}.state"
@@ -258,6 +261,15 @@ class Consortium:
         self.tally[f"calls {outcomes.get(status, 'killed')}"] += 1
         self.tally["calls that had to succeed"] += must_succeed
         return status == 0
+
+    def has_lane_twice(self, visible: list[tuple[Path, Held, int]]) -> bool:
+        """Whether a mix-up has left one sample's evidence with a lane that another has too."""
+        held = [(it.folder, it.lanes) for _, it, _ in visible if not self.present[it.folder]]
+        return any(
+            folder != other and lanes & others
+            for folder, lanes in held
+            for other, others in [*held, *self.present.items()]
+        )
 
     def is_beyond_doubt(self, command: Command, visible: list[tuple[Path, Held, int]]) -> bool:
         def is_clear(name: str, folder: str) -> bool:
@@ -292,8 +304,10 @@ class Consortium:
                     not (is_better and is_its_own), f"{wrong}, and {path} {sorted(other.lanes)}"
                 )
             crams = [output / "samples" / f"{name}.cram"]
-            if command.deliver:
-                parcel = self.root / command.deliver / name
+            parcel = self.root / command.deliver / name
+            # Only --overwrite delivers a folder again.
+            is_taken = name in self.taken and not command.overwrite and not parcel.exists()
+            if command.deliver and not is_taken:
                 delivered = [it.lanes for it in self.holdings.samples(parcel)]
                 require(delivered == [lanes], f"{wrong}, and {parcel} {delivered}")
                 crams.append(parcel / f"{name}.cram")

@@ -85,8 +85,8 @@ impl SharedLanes {
         };
         ensure!(
             self.mixtures.is_empty(),
-            "two patients' reads are mixed: {}. Remove the wrong link, name that sample's files one by one \
-             in the sheet or with other wildcards, and run again with --overwrite",
+            "two patients have reads of one file, by a link or a move: {}. Give the wrong sample only its own \
+             files, named one by one or with other wildcards, or leave it out, and run again with --overwrite",
             Vec::from_iter(self.mixtures.values().map(|it| describe(it, "is the file"))).join("; ")
         );
         Ok(self.others.values().map(|it| describe(it, "has the same bytes as")).collect())

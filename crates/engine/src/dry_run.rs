@@ -58,7 +58,10 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let (frozen, looked) = Frozen::look(&*spec.job);
     looked?;
     frozen.warn();
-    let estimated = panics::catch("proportions", || spec.job.proportions(&plan))?;
+    let estimated = match panics::catch("proportions", || spec.job.proportions(&plan)) {
+        Err(_) if stands => None,
+        estimated => estimated?,
+    };
     let mut planned = planning::complete(spec, plan)?;
     let ledger = if stands {
         // Its sources may not be those that were listed, and nothing of them is left to read.

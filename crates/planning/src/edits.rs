@@ -63,8 +63,13 @@ pub fn repaired(
         // If the old listing is damaged, the comparison that follows decides what that means.
         let old = pages::items(listing, &spec.state).map_while(Result::ok);
         let old = Vec::from_iter(old.filter(|(tasks, _)| bad.all.meets(&tasks.clone().into())));
-        let mut new = Vec::new();
+        let (mut new, was_read) =
+            (Vec::new(), old.iter().any(|it| spec.job.checksum_of(&it.1).is_none()));
         listing::list(&*spec.job, (place, source), |tasks, item| {
+            // The mended files are those of some earlier work, which takes the place of all.
+            if was_read && spec.job.checksum_of(&item).is_some() {
+                redone.add(&reserved_for(place).into());
+            }
             new.extend(old.iter().any(|it| it.0.start == tasks.start).then_some((tasks, item)));
             Ok(())
         })?;

@@ -16,13 +16,14 @@ use logstep_protocol::message::record::{EpochRecord, Launch, Sealed};
 use logstep_state::{
     JobSpec,
     commit_log::{CommitLog, first_epoch},
-    errors::{is_not_found, outlast_trouble, wrong_mount_in},
+    errors::{is_not_found, outlast_trouble, system_errors, wrong_mount_in},
     files, makers, panics, plans,
     refusal::{differences_in, refusal, refuse},
     relocation, resume, warn,
 };
 use logstep_store::{
     anchor::Anchor,
+    log::LogError,
     run::Traffic,
     storage::{patiently, sync_dir},
 };
@@ -416,11 +417,17 @@ fn check_is_unchanged(
             return check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error);
         }
     };
-    // Once files are gone, the job may list other work in their place. Only its output can be held against that.
-    let differences = differences_in(checked)?;
+    // Once files are gone, the job may list other work in their place, or none. Only its output can be held against that.
     let stands = || matches!(check_by_output(spec, launch.id, commit_log), Ok(true));
-    ensure!(differences.is_empty() || stands(), refusal(&spec.state, differences));
-    Ok(())
+    match checked {
+        Err(error) if is_of_the_inputs(&error) && stands() => Ok(()),
+        checked => checked,
+    }
+}
+
+/// Whether it comes of a changed job or of the job's own listing, and not of the state folder or of storage.
+fn is_of_the_inputs(error: &anyhow::Error) -> bool {
+    system_errors(error).next().is_none() && !error.is::<LogError>()
 }
 
 fn may_take_in_an_output(spec: &JobSpec, launch: &Launch) -> bool {

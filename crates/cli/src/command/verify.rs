@@ -1,12 +1,13 @@
 //! `logstep verify`
 
 use std::{
+    collections::HashSet,
     io::{self, Write as _},
     path::{Path, PathBuf},
     process::ExitCode,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use logstep_engine::Verification;
 use logstep_engine::job::{parallel, print_line};
 
@@ -30,9 +31,11 @@ impl Args {
         if delivered.is_empty() {
             return verify(&self.output).map(|()| ExitCode::SUCCESS);
         }
-        let failures = parallel::map_on(FOLDERS_AT_ONCE, &delivered, |it| verify(it).err())
-            .into_iter()
-            .flatten();
+        let samples =
+            HashSet::from_iter(parallel::map(&delivered, |it| sample_in(it)).into_iter().flatten());
+        let check =
+            |folder: &PathBuf| check_name(folder, &samples).and_then(|()| verify(folder)).err();
+        let failures = parallel::map_on(FOLDERS_AT_ONCE, &delivered, check).into_iter().flatten();
         let failed = failures.inspect(|error| print_line(&format!("logstep: {error:#}"))).count();
         let (all, destination) = (delivered.len(), self.output.display());
         ensure!(
@@ -40,6 +43,27 @@ impl Args {
             "{failed} of the {all} folders in {destination} are not as they were committed"
         );
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Refuses a delivered `folder` that has the name of another of the `samples` than its own.
+fn check_name(folder: &Path, samples: &HashSet<String>) -> Result<()> {
+    let name = folder.file_name().unwrap_or_default().to_string_lossy();
+    match sample_in(folder) {
+        Some(own) if own != name && samples.contains(&*name) => {
+            bail!("{} holds sample {own}", folder.display())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The only sample of a `folder`. If its table cannot be read, [`verify`] says so.
+fn sample_in(folder: &Path) -> Option<String> {
+    let path = folder.join("qc.tsv");
+    path.metadata().ok().filter(|it| it.is_file() && it.len() < 1 << 16)?;
+    match Vec::from_iter(std::fs::read_to_string(path).ok()?.lines())[..] {
+        [_, row] => row.split('\t').next().map(str::to_owned),
+        _ => None,
     }
 }
 

@@ -183,3 +183,35 @@ fn links_whose_files_are_archived_do_not_bar_a_resume() {
     job.sh(&format!("rm -r sequencer; {MEND_C}"));
     job.run("").assert_success();
 }
+
+#[test]
+fn a_topped_up_release_stands_after_a_partial_purge_whatever_the_options() {
+    let job = project().args(["--reuse", "batch"]);
+    job.sh("mkdir late; mv reads/A/00002* late");
+    call(&job, "--output batch");
+    job.sh("mv late/* reads/A");
+    job.run("").assert_success();
+    job.sh("rm reads/A/00000*");
+    for options in ["", "--dry-run", "--overwrite", "--overwrite --dry-run"] {
+        job.run(options).assert_success();
+    }
+}
+
+#[test]
+fn a_lane_whose_repair_makes_its_sample_reusable_resumes() {
+    let job = project().args(["--keep-going", "--reuse", "fresh"]);
+    call(&job, "--output fresh");
+    job.sh(SPOIL_C);
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(MEND_C);
+    job.run("").assert_success();
+    assert_is_right(&job);
+}
+
+#[test]
+fn verify_names_delivered_folders_whose_names_are_swapped() {
+    let job = project();
+    job.run("--deliver dir").assert_success();
+    job.sh("cp -a dir/A dir/A.copy && logstep verify dir && mv dir/A x && mv dir/B dir/A && mv x dir/B");
+    assert!(job.sh("! logstep verify dir 2>&1").contains("dir/A holds sample B"));
+}

@@ -64,11 +64,12 @@ pub fn list_checked(
             }
         }
     };
-    let (mut files, mut change) = (HashSet::new(), None);
+    let (mut files, mut change, mut is_earlier_work) = (HashSet::new(), None, false);
     let before = (!settled.is_empty()).then(|| pages::items(listing, state)).into_iter().flatten();
     let before = before.map_while(|item| Some(item.ok()?.1)).fuse();
     let totals = super::list_again(job, source, before, |tasks, item| {
         files.extend(item.files.iter().map(|(path, _)| hash_of(path)));
+        is_earlier_work |= job.checksum_of(&item).is_some();
         let new = (tasks, item);
         if change.is_none() && is_settled(&new.0) {
             change = compare(Some(&new));
@@ -103,6 +104,7 @@ pub fn list_checked(
         )),
         // Files may have been taken off the source on purpose.
         None if digest_of(job, source.1)? != listing.source_digest => Ok(()),
+        None if is_earlier_work && first_gone(job, listing, state)?.is_none() => Ok(()),
         None => refuse(state, vanished(listing, &files, state)?),
     }?;
     Ok(totals)

@@ -674,7 +674,7 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run):
 @pytest.mark.parametrize(
     "loss",
     [
-        "find out.state -name '*.uses' -delete",
+        "find out.state -name '*.uses*' -delete",
         "rm -r out.state/inputs",
         # As a purge by age does.
         "rm -r out.state/runs/* out.state/inputs/*",

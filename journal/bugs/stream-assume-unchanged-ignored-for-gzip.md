@@ -10,4 +10,5 @@
 
 **Test.** `vouching::assume_unchanged_holds_for_a_compressed_input`.
 
-**Cost.** The option is needed again if that launch saves nothing, or once the file has been touched.
+**Open.** For such a file the option is needed again if that launch saves nothing, or after a `touch`, since the saved plan alone has the old checksum.
+Expected to fail: `known_issues::inputs::a_compressed_input_stays_accepted_though_that_launch_has_saved_nothing`.

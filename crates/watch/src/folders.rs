@@ -36,6 +36,7 @@ pub struct Folders {
     known: Vec<(PathBuf, Kind)>,
     skipped: Option<PathBuf>,
     inputs: Arc<HashSet<PathBuf>>,
+    pub(crate) has_patterns: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,6 +60,7 @@ impl Folders {
             known: Vec::new(),
             skipped: None,
             inputs: Arc::default(),
+            has_patterns: false,
         };
         SYSTEM.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Ignored)));
         LOCAL.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Local)));
@@ -115,6 +117,13 @@ impl Folders {
     #[must_use]
     pub fn with_inputs(self, files: &[PathBuf]) -> Self {
         Self { inputs: Arc::new(files.iter().map(|it| self.working.join(it)).collect()), ..self }
+    }
+
+    /// The same, for a job that knows the [patterns](logstep_api::Watching::patterns) for which its shell lists the
+    /// working folder, if there `are_any`.
+    #[must_use]
+    pub fn with_patterns(self, are_any: bool) -> Self {
+        Self { has_patterns: are_any, ..self }
     }
 
     /// How many inputs there are, if this absolute path is one of them.

@@ -325,9 +325,9 @@ impl Paths {
         named.absolute == self.folders.working()
     }
 
-    /// Notes that the listing of that folder is a [full one](Use::is_full_listing).
-    pub fn note_full_listing(&mut self) {
-        self.has_full_listing = !self.is_script;
+    /// Notes that the listing of that folder is a [full one](Use::is_full_listing), unless it `is_of_shell` and for known patterns.
+    pub fn note_full_listing(&mut self, is_of_shell: bool) {
+        self.has_full_listing |= !(self.is_script || is_of_shell && self.folders.has_patterns);
     }
 
     /// Notes the name of a program that is run, or of a library, if nothing else of it is compared. A later

@@ -335,8 +335,8 @@ impl Tracer<'_> {
                 && !named.was_relative
                 && paths.is_working_folder(&named)
                 && (access == Access::Look || thread.is_importing);
-        } else if !thread.is_importing && !thread.is_shell && paths.is_working_folder(&named) {
-            paths.note_full_listing();
+        } else if !thread.is_importing && paths.is_working_folder(&named) {
+            paths.note_full_listing(thread.is_shell);
         }
         let followed = paths.presumed_read(&named, target.access).map(Following::new);
         thread.following.extend(followed.filter(|_| thread.container.is_none()));

@@ -130,7 +130,7 @@ fn a_new_file_that_the_commands_pattern_fits_is_refused() {
 #[test]
 fn a_name_that_comes_or_goes_in_the_working_folder_stops_the_job_once_a_task_uses_it() {
     let (map, set_up) =
-        (". ./all; cat", "echo 'for x in *.sh; do sh $x; done' >all; touch a.sh b.sh");
+        (": *.none; . ./all; cat", "echo 'for x in *.sh; do sh $x; done' >all; touch a.sh b.sh");
     for (edit, name) in [(": >c.sh", "c.sh"), ("rm b.sh", "b.sh")] {
         let (job, exit) = edited_as_it_runs(map, set_up, edit);
         exit.assert_refused(&[name, "listing"]);
@@ -146,6 +146,7 @@ fn a_name_that_comes_or_goes_in_the_working_folder_stops_the_job_once_a_task_use
 fn any_name_there_but_a_logs_counts_for_a_program_that_may_only_count_them() {
     let counts = [
         "ls | grep -c txt",
+        "p='*.txt'; set -- $p; echo $#",
         "sh -c 'set -- *.txt; echo $#'",
         "python3 -c 'import os; os.listdir()'",
     ];

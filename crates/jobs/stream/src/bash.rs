@@ -58,8 +58,9 @@ impl Bash {
         if !options.watch.unwatched {
             variables.iter_mut().for_each(|(name, value)| mark_if_function(name, value));
         }
-        let folders =
-            (!options.watch.unwatched).then(|| folders.clone().with_links_in(cx.shared_dir()));
+        let has_patterns = options.commands().any(|it| !patterns_in(it).is_empty());
+        let folders = (!options.watch.unwatched)
+            .then(|| folders.clone().with_links_in(cx.shared_dir()).with_patterns(has_patterns));
         let names = options.shared.iter().filter_map(|it| it.file_name());
         let shared = names.map(|name| name.display().to_string()).collect();
         Ok(Self { program, variables, start_up, shared, folders })
@@ -140,7 +141,7 @@ pub fn patterns_in(script: &str) -> Vec<String> {
     let words = Vec::from_iter(Script::parse(script).arguments.into_iter().map(|it| &script[it]));
     let is_pattern = |&(before, word): &(&&str, &&str)| {
         let is_expanded = !word.contains(['\'', '"', '\\']) || *before == "-name";
-        is_expanded && word.contains(['*', '?', '['])
+        is_expanded && (word.contains(['*', '?']) || word.contains('[') && word.contains(']'))
     };
     let patterns = [&""].into_iter().chain(&words).zip(&words).filter(is_pattern);
     patterns.map(|(_, word)| unquoted(word.trim_start_matches("./"))).collect()

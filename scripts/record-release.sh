@@ -52,6 +52,16 @@ cp reads/P0001/00000_R1.fq.gz fourth_R1.fq.gz
 (cat samples.csv && echo P0004,P0004,0,fourth_R1.fq.gz,fourth_R2.fq.gz) >four.csv
 fails "${call[@]/samples.csv/four.csv}" --reuse done --output reusing --keep-going
 
+# An unfinished campaign whose reference has an ALT contig, as Ensembl names them.
+mkdir ../alt && cd ../alt
+run logstep simulate --output . --patients 2 --genome-size 10000 --depth 2
+{ echo '>HSCHR6_MHC_COX_CTG1 dna:scaffold HAP' && sed -n 2,20p ref.fa; } >copy && cat copy >>ref.fa
+run logstep index --no-fast-path ref.fa
+bad=reads/P0002/00000_R2.fq.gz
+mv $bad sound && head -c -100 sound >$bad
+fails logstep call --reference ref.fa --samples samples.csv "${few[@]}" --output half --keep-going
+mv sound $bad
+
 cd ../stream
 seq 1000 | awk '{ print $1 % 7 "\t" $1 }' >input
 cat >map.sh <<'END'

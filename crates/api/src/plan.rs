@@ -71,7 +71,7 @@ pub struct Plan {
     pub novelties: Vec<Novelty>,
 }
 
-/// Something that a plan's groups depend on, and that release 0.1.0 ignored. That release's work is then
+/// Something that a plan's groups depend on, and that an earlier release ignored. That release's work is then
 /// refused by name, and never discarded.
 #[doc(hidden)]
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,6 +81,8 @@ pub struct Novelty {
     pub remedy: &'static str,
     /// Whether a finished job's output cannot be taken in either.
     pub outdates_output: bool,
+    /// The input that stands for it, if a later release than 0.1.0 may have ignored it too.
+    pub input: Option<Input>,
 }
 
 /// About how many bytes a job makes of each byte of its input. `--dry-run` foretells storage's traffic

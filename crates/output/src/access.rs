@@ -136,9 +136,16 @@ impl Entry<'_> {
         let old = self.old.as_deref().map(access_of).transpose()?.flatten();
         let Some(present) = access_of(self.path)? else { return Ok(()) };
         let fresh = present.as_if_made_under(self.from, self.to);
+        let is_shared = || {
+            let links = || unless_absent(patiently(|| fs::fresh_metadata(self.path)));
+            io::Result::Ok(
+                self.links == Links::MayBePublished && links()?.is_some_and(|it| it.links > 1),
+            )
+        };
         let due = match &old {
             Some(old) => fresh.replacing(old),
-            None if present.is_folder() => fresh,
+            // A file that is published elsewhere is not this output's to close for an orphan's sake.
+            None if present.is_folder() || self.orphans.is_empty() || is_shared()? => fresh,
             None => self.orphans.iter().fold(fresh, |due, orphan| due.narrowed_to(orphan)),
         };
         if present.is_folder() {
@@ -153,9 +160,7 @@ impl Entry<'_> {
             if present.is_folder() {
                 return fs::set_access(self.path, &due).and_then(|()| sync_dir(self.path));
             }
-            let is_shared =
-                self.links == Links::MayBePublished && fs::fresh_metadata(self.path)?.links > 1;
-            let due = if is_shared { &present.narrowed_to(&due) } else { &due };
+            let due = if is_shared()? { &present.narrowed_to(&due) } else { &due };
             fs::set_access(self.path, due).and_then(|()| File::open(self.path)?.sync_all())
         };
         unless_absent(patiently(change)).map(drop)

@@ -5,7 +5,7 @@
 //! sees it:
 //!
 //! ```text
-//! OUTPUT.replaced-TAG/
+//! OUTPUT.replaced-TAG.CHECKSUM/
 //! DESTINATION/_replaced/TAG/NAME/
 //! ```
 //!
@@ -29,6 +29,7 @@ use logstep_store::{
     run::Folder,
     storage::{patiently, refresh, sync_dir},
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     access,
@@ -159,13 +160,14 @@ fn remove_if_empty(folder: &Path) -> Result<()> {
 }
 
 /// Empties the `trash` in which an old output lies, and which must itself stay where it is. Unless the new
-/// `output` makes them needless, its files move to the folder `kept`.
+/// `output` makes them needless, its files move to a folder whose name starts as `kept`.
 pub(super) fn empty_trash(job: &dyn Job, trash: &Path, kept: &Path, output: &Path) {
     let empty = || {
         if !is_there(&trash.join(LIST))? {
             delete(trash);
             return Ok(());
         }
+        let kept = &place_for(trash, kept)?;
         // A move that was cut short has left too little to judge by.
         match is_there(kept)? || reason_to_keep(job, trash, output).is_some() {
             true => move_contents(trash, kept)?,
@@ -176,6 +178,17 @@ pub(super) fn empty_trash(job: &dyn Job, trash: &Path, kept: &Path, output: &Pat
     if let Err(error) = empty() {
         tell(trash, &format!("it could not be moved to {}: {error:#}", kept.display()));
     }
+}
+
+/// Where the files in `trash` go, or have begun to. Tags come again once a state folder has been restored,
+/// so the name has their list's checksum too, and is not that of a folder which is whole.
+fn place_for(trash: &Path, kept: &Path) -> Result<PathBuf> {
+    let list = fs::unless_absent(patiently(|| fs::read(trash.join(LIST))))?.unwrap_or_default();
+    let mut place = kept.with_added_extension(format!("{:08x}", xxh3_64(&list) as u32));
+    while is_there(&place.join(LIST))? {
+        place.add_extension("again");
+    }
+    Ok(place)
 }
 
 /// Moves a delivered `folder` to a `shelf`, durably.

@@ -242,6 +242,33 @@ fn closed_data_stays_closed_under_a_new_name() {
 }
 
 #[test]
+fn a_withdrawn_samples_closed_file_closes_none_of_another_job() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.call("022", "--output batch --deliver given");
+    site.sh("sed -i 's/^P0001,P0001/P0001,old/' c/samples.csv");
+    site.call("022", "--output out");
+    site.sh("chmod 600 out/samples/old.cram; sed -i 's/^P0001,old/P0001,P0001/' c/samples.csv");
+    site.call("022", "--output out --overwrite --reuse batch");
+    assert_eq!(site.sh("stat -c '%a %h' given/P0001/P0001.cram"), "644 3\n");
+}
+
+#[test]
+fn a_destination_is_reused_while_a_colleague_delivers_to_it() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.call("022", "--output batch --deliver given");
+    site.sh("mkdir -m 700 given/.deliver.logstep-0 given/lost+found");
+    site.sh("rm -r c/reads");
+    site.call("022", "--output out --reuse given");
+    site.sh("cmp out/samples/P0001.cram given/P0001/P0001.cram");
+}
+
+#[test]
 fn a_kill_between_the_two_renames_of_a_serial_run_opens_nothing() {
     let job = Job::grouping(b"line\n");
     job.finish([job.start("--serial")]);

@@ -149,6 +149,24 @@ fn a_kill_while_an_old_output_is_moved_into_view_loses_none_of_it() {
 }
 
 #[test]
+fn kept_folders_stay_whole_when_a_restored_job_is_overwritten_again() {
+    let job = project();
+    let release = |samples: &str| {
+        job.sh(&format!("sh sheet {samples}"));
+        call(&job, "--cram --overwrite --output out");
+    };
+    release("A B C");
+    job.sh("tar cf backup.tar out out.state");
+    ["A B", "A"].into_iter().for_each(release);
+    job.sh("rm -r out out.state && tar xf backup.tar");
+    ["A C", "A"].into_iter().for_each(release);
+    let samples = "for it in out.replaced-*; do
+        logstep verify $it >&2 || exit; ls $it/samples | cut -c1 | uniq | xargs; done >kept; sort kept";
+    assert_eq!(job.sh(samples), "A B\nA B C\nA C\n");
+    assert_eq!(job.sh("find out.state -name '*.cram'"), "");
+}
+
+#[test]
 fn a_delivered_cram_outlives_a_later_batch_with_a_top_up() {
     for options in ["--nodes 2", "--serial"] {
         let job = project();

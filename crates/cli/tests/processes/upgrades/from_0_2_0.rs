@@ -88,3 +88,23 @@ fn an_output_and_delivered_folders_are_reused_without_their_reads() {
         project.sh(&format!("cmp of-{old}/samples/P0003.cram done/samples/P0003.cram"));
     }
 }
+
+#[test]
+fn a_campaign_whose_alt_contig_it_overlooked_is_refused_by_name_and_not_discarded() {
+    let Some(project) = Project::unpack("0.2.0-alt", "alt") else { return };
+    let log = project.sh("ls half.state/log");
+    let said = project.sh(&format!("! {CALL} --mix-callers --overwrite --output half 2>&1"));
+    assert!(said.contains("it ignored the reference's ALT contigs"), "{said}");
+    assert_eq!(project.sh("ls half.state/log"), log);
+    project.sh(&format!("{CALL} --output afresh"));
+}
+
+#[test]
+fn a_gvcf_that_is_made_again_replaces_the_delivered_one_under_overwrite() {
+    let Some(project) = restore("call") else { return };
+    project.sh("cp all/P0001/P0001.g.vcf.gz old.gz");
+    let options = "--cram --gvcf --mix-callers --reuse delivered --deliver all --overwrite";
+    project.sh(&format!("{CALL} {options} --output again"));
+    project.sh("! cmp -s again/samples/P0001.g.vcf.gz old.gz");
+    project.sh("cmp again/samples/P0001.g.vcf.gz all/P0001/P0001.g.vcf.gz && logstep verify all");
+}

@@ -12,7 +12,11 @@ use std::{
 };
 
 use anyhow::{Context as _, bail, ensure};
-use logstep_api::{Context, Delivered, Delivery, Result, checksums::List, parallel};
+use logstep_api::{
+    Context, Delivered, Delivery, Result,
+    checksums::{LIST, List},
+    parallel,
+};
 use logstep_io::fs::{unless_absent, unreadable};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -137,6 +141,9 @@ impl Delivery for Campaign {
             // Once its files are gone, a sample is found by its rows.
             ensure!(old.has_same_rows() || options.replaces.is_none(), "its rows are not the same");
             ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
+            if options.replaces.is_some() && old.maker.other_version().is_some() {
+                ensure!(gvcf_of(&old)? == gvcf_of(&new)?, "an earlier release wrote its gVCF");
+            }
             Ok(())
         };
         Ok(unless_trouble(compare())?.err().map(|difference| format!("{difference:#}")))
@@ -312,9 +319,19 @@ pub fn outputs_to_reuse(
                 anyhow::Ok(samples.contains(&**name) || fits()?.is_ok())
             };
             let is_own = is_destination && own.contains(name);
-            anyhow::Ok(
-                (!is_own && Manifest::is_in(&folder[0])? && may_serve()?).then(|| named.join(name)),
-            )
+            // A job that is delivering here has a hidden folder, which nobody else may read.
+            let is_no_sample = name.starts_with('.') || name == "lost+found";
+            if is_own || is_no_sample && !samples.contains(&**name) {
+                return Ok(None);
+            }
+            let is_delivered = Manifest::is_in(&folder[0]).with_context(|| {
+                format!(
+                    "--reuse cannot tell whose evidence {} has. If it is nobody's in the sheet, give \
+                     --reuse the other folders instead",
+                    folder[0].display()
+                )
+            })?;
+            anyhow::Ok((is_delivered && may_serve()?).then(|| named.join(name)))
         };
         let folders = parallel::map(&names, is_wanted).into_iter().filter_map(Result::transpose);
         match folders.collect::<Result<Vec<_>>>()? {
@@ -411,6 +428,14 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
     };
     // Another caller version weighs the same reads otherwise.
     Ok(old.maker.other_version() != new.maker.other_version() || read(old)? == read(new)?)
+}
+
+/// The checksum of the gVCF in a sample's folder, if it has one.
+fn gvcf_of(evidence: &Candidate) -> Result<Option<impl PartialEq + use<>>> {
+    let path = evidence.archived.output.join(LIST);
+    let text = fs::read(&path).with_context(|| unreadable(&path))?;
+    let list = List::decode(&text).with_context(|| format!("{} is damaged", path.display()))?;
+    Ok(list.0.into_iter().find(|(name, _)| name.ends_with(".g.vcf.gz")).map(|(_, sum)| sum))
 }
 
 fn evidence_in(folder: &Path, sample: &Sample, options: &Options) -> Result<Candidate> {

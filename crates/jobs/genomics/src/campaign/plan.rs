@@ -148,7 +148,7 @@ pub fn without_sources(
     let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
     study.provenance = provenance(&inputs, &study, options)?;
     let second_copies = study.shun_second_copies(unlisted)?;
-    let novelties = super::novelties::of(&study, second_copies.is_some());
+    let novelties = super::novelties::of(&study, second_copies.as_ref());
     inputs.extend(second_copies);
 
     let plan = Plan {

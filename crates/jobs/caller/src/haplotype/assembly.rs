@@ -9,7 +9,7 @@ use std::ops::Range;
 use super::{
     breakpoint::{self, Breakpoint},
     event::Event,
-    loose_ends::LooseEnd,
+    loose_ends::{LooseEnd, lie_within_amplicon},
 };
 use crate::{
     allele::{self, BASES},
@@ -100,7 +100,10 @@ pub fn assemble(
             let reads = near.filter(crosses).map(|it| it.0).collect();
             Breakpoint { position: edge, side, reads }
         });
-        if !clipped.is_empty() && is_where_reads_end(&contig, &reads, seeds.len() / step) {
+        if !clipped.is_empty()
+            && is_where_reads_end(&contig, &reads, seeds.len() / step)
+            && lie_within_amplicon(pile, seeds, side)
+        {
             loose.push(LooseEnd { side, edge, clip: clipped.to_vec(), breakpoint });
         } else if let Some(breakpoint) = breakpoint {
             found.push(Assembled::Breakpoint(breakpoint));

@@ -9,20 +9,22 @@
 //! 3. It is the start of an insertion whose rest no read has. That is called with the bases that were
 //!    read, and is imprecise.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use super::{
     assembly::{Assembled, REACH, TIP, places},
     breakpoint::{self, Breakpoint},
     event::Event,
 };
-use crate::pile::{Pile, Side};
+use crate::pile::{Pile, Read, Side};
 
 /// So many bases tell one place among those within reach.
 const TELLING: usize = 12;
 
 /// So many are enough where only one place is in question.
 const CONFIRMING: usize = 6;
+
+const LONGEST_PRIMER: usize = 30;
 
 /// A contig with which most of its reads end.
 pub struct LooseEnd {
@@ -33,6 +35,22 @@ pub struct LooseEnd {
     pub clip: Vec<u8>,
     /// What it is if it cannot be finished.
     pub breakpoint: Option<Breakpoint>,
+}
+
+/// Whether many of these `seeds` are clipped between their primer and their mate. At a molecule's outer
+/// ends, a clip is a primer's tail or an adapter. Just after the primer, it is from another place.
+pub fn lie_within_amplicon(pile: &Pile, seeds: &[&Read], side: Side) -> bool {
+    let edge = seeds[0].edge(side);
+    let beyond = match side {
+        Side::Left => edge - REACH..edge - TIP as i32,
+        Side::Right => edge + TIP as i32..edge + REACH,
+    };
+    let reads = pile.over(pile.reference.clamp(beyond.clone())).map(|(_, read)| read);
+    let aligned = reads.filter(|it| it.span.start < beyond.end && beyond.start < it.span.end);
+    let fragments = BTreeSet::from_iter(aligned.map(|read| read.fragment));
+    let is_inside =
+        |it: &&&Read| it.span.len() > LONGEST_PRIMER && fragments.contains(&it.fragment);
+    4 * seeds.iter().filter(is_inside).count() >= seeds.len()
 }
 
 /// Adds what its loose `ends` come to, to all else that a pile's clips have been `assembled` into.
@@ -52,10 +70,10 @@ pub fn finish(pile: &Pile, assembled: &mut Vec<Assembled>, ends: &[LooseEnd]) {
     // The other mates may have the whole of it.
     unfinished.retain(|end| !assembled.iter().any(|it| end.is_part_of(it, pile)));
     for end in unfinished {
-        let guess = facing(end).find_map(|other| end.joined(other, pile, 0));
-        let guess = guess
-            .or_else(|| end.inserted(pile, 0).filter(|_| !end.ends_amplicon(pile)))
-            .filter(|_| end.is_foreign(pile));
+        let joined = facing(end).filter_map(|other| end.joined(other, pile, 0));
+        let is_insertion = |events: &Vec<Event>| matches!(&events[..], [only] if only.change() > 0);
+        let guess = joined.chain(end.inserted(pile, 0)).find(is_insertion);
+        let guess = guess.filter(|_| end.is_foreign(pile));
         let breakpoint = end.breakpoint.clone().map(Assembled::Breakpoint);
         assembled.extend(guess.map(Assembled::Guess).or(breakpoint));
     }
@@ -101,16 +119,6 @@ impl LooseEnd {
         let longest = theirs.len().min(self.clip.len() + other.clip.len());
         let shared = (least..=longest).rev().find(|&it| ours.ends_with(&theirs[..it]))?;
         self.events(pile, &[&ours, &theirs[shared..]])
-    }
-
-    /// Whether no read is aligned beyond it, so that its clip may be an adapter.
-    fn ends_amplicon(&self, pile: &Pile) -> bool {
-        let beyond = match self.side {
-            Side::Left => self.edge - REACH..self.edge - TIP as i32,
-            Side::Right => self.edge + TIP as i32..self.edge + REACH,
-        };
-        let mut spans = pile.over(pile.reference.clamp(beyond.clone())).map(|(_, read)| &read.span);
-        !spans.any(|span| span.start < beyond.end && beyond.start < span.end)
     }
 
     /// Whether its clip is too unlike the reference for small variants to explain it.

@@ -126,6 +126,23 @@ fn an_insertion_with_bases_that_neither_mate_has_is_imprecise() {
 }
 
 #[test]
+fn the_tails_of_primers_are_no_insertions_though_another_amplicon_is_near() {
+    for gap in [-60, 5, 100] {
+        let mut cohort = Cohort::new(&[2000], &[]);
+        let mut fragments = Vec::new();
+        for chromosome in [cohort.chromosome(0..2000, &[cohort.snp(570)]), cohort.genome.clone()] {
+            for start in [500, 640usize.strict_add_signed(gap)] {
+                let inside = &chromosome[start..start + 140];
+                fragments.push(format!("TGTAAAACGACGGCCAGT{inside}GGTCATAGCTGTTTCCTG"));
+            }
+        }
+        cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(40));
+        let records = cohort.call(Builtin, "--keep-duplicates");
+        assert_eq!(changes(&records), [0], "{gap}: {records:?}");
+    }
+}
+
+#[test]
 fn an_unknown_adapter_at_the_end_of_single_reads_is_no_insertion() {
     let mut cohort = Cohort::new(&[2000], &[]);
     let amplicon = cohort.genome[1000..1075].to_owned();

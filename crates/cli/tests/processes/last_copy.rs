@@ -162,7 +162,7 @@ fn kept_folders_stay_whole_when_a_restored_job_is_overwritten_again() {
     ["A C", "A"].into_iter().for_each(release);
     let samples = "for it in out.replaced-*; do
         logstep verify $it >&2 || exit; ls $it/samples | cut -c1 | uniq | xargs; done >kept; sort kept";
-    assert_eq!(job.sh(samples), "A B\nA B C\nA C\n");
+    assert_eq!(job.sh(samples), "A B\nA B C\nA B C\nA C\n");
     assert_eq!(job.sh("find out.state -name '*.cram'"), "");
 }
 

@@ -32,6 +32,8 @@ __attribute__((constructor)) static void find_order(void) {
 static int fails(char call, int file, const char *name) {
     if (!order || !order[0]) return 0;
     char link[32], folder[2048] = "", path[4096];
+    int rest;
+    if (name && sscanf(name, "/proc/self/fd/%d%n", &file, &rest) == 1) name += rest + !!name[rest];
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     if (!(name && name[0] == '/') && readlink(link, folder, sizeof folder - 1) < 0) return 0;
     snprintf(path, sizeof path, "%s/%s", folder, name ? name : "");

@@ -1,20 +1,25 @@
-# Work is saved in a folder that another account has put in the job's place
+# Work was saved in a folder that another account had put in the job's place
 
 **Showed.** In a project folder without the sticky bit, a member of the group renamed a running job's state folder, and made their own
-with a default ACL. The job wrote a part of its output there, which they read, though its owner's umask was 077.
+with a default ACL. The job wrote a part of its output there, which they read, though its owner's umask was 077. After a first fix they still got
+what a job wrote in `scratch_dir`, and their links had folders made elsewhere.
 
-**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+**Found by.** A check of the fixes, and then a review of the known issues.
 
-**Cause.** The folder's owner is checked at the start, and files are made by their paths.
+**Cause.** The folder's owner was checked at the start, and files were made by their paths.
 
-**Open.** Mended for all that tells of the job's data. Runs, packs, parts, manifests, cursors, the commands' logs, the plan, the log's records and the report are written only once the state folder
-that the host found is seen to hold that very file, even by a node that starts later. The hidden folder beside the output must hold it too, and be the user's
-own (`Anchor::check_holds`). Strays and spools are made afresh with mode 0600. What remains are signs of life, such as the heartbeat, and what a job of your own writes in `scratch_dir`.
-A link in the stranger's folder can also have an empty folder or file made where it leads.
-A whole fix makes every call go by open folders, which no longer lead anywhere once
-storage has been mounted afresh. To refuse such a parent would refuse the usual project folder.
+**Fix.** A host and its nodes *guard* the folder that has passed the check (`io/linux/guard`). Every call that changes something below it first opens it by name, and fails
+if that is another folder. A file is written or emptied only once the open folder is seen to hold it, and new links and names go by way of the open folder.
+On a new mount the folder must have its old inode number, or be the user's own. `scratch_dir` is a path through a descriptor, which follows the folder to a new mount.
+The hidden folder beside the output may be made again, so each file there is held against its owner instead (`Anchor::check_holds`).
 
-**Test.** `state_folder::no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder`, the two tests after it, and one in `store::anchor`.
-Expected to fail: `known_issues::state::nothing_is_made_by_way_of_a_folder_that_has_taken_the_place_of_the_state_folder`.
+**Tried first.** A check at each place that wrote data. That missed signs of life, notes and jobs' own files, and has been deleted. One open folder for good would lead nowhere
+once storage had been mounted afresh. To refuse a parent that others can write in would refuse the usual project folder.
 
-**Cost.** One look at a name for each such file that is opened for writing. A node that writes in the hidden folder holds it open.
+**What is left.** Opens, `mkdir` and single removals still give the kernel the plain path, by which tracers and audits know a file. A swap in the instant after the check can divert that one call.
+It then makes an empty file or folder of the job's naming, or removes one name. No byte is written, and clean-ups go by open folders.
+
+**Test.** In `state_folder`: `no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder` and the four after it. Two in `io::linux::guard`, of which one swaps the folders without pause.
+
+**Cost.** Three to five more system calls for each change in the state folder. They look only at names that the change itself looks up.
+The path of `scratch_dir` holds on one machine, so a job must tell other tasks a file's name in it.

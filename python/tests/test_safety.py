@@ -298,10 +298,6 @@ SWAP = """
 """
 
 
-class Leaked(Exception):
-    """Pairs have been saved in another account's folder."""
-
-
 @needs_root
 @pytest.mark.parametrize("use", ["print(list(first))", "job.run([(0, 0)])"])
 def test_a_folder_that_takes_the_place_of_the_state_folder_is_neither_read_nor_written(run, use):
@@ -311,12 +307,10 @@ def test_a_folder_that_takes_the_place_of_the_state_folder_is_neither_read_nor_w
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=Leaked, reason="the engine checks only its own folder")
 def test_nor_if_it_comes_just_as_a_step_is_launched(run):
     hook = "logstep._engine._start = lambda it, real=logstep._engine._start: swap() or real(it)"
     run(SWAP.format(then=f"{hook}; list(job.run([(0, 0)]))"), status=1)
-    if os.path.exists("out.state/step-2"):
-        raise Leaked
+    assert not list(Path("out.state").glob("step-2")) + list(Path("out.state").glob("step-2.state/*"))
 
 
 @needs_root

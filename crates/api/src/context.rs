@@ -229,6 +229,9 @@ impl Context {
     /// use. Create it before use. It outlives a launch, and is deleted when the job is complete.
     /// The engine neither checks nor syncs its files, so a job must be able to make any of them
     /// again.
+    ///
+    /// The path goes by way of the open state folder, so a rename of that cannot divert it. It holds only
+    /// on this node's machine: tell other tasks a file's name in the folder, and not its path.
     pub fn scratch_dir(&self) -> &Path {
         &self.node.scratch_dir
     }

@@ -49,7 +49,7 @@ pub struct FullDisk(pub String);
 /// The context for an error in writing to [`Context::scratch_dir`](crate::Context::scratch_dir). The engine then
 /// takes it as one of its own writes, and so outlasts a disk that is full for a moment.
 #[derive(Debug, thiserror::Error)]
-#[error("cannot write in {}", .0.display())]
+#[error("cannot write in {}", logstep_io::fs::plain_path(.0).display())]
 pub struct Unwritable(pub PathBuf);
 
 /// The error of [`Job::list`](crate::Job::list) for a source that should have files, and has none.

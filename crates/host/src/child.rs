@@ -1,9 +1,10 @@
 //! A node's end of the channel to its host.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use logstep_io::{
+    fs::{self, MountId, Place},
     process::{self, Channel, ChannelWriter},
     task, thread,
     time::interval,
@@ -88,6 +89,7 @@ impl HostLine {
 pub(super) async fn run(
     channel: Channel,
     options: &ClusterOptions,
+    state: &Path,
     node: impl AsyncFnOnce(Bootstrap),
 ) -> Result<Ending> {
     let mut signals = StopSignals::catch()?;
@@ -97,6 +99,9 @@ pub(super) async fn run(
         process::die_with_family()
     };
     allocator::tune(node_config.memory_bytes, node_config.threads.into());
+    if let Some((mount, inode)) = node_config.state_place {
+        fs::guard(state, Place { mount: MountId(mount), inode })?;
+    }
 
     let (to_host, outbox) = unbounded_channel();
     let to_host = HostLine { line: to_host, is_tapped: false };

@@ -123,7 +123,7 @@ pub fn run(workload: impl Workload, node: impl AsyncFnOnce(Bootstrap)) -> ExitCo
     let folders: Vec<_> = workload.output().into_iter().chain([workload.state()]).collect();
     let status =
         process::channel_to_parent().map_err(Into::into).and_then(|channel| match channel {
-            Some(channel) => Ok(run_to_end(child::run(channel, &options, node))),
+            Some(channel) => Ok(run_to_end(child::run(channel, &options, workload.state(), node))),
             None => logstep_launcher::once_a_host(&options, &folders, || {
                 allocator::tune(0, 1);
                 // Kills the job's commands if this process dies. It needs a shell, but without one

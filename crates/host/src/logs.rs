@@ -14,7 +14,6 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_collective::view::HostId;
 use logstep_io::fs::{self, File};
-use logstep_store::anchor::Anchor;
 use serde::{Deserialize, Serialize};
 
 const FOLDER: &str = "logs";
@@ -37,7 +36,6 @@ pub struct Entry {
 
 /// One host's file. Every call blocks.
 pub(crate) struct Writer {
-    state: Anchor,
     path: PathBuf,
     bytes: u64,
 }
@@ -69,8 +67,8 @@ pub fn read(state: &Path, task: Option<u64>) -> Result<Vec<Entry>> {
 }
 
 impl Writer {
-    pub fn new(state: Anchor, host: HostId) -> Self {
-        Self { path: state.home().join(FOLDER).join(format!("{host}.jsonl")), state, bytes: 0 }
+    pub fn new(state: &Path, host: HostId) -> Self {
+        Self { path: state.join(FOLDER).join(format!("{host}.jsonl")), bytes: 0 }
     }
 
     pub fn append(&mut self, entries: &[Entry]) -> io::Result<()> {
@@ -88,7 +86,6 @@ impl Writer {
         }
         self.bytes += lines.len() as u64;
         let mut file = File::options().append(true).create(true).open(&self.path)?;
-        self.state.check_holds(&self.path, &file)?;
         file.write_all(&lines)
     }
 }
@@ -111,7 +108,7 @@ mod tests {
     #[test]
     fn a_host_keeps_its_latest_entries_in_two_bounded_files() {
         let state = tempfile::tempdir().unwrap();
-        let mut writer = Writer::new(Anchor::new(state.path()), HostId(1));
+        let mut writer = Writer::new(state.path(), HostId(1));
         for task in 0..3000 {
             let (host, text) = ("n1".into(), "x".repeat(8000));
             writer.append(&[Entry { unix_ms: 0, host, task: Some(task), text }]).unwrap();

@@ -40,7 +40,7 @@ enum Request {
 impl Recorder {
     pub fn start(state: Anchor, host: HostId, host_name: &str) -> io::Result<Self> {
         let (requests, queue) = mpsc::sync_channel(MOST_QUEUED);
-        let writer = Writer::new(state.clone(), host);
+        let writer = Writer::new(state.home(), host);
         thread::spawn("recorder", move || serve(&queue, &state, writer))?;
         Ok(Self { requests, host_name: host_name.into() })
     }

@@ -156,7 +156,11 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     let mut log_status = explaining_delay(workload.options().quiet, workload.state(), || {
         let state = workload.state();
         workload.output().map(|output| ownership::check_are_apart(state, output)).transpose()?;
-        await_others(has_company, || ownership::claim(state))?;
+        if workload.options().series.is_some() {
+            await_others(has_company, || ownership::guard_outer(state))?;
+        }
+        let claimed = await_others(has_company, || ownership::claim_state(state))?;
+        log_client.anchor.settle_on(claimed)?;
         patiently(&mut log_client, has_company, |log_client| match log_client.first_look() {
             // Given the secret, it can hear from the other hosts what the log says.
             Err(error) if has_company && is_log_unusable(&error) => {

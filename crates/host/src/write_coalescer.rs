@@ -121,7 +121,6 @@ fn write(state: &Anchor, path: &Path, shares: &[Share]) -> io::Result<MountId> {
     if state.admit(path, mount).is_err() {
         return Ok(NO_MOUNT);
     }
-    state.check_holds(path, &file)?;
     for row in segments.chunk_by(|one, next| one.offset + one.bytes.len() as u64 == next.offset) {
         let bytes: Vec<_> = row.iter().map(|segment| &segment.bytes[..]).collect();
         file.write_all_at(&bytes.concat(), row[0].offset)?;

@@ -4,6 +4,7 @@ mod file;
 
 use std::{
     ffi::OsString,
+    fmt,
     io::{self, ErrorKind, Write},
     path::{self, Component, Path, PathBuf},
 };
@@ -24,6 +25,18 @@ pub struct ReadDir {
 /// A name in a folder.
 #[derive(Debug)]
 pub struct DirEntry(PathBuf);
+
+/// Another folder has taken the place of this one. It travels inside an [`io::Error`].
+#[derive(Debug)]
+pub struct Replaced(pub PathBuf);
+
+impl fmt::Display for Replaced {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} has been replaced", self.0.display())
+    }
+}
+
+impl std::error::Error for Replaced {}
 
 impl Iterator for ReadDir {
     type Item = io::Result<DirEntry>;
@@ -193,6 +206,21 @@ pub fn look_up_afresh(path: impl AsRef<Path>) {
 /// See [`FileSystem::remove_below`](crate::traits::FileSystem::remove_below).
 pub fn remove_below(root: &Path, name: impl AsRef<Path>, kind: FileKind) -> io::Result<()> {
     machine::current().files.remove_below(root, name.as_ref(), kind)
+}
+
+/// See [`FileSystem::guard`](crate::traits::FileSystem::guard).
+pub fn guard(folder: &Path, place: Place) -> io::Result<()> {
+    machine::current().files.guard(folder, place)
+}
+
+/// See [`FileSystem::guarded_path`](crate::traits::FileSystem::guarded_path).
+pub fn guarded_path(path: &Path) -> PathBuf {
+    machine::current().files.guarded_path(path)
+}
+
+/// The path that the user knows, for one that may have come from [`guarded_path`].
+pub fn plain_path(path: &Path) -> PathBuf {
+    crate::linux::guard::plain(path)
 }
 
 /// Makes a folder in one that exists.

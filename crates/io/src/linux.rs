@@ -6,6 +6,7 @@ mod clock;
 mod files;
 mod folders;
 mod gateways;
+pub mod guard;
 mod huge_pages;
 mod local_dir;
 mod lustre;

@@ -45,7 +45,7 @@ impl HandoverService {
     ) -> Self {
         let (sessions, mut opened) = unbounded_channel::<Session>();
         let (epoch, mut epochs) = watch::channel(None);
-        let archive = Archive::new(state);
+        let archive = Archive::new(state.home());
         let (server, store) = Server::new(archive.clone(), memory_bytes, patience);
         task::spawn(async move {
             let (mut clients, mut served) = (JoinSet::new(), JoinSet::new());

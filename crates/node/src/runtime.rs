@@ -167,6 +167,9 @@ impl JobRuntime {
         let folders =
             Folders::with_sentinel(&files.anchor, &plan.out, sentinel, files.traffic.clone());
         folders.settle();
+        if node_state.spec.options.series.is_some() {
+            logstep_state::ownership::guard_outer(&node_state.spec.state)?;
+        }
         let runtime = Arc::new(Self {
             use_table: used::Table::of(&node_state.spec, Some((files.anchor.clone(), plan.launch))),
             group_overhead: node_state.spec.job.group_overhead(&dir),
@@ -176,7 +179,7 @@ impl JobRuntime {
                 dir,
                 node_state.budget.threads,
                 node_state.memory_bytes,
-                node_state.spec.state.join(files::SCRATCH),
+                logstep_io::fs::guarded_path(&node_state.spec.state.join(files::SCRATCH)),
                 Box::new(node_state.handovers.clone()),
             ),
             folders,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_io::fs::{self, File, FileKind, Metadata};
+use logstep_io::fs::{self, File, FileKind, Metadata, Place};
 use logstep_store::{
     log::Log,
     storage::{create_dir_durably, patiently, refresh, until_seen},
@@ -28,14 +28,30 @@ const OTHERS_ENTER: u32 = 0o011;
 
 /// Makes a private folder, or takes over an empty one, or else [`check`]s the one that is there.
 pub fn claim(path: &Path) -> Result<()> {
-    let (folder, found) = match open_own(path)? {
-        Some(opened) => opened,
-        None => create(path)?,
-    };
+    let (folder, found) = open_or_create(path)?;
+    close(path, &folder, &found)
+}
+
+/// [`claim`]s a state folder for a host, and keeps this process's writes in the very folder that has passed.
+pub fn claim_state(path: &Path) -> Result<Place> {
+    let (folder, found) = open_or_create(path)?;
+    close(path, &folder, &found).and_then(|()| guard(path, &folder))
+}
+
+fn guard(path: &Path, folder: &File) -> Result<Place> {
+    let guarded = folder.place().and_then(|place| fs::guard(path, place).map(|()| place));
+    guarded.with_context(|| unusable(path))
+}
+
+fn open_or_create(path: &Path) -> Result<(File, Metadata)> {
+    open_own(path)?.map_or_else(|| create(path), Ok)
+}
+
+fn close(path: &Path, folder: &File, found: &Metadata) -> Result<()> {
     if found.mode & OTHERS == 0 || !contents(path)?.is_empty() {
-        return check_is_closed(path, &folder);
+        return check_is_closed(path, folder);
     }
-    let set_mode = |mode| set_mode(path, &folder, mode);
+    let set_mode = |mode| set_mode(path, folder, mode);
     set_mode(found.mode & !OTHERS)?;
     // Other hosts may have begun to use it by now, but another account may have been quicker too.
     for entry in contents(path)? {
@@ -44,7 +60,7 @@ pub fn claim(path: &Path) -> Result<()> {
             set_mode(found.mode)?;
         }
     }
-    check_is_closed(path, &folder)
+    check_is_closed(path, folder)
 }
 
 /// Closes a job's state folder again, if the owner has let others in, and the umask or a default ACL would
@@ -66,6 +82,12 @@ pub fn leave_closing_to_outer(state: &Path) -> Result<()> {
     let readers = new.mode & OTHERS_READ & !((new.mode & OTHERS_WRITE) << 1);
     let mode = found.mode & !OTHERS | readers | readers >> 2;
     if mode == found.mode { Ok(()) } else { set_mode(state, &folder, mode) }
+}
+
+/// Refuses a state folder that lies in another account's, and keeps this process's writes in the outer one.
+pub fn guard_outer(state: &Path) -> Result<()> {
+    let outer = state.parent().unwrap_or(state);
+    guard(outer, &open_or_create(outer)?.0).map(drop)
 }
 
 /// Refuses a folder that is a link, or another account's, or that others may have put files in. It may

@@ -16,7 +16,7 @@ use std::{
 };
 
 use logstep_io::{
-    fs::{self, File, MountId, Place},
+    fs::{self, File, MountId, Place, Replaced},
     process,
     sync::Mutex,
 };
@@ -35,11 +35,6 @@ use crate::storage::{is_full, is_trouble, patiently, refresh, sync, until_seen};
 )]
 pub struct WrongMount(pub PathBuf);
 
-/// Another folder has taken the place of the shared one. It travels inside an [`io::Error`].
-#[derive(Debug, thiserror::Error)]
-#[error("{} has been replaced", .0.display())]
-pub(crate) struct Replaced(PathBuf);
-
 /// A folder that all hosts share, by whose mount the files below it are judged.
 #[derive(Clone)]
 pub struct Anchor(Arc<Inner>);
@@ -51,7 +46,6 @@ struct Inner {
     inherited: OnceLock<Place>,
     /// The shared folder. It is kept open so that the kernel gives no other mount the same number.
     held: Mutex<Option<(Place, Arc<File>)>>,
-    was_replaced: AtomicBool,
     has_met_trouble: AtomicBool,
     confinement: OnceLock<Confinement>,
     alarm: Alarm,
@@ -139,6 +133,15 @@ impl Anchor {
         }
     }
 
+    /// The same, and fails if another folder has just taken the place of the one that was `checked`.
+    pub fn settle_on(&self, checked: Place) -> Result<(), Replaced> {
+        self.settle();
+        match self.place().is_some_and(|held| held.mount == checked.mount && held != checked) {
+            true => Err(Replaced(self.home().to_owned())),
+            false => Ok(()),
+        }
+    }
+
     /// Fails unless what was opened at `path`, and lies on `mount`, is on the shared storage.
     pub fn admit(&self, path: &Path, mount: MountId) -> io::Result<()> {
         if self.place().is_some_and(|held| held.mount == mount) || self.find_home()? == Some(mount)
@@ -217,11 +220,9 @@ impl Anchor {
     /// Fails if the shared folder has been moved or removed, and another has been made in its place.
     pub fn check_is_not_replaced(&self) -> io::Result<()> {
         let now = self.open(self.home())?.place()?;
-        let is_replaced = self.place().is_some_and(|held| held.inode != now.inode);
-        self.0.was_replaced.store(is_replaced, Relaxed);
-        match is_replaced {
+        match self.place().is_some_and(|held| held.inode != now.inode) {
             false => Ok(()),
-            true => Err(replaced(self.home())),
+            true => Err(io::Error::other(Replaced(self.home().to_owned()))),
         }
     }
 
@@ -236,25 +237,12 @@ impl Anchor {
         self.0.confinement.get().is_some()
     }
 
-    /// Fails if a `file` that has just been opened at `path` is not in the job's own folder. Whoever can
-    /// write beside that can rename it, and put a folder of their own in its place.
-    pub fn check_holds(&self, path: &Path, file: &File) -> io::Result<()> {
-        if file.lasting_path().is_none() {
-            return Ok(());
-        }
-        if let Some(confinement) = self.0.confinement.get() {
-            return confinement.check_holds(path, file);
-        }
-        let Some((place, held)) = self.0.held.lock().clone() else { return Ok(()) };
-        // This process may have started too late to find the folder that its host has.
-        if self.0.inherited.get().is_some_and(|it| it.mount == place.mount && *it != place) {
-            return Err(replaced(self.home()));
-        }
-        match lies_in((self.home(), &held), path, file)? {
-            true => Ok(()),
-            // Or else the file has been deleted since.
-            false => self.check_is_not_replaced().and(Err(ErrorKind::NotFound.into())),
-        }
+    /// Fails if a `file` that has just been opened at `path` is not in the folder that the job is
+    /// [confined](Self::confine) to. That may be made again, so it cannot be [guarded](fs::guard) as the
+    /// state folder is.
+    pub(crate) fn check_holds(&self, path: &Path, file: &File) -> io::Result<()> {
+        let confinement = self.0.confinement.get().filter(|_| file.lasting_path().is_some());
+        confinement.map_or(Ok(()), |it| it.check_holds(path, file))
     }
 
     /// Makes a file that must not exist yet, and gives it only if it is in the job's own folder.
@@ -265,11 +253,6 @@ impl Anchor {
         checked.inspect_err(|_| _ = fs::remove_file(path)).map(|()| file)
     }
 
-    /// As [`Self::check_is_not_replaced`], but it asks storage only if that has failed before.
-    pub(crate) fn check_was_not_replaced(&self) -> io::Result<()> {
-        if self.0.was_replaced.load(Relaxed) { self.check_is_not_replaced() } else { Ok(()) }
-    }
-
     /// Raises the alarm, and gives the error.
     pub fn refuse(&self, path: &Path) -> io::Error {
         let wrong = WrongMount(path.to_owned());
@@ -278,14 +261,12 @@ impl Anchor {
     }
 
     fn at(home: &Path, alarm: Alarm) -> Self {
-        let (sentinel, inherited, held, was_replaced, has_met_trouble, confinement) =
-            Default::default();
+        let (sentinel, inherited, held, has_met_trouble, confinement) = Default::default();
         Self(Arc::new(Inner {
             home: home.to_owned(),
             sentinel,
             inherited,
             held,
-            was_replaced,
             has_met_trouble,
             confinement,
             alarm,
@@ -341,10 +322,6 @@ fn lies_in((root, folder): (&Path, &File), path: &Path, file: &File) -> io::Resu
     Ok(patiently(|| folder.inode_below(below))? == Some(file.place()?.inode))
 }
 
-fn replaced(folder: &Path) -> io::Error {
-    io::Error::other(Replaced(folder.to_owned()))
-}
-
 impl fmt::Debug for Anchor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_tuple("Anchor").field(&self.home()).finish()
@@ -371,22 +348,6 @@ mod tests {
         anchor.expect(sentinel.clone());
         let refused = anchor.create_new(&dir.path().join("spill")).err().unwrap();
         assert_eq!(WrongMount::of(&refused).unwrap().0, sentinel);
-    }
-
-    #[test]
-    fn a_file_in_a_folder_that_has_taken_the_place_of_the_shared_one_is_refused() {
-        let dir = tempfile::tempdir().unwrap();
-        let (home, path) = (dir.path().join("state"), dir.path().join("state/pack"));
-        let make = || std::fs::create_dir(&home).and_then(|()| File::create(&path)).unwrap();
-        let (own, hosts, late) = (make(), Anchor::new(&home), Anchor::new(&home));
-        hosts.settle();
-        hosts.check_holds(&path, &own).unwrap();
-        std::fs::rename(&home, dir.path().join("moved")).unwrap();
-        // It has a name that the real folder has too.
-        let planted = make();
-        late.inherit(hosts.place().unwrap());
-        late.settle();
-        assert!([hosts, late].iter().all(|anchor| anchor.check_holds(&path, &planted).is_err()));
     }
 
     #[test]

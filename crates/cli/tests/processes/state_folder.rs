@@ -211,6 +211,38 @@ fn no_plan_record_or_report_is_written_in_a_folder_that_has_taken_the_place_of_t
 }
 
 #[test]
+fn nothing_is_made_by_way_of_a_folder_that_has_taken_the_place_of_the_state_folder() {
+    let job = job("old");
+    job.write("hold", "");
+    let host = job.start_faulty(Calls::first("open64", "*.part"), Fault::Hold, "");
+    wait_until("it is about to write a part", || job.matching_calls() > 0);
+    job.sh("mv out.state real; mkdir out.state home; ln -s ../home out.state/out; rm hold");
+    let _ = host.wait();
+    assert!(job.sh("ls home").is_empty(), "a stranger's link was followed");
+}
+
+#[test]
+fn an_account_that_renames_the_state_folder_gets_no_scratch_file() {
+    let job = Job::new().args(["scratching"]);
+    let host = job.start(ONE);
+    wait_until("it maps", || job.path("ran").exists());
+    let stranger = if machine::have_root() {
+        "setpriv --reuid 65534 --regid 65534 --clear-groups"
+    } else {
+        ""
+    };
+    job.sh(&format!(
+        "chmod 777 .; {stranger} sh -c 'mv out.state real; mkdir out.state'; touch go"
+    ));
+    wait_until("it has written", || job.path("written").exists());
+    host.wait().assert_refused(&["out.state"]);
+    assert_eq!(
+        job.sh("ls -A out.state; cat real/scratch/own real/scratch/shells"),
+        "genotype\n".repeat(2)
+    );
+}
+
+#[test]
 fn a_link_or_a_folder_that_others_may_have_filled_is_refused() {
     let job = job("old");
     job.sh("mkdir elsewhere; ln -s elsewhere out.state");

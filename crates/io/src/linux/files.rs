@@ -25,7 +25,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Linux, access, folders, huge_pages, nfs_names};
+use super::{Linux, access, folders, guard, huge_pages, nfs_names};
 use crate::access::Access;
 use crate::mounts::{self, Mount};
 use crate::traits::{
@@ -46,13 +46,24 @@ fn count_request() {
 impl FileSystem for Linux {
     fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>> {
         count_request();
+        let entry = (flags.write || flags.append).then(|| guard::enter(path)).transpose()?;
         let mut options = File::options();
-        options.read(flags.read).write(flags.write).append(flags.append).truncate(flags.truncate);
+        options.read(flags.read).write(flags.write).append(flags.append);
         options.create(flags.create).create_new(flags.create_new).mode(flags.mode.unwrap_or(0o666));
         if flags.no_follow {
             options.custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
         }
-        Ok(Box::new(options.open(path)?))
+        let Some(entry) = entry.filter(guard::Entry::is_guarded) else {
+            return Ok(Box::new(options.truncate(flags.truncate).open(path)?));
+        };
+        // Tracers and audits know a file by its plain path. That may just have been diverted, so the file
+        // is neither emptied nor given out until it is seen to be the entry's.
+        let file = options.open(path)?;
+        let file = if entry.names(&file) { file } else { options.open(&entry.path)? };
+        if flags.truncate && File::metadata(&file)?.len() > 0 {
+            file.set_len(0)?;
+        }
+        Ok(Box::new(file))
     }
 
     fn metadata(&self, path: &Path, follow: bool) -> io::Result<Metadata> {
@@ -85,32 +96,35 @@ impl FileSystem for Linux {
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         count_request();
+        guard::enter(path)?;
         fs::create_dir(path)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         count_request();
+        guard::enter(path)?;
         fs::remove_file(path)
     }
 
     fn remove_dir(&self, path: &Path) -> io::Result<()> {
         count_request();
+        guard::enter(path)?;
         fs::remove_dir(path)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         count_request();
-        fs::rename(from, to)
+        guard::enter(from).and(guard::enter(to)).and_then(|to| fs::rename(from, &to.path))
     }
 
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
         count_request();
-        fs::hard_link(original, link)
+        guard::enter(link).and_then(|link| fs::hard_link(original, &link.path))
     }
 
     fn symlink(&self, target: &Path, link: &Path) -> io::Result<()> {
         count_request();
-        std::os::unix::fs::symlink(target, link)
+        guard::enter(link).and_then(|link| std::os::unix::fs::symlink(target, &link.path))
     }
 
     fn volume(&self, path: &Path) -> io::Result<Volume> {
@@ -174,6 +188,7 @@ impl FileSystem for Linux {
 
     fn create_private_dir(&self, path: &Path) -> io::Result<()> {
         count_request();
+        guard::enter(path)?;
         fs::DirBuilder::new().mode(0o700).create(path)
     }
 
@@ -184,7 +199,15 @@ impl FileSystem for Linux {
 
     fn set_access(&self, path: &Path, access: &Access) -> io::Result<()> {
         count_request();
-        access::set(path, access)
+        guard::enter(path).and_then(|entry| access::set(&entry.path, access))
+    }
+
+    fn guard(&self, folder: &Path, place: Place) -> io::Result<()> {
+        guard::add(folder, place)
+    }
+
+    fn guarded_path(&self, path: &Path) -> PathBuf {
+        guard::through_door(path)
     }
 
     fn stripe(&self, folder: &Path, model: &Path) -> io::Result<Striping> {
@@ -205,7 +228,7 @@ impl FileSystem for Linux {
     }
 
     fn remove_dir_all(&self, path: &Path) -> io::Result<()> {
-        fs::remove_dir_all(path)
+        guard::enter(path).and_then(|entry| fs::remove_dir_all(&entry.path))
     }
 }
 

@@ -148,6 +148,18 @@ pub trait FileSystem: Sync {
     /// Has the client ask its server whether it still has a name, however long it would have cached that.
     fn look_up_afresh(&self, _path: &Path) {}
 
+    /// From now on, this process changes nothing below `folder` if that is not the one at `place`, or the
+    /// same on a new mount. This call touches no storage. A simulated machine has no other accounts to fear.
+    fn guard(&self, _folder: &Path, _place: Place) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// For code that goes round this trait: a path that leads this machine's processes into the
+    /// [guarded](Self::guard) folder itself, for as long as this one lives.
+    fn guarded_path(&self, path: &Path) -> PathBuf {
+        path.to_owned()
+    }
+
     /// Makes a folder and its parents, unless they exist.
     fn create_dir_all(&self, path: &Path) -> io::Result<()> {
         if path.as_os_str().is_empty() {

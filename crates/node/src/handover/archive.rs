@@ -28,7 +28,6 @@ use logstep_api::{Cursor, SequenceId};
 use logstep_io::fs::{self, File};
 use logstep_protocol::broker::{shard_bits, shard_of};
 use logstep_state::files::{CURSORS, SCRATCH, list};
-use logstep_store::anchor::Anchor;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// How many entries of an index are read at once.
@@ -39,19 +38,14 @@ type Entry = [[u8; 8]; 5];
 
 #[derive(Clone)]
 pub struct Archive {
-    state: Anchor,
     folder: Arc<Path>,
     /// How many bits of an id choose the shard that is written.
     bits: Arc<AtomicU32>,
 }
 
 impl Archive {
-    pub fn new(state: Anchor) -> Self {
-        Self {
-            folder: state.home().join(SCRATCH).join(CURSORS).into(),
-            state,
-            bits: Arc::default(),
-        }
+    pub fn new(state: &Path) -> Self {
+        Self { folder: state.join(SCRATCH).join(CURSORS).into(), bits: Arc::default() }
     }
 
     /// Sets the number of shards to write. Those of other cluster sizes are still read.
@@ -63,8 +57,7 @@ impl Archive {
         let folder = self.folder.join(self.bits.load(Relaxed).to_string());
         cursors.sort_by_key(|(sequence, cursor)| (shard_of(*sequence, u64::BITS), cursor.position));
         for of_one in cursors.chunk_by(|a, b| shard_in(&folder, a.0) == shard_in(&folder, b.0)) {
-            let written =
-                shard_in(&folder, of_one[0].0).map(|shard| append(&self.state, &shard, of_one));
+            let written = shard_in(&folder, of_one[0].0).map(|shard| append(&shard, of_one));
             if let Some(Err(error)) = written {
                 tracing::debug!(%error, "cursors were not archived");
             }
@@ -94,12 +87,10 @@ fn shard_in(folder: &Path, sequence: SequenceId) -> Option<PathBuf> {
     Some(folder.join(shard_of(sequence, bits)?.to_string()))
 }
 
-fn append(anchor: &Anchor, shard: &Path, cursors: &[(SequenceId, Cursor)]) -> io::Result<()> {
+fn append(shard: &Path, cursors: &[(SequenceId, Cursor)]) -> io::Result<()> {
     let mut entries: Vec<Entry> = Vec::new();
     let path = shard.with_extension("states");
     let mut states = open_to_append(&path)?;
-    // A cursor may hold some of the input.
-    anchor.check_holds(&path, &states)?;
     for (sequence, Cursor { position, state }) in cursors {
         let (key, before) = (key_of(*sequence), states.metadata()?.len());
         states.write_all(state)?;
@@ -171,7 +162,7 @@ mod tests {
     #[test]
     fn holes_and_damaged_cursors_are_passed_over() {
         let state = tempfile::TempDir::new().unwrap();
-        let (archive, sequence) = (Archive::new(Anchor::new(state.path())), SequenceId(u128::MAX));
+        let (archive, sequence) = (Archive::new(state.path()), SequenceId(u128::MAX));
         let cursor = |position| Cursor::new(position, vec![7; Cursor::MAX_STATE_BYTES]).unwrap();
         archive.write([2, 3].map(|position| (sequence, cursor(position))).into());
         let open =
@@ -188,7 +179,7 @@ mod tests {
     #[test]
     fn many_sequences_share_a_few_files_that_a_cluster_of_another_size_can_read() {
         let state = tempfile::TempDir::new().unwrap();
-        let archive = Archive::new(Anchor::new(state.path()));
+        let archive = Archive::new(state.path());
         let cursor = |id: u128| Cursor::new(1 + id as u64 % 5, id.to_le_bytes().into()).unwrap();
         archive.set_hosts(2);
         archive.write((0..10_000).map(|id| (SequenceId(id), cursor(id))).collect());

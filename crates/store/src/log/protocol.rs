@@ -18,7 +18,7 @@ use super::{
     folder::{Folder, Purpose},
 };
 use crate::{
-    anchor::{Anchor, Replaced, WrongMount},
+    anchor::{Anchor, WrongMount},
     retry::Outlast,
     spare,
     storage::{is_full, is_io_error, until_seen},
@@ -272,7 +272,7 @@ impl Log {
 
     fn io(&self, position: u64, cause: io::Error) -> LogError {
         let path = self.path(position);
-        match cause.get_ref().is_some_and(|it| it.is::<Replaced>()) {
+        match cause.get_ref().is_some_and(|it| it.is::<logstep_io::fs::Replaced>()) {
             true => LogError::Foreign { path },
             false => LogError::Io { path, cause },
         }

@@ -293,7 +293,6 @@ impl Folder {
     pub fn open_to_write(&self, name: &str) -> io::Result<File> {
         let subfolders = (self.subfolder)(name).components().count();
         let path = self.path_of(name);
-        self.anchor.check_was_not_replaced()?;
         let file = open_below(&path, subfolders).map_err(|error| self.explain(error))?;
         self.admit(name, file.place()?.mount)?;
         self.anchor.check_holds(&path, &file).map(|()| file).map_err(|error| self.explain(error))

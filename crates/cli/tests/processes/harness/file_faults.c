@@ -59,6 +59,13 @@ static const char *path_of(long descriptor, char *path) {
     return readlink(link, path, PATH_MAX - 1) > 0 ? path : NULL;
 }
 
+// Gives the plain path for one that goes by way of an open folder.
+static const char *plain(const char *given, char *path) {
+    int folder, rest;
+    if (sscanf(given, "/proc/self/fd/%d%n", &folder, &rest) != 1 || !path_of(folder, path)) return given;
+    return strncat(path, given + rest, PATH_MAX - 1 - strlen(path));
+}
+
 static int is_short(long bytes) {
     return getenv("FAULT_LEAST_READ") && bytes < atol(getenv("FAULT_LEAST_READ"));
 }
@@ -86,7 +93,7 @@ static long write_spoilt(long file, const char *bytes, long count, long offset) 
 
 SPOILT(open64, a, -1) SPOILT(opendir, a, 0) SPOILT(statx, b, -1)
 SPOILT(mkdir, a, -1) SPOILT(rmdir, a, -1) SPOILT(unlink, a, -1)
-SPOILT(rename, a, -1) SPOILT(linkat, d, -1)
+SPOILT(rename, a, -1) SPOILT(linkat, plain((const char *)d, buffer), -1)
 SPOILT(pread64, is_short(c) ? NULL : path_of(a, buffer), -1)
 SPOILT(pwrite64, path_of(a, buffer), -1)
 SPOILT(fsync, path_of(a, buffer), -1)

@@ -7,18 +7,6 @@ use crate::{
 };
 
 #[test]
-#[should_panic(expected = "a stranger's link was followed")]
-fn nothing_is_made_by_way_of_a_folder_that_has_taken_the_place_of_the_state_folder() {
-    let job = job("old");
-    job.write("hold", "");
-    let host = job.start_faulty(Calls::first("open64", "*.part"), Fault::Hold, "");
-    wait_until("it is about to write a part", || job.matching_calls() > 0);
-    job.sh("mv out.state real; mkdir out.state home; ln -s ../home out.state/out; rm hold");
-    let _ = host.wait();
-    assert!(job.sh("ls home").is_empty(), "a stranger's link was followed");
-}
-
-#[test]
 #[should_panic(expected = "the purge has failed the launch")]
 fn a_launch_outlives_a_purge_that_takes_its_sentinel_before_any_host_has_seen_it() {
     let (job, elsewhere) = (job("old"), tempfile::tempdir_in("/dev/shm").unwrap());

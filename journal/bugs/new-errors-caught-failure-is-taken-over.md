@@ -7,9 +7,9 @@ and took the step over just before that, so the other was refused ("the job has 
 
 **Cause.** A [last member's failure ends no other host](new-launch-last-member-fails-for-all.md), but it does raise `JobFailed` there. So two scripts may see different outcomes of one step.
 
-**Open.** No fix has been tried. The last member cannot wait for the others' verdict, since they may be dead. Passing its failure on again would bring back the worse bug,
-in which one host's fault ends the job. A script could instead stand by once it finds that the step which failed for it has been taken over.
+**Fix.** At its next step, or at the end of its block, a script looks whether others have finished the step that failed for it. If so, it starts again, and reuses that step as they do.
+If they finish it only later, it is still refused, and exits 1 while they go on. It cannot wait for them, since they may be dead.
 
-**Test.** `known_issues::hosts::a_script_that_catches_its_last_members_failure_ends_as_the_host_that_took_over`.
+**Test.** `python::a_script_that_catches_its_last_members_failure_ends_as_the_host_that_took_over`.
 
-**Cost.** One host's status is 1, though the others finish. Scripts that do not catch `JobFailed` end at the failure, as they always did.
+**Cost.** None.

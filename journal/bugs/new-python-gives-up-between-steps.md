@@ -9,17 +9,16 @@ again at once. No answer is wrong.
 **Cause.** Each step is an engine job. Between two, no engine is there to exclude a host, and a finished job has deleted
 the runs from which a part could be made again.
 
-**Open.** The script now repeats its own calls to storage for four seconds, as the engine does, before, between and
-after steps, and for two minutes as one of several hosts enters its job. A host that only cannot write follows the others, if they have begun the step by then. One that cannot read
-for longer still fails: `run` has to return pairs that it cannot get. Whoever finds a step damaged now leaves a sign. In the
-next launch each host reads that place again, and if two confirm it, the engine does the step again. The launch that
-finds the damage still fails: its script has gone on, and the workers that it forked now would see other variables. A
-step that has lost a file, or whose index is damaged, must still be removed by hand.
+**Fix.** The script repeats its own calls to storage for four seconds, as the engine does, and for two minutes as one of several hosts enters its job.
+After that, any host but the first stands by, and exits as the first does. The first gives its place to another.
+
+Whoever finds a step's part damaged or missing leaves a sign. In the next launch each host reads that place again, and if two confirm it, the engine does the step again.
+
+**Open.** The launch that finds the damage still fails. It could start its script again, but the other hosts' scripts have gone on, and two must ask for a repair.
+A step whose index is damaged must be removed by hand, or be done again by `overwrite=True`: the index has the content that a repair is held to.
 A script whose state folder turns into a private copy between two steps may run the next alone there, and fail on a missing file.
 
-**Test.** A case of `test_a_host_whose_storage_fails_between_steps_exits_with_the_others`, `test_a_host_that_cannot_write_may_be_the_first_to_reach_a_step`, and
-`test_a_damaged_step_is_done_again`, in `python/tests/test_faults.py`, which are expected to fail. The mended parts are in
-the tests between them.
+**Test.** In `python/tests/test_faults.py`, from `test_a_host_whose_storage_fails_between_steps_exits_with_the_others` to `test_a_damaged_step_is_done_again`, which is expected to fail.
 
 **Cost.** An error of storage that lasts is reported four seconds later. Damage that is only found as the output is
 published has each host read that step again.

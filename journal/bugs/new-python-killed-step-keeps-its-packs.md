@@ -6,8 +6,8 @@
 
 **Cause.** A saved step is reused without starting the engine, which is what would finish the clean-up.
 
-**Open.** The script cannot start it whenever such files are left: the ranks of one host must all start it or none, and would not see the same. Nor may it delete them itself, since they may be a stopped `overwrite=True` run's.
+**Fix.** If the first host finds work in a step that it reuses, it has the engine's clean-up run on that, without a launch. That acts only if the log ends with a seal whose output is whole, so a stopped `overwrite=True` keeps its work.
 
-**Test.** Expected to fail: `test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch` in `python/tests/test_overwrite.py`.
+**Test.** `test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch` in `python/tests/test_overwrite.py`.
 
-**Cost.** None.
+**Cost.** One listing for each reused step.

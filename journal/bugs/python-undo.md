@@ -8,8 +8,11 @@
 
 **Fix.** It acts on the latest step. Replaced environments are kept, and after an `undo` a launch takes the one that is most like its own.
 
-**Open.** A step that has been done again to its end has replaced the old one, which does not come back. A copy of the state folder by hard links was considered, but the old step would then be reused over files that the new tasks have written.
+A finished step is kept by hard links before it is done again (`_superseded`). After an `undo`, the earlier command finds it by its settings, and puts it back.
 
-**Test.** `test_undo_brings_back_a_scripts_work_and_its_environment` in `python/tests/test_overwrite.py`. Its second case is expected to fail.
+**Open.** That holds only if neither the tasks nor the script have changed a shared file. Otherwise the old step would be reused over files that the new run has written, and to keep those too would take a copy of each.
+Nor are a finished job's steps kept when it is run again, though its output stays until the new one is whole.
 
-**Cost.** Replaced variables stay in the state folder, for the owner alone, until the output is there.
+**Test.** The last two of `python/tests/test_overwrite.py`. One case is expected to fail.
+
+**Cost.** Replaced variables and steps stay in the state folder, for the owner alone, until the output is there.

@@ -13,6 +13,7 @@ import os
 import select
 import stat
 import struct
+import sys
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -50,7 +51,9 @@ def observe() -> None:
     for descriptor in sorted(map(int, os.listdir("/proc/self/fd"))):
         with suppress(OSError):
             if _is_input(descriptor):
-                versions[descriptor] = _version(descriptor)
+                version = _version(descriptor)
+                if version or not _is_leaked(descriptor):
+                    versions[descriptor] = version
     if versions:
         _INPUTS.inotify = _LIBC.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
     # Only now, since two descriptors may lead to one pipe, and its copy would count as a read.
@@ -79,6 +82,12 @@ def _is_input(descriptor: int) -> bool:
     is_for_reading = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE == os.O_RDONLY
     is_given = descriptor == 0 or is_for_reading and os.get_inheritable(descriptor)
     return is_given and (stat.S_ISREG(mode) or stat.S_ISFIFO(mode))
+
+
+def _is_leaked(pipe: int) -> bool:
+    """MPICH's launcher leaves a rank the pipes from which it reads what earlier ranks print."""
+    is_named = pipe == 0 or any(it.endswith(f"/fd/{pipe}") for it in sys.argv)
+    return not (is_named or {"PMI_RANK", "PMI_ID"}.isdisjoint(os.environ))
 
 
 def _version(descriptor: int) -> str | None:

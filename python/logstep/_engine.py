@@ -143,6 +143,13 @@ def copy_access(source: Path, target: Path) -> None:
     _ask("python-folder", "copy-access", source, target)
 
 
+def clear_up_after(step: str) -> None:
+    """A launch may have been killed between finishing it and deleting its work."""
+    with suppress(OSError, JobFailed):
+        if os.listdir(f"{step}.state/runs"):
+            _ask("python-folder", "clear-up", f"{step}.state")
+
+
 def remove(folder: Path, names: Iterable[str]) -> None:
     """Those that are plain files. It follows no link."""
     _ask("python-folder", "remove", folder, lines=names)

@@ -14,7 +14,7 @@ from typing import Any, Iterable, Iterator, NamedTuple
 
 from ._errors import warn
 from ._storage import is_file, status_of
-from ._watcher import ask_of
+from ._watcher import WATCHER, ask_of
 
 # A setting that has the engine do a step again whose files have changed.
 FILES = "its files"
@@ -68,6 +68,10 @@ class Files:
     def begin(self, step: int, *, is_new: bool) -> None:
         """As the script reaches a step. One that `is_new` voids all that came after it before."""
         ask_of(self._job, "begin_step", step=step, is_new=is_new)
+
+    def has_changed_any(self) -> bool:
+        """In any launch of this run, by its script or its tasks. Unwatched, it may have."""
+        return not WATCHER.is_watching or bool(ask_of(self._job, "has_changed_files"))
 
     def note_working(self, step: int) -> None:
         """Before the engine is started."""

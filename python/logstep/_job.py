@@ -8,7 +8,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine, _exits, _frozen, _lead, _salt, _stops, _watcher
+from . import _engine, _exits, _foresight, _frozen, _lead, _salt, _stops, _superseded, _watcher
 from ._calls import Step
 from ._causes import Causes
 from ._dispatcher import workers
@@ -70,6 +70,8 @@ class Job:
         self._has_written = False
         # A step that was reused though it may have gone through a set in another order.
         self._step_of_other_salt: int | None = None
+        # The latest step, if it has failed for this one of several hosts.
+        self._failed: SavedStep | None = None
 
     @property
     def is_first_host(self) -> bool:
@@ -107,6 +109,9 @@ class Job:
             self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
             patiently(self._set_out)
             self._lead.stand_by_if_it_may_write()
+            if self._place.is_first:
+                excused = [*ignored, *assumed]
+                _foresight.note_job(self._state, self._options, run=self._run, ignored=excused)
         salt, host_vars = self._runs.id, self._listed("host_var")
         # Launch scripts number their hosts so. Any other number may be a taxon's.
         if os.environ.get("HOST") == str(self._options.get("host_index")):
@@ -171,13 +176,17 @@ class Job:
         if os.getpid() != self._script:
             # A fork of the script is on its way out.
             return
+        if error is None and self._failed:
+            with _watcher.paused():
+                self._catch_up()
         self._is_open = False
         self._series.close()
         if isinstance(error, SystemExit):
             _exits.expect(error)
         with _watcher.paused():
             self._lead.leave(error)
-            self._end(error)
+            with self._lead.standing_by_if_storage_fails():
+                self._end(error)
 
     def _end(self, error: BaseException | None) -> None:
         if isinstance(error, KeyboardInterrupt):
@@ -207,6 +216,7 @@ class Job:
         self._destination.publish(self._results[-1], self._run, self._place)
         _PUBLISHED.add(self._output)
         self._frozen.forget()
+        _superseded.forget_all(self._state)
         if self._overwrites:
             self._runs.note_leaving(self._run, self._place)
         if self._was_finished and not self._has_worked:
@@ -263,10 +273,22 @@ class Job:
             )
         extra = () if shared is _NOTHING else (shared,)
         items = tasks if isinstance(tasks, Result) else list(tasks)
-        number = len(self._results) + 1
-        folder = self._folder_of(number)
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
+        with self._lead.standing_by_if_storage_fails():
+            self._catch_up()
+            return self._run_step(step, parts, chunksize)
+
+    def _catch_up(self) -> None:
+        """If the script has caught a step's failure, and other hosts have then finished that step."""
+        failed, self._failed = self._failed, None
+        if failed and patiently(failed.holds):
+            warn(f"other hosts have finished step {failed.number}, so this script starts again")
+            _lead.replay({}, prints_again=False)
+
+    def _run_step(self, step: Step, parts: dict[str, Any], chunksize: int | None) -> Result:
+        items, number = parts["tasks"], len(self._results) + 1
+        folder = self._folder_of(number)
         patiently(self._runs.check_folder)
         context, code = self._context(chunksize), self._outline.so_far()
         identity = patiently(
@@ -331,6 +353,8 @@ class Job:
             self._step_of_other_salt = number
         if is_saved:
             say(f"logstep: step {number} is reused from {folder}\n")
+            if saved.is_judged_here:
+                _engine.clear_up_after(folder)
         self._results.append(result)
         self._has_written = verdict.has_written
         return result
@@ -426,6 +450,7 @@ class Job:
                 ) from None
             # This host's engine may have woken from a pause to find that the others have finished.
             if verdict.is_damaged or not (self._place.launch and saved.holds()):
+                self._failed = saved if self._place.launch and not verdict.is_damaged else None
                 raise error from causes.find(str(error))
         # Without it, a resume allows any version of the files that the step has changed.
         with suppress(OSError, JobFailed):

@@ -13,13 +13,14 @@ import os
 import signal
 import sys
 import threading
-from contextlib import suppress
-from typing import Any, Callable, Dict, NoReturn, Union
+from contextlib import contextmanager, suppress
+from functools import partial
+from typing import Any, Callable, Dict, Iterator, NoReturn, Union
 
 from . import _engine, _exits, _guard, _restart, _stops
 from ._errors import JobFailed, warn
 from ._guard import Bar
-from ._storage import patiently
+from ._storage import is_trouble, outlasting, patiently
 from ._watcher import WATCHER, ask, ask_of, paused
 
 _STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
@@ -71,6 +72,8 @@ def guard_script() -> None:
 
 def _leave_own_code(bar: Bar) -> NoReturn:
     """In place of a change that the guard has refused."""
+    if not _SCRIPT.jobs:
+        raise JobFailed(bar.in_words())
     job, leaving = _SCRIPT.jobs[-1].outermost(), sys.exc_info()[1]
     with paused():
         if bar.why == "stopping":
@@ -163,6 +166,18 @@ class Lead:
             cause = Bar("not_first", path).in_words()
             _guard.end_after(lambda: self.outermost().stand_by(cause, stopped_at=path))
 
+    @contextmanager
+    def standing_by_if_storage_fails(self) -> Iterator[None]:
+        """The others can do without a follower, and it may yet have to take the lead's place."""
+        try:
+            yield
+        except OSError as error:
+            if _SCRIPT.leads is not False or not is_trouble(error):
+                raise
+            cause = f"its storage has failed: {error}"
+            warn(f"{self._place.name} stands idle, since {cause}")
+            _guard.end_after(lambda: self.outermost().stand_by(cause, has_missed_work=True))
+
     def fail_all(self, message: str) -> NoReturn:
         ask_of(self.outermost().number, "fail_all", message=message)
         raise JobFailed(message)
@@ -201,7 +216,8 @@ class Lead:
         """Follows the lead's notes to its end, unless this script has to take its place."""
         _SCRIPT.has_left_work_to_another = True
         while True:
-            role = ask_of(self.number, "await_note")
+            wait = partial(ask_of, self.number, "await_note", is_past_step=not has_missed_work)
+            role = outlasting(wait)
             self._heed(role)
             if "exit" in role["reached"]:
                 raise SystemExit(role["reached"]["exit"])
@@ -227,7 +243,7 @@ class Lead:
             _restore_stdout()
         self._end_stretch()
         job = self.outermost().number
-        role = ask_of(job, "await_note")
+        role = ask_of(job, "await_note", is_past_step=True)
         self.outermost()._heed(role)
         reached = role["reached"] or ask_of(job, "leave_note", reached={"step": decide()})
         if "step" not in _unless_failed(reached):

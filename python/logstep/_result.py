@@ -143,7 +143,12 @@ class Result:
             paths.append(os.path.join(self._folder, f"part-{part:05}"))
             offset = start - self._part_starts[part]
             size = min(end, self._part_starts[part + 1]) - start
-            data, at = self._read_stretch(paths[-1], offset, size), 0
+            try:
+                data, at = self._read_stretch(paths[-1], offset, size), 0
+            except JobFailed as error:
+                if isinstance(error.__cause__, FileNotFoundError) and exists(self._folder):
+                    raise self._damage(f"{error.__cause__.filename} is missing", task) from None
+                raise
             while at + _HEAD.size <= len(data):
                 length, checksum = _HEAD.unpack_from(data, at)
                 record = data[at + _HEAD.size :][:length]

@@ -8,11 +8,13 @@ from __future__ import annotations
 
 import os
 import shutil
+from contextlib import suppress
+from copy import copy
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from . import _engine
+from . import _engine, _superseded
 from ._errors import JobFailed, warn
 from ._files import FILES, Files, Findings
 from ._identity import RUN, Identity
@@ -148,6 +150,7 @@ class SavedStep:
         """In the lead, which has found these further `settings`."""
         self.is_judged_here = True
         findings, repair, is_damaged = Findings([], [], False), None, False
+        self._bring_back_if_undone(settings)
         if saved := self._result():
             settings.update({it: saved._settings[it] for it in {FILES} & saved._settings.keys()})
             self.identity.settings.update(settings)
@@ -159,8 +162,13 @@ class SavedStep:
                 repair, is_damaged = self._repair_of(saved, findings)
             is_same_run = saved._settings.get(RUN) == self.identity.settings[RUN]
             is_changed = findings.changed or self.identity.changes_from(saved)
-            if self._overwrites and self.number > 1 and is_same_run and is_changed:
+            is_redone = self._overwrites and is_same_run and is_changed
+            if is_redone and self.number > 1:
                 self._refuse_if_moved_on()
+            if is_redone and not self._files.has_changed_any():
+                # Only `undo` needs it.
+                with suppress(OSError):
+                    _superseded.keep(Path(self.folder))
         elif exists(self._following_state()):
             # So this one has been saved before.
             findings = self._compare(0)._replace(changed=[])
@@ -205,6 +213,16 @@ class SavedStep:
         if changes and explains:
             warn(f"step {self.number} no longer holds, since {changes}")
         return not changes
+
+    def _bring_back_if_undone(self, settings: dict[str, str]) -> None:
+        """Files that the job has changed would not come back with it."""
+        kept = _superseded.after_undo(Path(self.folder))
+        if kept and not self._files.has_changed_any():
+            earlier, wanted = Result(kept), copy(self.identity)
+            files = {it: earlier._settings[it] for it in {FILES} & earlier._settings.keys()}
+            wanted.settings = {**wanted.settings, **settings, **files}
+            if not wanted.changes_from(earlier):
+                _superseded.bring_back(Path(self.folder))
 
     def _result(self) -> Result | None:
         try:

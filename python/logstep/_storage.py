@@ -85,7 +85,7 @@ def outlasting(call: Callable[[], _T]) -> _T:
         try:
             return patiently(call)
         except (OSError, JobFailed) as error:
-            if not _is_trouble(error) or time.monotonic() > deadline:
+            if not is_trouble(error) or time.monotonic() > deadline:
                 raise
             if not has_warned:
                 warn(f"this host waits for its storage: {error}")
@@ -93,7 +93,7 @@ def outlasting(call: Callable[[], _T]) -> _T:
         time.sleep(_PAUSES[-1])
 
 
-def _is_trouble(error: OSError | JobFailed) -> bool:
+def is_trouble(error: OSError | JobFailed) -> bool:
     """The `logstep` command gives the number in its message."""
     if isinstance(error, OSError):
         return error.errno in _TROUBLE

@@ -353,16 +353,7 @@ def test_a_nodes_port_may_be_taken_between_steps(start):
     assert statuses == [0, 0], said
 
 
-@pytest.mark.parametrize(
-    "call",
-    [
-        "mkdir",
-        pytest.param(
-            "stat",
-            marks=pytest.mark.xfail(strict=True, raises=GaveUp, reason="no engine excludes it"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("call", ["mkdir", "stat"])
 def test_a_host_whose_storage_fails_between_steps_exits_with_the_others(start, call):
     script = f"""
         def fail(*_, **__): raise OSError(5, "Input/output error")
@@ -376,8 +367,6 @@ def test_a_host_whose_storage_fails_between_steps_exits_with_the_others(start, c
             while sys.argv[2] == "1" and not os.access("out", os.F_OK): time.sleep(0.01)
     """
     statuses, said = on_two_hosts(start, script)
-    if statuses[1] == 1 and "Input/output error" in said:
-        raise GaveUp
     assert statuses == [0, 0], said
 
 
@@ -394,24 +383,21 @@ def test_a_host_whose_storage_fails_from_the_start_waits_for_it(start):
     assert statuses == [0, 0], said
 
 
-@pytest.mark.xfail(strict=True, raises=GaveUp, reason="it waits four seconds for the others")
 def test_a_host_that_cannot_write_may_be_the_first_to_reach_a_step(start):
     script = """
-        import atexit
         def fail(*_, **__): raise OSError(5, "Input/output error")
         with job:
             pairs = job.run([(0, 0)])
             if sys.argv[2] == "1":
                 os.mkdir = fail
-                atexit.register(lambda: open("gone", "w").close())
+                logstep._lead.warn = lambda _: open("gone", "w").close()
             deadline = time.monotonic() + 60
             while sys.argv[2] == "0" and not os.path.exists("gone") and time.monotonic() < deadline:
                 time.sleep(0.01)
             job.run(pairs)
     """
     statuses, said = on_two_hosts(start, script)
-    if statuses[1] == 1 and "Input/output error" in said:
-        raise GaveUp
+    assert statuses == [0, 0], said
 
 
 @pytest.mark.parametrize("call", ["mkdir", "stat", "lstat", "listdir", "link", "fsync", "rename"])
@@ -465,6 +451,16 @@ def test_a_step_that_was_found_damaged_is_done_again_by_the_same_command(start, 
         assert launch() == [1] * hosts and launch() == [0] * hosts
         assert b"AAAA" in Path("out/part-00000").read_bytes()
         os.system("rm -r out out.state/step-2 out.state/step-2.state")
+
+
+def test_so_is_one_that_has_lost_a_part(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            print(list(job.run([(0, 7)]))), sys.exit(3)
+    """
+    run(script, status=3), os.remove("out.state/step-1/part-00000")
+    assert "is missing: run the script again, which does" in run(script, status=1)
+    assert run(script, status=3).startswith("[(0, 7)]")
 
 
 def found_damaged(run, first, later):

@@ -281,11 +281,6 @@ def test_a_script_that_is_paused_as_it_buries_the_old_output_puts_back_another_f
     assert (ran_since(), output()) == ([], 43)
 
 
-class Left(Exception):
-    """Intermediate data has outlived its job."""
-
-
-@pytest.mark.xfail(strict=True, raises=Left, reason="a step that is reused starts no engine")
 def test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch(run):
     script = """
         def keep(_, values):
@@ -299,8 +294,7 @@ def test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch
     os.system("cp -a kept/runs out.state/step-1.state")
     assert list(Path("out.state").rglob("*.pack"))
     run(script)
-    if list(Path("out.state").rglob("*.pack")):
-        raise Left
+    assert not list(Path("out.state").rglob("*.pack"))
 
 
 @pytest.mark.parametrize(
@@ -404,9 +398,11 @@ class Gone(Exception):
     "first",
     [
         "",
+        "job.run([(0, 0)])",
+        "job.run(job.run([(0, 0)]))",
         pytest.param(
-            "job.run([(0, 0)])",
-            marks=pytest.mark.xfail(strict=True, raises=Gone, reason="a finished step has replaced it"),
+            "job.run([0], map=lambda n: [(n, open('made', 'w').write(os.environ['BUILD']))])",
+            marks=pytest.mark.xfail(strict=True, raises=Gone, reason="its file has been written over"),
         ),
     ],
 )
@@ -419,3 +415,17 @@ def test_undo_brings_back_a_scripts_work_and_its_environment(start, run, monkeyp
     if "step 1 is saved" in start(script).communicate(timeout=120)[1]:
         raise Gone
     assert list(logstep.read("out")) == [(0, "old"), (1, "old")] and ran() == ["1"]
+
+
+def test_undo_brings_back_a_step_though_no_later_one_has_begun(run):
+    script = """
+        with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv) as job:
+            job.run([(0, "old")])
+            if not os.path.exists("go"): sys.exit(3)
+    """
+    run(script, status=3), run(script.replace("old", "new"), "--overwrite", status=3)
+    subprocess.run(["logstep", "undo", "out"], check=True), Path("go").touch()
+    assert "step 1 is reused" in run(script) and list(logstep.read("out")) == [(0, "old")]
+    assert not os.path.exists("out.state/superseded")
+    run(script.replace("old", "new"), "--overwrite")
+    assert list(logstep.read("out")) == [(0, "new")]

@@ -203,12 +203,13 @@ def test_a_new_output_of_another_job_that_a_function_reads_is_refused(run):
     assert refuses(stop_edit_and_resume(run, script, lambda: run(upstream, "new")), "model")
 
 
+# No word of it names its output, so its job is not known above the block.
 CLEARING = """
     import glob, shutil
     os.makedirs("work", exist_ok=True)
     {before}
     os.makedirs("work", exist_ok=True)
-    with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
+    with logstep.Job("OUT".lower(), threads=1, overwrite="overwrite" in sys.argv) as job:
         job.run([0, 1], map=lambda n: [(n, open("work/%d" % n, "w").write("x"))])
         {between}
         if not os.path.exists("go"): sys.exit(3)
@@ -226,7 +227,8 @@ def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(
     run(script, "overwrite", status=3)
     Path("go").touch()
     for _ in range(2):
-        assert re.search(r"JobFailed: .*work/\d", run(script, status=1))
+        cause = "the script has used work/0," if "*" in clear else "the script then removed"
+        assert cause in run(script, status=1)
     assert run(script, "overwrite").startswith("[(0, 2)]")
 
 

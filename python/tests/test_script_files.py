@@ -322,11 +322,15 @@ def test_what_a_script_learns_of_its_own_file_gets_into_no_other(start, halted):
         raise Spoilt
 
 
-@pytest.mark.xfail(strict=True, raises=Spoilt, reason="the job is not known yet")
 def test_a_saved_steps_files_are_not_cleared_above_the_block(run, halted):
-    run(halted(above="shutil.rmtree('chunks', ignore_errors=True)"), status=1)
-    if not os.path.exists("chunks/0"):
-        raise Spoilt
+    script = halted(above="shutil.rmtree('chunks', ignore_errors=True)")
+    assert "the script would remove" in run(script, status=1)
+    assert sorted(os.listdir("chunks")) == ["0", "1"]
+    assert run(script, "--overwrite").startswith("[(0, 2)]")
+
+
+def test_unless_the_script_clears_its_state_too(run, halted):
+    assert run(halted(above="os.system('rm -rf chunks out out.state')")).startswith("[(0, 2)]")
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="it might add rows instead")

@@ -49,6 +49,12 @@ def test_what_it_reads_from_a_descriptor_counts(value, command, name):
     assert shell(command).stdout == OLD
 
 
+def test_a_pipe_that_the_launcher_reads_is_none_of_its_inputs():
+    script("os.system('echo >pipe; head -n 1 pipe >&2') or 'old'"), os.mkfifo("pipe")
+    stop(command := "exec 8<>pipe 9<pipe; PMI_ID=1 JOB")
+    assert shell(command).stdout == OLD
+
+
 def test_a_script_that_imports_multiprocessing_first_resumes():
     script("'old'", before="import multiprocessing\n"), stop()
     assert shell("JOB").stdout == OLD

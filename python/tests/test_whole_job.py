@@ -149,3 +149,22 @@ def cells():
 
 def workers_of(node):
     return os.popen(f"grep -ls 'TracerPid:.{node}$' /proc/[0-9]*/status").read()
+
+
+def test_hosts_that_stand_by_leave_the_first_alone_in_a_long_step(launch):  # noqa: F811
+    script = ROUNDS.replace("map=use", "map=lambda it: time.sleep(40 * it) or use(it)")
+    said = assert_ends(launch("write(str(turn))", script=script), [0, 0, 0], "round\n1")
+    assert "stand idle" in said and "is lost" not in said
+
+
+def test_nor_is_it_taken_for_lost_while_it_goes_through_its_tasks(launch):  # noqa: F811
+    script = ROUNDS.replace("[turn]", "(time.sleep(40 * it * (not host)) or it for it in [turn])")
+    said = assert_ends(launch("host or write('0')", script=script), [0, 0, 0], "round\n0")
+    assert "is lost" not in said
+
+
+def test_it_learns_that_they_stand_by_for_a_folder_that_it_has_only_made(launch):  # noqa: F811
+    clear = "host and until('d', 600), __import__('shutil').rmtree('d', True), os.mkdir('d')"
+    script = ROUNDS.replace("range(2)", "range(1)").replace("**", "start_wait='600s', **")
+    Path("table").write_text("given")
+    assert_ends(launch(clear, script=script), [0, 0, 0], "given")

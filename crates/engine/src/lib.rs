@@ -38,7 +38,9 @@ pub use logstep_api::{self as job, Job};
 pub use logstep_host::{allocator::Allocator, logs, status};
 pub use logstep_inputs::used;
 pub use logstep_launcher::options::{self, ClusterOptions};
-pub use logstep_output::{Verification, access, check_sizes, outputs_in, verify};
+pub use logstep_output::{
+    Verification, access, check_sizes, outputs_in, remove_work_if_published, verify,
+};
 pub use logstep_planning::undo::{undo, undo_keeping};
 pub use logstep_state::JobSpec;
 #[doc(hidden)]

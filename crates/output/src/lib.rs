@@ -56,8 +56,8 @@ use logstep_store::{
     sum::Sum,
 };
 pub use publish::{
-    Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, review_replaced,
-    sync_rename,
+    Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, remove_work_if_published,
+    review_replaced, sync_rename,
 };
 use read_back::{Bookmarks, Reading};
 pub use replacement::{check_has_only_its_own, check_output_is_free, is_output, unjudged_output};

@@ -128,7 +128,20 @@ pub fn remove_work(job: &dyn Job, commit_log: &CommitLog, sealed: &Sealed) {
     cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
 }
 
-/// Both, for a process that has no nodes to help it.
+/// Deletes the work in a `state` folder, if its log ends with a seal whose output lies whole beside it.
+pub fn remove_work_if_published(job: &dyn Job, state: &Path) -> Result<()> {
+    let commit_log = CommitLog::anchored(&Anchor::new(state), "clear-up");
+    if let Some(sealed) = commit_log.last_seal()?
+        && fs::resolve(parent(&sealed.output))? == fs::resolve(parent(state))?
+        && whereabouts::locate(commit_log.anchor(), &sealed)? == Whereabouts::InPlace
+    {
+        whereabouts::check_is_whole(commit_log.anchor(), &sealed)?;
+        remove_work(job, &commit_log, &sealed);
+    }
+    Ok(())
+}
+
+/// Publishes and removes the work, for a process that has no nodes to help it.
 pub fn publish_and_clear_up(
     job: &dyn Job,
     commit_log: &CommitLog,

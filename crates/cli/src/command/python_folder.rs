@@ -13,6 +13,7 @@ use logstep_engine::{
     ownership,
 };
 use logstep_io::fs::{self, FileKind};
+use logstep_python::{Options, Step};
 
 /// Act on a folder of a Python script's
 #[derive(clap::Args)]
@@ -28,6 +29,8 @@ enum Action {
     Claim { folder: PathBuf, output: PathBuf },
     /// Give a folder, and all in it, the access that is due in the place of another
     CopyAccess { from: PathBuf, to: PathBuf },
+    /// Delete the work of a step that is finished
+    ClearUp { state: PathBuf },
     /// Delete the plain files that stdin names, one a line
     Remove { folder: PathBuf },
 }
@@ -40,6 +43,11 @@ impl Args {
                 ownership::claim(&folder)?;
             }
             Action::CopyAccess { from, to } => take_over_access(&from, &to, Links::ArePrivate)?,
+            Action::ClearUp { state } => {
+                let any_step = Step::new(Options::default(), PathBuf::new(), Box::new(|| Ok(())));
+                ownership::check(&state)?;
+                logstep_engine::remove_work_if_published(&any_step, &state)?;
+            }
             Action::Remove { folder } => {
                 for name in io::read_to_string(io::stdin())?.lines() {
                     match fs::remove_below(&folder, name, FileKind::File) {

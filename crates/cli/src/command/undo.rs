@@ -3,7 +3,7 @@
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
-use logstep_engine::job::print_line;
+use logstep_engine::{internals::CommitLog, job::print_line};
 use logstep_genomics::{Campaign, Options};
 
 use super::status::state_folder;
@@ -25,6 +25,12 @@ impl Args {
         let any_campaign = Campaign::new(PathBuf::new(), PathBuf::new(), Options::default());
         let state = state_folder(&self.state);
         let step = logstep_python::latest_step(&state);
+        let is_finished = || CommitLog::open(&step, "reader").last_seal().map(|it| it.is_some());
+        if step != state && logstep_python::has_kept_earlier(&step)? && is_finished()? {
+            logstep_python::note_undo(&state)?;
+            print_line("logstep: the earlier steps are kept: run the earlier command");
+            return Ok(ExitCode::SUCCESS);
+        }
         let saved = logstep_engine::undo_keeping(&step, Some(&any_campaign))?;
         if step != state {
             logstep_python::note_undo(&state)?;

@@ -52,6 +52,12 @@ pub fn latest_step(state: &Path) -> PathBuf {
     begun.into_iter().max_by_key(date).unwrap_or_else(|| state.to_owned())
 }
 
+/// Whether the script has kept what the `step` with this state folder was before it was done again.
+pub fn has_kept_earlier(step: &Path) -> std::io::Result<bool> {
+    let kept = step.with_file_name("superseded").join(step.file_stem().unwrap_or_default());
+    logstep_io::fs::try_is_dir(&kept)
+}
+
 /// Tells the next launch of a script that it may go back to an environment which has been replaced.
 pub fn note_undo(state: &Path) -> std::io::Result<()> {
     std::fs::write(state.join("runs/undone"), "")
@@ -63,7 +69,7 @@ pub fn published_output(state: &Path) -> Option<PathBuf> {
 }
 
 /// What the Python module says about a step.
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Clone, Debug, Default)]
 pub struct Options {
     /// The abstract socket on which this host's workers are found
     #[arg(long)]

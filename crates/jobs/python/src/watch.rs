@@ -15,7 +15,7 @@ use logstep_watch::{Folders, Rules, Watcher};
 
 use crate::fence::Fence;
 
-#[derive(clap::Args, Clone, Debug)]
+#[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "python-watching")]
 pub struct Options {
     #[command(flatten)]

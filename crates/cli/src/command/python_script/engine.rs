@@ -19,7 +19,7 @@ use rustix::{
 };
 use serde::Deserialize;
 
-use super::lead::BEAT;
+use super::{lead::BEAT, script::Script};
 
 /// Starts a line that gives the engine's exit status, or minus the signal that has killed it.
 const END: &[u8] = b"\0end ";
@@ -51,12 +51,8 @@ pub struct Launch {
 }
 
 /// Passes on what the engine says, and then its [`END`]. Each byte from the script is a signal for it.
-/// If the script hangs up, the engine is killed, and it is stopped while the script `is_suspended`.
-pub fn run(
-    launch: &Launch,
-    mut script: &UnixStream,
-    is_suspended: impl Fn() -> bool,
-) -> Result<()> {
+/// If the script hangs up, the engine is killed, and it is stopped while the `watched` script is suspended.
+pub fn run(launch: &Launch, mut script: &UnixStream, watched: &Script) -> Result<()> {
     let (said, its_stderr) = io::pipe()?;
     umask(Mode::from_raw_mode(launch.umask));
     let mut engine = Command::new(OsString::from(&launch.program))
@@ -91,7 +87,7 @@ pub fn run(
     let mut reported: Option<Vec<u8>> = None;
     let mut is_stopped = false;
     loop {
-        if is_stopped != is_suspended() {
+        if is_stopped != watched.is_suspended() {
             is_stopped = !is_stopped;
             let signal = if is_stopped { Signal::STOP } else { Signal::CONT };
             _ = kill_process(Pid::from_child(&engine), signal);
@@ -112,6 +108,7 @@ pub fn run(
             [END, number.to_string().as_bytes()].concat()
         }
     };
+    watched.note_engines_end();
     script.write_all(&[&end[..], b"\n"].concat())?;
     engine.wait()?;
     Ok(())

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     history::{Deed, Hindrance, Need},
     job::{Job, OwnFolders, real},
+    made::is_there,
     pass::{clears, need_of},
     script::Script,
 };
@@ -115,6 +116,8 @@ struct State {
     changed_early: BTreeSet<PathBuf>,
     /// Those that it has opened there for an update.
     opened_early: BTreeSet<PathBuf>,
+    /// The jobs that it is known to come to, until it first clears something. Then their steps' files.
+    foreseen: (Vec<Job>, BTreeSet<PathBuf>),
     /// Where logstep's own code changes things.
     own: Vec<OwnFolders>,
 }
@@ -129,6 +132,10 @@ impl Guard {
     /// second gives the files that it has used.
     pub fn rehearse(&self, begins: bool) -> Option<BTreeSet<String>> {
         std::mem::replace(&mut self.0.lock().rehearsed, begins.then(BTreeSet::new))
+    }
+
+    pub fn foresee(&self, job: Job) {
+        self.0.lock().foreseen.0.push(job);
     }
 
     pub fn exempt(&self, own: OwnFolders) {
@@ -249,12 +256,12 @@ impl Guard {
             self.0.lock().bar = Some(bar);
             interrupt(script.process_of_job().unwrap_or(ward.process), ward.signal);
             script.end_programs();
-            end_if_a_program(touch, script);
+            end_if_a_program(touch, &ward, script);
             // On this, Python runs its handlers at once.
             return Err(Errno::INTR.into());
         }
         if touch.act.is_change() {
-            end_if_a_program(touch, script);
+            end_if_a_program(touch, &ward, script);
             return Err(Errno::ROFS.into());
         }
         Ok(())
@@ -320,9 +327,16 @@ impl Guard {
                 Err(error) => return Ok(Some(Bar::Replaced { message: error.to_string() })),
             }
         }
-        if act.is_change() && *act != Act::MakeName {
+        if clears(*act)
+            && script.led_job().is_none()
+            && let Some(path) = self.foreseen_work_within(path)?
+        {
+            return Ok(Some(Bar::Hindered { path, kind: Hindrance::Clears }));
+        }
+        if act.is_change() {
+            // Even a new folder: a later host may find that there, and go on to clear it.
             script.doubt_company();
-            if script.led_job().is_none() {
+            if script.led_job().is_none() && *act != Act::MakeName {
                 // Whoever opens a database makes its log.
                 match *act == Act::Update || Version::is_of_database_log(path) {
                     true => self.0.lock().opened_early.insert(path.clone()),
@@ -335,6 +349,9 @@ impl Guard {
         }
         let keeps_work = self.0.lock().is_stopping && clears(*act);
         for job in script.recorded_jobs() {
+            if clears(*act) {
+                job.heed_running_step(path)?;
+            }
             let holds_work = job.in_pass(|pass, _| {
                 keeps_work && pass.history.by_tasks_within(path).next().is_some()
             });
@@ -347,6 +364,17 @@ impl Guard {
             }
         }
         Ok(None)
+    }
+
+    fn foreseen_work_within(&self, top: &Path) -> Result<Option<String>> {
+        let State { foreseen: (jobs, work), ward, .. } = &mut *self.0.lock();
+        for job in jobs.drain(..) {
+            work.extend(job.finished_work()?);
+        }
+        let within = work.range(top.to_owned()..).take_while(|it| it.starts_with(top));
+        let working = ward.as_ref().map_or(top, |it| &it.working);
+        let name = |it: &PathBuf| it.strip_prefix(working).unwrap_or(it).display().to_string();
+        Ok(within.filter(|it| is_there(it)).map(name).next())
     }
 
     fn add_to_prelude(&self, path: &Path, act: Act) -> Result<()> {
@@ -376,14 +404,14 @@ fn leave_to_lead(path: &Path, job: &Job, script: &Script) -> io::Result<()> {
         // `Path.mkdir` then makes the parent.
         return Err(Errno::NOENT.into());
     }
-    let note = job.await_next_note(|| !is_there(path) && !script.has_ended());
+    let note = job.await_next_note(true, || !is_there(path) && !script.has_ended());
     let has_taken_over = matches!(note, Ok(None));
     if is_there(path) && !has_taken_over { Err(Errno::EXIST.into()) } else { Ok(()) }
 }
 
 /// It would otherwise go on without its file, or complain of an error that the user has not made.
-fn end_if_a_program(touch: &Touch, script: &Script) {
-    if script.process_of_job() != Some(touch.process) {
+fn end_if_a_program(touch: &Touch, ward: &Ward, script: &Script) {
+    if script.process_of_job().unwrap_or(ward.process) != touch.process {
         _ = Pid::from_raw(touch.process.cast_signed()).map(|it| kill_process(it, Signal::KILL));
     }
 }

@@ -18,6 +18,7 @@ use super::{
     history::{Deed, Event, Need, Obstacle},
     lead::{Lead, Note, Reached},
     ledger::{Ledger, Moment},
+    made::is_there,
     pass::{Outset, Pass},
     records::{self, HeldFolder, TermLines},
 };
@@ -151,13 +152,17 @@ impl Job {
         self.progress.lock()
     }
 
-    /// Waits for the lead's next note. None means that this script leads.
-    pub fn await_next_note(&self, is_wanted: impl Fn() -> bool) -> Result<Option<Note>> {
+    /// As [`Lead::await_note`], for the next one.
+    pub fn await_next_note(
+        &self,
+        is_past_step: bool,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Option<Note>> {
         let (Some(lead), Progress { note, has_left, .. }) = (&self.lead, *self.progress()) else {
             return Ok(None);
         };
         let led_before = lead.leads();
-        let next = lead.await_note(note + 1, is_wanted)?;
+        let next = lead.await_note(note + 1, is_past_step, is_wanted)?;
         if has_left && !led_before && lead.leads() {
             // Only the lead marks the end of the block, and slower scripts may be waiting for that.
             lead.leave_note(note, Note { reached: Reached::End, asks: false })?;
@@ -199,6 +204,18 @@ impl Job {
         let obstacle = pass.obstacle(replays, |path| self.shares(path))?;
         *self.pass.lock() = Some(pass);
         Ok(obstacle)
+    }
+
+    /// Before a script that has taken over clears a path. Other hosts' tasks may have made that since.
+    pub fn heed_running_step(&self, path: &Path) -> Result<()> {
+        if self.in_pass(|pass, _| pass.may_be_overtaken) == Some(true) && is_there(path) {
+            let step = self.steps()?;
+            if step > self.progress().step {
+                let changed = self.changed_by(step)?;
+                self.in_pass(|pass, _| pass.add_running_step(step, changed));
+            }
+        }
+        Ok(())
     }
 
     /// Release 0.2.0 kept no history. Its script may have needed whatever its ledger shows to have
@@ -387,6 +404,19 @@ impl Job {
         };
         let undone = self.changed_by(step)?.into_iter().find(is_undone);
         Ok(undone.map(|it| it.strip_prefix(&self.working).unwrap_or(&it).to_owned()))
+    }
+
+    /// The paths that finished steps have changed, and that the job has not gone on to remove.
+    pub fn finished_work(&self) -> Result<BTreeSet<PathBuf>> {
+        let (ledger, mut work) = (self.loaded_ledger()?, BTreeSet::new());
+        for step in 1..=self.steps()? {
+            if self.state_of(step).with_extension("").try_exists()? {
+                let stays = |it: &PathBuf| !ledger.has_removed(it, Moment::of_step(step));
+                work.extend(self.changed_by(step)?.into_iter().filter(stays));
+            }
+        }
+        work.retain(|it| self.shares(it));
+        Ok(work)
     }
 
     /// As [`Self::undone`], for any step.

@@ -112,11 +112,14 @@ pub enum Company {
     Unheard,
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Beat {
-    count: u64,
-    /// The note of the step that the script is in, if it is not in its own code.
-    busy_with: Option<u64>,
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Beat {
+    pub count: u64,
+    /// The note of the step that the script is in, if it is in one.
+    pub busy_with: Option<u64>,
+    /// Version 0.2.0 did not say.
+    #[serde(default)]
+    pub has_engine_ended: bool,
 }
 
 /// One script's part in one job.
@@ -271,7 +274,14 @@ impl Lead {
     }
 
     /// Waits for a note. None means that this script leads, and that the note is its to leave.
-    pub fn await_note(&self, number: u64, is_wanted: impl Fn() -> bool) -> Result<Option<Note>> {
+    ///
+    /// Unless this script `is_past_step`, only the lead can tell it that the step is over.
+    pub fn await_note(
+        &self,
+        number: u64,
+        is_past_step: bool,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Option<Note>> {
         let (mut silent, mut stuck, mut last) = (Waited::new(), Duration::ZERO, None);
         let mut waited = Waited::new();
         while is_wanted() {
@@ -288,7 +298,9 @@ impl Lead {
                 return Ok(None);
             }
             let beat: Option<Beat> = read(&self.file(role.number, "beat"))?;
-            let is_behind = beat.as_ref().and_then(|it| it.busy_with).is_some_and(|it| it < number);
+            let is_behind = beat.as_ref().is_some_and(|it| {
+                it.busy_with.is_some_and(|it| it < number) && (is_past_step || it.has_engine_ended)
+            });
             ensure!(beat.is_some() || !self.is_removed(), "{} is gone", self.state.display());
             let life = (beat, date_of(&self.file(role.number, "beat")));
             if last.as_ref() != Some(&life) {
@@ -297,7 +309,7 @@ impl Lead {
             let is_lost = silent.total > SILENCE || stuck > STUCK || self.is_gone(&role)?;
             if is_lost && self.claim(role.number + 1, &role.term)? {
                 *self.role.lock() = Role { number: role.number + 1, leads: true, ..role };
-                self.beat(0, None);
+                self.beat(&Beat::default());
                 continue;
             }
             let slept = waited.sleep();
@@ -368,7 +380,7 @@ impl Lead {
         let series = self.role.lock().term.series;
         let _ = write_once(&self.file(series, "left"), &is_well);
         if self.has_others() {
-            self.beat(0, None);
+            self.beat(&Beat::default());
         }
     }
 
@@ -383,10 +395,10 @@ impl Lead {
     }
 
     /// A lead that cannot write is replaced.
-    pub fn beat(&self, count: u64, busy_with: Option<u64>) {
+    pub fn beat(&self, beat: &Beat) {
         let role = self.role.lock().clone();
         if role.leads {
-            let _ = replace(&self.file(role.number, "beat"), &Beat { count, busy_with });
+            let _ = replace(&self.file(role.number, "beat"), beat);
         }
     }
 

@@ -63,6 +63,8 @@ pub struct Pass {
     needs_content_of: HashSet<PathBuf>,
     /// The file that the latest call has opened for an update, as it was then.
     just_opened: Option<(PathBuf, Need)>,
+    /// Whether a later step may be running.
+    pub may_be_overtaken: bool,
     has_synced: bool,
     is_failing: bool,
 }
@@ -107,6 +109,7 @@ impl Pass {
             changed_before: history.left_by_script(),
             leftovers: Leftovers::new(made, history.code_of_changes == outset.code),
             unclosed: Unclosed::default(),
+            may_be_overtaken: outset.takes_over,
             outset,
             history,
             may_be_held,
@@ -139,12 +142,22 @@ impl Pass {
         self.is_failing = false;
         if is_new {
             self.outset.last_saved = step;
+            self.may_be_overtaken = false;
             self.changed_before.clear();
             self.leftovers.forget_all();
             self.add(Event::Began(step));
             self.write()?.sync_data()?;
         }
         Ok(())
+    }
+
+    pub fn add_running_step(&mut self, step: u64, changed: Vec<PathBuf>) {
+        self.outset.last_saved = step;
+        if self.history.began == Some(step - 1) {
+            // The lost lead has not come to record that.
+            self.history.began = Some(step);
+        }
+        self.history.add_step(step, changed);
     }
 
     /// Records a call that is about to be made, unless it must not be.

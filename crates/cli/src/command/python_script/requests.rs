@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_api::{Environment, Trust, VariableNames};
+use logstep_engine::ownership;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -37,6 +38,13 @@ enum Request {
     /// See [`Guard::rehearse`](super::guard::Guard::rehearse).
     Rehearse {
         begins: bool,
+    },
+    /// A job that the script is going to enter, and not to overwrite.
+    Foresee {
+        state: PathBuf,
+        working: PathBuf,
+        run: u64,
+        ignored: Vec<PathBuf>,
     },
     /// The folders of a job that is about to be entered.
     Exempt {
@@ -97,7 +105,9 @@ enum Request {
 #[serde(tag = "action", rename_all = "snake_case")]
 enum Action {
     Role,
-    AwaitNote,
+    AwaitNote {
+        is_past_step: bool,
+    },
     /// See [`Script::company`]. The `patience` is in seconds.
     Company {
         stopped_at: Option<String>,
@@ -170,9 +180,7 @@ pub fn answer(mut connection: &UnixStream, script: &Arc<Script>) {
     let mut line = String::new();
     let request = BufReader::new(connection).read_line(&mut line).map_err(Into::into);
     let answer = request.and_then(|_| match serde_json::from_str(&line)? {
-        Request::RunEngine(launch) => {
-            engine::run(&launch, connection, || script.is_suspended()).map(|()| None)
-        }
+        Request::RunEngine(launch) => engine::run(&launch, connection, script).map(|()| None),
         request => handle(request, script).map(Some),
     });
     let reply = match answer {
@@ -198,6 +206,10 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         }
         Request::Expect { intent } => json!(script.guard.expect(intent, script)?),
         Request::Rehearse { begins } => json!(script.guard.rehearse(begins)),
+        Request::Foresee { state, working, run, ignored } => {
+            ownership::check(&state)?;
+            json!(script.guard.foresee(Job::new(state.clone(), &state, working, run, 0, &ignored)?))
+        }
         Request::Bar => json!(script.guard.bar()),
         Request::RefusedUpdate => json!(script.guard.refused_update()),
         Request::EndPrograms => json!(script.end_programs()),
@@ -242,7 +254,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             lead()?.check_has_not_failed()?;
             role(None)?
         }
-        Action::AwaitNote => role(script.follow(job)?)?,
+        Action::AwaitNote { is_past_step } => role(script.follow(job, is_past_step)?)?,
         Action::Company { stopped_at, patience } => {
             json!(script.company(job, stopped_at, Duration::from_secs_f64(patience))?)
         }
@@ -280,7 +292,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         }
         Action::End { waits, reached } => {
             let reached = match waits && !lead()?.leads() && lead()?.has_others() {
-                true => script.follow(job)?,
+                true => script.follow(job, true)?,
                 false => leave(job, script, reached).or(Some(Reached::End)),
             };
             job.progress().has_ended = reached.is_some();
@@ -288,7 +300,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         }
         Action::BeginStep { step, is_new } => {
             if step > 0 {
-                script.guard.go_on();
+                script.enter_step();
             }
             json!(job.begin_step(script.term_in(job), step, is_new)?)
         }

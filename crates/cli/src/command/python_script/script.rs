@@ -20,7 +20,7 @@ use logstep_watch::{Brink, Folders, Rules, Watcher};
 use super::{
     guard::Guard,
     job::{Changed, Job, Progress, real},
-    lead::{BEAT, Company, Lead, Note, Reached, SILENCE},
+    lead::{BEAT, Beat, Company, Lead, Note, Reached, SILENCE},
     ledger::SETTLED_A_STEP,
     made::Unclosed,
     seen::{self, Seen},
@@ -51,6 +51,9 @@ struct State {
     jobs: Vec<Arc<Job>>,
     /// How many of its threads are in logstep's own code.
     pauses: usize,
+    /// Whether it has begun a step, and has not returned to its own code.
+    is_in_step: bool,
+    has_engine_ended: bool,
     /// What it has changed in all, and since the lead's latest note.
     changed: HashMap<PathBuf, Changed>,
     newly_changed: BTreeSet<PathBuf>,
@@ -169,10 +172,21 @@ impl Script {
         paths
     }
 
+    pub fn enter_step(&self) {
+        self.guard.go_on();
+        let mut state = self.state.lock();
+        (state.is_in_step, state.has_engine_ended) = (true, false);
+    }
+
+    pub fn note_engines_end(&self) {
+        self.state.lock().has_engine_ended = true;
+    }
+
     pub fn resume(&self) {
         let mut state = self.state.lock();
         state.pauses = state.pauses.saturating_sub(1);
         let is_paused = state.pauses > 0;
+        state.is_in_step &= is_paused;
         drop(state);
         self.watcher.get().inspect(|(watcher, _)| watcher.pause(is_paused));
     }
@@ -203,8 +217,8 @@ impl Script {
     }
 
     /// Waits for the lead's next note, and goes past it. None means that this script is to leave it.
-    pub fn follow(&self, job: &Job) -> Result<Option<Reached>> {
-        let note = match job.await_next_note(|| !self.has_ended()) {
+    pub fn follow(&self, job: &Job, is_past_step: bool) -> Result<Option<Reached>> {
+        let note = match job.await_next_note(is_past_step, || !self.has_ended()) {
             Err(_) if job.lead.as_ref().is_some_and(Lead::is_removed) => {
                 return Ok(Some(Reached::End));
             }
@@ -364,13 +378,17 @@ impl Script {
                 continue;
             }
             let jobs = self.state.lock().jobs.clone();
-            let is_paused = self.state.lock().pauses > 0;
+            let State { is_in_step, has_engine_ended, .. } = *self.state.lock();
             for (job, lead) in jobs.iter().filter_map(|job| Some((job, job.lead.as_ref()?))) {
                 let progress = *job.progress();
                 match progress {
                     Progress { has_ended: true, .. } => {}
                     Progress { has_left: true, .. } => lead.beat_in_place(),
-                    Progress { note, .. } => lead.beat(count, is_paused.then_some(note)),
+                    Progress { note, .. } => lead.beat(&Beat {
+                        count,
+                        busy_with: is_in_step.then_some(note),
+                        has_engine_ended,
+                    }),
                 }
             }
         }

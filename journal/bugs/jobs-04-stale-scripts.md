@@ -13,15 +13,14 @@ finishing run does not start the work again (`launch/again.rs`). For a resume, t
 paths: any script that is mentioned counts, in every folder that is known, and so do whole packages, the variables that the command names, and
 exported functions. Data files are [still open](new-stream-resume-mixes-unnamed-data.md).
 
-That also ran an unchanged job again, as when the first command had failed just after publishing. Now that tasks are traced, each host leaves a digest of its variables, and of the system's programs and local files that tasks have met (`used/surroundings`).
-If that and the table still hold, the job is kept. It is not if tasks have opened a socket, left files, or had paths or variables excused.
-
 **Test.** `overwrite::a_finished_job_is_kept_under_overwrite_only_if_nothing_is_uncompared`,
 `a_late_host_does_not_start_the_work_again_but_joins_those_that_do`,
 `streaming::a_resume_refuses_another_helper_variable_or_exported_function`, and
 `a_script_is_found_however_its_path_is_put_together`.
-`unchanged.rs` has the job that is kept.
 
-**Cost.** `--overwrite` on a finished job of commands may take the whole job's time, where it took none. A job that goes by the clock, or by data in `/usr` or `/etc`, is kept though those have changed, with a warning. A late host with
+**Cost.** `--overwrite` on a finished job of commands takes the whole job's time, where it took none. A late host with
 that option waits for `--start-wait` before it exits. Some resumes are refused for a script or a variable that did not
 matter, and each attempt opens more scripts.
+
+**Why that cost stays.** Once tasks were traced, the job was kept if a digest of each host's variables, programs and local files still held. An independent test got stale outputs from that within minutes: by a module in `/usr`, a log in `/var`,
+a database on a socket, and a variable of Slurm's in a script. No call shows which variables a process reads, or that it reads the clock, and both differ in every batch job. So it was taken out again. To keep a finished job, leave out `--overwrite`.

@@ -12,7 +12,7 @@ A blind host may also win every long task, so an attempt compares what it has fo
 Likewise, once any input of `stream` has another change time than was planned, the last check looks at all of them.
 
 A blind leader could still win every task before a sound host had come to the path. So before the output, one host of each table of mounts looks for all that tasks have found absent, and lists what they have listed (`used/second_look`).
-For a host that cannot, its [table on record](new-launch-all-who-are-asked-lack-a-mount.md) speaks: the job stops if it has another mount where tasks have missed something, and the leader finds that mount point bare.
+For a host that cannot, and has done no task, its [table on record](new-launch-all-who-are-asked-lack-a-mount.md) speaks: the job stops if it has another mount where tasks have missed something, and the leader finds that mount point bare.
 
 **Test.** `odd_hosts`, the last two of `unheard_hosts`, and `two_versions::inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_output`.
 

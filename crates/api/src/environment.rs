@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::hosts_own::is_hosts_own;
 
 /// All variables but those that are each host's own. Their values may be secrets, so it shows none.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Environment(BTreeMap<OsString, OsString>);
 
 /// What decides which of a job's variables may differ between hosts and launches.

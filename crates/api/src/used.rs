@@ -38,8 +38,6 @@ pub struct Watching {
     pub patterns: Vec<String>,
     /// Whether a finished job is refused once something that it has used has changed.
     pub checks_finished: bool,
-    /// Whether the user has named paths that may differ.
-    pub has_host_paths: bool,
     /// Whether a resume only warns if a file that tasks have appended to is gone, or shorter.
     pub may_lose_logs: bool,
 }
@@ -168,11 +166,6 @@ impl Change {
 }
 
 impl Use {
-    /// That of a process which has opened a socket for the network.
-    pub fn of_network() -> Self {
-        Self { path: "/dev/tcp".into(), version: Version::Special.into_former() }
-    }
-
     /// What is at its path now, in the same [`Aspect`]. A file is read only if it is in doubt.
     pub fn now(&self, trust: &Trust) -> Result<Version> {
         let path = &Path::new(".").join(&self.path);

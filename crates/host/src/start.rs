@@ -7,7 +7,7 @@ use logstep_collective::{
     membership::{Config, LogStatus, Roster, Seat},
     view::{Host, HostId, Mounts, NodeId},
 };
-use logstep_inputs::{names::tables::Table, used::surroundings};
+use logstep_inputs::names::tables::Table;
 use logstep_io::{
     fs, process,
     sync::mpsc::{self, RecvTimeoutError},
@@ -80,13 +80,7 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
         }
         return Ok(Ending::Complete);
     };
-    let ending = take_part(&*workload, id, findings, signals).await?;
-    if ending == Ending::Complete && workload.job().is_some_and(|it| it.job.watching().is_some()) {
-        // Without it, `--overwrite` does the job again.
-        let leave = detached(move || workload.job().map(surroundings::leave_digest));
-        let _ = time::timeout(OVERDUE, leave).await;
-    }
-    Ok(ending)
+    take_part(&*workload, id, findings, signals).await
 }
 
 async fn take_part(

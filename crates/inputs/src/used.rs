@@ -20,7 +20,6 @@
 //! used/launch-ID/first-map.uses   what all nodes compare with, and the same for the reducer
 //! used/launch-ID/*.uses           each node's other entries, and the rest of earlier launches'
 //! used/launch-ID/*.accepted       the edits that later launches have accepted
-//! used/launch-ID/*surroundings    what else the finished job has gone by
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
 //! used/work-ID/environment        the variables, until the output is in place
 //! used/work-ID/*.changes          each node's changes
@@ -46,7 +45,6 @@ mod last_check;
 mod review;
 mod search_paths;
 pub mod second_look;
-pub mod surroundings;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -113,9 +111,6 @@ struct Head {
     /// The last launch that has saved the environment anew, since the job had moved.
     #[serde(default)]
     moved_by: Option<u64>,
-    /// Whether its tasks have the variables that it was started with.
-    #[serde(default)]
-    has_planners_environment: bool,
 }
 
 impl Head {

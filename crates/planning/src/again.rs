@@ -32,8 +32,8 @@ pub fn is_wanted(spec: &JobSpec, last: &EpochRecord, sealed: &Sealed) -> Result<
     let changes = changes_while_staged(spec, last.launch.id, sealed)?;
     if !spec.options.overwrite {
         return refuse(&spec.state, changes).map(|()| false);
-    } else if !changes.is_empty() || uncompared(spec, last.launch.id).is_none() {
-        return Ok(!changes.is_empty());
+    } else if !changes.is_empty() {
+        return Ok(true);
     }
     let is_unpublished = match output::locate(&Anchor::new(&spec.state), sealed)? {
         Whereabouts::Withdrawn => return Ok(false),
@@ -78,11 +78,6 @@ pub fn is_wanted(spec: &JobSpec, last: &EpochRecord, sealed: &Sealed) -> Result<
     Ok(true)
 }
 
-/// What a finished `launch` may have gone by, if that is not known to be unchanged.
-pub(crate) fn uncompared(spec: &JobSpec, launch: u64) -> Option<String> {
-    spec.job.uncompared().filter(|_| !used::surroundings::are_unchanged(spec, launch))
-}
-
 /// Until there is an output the job is only stopped, so all that a resume compares still counts.
 fn changes_while_staged(spec: &JobSpec, launch: u64, sealed: &Sealed) -> Result<Vec<String>> {
     match output::locate(&Anchor::new(&spec.state), sealed)? {
@@ -98,10 +93,7 @@ pub fn warn_of_earlier_output(spec: &JobSpec) {
         || logstep_launcher::is_first(&spec.options).is_ok_and(|is_first| is_first);
     let Some(uncompared) = spec.job.uncompared().filter(|_| is_heard) else { return };
     let (why, remedy) = match spec.options.overwrite {
-        true => (
-            "no change was found, or this command came as the job was ending",
-            "first move that output away",
-        ),
+        true => ("this command came as the job was ending", "run the command once more"),
         false => ("the job had finished", "give --overwrite"),
     };
     warn(&[format!(

@@ -387,7 +387,7 @@ pub fn would_stand(spec: &JobSpec, history: &History) -> Result<bool> {
         return check().map(|()| true);
     }
     // Planning finds the cause of a refusal again.
-    Ok(super::again::uncompared(spec, launch.id).is_none()
+    Ok(spec.job.uncompared().is_none()
         && makers::reasons_to_reduce_again(&*spec.job, &launch.settings).is_empty()
         && check().is_ok())
 }

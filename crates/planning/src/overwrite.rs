@@ -62,10 +62,7 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
         reasons = differences_in(super::deliveries::check_finished(spec, *launch))?;
     }
     if reasons.is_empty() {
-        reasons.extend(
-            super::again::uncompared(spec, *launch)
-                .map(|it| format!("logstep cannot compare {it}")),
-        );
+        reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
     }
     if !reasons.is_empty() {
         let is_there = output::is_output(&spec.output, sealed.list)?;

@@ -55,9 +55,9 @@ pub const SHELL: &str = "/.logstep/shell";
 /// tests its status. It goes on with `$? ${#PIPESTATUS[@]} ${BASH_COMMAND:0:2}`.
 pub const STATUSES: &str = "/.logstep/statuses ";
 
-/// A shell reads the text for an `eval` by this name of its descriptor 77, and gets it with marks. The descriptor
+/// A shell reads the text for an `eval` by this name of its descriptor 47, and gets it with marks. The descriptor
 /// holds a line of `#` and the last status, and then the text between two spaces, and a line end.
-pub const EVALUATED: &str = "/dev/fd/././77";
+pub const EVALUATED: &str = "/dev/fd/././47";
 
 /// How a job that runs the user's code is held to one version of what that code uses.
 #[derive(clap::Args, Clone, Debug, Default)]

@@ -344,12 +344,6 @@ impl Paths {
         }
     }
 
-    pub fn note_network(&mut self) {
-        if !self.is_script && self.uses.last() != Some(&Use::of_network()) {
-            self.uses.push(Use::of_network());
-        }
-    }
-
     /// Whether a write to some open file may be the first to one that could have been only read.
     pub fn has_updatable(&self) -> bool {
         !self.updatable.is_empty()

@@ -210,7 +210,6 @@ impl Tracer<'_> {
             }
             Call::DieWithParent => return self.signals.handle_tie_to_parent(process),
             Call::AwaitSignals => return self.tree.state().may_miss_signals = true,
-            Call::UseNetwork => return self.tree.paths().note_network(),
             Call::Trace => return self.tree.state().has_met_tracer = true,
             Call::Hides(how) => return self.give_up_on(tracee, how),
         };

@@ -1,13 +1,17 @@
 //! An edit is noticed on a mount that makes up change times or counts of blocks.
 
-use crate::harness::{Job, machine};
+use crate::{
+    harness::{Job, machine},
+    used_files::{assert_resumes, partly_saved},
+};
+
+const GATEWAY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/gateway.py");
 
 #[test]
 fn an_edit_that_keeps_an_inputs_size_date_and_inode_is_noticed() {
     if !machine::have_root() {
         return;
     }
-    let gateway = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/gateway.py");
     for (field, cut) in [
         ("times", "--task-size 64KiB"),
         ("times", "--task-lines 9000"),
@@ -18,7 +22,7 @@ fn an_edit_that_keeps_an_inputs_size_date_and_inode_is_noticed() {
         job.sh(
             "mkdir mount; seq 100000 130000 | tee real >expected; touch -d 2020-01-01 real fail-3",
         );
-        let outer = ["unshare", "--mount", "python3", gateway, field];
+        let outer = ["unshare", "--mount", "python3", GATEWAY, field];
         let start = || job.start_under(&outer, &format!("{cut} --keep-going"));
         let begin_with =
             |digit| job.sh(&format!("printf {digit} 1<>real; touch -d 2020-01-01 real"));
@@ -29,4 +33,16 @@ fn an_edit_that_keeps_an_inputs_size_date_and_inode_is_noticed() {
         begin_with(1);
         job.finish([start()]);
     }
+}
+
+#[test]
+fn a_large_table_without_a_checksum_takes_the_users_word() {
+    if !machine::have_root() {
+        return;
+    }
+    let outer = ["unshare", "--mount", "python3", GATEWAY, "times"];
+    let map = "[ $LOGSTEP_TASK != 1 ] || head -c 1 mount/file >/dev/null; cat";
+    let job = partly_saved(map, "mkdir mount; truncate -s 100M real", &outer);
+    job.start_under(&outer, "").wait().assert_refused(&["mount/file may have been edited"]);
+    assert_resumes(&job, &outer, "--trust-dates");
 }

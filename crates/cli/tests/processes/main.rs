@@ -80,7 +80,6 @@ mod streaming;
 mod striping;
 mod superseded;
 mod two_versions;
-mod unchanged;
 mod undoing;
 mod unheard_hosts;
 mod unreadable;

@@ -168,3 +168,10 @@ fn a_large_file_that_all_tasks_read_gets_another_mode() {
     job.sh("printf a 1<>large; chmod g+w large");
     assert_resumes(&job, &[], "");
 }
+
+#[test]
+fn tasks_clear_up_their_temporary_files_by_a_pattern() {
+    let folder = tempfile::tempdir_in("/tmp").unwrap();
+    let uses = format!("f={}/$$; touch $f.a $f.b; sleep 0.2; rm $f.*", folder.path().display());
+    assert_races_and_resumes(":", &uses);
+}

@@ -82,10 +82,10 @@ fn nor_does_it_once_that_host_has_been_found_to_lack_inputs() {
     job.finish(hosts);
 }
 
-/// Its only task adds the file `notes/all`, if there is one.
+/// Its only task adds the file `notes/all` by way of a link, if there is one.
 fn job_with_notes() -> Job {
-    let job = Job::numbered(1, "until [ -e go ]; do sleep 0.1; done; cat notes/all", "");
-    job.sh("mkdir notes; echo note >notes/all");
+    let job = Job::numbered(1, "until [ -e go ]; do sleep 0.1; done; cat link", "");
+    job.sh("mkdir notes; echo note >notes/all; ln -s notes/all link");
     job.args(["--host-path", "go", "--task-timeout", "1h"]).comparing()
 }
 
@@ -101,7 +101,7 @@ fn a_sound_host_is_heard_though_it_has_not_come_to_the_file() {
     let _sound = job.start(&options(1));
     wait_until("the other has joined", || job.sh("cat host-*.log").contains("2 hosts"));
     job.write("go", "");
-    blind.wait().assert_refused(&["the hosts see different files", "notes/all"]);
+    blind.wait().assert_refused(&["the hosts see different files", "link"]);
 }
 
 #[test]
@@ -115,4 +115,21 @@ fn or_though_it_has_died_before_the_job_began() {
     let blind = start_without(&job, "notes", &format!("{list} --host-index 0 --start-wait 100ms"));
     blind.wait().assert_refused(&[UNHEARD, "notes"]);
     job.assert_no_output();
+}
+
+#[test]
+fn a_host_with_a_scratch_folder_of_its_own_may_work_and_then_die() {
+    if !machine::have_root() {
+        return;
+    }
+    let job = Job::numbered(200, "rm -f scratch/index; [ -e go ] || sleep 0.2", "");
+    let job = job.args(["--host-path", "go"]).comparing();
+    job.sh("mkdir scratch");
+    let mut hosts = crate::views::start(&job, 3, (&[2], "scratch"), "");
+    wait_until("it has done a task", || {
+        job.sh("echo out.state/mounts/heard-*").split(' ').count() > 1
+    });
+    hosts.remove(2).kill();
+    job.write("go", "");
+    job.finish(hosts);
 }

@@ -163,6 +163,15 @@ pub fn note_heard(anchor: &Anchor, topic: u64, table: Mounts) -> Result<()> {
     write(anchor, &heard_path(anchor, topic, table), &())
 }
 
+/// The same for this host's own, unless that has been noted. A failure can only make the leader doubt it.
+pub fn note_own_heard(anchor: &Anchor, topic: u64) {
+    let (anchor, table) = (anchor.clone(), Table::own().digest());
+    let _ = Patience::default().wait_for(move || {
+        Ok(fs::try_exists(heard_path(&anchor, topic, table))?
+            || note_heard(&anchor, topic, table).is_ok())
+    });
+}
+
 /// One host of this command for each table that has not been heard on a `topic`, and is not `known`.
 pub fn unheard(
     anchor: &Anchor,
@@ -189,7 +198,7 @@ pub fn unheard(
 }
 
 /// The tables that have been noted as heard on a `topic`.
-fn heard(anchor: &Anchor, topic: u64) -> Result<Vec<Mounts>> {
+pub fn heard(anchor: &Anchor, topic: u64) -> Result<Vec<Mounts>> {
     let start = format!("heard-{topic:016x}-");
     let digest_in = |path: &PathBuf| {
         u32::from_str_radix(path.file_name()?.to_str()?.strip_prefix(&start)?, 16).ok().map(Mounts)

@@ -124,7 +124,7 @@ fn marked_by_launches(
     Ok(paths)
 }
 
-pub(super) fn last_launch(state: &Path, must_be_sealed: bool) -> Result<Option<u64>> {
+fn last_launch(state: &Path, must_be_sealed: bool) -> Result<Option<u64>> {
     let (commit_log, mut is_sealed) = (CommitLog::open(state, "reader"), false);
     for record in commit_log.backwards(commit_log.count()?) {
         match record? {

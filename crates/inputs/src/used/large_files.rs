@@ -14,7 +14,7 @@ use logstep_io::{
 use logstep_protocol::stored;
 use logstep_store::anchor::Anchor;
 
-use super::{Entry, hash_of, journal};
+use super::{Comparer, Entry, hash_of, journal};
 
 /// So much is summed in all, which a resume may have to read again as it plans.
 const MOST_BYTES: u64 = 16 << 30;
@@ -57,6 +57,18 @@ pub fn with_sum(folder: &Path, used: Use) -> Result<Use> {
         Some(frame) => Use { version: stored::decode::<Entry>(frame)?.used.version, ..used },
         None => used,
     })
+}
+
+/// Why a resume cannot tell if a file is the one that was `used`, if it has neither a checksum nor a change time.
+pub fn doubt(comparer: &Comparer, used: &Use) -> Option<String> {
+    bare_stamp(used).filter(|it| {
+        !(it.shows_edits() || comparer.trust.dates || comparer.may_differ(&used.path))
+    })?;
+    Some(format!(
+        "{} may have been edited: its mount keeps no change times, and it is too large for a checksum \
+         (if it is unchanged, give --trust-dates)",
+        used.name()
+    ))
 }
 
 fn bare_stamp(used: &Use) -> Option<FileStamp> {

@@ -11,7 +11,7 @@ use logstep_store::{anchor::Anchor, retry::Outlast};
 use super::{
     Comparer, Entry, Head, census, disagreement, dissent, each_entry,
     examiner::{Examiner, Finding},
-    hash_of, launch_folder, read_head, second_look, surroundings, work_folder,
+    hash_of, launch_folder, read_head, second_look, work_folder,
 };
 
 /// Each time so many paths have passed, that is noted for later epochs.
@@ -67,9 +67,7 @@ pub fn check_agreement(
     // A copy of the state folder would lack the latest entries.
     anchor.find(&folder).with_context(|| format!("cannot read {}", folder.display()))?;
     let Some((used, difference)) = found else {
-        second_look::check_unheard(spec, anchor, launch, &comparer, tick)?;
-        // Without that list, `--overwrite` does the job again.
-        let _ = surroundings::list(spec, anchor, launch, &head, &comparer, tick);
+        second_look::check_unheard(spec, anchor, (launch, head.work), &comparer, tick)?;
         return Ok(());
     };
     comparer.note_met(anchor, &used)?;

@@ -122,8 +122,6 @@ impl Review {
             working: working_folder().into(),
             variables: variables::digests(&watching, work),
             search_paths: Some(environment.map(SearchPaths::of).unwrap_or_default()),
-            has_planners_environment: watching.environment.is_some()
-                && variables.iter().all(|it| it.others.is_empty()),
             moved_by: has_moved.then_some(launch).or(earlier.as_ref().and_then(|it| it.moved_by)),
         };
         journal::create_twice(anchor, &folder.join(HEAD), &journal::frame(&head)?)?;
@@ -209,7 +207,9 @@ impl Review {
                     && seen.insert(hash_of(&postcard::to_stdvec(it).ok()))
             });
             let findings = parallel::map(&entries, |it| {
-                examiner.examine(&large_files::with_sum(&work, it.used.clone())?)
+                let used = large_files::with_sum(&work, it.used.clone())?;
+                large_files::doubt(&comparer, &used)
+                    .map_or_else(|| examiner.examine(&used), |it| Ok(Finding::Differs(it)))
             });
             entries.iter().filter(|_| is_finished).for_each(|it| self.sought.add(&it.used));
             for (Entry { used, is_of_reducer }, finding) in entries.into_iter().zip(findings) {

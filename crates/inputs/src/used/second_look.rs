@@ -17,7 +17,10 @@ use crate::names::{
     tables::{self, Table},
 };
 
-/// Leaves [word](dissent) if this host finds more than the tasks of a `launch` have.
+/// Linux follows no more.
+const MOST_LINKS: usize = 40;
+
+/// Leaves word if this host finds more than the tasks of a `launch` have.
 pub fn take(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<()> {
     let head = read_head(&spec.state, launch)?;
     let comparer = Comparer::new(spec, spec.options.trust().for_later_changes(), Some(&head))?;
@@ -41,18 +44,19 @@ pub fn take(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<()> {
     })
 }
 
-/// Fails if a host that has not looked has another mount where tasks have missed something, and this host finds
+/// Fails if a host that has neither worked nor looked has another mount where tasks have missed something, and this host finds
 /// that mount's point bare.
 pub(super) fn check_unheard(
     spec: &JobSpec,
     anchor: &Anchor,
-    launch: u64,
+    (launch, work): (u64, u64),
     comparer: &Comparer,
     tick: &dyn Fn(),
 ) -> Result<()> {
     tables::awaiting_hosts(tick, || {
         let own = Table::own();
-        let hosts = tables::unheard(anchor, &spec.options, launch, &[own.digest()])?;
+        let known = [tables::heard(anchor, work)?, vec![own.digest()]].concat();
+        let hosts = tables::unheard(anchor, &spec.options, launch, &known)?;
         let mut points = BTreeMap::new();
         for host in &hosts {
             points.extend(
@@ -64,10 +68,7 @@ pub(super) fn check_unheard(
         }
         each_miss(spec, launch, comparer, |misses| {
             tick();
-            let real = |it: &Use| {
-                let path = comparer.working.join(&it.path);
-                fs::resolve(&path).unwrap_or(path)
-            };
+            let real = |it: &Use| through_links(comparer.working.join(&it.path));
             for folder in parallel::map(misses, real).iter().flat_map(|it: &PathBuf| it.ancestors())
             {
                 if let Some((point, host)) = points.remove_entry(folder)
@@ -79,6 +80,22 @@ pub(super) fn check_unheard(
             Ok(())
         })
     })
+}
+
+/// Where a path leads, even by a link whose target is missing.
+fn through_links(mut path: PathBuf) -> PathBuf {
+    for _ in 0..MOST_LINKS {
+        path = fs::resolve(&path).unwrap_or(path);
+        let followed = path.ancestors().find_map(|link| match Version::of_link(link) {
+            Ok(Version::Link(target)) => {
+                Some(link.parent()?.join(target).join(path.strip_prefix(link).ok()?))
+            }
+            _ => None,
+        });
+        let Some(next) = followed else { break };
+        path = next.components().collect();
+    }
+    path
 }
 
 /// Gives `take` the uses of shared paths that a further mount could add to, some at a time.

@@ -24,6 +24,7 @@ use super::{
     journal::{self, Journal},
     large_files, launch_folder, read_head, work_folder,
 };
+use crate::names::tables;
 
 type Key = (PathBuf, Aspect);
 
@@ -44,6 +45,8 @@ struct Opened {
     /// With the work's folder.
     storage: Option<(Anchor, PathBuf)>,
     host: Option<u64>,
+    /// The launch that began the saved work.
+    work: u64,
 }
 
 #[derive(Default)]
@@ -128,6 +131,7 @@ impl Table {
                 changes: <_>::default(),
                 storage: None,
                 host: None,
+                work: 0,
             };
             return Ok(slot.insert(Arc::new(opened)).clone());
         };
@@ -146,6 +150,7 @@ impl Table {
             environment: own.map(load).transpose()?,
             entries: Mutex::default(),
             changes: Mutex::new(Some(changes)),
+            work,
             host: logstep_launcher::host_number(&spec.options),
             storage: Some((anchor.clone(), work_folder(&spec.state, work))),
         };
@@ -209,6 +214,12 @@ impl Table {
             entries.has_first[usize::from(is_of_reducer)] = true;
             let uses = new.into_iter().map(|it| it.used).collect();
             new = opened.select_new(&entries, uses, is_of_reducer)?;
+            // Its attempts now speak for its mounts, also if it is gone by the time the others are asked.
+            if let (Some((anchor, _)), Some(_), false) =
+                (&opened.storage, opened.host, is_of_reducer)
+            {
+                tables::note_own_heard(anchor, opened.work);
+            }
         }
         new.iter().for_each(|it| entries.listed.add(&opened.comparer, &it.used));
         // What is forgotten is on storage, where the leader will compare it.

@@ -125,24 +125,30 @@ impl Marker<'_> {
         }
     }
 
-    /// Under `lastpipe`, which another text may have set, the shell runs all but a program by itself. So a
-    /// subshell repeats its status, for the watcher to see.
+    /// Under `lastpipe` the shell runs all but a program by itself. So a subshell repeats its status, for the
+    /// watcher to see. If another text has set that option, the watcher wants each of its programs to succeed.
     fn last_stage(&mut self, stage: &Command, fates: Fates) {
-        let may_hide = match stage.kind {
-            // Within quotes, the outer shell may expand the status.
-            _ if fates.last == Fate::Tested || self.offset > 0 => false,
-            // The trap sees most others.
-            Kind::Simple(_) => fates.last == Fate::Asked || self.text.contains("lastpipe"),
-            _ => !self.text[stage.span.clone()].starts_with('('),
-        };
+        // After a brace that word would be bash's own.
+        let is_timed = self.text[stage.span.clone()].split_whitespace().next() == Some("time");
+        // Within quotes, the outer shell may expand the status.
+        let may_hide = fates.last != Fate::Tested
+            && self.offset == 0
+            && !is_timed
+            && self.text.contains("lastpipe");
         if may_hide {
-            self.add_code(stage.span.start, "{ ".into());
+            self.add_code(stage.span.start, "{ { ".into());
         }
         self.add(stage, Role::LastStage, fates);
         self.command(stage, fates);
         if may_hide {
             let [status, last] = [Role::Status, Role::LastStage].map(|role| fates.mark(role));
-            self.add_code(stage.span.end, format!("; (builtin exit $?){status}; }}{last}"));
+            self.add_code(stage.span.end, format!("; (builtin exit $?){status}; }}{last}; }}"));
+        } else if self.text[stage.span.end..]
+            .trim_start_matches([' ', '\t'])
+            .starts_with(|it: char| it == '}' || it.is_alphabetic())
+        {
+            // A word such as `fi` may follow `done`, but not a redirection.
+            self.add_code(stage.span.end, ";".into());
         }
     }
 
@@ -228,9 +234,15 @@ impl Marker<'_> {
         let Some((&(start, first), &(at, last))) = arguments.first().zip(arguments.last()) else {
             return;
         };
+        let may_have_pipes = self.text[start..at + last.len()]
+            .replace(r"\\", "")
+            .replace(r"\$", "")
+            .contains(['$', '`', '|']);
         // Its quotes would end any that are around it.
-        if self.offset == 0 && first != "--" {
-            let reading = format!(r#"'{{ eval "$(<{EVALUATED})"; }} 77<<"LOGSTEP_EVAL"'"#);
+        if self.offset == 0 && first != "--" && may_have_pipes {
+            // The last redirection makes it fail where `/dev/fd` is missing.
+            let reading =
+                format!(r#"'{{ eval "$(<{EVALUATED})"; }} 47<<"LOGSTEP_EVAL" 47</dev/fd/47'"#);
             self.add_code(start, format!(r#"{reading}$'\n#'"$?"$'\n' "#));
             self.add_code(at + last.len(), r" $'\nLOGSTEP_EVAL' ".into());
         }

@@ -376,6 +376,7 @@ fn a_stage_that_fails_anywhere_in_the_command_fails_the_attempt() {
         "cat | grep -q line >absent/file && echo; echo",
         "cat <<E | false &\nx\nE\nwait",
         "cat | false & wait",
+        "echo 'shopt -s last''pipe' >e; . ./e; f() { gzip -d; }; g() { cat | f; echo; }; g",
         "shopt -s lastpipe; cat | { gzip -d; } && echo; echo",
         "echo 'shopt -s last''pipe; f() { gzip -d; }' >e; . ./e; cat | f && echo; echo",
         "shopt -s lastpipe; f() { cat | while read x; do false; done; echo; }; f",

@@ -75,6 +75,12 @@ impl Paths {
                 Version::Listing(_) if is_changed && self.stamp_of_folder(&path).is_none() => {
                     continue;
                 }
+                // Other attempts then have their temporary files there too.
+                Version::Listing(_)
+                    if self.is_local(&path) && self.has_changed_a_name_in(&path) =>
+                {
+                    continue;
+                }
                 Version::Listing(_) if is_changed || self.is_local(&path) => version.into_former(),
                 Version::Listing(_)
                     if is_full && self.folders.working().join(&path) == self.folders.working() =>
@@ -89,6 +95,11 @@ impl Paths {
             uses.push(Use { path, version });
         }
         uses
+    }
+
+    fn has_changed_a_name_in(&self, folder: &Path) -> bool {
+        let real = self.real_path(folder, true);
+        self.changed.keys().any(|it| it.parent() == Some(&real))
     }
 
     /// What `stat` has said does not if the processes have touched the file, or have only looked for a program.

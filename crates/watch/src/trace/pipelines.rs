@@ -65,8 +65,9 @@ struct Pipe {
     partner: Option<i32>,
     /// The shell that has started its stage.
     shell: Option<i32>,
-    /// Its partner has taken it as the input of a last stage, and no mark has said what becomes of that.
-    feeds_unmarked_stage: bool,
+    /// Its partner has taken it as the input of a last stage, whose status is not known to be seen or tested.
+    feeds_unseen_stage: bool,
+    is_marked: bool,
     /// It is that of `>(...)`, so its reader is the stage.
     is_substituted: bool,
     /// A process has found that nobody reads it any more.
@@ -94,7 +95,7 @@ impl Pipelines {
             to == 1 && !pipe.is_substituted
         } else {
             if !pipe.has_reader && !pipe.is_substituted {
-                (pipe.partner, pipe.feeds_unmarked_stage) = (Some(shell.0), to == 0);
+                (pipe.partner, pipe.feeds_unseen_stage) = (Some(shell.0), to == 0);
                 let last = LastStage { fate, input: Some(id), output: pipe_at(shell, 1) };
                 self.last_stages.extend(
                     (to == 0 && !self.last_stages.contains_key(&shell.0))
@@ -123,7 +124,12 @@ impl Pipelines {
 
     pub fn handle_last_stage(&mut self, stage: Tracee, fate: Fate) {
         let input = pipe_at(stage, 0).and_then(|id| self.pipes.get_mut(&id));
-        input.into_iter().for_each(|pipe| pipe.feeds_unmarked_stage = false);
+        if let Some(pipe) = input {
+            // A second mark is that of a stage whose status a subshell repeats.
+            pipe.feeds_unseen_stage &=
+                pipe.partner == Some(stage.0) && fate != Fate::Tested && !pipe.is_marked;
+            pipe.is_marked = true;
+        }
         self.last_stages
             .insert(stage.0, LastStage { fate, input: None, output: pipe_at(stage, 1) });
     }
@@ -178,7 +184,7 @@ impl Pipelines {
             |id| self.pipes.get(&id).is_some_and(|it| it.is_broken && !it.is_substituted);
         let mut failed =
             Vec::from_iter(pipes.into_iter().flatten().filter(|&id| !is_broken(id)).map(Some));
-        let within = || parent.filter(|&it| self.runs_unmarked_stage(Tracee(it)));
+        let within = || parent.filter(|&it| self.runs_unseen_stage(Tracee(it)));
         let last = last.or_else(|| {
             Some(LastStage {
                 fate: Fate::Asked,
@@ -228,9 +234,9 @@ impl Pipelines {
 
     /// Whether a shell does so by itself, as under `lastpipe`. Nothing will show that stage's status, so each of
     /// its programs must succeed.
-    fn runs_unmarked_stage(&self, shell: Tracee) -> bool {
+    fn runs_unseen_stage(&self, shell: Tracee) -> bool {
         let input = pipe_at(shell, 0).and_then(|id| self.pipes.get(&id));
-        input.is_some_and(|it| it.feeds_unmarked_stage && it.shell == Some(shell.0))
+        input.is_some_and(|it| it.feeds_unseen_stage && it.shell == Some(shell.0))
     }
 
     pub fn take_failure(&mut self) -> Option<Fault> {

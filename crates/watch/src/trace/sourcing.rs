@@ -12,7 +12,7 @@ use logstep_api::Version;
 use logstep_io::fs::unreadable;
 use rustix::fs::{MemfdFlags, memfd_create};
 
-use super::tracee::Tracee;
+use super::tracee::{Tracee, number_in};
 use crate::{EVALUATED, Marker};
 
 /// A larger file is data, such as a table of variables.
@@ -24,7 +24,7 @@ pub fn substitute(shell: Tracee, path: &Path, mark: Marker) -> Result<Option<Fil
     if path.starts_with("/dev/fd") || path.starts_with("/proc/self") || path == "/dev/stdin" {
         return Ok(None);
     }
-    if is_in_container(shell)
+    if is_out_of_reach(shell)
         || Version::of(path)?.stamp().is_none_or(|it| it.bytes > MOST_MARKED_BYTES)
     {
         return Ok(None);
@@ -38,7 +38,7 @@ pub fn substitute(shell: Tracee, path: &Path, mark: Marker) -> Result<Option<Fil
 
 /// The same for one that is about to open [`EVALUATED`].
 pub fn substitute_evaluated(shell: Tracee, mark: Marker) -> Result<Option<File>> {
-    if is_in_container(shell) {
+    if is_out_of_reach(shell) {
         return Ok(None);
     }
     // If this fails, the shell has been killed.
@@ -47,16 +47,19 @@ pub fn substitute_evaluated(shell: Tracee, mark: Marker) -> Result<Option<File>>
     let text = rest.strip_prefix(b"\n ").and_then(|it| it.strip_suffix(b" \n")).unwrap_or_default();
     // Reading the text resets the status, and drops its last line ends.
     let (status, words) = (String::from_utf8_lossy(head), String::from_utf8_lossy(text));
-    let is_asked = ["$?", "${?", "exit", "return"].iter().any(|it| words.contains(it));
+    let has_command = words.lines().any(|it| it.trim_start().starts_with(|it| it != '#'));
+    let is_asked = has_command && !words.contains("PIPESTATUS");
     let status = status.strip_prefix('#').filter(|&it| it != "0" && is_asked);
     let start = status.map(|it| format!("(builtin exit {it}) && :; ")).unwrap_or_default();
     let end = if text.ends_with(b"\n") { " " } else { "" };
     give(shell, &[start.as_bytes(), &mark(text), end.as_bytes()].concat())
 }
 
-/// Such a shell cannot open the watcher's files.
-fn is_in_container(shell: Tracee) -> bool {
+/// A shell in a container, or of another user, cannot open the watcher's files.
+fn is_out_of_reach(shell: Tracee) -> bool {
     ["mnt", "pid", "user"].iter().any(|kind| shell.has_own(kind).unwrap_or(true))
+        || number_in(&shell.entry("status"), "Uid:")
+            != number_in("/proc/self/status".as_ref(), "Uid:")
 }
 
 fn give(shell: Tracee, text: &[u8]) -> Result<Option<File>> {

@@ -15,18 +15,20 @@ But a call that fails does so at once. Four seconds of EIO spent three epochs, a
 | **Give up once failures have gone on for 30 s, or in six separate outages** (`timing::Outages`) | Kept, for tasks, steps and commits alike |
 
 The second limit is for work that takes over 30 s to reach a bad block. While storage does not answer at all, no epoch opens and no task is tried again, so such an outage may last for any time.
-The rule replaces the six errors of a task, and the flag that gave a lone host one more commit. A leader now steps down only after those 30 s, and hand-overs lapse after half an hour.
+The rule replaces the six errors of a task, and the flag that gave a lone host one more commit. A leader repeats its calls within its epoch, and steps down only after those 30 s. Hand-overs lapse after half an hour.
+If the log takes no write either, the work is not at fault, and [hosts wait for 15 minutes](bugs/awaited-for-ever.md).
 
 ## Kills
 
-A node that is killed from outside during a commit looks like one that the kernel kills for its memory. The first job should go on, and the second must end with a message.
-The host tells them apart by `oom_kill` in `/proc/vmstat`. Any other `SIGKILL` counts against neither the commit nor the node's restarts, until such kills have gone on for half an hour, as those of a daemon that guards memory would.
-That alone let such a commit run 441 epochs in 55 s, so it is also given up at its fiftieth kill.
-Kills under a task or a reducer [still count](bugs/new-control-pauses-blame-a-sound-task.md), since the job's own code may send them.
+A node that is killed from outside looks like one that the kernel kills for its memory, or that its own task does. The first job should go on, and the others must end with a message.
+The host tells the second by `oom_kill` in `/proc/vmstat`, and the watcher sees the third coming. Any other `SIGKILL` counts as a quarter of an outage, whether it strikes a task, a reducer, a commit or an idle node.
+So work that a daemon always kills for its memory is named at the 24th kill.
+
+The first version had three rules in the place of that one: half an hour for a host's nodes, and half an hour or fifty kills for a commit. Tasks had none.
 
 ## What failed
 
-- With pauses that doubled from nothing, three leaders took 39 epochs to give up a commit. A try every 10 s takes at most five for each.
+- Each try at a commit at first took a new epoch: 39 for three leaders, and 20 with longer pauses. It now takes five, as in 0.2.0.
 - A proposal that waited for room on a full disk got its host excluded for slow storage (seed 113). A full disk now counts among the errors that excuse that.
 - An excluded host's trial reads its file back, to catch one that spoils its writes. When an error of that reading failed the trial, 6 of 600 seeds with errors of storage excluded a sound host. Only wrong bytes count now.
 

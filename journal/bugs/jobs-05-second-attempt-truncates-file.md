@@ -14,8 +14,7 @@ task that is only long does finish.
 
 **Test.** `test_a_slow_task_is_not_started_a_second_time` in `python/tests/test_workers.py`, and
 `a_task_with_side_effects_is_never_seconded_but_is_ended_if_it_hangs` in `task_queue`.
-Expected to fail, for the cost below: `a_slow_task_with_side_effects_is_also_started_on_an_idle_thread` in `task_queue`.
 
-**Cost.** A slow host holds up the end of a step until it is excluded, and a hung task costs a minute instead of a
+**Cost.** A slow host holds up the end of a step until it is excluded or [its task is moved](jobs-05-stream-second-attempt-spoils-file.md), and a hung task costs a minute instead of a
 second. A task that is as silent or as long as one that hangs is started over, so what it appends to a file is there
 twice.

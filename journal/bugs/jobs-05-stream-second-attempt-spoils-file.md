@@ -11,13 +11,14 @@ command for the files that it writes missed those that a script or a program nam
 **Fix.** `Job::has_side_effects` is true of every mapper and combiner, and the guessing is gone. A retry avoids the nodes
 on which its task has failed, since it would be given ten minutes on a node where every command hangs.
 
-**Open.** A slow host that is not excluded holds up the end by its last task. Ending that attempt and moving the task is not built.
+A slow host then held up the end by its last task, without limit if that was a retry. Now a node that the judge finds slow ends its attempt once others are idle, and it has taken as long as a hung one may.
+Any other attempt is ended after ten times that, and each retry gets four times as long as the last.
 
 **Test.** `streaming::a_slow_command_has_its_files_to_itself`, and `a_retry_avoids_the_node_on_which_its_task_has_failed`
 in the coordinator's `health`.
-Expected to fail, for the cost below: `a_slow_task_with_side_effects_is_also_started_on_an_idle_thread` in `task_queue`.
+Also `a_slow_node_gives_up_its_last_task_with_side_effects_if_others_are_idle` in `task_queue`.
 
 **Cost.** A mapper that hangs costs a minute and ten times the usual time, instead of a second. With one host of three on which every
-command hangs, a job took 71 s instead of 17 s. `the_tasks_of_a_node_that_crawls_are_taken_over` takes that minute. A slow host that is not excluded holds up the
-end by its last task: by up to ten minutes and a hundred times the usual time, and without limit if that attempt is a retry. So does a mapper that spins.
+command hangs, a job took 71 s instead of 17 s. `the_tasks_of_a_node_that_crawls_are_taken_over` takes that minute. A slow host that the judge has not found holds up the
+end by up to ten minutes and a hundred times the usual time. So does a mapper that spins.
 A sound mapper that is as silent or as long [is started over](new-python-waiting-task-started-over.md). See also [what this broke](new-stream-hung-attempt-not-taken-over.md).

@@ -6,10 +6,12 @@
 
 **Cause.** So that [a task that stops its node](new-control-task-that-stops-its-node.md) was named, each silence counted as a crash of the node's calls.
 
-**Open.** Pauses by a signal are mended: the host has the node go on, and nothing counts against the task. A debugger or a frozen cgroup that holds one node
-thirteen times still does. So do five kills, and no fix is possible for those. A node that an operator kills five times under one task looks the same to its host as one
-that the task kills each time, or has the kernel kill for its memory. The first job should go on, and the second must name the task. No saved work is lost.
+**Fix.** After a pause by a signal, the host has the node go on, and nothing counts against the task. A kill counts only as [a quarter of an outage](../outside-faults.md#kills),
+unless the kernel or one of the job's own processes is seen to be behind it.
 
-**Test.** `bad_tasks::any_number_of_pauses_counts_against_no_task`, and `known_issues::pauses::any_number_of_kills_counts_against_no_task`.
+**Limit.** The 24th kill under one task fails the job, and so does a debugger or a frozen cgroup that holds one node thirteen times. There must be some such number: a daemon that
+always kills a task for its memory looks the same, and that task must be named. No saved work is lost.
 
-**Cost.** See the other page.
+**Test.** `bad_tasks::any_number_of_pauses_counts_against_no_task`, `outside_faults::a_task_and_a_reducer_each_outlast_a_dozen_kills_from_outside`, and `health::tests::a_task_that_is_always_killed_is_named_in_the_end`.
+
+**Cost.** Such a daemon's victim is named after 24 epochs instead of five. So is a Rust or `--unwatched` task that sends its own node `SIGKILL`.

@@ -51,6 +51,7 @@ pub struct HostLine {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 enum Outgoing {
     Message(ToHost),
     /// The sender is dropped once all earlier messages have been written.

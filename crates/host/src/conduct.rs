@@ -24,7 +24,7 @@ use logstep_protocol::{
     probation::{Probation, TrialId},
 };
 use logstep_state::errors::{is_not_found, is_trouble, may_come_of_a_mount, wrong_mount_in};
-use logstep_timing::OUTAGE;
+use logstep_timing::{ENDLESS, OUTAGE, Outages};
 
 use super::{
     epoch_log::LoggedEpoch,
@@ -48,6 +48,7 @@ pub(super) struct Conduct {
     is_blind: bool,
     /// When it last had a member within reach while it could not use the log.
     last_reached: Duration,
+    log_outages: Outages,
     /// When it first failed to publish, as an outsider.
     unpublished_since: Option<Duration>,
     /// Set once this host is to leave, or the job to stop.
@@ -78,12 +79,14 @@ pub(super) enum Trouble {
     WrongMount(Error),
     /// A node could not begin to work.
     Starting(String),
-    /// Storage has failed the leader's commit, perhaps in an outage that has not lasted long yet.
+    /// Storage has failed the leader's commit, which it tries again if that `may_pass`.
     Committing { cause: String, may_pass: bool },
     /// It would not even take the record that ends the launch.
     Recording(Halt),
     /// A request to the log has failed.
     Log { error: Error, is_proposal: bool },
+    /// The same, with an error that may pass.
+    LogOutage { error: Error, is_proposal: bool },
     /// A sealed output could not be put in place.
     Publishing(Error),
     /// The shared files could not be loaded on the machine of this name.
@@ -119,6 +122,7 @@ impl Conduct {
             launched_before: first_look.opening.as_ref().map(|it| it.opening.launch.id),
             is_blind,
             last_reached: Duration::ZERO,
+            log_outages: Outages::default(),
             unpublished_since: None,
             stop: None,
             unrecorded: None,
@@ -158,6 +162,14 @@ impl Conduct {
 
     pub fn handle_trouble(&mut self, trouble: Trouble) {
         match (trouble, self.membership.is_member()) {
+            (Trouble::LogOutage { error, is_proposal }, _) => {
+                self.log_outages.handle_failure(self.now);
+                if self.log_outages.lasted() > ENDLESS {
+                    return self.handle_trouble(Trouble::Log { error, is_proposal });
+                }
+                self.warn(format!("{error:#}; trying again"));
+                self.handle_reply(Reply::Looked(None));
+            }
             (trouble, true) => self.handle_members_trouble(trouble),
             (Trouble::Log { error, is_proposal }, _) => self.wait_for_word(error, is_proposal),
             // The members are at it too, and will say how the job ends, unless they are paused.
@@ -362,9 +374,9 @@ impl Conduct {
                 self.tell(Local::Fenced);
             }
             Trouble::Starting(cause) => self.resign(cause),
-            Trouble::Committing { cause, may_pass } if may_pass || self.was_alone() => {
+            Trouble::Committing { cause, may_pass: true } => {
                 self.warn(format!("warning: a commit has failed: {cause}; trying again"));
-                self.check_mount(Some(Local::Renew), None);
+                self.check_mount(None, None);
             }
             Trouble::Committing { cause, .. } => {
                 self.warn(format!("warning: a commit has failed: {cause}"));
@@ -384,7 +396,7 @@ impl Conduct {
             {
                 self.resign_or_exit(error);
             }
-            Trouble::Log { error, .. } => {
+            Trouble::Log { error, .. } | Trouble::LogOutage { error, .. } => {
                 self.check_mount(Some(Local::StepDown(failure(&error))), None)
             }
             Trouble::Loading(error, machine) => {

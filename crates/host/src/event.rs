@@ -39,6 +39,7 @@ pub(super) enum Event {
     Fatal(Error),
 }
 
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 pub(super) enum NodeEvent {
     Started { pid: u32, channel: Channel },
     Said(ToHost),

@@ -118,7 +118,7 @@ impl EventLoop {
             witness,
             sender: sender.clone(),
             reap_lock,
-            storage_threads: StorageThreads::start(log_client, sender.clone(), console.clone())?,
+            storage_threads: StorageThreads::start(log_client, sender.clone())?,
             namesakes,
             peers: Peers::start(endpoint.clone(), id, patience, sender.clone()),
             nodes: Nodes::start(
@@ -257,6 +257,9 @@ impl EventLoop {
         self.conduct.membership.handle_timeout(self.started.elapsed());
         self.tell_status();
         if self.storage_threads.is_planning_overdue() {
+            if logstep_store::retry::has_lately_met_errors() {
+                self.tell(Local::StorageError);
+            }
             self.tell(Local::SlowToPlan);
         }
         self.start_trial();

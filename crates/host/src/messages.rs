@@ -122,7 +122,7 @@ pub enum ToHost {
     CannotCommit {
         /// The error.
         cause: String,
-        /// Whether it is of an outage that has not lasted long yet.
+        /// Whether it is of an outage that has not lasted long yet, so that the leader tries again.
         may_pass: bool,
     },
     /// A commit has long made no progress, and might not hang on another host.

@@ -19,11 +19,14 @@ use logstep_launcher::Placement;
 use logstep_protocol::{
     attempt_history::{AttemptHistory, Exit},
     coordinator::HostStatus,
-    message::{health::Failure, record::Halt},
+    message::{
+        health::{Failure, Milestone},
+        record::Halt,
+    },
     probation::TrialId,
 };
 use logstep_store::anchor::Anchor;
-use logstep_timing::{FORGIVEN, OVERDUE};
+use logstep_timing::{FORGIVEN, OVERDUE, Outages};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
@@ -57,8 +60,9 @@ pub(super) struct Nodes {
     /// the host is paused.
     now: Duration,
     last_loss: Duration,
-    /// When a node was first killed from outside, since one last lived long.
-    killed_since: Option<Duration>,
+    /// Those of its nodes, since one last lived long or the job came to this `milestone`.
+    kills: Outages,
+    milestone: Milestone,
     changed: bool,
     /// The latest epoch that the nodes have been told of.
     epoch: Epoch,
@@ -139,7 +143,8 @@ impl Nodes {
             moved_slots: BTreeSet::new(),
             now: Duration::ZERO,
             last_loss: Duration::ZERO,
-            killed_since: None,
+            kills: Outages::default(),
+            milestone: Milestone::default(),
             changed: false,
             epoch: Epoch::default(),
             status: None,
@@ -194,6 +199,9 @@ impl Nodes {
             }
             (NodeEvent::Said(_), Lifecycle::OnTrial { .. }) => {}
             (NodeEvent::Said(ToHost::CallStarted(attempt)), _) => {
+                if std::mem::replace(&mut self.milestone, attempt.milestone) != attempt.milestone {
+                    self.kills = Outages::default();
+                }
                 self.history.handle_start(serial, attempt);
             }
             (NodeEvent::Said(ToHost::CallEnded { serial: call, has_mapped }), _) => {
@@ -480,10 +488,12 @@ impl Nodes {
         let is_killed =
             dead.lifecycle == Lifecycle::Crashed && dead.exit == Some(process::Exit::KILLED);
         let has_lived_long = self.now >= dead.born + FORGIVEN;
-        self.killed_since.take_if(|_| has_lived_long);
-        // Kills say nothing of a slot, unless they never end, as when a daemon keeps killing it for its memory.
-        let is_excused =
-            is_killed && self.now < *self.killed_since.get_or_insert(self.now) + FORGIVEN;
+        if has_lived_long {
+            self.kills = Outages::default();
+        } else if is_killed {
+            self.kills.handle_kill();
+        }
+        let is_excused = is_killed && self.kills.may_pass();
         let earlier = if has_lived_long { 0 } else { dead.crashes };
         let crashes = earlier + u32::from(!is_excused);
         let exit = match dead.lifecycle {

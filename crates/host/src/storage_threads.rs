@@ -47,7 +47,6 @@ use tokio::sync::oneshot;
 use super::{
     Workload, builds,
     conduct::Trouble,
-    console::Console,
     epoch_log::{EpochLog, LoggedEpoch, Next},
     event::{Event, Events},
     failure,
@@ -112,7 +111,7 @@ pub(super) struct LogClient {
 }
 
 impl StorageThreads {
-    pub fn start(mut log_client: LogClient, events: Events, console: Console) -> io::Result<Self> {
+    pub fn start(mut log_client: LogClient, events: Events) -> io::Result<Self> {
         let (log_requests, request_queue) = mpsc::channel();
         let (probes, probe_queue) = mpsc::channel();
         let (signs, sign_queue) = mpsc::sync_channel(1);
@@ -168,8 +167,7 @@ impl StorageThreads {
                     Event::Trouble(Trouble::Log { error, is_proposal })
                 }
                 Err(error) if may_pass(&error) => {
-                    console.warn(format!("{error:#}; trying again"));
-                    Event::Reply(Reply::Looked(None))
+                    Event::Trouble(Trouble::LogOutage { error, is_proposal })
                 }
                 Err(error) if is_log_unusable(&error) => {
                     Event::Trouble(Trouble::Log { error, is_proposal })

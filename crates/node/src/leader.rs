@@ -5,6 +5,7 @@ mod bad_task_note;
 mod committer;
 mod epoch_writer;
 mod latency_probe;
+mod outages;
 
 use std::{mem, sync::Arc, time::Duration};
 
@@ -88,9 +89,8 @@ impl Leader {
             Startup::new(&opening.view, &mut node_state.memory.lock(), opening.losses.gaps());
         let (epoch, since_crash) = (opening.view.epoch, opening.losses.since_crash);
         let bad_task_note = BadTaskNote::new(opening.launch.id, epoch);
-        let (uplink, anchor) = (node_state.uplink.clone(), node_state.files.anchor.clone());
         let state =
-            State::Loading(startup, EpochWriter::new(uplink, anchor, opening, position + 1));
+            State::Loading(startup, EpochWriter::new(node_state.clone(), opening, position + 1));
         let ((usage, presence, told_of_silence), started) = (Default::default(), Instant::now());
         Self {
             node_state,
@@ -143,8 +143,12 @@ impl Leader {
             }
             State::Changing => unreachable!("a change of state was left unfinished"),
         };
-        if let Some(Renewal { without }) = renewal {
-            self.node_state.uplink.tell_host(ToHost::Renew { epoch: self.epoch, without });
+        if let Some(Renewal { without, hopeless }) = renewal {
+            // It may be the committer that hangs, so the host ends the launch.
+            self.node_state.uplink.tell_host(match hopeless {
+                Some(cause) => ToHost::CannotRecord(Halt::Failed(cause)),
+                None => ToHost::Renew { epoch: self.epoch, without },
+            });
         }
         orders
     }

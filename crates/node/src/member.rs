@@ -308,7 +308,7 @@ impl Member<'_> {
             usage,
         };
         let delays = &mut report.health.delays;
-        for running in delays.most_silent.iter_mut().filter(|it| it.work.is_step()) {
+        for running in delays.most_silent.iter_mut().filter(|it| it.work != Work::Save) {
             running.awaited_file = node_state.files.traffic.awaited_file(running.age);
         }
         delays.is_checking_mount = host.is_checking_mount;

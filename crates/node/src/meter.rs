@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use logstep_collective::view::{NodeId, Rank};
 use logstep_io::{net::Delivery, sync::Mutex, time::Instant};
 use logstep_net::Deliveries;
-use logstep_protocol::message::evidence::{Direction, Evidence, Links, Timed};
+use logstep_protocol::message::evidence::{Direction, Evidence, Links, Peers, Timed};
 use logstep_timing::{HICCUP, ROUND, SHORTEST_TICK};
 
 /// A smaller write takes about as long as one of this size, since its time goes in round trips.
@@ -109,15 +109,16 @@ impl Shuffle {
             if sent.bytes >= least && other_host != own_host {
                 // The kernel's clock is coarse, and may not have ticked at all.
                 let rate = sent.bytes as f32 / sent.busy.max(SHORTEST_TICK / 2).as_secs_f32();
-                let link = Links {
+                let link_to = |peer| Links {
+                    peers: Peers::from_iter([peer]),
                     strained: u32::from(sent.busy > HICCUP / 2),
                     best_rate: rate,
                     total_rate: rate,
                     least_loss: sent.retransmitted as f32 / sent.segments.max(1) as f32,
                     busy: sent.busy,
                 };
-                evidence.add_links((own_host, Direction::Out), link);
-                evidence.add_links((other_host, Direction::In), link);
+                evidence.add_links((own_host, Direction::Out), link_to(other_host));
+                evidence.add_links((other_host, Direction::In), link_to(own_host));
             }
         }
     }

@@ -351,6 +351,7 @@ impl Monitor {
             message: Failure::abridge(message),
             has_worked: state.has_worked,
             has_recovered: false,
+            was_solitary: false,
             age: Duration::ZERO,
         };
         self.host.tell(ToHost::Failed(failure.clone()));

@@ -1,9 +1,6 @@
 //! The parts of a node, put together.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use logstep_api::NodeContext;
 use logstep_collective::view::View;
@@ -15,7 +12,6 @@ use logstep_protocol::{
     budget::Budget, coordinator::Memory, message::usage::Usage, task_queue::Attempts,
 };
 use logstep_state::{JobSpec, files::listings};
-use logstep_timing::Outages;
 use rustix::process::{Resource, getrlimit};
 
 use super::{
@@ -37,10 +33,6 @@ pub struct NodeState {
     pub meter: Meter,
     /// What it needs to know of earlier epochs if it leads.
     pub memory: Mutex<Memory>,
-    /// When storage has failed its commits, since one last saved new work.
-    pub failed_commits: Mutex<Outages>,
-    /// Whether this node has ever recorded that saved work is to be done again.
-    pub has_discarded_work: AtomicBool,
     pub items: Arc<ItemTable>,
 }
 
@@ -75,8 +67,6 @@ impl NodeState {
             map_output: MapOutputStore::new(budget),
             meter: Meter::default(),
             memory: Mutex::default(),
-            failed_commits: Mutex::default(),
-            has_discarded_work: AtomicBool::new(false),
             items: Arc::new(ItemTable::new(listings(&files.anchor))),
             uplink,
             files,

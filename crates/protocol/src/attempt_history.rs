@@ -38,7 +38,7 @@ pub enum Exit<'a> {
     Paused,
     /// It crashed, in this way.
     Crashed(&'a str),
-    /// The same, but another process did that. It may have been one of the job's.
+    /// The same, but another process did that, and none that the job was seen to start.
     Killed(&'a str),
 }
 
@@ -116,8 +116,8 @@ impl AttemptHistory {
         let beside = task.map(|(_, task)| format!(" while it also ran {task}")).unwrap_or_default();
         let crash = |(_, attempt): (_, Attempt)| Failure {
             message: format!("its node {how}{}", if attempt.work.is_map() { "" } else { &beside }),
-            origin: match (exit, &attempt.work) {
-                (Exit::Killed(_), Work::Commit) => Origin::Killed,
+            origin: match exit {
+                Exit::Killed(_) => Origin::Killed,
                 _ => Origin::Unknown,
             },
             attempt,
@@ -127,6 +127,7 @@ impl AttemptHistory {
             cause,
             has_worked: self.has_worked,
             has_recovered: false,
+            was_solitary: false,
             age: Duration::ZERO,
         };
         let crashes: Vec<_> = calls.into_iter().map(crash).collect();
@@ -138,7 +139,7 @@ impl AttemptHistory {
     pub fn handle_solitude(&mut self) {
         for (failure, _) in &mut self.failures {
             if matches!(failure.attempt.work, Work::Reduce(_)) && failure.cause != Cause::Stall {
-                failure.origin = Origin::Crowd;
+                failure.was_solitary = true;
             }
         }
     }

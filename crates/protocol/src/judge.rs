@@ -257,7 +257,7 @@ impl Judge {
         for direction in [Direction::Out, Direction::In] {
             let ends = links.clone().filter(|((_, it), _)| *it == direction);
             let hosts = ends.filter_map(|(&(rank, _), &it)| Some((members.party_at(rank)?, it)));
-            self.mark(Gauge::Links(direction), gauges::mark_links(&hosts.collect()));
+            self.mark(Gauge::Links(direction), gauges::mark_links(&hosts.collect(), members));
         }
 
         let have_most_loaded =

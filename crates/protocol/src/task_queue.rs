@@ -109,12 +109,14 @@ impl Running {
         self.batch.mode != Mode::Trial
     }
 
-    /// Whether it has been `idle` for too long, where tasks take the `usual` time.
+    /// Whether it has been `idle` for too long, where tasks take the `usual` time. Its node `is_outrun`
+    /// if that seems slow while others have nothing to do.
     fn seems_hung(
         &self,
         idle: Duration,
         usual: Option<Duration>,
         attempts: Attempts,
+        is_outrun: bool,
         now: Duration,
     ) -> bool {
         // A command that is ended may leave its files half written, so the first ones get longer.
@@ -124,9 +126,10 @@ impl Running {
             // Its task has succeeded elsewhere, and may have taken all of the time until now.
             return idle > limit.max(self.since).saturating_mul(10);
         }
-        // Where no second attempt may overtake it, the first may not spin for ever either.
-        let may_spin = attempts == Attempts::Several || self.hangs > 0 || usual.is_none();
-        idle > limit || !may_spin && now - self.since > limit.saturating_mul(10)
+        // Where no second attempt may overtake it, it may not spin or crawl for ever either.
+        let may_spin = attempts == Attempts::Several || usual.is_none();
+        let longest = limit.saturating_mul(if is_outrun { 1 } else { 10 });
+        idle > limit || !may_spin && now - self.since > longest
     }
 }
 
@@ -294,7 +297,9 @@ impl TaskQueue {
     pub fn handle_idleness(&mut self, batch: u64, idle: Duration, now: Duration) {
         let Some(running) = self.running.iter_mut().find(|it| it.batch.id == batch) else { return };
         let idle = idle.min(now - running.since);
-        if running.seems_hung(idle, self.pace.task_time, self.attempts, now) {
+        let is_outrun = matches!(self.standing, Standing::Slow | Standing::SlowButNeeded)
+            && self.pace.supply == Supply::Recall;
+        if running.seems_hung(idle, self.pace.task_time, self.attempts, is_outrun, now) {
             running.hung_since.get_or_insert((now, now - idle));
         }
     }

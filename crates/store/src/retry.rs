@@ -1,9 +1,17 @@
 //! The one loop that repeats a call on storage. Only the log has its own.
 
-use std::time::Duration;
+use std::{sync::LazyLock, time::Duration};
 
-use logstep_io::{thread, time::Instant};
+use logstep_io::{sync::Mutex, thread, time::Instant};
 use logstep_timing::{OUTAGE, POLL, UNSEEN};
+
+static LAST_ERROR: LazyLock<Mutex<Option<Instant>>> = LazyLock::new(Mutex::default);
+
+/// Whether this process has lately waited out the errors of a call, on any file system. Nothing else
+/// may show why it was slow.
+pub fn has_lately_met_errors() -> bool {
+    LAST_ERROR.lock().is_some_and(|then| then.elapsed() < OUTAGE)
+}
 
 /// What a call is repeated to outlast.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +51,12 @@ impl Outlast {
         may_pass: impl Fn(&E) -> bool,
         call: impl FnMut() -> Result<T, E>,
     ) -> Result<T, E> {
-        self.repeat(call, |result| result.as_ref().is_err_and(&may_pass))
+        self.repeat(call, |result| {
+            let may_pass = result.as_ref().is_err_and(&may_pass);
+            if may_pass {
+                *LAST_ERROR.lock() = Some(Instant::now());
+            }
+            may_pass
+        })
     }
 }

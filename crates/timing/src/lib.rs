@@ -58,6 +58,10 @@ pub const OUTAGE: Duration = seconds(30);
 /// longer to learn whether its failed tasks succeed elsewhere.
 pub const HANGING: Duration = seconds(60);
 
+/// A log that gives only errors for this long, or work of the engine's that has stalled before and now does so for
+/// this long, ends the launch.
+pub const ENDLESS: Duration = seconds(900);
+
 /// After this long without another, a fault no longer counts against its host.
 pub const FORGIVEN: Duration = seconds(1800);
 

@@ -1,50 +1,51 @@
-//! Telling a fault of storage that passes from one that lasts.
+//! The one rule for faults that come from outside: errors of storage that may pass, and kills.
 
 use std::{ops::Range, time::Duration};
 
 use crate::OUTAGE;
 
-/// Work that fails in so many separate outages, and never succeeds between them, is not just unlucky.
+/// Work that meets so many, and never succeeds between them, is not just unlucky. It may reach a bad
+/// block each time, or have a daemon kill it for its memory.
 const MOST_OUTAGES: u32 = 6;
 
-/// When storage has failed some work that has not succeeded since.
+/// An outage fails several attempts, and a kill only one.
+const KILLS_AN_OUTAGE: u32 = 4;
+
+/// The faults from outside that have struck some work since it last got on.
 ///
-/// Attempts that fail at once follow each other quickly, so their number says nothing. The work is given up
-/// only once they have gone on failing for longer than an [`OUTAGE`].
+/// Attempts that storage fails follow each other quickly, so their number says nothing: together they are one
+/// outage. So are a few kills. The work is given up once an outage lasts longer than an [`OUTAGE`], or they keep coming.
 #[derive(Clone, Debug, Default)]
 pub struct Outages {
+    /// Counted in kills.
     count: u32,
-    /// From the first failure of the latest to its last.
-    latest: Range<Duration>,
+    /// From the first failure to the last, in the latest outage of storage.
+    latest: Option<Range<Duration>>,
 }
 
 impl Outages {
-    /// Takes the time of the next failure, by any one clock.
-    pub fn handle_failure(&mut self, at: Duration) {
-        if self.count == 0 || at > self.latest.end + OUTAGE {
-            (self.count, self.latest) = (self.count + 1, at..at);
-        }
-        self.latest.end = at.max(self.latest.end);
+    /// Takes the time of the next failure of storage, by any one clock. Says whether it begins an outage.
+    pub fn handle_failure(&mut self, at: Duration) -> bool {
+        let going_on = self.latest.take().filter(|latest| at <= latest.end + OUTAGE);
+        let is_new = going_on.is_none();
+        self.count += KILLS_AN_OUTAGE * u32::from(is_new);
+        self.latest = Some(going_on.map_or(at..at, |latest| latest.start..at.max(latest.end)));
+        is_new
     }
 
-    /// The time of the last failure, if there has been one.
-    pub fn last_failure(&self) -> Option<Duration> {
-        (self.count > 0).then_some(self.latest.end)
+    /// Takes a kill that the work is not known to have brought on itself.
+    pub fn handle_kill(&mut self) {
+        self.count += 1;
+    }
+
+    /// For how long storage has failed it, in the latest outage.
+    pub fn lasted(&self) -> Duration {
+        self.latest.as_ref().map_or(Duration::ZERO, |it| it.end - it.start)
     }
 
     /// Whether the work is worth another attempt.
     pub fn may_pass(&self) -> bool {
-        self.latest.end < self.latest.start + OUTAGE && self.count < MOST_OUTAGES
-    }
-}
-
-/// From the times of failures, in any order.
-impl FromIterator<Duration> for Outages {
-    fn from_iter<T: IntoIterator<Item = Duration>>(times: T) -> Self {
-        let (mut times, mut outages) = (Vec::from_iter(times), Self::default());
-        times.sort_unstable();
-        times.into_iter().for_each(|at| outages.handle_failure(at));
-        outages
+        self.count < MOST_OUTAGES * KILLS_AN_OUTAGE && self.lasted() < OUTAGE
     }
 }
 
@@ -53,7 +54,9 @@ mod tests {
     use super::*;
 
     fn may_pass(seconds: impl Iterator<Item = u64>) -> bool {
-        Outages::from_iter(seconds.map(Duration::from_secs)).may_pass()
+        let mut outages = Outages::default();
+        seconds.for_each(|at| _ = outages.handle_failure(Duration::from_secs(at)));
+        outages.may_pass()
     }
 
     #[test]

@@ -9,7 +9,6 @@ mod inputs;
 mod launching;
 mod links;
 mod output;
-mod pauses;
 mod saved;
 mod state;
 mod storage;

@@ -57,6 +57,7 @@ mod publishing;
 mod python;
 mod reference;
 mod rehearsal;
+mod repeated_losses;
 mod reruns;
 mod resume;
 mod reuse;

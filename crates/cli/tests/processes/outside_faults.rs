@@ -7,7 +7,7 @@ use rustix::io::Errno;
 use crate::{
     delivery,
     harness::{
-        Host, Job, MIB, data,
+        Host, Job, MIB, Signal, data,
         file_faults::{Calls, Fault},
         wait_until,
     },
@@ -78,6 +78,17 @@ fn a_node_that_is_killed_as_it_writes_that_table_leaves_no_draft() {
 }
 
 #[test]
+fn a_lone_hosts_reducers_outlast_a_full_disk() {
+    let job = Job::grouping(b"b\na\n");
+    let hosts =
+        start_faulty(&job, 1, &Calls::all("fsync", "*.part"), Fault::Error(Errno::NOSPC), "");
+    wait_until("a call has failed", || job.matching_calls() > 0);
+    thread::sleep(Duration::from_secs(12));
+    job.write("calls-mended", "");
+    job.finish(hosts);
+}
+
+#[test]
 fn a_commit_outlasts_a_dozen_kills() {
     for count in [1, 3] {
         let job = Job::grouping(b"b\na\n");
@@ -97,6 +108,39 @@ fn but_one_that_always_gets_its_node_killed_is_named() {
         }
         job.finish([job.start("")]);
     }
+}
+
+#[test]
+fn a_task_and_a_reducer_each_outlast_a_dozen_kills_from_outside() {
+    let work = "echo >>began; while [ -e hold ]; do sleep 0.1; done; cat";
+    for option in ["--map", "--reduce"] {
+        let job = Job::grouping(b"a\n").args([option, work]);
+        job.sh("touch hold began");
+        let mut host = job.start("--nodes 1 --threads 1");
+        for attempts in 1..=12 {
+            wait_until("it runs", || job.sh("cat began").len() >= attempts || host.has_exited());
+            host.nodes().iter().for_each(|node| node.signal(Signal::KILL));
+        }
+        job.sh("rm hold");
+        job.finish([host]);
+    }
+}
+
+#[test]
+fn a_commit_outlasts_a_longer_outage_if_the_log_has_it_too() {
+    let job = Job::paced(&data::skewed(MIB), 8).unbatched();
+    job.write("calls-mended", "");
+    let (calls, fault) =
+        (Calls::all("fsync", "*/out.state/@(log|manifests)*"), Fault::Error(Errno::IO));
+    job.allow(0);
+    let hosts = start_faulty(&job, 1, &calls, fault, "");
+    wait_until("it maps", || !job.attempts().is_empty());
+    job.sh("rm calls-mended");
+    job.allow_all();
+    wait_until("a commit has failed", || hosts[0].stderr().contains("a commit has failed"));
+    thread::sleep(Duration::from_secs(50));
+    job.write("calls-mended", "");
+    job.finish(hosts);
 }
 
 /// NFS sends any of these again if its reply is lost.

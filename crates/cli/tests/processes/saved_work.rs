@@ -200,16 +200,13 @@ fn so_it_does_in_each_phase() {
     assert_eq!(exit.stderr.matches("a commit has failed").count(), 2);
 }
 
-/// A leader makes a commit again at once, and then every 10 s for 30 s.
-pub const EPOCHS_OF_AN_OUTAGE: usize = 6;
-
 #[test]
 fn but_an_error_that_lasts_fails_its_job() {
     for (name, path) in COMMIT_CALLS {
         let job = Job::grouping(b"b\na\n");
         let host = job.start_faulty(Calls::all(name, path), Fault::Error(Errno::IO), "--nodes 1");
         host.wait().assert_refused(&["os error 5"]);
-        assert!(job.count("epoch") <= EPOCHS_OF_AN_OUTAGE);
+        assert!(job.count("epoch") <= 2);
         job.finish([job.start("--nodes 1")]);
     }
 }
@@ -220,9 +217,7 @@ fn so_does_one_that_outlasts_the_repairs() {
     let job = Job::grouping(b"b\na\n");
     let (reads, fault) = (Calls::all("pread64", "*.manifest"), Fault::Error(Errno::IO));
     let mut host = job.start_faulty(reads, fault, "--nodes 1");
-    wait_until("it has failed or gone on", || {
-        host.has_exited() || job.count("epoch") > EPOCHS_OF_AN_OUTAGE
-    });
+    wait_until("it has failed or gone on", || host.has_exited() || job.count("epoch") > 2);
     assert!(host.has_exited(), "it tries for ever");
     host.wait().assert_refused(&[".manifest"]);
 }

@@ -583,9 +583,7 @@ fn an_error_that_every_leader_meets_fails_the_job_and_blames_no_host() {
         for host in start_with_sick_leaders(&job, (5, 5), calls) {
             host.wait().assert_refused(&["os error"]);
         }
-        // Three leaders try, and two of them join again.
-        let most_epochs = 3 * crate::saved_work::EPOCHS_OF_AN_OUTAGE + 2;
-        assert!(job.excluded().is_empty() && job.count("epoch") <= most_epochs);
+        assert!(job.excluded().is_empty() && job.count("epoch") <= 5);
         job.finish([job.start("")]);
     }
 }

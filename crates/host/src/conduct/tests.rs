@@ -65,6 +65,17 @@ fn decisions(conduct: &mut Conduct) -> Vec<&'static str> {
 }
 
 #[test]
+fn errors_of_the_log_are_waited_out_for_a_quarter_of_an_hour() {
+    let mut conduct = member(1);
+    let fails = |&seconds: &u64| {
+        conduct.advance(Duration::from_secs(seconds));
+        conduct.handle_trouble(Trouble::LogOutage { error: anyhow!("EIO"), is_proposal: true });
+        decisions(&mut conduct) == ["fail"]
+    };
+    assert_eq!((0..800).chain(1000..9000).step_by(10).find(fails), Some(1910));
+}
+
+#[test]
 fn one_check_of_the_mount_serves_all_trouble_that_comes_meanwhile() {
     let mut conduct = member(3);
     conduct.handle_trouble(Trouble::Work);

@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Error, Result};
 use logstep_api::parallel;
 use logstep_collective::view::Mounts;
-use logstep_io::{fs, mounts::Mount};
+use logstep_io::{fs, mounts::Mount, sync::mpsc, thread};
 use logstep_launcher::options::ClusterOptions;
 use logstep_protocol::message::record::Launch;
 use logstep_state::files;
@@ -28,8 +28,8 @@ use logstep_store::{
     anchor::Anchor,
     retry::Outlast,
     storage::{ensure_dir, patiently, refresh, replace_within},
-    stuck::Patience,
 };
+use logstep_timing::GRACE;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -93,7 +93,10 @@ impl Table {
     /// Puts it on record, as that of the host with these `options`. One that cannot write may still be asked.
     pub fn leave(self, anchor: &Anchor, options: &ClusterOptions) {
         let (anchor, options) = (anchor.clone(), options.clone());
-        let _ = Patience::default().wait_for(move || Ok(self.store(&anchor, &options)));
+        let (done, stored) = mpsc::channel();
+        let _ = thread::spawn("table", move || done.send(self.store(&anchor, &options)));
+        // The others may launch without a host that waits longer. The write goes on.
+        let _ = stored.recv_timeout(GRACE);
     }
 
     fn store(&self, anchor: &Anchor, options: &ClusterOptions) -> Result<()> {

@@ -174,6 +174,9 @@ fn exit(status: WaitStatus, earlier_oom_kills: Option<u64>) -> Exit {
     match status.terminating_signal().map(Exit::Signal) {
         Some(Exit::KILLED) if procfs::oom_kills() > earlier_oom_kills => Exit::OutOfMemory,
         Some(signal) => signal,
+        None if status.exit_status() == Some(Exit::STATUS_IF_KILLED_BY_ITS_OWN) => {
+            Exit::KilledByItsOwn
+        }
         None => Exit::Status(status.exit_status().unwrap_or_default()),
     }
 }

@@ -127,11 +127,17 @@ pub enum Exit {
     /// By `SIGKILL`, on a machine whose kernel has lately killed some process for its memory.
     #[display("was killed by signal 9, probably for want of memory")]
     OutOfMemory,
+    /// One of the processes that it watched was about to send it `SIGKILL`.
+    #[display("was killed by signal 9, which the job's own code had sent")]
+    KilledByItsOwn,
 }
 
 impl Exit {
     /// By `SIGKILL`, with no sign that it has brought that on itself.
     pub const KILLED: Self = Self::Signal(9);
+
+    /// The status by which a process says that it was [killed by its own](Self::KilledByItsOwn).
+    pub const STATUS_IF_KILLED_BY_ITS_OWN: i32 = 128 + 9;
 }
 
 /// What the kernel knows of a process's health.

@@ -3,12 +3,7 @@
 mod deliveries;
 mod last_copies;
 
-use std::{
-    collections::BTreeSet,
-    io, mem,
-    path::PathBuf,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::BTreeSet, io, mem, path::PathBuf, sync::Arc};
 
 use anyhow::{Error, Result};
 use logstep_api::{Input, Stage};
@@ -21,7 +16,6 @@ use logstep_inputs::{
     },
     shared, used,
 };
-use logstep_io::thread;
 use logstep_output::{self as output, Fate, Filled, Round, Staged, Staging, delivery::Batch};
 use logstep_protocol::{
     coordinator::{Effect, Outcome, OutputOutcome},
@@ -43,17 +37,16 @@ use logstep_protocol::{
 use logstep_state::{
     cleanup,
     date::unix_ms,
-    errors::{may_be_an_outage, may_come_of_a_mount, wrong_mount_in},
+    errors::{may_come_of_a_mount, wrong_mount_in},
     files, groups, manifests, plans, resume,
 };
 use logstep_store::{anchor::WrongMount, ranges::RangeSet};
-use logstep_timing::{Outages, SILENCE};
+use logstep_timing::Outages;
 use rustix::io::Errno;
 
 use super::epoch_writer::{EpochWriter, Stop};
 use crate::{
-    blocking::blocking, node_state::NodeState, receipt_book::of_shared_files, runtime::JobRuntime,
-    steps::damage_in,
+    blocking::blocking, receipt_book::of_shared_files, runtime::JobRuntime, steps::damage_in,
 };
 
 /// The leader is as quick to delete this many files of work alone.
@@ -65,6 +58,8 @@ pub struct Committer {
     runtime: Arc<JobRuntime>,
     phases: PhaseWriter,
     output: Output,
+    /// Those for which the folder of the output, or of a delivery, has been begun again.
+    outages: Outages,
     /// The links to shared files that earlier launches left, as of when the log was read.
     stale_links: Vec<PathBuf>,
     /// The manifests of work that `--overwrite` has superseded. They are not released.
@@ -104,8 +99,10 @@ impl Committer {
         runtime: Arc<JobRuntime>,
         is_wanted: impl Fn() -> bool,
     ) -> Option<(Self, Ledger)> {
-        let recovered = read_ledger(&writer, &runtime, &is_wanted)
-            .and_then(|read| Ok((read, deliveries::Dispatch::open(&writer, &runtime)?)));
+        let recovered = writer.outlast(|| {
+            let read = read_ledger(&writer, &runtime, &is_wanted)?;
+            Ok((read, deliveries::Dispatch::open(&writer, &runtime)?))
+        });
         if !is_wanted() {
             return None;
         }
@@ -122,6 +119,7 @@ impl Committer {
                 runtime,
                 phases,
                 output,
+                outages: Outages::default(),
                 stale_links,
                 spared,
                 usage,
@@ -141,6 +139,7 @@ impl Committer {
     /// Carries out an effect. Returns `None` if the epoch is over, and has then told the host why.
     pub fn carry_out(&mut self, effect: Effect, usage: Usage) -> Option<Outcome> {
         self.usage.add(usage);
+        let is_phase = matches!(effect, Effect::Commit { .. });
         let outcome = match (effect, mem::take(&mut self.output)) {
             (effect @ (Effect::Commit { .. } | Effect::Halt(_)), Output::Published(_)) => {
                 unreachable!("{effect:?} would follow the seal")
@@ -184,14 +183,25 @@ impl Committer {
             (Effect::Conclude, Output::Published(sealed)) => Err(self.conclude(&sealed)),
             (effect, _) => unreachable!("{effect:?} is out of order"),
         };
-        outcome.map_err(|why| stop(&self.writer, &self.runtime, why)).ok()
+        match outcome {
+            // A record that has met an error may be in the log all the same, so no other may take its place.
+            Err(Stop::Error(error))
+                if !is_phase
+                    && !self.writer.is_in_doubt()
+                    && self.writer.wait_out(&error, &mut self.outages) =>
+            {
+                Some(Outcome::Output(OutputOutcome::Abandoned))
+            }
+            outcome => outcome.map_err(|why| stop(&self.writer, &self.runtime, why)).ok(),
+        }
     }
 
     fn commit(&mut self, change: &Change, progress: Progress) -> Result<Outcome, Stop> {
         let (folders, epoch) = (self.runtime.folders.clone(), self.writer.opening.view.epoch);
         let check_job = || self.writer.log().check_id(self.writer.log_len());
-        let mut entry =
-            manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)?;
+        let mut entry = self.writer.outlast(|| {
+            manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)
+        })?;
         if let (Entry::Reduced(saved), Change::Reduced(wave)) = (&mut entry, change)
             && self.runtime.plan.shape.has_groups(wave.stage)
         {
@@ -210,7 +220,8 @@ impl Committer {
         let (mut record, mut released) =
             self.phases.record(entry, receipts, progress, mem::take(&mut self.usage), unix_ms());
         if let (Record::Phase(phase), Some(_)) = (&mut record, &self.runtime.use_table) {
-            phase.use_census = Some(self.census.take(&self.writer.log(), phase.launch)?);
+            phase.use_census =
+                Some(self.writer.outlast(|| self.census.take(&self.writer.log(), phase.launch))?);
         }
         self.writer.append(&record).inspect_err(|why| {
             // If the job is complete by now, nobody else will sweep.
@@ -218,13 +229,6 @@ impl Committer {
                 cleanup::remove_manifest(&manifest, &folders, &self.writer.log());
             }
         })?;
-        let node_state = &self.runtime.node_state;
-        if matches!(change, Change::Discarded(_)) {
-            node_state.has_discarded_work.store(true, Relaxed);
-        } else if !node_state.has_discarded_work.load(Relaxed) {
-            // After a discard, it may be saving the same work over and over.
-            *node_state.failed_commits.lock() = Outages::default();
-        }
         // These links were listed before this record was appended, so none belongs to a later
         // launch.
         let stale_links = mem::take(&mut self.stale_links);
@@ -251,7 +255,8 @@ impl Committer {
             let shared = shared.map_or_else(|| of_shared_files(launch, cx.shared_dir()), Ok)?;
             intake.readings.extend_from_slice(self.shared_readings.insert(shared));
         }
-        store::save(intake, store::IN_A_RECORD, &self.runtime.node_state.files.anchor)
+        let anchor = &self.runtime.node_state.files.anchor;
+        self.writer.outlast(|| store::save(intake.clone(), store::IN_A_RECORD, anchor))
     }
 
     fn start_audit(
@@ -399,7 +404,9 @@ impl Committer {
     fn publish(&mut self, name: String, sealed: Sealed) -> Result<Outcome, Stop> {
         let (folders, view) = (&self.runtime.folders, &self.writer.opening.view);
         // The node's monitor takes traffic for progress.
-        let fate = output::publish(&self.writer.log(), &sealed, folders.out.traffic().clone());
+        let publish =
+            || output::publish(&self.writer.log(), &sealed, folders.out.traffic().clone());
+        let fate = self.writer.outlast(publish);
         if let Fate::Withdrawn { problem, was_unreadable } =
             fate.map_err(|error| Stop::Sealed(Err(error)))?
         {
@@ -478,10 +485,6 @@ fn read_ledger(
 fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
     let node_state = &runtime.node_state;
     let failed = |error| Halt::Failed(node_state.uplink.describe(error));
-    let may_pass = match &why {
-        Stop::Error(error) | Stop::Sealed(Err(error)) => wait_for_outage(error, node_state),
-        _ => false,
-    };
     match &why {
         Stop::Fenced => node_state.uplink.tell_host(ToHost::Fenced),
         Stop::Astray(error) => {
@@ -498,10 +501,10 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
         Stop::Error(error) | Stop::Sealed(Err(error)) if hand_over(runtime, Some(error)) => {}
         // With several hosts an error may be this one's alone, which its host finds out before it ends the launch.
         Stop::Error(error) | Stop::Sealed(Err(error))
-            if may_pass || writer.opening.view.hosts.len() > 1 && may_come_of_a_mount(error) =>
+            if writer.opening.view.hosts.len() > 1 && may_come_of_a_mount(error) =>
         {
             let cause = node_state.uplink.describe(error);
-            node_state.uplink.tell_host(ToHost::CannotCommit { cause, may_pass });
+            node_state.uplink.tell_host(ToHost::CannotCommit { cause, may_pass: false });
         }
         Stop::Error(error) => writer.halt(failed(error)),
         // This launch may add no record after its seal, so a failure is only reported to the host.
@@ -516,25 +519,6 @@ fn stop(writer: &EpochWriter, runtime: &JobRuntime, why: Stop) {
                 .tell_host(ToHost::Ended(failure.map_or(Ending::Complete, Ending::Halted)));
         }
     }
-}
-
-/// Says whether a commit's error is of an outage that may yet pass. If so, it first waits until the next try
-/// is due, since each takes a new epoch.
-fn wait_for_outage(error: &Error, node_state: &NodeState) -> bool {
-    if !may_be_an_outage(error) {
-        return false;
-    }
-    let (mut outages, now) =
-        (node_state.failed_commits.lock(), node_state.mapper.started.elapsed());
-    let next_try = outages.last_failure().map_or(now, |last| now.max(last + SILENCE));
-    outages.handle_failure(now);
-    if !outages.may_pass() {
-        return false;
-    }
-    outages.handle_failure(next_try);
-    drop(outages);
-    thread::sleep(next_try - now);
-    true
 }
 
 /// Has this node's host resign if a failure comes of a wrong mount, and says whether that leaves the

@@ -7,19 +7,18 @@ use logstep_host::messages::{Ending, ToHost};
 use logstep_io::process;
 use logstep_protocol::message::record::{EpochRecord, Halt, Record};
 use logstep_state::commit_log::CommitLog;
-use logstep_store::anchor::Anchor;
 
-use crate::uplink::Uplink;
+use crate::node_state::NodeState;
 
 /// The leader's end of the commit log.
 pub struct EpochWriter {
-    anchor: Anchor,
-    uplink: Arc<Uplink>,
+    pub node_state: Arc<NodeState>,
     pub opening: Arc<EpochRecord>,
     /// The position of its first record.
     pub first: u64,
     /// The position of the next record. If another writer takes it, a new epoch has fenced this one.
     next: u64,
+    is_in_doubt: bool,
 }
 
 /// Why the leader can append no more.
@@ -37,8 +36,8 @@ pub enum Stop {
 }
 
 impl EpochWriter {
-    pub fn new(uplink: Arc<Uplink>, anchor: Anchor, opening: Arc<EpochRecord>, next: u64) -> Self {
-        Self { uplink, anchor, opening, first: next, next }
+    pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>, next: u64) -> Self {
+        Self { node_state, opening, first: next, next, is_in_doubt: false }
     }
 
     /// The number of records in the log.
@@ -47,17 +46,24 @@ impl EpochWriter {
     }
 
     pub fn log(&self) -> CommitLog {
-        let writer = format!("{}-{}", self.uplink.id, self.opening.view.epoch);
-        CommitLog::anchored(&self.anchor, &writer).expecting(self.opening.launch.log)
+        let writer = format!("{}-{}", self.node_state.uplink.id, self.opening.view.epoch);
+        CommitLog::anchored(&self.node_state.files.anchor, &writer)
+            .expecting(self.opening.launch.log)
     }
 
     /// Succeeds only once the record is durable.
     pub fn append(&mut self, record: &Record) -> Result<(), Stop> {
-        if !self.log().append(self.next, record)? {
+        self.is_in_doubt = true;
+        if !self.outlast(|| self.log().append(self.next, record))? {
             return Err(self.why_overtaken());
         }
-        self.next += 1;
+        (self.next, self.is_in_doubt) = (self.next + 1, false);
         Ok(())
+    }
+
+    /// Whether its last append has failed.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
     }
 
     /// Only a new epoch or an undo may take a leader's position. Its host would wait for an epoch for ever.
@@ -71,7 +77,7 @@ impl EpochWriter {
                 "record {} of the log in {} is not this launch's: if a record was missing there, \
                  restore it, or else start again with another --state",
                 self.next,
-                self.anchor.home().display()
+                self.node_state.files.anchor.home().display()
             )),
         }
     }
@@ -80,10 +86,10 @@ impl EpochWriter {
     pub fn halt(&self, halt: Halt) {
         // If this node's host has been killed, the error probably comes from its shared files being
         // gone. That must not fail the whole job.
-        if !process::shows_its_files(self.uplink.host_pid) {
+        if !process::shows_its_files(self.node_state.uplink.host_pid) {
             return;
         }
-        self.uplink.tell_host(
+        self.node_state.uplink.tell_host(
             match self.log().append_last(self.next, &Record::Halt(halt.clone())) {
                 Ok(false) => ToHost::Fenced,
                 Err(_) if self.opening.view.hosts.len() > 1 => ToHost::CannotRecord(halt),

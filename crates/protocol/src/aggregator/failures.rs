@@ -103,6 +103,7 @@ mod tests {
             message: "it broke".into(),
             has_worked: true,
             has_recovered: false,
+            was_solitary: false,
             age: Duration::from_secs(age),
         }
     }

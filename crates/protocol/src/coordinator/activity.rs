@@ -237,9 +237,13 @@ impl Coordinator {
                 self.activity = Activity::Idle;
                 self.handle_objection(&halt);
             }
+            (OutputOutcome::Abandoned, Activity::Staging(_) | Activity::Sealing) => {
+                self.activity = Activity::Idle
+            }
             // The launch has halted or failed meanwhile.
             (
-                OutputOutcome::Auditing(_)
+                OutputOutcome::Abandoned
+                | OutputOutcome::Auditing(_)
                 | OutputOutcome::Joining(_)
                 | OutputOutcome::Staged(_)
                 | OutputOutcome::Packed(_)
@@ -293,7 +297,7 @@ impl Coordinator {
             let mut wave = wave.sized_by(self.pacing.limit(stage, self.futile_epochs(), now), each);
             wave.limit_for_saving =
                 self.pacing.limit_for_saving(stage, self.members.threads(), &self.ledger);
-            wave.stint = self.pacing.stint();
+            wave.stint = self.pacing.stint(now);
             wave.group_overhead = self.group_overhead;
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));

@@ -36,8 +36,9 @@ const WITNESSES: usize = 3;
 /// files, and waves meet them one by one.
 const MAX_REPAIRS: u32 = 20;
 
-/// A host spoils what it writes if its files, and few other hosts', have had wrong bytes in so many repairs.
-const SPOILT_REPAIRS: usize = 3;
+/// A host spoils what it writes if its files, and few other hosts', have had wrong bytes in at least three
+/// repairs, and in so many that chance would single out a host less than once in this many times.
+const ODDS: u64 = 10_000;
 
 /// An epoch's repairs.
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub struct Repairs {
     /// The files that were found unreadable.
     unreadable: BTreeSet<String>,
     /// For each host, in how many repairs a file that it wrote has had wrong bytes.
-    writers: BTreeMap<HostId, usize>,
+    writers: BTreeMap<HostId, u32>,
     /// The sequence number of orders that told the nodes to forget damaged files. It is cleared
     /// once every node has obeyed them, and so has reported the tasks that it lost.
     unseen_forget: Option<u64>,
@@ -130,7 +131,10 @@ impl Repairs {
             spoilt.filter_map(|it| Some((writer_of(&it.file, members)?, it))).collect();
         spoilt.keys().for_each(|&host| *self.writers.entry(host).or_default() += 1);
         spoilt.retain(|host, _| {
-            self.writers[host] >= SPOILT_REPAIRS && members.are_few(self.writers.len())
+            let (repairs, hosts) = (self.writers[host], members.hosts().len() as u64);
+            repairs > 2
+                && hosts.saturating_pow(repairs - 1) > ODDS
+                && members.are_few(self.writers.len())
         });
         let fault = |damage| Fault {
             reason: format!(
@@ -244,6 +248,23 @@ mod tests {
         };
         assert!(survives(u64::from));
         assert!(!survives(|_| 7));
+    }
+
+    #[test]
+    fn damage_is_held_against_a_writer_only_beyond_chance() {
+        let repairs_until_blamed = |hosts| {
+            let members = Members::for_test(1, (0..hosts).map(|id| (id, 1)));
+            let file = format!("1-1-{}.pack", HostId(1));
+            let damage = [Damage {
+                file,
+                folder: "".into(),
+                flaw: Flaw::MalformedIndex,
+                seen_by: HostId(0),
+            }];
+            let mut repairs = Repairs::default();
+            (1..=MAX_REPAIRS).find(|_| !repairs.blame(damage.iter(), &members).is_empty())
+        };
+        assert_eq!([3, 200].map(repairs_until_blamed), [Some(10), Some(3)]);
     }
 
     #[test]

@@ -75,6 +75,8 @@ pub enum Outcome {
 pub enum OutputOutcome {
     /// The output cannot be prepared, since a manifest of its parts seems damaged.
     Damaged(Vec<Damage>),
+    /// Storage has failed the making of the folder, which is to be begun again.
+    Abandoned,
     /// The nodes are first to hold these readings against their files.
     Auditing(Vec<Reading>),
     /// The nodes are first to put delivered files in the place of saved ones. That counts as a round of joining.

@@ -18,7 +18,7 @@ use std::{collections::HashSet, iter::repeat, mem, ops::Range, time::Duration};
 use failing::FailingHosts;
 use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{FORGIVEN, OUTAGE, OVERDUE, ROUND};
+use logstep_timing::{ENDLESS, FORGIVEN, OUTAGE, OVERDUE, Outages, ROUND};
 pub use orphans::Orphans;
 use steps::FailedSteps;
 use tasks::FailedTasks;
@@ -101,6 +101,8 @@ enum EpochState {
 enum Cause {
     Failure,
     Stall,
+    /// One of many minutes.
+    LongStall,
     /// The last save of a job that is stopping has failed.
     LastSave,
     Verdict,
@@ -110,6 +112,8 @@ enum Cause {
 pub struct Renewal {
     /// The hosts to exclude from it.
     pub without: Vec<Exclusion>,
+    /// Why the launch is to end instead, if some work stalls however long it is given.
+    pub hopeless: Option<String>,
 }
 
 impl Health {
@@ -151,7 +155,11 @@ impl Health {
             let key = ledger.open(stage).map_or(&[][..], |(_, key)| key);
             xxh3_64_with_seed(key, hash ^ ledger.reduced(stage).len())
         });
-        self.orders.standing.milestone = Milestone { waves, saves: ledger.saved_tasks().len() };
+        self.orders.standing.milestone = Milestone {
+            waves,
+            saves: ledger.saved_tasks().len(),
+            parts: ledger.parts().len() as u32,
+        };
         let next_key = |stage| Some(ledger.open(stage)?.1.to_vec());
         self.steps.next_keys = ledger.shape().stages().filter_map(next_key).collect();
     }
@@ -407,7 +415,8 @@ impl Health {
         }
         if !self.is_renewing() {
             for stall in self.steps.find_stalls(delays, self.milestone(), task_time, members, now) {
-                self.renew(now, Cause::Stall);
+                let is_long = delays.most_silent.iter().any(|it| it.silence > ENDLESS);
+                self.renew(now, if is_long { Cause::LongStall } else { Cause::Stall });
                 self.handle_finding(stall, members, now);
             }
         }
@@ -483,8 +492,29 @@ impl Health {
     }
 
     fn end_epoch(&mut self, members: &Members, done: &Range<u64>) -> Renewal {
-        self.epoch = EpochState::Over;
+        let ended = mem::replace(&mut self.epoch, EpochState::Over);
         self.judge.convict(self.steps.faults(self.milestone(), members));
-        Renewal { without: self.judge.verdict(members, done) }
+        let hopeless = match ended {
+            EpochState::Ending { cause: Cause::LongStall, .. } => {
+                self.steps.keeps_stalling(self.milestone(), members)
+            }
+            _ => None,
+        };
+        Renewal { without: self.judge.verdict(members, done), hopeless }
     }
+}
+
+/// Whether some failures, each with its time, are [`Outages`] that may pass.
+fn may_pass<'a>(failures: impl Iterator<Item = (&'a Failure, Duration)>) -> bool {
+    let (mut failures, mut outages) = (Vec::from_iter(failures), Outages::default());
+    failures.sort_by_key(|&(failure, at)| (at, failure.origin == Origin::Killed));
+    // One kill fails every call of its node, and one blow may kill many nodes.
+    failures.dedup_by_key(|(failure, at)| (*at, failure.epoch, failure.origin == Origin::Killed));
+    for (failure, at) in failures {
+        match failure.origin {
+            Origin::Killed => outages.handle_kill(),
+            _ => _ = outages.handle_failure(at),
+        }
+    }
+    outages.may_pass()
 }

@@ -16,7 +16,7 @@ use std::{
 };
 
 use logstep_api::Stage;
-use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, ROUND, STALL};
+use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, HICCUP, ROUND, STALL};
 
 use crate::{losses::Gaps, saved::ledger::Ledger};
 
@@ -56,7 +56,8 @@ const WAVES_A_SAVE: u32 = 4;
 /// No wave is limited to less than one in this many of the bytes that are left, which is about one sample of a survey.
 const SMALLEST_SHARE: u64 = 1024;
 
-/// A call of the last reducer, its wait on the node, and its wait at the leader each get a share of `--save-every`.
+/// A call of the last reducer, its wait on the node, and its wait at the leader each get a share of `--save-every`,
+/// or of the time between two losses.
 const STINTS_A_SAVE: u32 = 3;
 
 /// A quick reducer gets through at least so many bytes in a second of one thread.
@@ -79,8 +80,8 @@ pub struct SaveLimits {
 #[derive(Debug, Default)]
 pub struct Timings {
     waves: BTreeMap<Stage, Timing>,
-    /// The shortest wave of each stage. That may be all fixed costs, such as a reducer's start.
-    quickest: BTreeMap<Stage, Duration>,
+    /// What a wave of each stage may take however small it is, for a reducer's start or its slowest key.
+    fixed: BTreeMap<Stage, Duration>,
     /// The stages of which a wave has been given up as too long.
     slow: BTreeSet<Stage>,
     /// Of the last wave that ended.
@@ -178,8 +179,12 @@ impl Pacing {
     /// Takes a wave that has ended, and how long its planning took.
     pub fn handle_wave_end(&mut self, load: Load, planning: Duration, now: Duration) {
         let took = now - self.wave_start;
-        self.times.waves.entry(load.stage).or_default().add(load.bytes, took, load.is_limited);
-        self.times.quickest.entry(load.stage).and_modify(|it| *it = took.min(*it)).or_insert(took);
+        let timing = self.times.waves.entry(load.stage).or_default();
+        let was_cut_in_vain =
+            load.is_limited && load.bytes < timing.bytes / 4 * 3 && took > timing.took / 8 * 7;
+        timing.add(load.bytes, took, load.is_limited);
+        let fixed = self.times.fixed.entry(load.stage).or_insert(took);
+        *fixed = if was_cut_in_vain { took } else { took.min(*fixed) };
         let thread_seconds = took.saturating_sub(planning).as_secs_f64() * load.threads as f64;
         if load.bytes > 0 && thread_seconds > 0.0 {
             self.times.rates.insert(load.stage, load.bytes as f64 / thread_seconds);
@@ -274,13 +279,14 @@ impl Pacing {
     }
 
     /// How long a call of the last reducer may go on.
-    pub fn stint(&self) -> Duration {
-        (self.save_every.tasks / STINTS_A_SAVE).clamp(ROUND, FOR_EVER)
+    pub fn stint(&self, now: Duration) -> Duration {
+        let between_losses = self.share_of_a_gap(STINTS_A_SAVE, now).unwrap_or(FOR_EVER);
+        (self.save_every.tasks / STINTS_A_SAVE).max(ROUND).min(between_losses)
     }
 
     fn time_between_saves(&self, stage: Stage) -> Duration {
-        let quickest = self.times.quickest.get(&stage).copied().unwrap_or_default();
-        let worthwhile = (PLANNINGS_A_WAVE * self.times.planning).max(2 * quickest);
+        let fixed = self.times.fixed.get(&stage).copied().unwrap_or_default();
+        let worthwhile = (PLANNINGS_A_WAVE * self.times.planning).max(2 * fixed);
         (self.save_every.tasks / WAVES_A_SAVE).max(worthwhile).clamp(ROUND, FOR_EVER)
     }
 
@@ -302,7 +308,7 @@ impl Pacing {
 
     fn slice_time(&self, now: Duration) -> Duration {
         let in_calm = (self.save_every.groups / 4).max(EPOCH_COST);
-        self.share_of_a_gap(SLICES_A_LOSS, now).map_or(in_calm, |time| time.min(in_calm))
+        self.share_of_a_gap(SLICES_A_LOSS, now).map_or(in_calm, |time| time.max(ROUND).min(in_calm))
     }
 
     /// Whether hosts are lost so often that a wave has only a few seconds.
@@ -313,7 +319,7 @@ impl Pacing {
     /// One of so many `parts` of the mean time between losses.
     fn share_of_a_gap(&self, parts: u32, now: Duration) -> Option<Duration> {
         let Gaps { count, since } = self.gaps?;
-        Some((since.saturating_add(now) / count / parts).clamp(ROUND, FOR_EVER))
+        Some((since.saturating_add(now) / count / parts).clamp(HICCUP, FOR_EVER))
     }
 }
 
@@ -413,9 +419,21 @@ mod tests {
         assert_eq!(limits.map(|it| it.cuts_a_group_of(1000)), [false, true, true]);
     }
 
-    /// One of the README's known issues.
     #[test]
-    #[should_panic(expected = "no wave fits between two losses")]
+    fn waves_that_take_as_long_as_their_slowest_key_do_not_shrink_to_one_key() {
+        let mut pacing = Pacing::new(seconds(60).into(), None, Timings::default());
+        let plan = logstep_api::Plan { stages: 2, ..logstep_api::Plan::new(1) };
+        let ledger = Ledger::new(1, crate::shape::Shape::of(&plan).unwrap());
+        let mut bytes = 1000;
+        for took in [1, 30, 30, 30, 30, 30] {
+            let load = Load { stage: STAGE, bytes, is_limited: true, threads: 1 };
+            pacing.handle_wave_end(load, Duration::ZERO, seconds(took));
+            bytes = pacing.limit_for_saving(STAGE, 1, &ledger).unwrap().of(10_000).min(1000);
+        }
+        assert_eq!(bytes, 1000);
+    }
+
+    #[test]
     fn waves_shrink_to_fit_between_losses_that_come_every_second() {
         let pacing = Pacing::new(seconds(60).into(), gap_of(1), Timings::default());
         let time = pacing.wave_time(Duration::ZERO).unwrap();

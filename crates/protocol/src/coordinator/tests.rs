@@ -173,6 +173,7 @@ fn error(host: u64, work: Work) -> Failure {
         origin: Origin::Unknown,
         has_worked: true,
         has_recovered: false,
+        was_solitary: false,
         age: Duration::from_secs(1),
     }
 }

@@ -6,7 +6,7 @@ use logstep_collective::view::Trial;
 use logstep_timing::{HICCUP, OVERDUE};
 
 use crate::{
-    members::Party,
+    members::{Members, Party},
     message::evidence::{Direction, Links, Timed},
     probation::TRIAL_BYTES,
 };
@@ -141,7 +141,8 @@ pub fn mark_loading(
 /// A link is as slow as the slower of its two ends, so one link says nothing of either. And a host
 /// that merely has much to send shares its capacity among its links. So the most that a host may
 /// have moved, over several links, is held against the least that the median host can move.
-pub fn mark_links(hosts: &BTreeMap<Party, Links>) -> Vec<(Party, Mark)> {
+/// Nor do its links say anything if they all lead to hosts that are slow towards more peers than it has.
+pub fn mark_links(hosts: &BTreeMap<Party, Links>, members: &Members) -> Vec<(Party, Mark)> {
     let pace = |rate: f32| 1.0 / f64::from(rate.max(1.0));
     let usual_loss = usual(hosts.values().map(|links| links.least_loss.into()));
     let usual_pace = usual(hosts.values().map(|links| pace(links.best_rate)));
@@ -170,7 +171,16 @@ pub fn mark_links(hosts: &BTreeMap<Party, Links>) -> Vec<(Party, Mark)> {
             Mark::Good
         }
     };
-    hosts.iter().map(|(&host, links)| (host, mark(links))).collect()
+    let is_explained = |own: &Links| {
+        own.peers.iter().all(|peer| {
+            let theirs = members.party_at(peer).and_then(|peer| hosts.get(&peer));
+            theirs.is_some_and(|it| {
+                it.peers.iter().count() > own.peers.iter().count() && mark(it) != Mark::Good
+            })
+        })
+    };
+    let judge = |links| if is_explained(links) { Mark::Good } else { mark(links) };
+    hosts.iter().map(|(&host, links)| (host, judge(links))).collect()
 }
 
 fn bad(reason: String, usual_pace: f64) -> Mark {

@@ -136,8 +136,10 @@ fn links(ailment: Ailment, noise: f32, busy: Duration) -> Links {
         Ailment::Lossy => (LINK_RATE / 40.0, LINK_RATE / 3.0, 0.04),
         _ => (LINK_RATE / 2.0, 2.0 * LINK_RATE, 0.0),
     };
+    let strained = if ailment == Ailment::SlowPeers { 2 } else { 6 };
     Links {
-        strained: if ailment == Ailment::SlowPeers { 2 } else { 6 },
+        strained,
+        peers: (1..=strained).map(Rank).collect(),
         best_rate: best_rate * noise,
         total_rate: total_rate * noise,
         least_loss,
@@ -271,7 +273,6 @@ fn five_slow_links_of_sixteen_go_together() {
 }
 
 #[test]
-#[should_panic(expected = "a sound host is excluded")]
 fn a_host_is_not_blamed_for_its_links_to_two_slow_ones() {
     let ailment = |id| match id {
         1 | 2 => Ailment::Link(100.0),

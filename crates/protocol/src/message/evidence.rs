@@ -56,6 +56,30 @@ pub struct Links {
     pub least_loss: f32,
     /// The longest that any of them had bytes on their way.
     pub busy: Duration,
+    /// The hosts at their other ends.
+    pub peers: Peers,
+}
+
+/// Some hosts, each named by its first rank. Only so many are named that a few can be told from more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Peers([Option<Rank>; 4]);
+
+impl Peers {
+    /// Those that are named.
+    pub fn iter(self) -> impl Iterator<Item = Rank> {
+        self.0.into_iter().flatten()
+    }
+}
+
+impl FromIterator<Rank> for Peers {
+    fn from_iter<T: IntoIterator<Item = Rank>>(ranks: T) -> Self {
+        let mut peers = Self::default();
+        for rank in ranks {
+            let place = peers.0.iter_mut().find(|place| place.is_none_or(|it| it == rank));
+            place.into_iter().for_each(|place| *place = Some(rank));
+        }
+        peers
+    }
 }
 
 impl Evidence {
@@ -101,5 +125,6 @@ impl Links {
         self.total_rate += other.total_rate;
         self.least_loss = self.least_loss.min(other.least_loss);
         self.busy = self.busy.max(other.busy);
+        self.peers = self.peers.iter().chain(other.peers.iter()).collect();
     }
 }

@@ -91,6 +91,8 @@ pub struct Failure {
     pub has_worked: bool,
     /// Whether a task has succeeded on that host since.
     pub has_recovered: bool,
+    /// Whether that host has been the only member since, with no other to be compared with.
+    pub was_solitary: bool,
     /// How long ago it was.
     pub age: Duration,
 }
@@ -147,13 +149,13 @@ pub enum Origin {
     WrongMount,
     /// Its whole host was lost. Only the leader can tell of that.
     LostHost,
-    /// It stalled while most hosts were held up too, or its host had no other to be compared with.
+    /// It stalled while most hosts were held up too.
     Crowd,
     /// It is a task that its node gave up, since it seemed to hang.
     Idle,
     /// Access to a file was denied, as it may be to one host alone.
     Denied,
-    /// Its node was killed from outside during a commit.
+    /// Its node was killed, and nothing shows that the job has caused that.
     Killed,
 }
 
@@ -165,6 +167,8 @@ pub struct Milestone {
     pub waves: u64,
     /// Changes with each save.
     pub saves: u64,
+    /// Changes whenever parts of the output are saved, even within a wave.
+    pub parts: u32,
 }
 
 /// The failures and delays of some nodes.
@@ -362,6 +366,8 @@ impl Failure {
         match self.attempt.work {
             Work::Save => then.saves == now.saves,
             Work::Commit => then == now,
+            // Other ranges' parts say nothing of a bad key, but they do end an outage.
+            _ if self.is_from_outside() => (then.waves, then.parts) == (now.waves, now.parts),
             _ => then.waves == now.waves,
         }
     }
@@ -375,6 +381,11 @@ impl Failure {
     /// Whether it is an error of the kind that storage gives for a while, and then no more.
     pub fn may_be_an_outage(&self) -> bool {
         matches!((self.cause, self.origin), (Cause::Error, Origin::Io | Origin::FullDisk))
+    }
+
+    /// Whether it is that, or a kill. It then counts only among the [`Outages`](logstep_timing::Outages).
+    pub fn is_from_outside(&self) -> bool {
+        self.may_be_an_outage() || self.origin == Origin::Killed
     }
 
     /// When it was, if it is reported `now`. That clock starts with an epoch, and this one long before any.

@@ -228,7 +228,7 @@ fn a_task_with_side_effects_is_never_seconded_but_is_ended_if_it_hangs() {
     assert_eq!(minutes_until_hung(false, false), Some(1));
     assert_eq!(minutes_until_hung(false, true), Some(10));
     assert_eq!(minutes_until_hung(true, false), Some(4));
-    assert_eq!(minutes_until_hung(true, true), None);
+    assert_eq!(minutes_until_hung(true, true), Some(40));
 }
 
 #[test]
@@ -290,13 +290,14 @@ fn a_task_with_side_effects_runs_once_however_long_it_waits() {
 }
 
 #[test]
-#[should_panic(expected = "it gets no second attempt")]
-fn a_slow_task_with_side_effects_is_also_started_on_an_idle_thread() {
+fn a_slow_node_gives_up_its_last_task_with_side_effects_if_others_are_idle() {
     let (mut task_queue, batch) = running_alone(None, NOW);
-    let is_overdue = |seconds| {
-        let now = NOW + Duration::from_secs(seconds);
-        task_queue.handle_idleness(batch, Duration::ZERO, now);
-        !task_queue.poll_claims(true, now).overdue.is_empty()
+    let pace = Pace { supply: Supply::Recall, ..task_queue.pace() };
+    tick(&mut task_queue, Assignment { pace, ..Assignment::default() });
+    task_queue.handle_health(0, None, &StandingOrders { slow: 0.into(), ..Default::default() });
+    let is_given_up = |seconds| {
+        task_queue.handle_idleness(batch, Duration::ZERO, NOW + Duration::from_secs(seconds));
+        task_queue.is_hung(batch)
     };
-    assert!((1..300).any(is_overdue), "it gets no second attempt");
+    assert!((1..300).any(is_given_up));
 }

@@ -98,7 +98,9 @@ impl Worker {
         report.step = self.step.take_if(|(end, _)| *end <= now).map(|(_, it)| Answers::one(it));
         if let Some((_, Answer::Shuffled(_))) = self.step {
             let (best_rate, total_rate) = (1e9, 1e10);
-            let links = Links { strained: 9, best_rate, total_rate, least_loss: 0.0, busy: TICK };
+            let peers = (0..4).map(Rank).collect();
+            let links =
+                Links { peers, strained: 9, best_rate, total_rate, least_loss: 0.0, busy: TICK };
             report.evidence.add_links((self.me, Direction::Out), links);
             for distance in [1, 8, 64, 512, 1024, 2048, 4096] {
                 let peer = Rank((self.me.0 + distance) % self.options.hosts);

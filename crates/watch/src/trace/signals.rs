@@ -7,6 +7,7 @@ use std::{
 };
 
 use libc::*;
+use logstep_io::process::Exit;
 
 use super::{calls::Whom, tracee::Tracee};
 
@@ -78,6 +79,19 @@ impl Signals {
         let group_of = |id| Tracee(id).group();
         let has_own_numbers = |it: Tracee| it.has_own("pid").unwrap_or(false);
         let is_in_container = has_own_numbers(tracee);
+        let own = std::process::id() as i32;
+        let is_to_the_watcher = match whom {
+            Whom::Process(id) => id == own,
+            Whom::Named(id) => id == own && !is_in_container,
+        };
+        if signal == SIGKILL && is_to_the_watcher {
+            // Its parent could not tell that signal from an outsider's, which counts against no task.
+            // SAFETY: this ends the process, as the signal would.
+            #[allow(unsafe_code)]
+            unsafe {
+                _exit(Exit::STATUS_IF_KILLED_BY_ITS_OWN)
+            }
+        }
         for (thread, process) in threads {
             let is_meant = match whom {
                 Whom::Process(id) => id == process,

@@ -210,6 +210,7 @@ fn crash(task: u64, Sent { host, address, .. }: Sent, alone: bool, members: &Mem
         origin: Origin::LostHost,
         has_worked: true,
         has_recovered: false,
+        was_solitary: false,
         age: Duration::ZERO,
     }
 }

@@ -13,8 +13,9 @@ use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, MAX_UNREADABLE},
 };
-use logstep_timing::{FORGIVEN, OVERDUE, Outages, ROUND, STALL};
+use logstep_timing::{FORGIVEN, OVERDUE, ROUND, STALL};
 
+use super::may_pass;
 use crate::{
     judge::Fault,
     members::Members,
@@ -24,19 +25,12 @@ use crate::{
     },
 };
 
-/// The job fails once the same work has ended in an error or a timeout in this many epochs, unless
-/// those are [`Outages`] that may pass.
+/// The job fails once the same work has ended in an error or a timeout in this many epochs. A file counts as
+/// unreadable once reads of it have stalled in as many.
 const ERRORS: usize = 3;
 
 /// The job fails once a commit, or a reducer of the same key, has been running in this many crashes.
 const CRASHES: usize = 5;
-
-/// The same for one commit whose node is killed from outside.
-const KILLS: usize = 50;
-
-/// A file counts as unreadable once steps have stalled on it in this many epochs. That takes minutes, for which
-/// a file server may keep a sound file locked.
-const HUNG_READS: usize = 3;
 
 /// This launch's failures, other than those of map tasks.
 #[derive(Default)]
@@ -153,6 +147,7 @@ impl FailedSteps {
     fn charge(&self, failure: &Failure, milestone: Milestone, members: &Members) -> Option<Charge> {
         let Failure { attempt, node, epoch, .. } = failure;
         let is_everywhere = failure.origin == Origin::Crowd
+            || failure.was_solitary
             || 2 * self.hosts.get(epoch).map_or(0, BTreeSet::len) > members.hosts().len();
         let has_succeeded_since = !failure.is_open(milestone);
         match (&attempt.work, failure.cause) {
@@ -249,7 +244,11 @@ impl FailedSteps {
             |(running, place)| Failure { origin, ..stall_of(running, place, milestone, members) };
         match first.work {
             Work::Shuffle => vec![stall((first, 0))],
-            _ => held_up.filter(|it| it.silence >= first.silence / 2).zip(0..).map(stall).collect(),
+            _ => held_up
+                .filter(|it| it.silence >= first.silence.max(deadline(it)) / 2)
+                .zip(0..)
+                .map(stall)
+                .collect(),
         }
     }
 
@@ -284,7 +283,7 @@ impl FailedSteps {
         let are_few = files.len() < MAX_UNREADABLE;
         files.retain(|_, stalls| {
             are_few
-                && epochs_of(stalls.iter().copied()) >= HUNG_READS
+                && epochs_of(stalls.iter().copied()) >= ERRORS
                 && hosts_of(stalls.iter().copied()).len() >= members.hosts().len().min(2)
         });
         files.into_keys().cloned().collect()
@@ -307,13 +306,9 @@ impl FailedSteps {
             it.origin != Origin::WrongMount
                 || members.hosts().iter().all(|host| host.id == it.node.host)
         };
-        // A file server that restarts, or is full for a moment, fails the calls of every host.
-        let of_outages = self.open(milestone).filter(|it| it.may_be_an_outage());
-        let times = of_outages.filter_map(|it| self.times.get(&it.epoch).copied());
-        let may_pass = Outages::from_iter(times).may_pass();
-        let counts = |it: &&Failure| is_telling(it) && !(may_pass && it.may_be_an_outage());
+        let failures = self.held_against_work(milestone);
         let of_cause =
-            |cause| self.open(milestone).filter(counts).filter(move |it| it.cause == cause);
+            |cause| failures.clone().filter(is_telling).filter(move |it| it.cause == cause);
         // A node that woke late may have failed only because its epoch's files were gone.
         let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len()
             && of_cause(Cause::Error).any(|it| it.epoch == members.epoch());
@@ -340,7 +335,7 @@ impl FailedSteps {
             };
             return Some(message + &other_causes(last, errors()));
         }
-        let crashes = self.open(milestone).filter(|it| it.is_crash());
+        let crashes = failures.filter(|it| it.is_crash());
         let (crash, times) = keeps_crashing(crashes.clone())?;
         Some(error_message(crash, times) + &other_causes(crash, crashes))
     }
@@ -348,15 +343,38 @@ impl FailedSteps {
     /// The error with which the job must end at once, if a commit keeps crashing its leader. It cannot
     /// save first, since that takes a commit.
     pub fn fatal_commit(&self, milestone: Milestone, members: &Members) -> Option<String> {
-        let all =
-            || self.open(milestone).filter(|it| it.is_crash() && it.attempt.work == Work::Commit);
-        // Kills say nothing of the commit, unless some daemon keeps killing its node for it.
-        let has_lasted = all().count() >= KILLS || all().any(|it| it.age > FORGIVEN);
-        let crashes = || all().filter(|it| it.origin != Origin::Killed || has_lasted);
+        let crashes = || {
+            self.held_against_work(milestone)
+                .filter(|it| it.is_crash() && it.attempt.work == Work::Commit)
+        };
         let times = crashes().count();
         let is_hopeless =
             times >= CRASHES && hosts_of(crashes()).len() >= members.hosts().len().min(2);
         Some(error_message(crashes().next_back().filter(|_| is_hopeless)?, times))
+    }
+
+    /// The error with which the launch must end, if the engine's own work has stalled in this epoch, and often before.
+    /// A call into the job may take any time.
+    pub fn keeps_stalling(&self, milestone: Milestone, members: &Members) -> Option<String> {
+        let stalls = self
+            .open(milestone)
+            .filter(|it| it.cause == Cause::Stall && !it.attempt.work.is_call());
+        let last = stalls.clone().rfind(|it| it.epoch == members.epoch())?;
+        let times = epochs_of(stalls.filter(|it| it.attempt.work == last.attempt.work));
+        (times > ERRORS).then(|| {
+            error_message(last, times)
+                + "; have the storage checked, then run the same command again"
+        })
+    }
+
+    /// The open failures, without those from outside for as long as they may pass.
+    fn held_against_work(
+        &self,
+        milestone: Milestone,
+    ) -> impl DoubleEndedIterator<Item = &Failure> + Clone {
+        let from_outside = self.open(milestone).filter(|it| it.is_from_outside());
+        let may_pass = may_pass(from_outside.map(|it| (it, self.times[&it.epoch])));
+        self.open(milestone).filter(move |it| !(may_pass && it.is_from_outside()))
     }
 
     /// The failures whose work has not succeeded since.
@@ -381,6 +399,7 @@ fn stall_of(running: &Running, place: u8, milestone: Milestone, members: &Member
         origin: Origin::Unknown,
         has_worked: true,
         has_recovered: false,
+        was_solitary: false,
         age: Duration::ZERO,
     }
 }

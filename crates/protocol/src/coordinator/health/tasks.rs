@@ -7,9 +7,9 @@ use std::{
 
 use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{OUTAGE, Outages, RETRY, ROUND};
+use logstep_timing::{OUTAGE, RETRY, ROUND};
 
-use super::{Orphans, breaks::Breaks, failing::FailingHosts};
+use super::{Orphans, breaks::Breaks, failing::FailingHosts, may_pass};
 use crate::message::record::BadTasks;
 use crate::{
     coordinator::scheduler::Scheduler,
@@ -17,7 +17,7 @@ use crate::{
     message::health::{Cause, Failure, Mode, Origin, Retry, Work, other_causes},
 };
 
-/// A task has failed for good after this many errors or timeouts, unless they are of [`Outages`] that may pass.
+/// A task has failed for good after this many errors or timeouts, unless they are of outages that may pass.
 const ERRORS: usize = 4;
 
 /// A task has failed for good after this many crashes. It is more than [`ERRORS`], since a crash
@@ -98,7 +98,9 @@ impl FailedTasks {
             let case = self.unsettled.entry(task).or_insert_with(new_case);
             let earlier = case.failures.len() as u32;
             let pause = match failure.cause {
-                _ if failure.cause == Cause::Error || case.failures.len() > CRASHES => {
+                _ if failure.cause == Cause::Error
+                    || case.failures.len() > CRASHES && failure.origin != Origin::Killed =>
+                {
                     RETRY.after(earlier)
                 }
                 // It has crashed twice. Let the other work be saved first.
@@ -319,12 +321,13 @@ impl Case {
     }
 
     fn is_exhausted(&self, do_all_tasks_fail: bool) -> bool {
-        let may_pass = (do_all_tasks_fail || self.failures.iter().any(Failure::may_be_an_outage))
-            && Outages::from_iter(self.times.iter().copied()).may_pass();
-        let crashes = self.crashes().count();
+        let failures = self.failures.iter().zip(self.times.iter().copied());
+        let is_outage = do_all_tasks_fail || self.failures.iter().any(Failure::may_be_an_outage);
+        let may_pass = may_pass(failures.filter(|(it, _)| is_outage || it.is_from_outside()));
+        let crashes = self.crashes().filter(|it| !(may_pass && it.is_from_outside())).count();
         let has_crashed_alone = self.crashes().any(|it| it.cause == Cause::Crash { alone: true });
         let lost_hosts = self.crashes().filter(|it| it.origin == Origin::LostHost).count();
-        self.errors() >= ERRORS && !may_pass
+        self.errors() >= ERRORS && !(is_outage && may_pass)
             || has_crashed_alone && (crashes >= CRASHES || lost_hosts >= LOST_HOSTS)
     }
 

@@ -65,6 +65,7 @@ impl Bench {
             origin: Origin::Unknown,
             has_worked: true,
             has_recovered: false,
+            was_solitary: false,
             age: Duration::ZERO,
         }
     }
@@ -806,6 +807,42 @@ fn a_stall_does_not_lengthen_the_wait_for_an_unrelated_one() {
     let mut bench = Bench::new();
     bench.replay(Work::Reduce(KeyRange::ALL), Cause::Stall, &[(8, 2)]);
     assert!(bench.gives_up(21), "it is waited for four times as long");
+}
+
+#[test]
+fn a_commit_that_hangs_however_long_it_is_given_ends_the_launch() {
+    let is_hopeless = |work: Work, earlier: &[(u32, u64)]| {
+        let mut bench = Bench::of(1);
+        bench.replay(work.clone(), Cause::Stall, earlier);
+        assert!(bench.gives_up_on(delay(0, work, 1300)));
+        let renewal = bench.health.poll_renewal(&bench.scheduler, &bench.members, bench.now);
+        renewal.unwrap().hopeless.is_some()
+    };
+    let thrice = [(6, 0), (7, 0), (8, 0)];
+    assert!(is_hopeless(Work::Commit, &thrice) && is_hopeless(Work::Save, &thrice));
+    assert!(!is_hopeless(Work::Commit, &thrice[1..]));
+    assert!(!is_hopeless(Work::Reduce(KeyRange::ALL), &thrice));
+}
+
+#[test]
+fn a_slow_commit_does_not_count_as_stalled_beside_a_reducer_that_has() {
+    let mut bench = Bench::of(16);
+    bench.replay(Work::Commit, Cause::Stall, &[(8, 0)]);
+    let mut delays = delay(1, Work::Reduce(KeyRange::ALL), 21);
+    delays.most_silent.push(running(0, Work::Commit, 19));
+    assert!(bench.gives_up_on(delays));
+    assert_eq!(bench.excluded(), 0);
+}
+
+#[test]
+fn a_task_that_is_always_killed_is_named_in_the_end() {
+    let mut bench = Bench::of(1);
+    let kills = (1..100).find(|&epoch| {
+        let crash = bench.failure(0, Work::Map(7.into()), Cause::Crash { alone: true });
+        bench.report(vec![Failure { origin: Origin::Killed, epoch: Epoch(epoch), ..crash }]);
+        bench.health.bad_tasks().contains(7)
+    });
+    assert_eq!(kills, Some(24));
 }
 
 #[test]

@@ -58,10 +58,11 @@ def write_cohort(folder, reference, patients, lanes):
     """Writes `folder`/samples.csv and the lanes that it names. Returns each sample's reads."""
     dice = random.Random(reference.seed + 1)
     sites = reference.stretches(dice, lanes // (VARIANT_EVERY * VARIANT_DEPTH) + 1)
-    reads = [_write_lanes(folder / f"lanes{n}", reference, sites, lanes, dice) for n in range(FOLDERS)]
+    folders = min(FOLDERS, patients)
+    reads = [_write_lanes(folder / f"lanes{n}", reference, sites, lanes, dice) for n in range(folders)]
     rows, expected = ["patient,sample,lane,fastq_1,fastq_2"], {}
     for name in (f"P{number:05}" for number in range(patients)):
-        linked = dice.randrange(FOLDERS)
+        linked = dice.randrange(folders)
         (folder / name).symlink_to(f"lanes{linked}")
         rows.append(f"{name},{name},1,{name}/*_R1.fq.gz,{name}/*_R2.fq.gz")
         expected[name] = reads[linked]

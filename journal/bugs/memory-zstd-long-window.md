@@ -7,7 +7,7 @@
 **Cause.** The decoder took windows of up to 128 MiB outside the budget, on each thread, and in the host's survey of the inputs too. That goes for `call`'s lanes as well.
 
 **Fix.** A decoder reads each frame's window from its header (`compressed/frame.rs`). One of over a quarter of the task's scratch space is borrowed from the node (`api/context/loans.rs`), which lends a quarter of its
-`--memory`, and at least 16 MiB. The pool gives up that room as it does for large pairs. Tasks wait their turn, and a window that can never fit is refused with the `--memory` that it needs. The survey goes by the same rule.
+`--memory`, and at least 16 MiB. The pool gives up that room as it does for large pairs. Tasks wait their turn, and a frame is refused, with the `--memory` that it needs, only once its text has filled all that the node lends. The survey goes by the same rule.
 
 A window cannot be spilled, since any match may point anywhere in it. gzip's is 32 KiB. xz and bzip2 files are decoded only by users' commands, and a CRAM's blocks already draw on an allowance.
 

@@ -1,8 +1,12 @@
 //! Memory that calls borrow from their node, beyond their scratch space.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    any::Any,
+    ops::RangeInclusive,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Result, ensure};
@@ -24,7 +28,7 @@ pub struct Borrower {
 
 /// Borrowed memory, which goes back when this is dropped.
 pub struct Loan {
-    call: Arc<Call>,
+    call: Mutex<Arc<Call>>,
     bytes: AtomicU64,
 }
 
@@ -40,18 +44,28 @@ impl Context {
 }
 
 impl Borrower {
-    /// Waits until each buffer may have so many `bytes`, and calls `make_room` now and then meanwhile. It fails if
-    /// they would never fit.
-    pub fn borrow(&self, bytes: u64, make_room: impl Fn()) -> Result<Arc<Loan>> {
-        let (cx @ Context { node, call, .. }, bytes) = (&self.cx, bytes * self.buffers);
-        let new = || Arc::new(Loan { call: call.clone(), bytes: 0.into() });
-        let loan = self.loan.lock().upgrade().unwrap_or_else(new);
+    /// Waits until each buffer may have the most of these `bytes`, or all that the node lends, and calls `make_room`
+    /// now and then meanwhile. It fails if even the least would never fit.
+    /// A buffer that is `held` under a loan, even another call's, stays under that one.
+    pub fn borrow(
+        &self,
+        bytes: RangeInclusive<u64>,
+        held: Option<Arc<dyn Any + Send + Sync>>,
+        make_room: impl Fn(),
+    ) -> Result<Arc<Loan>> {
+        let cx @ Context { node, call, .. } = &self.cx;
+        let [least, most] = [bytes.start(), bytes.end()].map(|it| it.saturating_mul(self.buffers));
+        let credit = (node.memory_bytes / 4).max(LEAST_CREDIT);
+        ensure!(least <= credit, "it needs at least --memory {}MiB", 4 * most.div_ceil(1 << 20));
+        let bytes = most.min(credit);
+        let new = || Arc::new(Loan { call: Mutex::default(), bytes: 0.into() });
+        let held = held.and_then(|it| it.downcast().ok());
+        let loan = held.or_else(|| self.loan.lock().upgrade()).unwrap_or_else(new);
+        *loan.call.lock() = call.clone();
         *self.loan.lock() = Arc::downgrade(&loan);
         if bytes <= loan.bytes.load(Relaxed).max(cx.scratch_bytes() as u64 / 4) {
             return Ok(loan);
         }
-        let credit = (node.memory_bytes / 4).max(LEAST_CREDIT);
-        ensure!(bytes <= credit, "it needs at least --memory {}MiB", 4 * bytes.div_ceil(1 << 20));
         node.large_pair_hook.get().inspect(|make_room| make_room());
         // Those who have the memory may be waiting for this call's turn to end.
         let credit = || if call.is(&node.building.holder.lock()) { u64::MAX } else { credit };
@@ -73,8 +87,10 @@ impl Loans {
     fn grant(&self, loan: &Arc<Loan>, bytes: u64, credit: u64) -> bool {
         let mut all = self.0.lock();
         all.retain(|it| it.strong_count() > 0 && it.as_ptr() != Arc::as_ptr(loan));
-        let others =
-            all.iter().filter_map(Weak::upgrade).filter(|it| !it.call.cancelled.load(Relaxed));
+        let others = all
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|it| !it.call.lock().cancelled.load(Relaxed));
         let fits = others.map(|it| it.bytes.load(Relaxed)).sum::<u64>() + bytes <= credit;
         if fits {
             loan.bytes.store(bytes, Relaxed);

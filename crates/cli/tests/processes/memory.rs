@@ -106,7 +106,7 @@ fn threads_take_turns_with_long_zstd_windows() {
 
 #[test]
 fn a_zstd_window_that_fits_no_node_is_refused_with_the_memory_that_it_needs() {
-    let job = counting_in_zstd(27);
+    let job = counting_in_zstd(27).args(["--task-size", "15MiB"]);
     job.run("--nodes 1 --threads 4 --memory 32MiB").assert_refused(&["at least --memory 512MiB"]);
     job.finish([job.start("--nodes 1 --threads 4 --memory 512MiB")]);
 }
@@ -114,17 +114,25 @@ fn a_zstd_window_that_fits_no_node_is_refused_with_the_memory_that_it_needs() {
 #[test]
 fn so_is_a_lane_whose_two_windows_do_not_fit_together() {
     let data = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let job = Job::call(data.path(), "--patients 2 --genome-size 100k --depth 20");
+    let job =
+        Job::call(data.path(), "--patients 1 --genome-size 500k --depth 20 --task-pairs 999999");
     job.sh(&format!(
         "for lane in {}/reads/*/*.gz; do gzip -dc $lane | zstd -q --long=24 >packed; cat packed >$lane; done",
         data.path().display()
     ));
-    for tasks in ["", "--task-size 50KiB"] {
+    for tasks in ["", "--task-size 400KiB"] {
         let options = |memory| format!("--nodes 1 --threads 4 {tasks} --memory {memory}MiB");
         job.run(&options(64)).assert_refused(&["at least --memory 128MiB"]);
         job.finish([job.start(&options(128))]);
         job.sh("rm -r out out.state");
     }
+}
+
+#[test]
+fn a_long_zstd_window_that_its_text_does_not_fill_is_not_refused() {
+    let job = Job::new().args(["logstep", "stream", "--input", "in.zst"]);
+    job.sh("seq 1000000 | zstd -q --long >in.zst; echo 1000000 >expected");
+    assert_fits(&job.args(COUNTING), "--nodes 1 --threads 2");
 }
 
 #[test]

@@ -1,12 +1,15 @@
 //! The memory for a zstd frame's window, which its writer chooses.
 
-use std::{any::Any, sync::Arc};
+use std::{any::Any, ops::RangeInclusive, sync::Arc};
 
 use anyhow::{Context, Result};
 
-/// Is asked before a decoder holds so many bytes for a window. It may wait, or refuse. The decoder keeps what it
-/// gives for as long as it needs them.
-pub type Lender = Arc<dyn Fn(u64) -> Result<Arc<dyn Any + Send + Sync>> + Send + Sync>;
+/// Is asked for the bytes of a window: at least those that it is about to fill, and at most all. It may wait, or
+/// refuse. It also gets the loan so far, which may be an earlier lender's.
+pub type Lender = Arc<dyn Fn(RangeInclusive<u64>, Option<Loan>) -> Result<Loan> + Send + Sync>;
+
+/// The decoder keeps it for as long as it needs the memory.
+type Loan = Arc<dyn Any + Send + Sync>;
 
 /// The most that a frame's header has.
 pub const HEADER_BYTES: usize = 18;
@@ -22,7 +25,7 @@ pub struct Window {
     /// The size of the current frame's.
     bytes: u64,
     borrowed: u64,
-    loan: Option<Arc<dyn Any + Send + Sync>>,
+    loan: Option<Loan>,
 }
 
 impl Window {
@@ -41,13 +44,15 @@ impl Window {
 
     /// Borrows what it needs to go on with a frame that has given so much `text`.
     pub fn cover(&mut self, text: u64) -> Result<()> {
+        let filled = self.bytes.min(text.next_multiple_of(FREE_BYTES));
         if let Some(lend) = &self.lender
             && text > FREE_BYTES
-            && self.bytes > self.borrowed
+            && filled > self.borrowed
         {
             let mib = self.bytes.div_ceil(1 << 20);
             let why = || format!("its zstd window has {mib} MiB, as from --long or --ultra");
-            (self.loan, self.borrowed) = (Some(lend(self.bytes).with_context(why)?), self.bytes);
+            (self.loan, self.borrowed) =
+                (Some(lend(filled..=self.bytes, self.loan.clone()).with_context(why)?), filled);
         }
         Ok(())
     }

@@ -117,7 +117,7 @@ impl<'a> InputFile<'a> {
         let summer = Arc::<Mutex<Summer>>::default();
         let mut reader = Reader::new(Summed(file.try_clone()?, summer.clone()), self.stamp.bytes)?;
         let (borrower, most_bytes) = (room.cx.borrower(1), room.for_bookmarks_of(self));
-        reader.borrow_from(Arc::new(move |bytes| Ok(borrower.borrow(bytes, || {})?)));
+        reader.borrow_from(Arc::new(move |bytes, held| Ok(borrower.borrow(bytes, held, || {})?)));
         let (mut survey, mut next_bookmark, mut held_bytes) = (Survey::default(), spacing, 0);
         // Bytes or line ends up to the next task's start, counting the one just before it.
         let mut left = match cut {

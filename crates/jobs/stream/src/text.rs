@@ -215,7 +215,7 @@ impl Parked {
         let make_room = move || {
             cursors.upgrade().inspect(|all| all.lock().retain(|it| it.since.elapsed() < ROUND));
         };
-        Arc::new(move |bytes| Ok(borrower.borrow(bytes, &make_room)?))
+        Arc::new(move |bytes, held| Ok(borrower.borrow(bytes, held, &make_room)?))
     }
 
     /// The furthest cursor in a file whose last task ended within `task_ends`.

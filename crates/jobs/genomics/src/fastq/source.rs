@@ -75,7 +75,7 @@ impl Source {
 /// For the zstd windows of a lane of so many `files`.
 pub fn lender(files: usize, cx: &Context) -> Lender {
     let borrower = cx.borrower(files);
-    Arc::new(move |bytes| Ok(borrower.borrow(bytes, || {})?))
+    Arc::new(move |bytes, held| Ok(borrower.borrow(bytes, held, || {})?))
 }
 
 /// Refuses a file of no bytes, unless its name says that it was never compressed.

@@ -34,8 +34,8 @@ use logstep_state::{commit_log::CommitLog, errors::outlast_trouble, plans::Depen
 /// Readings that are settled at once. Most only wait for a stamp, and the others hold a few megabytes.
 const THREADS: usize = 8;
 
-/// A warning counts no more files that are gone than these.
-const MOST_GONE: usize = 1001;
+/// A message counts no more files than these.
+const MOST_COUNTED: usize = 1001;
 
 /// Saved work, and the log that tells of it.
 #[derive(Clone, Copy)]
@@ -114,7 +114,7 @@ pub fn warning_of(gone: &[PathBuf]) -> Option<String> {
     let gone = BTreeSet::from_iter(gone);
     let others = match gone.len() {
         ..2 => String::new(),
-        MOST_GONE.. => format!(", like at least {} other inputs", MOST_GONE - 1),
+        MOST_COUNTED.. => format!(", like at least {} other inputs", MOST_COUNTED - 1),
         count => format!(", like {} other inputs", count - 1),
     };
     let first = gone.first()?.display();

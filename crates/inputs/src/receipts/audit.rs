@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
-    MOST_GONE, Seen, differences,
+    MOST_COUNTED, Seen, differences,
     mixed::Stamps,
     settle, store,
     trail::{Place, Trail},
@@ -82,6 +82,9 @@ struct Bookmark {
     are_all_current: bool,
     /// The size of the next round: twice that of one that has ended, and a quarter of one that has not.
     round_bytes: u64,
+    /// The tasks whose input has changed, and some of the changes, for the user.
+    changed: RangeSet,
+    differences: Vec<String>,
     gone: Vec<PathBuf>,
 }
 
@@ -133,6 +136,8 @@ impl Audit {
             stamps: Stamps::new(files),
             are_all_current: true,
             round_bytes: u64::MAX,
+            changed: RangeSet::default(),
+            differences: Vec::new(),
             gone: Vec::new(),
         };
         let scratch = log.anchor().home().join(SCRATCH);
@@ -256,29 +261,30 @@ impl Audit {
         Ok(round)
     }
 
-    /// Takes what the nodes have found in a round. The error ends the launch, and has the next one look
-    /// at the same tasks' input as it is planned.
-    pub fn handle(&mut self, findings: Findings) -> Result<(), Halt> {
-        if findings.changed.is_empty() {
-            let gone = &mut self.mark.gone;
-            gone.extend(findings.gone);
-            gone.sort();
-            gone.dedup();
-            gone.truncate(MOST_GONE);
-            return Ok(());
+    /// Takes what the nodes have found in a round.
+    pub fn handle(&mut self, findings: Findings) {
+        let Bookmark { changed, differences: all, gone, .. } = &mut self.mark;
+        changed.add(&findings.changed_tasks());
+        add_some(all, differences(&findings));
+        add_some(gone, findings.gone);
+    }
+
+    /// What the user should know, after the last round. The error ends the launch, and has the next one look at
+    /// the same tasks' input as it is planned. That would refuse any other change, so this waits for them all.
+    pub fn verdict(&self) -> Result<Option<String>, Halt> {
+        let Bookmark { changed, differences, gone, .. } = &self.mark;
+        if changed.is_empty() {
+            return Ok(warning_of(gone));
         }
         let cause = format!(
             "an input has changed while the job ran, or since it last did:\n  {}\nRun the same command \
              again. It will do again what has read the old bytes",
-            listed(differences(&findings)).join("\n  ")
+            listed(differences.clone()).join("\n  ")
         );
-        let tasks = BadTasks { all: findings.changed_tasks(), ..BadTasks::default() };
-        Err(Halt::BadTasks { cause, tasks })
-    }
-
-    /// What the user should know, once it has passed.
-    pub fn warning(&self) -> Option<String> {
-        warning_of(&self.mark.gone)
+        Err(Halt::BadTasks {
+            cause,
+            tasks: BadTasks { all: changed.clone(), ..BadTasks::default() },
+        })
     }
 
     /// Queues what is in doubt of the trail's next batch, and says whether there was one.
@@ -298,6 +304,13 @@ impl Audit {
         note::put(&self.scratch.join(BOOKMARK), mark, &self.work);
         Ok(())
     }
+}
+
+fn add_some<T: Ord>(all: &mut Vec<T>, more: Vec<T>) {
+    all.extend(more);
+    all.sort();
+    all.dedup();
+    all.truncate(MOST_COUNTED);
 }
 
 /// Tasks may have read two versions of a file, so it is no excuse that it seems to be on tape.

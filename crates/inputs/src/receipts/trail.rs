@@ -41,8 +41,6 @@ pub struct Trail {
     log: CommitLog,
     /// The names of the inputs, which may have moved with the project.
     inputs: Arc<HashSet<String>>,
-    /// From each place where the project has lain.
-    moves: Vec<Relocation>,
     pub place: Place,
 }
 
@@ -59,6 +57,8 @@ pub struct Place {
     lost: RangeSet,
     /// That of the last opening that has been passed.
     relocation: Relocation,
+    /// From each place where the project has lain, once the plans have been read for that.
+    moves: Option<Vec<Relocation>>,
     /// The reviews that have been passed, and how many records the last launch's has settled.
     reviews: Vec<(Review, Relocation)>,
     settled: Option<u64>,
@@ -106,7 +106,6 @@ impl Trail {
         Ok(Self {
             log: log.clone(),
             inputs: Arc::new(inputs.iter().map(|it| it.name.clone()).collect()),
-            moves: Relocation::all(log.anchor().home())?,
             place: Place {
                 records: recent.end,
                 first_recent: recent.start,
@@ -154,6 +153,9 @@ impl Trail {
 
     fn read_records(&mut self) -> Result<()> {
         let Self { log, place, .. } = self;
+        if place.moves.is_none() {
+            place.moves = Some(Relocation::all(log.anchor().home())?);
+        }
         let mut records = log.read_back(place.records, RECORDS_AT_ONCE).take(RECORDS_A_BATCH);
         while !place.is_through_the_log()
             && let Some((position, record)) = records.next()
@@ -172,7 +174,7 @@ impl Trail {
             relocation.follow(&mut name, &self.inputs);
             reading.file = name.into();
         }
-        if !self.moves.is_empty() {
+        if self.place.moves.as_ref().is_some_and(|moves| !moves.is_empty()) {
             let followed = parallel::map(&readings, |it| self.at_each_place(it));
             readings = followed.into_iter().collect::<Result<Vec<_>>>()?.concat();
         }
@@ -197,7 +199,8 @@ impl Trail {
         let file = &reading.file;
         let mut found = Vec::new();
         if file.is_absolute() && !self.inputs.contains(&*file.to_string_lossy()) {
-            for file in self.moves.iter().filter_map(|it| it.of(file)).chain([file.clone()]) {
+            let moves = self.place.moves.iter().flatten();
+            for file in moves.filter_map(|it| it.of(file)).chain([file.clone()]) {
                 if patiently(|| fs::try_exists(&file)).with_context(|| fs::unreadable(&file))? {
                     found.push(Reading { file, ..reading.clone() });
                 }

@@ -163,13 +163,8 @@ impl Committer {
                 self.start_audit(write_id, Some(groups))
             }
             (Effect::Audited(findings), Output::Auditing(write_id, groups, mut audit)) => {
-                match audit.handle(findings) {
-                    Ok(()) => self.audit(write_id, groups, audit),
-                    Err(halt) if groups.is_some() => {
-                        Ok(Outcome::Output(OutputOutcome::Objection(halt)))
-                    }
-                    Err(halt) => Err(Stop::Halt(halt)),
-                }
+                audit.handle(findings);
+                self.audit(write_id, groups, audit)
             }
             (Effect::Joined(stretches), Output::Delivering(batch)) => {
                 self.advance_delivery(batch, stretches)
@@ -291,7 +286,12 @@ impl Committer {
         let (job, nodes) = (self.runtime.job(), self.writer.opening.view.node_count());
         let round = audit.next_round(job, nodes, &while_leading(&self.writer, &self.runtime))?;
         if round.is_empty() {
-            self.warning = audit.warning();
+            self.warning = match audit.verdict() {
+                Err(halt) if groups.is_some() => {
+                    return Ok(Outcome::Output(OutputOutcome::Objection(halt)));
+                }
+                verdict => verdict.map_err(Stop::Halt)?,
+            };
             return self.stage(write_id, groups);
         }
         self.output = Output::Auditing(write_id, groups, audit);

@@ -149,8 +149,26 @@ fn a_later_leader_warns_of_the_files_that_an_earlier_one_found_gone() {
     let bench = Bench::new(2000, true);
     let mut audit = bench.audit(1, usize::MAX).unwrap();
     let gone = next_round(&mut audit).into_iter().map(|it| it.file).collect();
-    audit.handle(Findings { changed: Vec::new(), gone }).unwrap();
+    audit.handle(Findings { changed: Vec::new(), gone });
     assert!(next_round(&mut audit).is_empty());
-    let warning = bench.audit(1, usize::MAX).unwrap().warning().unwrap();
+    let warning = bench.audit(1, usize::MAX).unwrap().verdict().unwrap().unwrap();
     assert!(warning.starts_with("0 is gone or offline, like at least 1000 other"), "{warning}");
+}
+
+#[test]
+fn the_verdict_has_the_changes_of_all_rounds_and_leaders() {
+    let bench = Bench::new(10_000, true);
+    let find_changes = |audit: &mut Audit| {
+        let changed = Vec::from_iter(next_round(audit).into_iter().map(|it| (it, String::new())));
+        let goes_on = !changed.is_empty();
+        audit.handle(Findings { changed, gone: Vec::new() });
+        goes_on
+    };
+    let mut first = bench.audit(1, usize::MAX).unwrap();
+    assert!(find_changes(&mut first) && find_changes(&mut first));
+    let mut second = bench.audit(1, usize::MAX).unwrap();
+    while find_changes(&mut second) {}
+    assert!(
+        matches!(second.verdict(), Err(Halt::BadTasks { tasks, .. }) if tasks.all.len() == 10_000)
+    );
 }

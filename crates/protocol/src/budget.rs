@@ -27,8 +27,8 @@ pub struct Budget {
     pub open_runs: usize,
 }
 
-/// Any one merge may open this many stored runs.
-const LEAST_OPEN_RUNS: usize = 128;
+/// Up to this many stored runs, a merge may open twice its share of the descriptors.
+const FEW_OPEN_RUNS: usize = 128;
 
 /// The share of the free memory that a wave plans to fill. Ranges come out uneven, reducers need
 /// room for what they make, and an overflow is spilled to storage.
@@ -103,7 +103,8 @@ impl Budget {
     /// For one of `merges` that run at once.
     pub fn merge_limits(&self, merges: usize) -> MergeLimits {
         let merges = merges.max(1);
-        let files = (self.open_runs / merges).max(LEAST_OPEN_RUNS);
+        let share = self.open_runs / merges;
+        let files = share.max(share.saturating_mul(2).min(FEW_OPEN_RUNS));
         MergeLimits { bytes: self.merge / merges, files }
     }
 }
@@ -121,5 +122,6 @@ mod tests {
         assert_eq!(fan_in(64 << 20, 65536, 1), 64);
         assert_eq!(fan_in(2 << 30, 512, 2), 256);
         assert_eq!(fan_in(2 << 30, 128, 2), 128);
+        assert_eq!(fan_in(2 << 30, 512, 64), 16);
     }
 }

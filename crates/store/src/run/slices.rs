@@ -86,6 +86,7 @@ impl<'a> Slices<'a> {
         let (all, block) = (self.pieces.len() as u64, BLOCK_BYTES as u64);
         let least_bytes = SLICE_BYTES + all * block / 4 + stored * block * 32;
         let memory = SLICE_BYTES + all * CURSOR_BYTES as u64 + stored * block;
+        let threads = threads.min(self.limits.files.saturating_mul(2) / stored.max(1) as usize);
         (threads as u64).min(bytes / least_bytes).min(self.limits.bytes as u64 / memory).max(1)
     }
 

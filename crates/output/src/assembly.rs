@@ -15,6 +15,7 @@ use logstep_protocol::{
 use logstep_state::files::{self, Folders};
 use logstep_store::{
     note::Pace,
+    retry::Outlast,
     run::{Error, Extent, Flaw, Folder, MAX_UNREADABLE},
     storage::{patiently, refresh},
     sum::{Sum, Summer},
@@ -287,11 +288,13 @@ fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result
         Err(cause) if cause.kind() != ErrorKind::AlreadyExists => Err(cause),
         _ => staging.anchor().open(&path).map(drop),
     };
-    // If the new name is not there, the mount that took it has gone again.
-    let linked = link().or_else(|cause| match cause.kind() {
-        ErrorKind::NotFound => link(),
-        _ => Err(cause),
-    });
+    // If the new name is not there, the mount that took it has gone again. Or else this client has deleted
+    // another name of the part, and believes that none is left until it asks the server.
+    let may_pass = |cause: &std::io::Error| {
+        cause.kind() == ErrorKind::NotFound
+            && fs::fresh_metadata(folders.out.path_of(saved)).is_ok()
+    };
+    let linked = Outlast::Moment.errors(may_pass, link);
     linked.or_else(|cause| {
         folders.out.open(saved)?;
         Err(Error::Io { action: "create", path: path.clone(), cause })

@@ -124,6 +124,7 @@ pub fn remove_work(job: &dyn Job, commit_log: &CommitLog, sealed: &Sealed) {
     }
     let Some(pinned) = pin(commit_log, sealed) else { return };
     replacement::empty_trash_folders(job, sealed);
+    let _ = fs::remove_dir(files::probe_beside(&sealed.output, commit_log.anchor().home()));
     cleanup::remove_scratch(&pinned);
     cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
 }

@@ -10,7 +10,7 @@ use logstep_io::fs;
 use logstep_output::access::legacy_at;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{
-    files::{Folders, SCRATCH, out_beside},
+    files::{Folders, SCRATCH, out_beside, probe_beside},
     ownership, plans, warn,
 };
 use logstep_store::{
@@ -117,9 +117,8 @@ pub(super) fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
     let (hidden, probe) = (out_beside(output, state), ownership::draft_in(state));
     patiently(|| fs::create_dir_all(&probe))
         .with_context(|| format!("cannot write in {}", state.display()))?;
-    let is_within_reach = ownership::check_is_outside(output, &probe).and_then(|()| {
-        Ok(is_one_mount && can_rename(&probe, &hidden.with_added_extension("probe"))?)
-    });
+    let is_within_reach = ownership::check_is_outside(output, &probe)
+        .and_then(|()| Ok(is_one_mount && can_rename(&probe, &probe_beside(output, state))?));
     let _ = patiently(|| fs::remove_dir(&probe));
     if is_within_reach? {
         return Ok(state.join("out"));

@@ -258,6 +258,11 @@ pub fn out_beside(output: &Path, state: &Path) -> PathBuf {
     output.with_file_name(format!(".{name}.logstep-{job:016x}"))
 }
 
+/// The empty folder by which planning tries a rename from the state folder to the output's.
+pub fn probe_beside(output: &Path, state: &Path) -> PathBuf {
+    out_beside(output, state).with_added_extension("probe")
+}
+
 /// Every folder that a job may write its work in. Some do not exist.
 pub fn written_folders(state: &Path, output: Option<&Path>) -> Vec<PathBuf> {
     let within = ["runs", "log", "manifests", "listings", "out"].map(|name| state.join(name));

@@ -240,3 +240,11 @@ fn the_scratch_files_of_a_sliced_bam_outlast_a_full_disk() {
     host.wait().assert_success();
     assert!(job.matching_calls() > 10);
 }
+
+#[test]
+fn a_part_is_linked_though_a_cache_says_for_a_moment_that_it_has_no_name() {
+    let job = Job::grouping(b"b\na\n");
+    let links = Calls { name: "linkat", path: "*.staging/part-*", numbers: 1..=3 };
+    job.finish([job.start_faulty(links, Fault::Error(Errno::NOENT), "--threads 1")]);
+    assert_eq!(job.matching_calls(), 4);
+}

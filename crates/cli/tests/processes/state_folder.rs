@@ -517,6 +517,19 @@ fn the_drafts_and_probes_that_kills_leave_are_deleted_at_the_end_and_by_a_rerun(
 }
 
 #[test]
+fn so_is_the_probe_beside_the_output() {
+    let job = job("old");
+    let _killed =
+        job.start_faulty(Calls::first("rmdir", "*/.out.*.probe"), Fault::Kill, ONE).wait();
+    let probe = job.sh("ls -d .out.*.probe");
+    job.finish([job.start(ONE)]);
+    // As by a host that is killed in its planning, while the others finish the job.
+    job.sh(&format!("mkdir {probe}"));
+    job.finish([job.start(ONE)]);
+    assert!(!job.path(probe.trim()).exists());
+}
+
+#[test]
 fn a_leader_that_wakes_after_the_end_deletes_its_manifest() {
     if !machine::have_root() {
         return;

@@ -20,6 +20,9 @@ use logstep_store::{
 /// The allocator may keep this much free memory, or a sixteenth of the pool if that is more.
 const KEPT_BY_ALLOCATOR: usize = 32 << 20;
 
+/// However small its run, a batch of tasks may leave about so much of that.
+const BATCH_BYTES: usize = 128 << 10;
+
 pub struct PairMemory {
     budget: Budget,
     /// The runs that were sorted on this node.
@@ -92,7 +95,8 @@ impl PairMemory {
         };
         let reservation = self.pool(purpose).reserve(bytes, left + self.given_up())?;
         // What small runs have freed stays with the allocator, where large ones cannot use it.
-        if self.untrimmed.fetch_add(bytes, Relaxed) > KEPT_BY_ALLOCATOR.max(self.budget.pairs / 16)
+        let churn = if let Purpose::Mapped = purpose { bytes.max(BATCH_BYTES) } else { bytes };
+        if self.untrimmed.fetch_add(churn, Relaxed) > KEPT_BY_ALLOCATOR.max(self.budget.pairs / 16)
         {
             self.untrimmed.store(0, Relaxed);
             allocator::trim();

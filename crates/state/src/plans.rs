@@ -22,7 +22,7 @@ use logstep_protocol::{
 use logstep_store::{anchor::Anchor, ranges::RangeSet, retry::Outlast, spare, storage};
 use logstep_timing::CACHE_LIFE;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::slots::Slots;
 
@@ -271,14 +271,62 @@ fn write_checked(anchor: &Anchor, path: &Path, head: &impl Serialize, rest: &[u8
 }
 
 fn read_head<T: Stored>(path: &Path) -> Result<T> {
-    let read = |path: &Path| decode(&fs::read(path)?).map(|(head, _)| head);
-    spare::read_either(path, read).with_context(|| {
+    spare::read_either(path, check_and_read_head).with_context(|| {
         format!("cannot read {}: check this host's mount, restore the file, or start again with another --state", path.display())
     })
+}
+
+/// Checks all of the file, but holds little more than its head. The sections may be larger than a node's memory.
+fn check_and_read_head<T: Stored>(path: &Path) -> Result<T> {
+    const STEP: u64 = 4 << 20;
+    let (file, mut summer) = (File::open(path)?, Xxh3::new());
+    let size = file.metadata()?.bytes;
+    if size <= STEP {
+        return Ok(decode(&file.read_all()?)?.0);
+    }
+    let read = |start: u64, most: u64| {
+        let mut bytes = vec![0; most.min(size - start) as usize];
+        file.read_exact_at(&mut bytes, start).map(|()| bytes)
+    };
+    for start in (8..size).step_by(STEP as usize) {
+        summer.update(&read(start, STEP)?);
+    }
+    anyhow::ensure!(read(0, 8)? == summer.digest().to_le_bytes(), "it is damaged");
+    let mut most = STEP;
+    loop {
+        match stored::take(&read(8, most)?) {
+            Err(_) if most < size => most *= 2,
+            taken => return Ok(taken?.0),
+        }
+    }
 }
 
 fn decode<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8])> {
     let checked =
         bytes.split_first_chunk().filter(|(sum, rest)| **sum == xxh3_64(rest).to_le_bytes());
     stored::take(checked.context("it is damaged")?.1)
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_protocol::saved::intake::Intake;
+
+    use super::*;
+
+    #[test]
+    fn the_head_of_a_large_file_is_read_only_if_all_of_the_file_is_sound() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("plan");
+        for sums in [1, 1 << 20] {
+            let head = Intake { files: vec![Default::default(); sums], ..Intake::default() };
+            let mut bytes = [vec![0; 8], stored::encode(&head).unwrap(), vec![7; 9 << 20]].concat();
+            let checksum = xxh3_64(&bytes[8..]);
+            bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+            fs::write(&path, &bytes).unwrap();
+            assert!(check_and_read_head::<Intake>(&path).unwrap() == head);
+            *bytes.last_mut().unwrap() = 8;
+            fs::write(&path, &bytes).unwrap();
+            assert!(check_and_read_head::<Intake>(&path).is_err());
+        }
+    }
 }

@@ -8,6 +8,7 @@ mod hosts;
 mod inputs;
 mod launching;
 mod links;
+mod memory;
 mod output;
 mod saved;
 mod state;

@@ -3,8 +3,8 @@
 mod format_4;
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    io,
+    collections::{HashMap, HashSet},
+    io, mem,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
 };
@@ -84,7 +84,7 @@ impl Contents {
     /// That of any number of others' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
         let (mut words, mut old_hashes) = (bytes.as_chunks().0, Vec::new());
-        let mut files = BTreeMap::<_, Vec<Receipt>>::new();
+        let mut records = Vec::<Record>::new();
         while let Some(&word) = words.split_off_first() {
             if word != MARK {
                 old_hashes.push(word);
@@ -92,18 +92,23 @@ impl Contents {
             }
             let size = words.split_off_first().map(|&size| u64::from_le_bytes(size) as usize);
             let bytes = size.and_then(|size| words.split_off(..size));
-            let Record { path, outline, version, receipts } =
-                postcard::from_bytes(bytes.context("a receipt is cut short")?.as_flattened())?;
-            files.entry((path, outline, version)).or_default().extend(receipts);
+            records.push(postcard::from_bytes(
+                bytes.context("a receipt is cut short")?.as_flattened(),
+            )?);
         }
         old_hashes.sort_unstable();
-        let record = |((path, outline, version), receipts)| Record {
-            path,
-            outline,
-            version,
-            receipts: Receipt::joined(receipts),
-        };
-        Ok(Self { records: files.into_iter().map(record).collect(), old_hashes })
+        records.sort_unstable_by(|a, b| (a.file(), a.version).cmp(&(b.file(), b.version)));
+        records.dedup_by(|next, last| {
+            let is_same = (next.file(), next.version) == (last.file(), last.version);
+            if is_same {
+                last.receipts.append(&mut next.receipts);
+            }
+            is_same
+        });
+        records
+            .iter_mut()
+            .for_each(|it| it.receipts = Receipt::joined(mem::take(&mut it.receipts)));
+        Ok(Self { records, old_hashes })
     }
 
     /// The size and the checksum of each file, in the order of their paths, if all are known.
@@ -120,19 +125,17 @@ impl Contents {
 
     /// As it is stored.
     pub fn bytes(&self) -> Result<Vec<u8>> {
-        Ok(self.pieces()?.concat())
+        let mut bytes = self.old_hashes.concat();
+        for record in &self.records {
+            bytes.extend(record.bytes()?);
+        }
+        Ok(bytes)
     }
 
     /// Its bytes, in pieces that are small enough for a pair, and may be joined in any order.
     pub fn pieces(&self) -> Result<Vec<Vec<u8>>> {
-        let mut pieces = Vec::from_iter(self.old_hashes.chunks(512).map(<[_]>::concat));
-        for record in &self.records {
-            let mut bytes = postcard::to_stdvec(record)?;
-            let words = bytes.len().div_ceil(MARK.len());
-            bytes.resize(words * MARK.len(), 0);
-            pieces.push([&MARK[..], &(words as u64).to_le_bytes(), &bytes].concat());
-        }
-        Ok(pieces)
+        let old = self.old_hashes.chunks(512).map(|hashes| Ok(hashes.concat()));
+        old.chain(self.records.iter().map(Record::bytes)).collect()
     }
 
     /// Its files, by path.
@@ -181,6 +184,13 @@ impl Record {
         let outline =
             xxh3_64_with_seed(path.file_name().unwrap_or_default().as_bytes(), stamp.bytes);
         Self { path: path.to_string_lossy().into_owned(), outline, version, receipts }
+    }
+
+    fn bytes(&self) -> Result<Vec<u8>> {
+        let mut bytes = postcard::to_stdvec(self)?;
+        let words = bytes.len().div_ceil(MARK.len());
+        bytes.resize(words * MARK.len(), 0);
+        Ok([&MARK[..], &(words as u64).to_le_bytes(), &bytes].concat())
     }
 
     fn file(&self) -> (&str, u64) {

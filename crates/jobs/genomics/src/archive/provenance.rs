@@ -21,7 +21,7 @@ use crate::{
 const NAME: &str = "provenance.json";
 
 /// The samples share so many names of files, since one process collects them. But each may have a few.
-const MOST_NAMED: usize = 1 << 18;
+const MOST_NAMED: usize = 1 << 17;
 const LEAST_A_SAMPLE: usize = 8;
 
 /// So many names travel in one pair. A pair of over 64 KiB would take a file of its own.

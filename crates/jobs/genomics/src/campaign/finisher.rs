@@ -120,7 +120,7 @@ impl Finisher<'_> {
             |batch: Vec<_>| batch.into_iter().try_for_each(|it| windows.take(it, out)),
         )?;
         let mut profile = windows.finish(out)?;
-        let Rest { counts, archived_cram, inventory, contents } = rest;
+        let Rest { counts, archived_cram, inventory, contents: stored } = rest;
         // Releases up to 0.2.0 did not take it in the first stage.
         if let Some(cram) = archived_cram {
             reuse::take_cram(&cram, counts.tally.files, (slot, &sample.name), cx)?;
@@ -128,7 +128,8 @@ impl Finisher<'_> {
         gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
         (profile.tally, profile.twins) = (counts.tally, counts.twins);
-        let contents = Contents::from_bytes(&contents)?;
+        let contents = Contents::from_bytes(&stored)?;
+        drop(stored);
         shared_lanes::emit(&contents, column, genome.size(), out)?;
         for inputs in Inputs::pieces(contents.inputs(), study.samples.len()) {
             self.tell(column, &SampleNote::Inputs(inputs), out)?;

@@ -28,6 +28,7 @@ use logstep_store::{
     anchor::Anchor,
     retry::Outlast,
     storage::{ensure_dir, patiently, refresh, replace_within},
+    stuck::Patience,
 };
 use logstep_timing::GRACE;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

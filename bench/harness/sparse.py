@@ -59,7 +59,9 @@ def write_cohort(folder, reference, patients, lanes):
     dice = random.Random(reference.seed + 1)
     sites = reference.stretches(dice, lanes // (VARIANT_EVERY * VARIANT_DEPTH) + 1)
     folders = min(FOLDERS, patients)
-    reads = [_write_lanes(folder / f"lanes{n}", reference, sites, lanes, dice) for n in range(folders)]
+    reads = [
+        _write_lanes(folder / f"lanes{n}", reference, sites, lanes, dice) for n in range(folders)
+    ]
     rows, expected = ["patient,sample,lane,fastq_1,fastq_2"], {}
     for name in (f"P{number:05}" for number in range(patients)):
         linked = dice.randrange(folders)

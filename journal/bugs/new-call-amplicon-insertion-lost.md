@@ -18,6 +18,7 @@ Of 1,800 simulated amplicons of 170 to 280 bases, at 2x150 and with an indel of 
 Now a contig with which its reads end alike is a *loose end* (`haplotype/loose_ends.rs`). It is finished by 12 bases that occur once nearby, by 6 that go on from the edge, or by an overlap of 6 with the other mates' contig.
 Failing that, the bases that were read are called as an insertion, filtered as `Imprecise`. Sheared libraries have no such contigs.
 At first, any stack of clips counted. An independent test showed that primers' tails then became insertions and hid SNPs, so the clip must lie between a read's primer and its mate.
+So did reads that went dark, whose tails of G all end alike. Those are now cut from a clip as adapters are (`read/adapter.rs`).
 
 These are 2,400 simulated amplicons on chromosome 20, of 170 to 330 bases, 200 deep at 2x150. The seed was not used in making the fix.
 

@@ -143,6 +143,23 @@ fn the_tails_of_primers_are_no_insertions_though_another_amplicon_is_near() {
 }
 
 #[test]
+fn second_reads_that_go_dark_make_no_insertion() {
+    let mut cohort = Cohort::new(&[SPACING * 20], &[]);
+    let (mut rng, mut mates) = (fastrand::Rng::with_seed(1), [Vec::new(), Vec::new()]);
+    for start in (100..SPACING * 20).step_by(SPACING) {
+        for number in 0..200 {
+            let edits = [cohort.snp(start + 80)];
+            let amplicon = cohort.chromosome(start..start + 160, &edits[..number % 2]);
+            let lit = if rng.u8(..10) < 3 { rng.usize(55..95) } else { READ };
+            mates[0].push(amplicon[..READ].to_owned());
+            mates[1].push(format!("{:G<READ$}", &reverse_complement(&amplicon)[..lit]));
+        }
+    }
+    cohort.add_lane("a", &mates);
+    assert_eq!(changes(&cohort.call(Builtin, "--keep-duplicates")), [0; 20]);
+}
+
+#[test]
 fn an_unknown_adapter_at_the_end_of_single_reads_is_no_insertion() {
     let mut cohort = Cohort::new(&[2000], &[]);
     let amplicon = cohort.genome[1000..1075].to_owned();

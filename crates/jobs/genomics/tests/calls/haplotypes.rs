@@ -48,18 +48,24 @@ fn short_fragments(cohort: &mut Cohort, chromosomes: [&[Edit]; 2], depth: usize)
     cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>());
 }
 
-/// Each record of the one sample that passes, or is only imprecise, as its change in length and its
-/// genotype.
+/// Each record of the one sample that passes, as its change in length and its genotype. Only copies of
+/// 80 bases or more, which no read can span, may be imprecise instead.
 fn passing_changes(cohort: &Cohort) -> Vec<String> {
-    changes_with_filter(cohort, &["PASS", "Imprecise"])
+    changes_where(cohort, |filter, change| {
+        filter == "PASS" || filter == "Imprecise" && change >= 80
+    })
 }
 
 fn changes_with_filter(cohort: &Cohort, filters: &[&str]) -> Vec<String> {
-    let records = cohort.call(Builtin, "--keep-duplicates");
+    changes_where(cohort, |filter, _| filters.contains(&filter))
+}
+
+fn changes_where(cohort: &Cohort, counts: impl Fn(&str, isize) -> bool) -> Vec<String> {
     let brief = |fields: &Vec<String>| {
-        format!("{} {}", fields[4].len() as isize - fields[3].len() as isize, &fields[9][..3])
+        let change = fields[4].len() as isize - fields[3].len() as isize;
+        counts(&fields[6], change).then(|| format!("{change} {}", &fields[9][..3]))
     };
-    records.iter().filter(|fields| filters.contains(&&*fields[6])).map(brief).collect()
+    cohort.call(Builtin, "--keep-duplicates").iter().filter_map(brief).collect()
 }
 
 #[test]

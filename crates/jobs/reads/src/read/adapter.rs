@@ -2,7 +2,7 @@
 //!
 //! A mate shows where the molecule ends, whatever the adapter. This is for reads that overlap none.
 
-/// The number of `bases`, as sequenced, that come before an adapter. Only the last `clipped` and a
+/// The number of `bases`, as sequenced, that come before an adapter or a dark tail. Only the last `clipped` and a
 /// few more are searched, since an aligner clips all of an adapter but what matches by chance.
 /// It may lie deep in a clip that starts at a long deletion, but there a part of it could be chance.
 pub fn bases_before(bases: &[u8], clipped: usize) -> usize {
@@ -15,7 +15,21 @@ pub fn bases_before(bases: &[u8], clipped: usize) -> usize {
     let aligned = bases.len().saturating_sub(clipped);
     let whole = (bases.len() + 1).saturating_sub(ADAPTERS[0].len());
     let last = bases.len().saturating_sub(SHORTEST).min(aligned + SLACK).max(whole);
-    (aligned.saturating_sub(SLACK)..last).find(starts_adapter).unwrap_or(bases.len())
+    (aligned.saturating_sub(SLACK)..last)
+        .find(starts_adapter)
+        .unwrap_or_else(|| bases.len() - dark_tail(&bases[aligned..]))
+}
+
+/// How many of a `clip`'s last bases are nearly all G, which is how a two-colour sequencer reads no signal.
+fn dark_tail(clip: &[u8]) -> usize {
+    let (mut score, mut best) = (0, (SHORTEST as isize, 0));
+    for (length, &base) in (1..).zip(clip.iter().rev()) {
+        score += if base == b'G' { 1 } else { -4 };
+        if score > best.0 {
+            best = (score, length);
+        }
+    }
+    best.1
 }
 
 /// The first bases of those of TruSeq, Nextera, and MGI's two reads.

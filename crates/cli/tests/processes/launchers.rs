@@ -251,9 +251,14 @@ fn and_one_that_is_only_late_exits_as_the_host_does() {
         let early = step.start(&job, early, "--start-wait 100ms");
         wait_until("the job runs", || job.count("live_nodes") == 2);
         let late = step.start(&job, late, "--start-wait 100ms");
-        let links = format!("ls -l /proc/{}/fd || true; readlink /proc/{0}/exe", late.pid());
-        let stands_by = |said: String| said.contains("socket:") && said.ends_with("logstep\n");
-        wait_until("it stands by", || stands_by(job.sh(&links)));
+        // It blocks the signals that stop a job once it has connected.
+        let look = "readlink exe; ls -l fd || true; grep SigBlk status";
+        let stands_by = |said: String| {
+            said.contains("logstep\n") && said.contains("socket:") && said.ends_with("804a02\n")
+        };
+        wait_until("it stands by", || {
+            stands_by(job.sh(&format!("cd /proc/{}; {look}", late.pid())))
+        });
         early.signal(Signal::USR1);
         [early, late].into_iter().for_each(|task| task.wait().assert_code(75));
     }

@@ -24,6 +24,9 @@ const TELLING: usize = 12;
 /// So many are enough where only one place is in question.
 const CONFIRMING: usize = 6;
 
+/// So many join two contigs, which may overlap by any of several lengths.
+const JOINING: usize = 8;
+
 const LONGEST_PRIMER: usize = 30;
 
 /// A contig with which most of its reads end.
@@ -61,7 +64,7 @@ pub fn finish(pile: &Pile, assembled: &mut Vec<Assembled>, ends: &[LooseEnd]) {
         ends.iter().filter(move |it| it.side != side && (it.edge - edge).abs() <= TIP as i32)
     };
     for end in ends {
-        let joined = || facing(end).find_map(|other| end.joined(other, pile, CONFIRMING));
+        let joined = || facing(end).find_map(|other| end.joined(other, pile, JOINING));
         match end.returned(pile).or_else(joined) {
             Some(events) => assembled.push(Assembled::Haplotype(events)),
             None => unfinished.push(end),

@@ -159,6 +159,30 @@ fn second_reads_that_go_dark_make_no_insertion() {
     assert_eq!(changes(&cohort.call(Builtin, "--keep-duplicates")), [0; 20]);
 }
 
+/// See `journal/bugs/call-amplicon-replacement-half-filtered.md`.
+#[test]
+#[should_panic(expected = "only a part of a replacement passes")]
+fn all_records_of_a_replaced_stretch_pass_or_none() {
+    let mut cohort = Cohort::new(&[SPACING * AMPLICONS], &[]);
+    let (mut rng, mut fragments) = (fastrand::Rng::with_seed(2), Vec::new());
+    for start in (100..SPACING * AMPLICONS).step_by(SPACING) {
+        let new = String::from_iter((0..25).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])));
+        for edits in [&[(start + rng.usize(60..95), 15, &*new)][..], &[]] {
+            fragments.push(cohort.chromosome(start..start + 160, edits));
+        }
+    }
+    cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(60));
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    let amplicon = |record: &[String]| record[1].parse::<usize>().unwrap() / SPACING;
+    for records in records.chunk_by(|a, b| amplicon(a) == amplicon(b)) {
+        let passing = records.iter().filter(|record| record[6] == "PASS").count();
+        assert!(
+            [0, records.len()].contains(&passing),
+            "only a part of a replacement passes: {records:?}"
+        );
+    }
+}
+
 #[test]
 fn an_unknown_adapter_at_the_end_of_single_reads_is_no_insertion() {
     let mut cohort = Cohort::new(&[2000], &[]);

@@ -15,22 +15,22 @@ An adapter is cut from anywhere in the clip of an unmerged mate. And a duplicati
 Of 1,800 simulated amplicons of 170 to 280 bases, at 2x150 and with an indel of 30 to 110, 1,380 have 15 bases of some read beyond the indel. Of those, 101 were missed or wrong and 20 failed `LowQD`. Now it is 42 and 1.
 
 **Mates that barely overlap.** Assembly needed 18 bases beyond an indel in one read. In an amplicon all reads end at one place, so an insertion that ran past it was lost without a trace, from 20 bases on.
-Now a contig with which its reads end alike is a *loose end* (`haplotype/loose_ends.rs`). It is finished by 12 bases that occur once nearby, by 6 that go on from the edge, or by an overlap of 6 with the other mates' contig.
+Now a contig with which its reads end alike is a *loose end* (`haplotype/loose_ends.rs`). It is finished by 12 bases that occur once nearby, by 6 that go on from the edge, or by an overlap of 8 with the other mates' contig.
 Failing that, the bases that were read are called as an insertion, filtered as `Imprecise`. Sheared libraries have no such contigs.
 At first, any stack of clips counted. An independent test showed that primers' tails then became insertions and hid SNPs, so the clip must lie between a read's primer and its mate.
 So did reads that went dark, whose tails of G all end alike. Those are now cut from a clip as adapters are (`read/adapter.rs`).
 
-These are 2,400 simulated amplicons on chromosome 20, of 170 to 330 bases, 200 deep at 2x150. The seed was not used in making the fix.
+These are 2,400 simulated amplicons on chromosome 20, of 170 to 330 bases, 200 deep at 2x150. No threshold was chosen on this seed.
 
 | Of 602 insertions of 20 to 110 bases | Right, and pass | Filtered | Missed | Wrong, and pass |
 | --- | --- | --- | --- | --- |
 | 0.2.0 | 283 | 77 | 241 | 1 |
-| Now | 428 | 173 | 1 | 0 |
+| Now | 427 | 173 | 1 | 1 |
 
 The 289 amplicons without a variant have no record.
 
 **What has no fix.** A read that has fewer than six bases of an indel's far side, or of a duplication's second copy, is the same as one with a SNP or two at its end, or with none. If its mate does not reach there, no caller can tell.
-Of 905 small indels and runs of SNPs that were put into the last 25 bases of such reads, 109 are missed and 35 called otherwise, where 0.2.0 had 265 and 31. See [the limits](../../docs/limits.md#calls-from-short-reads).
+Of 905 small indels and runs of SNPs that were put into the last 25 bases of such reads, 110 are missed and 34 called otherwise, where 0.2.0 had 265 and 31. See [the limits](../../docs/limits.md#calls-from-short-reads).
 
 **Test.** Those of `amplicons` that have `insertion` in their names, the two that use `call_jump`, and two in `read/mates/tests.rs`.
 

@@ -159,10 +159,8 @@ fn second_reads_that_go_dark_make_no_insertion() {
     assert_eq!(changes(&cohort.call(Builtin, "--keep-duplicates")), [0; 20]);
 }
 
-/// See `journal/bugs/call-amplicon-replacement-half-filtered.md`.
-#[test]
-#[should_panic(expected = "only a part of a replacement passes")]
-fn all_records_of_a_replaced_stretch_pass_or_none() {
+/// The percentage of records that fail `StrandBias`, where one chromosome has 25 bases in the place of 15.
+fn biased_records_of_replacements() -> usize {
     let mut cohort = Cohort::new(&[SPACING * AMPLICONS], &[]);
     let (mut rng, mut fragments) = (fastrand::Rng::with_seed(2), Vec::new());
     for start in (100..SPACING * AMPLICONS).step_by(SPACING) {
@@ -173,14 +171,21 @@ fn all_records_of_a_replaced_stretch_pass_or_none() {
     }
     cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(60));
     let records = cohort.call(Builtin, "--keep-duplicates");
-    let amplicon = |record: &[String]| record[1].parse::<usize>().unwrap() / SPACING;
-    for records in records.chunk_by(|a, b| amplicon(a) == amplicon(b)) {
-        let passing = records.iter().filter(|record| record[6] == "PASS").count();
-        assert!(
-            [0, records.len()].contains(&passing),
-            "only a part of a replacement passes: {records:?}"
-        );
-    }
+    assert!(records.len() > AMPLICONS);
+    (100 * records.iter().filter(|it| it[6].contains("StrandBias")).count()).div_ceil(records.len())
+}
+
+#[test]
+fn few_records_of_a_replaced_stretch_seem_biased_to_a_strand() {
+    let percent = biased_records_of_replacements();
+    assert!(percent <= 15, "{percent}%");
+}
+
+/// See `journal/bugs/call-amplicon-replacement-half-filtered.md`.
+#[test]
+#[should_panic(expected = "true records are filtered")]
+fn no_record_of_a_replaced_stretch_does() {
+    assert!(biased_records_of_replacements() == 0, "true records are filtered");
 }
 
 #[test]

@@ -5,6 +5,9 @@ use logstep_align::Hit;
 use super::{Aligned, Envelope, Mate, adapter, mates, segment::Segment};
 use crate::lanes::LANES;
 
+/// A clip of so many bases is more than a misreading or two.
+const LONG_CLIP: u32 = 6;
+
 /// Holds the segments of one molecule after another.
 #[derive(Default)]
 pub struct Fragment {
@@ -66,6 +69,10 @@ impl Fragment {
             // The first's strand counts for mates that stay apart too, unless they disagree.
             if mates::corroborate(forward, reverse) {
                 forward.turn = reach(reads[0]);
+            }
+            // If a long event keeps all pairs of one allele apart, both their strands must turn as the other's do.
+            if self.may_be_amplicon && a.clipped[1].max(b.clipped[0]) >= LONG_CLIP {
+                [forward.turn, reverse.turn] = [reach(reads[0]); 2];
             }
             mates::separate(forward, reverse, self.may_be_amplicon);
         }

@@ -45,6 +45,7 @@ a MooseFS file server on one machine.
 - [Keeping the file server busy](busy-server.md): reading back beside the last waves, and the time over the floor on the rig.
 - [Idle cores](idle-cores.md): a timeline of each gap, what closed it, and what is left.
 - [Merging by codes](merge-codes.md): a tournament whose matches compare one word.
+- [Stints](stints.md): saving a reduce as it goes.
 - [One pool of memory, and saves only when they pay](memory-and-saves.md): reducing in place, fewer packs, and a shuffle on many threads.
 - [Pairs coded against their neighbours](coded-pairs.md): half the bytes, and all of a node's threads.
 - [Not swamping the file system](throttle.md): congestion control for the map's reads.

@@ -25,7 +25,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - known 3: [An error makes `--overwrite` discard a finished job](known-03-error-discards-finished-job.md).
 - known 11: [Damage after a byte's last reading is published](known-11-damage-after-the-last-reading.md). **Open.**
 - large-outputs 1: [Damage that the file system reports as an error blocked the job for good](large-outputs-01-unreadable-file-blocks-job.md). **Open.**
-- large-outputs 2: [Assembling the output started from nothing after each failure](large-outputs-02-assembly-restarts-from-zero.md). **Open.**
+- large-outputs 2: [Assembling the output started from nothing after each failure](large-outputs-02-assembly-restarts-from-zero.md)
 - large-outputs 3: [After the seal, a failure left the last check to hosts that kept no progress](large-outputs-03-last-check-restarts-from-zero.md).
 - large-outputs 4: [`status` said "stopped" while a new launch made the last check](large-outputs-04-status-stopped-while-publishing.md).
 - large-outputs 5: [A file that stays locked after a stall of storage holds up its node's commands](large-outputs-05-locked-file-holds-up-commands.md). **Open.**
@@ -49,7 +49,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [The way out for one harmless edit hid all later ones](new-state-excuse-hides-later-edits.md).
 - new: [One failed look at a folder ended an `--overwrite`](new-state-failed-look-taken-for-a-file.md).
 - new: [The way out of a finished job's refusal worked only for the first host](new-state-first-host-deletes-the-excuse.md).
-- new: [Work is saved in a folder that another account has put in the job's place](new-state-folder-swapped.md). **Open.**
+- new: [Work is saved in a folder that another account has put in the job's place](new-state-folder-swapped.md)
 - new: [A full disk under stderr failed the job](new-state-full-disk-under-stderr.md).
 - new: [A launch wrote its epoch into a gap in the log](new-state-gap-in-log-is-filled.md).
 - new: [On GlusterFS, a file that had just been given its name was taken for a damaged one](new-state-glusterfs-stub-taken-for-damage.md).
@@ -101,7 +101,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - storage 13: [`--overwrite` takes away files that the user keeps in the output](storage-13-overwrite-takes-users-file.md).
 - storage 14: [A user's folder is accepted as `--state`, and their `scratch/` is deleted](storage-14-users-folder-as-state.md).
 - storage 15: [An old grave blocks `--overwrite` for good](storage-15-stale-grave-blocks-overwrite.md).
-- storage 16: [Inputs of one size and date could change places unnoticed](storage-16-swapped-inputs-unnoticed.md). **Open.**
+- storage 16: [Inputs of one size and date could change places unnoticed](storage-16-swapped-inputs-unnoticed.md)
 - storage 17: [Folders that the job makes above its output are not synced](storage-17-output-parents-not-synced.md).
 
 ## Launching, planning and mounts
@@ -136,7 +136,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [Each host writes a folder of links in its own `/tmp`](new-launch-links-in-tmp.md). **Open.**
 - new: [A host that missed its mount for a second is never heard](new-launch-mended-host-is-never-heard.md).
 - new: [A host checked a finished job's inputs again, while another was doing so](new-launch-needless-third-opinion.md).
-- new: [A host that saw a copy of the state folder resumed the job there](new-launch-on-a-copy-of-the-state.md). **Open.**
+- new: [A host that saw a copy of the state folder resumed the job there](new-launch-on-a-copy-of-the-state.md)
 - new: [One slow host with mounts of its own held up every listing](new-launch-one-host-sets-the-pace-of-listing.md).
 - new: [One host's wrong mount ended the launch for hosts that were paused or held up](new-launch-one-wrong-mount-ends-paused-hosts.md).
 - new: [The output was made just as the host that it had waited for was let in](new-launch-output-outruns-the-joiner.md).
@@ -146,7 +146,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A rerun blamed the mounts for a log whose first records were purged](new-launch-purged-log-blames-mounts.md).
 - new: [A lone survivor was refused, where clients make up their own inode numbers](new-launch-remount-taken-for-a-copy.md).
 - new: [A finished job was taken to be up to date, if the host that checked it could not see the change](new-launch-rerun-passed-by-a-blind-host.md).
-- new: [A host that lacks some inputs of a finished job exits 1, though the others exit 0](new-launch-rerun-refused-on-one-host.md). **Open.**
+- new: [A host that lacks some inputs of a finished job exits 1, though the others exit 0](new-launch-rerun-refused-on-one-host.md)
 - new: [One host of two whose writes hang held up the listing](new-launch-second-lister-cannot-write.md).
 - new: [An input that was also shared failed the rerun of a finished job](new-launch-shared-input-fails-a-rerun.md).
 - new: [A host with new mounts passed for heard if a listing was slow](new-launch-slow-listing-hides-new-mounts.md).
@@ -233,7 +233,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A member that was still planning an old launch could not propose an epoch](new-control-overtaken-planner-cannot-propose.md).
 - new: [`--overwrite` exited 1 on a finished job in which nothing had changed](new-control-overwrite-fails-an-unchanged-job.md).
 - new: [A member that had slept through a stall of all storage blamed another for it](new-control-paused-member-misses-a-stall.md).
-- new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md). **Open.**
+- new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md)
 - new: [A mount that was mended as its host checked the plan ended the launch](new-control-plan-found-late-ends-the-launch.md).
 - new: [A burst of errors on all hosts got the planning host excluded](new-control-planner-excluded-for-errors-of-all.md).
 - new: [A power cut under `--overwrite` could leave a marker in the old output](new-control-power-cut-leaves-a-marker.md).
@@ -246,7 +246,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A short save made a hung reducer look alive](new-control-short-save-hides-a-hung-reducer.md).
 - new: [A host that had the shared files was excluded for lacking them](new-control-silent-host-held-to-an-old-report.md).
 - new: [A leader with a bad link gets a sound host excluded](new-control-slow-leader-gets-another-excluded.md).
-- new: [A sound host is now and then excluded as slow](new-control-sound-host-is-excluded.md). **Open.**
+- new: [A sound host is now and then excluded as slow](new-control-sound-host-is-excluded.md)
 - new: [Sound files of a withdrawn output were made again](new-control-stale-listing-hides-sound-parts.md).
 - new: [A stall of all hosts' writes got the most senior hosts excluded](new-control-stall-of-all-writes-excludes-seniors.md).
 - new: [A reducer that was given up made the next stall take three times as long](new-control-stall-taken-for-harmless.md).
@@ -258,7 +258,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [One flipped bit in a frame's length hung the job](new-control-wrong-length-hangs-a-link.md).
 - new: [A running host's wrong mount failed the job for all](new-control-wrong-mount-recorded-for-all.md).
 - new: [Wrong mounts on both members ended an excluded host too](new-control-wrong-mounts-on-all-members.md).
-- new: [A script that catches its last member's failure exits 1 if another host takes the step over](new-errors-caught-failure-is-taken-over.md). **Open.**
+- new: [A script that catches its last member's failure exits 1 if another host takes the step over](new-errors-caught-failure-is-taken-over.md)
 - new: [A host that cannot use the state folder as it starts exits 1, though the others finish](new-errors-first-look-fails.md). **Open.**
 - new: [A host that cannot write as it starts exits 1, though the others finish](new-errors-host-fails-as-it-starts.md).
 - new: [A leader that alone cannot use one folder fails the job on all hosts](new-errors-leader-cannot-use-one-folder.md).
@@ -288,7 +288,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - large-inputs 6: [A lost listing and a repaired file stopped the job for good](large-inputs-06-lost-listing-blocks-overwrite.md).
 - large-inputs 7: [Patterns paired the wrong files if an R1 and an R2 were both missing](large-inputs-07-patterns-pair-wrong-files.md).
 - large-inputs 8: [`logstep index` passed an edited reference, and a truncated one](large-inputs-08-reference-edit-unnoticed.md).
-- new: [An insertion is lost if both mates of an amplicon are clipped at it](new-call-amplicon-insertion-lost.md). **Open.**
+- new: [An insertion is lost if both mates of an amplicon are clipped at it](new-call-amplicon-insertion-lost.md)
 - new: [Merged mates put an amplicon's alleles on different strands](new-call-amplicon-strands-made-up.md).
 - new: [A CRAM file forgets the libraries of the BAM file that it was made from](new-call-cram-forgets-libraries.md).
 - new: [`--cram` takes about 7 MiB a thread outside `--memory`](new-call-cram-memory-of-each-thread.md).
@@ -342,7 +342,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - security 10: [Silent connections used up a low limit on open files](security-10-silent-connections-use-up-files.md).
 - security 11: [Another account could keep a host's tasks from meeting](security-11-local-socket-taken.md).
 - security 13: [`verify` never returned if a named pipe stood in a file's place](security-13-verify-hangs-on-pipe.md).
-- security 14: [An index or evidence whose checksums were forged crashed the job](security-14-forged-checksums.md). **Open.**
+- security 14: [An index or evidence whose checksums were forged crashed the job](security-14-forged-checksums.md)
 - security 15: [A file's name could command the user's terminal](security-15-terminal-escapes.md).
 
 ## `stream` and Python
@@ -354,7 +354,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - jobs 3: [Python reruns gave the old answer after an edit](jobs-03-python-stale-reruns.md).
 - jobs 4: [An edit to a script left the old output in place](jobs-04-stale-scripts.md).
 - jobs 5: [With no fault, a second attempt truncated a Python task's file](jobs-05-second-attempt-truncates-file.md).
-- jobs 5: [A second attempt could spoil a file that a `stream` mapper writes](jobs-05-stream-second-attempt-spoils-file.md). **Open.**
+- jobs 5: [A second attempt could spoil a file that a `stream` mapper writes](jobs-05-stream-second-attempt-spoils-file.md)
 - jobs 6: [Rewriting a command changed its answer](jobs-06-rewriting-changes-the-answer.md).
 - jobs 8: [`overwrite=True` deleted another job's output](jobs-08-python-replaces-foreign-output.md).
 - jobs 9: [`--overwrite` dropped the files of a list that was a pipe](jobs-09-list-read-twice.md).
@@ -382,13 +382,13 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A Python resume took other people's changes for the job's own, by their dates](new-python-dates-hide-a-change.md).
 - new: [A `Counter` of two-letter keys was taken for pairs](new-python-dict-taken-for-pairs.md).
 - new: [A kill as a script published left a hidden copy of the output](new-python-draft-left-by-kill.md).
-- new: [What functions wrote to a file that they kept open was lost](new-python-file-left-open.md). **Open.**
+- new: [What functions wrote to a file that they kept open was lost](new-python-file-left-open.md)
 - new: [Any folder with an entry `runs` passed for a script's state folder](new-python-folder-with-runs-taken-for-state.md).
 - new: [A Python task that met a full shared disk got its host excluded](new-python-full-disk-blames-host.md).
 - new: [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md). **Open.**
 - new: [A script that ignores SIGCHLD took every failure of the program for success](new-python-ignored-sigchld.md).
 - new: [After a kill, a later step's last file got an earlier step refused](new-python-kill-refuses-an-earlier-step.md).
-- new: [A Python step that is killed before its clean-up keeps its map's output](new-python-killed-step-keeps-its-packs.md). **Open.**
+- new: [A Python step that is killed before its clean-up keeps its map's output](new-python-killed-step-keeps-its-packs.md)
 - new: [A late host put an old round's file under the running step](new-python-late-host-writes-an-old-round.md).
 - new: [Steps that were saved after a kill at the very end of a run are discarded](new-python-late-run-loses-saved-steps.md).
 - new: [A Python resume missed edits in later steps, in `python -m`, and behind a frame](new-python-later-step-misses-edits.md).
@@ -416,7 +416,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A script that begins its result file anew resumed without what tasks had put there](new-python-script-empties-its-tasks-file.md).
 - new: [A `seed` on one generator hid that tasks shared another](new-python-seed-excuses-other-generators.md).
 - new: [A saved step's part from another run was believed](new-python-stale-part-believed.md).
-- new: [A script used a folder that another account had put in the place of its state folder](new-python-state-folder-swapped.md). **Open.**
+- new: [A script used a folder that another account had put in the place of its state folder](new-python-state-folder-swapped.md)
 - new: [A script failed for nothing once its finished job's state folder was removed or moved](new-python-state-removed-or-moved.md).
 - new: [A step began while another host's script was writing its file](new-python-step-begins-before-its-file-is-written.md).
 - new: [A damaged step was done again, and the later steps were kept though they no longer held](new-python-step-done-again-under-later-ones.md).
@@ -472,7 +472,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Variants vanished under ALT contigs that logstep did not know](call-alt-contigs-unknown.md).
 - [`--caller bcftools` dropped improper pairs, and counted some mates twice](call-bcftools-loses-and-doubles-reads.md).
 - [`--cnv` gave a patient another patient's event](call-cnv-of-another-patient.md).
-- [A reused CRAM may list the reads of one position in another order than a fresh one](call-cram-ties-follow-the-lanes.md). **Open.**
+- [A reused CRAM may list the reads of one position in another order than a fresh one](call-cram-ties-follow-the-lanes.md)
 - [A lane that was cut short was taken for whole](call-cut-lane-taken-for-whole.md).
 - [Long duplications were filtered however deep the pile](call-deep-duplications-filtered.md).
 - [Heteroplasmy of 2% to 3% was not always listed](call-deep-heteroplasmy-not-listed.md).
@@ -484,7 +484,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Interleaved mates were taken for single reads](call-interleaved-file-accepted.md).
 - [Lines of a pedigree or a BED file were dropped in silence](call-lines-dropped-in-silence.md).
 - [Long amplicons and second libraries lost their variants](call-long-inserts-improper.md).
-- [One lane was taken for two patients, if its path was spelt in two ways](call-one-lane-under-two-patients.md). **Open.**
+- [One lane was taken for two patients, if its path was spelt in two ways](call-one-lane-under-two-patients.md)
 - [Calls depended on the order of the reads](call-order-of-reads.md).
 - [Phase flipped at a region's border](call-phase-flips-at-a-border.md).
 - [Insertions from 70 bases were filtered, though reads spanned them](call-spanned-insertion-filtered.md).
@@ -493,7 +493,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [One truncated lane kept the whole cluster idle under `--keep-going`](cut-lane-holds-back-everybody.md).
 - [A delivered folder outlives swapped mates, or its own repair](delivery-keeps-a-stale-folder.md).
 - [`--dry-run` and `status` disagreed with the real run](dry-run-gives-another-verdict.md).
-- [A disk that is full for some seconds ends a job that is listing its sources](full-disk-ends-a-listing.md). **Open.**
+- [A disk that is full for some seconds ends a job that is listing its sources](full-disk-ends-a-listing.md)
 - [On GlusterFS, a launch with no fault hung](gluster-waiting-note-hangs-launch.md).
 - [The guide's plink2 loop lost a shard](guide-plink-loop-drops-a-shard.md).
 - [The guide's withdrawal kept the patient, or dropped others](guide-withdrawal-picks-wrong-people.md).
@@ -502,15 +502,15 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A masked reference that kept its date was called against the old index](index-misses-an-edited-reference.md).
 - [A file with no blocks was never checked, and Lustre's files on tape were recalled](inputs-file-without-blocks-unchecked.md).
 - [A bad sample of several waves held back all later ones under `--keep-going`](large-bad-sample-blocks-all.md).
-- [Each epoch begins the last check of the inputs again](last-check-of-inputs-restarts.md). **Open.**
-- [The loss of one host discards the whole wave](loss-discards-a-whole-wave.md). **Open.**
+- [Each epoch begins the last check of the inputs again](last-check-of-inputs-restarts.md)
+- [The loss of one host discards the whole wave](loss-discards-a-whole-wave.md)
 - [With `--cram`, a deep spot in a sample of many lanes overflowed a node](memory-deep-spot-in-many-lanes.md).
 - [Under `memory.high`, a job stalled and did not spill](memory-high-is-ignored.md).
-- [Repeated keys of 10 to 40 KB overflow a node](memory-long-repeated-keys.md). **Open.**
-- [Each unsaved task takes about 1 KB outside `--memory`](memory-receipts-of-many-tasks.md). **Open.**
+- [Repeated keys of 10 to 40 KB overflow a node](memory-long-repeated-keys.md)
+- [Each unsaved task takes about 1 KB outside `--memory`](memory-receipts-of-many-tasks.md)
 - [`--cnv` spilled into the host's `/tmp`](memory-spill-into-tmp.md).
-- [`zstd --long` inputs overflow a node](memory-zstd-long-window.md). **Open.**
-- [One host that spoiled its writes failed the job everywhere](one-host-spoils-writes-fails-all.md). **Open.**
+- [`zstd --long` inputs overflow a node](memory-zstd-long-window.md)
+- [One host that spoiled its writes failed the job everywhere](one-host-spoils-writes-fails-all.md)
 - [An output with its own project quota failed `--overwrite` after all the work](output-with-own-project.md).
 - [`--overwrite` deletes the CRAMs that the sheet names](overwrite-deletes-a-reused-samples-input.md).
 - [`--overwrite` deletes the only CRAM](overwrite-deletes-the-only-cram.md).
@@ -526,17 +526,17 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md).
 - [On NFS, a script missed the files that other hosts' tasks had made](python-script-misses-files-on-nfs.md).
 - [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md). **Open.**
-- [Workers each went through what the script had opened](python-scripts-open-objects.md). **Open.**
+- [Workers each went through what the script had opened](python-scripts-open-objects.md)
 - [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md).
 - [`undo` did not bring back a Python job's work](python-undo.md). **Open.**
-- [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md). **Open.**
+- [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md).
-- [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md). **Open.**
+- [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md)
 - [A finished job whose lanes are gone fails its rerun](rerun-fails-with-lanes-gone.md).
 - [A rerun never wrote a `provenance.json` that had had no room](rerun-leaves-provenance-missing.md).
 - [A finished job is called running, on several hosts](rerun-on-several-hosts-called-running.md).
 - [A rerun passes an output with shards of an earlier one](rerun-passes-stale-shards.md).
-- [`--assume-unchanged` has to be given again if its launch saved nothing](resume-assume-unchanged-forgotten.md). **Open.**
+- [`--assume-unchanged` has to be given again if its launch saved nothing](resume-assume-unchanged-forgotten.md)
 - [A new work folder, or a move with absolute paths, cost a campaign all its work](resume-new-paths-cost-all-work.md).
 - [A repaired lane was refused after a stop or a kill](resume-repaired-lane-refused-after-stop.md).
 - [A finished release ignores a corrected `--reuse`](reuse-corrected-batch-ignored.md).
@@ -545,13 +545,13 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A new patient gets an earlier patient's genotypes](reuse-path-used-again.md).
 - [`--reuse OLD --overwrite` puts back superseded evidence](reuse-puts-back-superseded-evidence.md).
 - [A resume gives up a saved sample for older evidence, or for some of its lanes](reuse-resume-reverts-saved-sample.md).
-- [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md). **Open.**
+- [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md)
 - [After a kill between the seal and the rename, an edit takes `--overwrite`](seal-unpublished-takes-overwrite.md). **Open.**
 - [A short outage, a passing ENOSPC or five kills at a commit failed every host](short-outage-fails-all-hosts.md).
 - [A Slurm task waited for others that had been told to stop](signalled-tasks-are-awaited.md).
 - [One bad sample ended a campaign at its first time limit](slurm-bad-sample-ends-the-campaign.md).
 - [Faults that were seen while others were mended](small-open-faults.md). **Open.**
-- [A damaged record or plan bars all saved work](state-damaged-log-bars-saved-work.md). **Open.**
+- [A damaged record or plan bars all saved work](state-damaged-log-bars-saved-work.md)
 - [What could not be read was taken to be absent](storage-errors-taken-for-absence.md).
 - [`--assume-unchanged` is ignored for a compressed input of `stream`](stream-assume-unchanged-ignored-for-gzip.md). **Open.**
 - [A failed last stage counted, and a sound command failed](stream-failed-stage-counts.md). **Open.**
@@ -563,14 +563,60 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`undo` does not bring back delivered folders](undo-leaves-delivered-folders.md).
 - [`undo` could not take back the `--overwrite` of a finished job, and could take back an older one](undo-of-finished-job-refused.md).
 - [An upgrade discarded a campaign, and `--trust-dates` did not keep it](upgrade-discards-campaign.md).
-- [A file's date changed, and mixed a resume](used-date-mixes-resume.md). **Open.**
-- [`$WINDOW` differed between hosts, and Snakemake's variables cost all saved work](used-everyday-variables.md). **Open.**
+- [A file's date changed, and mixed a resume](used-date-mixes-resume.md)
+- [`$WINDOW` differed between hosts, and Snakemake's variables cost all saved work](used-everyday-variables.md)
 - [A finished job stood under a `PATH` that found another tool](used-finished-job-other-path.md).
 - [A moved project resumed with another tool, or lost its work](used-move-mixes-versions.md).
-- [A new file in the working folder mixed a resume](used-new-file-mixes-resume.md). **Open.**
-- [The work of a host that lacked a mount counted](used-odd-host-counts.md). **Open.**
-- [An edit of a table in /tmp mixed two versions](used-tmp-not-compared.md). **Open.**
-- [Two contents of a file went into one output if a task might have made the second](used-two-contents-excused.md). **Open.**
+- [A new file in the working folder mixed a resume](used-new-file-mixes-resume.md)
+- [The work of a host that lacked a mount counted](used-odd-host-counts.md)
+- [An edit of a table in /tmp mixed two versions](used-tmp-not-compared.md)
+- [Two contents of a file went into one output if a task might have made the second](used-two-contents-excused.md)
 - [A link in a `#!` line, and six rare calls, hid a file from the tracer](used-untraced-ways-to-a-file.md).
 - [A resume of 0.1.0's work mixed versions that 0.1.0 refused](used-upgrade-mixes-versions.md).
-- [`--assume-unchanged` must be repeated until a launch saves something](used-word-lapses.md). **Open.**
+- [`--assume-unchanged` must be repeated until a launch saves something](used-word-lapses.md)
+
+## Found while those were mended
+
+- [A renamed sample's delivered folder was open, though its old one was closed](access-renamed-folder-is-open.md)
+- [After an edit of many inputs, the advised rerun was refused](audit-stops-at-the-first-change.md)
+- [Lasting errors in the log, and a commit that hangs, were awaited for ever](awaited-for-ever.md)
+- [Parts of a replaced stretch fail `StrandBias` in an amplicon](call-amplicon-replacement-half-filtered.md). **Open.**
+- [A planner that failed removed the hidden folder of another's launch](delivery-planner-removes-the-depot.md)
+- [A disk that is full for some seconds failed a job that writes scratch files](full-disk-fails-scratch-files.md)
+- [A host whose reads give wrong bytes changes the answer](inputs-one-host-misreads.md)
+- [With `--deliver`, a link failed for a file that opened, and ended the job](link-fails-for-a-file-that-opens.md)
+- [A short outage under a lone host's reducers failed the job](lone-host-reducers-meet-an-outage.md)
+- [Planning `stream` over gzip files took memory without bound](memory-planning-gzip-inputs.md)
+- [A sample's list of files lies outside `--memory`](memory-sample-of-very-many-files.md). **Open.**
+- [Timed waves started reducers again and again, and shrank to one key](new-timed-waves.md)
+- [Many threads' merges could open more files than `ulimit -n` allows](open-files-of-many-merges.md)
+- [`--overwrite` closed files of another output](overwrite-closes-another-jobs-files.md)
+- [`--overwrite` put superseded evidence in the place of a corrected sample](overwrite-gives-up-saved-sample.md)
+- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md)
+- [Every host wrote to a file that was opened for an update above the `with` block](python-every-host-writes-an-early-file.md)
+- [The guards on a script's files missed those in `$TMPDIR`, and after a `chdir`](python-guards-miss-other-folders.md)
+- [A host that stood by took the sound first host's place in any step of over 30 s](python-idle-host-deposes-the-first.md)
+- [Hosts that stood by exited 0 after the first host's `raise SystemExit(3)`](python-idle-hosts-miss-the-status.md)
+- [Under MPICH, a `print` in one rank failed the next rank of that host](python-mpich-leaks-pipes.md)
+- [A script that asked for its own file decided otherwise in a resume](python-script-asks-for-its-own-file.md). **Open.**
+- [On GlusterFS, a script read a stale copy of what other hosts' tasks had written](python-script-reads-stale-file.md)
+- [A Python job stood still while one host's script was suspended](python-suspended-script-holds-up-all.md)
+- [A task that woke from a pause put an old round's file over a newer one](python-woken-task-writes-an-old-round.md)
+- [An unfinished job deleted a sample's only CRAM](repair-deletes-the-only-cram.md)
+- [A finished release got different verdicts after a partial purge](rerun-after-partial-purge.md)
+- [After a restore, `--overwrite` renamed its VCF over that of a kept release](restore-spoils-kept-folder.md)
+- [Dead links barred the resume of a saved sample](resume-refused-for-dead-links.md)
+- [A repaired lane was refused if `--reuse` had its sample](resume-repaired-lane-with-reuse.md)
+- [A finished release passed, though `--reuse` named a correction that was not there](reuse-absent-passes-stale-release.md)
+- [A colleague could not reuse a destination while its job was unfinished](reuse-fails-on-hidden-folder.md)
+- [A correction was ignored if its rows were spelt otherwise](reuse-ignores-other-rows.md)
+- [A sample that was called again lost to its older evidence](reuse-older-caller-wins.md)
+- [Another patient with the same sample name got the first one's genotypes](reuse-other-patient-same-name.md)
+- [Reads that were out of sight for a moment gave superseded calls](reuse-reads-out-of-sight.md)
+- [`status` said "complete" while a last copy lay in the state folder](status-complete-over-a-last-copy.md)
+- [A gVCF that was made again did not replace the delivered one](upgrade-delivered-gvcf-stays.md)
+- [An upgrade discarded a campaign of 0.2.0 whose reference has Ensembl's ALT contigs](upgrade-discards-campaign-with-alt.md)
+- [The leader's check of a large table of paths passed for a stall](used-last-check-taken-for-a-stall.md)
+- [A task's listing of a folder that it had made was not compared](used-own-folder-not-compared.md)
+- [`verify` passed two delivered folders whose names were swapped](verify-passes-swapped-folders.md)
+- [Sound work was done again behind a cached listing](withdrawn-folder-behind-a-cached-listing.md)

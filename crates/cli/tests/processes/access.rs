@@ -255,6 +255,18 @@ fn a_withdrawn_samples_closed_file_closes_none_of_another_job() {
     assert_eq!(site.sh("stat -c '%a %h' given/P0001/P0001.cram"), "644 3\n");
 }
 
+/// See `journal/bugs/overwrite-closes-another-jobs-files.md`.
+#[test]
+#[should_panic(expected = "a closed CRAM is open")]
+fn closed_data_stays_closed_under_a_new_name_that_is_delivered_for_the_first_time() {
+    assert!(machine::have_root(), "it takes root to show that a closed CRAM is open");
+    let site = Site::new();
+    site.call("022", "--output out");
+    site.sh("chmod 600 out/samples/P0001.cram; sed -i 's/^P0001,P0001/P0001,new/' c/samples.csv");
+    site.call("022", "--output out --overwrite --deliver given");
+    assert!(site.sh("stat -c %a out/samples/new.cram") == "600\n", "a closed CRAM is open");
+}
+
 #[test]
 fn a_destination_is_reused_while_a_colleague_delivers_to_it() {
     if !machine::have_root() {

@@ -7,10 +7,14 @@
 **Cause.** A heartbeat that stood still for twice `--suspect-after` counted as death.
 
 **Fix.** `state/life` also knocks at up to 64 of the job's hosts. A paused process's machine still accepts the connection, so the new command refuses. `status` and Python's scripts ask the same routine.
-Hosts that are out of reach, or whose addresses the new command lists too, [cannot be told from dead ones](new-state-paused-job-overwritten.md). Their work is kept for `undo` until the new output is in place.
+If no knock gets to any of the job's machines, a pause [cannot be told from death](new-state-paused-job-overwritten.md), and a command that would discard saved work refuses too.
+A job of one host listens only on its own machine, so its launch records that machine's name. The refusal names the heartbeat, which a user who knows the job to be dead removes.
 
-**Tried first.** We did not go back to locks on the file server, for the reasons on that page.
+**What is left.** A port that is refused, or that the new command's host has taken, counts as death. A firewall that rejects, or another machine of the same name, can feign that. A Python script
+that starts a step afresh asks only whether a door shows life. The engine then keeps the work for `undo` until the new output is in place.
 
-**Test.** `undoing::a_paused_job_is_left_alone_by_any_other_command`.
+**Tried first.** We did not go back to locks on the file server, for the reasons on that page. To keep the work past the new output would leave a killed campaign's petabyte for good.
 
-**Cost.** Up to four more seconds before a changed command takes over. A silent stranger on a dead job's port stops it.
+**Test.** `undoing::a_paused_job_is_left_alone_by_any_other_command` and `a_silent_job_that_is_out_of_reach_keeps_its_work_until_the_user_says_that_it_is_dead`.
+
+**Cost.** Up to four more seconds before a changed command takes over. A silent stranger on a dead job's port stops it. A job that was killed outright, and is then changed and run out of reach of its machines, takes that `rm` once.

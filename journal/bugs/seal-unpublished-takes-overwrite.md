@@ -1,15 +1,18 @@
-# After a kill between the seal and the rename, an edit takes `--overwrite`
+# Between the seal and the rename, an edit took `--overwrite`, and `undo` was refused
 
 **Showed.** All hosts were killed just after the seal. There was no output, and yet a new order of the sheet was refused without `--overwrite`.
+And when a note in the old output kept a mistaken `--overwrite` from publishing, `undo` said that what it had replaced was gone.
 
-**Found by.** An independent test, before 96c0ee4b.
+**Found by.** Two independent tests.
 
-**Cause.** The seal finishes the job, and any host that wakes may still publish it.
+**Cause.** Both took the seal for the job's end, since any host that wakes may still publish it.
 
-**Fix.** `status` says that such a job is finished, and awaits its rename.
+**Fix.** Both now withdraw the sealed folder, as the last check does with a damaged one. Only one rename of it can succeed, so no late host publishes it.
 
-**Open.** Withdrawing a sound seal was weighed, and not built. A mistyped command without `--overwrite` would then undo a finished output.
+- A changed command is planned as for a stopped job (`History::reopen`). It withdraws the seal last of all, once the saved work allows the edit, the earlier run shows no life and, of several hosts, another finds the same.
+  So a mistyped command costs no more than it would have a moment before the seal.
+- `undo` refuses while it can reach a publisher. Otherwise it puts back an old output that was moved aside. The last check has deleted the CRAM files' saved names, so those are kept from the withdrawn folder (`output/discarded`).
 
-**Test.** Expected to fail: `known_issues::saved::a_job_that_was_killed_before_its_rename_takes_an_edit_as_an_unfinished_one_does`.
+**Test.** `unpublished.rs` among the process tests.
 
-**Cost.** `call --overwrite` aligns nothing again. A job of your own commands maps again.
+**Cost.** With `--overwrite`, a changed command still publishes that output first, and then replaces it. The last check also deletes the parts of an unfinished job that was overwritten, so after such an `undo` they are made again.

@@ -49,8 +49,11 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     }
     planning::note_own_deliveries(spec)?;
     let commit_log = CommitLog::open(state, "dry-run");
-    let history = History::read(&commit_log, commit_log.count()?, &spec.output)?;
+    let mut history = History::read(&commit_log, commit_log.count()?, &spec.output)?;
     let stands = planning::would_stand(spec, &history)?;
+    if !stands {
+        history.reopen(spec)?;
+    }
     let plan = match planning::plan_of_job(spec) {
         Err(_) if stands => return Ok(writeln!(std::io::stdout(), "The job is finished.")?),
         plan => plan?,

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Error, Result, anyhow, ensure};
 use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, Trial, View},
@@ -104,6 +104,7 @@ pub(super) struct LogClient {
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
     overwritable: Arc<Mutex<Option<u64>>>,
+    began_unix_ms: u64,
     /// Whether this host has started without its [first look](Self::first_look), and still owes it.
     pub is_blind: bool,
     /// Asks other hosts, once this one listens.
@@ -227,6 +228,7 @@ impl LogClient {
             planning_since: Arc::default(),
             entered: Arc::default(),
             overwritable: Arc::default(),
+            began_unix_ms: unix_ms(),
             is_blind: false,
             witness: None,
         }
@@ -256,6 +258,11 @@ impl LogClient {
             // launch's ending would pass for this one's.
             self.check_log_mount()?;
         }
+        if let Some((last, _)) = self.epoch_log.opened().zip(self.epoch_log.sealed())
+            && self.workload.options().overwrite
+        {
+            self.check_is_older(&last.opening.launch)?;
+        }
         *self.overwritable.lock() = latest.filter(|_| self.workload.options().overwrite);
         if let Some((last, sealed)) = self.epoch_log.opened().zip(self.epoch_log.sealed())
             && let Some(spec) = self.workload.job()
@@ -268,12 +275,35 @@ impl LogClient {
             // These say nothing of whether the job has changed.
             Err(error) if error.is::<Unpublished>() => Err(error),
             Err(error) if is_trouble(&error) || wrong_mount_in(&error).is_some() => Err(error),
-            Err(error) if self.may_overwrite() && !may_pass(&error) => {
+            Err(error)
+                if self.may_overwrite() && !may_pass(&error) || self.is_late_edit(&error) =>
+            {
                 self.epoch_log.outdate_seal();
                 Ok(self.epoch_log.log_status(heartbeat.as_ref()))
             }
             status => status,
         }
+    }
+
+    fn is_late_edit(&self, refusal: &Error) -> bool {
+        let finished = self.epoch_log.opened().zip(self.epoch_log.sealed());
+        finished.zip(self.workload.job()).is_some_and(|((last, sealed), spec)| {
+            planning::is_late_edit(spec, &last.opening.launch, sealed, refusal)
+        })
+    }
+
+    /// Refuses to overwrite a finished `launch` of another command that was given after this one, while this host was
+    /// paused or waited for storage.
+    fn check_is_older(&self, launch: &Launch) -> Result<()> {
+        // With both bounds, a planner whose clock was ahead seldom makes a launch seem so.
+        let is_newer = (self.began_unix_ms..=unix_ms()).contains(&launch.unix_ms);
+        ensure!(
+            !is_newer || self.workload.check_command(launch).is_ok(),
+            "another command has run in {} since this one was started, so this one leaves it alone. To \
+             replace that job, run this command again",
+            self.workload.state().display()
+        );
+        Ok(())
     }
 
     fn catch_up(&mut self) -> Result<Option<Heartbeat>> {

@@ -21,6 +21,7 @@ use logstep_state::{
 use logstep_store::{
     ranges::RangeSet,
     run::{Error, Folder},
+    sum::Sum,
 };
 
 use super::{access, checksums::List, make_folder, sync_rename, write_file, write_list};
@@ -82,12 +83,20 @@ fn keep(
     kept: &Path,
 ) -> Result<()> {
     more.push((README.0.into(), README.1.into()));
-    let pieces = name_pieces(saved);
+    let whole = find_withdrawn(saved, folders)?;
+    let pieces = name_pieces(saved.iter().filter(|it| !whole.contains_key(&it.name)));
     // They are named as an old epoch's folders, so a sweep deletes what a kill leaves.
     let [draft, private] =
         [(); 2].map(|()| folders.out.child(&format!("0-{:016x}.staging", fastrand::u64(..))));
-    make_folder(&draft, pieces.keys().chain(more.iter().map(|it| &it.0)).map(String::as_str))?;
+    let names = whole.keys().chain(pieces.keys()).chain(more.iter().map(|it| &it.0));
+    make_folder(&draft, names.map(String::as_str))?;
     let mut list = List::default();
+    for (name, (folder, sum)) in whole {
+        if fs::hard_link(folder.path_of(&name), draft.path_of(&name)).is_err() {
+            copy(&folder, &Content { file: name.clone(), offset: 0, sum }, &draft, &name)?;
+        }
+        list.0.insert(name, sum);
+    }
     for (name, content) in pieces {
         match take(content, folders, &draft, &name) {
             // It may be the reason for the `--overwrite`.
@@ -119,10 +128,38 @@ fn keep(
     .with_context(|| format!("cannot create {}", kept.display()))
 }
 
+/// The `saved` files that a withdrawn folder has whole. Its last check has deleted their pieces.
+fn find_withdrawn(
+    saved: &[AppendedFile],
+    folders: &Folders,
+) -> Result<BTreeMap<String, (Folder, Sum)>> {
+    let (mut sums, mut found) = (BTreeMap::<_, Sum>::new(), BTreeMap::new());
+    for AppendedFile { name, content, .. } in saved {
+        let sum = sums.entry(name).or_default();
+        *sum = sum.followed_by(content.sum);
+    }
+    let out = folders.out.path();
+    let withdrawn = files::list(out, |name| name.ends_with(files::WITHDRAWN));
+    for path in withdrawn.with_context(|| fs::unreadable(out))? {
+        let folder = folders.out.child(&path.file_name().unwrap_or_default().to_string_lossy());
+        let list = match List::read(&folder) {
+            Err(Error::Damaged { .. }) => continue,
+            read => read?.0,
+        };
+        for (name, sum) in list.0.into_iter().filter(|(name, sum)| sums.get(name) == Some(sum)) {
+            let path = folder.path_of(&name);
+            if files::describe(&path).with_context(|| fs::unreadable(&path))?.is_some() {
+                found.insert(name, (folder.clone(), sum));
+            }
+        }
+    }
+    Ok(found)
+}
+
 /// To join a file that several waves have written, one host would have to copy it while all others wait.
-fn name_pieces(saved: &[AppendedFile]) -> BTreeMap<String, &Content> {
+fn name_pieces<'a>(saved: impl Iterator<Item = &'a AppendedFile>) -> BTreeMap<String, &'a Content> {
     let mut files = BTreeMap::<_, Vec<_>>::new();
-    saved.iter().for_each(|it| files.entry(&it.name).or_default().push(&it.content));
+    saved.for_each(|it| files.entry(&it.name).or_default().push(&it.content));
     let mut named = BTreeMap::new();
     for (name, pieces) in files {
         match pieces[..] {
@@ -135,7 +172,7 @@ fn name_pieces(saved: &[AppendedFile]) -> BTreeMap<String, &Content> {
 
 /// Links a saved file into a `folder`. A small one lies in a pack, and is copied.
 fn take(
-    Content { file, offset, sum }: &Content,
+    content @ Content { file, .. }: &Content,
     folders: &Folders,
     folder: &Folder,
     name: &str,
@@ -143,7 +180,16 @@ fn take(
     if is_part(file) && fs::hard_link(folders.path_of(file), folder.path_of(name)).is_ok() {
         return Ok(());
     }
-    let (original, copy) = (folders.of(file).open(file)?, folder.write_from(name.to_owned(), 0)?);
+    copy(folders.of(file), content, folder, name)
+}
+
+fn copy(
+    from: &Folder,
+    Content { file, offset, sum }: &Content,
+    to: &Folder,
+    name: &str,
+) -> Result<()> {
+    let (original, copy) = (from.open(file)?, to.write_from(name.to_owned(), 0)?);
     original.verify(*offset, *sum, |bytes| copy.append(bytes).map(drop))?;
     Ok(copy.sync()?)
 }

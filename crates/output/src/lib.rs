@@ -57,10 +57,12 @@ use logstep_store::{
 };
 pub use publish::{
     Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, remove_work_if_published,
-    review_replaced, sync_rename,
+    review_replaced, sync_rename, withdraw,
 };
 use read_back::{Bookmarks, Reading};
-pub use replacement::{check_has_only_its_own, check_output_is_free, is_output, unjudged_output};
+pub use replacement::{
+    check_has_only_its_own, check_output_is_free, is_output, put_back, unjudged_output,
+};
 pub use whereabouts::{
     Whereabouts, check_is_whole, has_receipt, is_withdrawn, locate, what_is_lost,
 };

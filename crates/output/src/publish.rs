@@ -1,7 +1,7 @@
 //! From a sealed folder to the output, or back to work if it has been damaged.
 //!
-//! A sealed folder is renamed exactly once: to the output or, if it is damaged, to a name that
-//! marks it as *withdrawn*. The file system lets only one rename succeed, so any number of
+//! A sealed folder is renamed exactly once: to the output or, if it is damaged or no longer wanted, to a
+//! name that marks it as *withdrawn*. The file system lets only one rename succeed, so any number of
 //! processes may try at once.
 
 use std::{
@@ -210,14 +210,31 @@ fn withdraw_if_damaged(state: &Anchor, sealed: &Sealed, error: anyhow::Error) ->
     if !matches!(error.downcast_ref(), Some(Error::Damaged { .. })) {
         return error;
     }
-    // Without this note, the folder is found by a listing.
-    let name = withdrawn(sealed).into_os_string().into_encoded_bytes();
-    let _ = replace_within(state, &files::last_withdrawn(state.home()), name, |_| Ok(()));
-    match fs::rename(&sealed.staging, withdrawn(sealed)) {
+    match set_aside(state, sealed) {
         Ok(()) => error,
         Err(cause) => anyhow::Error::new(cause)
             .context(format!("{error}, and cannot rename {}", sealed.staging.display())),
     }
+}
+
+/// Voids a seal durably, for a user who no longer wants its output. Fails if that has been published first.
+pub fn withdraw(state: &Anchor, sealed: &Sealed) -> Result<()> {
+    let renamed = patiently(|| set_aside(state, sealed));
+    match locate(state, sealed)? {
+        Whereabouts::Withdrawn => patiently(|| sync_dir(parent(&sealed.staging))),
+        Whereabouts::Staged if renamed.is_err() => renamed,
+        _ => {
+            bail!("another command has just changed {}: run this one again", state.home().display())
+        }
+    }
+    .with_context(|| format!("cannot rename {}", sealed.staging.display()))
+}
+
+fn set_aside(state: &Anchor, sealed: &Sealed) -> io::Result<()> {
+    // Without this note, the folder is found by a listing.
+    let name = withdrawn(sealed).into_os_string().into_encoded_bytes();
+    let _ = replace_within(state, &files::last_withdrawn(state.home()), name, |_| Ok(()));
+    fs::rename(&sealed.staging, withdrawn(sealed))
 }
 
 /// Puts an empty folder in the place of a sealed one that has been deleted. The last check then finds

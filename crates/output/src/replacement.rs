@@ -162,6 +162,16 @@ pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
         .with_context(|| format!("cannot write in {}", trash.display()))
 }
 
+/// Undoes [`make_room`], for a seal that has been withdrawn.
+pub fn put_back(sealed: &Sealed) -> Result<()> {
+    let (Some(trash), output) = (unjudged_output(sealed)?, &sealed.output) else { return Ok(()) };
+    fs::unless_absent(fs::remove_dir(trash.join(MARKER)))
+        .and_then(|_| sync_dir(&trash))
+        .and_then(|()| files::rename(&trash, output))
+        .and_then(|()| super::sync_rename(output))
+        .with_context(|| format!("cannot rename {} to {}", trash.display(), output.display()))
+}
+
 /// A process that was paused just before its rename buries whatever has the output's name by then. So
 /// no trash folder gets its marker until it has been seen to hold the old output, or nothing.
 fn put_back_if_another(trash: &Path, old: OldOutput, output: &Path) -> Result<()> {

@@ -35,7 +35,7 @@ use super::{
 pub enum Whereabouts {
     /// It waits for its rename.
     Staged,
-    /// It was found damaged, and its seal is void.
+    /// It was found damaged or is no longer wanted, and its seal is void.
     Withdrawn,
     /// It is the output, whose list of checksums is the sealed one.
     InPlace,

@@ -43,13 +43,15 @@ pub fn at_stake(
 }
 
 /// Refuses to go on if the hosts of an `opening` are running or paused, in a log of so many `records`.
-/// Where no [`life`] shows, they are fenced, and their work can be [taken back](super::undo).
+/// If they are out of reach, that cannot be told, so a command that `discards` saved work is refused too.
+/// Otherwise they are fenced, and their work can be [taken back](super::undo).
 ///
 /// `is_own` tells the addresses of this command's hosts, which may have taken the place of those.
 pub fn check_has_ended(
     spec: &JobSpec,
     anchor: &Anchor,
     (opening, records): (&EpochRecord, u64),
+    discards: bool,
     is_own: impl Fn(SocketAddr) -> bool,
 ) -> Result<()> {
     let (state, commit_log) = (&spec.state, CommitLog::anchored(anchor, "planner"));
@@ -86,6 +88,21 @@ pub fn check_has_ended(
         // A host that cannot reach it is not to overrule this one.
         bail!(Objection::Final(format!("the job in {} {account}, {LEFT_ALONE}", state.display())));
     }
+    let has_lost_a_port = doors.len() < opening.view.hosts.len();
+    if discards
+        && first.is_some()
+        && !has_lost_a_port
+        && commit_log.last_progress()?.saved_tasks > 0
+        && life::is_out_of_reach(opening, &doors)?
+    {
+        bail!(Objection::Final(format!(
+            "the job in {} has not ended, and cannot be reached from here. It may be only paused on {}, \
+             {LEFT_ALONE}. If it is dead, run `rm {}`, and then this command again",
+            state.display(),
+            Some(&*opening.launch.machine).filter(|it| !it.is_empty()).unwrap_or("its hosts"),
+            logstep_api::shell_word(Heartbeat::path(state))
+        )));
+    }
     Ok(())
 }
 
@@ -99,7 +116,13 @@ pub fn check_none_is_at_stake(
     let Some(opening) = at_stake(spec, history, planned, discards || planned.drops_parts)? else {
         return Ok(());
     };
-    check_has_ended(spec, history.commit_log.anchor(), (&opening, history.records), |_| false)
+    check_has_ended(
+        spec,
+        history.commit_log.anchor(),
+        (&opening, history.records),
+        discards,
+        |_| false,
+    )
 }
 
 /// Refuses a command that an `--overwrite` has superseded, if it `discards` all that the newer one has saved.

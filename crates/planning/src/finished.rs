@@ -18,7 +18,7 @@ use logstep_state::{
     commit_log::{CommitLog, first_epoch},
     errors::{is_not_found, outlast_trouble, system_errors, wrong_mount_in},
     files, makers, panics, plans,
-    refusal::{differences_in, refusal, refuse},
+    refusal::{differences_in, is_of_a_change, refusal, refuse},
     relocation, resume, warn,
 };
 use logstep_store::{
@@ -30,7 +30,7 @@ use logstep_store::{
 use logstep_timing::OUTAGE;
 
 use super::{
-    command::check_is_same_job,
+    command::{check_can_resume, check_is_same_job},
     history::History,
     mounts,
     planned::{Planned, complete, plan},
@@ -358,6 +358,21 @@ pub fn finish(
     Ok(fate? == Fate::Published)
 }
 
+/// Whether [`finish`] has refused only an edit that has come between the seal and the rename. Until there is an
+/// output the job is only stopped, so it is for planning to say whether the saved work allows that.
+pub fn is_late_edit(
+    spec: &JobSpec,
+    launch: &Launch,
+    sealed: &Sealed,
+    refusal: &anyhow::Error,
+) -> bool {
+    let sealed = &relocation::seal_of(sealed, &spec.state, Some(&spec.output));
+    !spec.options.overwrite
+        && is_of_a_change(refusal)
+        && check_can_resume(spec, launch).is_ok()
+        && matches!(output::locate(&Anchor::new(&spec.state), sealed), Ok(Whereabouts::Staged))
+}
+
 /// For `--dry-run`: whether the job is finished, and this command would leave it so. It refuses what
 /// [`finish`] would, and writes nothing.
 pub fn would_stand(spec: &JobSpec, history: &History) -> Result<bool> {
@@ -384,7 +399,10 @@ pub fn would_stand(spec: &JobSpec, history: &History) -> Result<bool> {
         Ok(())
     };
     if !spec.options.overwrite {
-        return check().map(|()| true);
+        return match check() {
+            Err(refusal) if is_late_edit(spec, launch, sealed, &refusal) => Ok(false),
+            checked => checked.map(|()| true),
+        };
     }
     // Planning finds the cause of a refusal again.
     Ok(spec.job.uncompared().is_none()

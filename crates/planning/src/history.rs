@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
-use logstep_output as output;
+use logstep_output::{self as output, Whereabouts::Staged};
 use logstep_protocol::message::record::{EpochRecord, FolderMark, OldOutput, Record, Sealed};
 use logstep_state::{
-    commit_log::CommitLog,
+    JobSpec,
+    commit_log::{CommitLog, first_epoch},
     plans::{self, Dependencies},
     relocation,
 };
@@ -59,6 +60,21 @@ impl<'a> History<'a> {
             }
         }
         Ok(history)
+    }
+
+    /// Takes a job whose output still waits for its rename for one that is only stopped, and gives the seal
+    /// that a launch must then withdraw. `--overwrite` publishes that output instead, and replaces it.
+    pub fn reopen(&mut self, spec: &JobSpec) -> Result<Option<Sealed>> {
+        let Some((_, sealed)) = &self.finished else { return Ok(None) };
+        let is_staged = || output::locate(self.commit_log.anchor(), sealed).map(|it| it == Staged);
+        if spec.options.overwrite || !is_staged()? {
+            return Ok(None);
+        }
+        output::check_is_no_copy(self.commit_log, sealed, &spec.output)?;
+        let last = first_epoch(self.commit_log.backwards(self.records))?;
+        let launch = last.map(|it| it.launch).unwrap_or_default();
+        (self.old_output, self.superseded) = (launch.replaces, launch.superseded);
+        Ok(self.finished.take().map(|(_, sealed)| sealed))
     }
 }
 

@@ -55,7 +55,7 @@ use self::{
 pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
     earlier_run::{check_none_is_at_stake, is_still_running},
-    finished::{Doubts, Unpublished, check_completion, finish, would_stand},
+    finished::{Doubts, Unpublished, check_completion, finish, is_late_edit, would_stand},
     planned::{
         Discard, Planned, complete, name_shared_files, note_own_deliveries, plan, plan_of_job,
     },
@@ -90,9 +90,16 @@ pub fn prepare(
         freeze::settle(spec, anchor, outset, peers)?;
     if let Some(opening) = &survey.undoes {
         let is_own = |address| peers.includes(address);
-        earlier_run::check_has_ended(spec, anchor, (opening, outset.records), is_own)?;
+        earlier_run::check_has_ended(
+            spec,
+            anchor,
+            (opening, outset.records),
+            survey.discard.is_some(),
+            is_own,
+        )?;
     }
     warn(&survey.warnings);
+    let withdraws = survey.withdraws;
     let Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, .. } =
         survey;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
@@ -102,6 +109,11 @@ pub fn prepare(
             Unconfirmed(discard.account.clone())
         );
     }
+    ensure!(
+        withdraws.is_none() || named == 1 || witnesses > 1,
+        "the job in {} only awaits its rename, and no other host finds it changed: check every host's command",
+        spec.state.display()
+    );
     let folders = Folders::new(anchor, &out, Arc::default());
     folders.create_after(sealed)?;
     out_folder::inherit_from_output(&spec.output, &out)?;
@@ -177,10 +189,13 @@ pub fn prepare(
     }
     let data = postcard::to_extend(&plan.sources, plan.data)?;
     shared.push(plans::write(anchor, id, &dependencies, &node_plan, &data)?);
+    // This comes last, so that a command which is refused leaves the output as it was.
+    withdraws.iter().try_for_each(|sealed| logstep_output::withdraw(anchor, sealed))?;
     Ok(Launch {
         id,
         log: <_>::default(),
         unix_ms,
+        machine: logstep_io::process::machine_name(),
         settings: settings(spec),
         input_options: spec.job.input_options(),
         sight,

@@ -10,7 +10,7 @@ use logstep_inputs::{
 };
 use logstep_output::{self as output, Whereabouts};
 use logstep_protocol::{
-    message::record::{EpochRecord, FolderMark, OldOutput, Sight},
+    message::record::{EpochRecord, FolderMark, OldOutput, Sealed, Sight},
     saved::ledger::Ledger,
 };
 use logstep_state::{
@@ -46,6 +46,8 @@ pub(super) struct Survey {
     pub last_mark: Option<FolderMark>,
     /// The epoch that has finished the job, if one has.
     pub sealed: Option<Epoch>,
+    /// See [`History::reopen`].
+    pub withdraws: Option<Sealed>,
     /// See [`out_folder`].
     pub out: PathBuf,
     pub preview: Preview,
@@ -114,6 +116,7 @@ pub(super) fn survey(
     let commit_log = CommitLog::anchored(anchor, "planner");
     commit_log.check_has_no_gap(records)?;
     let mut history = History::read(&commit_log, records, output)?;
+    let withdraws = if may_overwrite { None } else { history.reopen(spec)? };
     // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
     if let Some((_, sealed)) = &history.finished
         && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
@@ -133,7 +136,8 @@ pub(super) fn survey(
     let out = out_folder(output, anchor)?;
     saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
     let drops_work = discard.is_some() || planned.drops_parts;
-    let undoes = earlier_run::at_stake(spec, &history, &planned, drops_work)?;
+    let undoes =
+        earlier_run::at_stake(spec, &history, &planned, drops_work || withdraws.is_some())?;
     let Planned { plan, dependencies, shared, .. } = &planned;
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
@@ -158,6 +162,7 @@ pub(super) fn survey(
         superseded,
         last_mark,
         sealed,
+        withdraws,
         out,
         preview,
         warnings,

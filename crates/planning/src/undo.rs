@@ -11,11 +11,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use logstep_api::Job;
 use logstep_io::fs;
-use logstep_output::replaced::{Tag, UNDONE};
-use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Record};
+use logstep_output::{
+    self as output, Whereabouts,
+    replaced::{Tag, UNDONE},
+};
+use logstep_protocol::message::record::{EpochRecord, Halt, Launch, Record, Sealed};
 use logstep_state::{
     commit_log::{CommitLog, first_epoch},
     files::Folders,
+    life::{self, Door},
     ownership, plans,
     relocation::{self, Relocation},
     warn,
@@ -50,12 +54,14 @@ pub fn undo_keeping(state: &Path, keeper: Option<&dyn Job>) -> Result<u64> {
 
 fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> Result<()> {
     let mut end = commit_log.count()?;
+    let unpublished = commit_log.last_seal()?;
     let launch = last_launch(commit_log, end)?.unwrap_or_default();
     let &records = launch
         .superseded
         .last()
         .with_context(|| format!("no --overwrite has discarded work in {}", state.display()))?;
     refused::check_none_since(state, &launch)?;
+    unpublished.iter().try_for_each(|sealed| withdraw(commit_log, &launch, sealed))?;
     let keep = |end| keeper.map_or(Ok(()), |job| keep_files(job, commit_log, end));
     let kept_until = keep(end).map(|()| end)?;
     // A running launch may take the next position first.
@@ -63,8 +69,31 @@ fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> 
         end += 1;
         let latest = last_launch(commit_log, end)?;
         ensure!(latest.is_some_and(|it| it.superseded == launch.superseded), overtaken(state));
+        ensure!(commit_log.last_seal()?.is_none(), overtaken(state));
     }
     if end > kept_until { keep(end) } else { Ok(()) }
+}
+
+/// Gives up an output that has been sealed, but that a kill or an error has kept from its place.
+fn withdraw(commit_log: &CommitLog, launch: &Launch, sealed: &Sealed) -> Result<()> {
+    let (anchor, state) = (commit_log.anchor(), commit_log.anchor().home());
+    // No record stops a publisher from moving the old output aside.
+    if let Some(account) = life::knock(&Door::of_last_launch(state)?)?.account() {
+        bail!(
+            "the job in {} {account}, and is putting its output in place: stop it first",
+            state.display()
+        );
+    }
+    for path in [&sealed.staging, &sealed.output] {
+        ensure!(
+            present_place(path, launch, state)?.is_some(),
+            "{} is a copy, and {} is its original's: run `logstep undo` on that",
+            state.display(),
+            path.display()
+        );
+    }
+    let sealed = &relocation::seal_of(sealed, state, None);
+    output::withdraw(anchor, sealed).and_then(|()| output::put_back(sealed))
 }
 
 /// Keeps the files of the groups that the first `records` have saved. Their inputs may have been archived.
@@ -84,7 +113,7 @@ fn keep_files(job: &dyn Job, commit_log: &CommitLog, records: u64) -> Result<()>
     let kept =
         Tag { log: launch.log, epoch: view.epoch }.beside(&output).with_added_extension(UNDONE);
     let folders = Folders::new(anchor, &out, <_>::default());
-    if logstep_output::discarded::keep_files(job, &folders, &saved, &(0..u64::MAX).into(), &kept)? {
+    if output::discarded::keep_files(job, &folders, &saved, &(0..u64::MAX).into(), &kept)? {
         warn(&[format!("what the undone run had saved is now in {}.*", kept.display())]);
     }
     Ok(())
@@ -118,12 +147,17 @@ fn overtaken(state: &Path) -> String {
     format!("another command has just changed {}: look at it again", state.display())
 }
 
-/// Fails if it has finished the job.
+/// Fails if it has put its output in place.
 fn last_launch(commit_log: &CommitLog, records: u64) -> Result<Option<Launch>> {
+    let anchor = commit_log.anchor();
+    let is_published = |sealed: &Sealed| {
+        let found = output::locate(anchor, &relocation::seal_of(sealed, anchor.home(), None));
+        found.map(|it| !matches!(it, Whereabouts::Staged | Whereabouts::Withdrawn))
+    };
     for (later, record) in commit_log.backwards(records).enumerate() {
         match record? {
             Record::Epoch(opening) => return Ok(Some(opening.launch)),
-            Record::Sealed(_) if later == 0 => bail!(
+            Record::Sealed(sealed) if later == 0 && is_published(&sealed)? => bail!(
                 "the job in {} is finished, so what it has replaced is gone",
                 commit_log.anchor().home().display()
             ),

@@ -4,6 +4,7 @@
 //! its machine goes on accepting connections for it. The engine, `status` and Python's scripts all ask here.
 
 use std::{
+    collections::BTreeSet,
     io::{self, ErrorKind},
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{self, Path},
@@ -14,7 +15,7 @@ use anyhow::Result;
 use logstep_collective::view::{Epoch, Host, View};
 use logstep_io::{
     net,
-    process::random_bytes,
+    process::{machine_name, random_bytes},
     sync::mpsc,
     task::{self, JoinSet},
     thread,
@@ -136,16 +137,30 @@ pub fn watch(
 
 /// The most life that shows at any of the `doors`.
 pub fn knock(doors: &[Door]) -> io::Result<Life> {
+    Ok(answers(doors)?.pop_last().unwrap_or(Life::Shut))
+}
+
+/// Whether no knock from here gets to any machine of an `opening`, whose `doors` these are. A pause then
+/// looks just like death.
+pub fn is_out_of_reach(opening: &EpochRecord, doors: &[Door]) -> io::Result<bool> {
+    let machine = &opening.launch.machine;
+    Ok(match doors.iter().all(|door| door.address.ip().is_loopback()) {
+        true => !machine.is_empty() && *machine != machine_name(),
+        false => answers(doors)? == [Life::Unreachable].into(),
+    })
+}
+
+fn answers(doors: &[Door]) -> io::Result<BTreeSet<Life>> {
     task::run_event_loop(async {
         let tried = doors.iter().step_by(doors.len().div_ceil(DOORS_TRIED).max(1));
         let mut knocks: JoinSet<_> = tried.map(|&door| knock_at(door)).collect();
-        let mut most = Life::Shut;
-        while most != Life::Running
+        let mut answers = BTreeSet::new();
+        while !answers.contains(&Life::Running)
             && let Some(found) = knocks.join_next().await
         {
-            most = most.max(found.map_err(io::Error::other)??);
+            answers.insert(found.map_err(io::Error::other)??);
         }
-        Ok(most)
+        Ok(answers)
     })?
 }
 

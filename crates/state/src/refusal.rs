@@ -7,10 +7,12 @@ use anyhow::{Error, Result};
 /// Differences that a refusal spells out.
 const SHOWN: usize = 5;
 
+const HAS_CHANGED: &str = "the job has changed";
+
 /// The refusal of a job that has changed.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "cannot resume from {}, because the job has changed:\n  {}\nUndo that, give --overwrite to do \
+    "cannot resume from {}, because {HAS_CHANGED}:\n  {}\nUndo that, give --overwrite to do \
      again what no longer holds, or start again with another --output and --state.",
     state.display(),
     listed(differences.clone()).join("\n  ")
@@ -27,6 +29,11 @@ pub fn refuse(state: &Path, differences: Vec<String>) -> Result<()> {
 
 pub fn refusal(state: &Path, differences: Vec<String>) -> Error {
     Changed { state: state.to_owned(), differences }.into()
+}
+
+/// Whether an error is such a [`refusal`], though it may have come from another host as text.
+pub fn is_of_a_change(error: &Error) -> bool {
+    format!("{error:#}").contains(HAS_CHANGED)
 }
 
 /// The differences for which a check has refused. Any other failure stays one.

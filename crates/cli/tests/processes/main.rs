@@ -83,6 +83,7 @@ mod superseded;
 mod two_versions;
 mod undoing;
 mod unheard_hosts;
+mod unpublished;
 mod unreadable;
 mod upgrades;
 mod used_files;

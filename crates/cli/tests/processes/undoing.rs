@@ -1,7 +1,11 @@
 //! `--overwrite` deletes nothing until its output is in place, and `logstep undo` takes it back.
 
 use crate::{
-    harness::{Host, Job, MIB, Signal, data, machine, wait_until},
+    harness::{
+        Host, Job, MIB, Signal, data,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
     publishing::ON_ANOTHER_MACHINE,
 };
 
@@ -72,6 +76,39 @@ fn a_job_that_was_only_paused_on_other_machines_gets_its_work_back() {
     mistake.wait().assert_refused(&["`logstep undo` has taken this run back"]);
     paused.into_iter().for_each(Host::kill);
     assert_resumes(&job, saved);
+}
+
+#[test]
+fn a_silent_job_that_is_out_of_reach_keeps_its_work_until_the_user_says_that_it_is_dead() {
+    if !machine::have_root() {
+        return;
+    }
+    let (mut job, paused) = half_done(1);
+    paused.iter().for_each(|host| host.signal_all(Signal::STOP));
+    job.set("--map", "cat");
+    let script = r#"hostname elsewhere && ip link set lo up && exec "$@""#;
+    let elsewhere = ["unshare", "--net", "--uts", "sh", "-c", script, "sh"];
+    let start = |how| job.start_under(&elsewhere, &format!("--overwrite {SMALL} {how}"));
+    start("--dry-run").wait().assert_refused(&["may be only paused"]);
+    let refused = start("").wait();
+    refused.assert_refused(&["may be only paused"]);
+    assert!(job.count("saved_tasks") > 5);
+    paused.into_iter().for_each(Host::kill);
+    job.sh(refused.stderr.split('`').nth(1).unwrap());
+    job.finish([start("")]);
+}
+
+#[test]
+fn a_host_that_was_held_up_as_it_started_does_not_replace_a_newer_job_that_has_finished() {
+    let mut job = Job::grouping(b"a\n").args(["--overwrite", "--map", "sed s/a/old/"]);
+    job.write("hold", "");
+    let late = job.start_faulty(Calls::first("mkdir", "*/out.state"), Fault::Hold, "");
+    wait_until("it waits for storage", || job.matching_calls() > 0);
+    job.set("--map", "cat");
+    job.finish([job.start("")]);
+    job.sh("rm hold");
+    late.wait().assert_refused(&["since this one was started"]);
+    job.assert_answer();
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub enum Record {
     Phase(SavedPhase),
     /// Ends a launch with the job unfinished.
     Halt(Halt),
-    /// Decides the output. Nothing follows it, unless its folder is found damaged and withdrawn, or
+    /// Decides the output. Nothing follows it, unless its folder is withdrawn, or
     /// a launch discards all work.
     Sealed(Sealed),
 }
@@ -67,8 +67,11 @@ pub struct Launch {
     pub id: u64,
     /// The log that it is in, which is named after its first launch. Set as its first epoch opens.
     pub log: LogId,
-    /// When its command was started, in milliseconds since 1970. For people only.
+    /// When its command was started, in milliseconds since 1970.
     pub unix_ms: u64,
+    /// What its planner's machine calls itself.
+    #[serde(default)]
+    pub machine: String,
     /// Every host compares these with its own before it does anything else.
     pub settings: Vec<Setting>,
     /// The same goes for these, which name the inputs. They may change from one launch to the next.

@@ -1,7 +1,4 @@
-use crate::harness::{
-    Job,
-    file_faults::{Calls, Fault},
-};
+use crate::harness::Job;
 
 #[test]
 #[should_panic(expected = "the newer job was replaced")]
@@ -12,14 +9,4 @@ fn a_late_lone_host_does_not_replace_a_newer_job_that_has_finished() {
         let _ = job.run("");
     }
     assert!(job.sh("cat out/part-*") == "new\n", "the newer job was replaced");
-}
-
-#[test]
-#[should_panic(expected = "the saved work took --overwrite")]
-fn a_job_that_was_killed_before_its_rename_takes_an_edit_as_an_unfinished_one_does() {
-    let mut job = Job::numbered(4, "", "");
-    let _killed = job.start_faulty(Calls::first("rename", "*.staging*"), Fault::Kill, "").wait();
-    job.assert_no_output();
-    job.set("--reduce", "cat");
-    assert!(job.run("").status.success(), "the saved work took --overwrite");
 }

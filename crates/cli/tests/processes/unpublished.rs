@@ -1,0 +1,79 @@
+//! A job whose sealed output is not in place yet is only stopped: it takes an edit, and `undo`.
+
+use crate::{
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+        wait_until,
+    },
+    last_copy::project,
+    publishing::{change, edited_job},
+};
+
+fn kill_at_the_rename(job: &Job, options: &str) {
+    let _killed =
+        job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, options).wait();
+    assert!(job.matching_calls() > 0);
+}
+
+#[test]
+fn a_job_that_was_killed_before_its_rename_takes_an_edit_as_an_unfinished_one_does() {
+    for hosts in [1, 3] {
+        let mut job = Job::grouping(b"b\na\n").args(["--reduce", "sed s/^/old/"]);
+        kill_at_the_rename(&job, "");
+        job.set("--reduce", "cat");
+        job.run("--dry-run").assert_success();
+        job.assert_no_output();
+        job.finish(job.start_hosts(&vec![1; hosts], "--threads 1 --start-wait 5m"));
+    }
+}
+
+#[test]
+fn an_edit_that_is_refused_leaves_the_seal_alone() {
+    let job = Job::grouping(b"b\na\n");
+    kill_at_the_rename(&job, "");
+    job.sh("cp -p in0 was; echo c >>in0");
+    job.run("").assert_refused(&["the job has changed"]);
+    job.sh("test -d out.state/out/*.staging && cp -p was in0");
+    job.finish([job.start("")]);
+    assert_eq!(job.count("epoch"), 1);
+}
+
+#[test]
+fn a_new_order_of_the_sheet_needs_no_reads_and_keeps_the_cram_files() {
+    let job = project().args(["--cram"]);
+    kill_at_the_rename(&job, "");
+    job.sh("cp -r out.state/out/*.staging sealed; rm -r reads; sh sheet C A B");
+    job.run("").assert_success();
+    job.sh("logstep verify out && diff -r sealed/samples out/samples");
+    assert_eq!(job.sh("zgrep -h -m1 '^#CHROM' out/*.vcf.gz | cut -f10-"), "C\tA\tB\n");
+}
+
+#[test]
+fn an_overwrite_that_cannot_publish_is_undone() {
+    let mut job = edited_job();
+    job.write("hold", "");
+    let host = job.start_faulty(Calls::first("opendir", "*.staging"), Fault::Hold, "--overwrite");
+    wait_until("it has sealed", || job.matching_calls() > 0);
+    assert!(job.sh("! logstep undo out 2>&1").contains("stop it first"));
+    job.sh("echo >out/notes; rm hold");
+    host.wait().assert_refused(&["notes"]);
+    job.sh("logstep undo out && rm out/notes");
+    change(&mut job, "old");
+    job.finish([job.start("")]);
+    assert!(job.attempts().is_empty());
+}
+
+#[test]
+fn so_is_one_that_was_killed_between_its_renames_and_its_last_cram_is_kept() {
+    let job = project().args(["--cram", "--overwrite"]);
+    job.sh("sh sheet A B");
+    job.run("").assert_success();
+    job.sh("cp -r out before; sh sheet A C");
+    kill_at_the_rename(&job, "");
+    job.sh("set -e; test ! -e out; cp -r out.state/out/*.staging sealed; rm -r reads
+        logstep undo out.state; diff -r before out; cmp sealed/samples/C.cram *.undone*/samples/C.cram
+        sh sheet A B");
+    job.run("").assert_success();
+    job.sh("diff -r before out");
+}

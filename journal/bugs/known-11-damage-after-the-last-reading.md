@@ -12,6 +12,8 @@ only damage that changes neither passes. After that look, any does.
 **Open.** No fix is possible. Reading a byte and renaming the folder are two calls, and no file system makes them one. Whatever call reads the byte last, a job whose byte goes bad just after it
 makes the same calls, with the same answers, as one whose byte stays sound, so both publish. Another reading only moves the window, which always lasts as long as that reading takes, and the output may go bad
 after the rename as well. But the damage cannot stay hidden: `checksums.tsv` is computed from the bytes as they were made, so `logstep verify` finds it at any later time.
+Two narrower fixes were weighed for a flip just after the seal. To read all again before the rename takes one host through a campaign's 200 TB, which leaves the first byte unread for longer than now.
+To compare change times would catch a test that writes and restores the date, but not a disk, whose flips move no time at all.
 
 **Test.** Expected to fail: `known_issues::output::damage_between_the_last_check_and_the_rename_is_not_published`, and `in_a_large_output_a_bit_that_flips_after_its_reading_is_found`.
 

@@ -12,10 +12,9 @@ A sealed folder needs no marker, since its name has the launch's id.
 
 Before the seal, a node knows the hidden folder by [a file that its launch has made](new-state-old-copy-of-the-hidden-folder.md) in the marker. The first 16 hosts keep open the mount on which they have seen that,
 and make it again within a second if it goes (`host/hidden_folder`). A node looks for it for four. Going by the folder's name alone was tried, and let a host publish on an old copy, which looks just the same.
-
-**Open.** A file that is deleted in the moment before any host has looked at it is not made again, and the launch fails. The same command resumes it.
+The planner's host holds that mount from the moment in which it makes the file, so it needs no later sight of it.
 
 **Test.** `state_folder::a_sealed_job_is_finished_after_a_purge_has_taken_the_marker_of_the_hidden_folder`, the two after it, and `saved_work::a_running_job_makes_good_a_purge_of_its_packs_and_markers`.
-Expected to fail: `known_issues::state::a_launch_outlives_a_purge_that_takes_its_sentinel_before_any_host_has_seen_it`.
+Also `state_folder::a_launch_outlives_a_purge_that_takes_its_sentinel_before_any_host_has_seen_it`.
 
 **Cost.** A thread on each host, and 16 reads of the plan's head an epoch. With `--state` on another file system, 16 opens a second.

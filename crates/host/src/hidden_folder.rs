@@ -11,7 +11,10 @@ use std::{
 
 use anyhow::Result;
 use logstep_io::{
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        Mutex,
+        mpsc::{self, RecvTimeoutError},
+    },
     thread,
 };
 use logstep_state::{commit_log::CommitLog, files::Folders, plans};
@@ -24,15 +27,18 @@ struct Watch {
     sentinel: PathBuf,
 }
 
+/// The launch that this host has last planned, and its folders as it saw them then.
+pub(super) type Planned = Arc<Mutex<Option<(u64, Folders)>>>;
+
 /// Starts a thread that looks after the sentinel of the launch that it was last sent, if any. A process
 /// that misses the file looks again for some rounds.
-pub(super) fn keep(state: &Path) -> io::Result<mpsc::Sender<Option<u64>>> {
+pub(super) fn keep(state: &Path, planned: Planned) -> io::Result<mpsc::Sender<Option<u64>>> {
     let ((launches, queue), state) = (mpsc::channel(), Anchor::new(state));
     thread::spawn("hidden-folder", move || {
         let (mut launch, mut watch) = (None, None);
         loop {
             let is_needed = launch.is_some_and(|launch| {
-                look(&state, launch, &mut watch).unwrap_or_else(|error| {
+                look(&state, launch, &planned, &mut watch).unwrap_or_else(|error| {
                     tracing::debug!(%error, "cannot look after the hidden folder");
                     true
                 })
@@ -52,11 +58,14 @@ pub(super) fn keep(state: &Path) -> io::Result<mpsc::Sender<Option<u64>>> {
 }
 
 /// Says whether there is reason to look again before the next epoch.
-fn look(state: &Anchor, launch: u64, watch: &mut Option<Watch>) -> Result<bool> {
+fn look(state: &Anchor, launch: u64, planned: &Planned, watch: &mut Option<Watch>) -> Result<bool> {
     if watch.is_none() {
         let plan = plans::read_node_plan(state.home(), launch)?;
+        let own = planned.lock().take().filter(|(id, _)| *id == launch).map(|(_, folders)| folders);
         *watch = plan.sentinel.map(|sentinel| Watch {
-            folders: Folders::with_sentinel(state, &plan.out, &sentinel, Arc::default()),
+            folders: own.unwrap_or_else(|| {
+                Folders::with_sentinel(state, &plan.out, &sentinel, Arc::default())
+            }),
             sentinel,
         });
     }

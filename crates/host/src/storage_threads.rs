@@ -49,7 +49,7 @@ use super::{
     conduct::Trouble,
     epoch_log::{EpochLog, LoggedEpoch, Next},
     event::{Event, Events},
-    failure,
+    failure, hidden_folder,
     messages::Ending,
     reap_lock::ReapLock,
     witness::{Planner, Witness},
@@ -105,6 +105,7 @@ pub(super) struct LogClient {
     /// of a newer command, which a host that was paused must not undo.
     overwritable: Arc<Mutex<Option<u64>>>,
     began_unix_ms: u64,
+    planned: hidden_folder::Planned,
     /// Whether this host has started without its [first look](Self::first_look), and still owes it.
     pub is_blind: bool,
     /// Asks other hosts, once this one listens.
@@ -149,7 +150,8 @@ impl StorageThreads {
                 tracing::debug!(%error, "cannot write a sign of life");
             }
         })?;
-        let launches = super::hidden_folder::keep(log_client.workload.state())?;
+        let launches =
+            hidden_folder::keep(log_client.workload.state(), Arc::clone(&log_client.planned))?;
         let planning_since = Arc::clone(&log_client.planning_since);
         let entered = Arc::clone(&log_client.entered);
         serve("log", request_queue, move |request| {
@@ -229,6 +231,7 @@ impl LogClient {
             entered: Arc::default(),
             overwritable: Arc::default(),
             began_unix_ms: unix_ms(),
+            planned: Arc::default(),
             is_blind: false,
             witness: None,
         }
@@ -492,7 +495,10 @@ impl LogClient {
                 });
                 (peers.roster, peers.unstarted) = (roster.to_vec(), unstarted);
                 peers.planning_since = Arc::clone(&self.planning_since);
-                (workload.prepare(state, outset, peers), std::mem::take(&mut peers.unfit))
+                let launch = workload.prepare(state, outset, peers);
+                *self.planned.lock() =
+                    launch.as_ref().ok().map(|it| it.id).zip(peers.folders.take());
+                (launch, std::mem::take(&mut peers.unfit))
             });
         let launch = launch?;
         for (address, reason) in unfit {

@@ -32,6 +32,7 @@ use logstep_state::{
 use logstep_store::{
     log::LogId,
     ranges::RangeSet,
+    retry::Outlast,
     run::{self, KeyRange, Resolution, Sketch},
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
@@ -502,8 +503,14 @@ fn audit(
 
 /// Gives this host's opinion of files that have been reported as damaged.
 fn verify(reported: &[(Rank, Damage)], runtime: &JobRuntime) -> Result<Answer, Trouble> {
+    let may_come_back =
+        |error: &run::Error| matches!(error, run::Error::Damaged { flaw, .. } if flaw.may_pass());
     let look = |(_, Damage { file, flaw, .. }): &(_, Damage)| {
-        runtime.folders.of(file).look_for(file, *flaw).map(|()| file.clone())
+        let look = || {
+            runtime.node_state.monitor.note_progress();
+            runtime.folders.of(file).look_for(file, *flaw).map(|()| file.clone())
+        };
+        Outlast::Outage.errors(may_come_back, look)
     };
     let mut opinions = Opinions::default();
     for found in parallel::map(reported, look) {

@@ -168,7 +168,13 @@ pub fn prepare(
         Preview::Some(size) => (0, size),
     };
     let sentinel = folders.leave_sentinel(sealed, id)?;
-    sentinel.iter().for_each(|sentinel| copies::note(&out, sentinel));
+    if let Some(sentinel) = &sentinel {
+        peers
+            .folders
+            .insert(Folders::with_sentinel(anchor, &out, sentinel, Arc::default()))
+            .settle();
+        copies::note(&out, sentinel);
+    }
     let node_plan = NodePlan {
         shape: dependencies.shape.clone(),
         combine: plan.combine,

@@ -14,6 +14,7 @@ use logstep_io::{
     sync::{Mutex, mpsc},
     time::Instant,
 };
+use logstep_state::files::Folders;
 use logstep_timing::{OVERDUE, ROUND};
 
 use super::{
@@ -44,6 +45,8 @@ pub struct Peers<'a> {
     pub is_overtaken: Box<dyn Fn() -> bool>,
     /// The hosts that are to stay out of the launch, each with the reason.
     pub unfit: Vec<(SocketAddr, String)>,
+    /// The launch's folders, held on the mounts on which its planner has made its sentinel, if it has one.
+    pub folders: Option<Folders>,
 }
 
 /// One host.
@@ -77,6 +80,7 @@ impl Peers<'_> {
             planning_since: Arc::default(),
             is_overtaken: Box::new(|| false),
             unfit: Vec::new(),
+            folders: None,
         }
     }
 

@@ -11,5 +11,4 @@ mod links;
 mod memory;
 mod output;
 mod saved;
-mod state;
 mod storage;

@@ -102,6 +102,18 @@ fn an_outage_of_all_parts_discards_nothing() {
     assert_eq!(job.attempts().len(), attempts);
 }
 
+#[test]
+fn nor_does_an_outage_of_one_part_that_lasts_as_long_as_a_servers_restart() {
+    let job = killed_at("linkat", "*.staging/*");
+    job.sh("rm ran reducing");
+    // Three readings, of five tries and four seconds each.
+    let part = one_of(&job, "out/*/*/*.part");
+    let reads = Calls { numbers: 1..=15, ..Calls::all("pread64", &part) };
+    job.finish([job.start_faulty(reads, Fault::Error(Errno::IO), OPTIONS)]);
+    assert!(job.matching_calls() > 15);
+    assert!(job.attempts().is_empty() && !job.path("reducing").exists(), "saved work was lost");
+}
+
 /// Nobody has a reason to read the packs, until the part has been given up.
 #[test]
 fn an_outage_whose_files_are_met_one_by_one_discards_nothing() {

@@ -440,21 +440,20 @@ impl Rounds<'_> {
         None
     }
 
-    /// The first verdict after that of this `round` which is more than a miss, if one of so many `hosts` gives it.
+    /// The first verdict from that of this `round` on which rests on more than misses, if one of so many `hosts` gives it.
     fn await_better_placed(
         &self,
         mut round: u64,
         mut verdict: Verdict,
         (hosts, patience): (u64, Duration),
     ) -> Option<(u64, Verdict)> {
-        while let Verdict::Refused { weight: before, by, .. } = verdict {
-            if before >= CONCLUSIVE || by.len() as u64 >= hosts {
+        while let Verdict::Refused { weight, by, .. } = &verdict
+            && usize::from(*weight) == by.len() * usize::from(MISS)
+        {
+            if *weight >= CONCLUSIVE || by.len() as u64 >= hosts {
                 return None;
             }
             (round, verdict) = self.await_verdict(&mut vec![round + 1], patience)?;
-            if matches!(verdict, Verdict::Refused { weight, .. } if weight > before + MISS) {
-                break;
-            }
         }
         Some((round, verdict))
     }
@@ -552,6 +551,18 @@ mod tests {
                 .for_each(|host| assert!(check_once(state.path(), CHECK, host, miss).is_err()));
             assert_eq!(check_once(state.path(), CHECK, blind, || Ok(())).is_ok(), is_passed);
         }
+    }
+
+    /// Under `--overwrite` it then joins the others.
+    #[test]
+    fn a_host_that_lacks_a_mount_goes_by_a_refusal_before_its_own() {
+        let state = tempfile::tempdir().unwrap();
+        assert!(check_once(state.path(), CHECK, 0, || Err(anyhow!("changed"))).is_err());
+        let miss = || {
+            Err(io::Error::from(io::ErrorKind::NotFound))
+                .context(Unchecked::LacksMount("/in".into()))
+        };
+        assert!(check_once(state.path(), CHECK, 1, miss).is_err_and(|it| !lacks_mount(&it)));
     }
 
     #[test]

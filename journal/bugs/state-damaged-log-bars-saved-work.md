@@ -1,6 +1,6 @@
 # A damaged record or plan barred all saved work
 
-**Showed.** One of the log's last records was cut short, and the job refused to resume. So it did for a damaged plan, table of used paths or file of variables, and for the listing of a sample whose lanes were archived.
+**Showed.** One of the log's last records was cut short, and the job refused to resume. So it did for a damaged plan, table of used paths or file of variables, for the listing or manifest of a sample whose lanes were archived, and for a Python script's records.
 
 **Found by.** A review, at 96c0ee4b, and a sweep that cut or removed each file of a stopped job in turn.
 
@@ -13,5 +13,5 @@ A position that has a spare counts as taken.
 
 **Test.** `spares.rs` among the process tests.
 
-**Cost.** A second file for each record, plan, listing and table, and one more look-up at each look at the log's end. Each append to a table is written twice and read once.
-If both copies are lost, or an earlier release wrote the file, the job is refused as before.
+**Cost.** A second file for each record, plan, listing, table and manifest of samples, and one more look-up at each look at the log's end. Each append to a table is written twice and read once.
+If both copies are lost, or an earlier release wrote the file, the job is refused as before. So is a script whose record is gone, or is changed and still valid JSON.

@@ -22,6 +22,7 @@ _NO_INPUT = *_ABSENT, errno.ENAMETOOLONG, errno.ELOOP, errno.EACCES, errno.EINVA
 # Files count by their content up to this size, and otherwise by size and date.
 _CONTENT_BYTES = 16 << 20
 WITNESS = "had-"
+_SPARE = ".logstep-spare"
 # A client that has lost its server passes on the errors of its connection.
 _CUT_OFF = (
     errno.ENOLINK,
@@ -117,9 +118,9 @@ def exists(path: str | Path) -> bool:
 
 
 def names_in(folder: str | Path) -> list[str]:
-    """Empty if there is no such folder."""
+    """Empty if there is no such folder. The spares of records are left out."""
     try:
-        return sorted(os.listdir(folder))
+        return sorted(it for it in os.listdir(folder) if not it.endswith(_SPARE))
     except FileNotFoundError:
         return []
 
@@ -198,6 +199,8 @@ def remember(path: Path, value: Any) -> Any:
         sync(draft)
         with suppress(FileExistsError):
             os.link(draft, path)
+            with suppress(OSError):
+                _replace(_spare_of(path), value)
         draft.unlink(missing_ok=True)
         sync(path.parent)
         refresh_name(path)
@@ -238,6 +241,18 @@ def require(record: Path) -> None:
 
 def revise(path: Path, value: Any) -> None:
     """In place of what has been stored, if anything. Only its owner can read it."""
+    _spare_of(path).unlink(missing_ok=True)
+    _replace(path, value)
+    with suppress(OSError):
+        _replace(_spare_of(path), value)
+
+
+def _spare_of(record: Path) -> Path:
+    """It stands for a record that is damaged. One that is absent may have been removed on purpose."""
+    return record.with_name(f".{record.name}{_SPARE}")
+
+
+def _replace(path: Path, value: Any) -> None:
     draft = path.with_name(f"draft-{secrets.token_hex(8)}")
     draft.touch(0o600)
     draft.write_text(json.dumps(value))
@@ -258,6 +273,8 @@ def recall(path: Path) -> Any:
             text = path.read_text()
         return json.loads(text)
     except ValueError:
+        with suppress(OSError, ValueError):
+            return json.loads(_spare_of(path).read_text())
         raise JobFailed(
             f"{path} is damaged: restore it, or remove the state folder to start again"
         ) from None

@@ -73,7 +73,9 @@ fn files_of_sources(report: &JobReport, state: &Path) -> Option<Vec<Input>> {
     let folder = files::listings(&Anchor::new(state));
     // Hundreds of listings may share a batch, whose file is opened once.
     let read = |batch: &&[&Listing]| {
-        let file = has_room(0).then(|| pages::Copies::open(batch[0], &folder))?.ok()?;
+        let file = has_room(0)
+            .then(|| logstep_store::spare::Copies::open(&folder, &batch[0].batch.file()))?
+            .ok()?;
         let mut inputs = Vec::new();
         for item in batch.iter().flat_map(|listing| pages::items_in(&file, listing)) {
             let (tasks, item) = item.ok().filter(|(_, item)| has_room(item.files.len()))?;

@@ -14,7 +14,8 @@ use logstep_protocol::saved::{
 use logstep_protocol::stored::{self, Stored};
 use logstep_store::{
     ranges::RangeSet,
-    run::{Error, Extent, Flaw, Folder, KeySet, Reader},
+    run::{Error, Extent, Flaw, KeySet},
+    spare::{self, Copies},
 };
 
 use super::files::Folders;
@@ -28,19 +29,18 @@ pub struct SavedOutput {
 }
 
 /// An open manifest.
-pub struct ManifestReader<'a> {
-    folder: &'a Folder,
-    file: Reader,
+pub struct ManifestReader {
+    file: Copies,
     directory: Directory,
     pieces: u64,
 }
 
-impl<'a> ManifestReader<'a> {
+impl ManifestReader {
     /// Reads its directory.
-    pub fn open(manifest: &Manifest, folders: &'a Folders) -> Result<Self, Error> {
-        let (folder, file) = (&folders.manifests, folders.manifests.open(&manifest.file())?);
-        let directory = decode(folder, &file, manifest.directory)?;
-        Ok(Self { folder, file, directory, pieces: manifest.pieces })
+    pub fn open(manifest: &Manifest, folders: &Folders) -> Result<Self, Error> {
+        let file = Copies::open(&folders.manifests, &manifest.file())?;
+        let directory = decode(&file, manifest.directory)?;
+        Ok(Self { file, directory, pieces: manifest.pieces })
     }
 
     /// The pieces at some places. Only the pages that hold them are read.
@@ -48,7 +48,7 @@ impl<'a> ManifestReader<'a> {
         let mut pieces = Vec::new();
         for (page, first) in self.directory.pages.iter().zip((0..).step_by(PAGE_PIECES as usize)) {
             if first < places.end && places.start < first + PAGE_PIECES {
-                let page: Vec<SavedPiece> = decode(self.folder, &self.file, *page)?;
+                let page: Vec<SavedPiece> = decode(&self.file, *page)?;
                 let wanted = (first..).zip(page).filter(|(place, _)| places.contains(place));
                 pieces.extend(wanted.map(|(_, piece)| piece));
             }
@@ -58,17 +58,17 @@ impl<'a> ManifestReader<'a> {
 
     /// The parts of the output.
     pub fn parts(&self) -> Result<Vec<SavedPart>, Error> {
-        decode(self.folder, &self.file, self.directory.parts)
+        decode(&self.file, self.directory.parts)
     }
 
     /// The files that reducers have appended to.
     pub fn appended(&self) -> Result<Vec<AppendedFile>, Error> {
-        decode(self.folder, &self.file, self.directory.appended)
+        decode(&self.file, self.directory.appended)
     }
 
     /// Each file that it names, perhaps more than once, with the units that have pairs in it.
     pub fn files(&self) -> Result<Vec<(String, RangeSet)>, Error> {
-        let mut files: Vec<_> = decode(self.folder, &self.file, self.directory.large)?;
+        let mut files: Vec<_> = decode(&self.file, self.directory.large)?;
         files.extend(self.pieces(0..self.pieces)?.into_iter().map(|it| (it.run.file, it.units)));
         files.extend(self.appended()?.into_iter().map(|it| (it.content.file, it.group.into())));
         let parts = self.parts()?;
@@ -99,6 +99,11 @@ pub fn entry_for(
         check_job()?;
         file.append(&bytes)?;
         file.sync()?;
+        // The inputs of a reduced group may be taken away, and its work can then not be done again.
+        if matches!(change, Change::Reduced(wave) if ledger.shape().has_named_groups() && ledger.shape().has_groups(wave.stage))
+        {
+            _ = spare::write_at(folders.manifests.anchor(), &folders.path_of(&name), &bytes, 0);
+        }
         folders.sync_names(change.files().chain([&name]))?;
     }
     Ok(entry)
@@ -198,7 +203,6 @@ fn locate(files: Vec<String>, ledger: &Ledger, folders: &Folders) -> Result<Loss
     })
 }
 
-fn decode<T: Stored>(folder: &Folder, file: &Reader, extent: Extent) -> Result<T, Error> {
-    stored::decode(&file.read(extent)?)
-        .map_err(|_| folder.damaged(file.name(), Flaw::MalformedIndex))
+fn decode<T: Stored>(file: &Copies, extent: Extent) -> Result<T, Error> {
+    stored::decode(&file.read(extent)?).map_err(|_| file.damaged(Flaw::MalformedIndex))
 }

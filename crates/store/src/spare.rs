@@ -1,6 +1,6 @@
 //! Second copies of the small files that all saved work rests on.
 //!
-//! Damaged work is done again, but nothing can make a lost plan, listing or table again. So each has a *spare*
+//! Damaged work is done again, but nothing can make a lost plan, listing, manifest or table again. So each has a *spare*
 //! beside it, which is read only if the file itself fails. Spares are not synced, and may be cut short: their
 //! readers go by checksums.
 
@@ -11,7 +11,12 @@ use std::{
 
 use logstep_io::fs::{self, File};
 
-use crate::{anchor::Anchor, storage::check_reads_back, stuck::Patience};
+use crate::{
+    anchor::Anchor,
+    run::{Error, Extent, Flaw, Folder, Reader},
+    storage::check_reads_back,
+    stuck::Patience,
+};
 
 /// A spare has its file's name, and then this.
 pub const ENDING: &str = "-spare";
@@ -54,4 +59,44 @@ pub fn write(anchor: &Anchor, file: &Path, bytes: &[u8]) -> io::Result<()> {
 /// Has `read` read a `file`, or else its spare. Any error is that of the file itself.
 pub fn read_either<T, E>(file: &Path, read: impl Fn(&Path) -> Result<T, E>) -> Result<T, E> {
     read(file).or_else(|error| read(&path_of(file)).map_err(|_| error))
+}
+
+/// A file that is read by extents, with its spare for any that is damaged.
+pub struct Copies {
+    /// It is the spare if the file itself is gone.
+    first: Reader,
+    folder: Folder,
+    name: String,
+}
+
+impl Copies {
+    /// Opens the file of this `name`.
+    pub fn open(folder: &Folder, name: &str) -> Result<Self, Error> {
+        let first = or_spare(folder.open(name), (folder, name), Ok)?;
+        Ok(Self { first, folder: folder.clone(), name: name.to_owned() })
+    }
+
+    /// As [`Reader::read`].
+    pub fn read(&self, extent: Extent) -> Result<Vec<u8>, Error> {
+        or_spare(self.first.read(extent), (&self.folder, &self.name), |spare| spare.read(extent))
+    }
+
+    /// The error for a `flaw` in the file.
+    pub fn damaged(&self, flaw: Flaw) -> Error {
+        self.folder.damaged(&self.name, flaw)
+    }
+}
+
+fn or_spare<T>(
+    own: Result<T, Error>,
+    (folder, name): (&Folder, &str),
+    read: impl Fn(Reader) -> Result<T, Error>,
+) -> Result<T, Error> {
+    let Err(damage @ Error::Damaged { .. }) = own else { return own };
+    let spare = format!("{name}{ENDING}");
+    // Opening would wait for one that is absent to show.
+    match fs::try_exists(folder.path_of(&spare)) {
+        Ok(false) => Err(damage),
+        _ => folder.open(&spare).and_then(read).map_err(|_| damage),
+    }
 }

@@ -7,6 +7,7 @@ use crate::{
         wait_until,
     },
     last_copy::{MEND_C, SPOIL_C, call, project},
+    python::PYTHON,
     used_files::side_by_side,
 };
 
@@ -18,10 +19,10 @@ const DAMAGES: [&str; 4] = [
     "printf damage | dd conv=notrunc bs=1 seek=20 of=$it 2>/dev/null",
 ];
 
-/// Does a `damage` to all the files that cannot be made again.
-fn damage_all(job: &Job, damage: &str) {
+/// Does a `damage` to all the files that cannot be made again: records, plans, and those in some `more` folders.
+fn damage_all(job: &Job, more: &str, damage: &str) {
     job.sh(&format!(
-        "set -e; cd out.state; for it in $(find log plans listings used -type f ! -name '*-spare' -size +0 \
+        "set -e; cd out.state; for it in $(find log plans {more} -type f ! -name '*-spare' -size +0 \
          ! -name '*.names' ! -name '*.published' 2>/dev/null); do {damage}; done"
     ));
 }
@@ -34,7 +35,7 @@ fn a_job_of_commands_keeps_its_work_and_still_notices_an_edit() {
         let job = Job::numbered(4, map, "").comparing().args(["--host-path", "ran"]);
         job.write("table", "");
         job.run("--keep-going --threads 1").assert_refused(&["task 3"]);
-        damage_all(&job, damage);
+        damage_all(&job, "used", damage);
         job.sh("echo new >table; touch go; rm ran");
         job.run("").assert_refused(&["table"]);
         job.write("table", "");
@@ -50,11 +51,11 @@ fn a_campaign_keeps_the_samples_whose_reads_are_gone() {
         call(&job, "--output fresh");
         job.sh(SPOIL_C);
         job.run("").assert_refused(&["truncated"]);
-        damage_all(&job, damage);
+        damage_all(&job, "listings manifests", damage);
         job.sh(&format!("{MEND_C}; rm -r reads/A reads/B"));
         job.run("").assert_success();
         job.sh("diff -r -x evidence -x checksums.tsv fresh out");
-        damage_all(&job, damage);
+        damage_all(&job, "listings manifests", damage);
         job.run("").assert_success();
     });
 }
@@ -83,4 +84,26 @@ fn a_record_that_is_spoilt_after_its_writer_has_read_it_back_ends_no_job() {
     job.sh("for draft in out.state/log/.??*; do printf spoilt | dd conv=notrunc bs=1 seek=40 of=$draft; done
             rm hold");
     assert!(host.wait().status.success(), "a spoilt record has ended the job");
+}
+
+#[test]
+fn a_script_keeps_its_steps_though_its_records_are_cut_short() {
+    let job = Job::new();
+    job.write(
+        "job.py",
+        "import logstep, os
+def count(task):
+    assert task == 0 or os.path.exists('go')
+    yield task, 1
+with logstep.Job('out', threads=1) as job:
+    job.run([0], map=count)
+    job.run([1], map=count)
+",
+    );
+    let script = format!("{} job.py", PYTHON.join(" "));
+    let cut = "find out.state/runs out.state/inputs -type f ! -name '.*' -exec truncate -s -1 {} +";
+    assert!(
+        job.sh(&format!("! {script} && {cut} && touch go && {script} 2>&1"))
+            .contains("step 1 is reused")
+    );
 }

@@ -12,8 +12,8 @@ use logstep_protocol::{saved::listing::Listing, stored};
 use logstep_state::files;
 use logstep_store::{
     anchor::Anchor,
-    run::{Error, Extent, Folder, Reader},
-    spare,
+    run::{Error, Extent, Folder},
+    spare::Copies,
 };
 
 const ITEMS_A_PAGE: usize = 64;
@@ -43,14 +43,6 @@ pub struct Writer {
 pub struct Pages {
     file: Copies,
     directory: Directory,
-}
-
-/// The file of a listing, with its spare for any stretch that is damaged.
-pub struct Copies {
-    /// It is the spare if the file itself is gone.
-    first: Reader,
-    folder: Folder,
-    spare: String,
 }
 
 impl Writer {
@@ -104,7 +96,7 @@ impl Writer {
 impl Pages {
     /// Reads the directory of a listing that lies in `folder`.
     pub fn open(listing: &Listing, folder: &Folder) -> Result<Self> {
-        let file = Copies::open(listing, folder)?;
+        let file = Copies::open(folder, &listing.batch.file()).map_err(unreadable)?;
         Ok(Self { directory: read_directory(&file, listing)?, file })
     }
 
@@ -112,26 +104,6 @@ impl Pages {
     pub fn page_of(&self, task: u64) -> Result<Page> {
         let before = &self.directory[..self.directory.partition_point(|&(first, _)| first <= task)];
         before.last().map_or(Ok(Page::new()), |&(_, page)| read_page(&self.file, page))
-    }
-}
-
-impl Copies {
-    pub fn open(listing: &Listing, folder: &Folder) -> Result<Self> {
-        let name = listing.batch.file();
-        let spare = format!("{name}{}", spare::ENDING);
-        let first = or_if_damaged(folder.open(&name), || folder.open(&spare))?;
-        Ok(Self { first, folder: folder.clone(), spare })
-    }
-
-    fn read(&self, extent: Extent) -> Result<Vec<u8>> {
-        or_if_damaged(self.first.read(extent), || self.folder.open(&self.spare)?.read(extent))
-    }
-}
-
-fn or_if_damaged<T>(read: Result<T, Error>, other: impl Fn() -> Result<T, Error>) -> Result<T> {
-    match read {
-        Err(damage @ Error::Damaged { .. }) => other().map_err(|_| unreadable(damage)),
-        read => read.map_err(unreadable),
     }
 }
 
@@ -162,11 +134,11 @@ pub fn items_in<'f>(
 }
 
 fn read_directory(file: &Copies, listing: &Listing) -> Result<Directory> {
-    Ok(postcard::from_bytes(&file.read(listing.directory)?)?)
+    Ok(postcard::from_bytes(&file.read(listing.directory).map_err(unreadable)?)?)
 }
 
 fn read_page<T: Stored>(file: &Copies, extent: Extent) -> Result<Vec<T>> {
-    stored::decode(&unpack(&file.read(extent)?)?)
+    stored::decode(&unpack(&file.read(extent).map_err(unreadable)?)?)
 }
 
 /// Compresses a page.

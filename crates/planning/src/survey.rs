@@ -27,6 +27,7 @@ use super::{
     out_folder::{check_parts_are_in, out_folder},
     overwrite,
     planned::{Planned, plan},
+    rerun::lacks_mount,
     safeguards, upgrade, vanished,
 };
 
@@ -71,17 +72,11 @@ pub fn examine(
     may_overwrite: bool,
 ) -> Result<(Option<Discard>, Option<Ledger>)> {
     upgrade::check_keeps_work(spec, history, planned)?;
-    let History { commit_log, records, .. } = *history;
-    if let Some(last) =
-        first_epoch(commit_log.backwards(records))?.filter(|it| !mounts::are_those_of(&it.launch))
-        && let Some(ledger) =
-            &commit_log.ledger(records)?.filter(|it| it.shape().has_named_groups())
-    {
-        let work = Work { commit_log, records, ledger, planned: &planned.dependencies };
-        mounts::check_hide_no_input(spec, &last.launch, work, &|| {})?;
-    }
     let discard = may_overwrite.then(|| overwrite::assess(spec, history, planned));
     let mut discard = discard.transpose()?.flatten();
+    if history.finished.is_some() {
+        check_mounts(spec, history, planned)?;
+    }
     if history.finished.is_some() && discard.is_none() {
         ensure!(!may_overwrite, NOTHING_TO_OVERWRITE);
         bail!(
@@ -101,6 +96,26 @@ pub fn examine(
         gone => refuse(&spec.state, gone)?,
     }
     Ok((discard, saved))
+}
+
+/// Refuses to take a group's inputs for archived, where this host may lack their mount.
+fn check_mounts(
+    spec: &JobSpec,
+    &History { commit_log, records, .. }: &History,
+    planned: &Planned,
+) -> Result<()> {
+    let last = first_epoch(commit_log.backwards(records))?.map(|it| it.launch);
+    let Some(last) = last.filter(|it| !mounts::are_those_of(it)) else { return Ok(()) };
+    let Some(ledger) = &commit_log.ledger(records)?.filter(|it| it.shape().has_named_groups())
+    else {
+        return Ok(());
+    };
+    let work = Work { commit_log, records, ledger, planned: &planned.dependencies };
+    match mounts::check_hide_no_input(spec, &last, work, &|| {}) {
+        // It is no miss that other hosts should wait out, since an automounter's table is the same beforehand.
+        Err(error) if lacks_mount(&error) => bail!("{error:#}"),
+        checked => checked,
+    }
 }
 
 /// Plans the job, and checks the plan against the work that the first `records` have saved.
@@ -143,6 +158,9 @@ pub(super) fn survey(
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
         sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
     };
+    if history.finished.is_none() {
+        check_mounts(spec, &history, &planned)?;
+    }
     let warnings = deliveries::admit(spec, &mut planned, saved.as_ref(), may_overwrite)?;
     let sight = planned.sight(&out, discard.as_ref())?;
     let sealed = history.finished.as_ref().map(|(_, sealed)| cleanup::epoch_of_seal(sealed));

@@ -100,6 +100,25 @@ fn hosts_that_find_the_reads_archived_or_unchanged_speak_for_those_without_the_m
 }
 
 #[test]
+fn so_they_do_after_one_without_the_mount_was_started_alone_and_killed() {
+    let Some(job) = finished_campaign() else { return };
+    job.sh("rm -r reads/*");
+    let hosts = Job::loopback_hosts(2);
+    let verdicts = || job.sh("ls out.state/reruns/*/*/verdict 2>/dev/null || true").lines().count();
+    let start = |index: usize, hidden| {
+        let before = verdicts();
+        let host =
+            start_without(&job, hidden, &format!("{hosts} --host-index {index} --start-wait 4m"));
+        wait_until("it has looked", || verdicts() > before);
+        host
+    };
+    start(0, "reads").kill();
+    let first = start(0, "reads");
+    start(1, "other").wait().assert_success();
+    first.wait().assert_success();
+}
+
+#[test]
 fn a_dry_run_gives_the_verdict_of_the_real_one() {
     let job =
         Job::new().args(["logstep", "call", "--reference", "ref.fa", "--samples", "samples.csv"]);

@@ -131,11 +131,11 @@ fn the_hosts_own_variables_may_differ_and_are_not_frozen() {
 }
 
 #[test]
-fn a_secret_is_kept_in_one_private_file_and_only_until_the_output_is_in_place() {
+fn a_secret_is_kept_in_one_private_file_with_its_spare_and_only_until_the_output_is_in_place() {
     let wrapper = ["env", "KEY=hunter2"];
     let job = partly_saved(r#"test "$KEY" && cat"#, ":", &wrapper);
     let holders = || job.sh("grep -rl hunter2 . | xargs -r stat -c %a");
-    assert_eq!(holders(), "600\n");
+    assert_eq!(holders(), "600\n600\n");
     job.start_under(&["env", "KEY=hunter22"], "").wait().assert_refused(&["$KEY"]);
     job.finish([job.start_under(&["env", "KEY=hunter22"], "--overwrite")]);
     assert_eq!(holders(), "");

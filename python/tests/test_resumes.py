@@ -757,7 +757,7 @@ def test_the_frozen_environment_is_private_and_goes_with_the_job(run, monkeypatc
     monkeypatch.setenv("TOKEN", "hunter2")
     script = "f = lambda n: len(os.environ['TOKEN'])" + HALF
     assert "hunter2" not in run(script, status=1)
-    assert [it.stat().st_mode & 0o777 for it in holders()] == [0o600]
+    assert [it.stat().st_mode & 0o777 for it in holders()] == [0o600] * 2  # With its spare.
     write("go", ""), run(script), run(script)
     assert not holders()
 

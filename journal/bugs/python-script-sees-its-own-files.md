@@ -18,10 +18,8 @@ Besides, a resume parted a file from its hard link, and refused `gzip -f`. Anoth
 
 Case 5 [has a page of its own](python-script-asks-for-its-own-file.md).
 
-A launch now leaves a digest of its command in the state folder. The same command finds that at the import, by the words of its `Job(...)` and its arguments, and is stopped before it clears a finished step's files (`_foresight`).
-
-**Open.** Other clearing above the block is noticed only afterwards, since the job may be another, or have `overwrite=True`: in an edited command, one that has read a file, or one that computes its output's name.
-The resume is then refused, or with `overwrite=True` the step is done again.
+**Open.** Clearing above the block is not prevented, since the job's state folder is not known there. The resume is refused, or with `overwrite=True` the step is done again.
+A launch was made to leave a digest of its command in the state folder, by which the same command was stopped before it cleared. That was taken out again: it refused scripts that go on to remove the state folder too, or to choose `overwrite=True`, and nothing shows that in time.
 
 A SQLite database that the script has made is refused on a rerun even if the script drops its tables first. The system calls do not tell that from adding rows. Removing the file helps.
 So it is with a table that the script has begun by appending. To empty such a file for the script was considered, but the jobs of an array often share one, and their rows would be lost.

@@ -8,11 +8,10 @@
 
 **Fix.** The word no longer counts on a line that is a comment.
 
-For other early work, a watched child goes through the script up to that import (`_rehearsal`). If it gets there having read only modules, the script is as good as watched from its start.
-The child is ended before the user's code writes, connects or starts a program, and the watcher refuses it any change of a shared file. To start the script itself again would have repeated such deeds.
+**Open.** For other early work, the remedy is to import logstep first, or `assume_unchanged`. To start the script again would repeat whatever it has done, and to trust it mixed two versions in 0.1.0.
 
-A script that has read a file by then, or has taken 1 GiB, still needs `assume_unchanged`, or the import at its top.
+A watched child was made to go through the script up to the import, with its changes refused (6ad94696). An independent test then got wrong answers from it: the child took rows from a named pipe, and emptied a file in `/tmp`. It was taken out again.
 
-**Test.** `test_a_comment_does_not_put_off_the_watch` in `python/tests/test_script_inputs.py`, and its last three.
+**Test.** `test_a_comment_does_not_put_off_the_watch` in `python/tests/test_script_inputs.py`. `test_nor_need_work_that_reads_nothing` is expected to fail.
 
-**Cost.** Work above the import takes twice as long.
+**Cost.** None.

@@ -18,14 +18,12 @@ from . import _restart
 _restart.at_import()
 
 from ._errors import JobFailed
-from ._foresight import look_for_job
 from ._job import Job
 from ._keys import Key
 from ._lead import guard_script, is_first_host
 from ._result import Result, read
 
 guard_script()
-look_for_job()
-del guard_script, look_for_job
+del guard_script
 
 __all__ = ["Job", "JobFailed", "Key", "Result", "is_first_host", "read"]

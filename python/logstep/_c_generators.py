@@ -7,7 +7,7 @@ that state repeats the other workers' draws. Only glibc's layout is known.
 from __future__ import annotations
 
 import ctypes
-from typing import Any, cast
+from typing import Any
 
 _LIBC = ctypes.PyDLL(None)
 _WORDS, _MODULUS = 31, 1 << 32
@@ -52,7 +52,7 @@ class _Rand48(CGenerator):
         _LIBC.seed48.restype = ctypes.c_void_p
         earlier = _LIBC.seed48(bytes(6))
         # `struct drand48_data`: the state, the state before that call, an addend, and the flag.
-        self._fields = cast(Any, (ctypes.c_uint16 * 8).from_address(earlier - 6))
+        self._fields: Any = (ctypes.c_uint16 * 8).from_address(earlier - 6)
         self._state = self._fields[:3] = self._fields[3:6]
         self._fields[7] = self._UNSEEDED
 

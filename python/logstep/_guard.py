@@ -116,7 +116,8 @@ def _asker(frame: FrameType | None) -> str | dict[str, Any]:
     if not frame or called and not _QUESTIONS.fullmatch(called):
         return "not_asked"
     # A compiled function has no frame, and may be a package's.
-    return {"asked": {"may_look": bool(called or _LOOKS.intersection(frame.f_code.co_names))}}
+    may_look = bool(called or _LOOKS.intersection(frame.f_code.co_names))
+    return {"asked": {"may_look": may_look, "for_a_folder": called in ("isdir", "is_dir")}}
 
 
 def end_after(call: Callable[[], NoReturn]) -> NoReturn:

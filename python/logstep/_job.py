@@ -8,7 +8,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine, _exits, _foresight, _frozen, _lead, _salt, _stops, _superseded, _watcher
+from . import _engine, _exits, _frozen, _lead, _salt, _stops, _superseded, _watcher
 from ._calls import Step
 from ._causes import Causes
 from ._dispatcher import workers
@@ -109,9 +109,6 @@ class Job:
             self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
             patiently(self._set_out)
             self._lead.stand_by_if_it_may_write()
-            if self._place.is_first:
-                excused = [*ignored, *assumed]
-                _foresight.note_job(self._state, self._options, run=self._run, ignored=excused)
         salt, host_vars = self._runs.id, self._listed("host_var")
         # Launch scripts number their hosts so. Any other number may be a taxon's.
         if os.environ.get("HOST") == str(self._options.get("host_index")):

@@ -72,8 +72,6 @@ def guard_script() -> None:
 
 def _leave_own_code(bar: Bar) -> NoReturn:
     """In place of a change that the guard has refused."""
-    if not _SCRIPT.jobs:
-        raise JobFailed(bar.in_words())
     job, leaving = _SCRIPT.jobs[-1].outermost(), sys.exc_info()[1]
     with paused():
         if bar.why == "stopping":

@@ -13,13 +13,11 @@ from __future__ import annotations
 import json
 import os
 import re
-import resource
-import subprocess
 import sys
 from contextlib import suppress
 from typing import Any
 
-from . import _descriptors, _program, _rehearsal, _salt, _watcher
+from . import _descriptors, _program, _salt, _watcher
 from ._errors import JobFailed
 from ._own_code import read_sources, source_of
 from ._watcher import WATCHER
@@ -27,8 +25,6 @@ from ._watcher import WATCHER
 _VARIABLE = "LOGSTEP_RESTART"
 # The word, on a line that is no comment.
 _OPTS_OUT = re.compile(rb"(?m)^(?![ \t]*#).*unwatched")
-# Work above the import that takes more than this is not gone through again.
-_REHEARSED_KIB, _REHEARSED_SECONDS = 1 << 20, 300
 # What the script has passed on to itself. It is empty unless it has been started again.
 PASSED_ON: dict[str, Any] = json.loads(os.environ.pop(_VARIABLE, "{}"))
 
@@ -60,34 +56,9 @@ def at_import() -> None:
         seed = _salt.missing_seed()
         if (seed or WATCHER.is_watching) and _salt.can_start_again_unnoticed():
             start_again(seed)
-        WATCHER.has_missed_code = not (WATCHER.is_watching and _has_read_nothing())
+        WATCHER.has_missed_code = not (WATCHER.is_watching and _salt.has_only_imported())
     if WATCHER.is_watching:
         _descriptors.observe()
-
-
-def _has_read_nothing() -> bool:
-    """Before it was watched, apart from modules."""
-    if _salt.has_only_imported():
-        return True
-    is_small = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss < _REHEARSED_KIB
-    if not (is_small and is_a_script() and _salt.is_repeatable()):
-        return False
-    sources = [_MAIN_FILE, *read_sources().values()]
-    module = getattr(sys.modules["__main__"].__spec__, "name", "")
-    command = [sys.executable, _rehearsal.__file__, "\n".join(sources), module]
-    # To read from this fails, so a script that has read its input does not arrive.
-    with suppress(OSError, JobFailed, subprocess.TimeoutExpired), open(os.devnull, "wb") as nowhere:
-        streams: dict[str, Any] = dict.fromkeys(["stdin", "stdout", "stderr"], nowhere)
-        _watcher.ask("rehearse", begins=True)
-        try:
-            how = {"env": _salt.first_environment(), "timeout": _REHEARSED_SECONDS, **streams}
-            has_arrived = subprocess.call([*command, *sys.argv], **how) == _rehearsal.ARRIVED
-        finally:
-            used = _watcher.ask("rehearse", begins=False)
-        hidden = os.path.join(os.path.realpath(os.path.expanduser("~")), ".")
-        inputs = {it for it in used if not it.startswith(hidden) or it.startswith(f"{_FOLDER}/")}
-        return has_arrived and inputs <= set(map(os.path.realpath, sources))
-    return False
 
 
 def _wants_watching(sources: bytes) -> bool:

@@ -50,13 +50,9 @@ def first_environment() -> dict[str, str]:
 
 
 def can_start_again_unnoticed() -> bool:
-    return is_repeatable() and has_only_imported()
-
-
-def is_repeatable() -> bool:
     # An installed program, such as pytest, would hide its work in a function that it imports.
     is_imported = all(is_own(it) or str(it).startswith(_IMPORTERS) for it in _lines_reached())
-    return is_imported and not has_started_mpi()
+    return is_imported and not has_started_mpi() and has_only_imported()
 
 
 def has_started_mpi() -> bool:

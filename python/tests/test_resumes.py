@@ -203,13 +203,12 @@ def test_a_new_output_of_another_job_that_a_function_reads_is_refused(run):
     assert refuses(stop_edit_and_resume(run, script, lambda: run(upstream, "new")), "model")
 
 
-# No word of it names its output, so its job is not known above the block.
 CLEARING = """
     import glob, shutil
     os.makedirs("work", exist_ok=True)
     {before}
     os.makedirs("work", exist_ok=True)
-    with logstep.Job("OUT".lower(), threads=1, overwrite="overwrite" in sys.argv) as job:
+    with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
         job.run([0, 1], map=lambda n: [(n, open("work/%d" % n, "w").write("x"))])
         {between}
         if not os.path.exists("go"): sys.exit(3)

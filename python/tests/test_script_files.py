@@ -105,6 +105,8 @@ def test_rows_are_not_added_to_a_database_twice(run, halted):
         {"above": "import pandas", "between": "pandas.DataFrame([1]).to_csv('old')"},
         {"above": "import pandas", "between": "pandas.DataFrame([time.time()]).to_csv('new')"},
         {"above": "import h5py", "between": "h5py.File('new', 'w').close()"},
+        {"between": "assert not os.path.isdir('a'); open('a', 'w').write('x')"},
+        {"between": "assert not os.system('ln -sf a link; ln -sf b link')"},
         {"before": "os.path.exists('a') and os.remove('a')", "between": "os.system('date >a')"},
         {"between": "os.path.isdir('d') or os.mkdir('d'), open(f'd/{time.time()}', 'w')"},
         {"between": "glob.glob('*.in'), open(f'log{time.time()}', 'w'), open('a1', 'w')"},
@@ -307,7 +309,24 @@ def test_a_file_that_was_cut_short_is_not_taken_for_done(run, blow, buffering, s
     assert Path("result").read_text() == "first\nsecond"
 
 
-def test_nor_by_the_host_that_takes_over(launch):  # noqa: F811
+def test_one_that_python_has_closed_at_its_exit_is_whole(run):
+    script = """
+        with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
+        if not os.path.exists("result"): (file := open("result", "w")).write("x")
+    """
+    run(script), run(script)
+
+
+def test_a_script_may_write_a_report_and_then_remove_its_state(run):
+    run("""
+        with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
+        with open("report", "w"): __import__("shutil").rmtree("out.state/history")
+        os.kill(os.getpid(), 0)
+        assert not os.path.exists("out.state/history")
+    """)
+
+
+def test_a_cut_one_is_not_taken_by_the_host_that_takes_over(launch):  # noqa: F811
     ending = "    if job.is_first_host and not os.path.exists('result'):\n"
     ending += "        with open('result', 'w') as it: die(), it.write('x')"
     scripts = launch("job.is_first_host and write('0')", script=ROUNDS + ending)
@@ -322,15 +341,15 @@ def test_what_a_script_learns_of_its_own_file_gets_into_no_other(start, halted):
         raise Spoilt
 
 
+@pytest.mark.xfail(strict=True, raises=Spoilt, reason="the job is not known yet")
 def test_a_saved_steps_files_are_not_cleared_above_the_block(run, halted):
-    script = halted(above="shutil.rmtree('chunks', ignore_errors=True)")
-    assert "the script would remove" in run(script, status=1)
-    assert sorted(os.listdir("chunks")) == ["0", "1"]
-    assert run(script, "--overwrite").startswith("[(0, 2)]")
+    run(halted(above="shutil.rmtree('chunks', ignore_errors=True)"), status=1)
+    if not os.path.exists("chunks/0"):
+        raise Spoilt
 
 
 def test_unless_the_script_clears_its_state_too(run, halted):
-    assert run(halted(above="os.system('rm -rf chunks out out.state')")).startswith("[(0, 2)]")
+    assert run(halted(above="os.system('rm -rf chunks ou*')")).startswith("[(0, 2)]")
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="it might add rows instead")

@@ -53,6 +53,31 @@ def test_but_not_if_it_is_as_before_or_the_user_says_so(start, text, options):
     assert statuses == [0], said
 
 
+@pytest.mark.parametrize("is_own", [False, True])
+def test_a_link_may_be_pointed_elsewhere_only_by_the_job(start, is_own):
+    Path("a").write_text("old"), Path("b").write_text("new"), os.symlink("a", "table")
+    second = "os.system('ln -sf b table') or read() and " * is_own + BY_TASKS
+    started = start(READS_TWICE.format(first=f"read() and {BY_TASKS}", second=second, options=""))
+    await_true(Path("paused").exists)
+    is_own or os.system("ln -sf b table"), Path("go").touch()
+    statuses, said = ends_of([started])
+    assert (statuses, "has read two versions" in said) == ([int(not is_own)], not is_own), said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job has changed it too")
+def test_nor_is_a_file_edited_that_the_script_has_written(start):
+    first = f"open('table', 'w').write('own') and {BY_TASKS}"
+    script = READS_TWICE.format(first=first, second=BY_TASKS, options="")
+    assert edit_midway(start, script, "new")[0] == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no spare")
+def test_a_damaged_record_of_the_scripts_bars_no_step(run):
+    run(script := "with logstep.Job('out') as job: job.run([(0, 0)]), sys.exit(3)", status=3)
+    os.truncate("out.state/runs/id", 3)
+    run(script, status=3)
+
+
 FILLS_A_TABLE = """
     with logstep.Job("{place}out", threads=1) as job:
         {first}

@@ -15,20 +15,28 @@ use logstep_engine::used::finished;
 use logstep_io::fs::if_present;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    job::real,
-    records::{self, TermLines},
-};
+use super::records::{self, TermLines};
 
 pub const FILE: &str = "first-reads";
 
+/// As in Linux.
+const LINKS_FOLLOWED: usize = 40;
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Firsts {
-    /// By their paths without links, each with whether a task has read it.
-    versions: HashMap<PathBuf, (Version, bool)>,
+    /// By the names that were used, and by their paths without links.
+    versions: HashMap<PathBuf, Read>,
     pub trusts_dates: bool,
     #[serde(skip)]
     is_stored: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Read {
+    version: Version,
+    by_tasks: bool,
+    /// What else its name was, as each link on the way was followed.
+    aliases: Vec<PathBuf>,
 }
 
 impl Firsts {
@@ -40,16 +48,17 @@ impl Firsts {
         by_tasks: bool,
         is_input: impl Fn(&Path) -> bool,
     ) -> Result<()> {
+        let counts =
+            |path: &Path, read: &Read| is_input(path) && read.aliases.iter().all(|it| is_input(it));
         let before = self.versions.len();
-        self.versions.retain(|path, _| is_input(path));
+        self.versions.retain(|path, read| counts(path, read));
         self.is_stored &= self.versions.len() == before;
-        for read in comparable(reads).into_iter().filter(|it| is_input(&it.path)) {
-            match self.versions.get(&read.path) {
-                Some((_, true)) if by_tasks => {}
-                Some((_, true)) => self.check(&read)?,
-                Some((_, false)) if !by_tasks => {}
+        for (path, read) in comparable(reads, by_tasks, counts) {
+            match self.versions.get(&path).map(|it| it.by_tasks) {
+                Some(were_tasks) if were_tasks == by_tasks => {}
+                Some(true) => self.check(&path, &read)?,
                 _ => {
-                    self.versions.insert(read.path, (read.version, by_tasks));
+                    self.versions.insert(path, read);
                     self.is_stored = false;
                 }
             }
@@ -73,40 +82,66 @@ impl Firsts {
             return Ok(());
         };
         let working = std::env::current_dir()?;
-        let mut reads = comparable(finished::reads_so_far(state, &working)?);
-        reads.retain(|it| firsts.check(it).is_err());
-        if !reads.is_empty() {
-            let own = finished::changed_by_tasks(state, &working)?;
-            let is_own = |path: &Path| own.binary_search_by(|it| it.as_path().cmp(path)).is_ok();
-            reads.retain(|it| !it.path.ancestors().any(is_own));
-        }
-        reads.iter().try_for_each(|it| firsts.check(it))
+        let reads = finished::reads_so_far(state, &working)?;
+        let own = finished::changed_by_tasks(state, &working)?;
+        let is_own = |path: &Path| {
+            path.ancestors().any(|it| own.binary_search_by(|own| own.as_path().cmp(it)).is_ok())
+        };
+        let counts =
+            |path: &Path, read: &Read| !is_own(path) && !read.aliases.iter().any(|it| is_own(it));
+        comparable(reads, true, counts).iter().try_for_each(|(path, read)| firsts.check(path, read))
     }
 
-    fn check(&self, read: &Use) -> Result<()> {
-        let Some((version, _)) = self.versions.get(&read.path) else { return Ok(()) };
-        let first = Use { path: read.path.clone(), version: version.clone() };
+    fn check(&self, path: &Path, read: &Read) -> Result<()> {
+        let Some(Read { version, .. }) = self.versions.get(path) else { return Ok(()) };
+        let first = Use { path: path.to_owned(), version: version.clone() };
         let trust = Trust { dates: self.trusts_dates, ..Trust::default() };
         if let Some(how) = first.difference(&read.version, &trust, &mut |_| true) {
             bail!(
                 "the job has read two versions of a file: {} {how}. Put the first back, or pass \
                  overwrite=True. If it is meant to change, name it in assume_unchanged=",
-                read.path.display()
+                path.display()
             );
         }
         Ok(())
     }
 }
 
-/// By their paths without links. Python reads its sources again for a traceback or a warning, and JSON
-/// has only text.
-fn comparable(mut reads: Vec<Use>) -> Vec<Use> {
+/// Each that `counts`, by both its names. Python reads its sources again for a traceback or a warning,
+/// and JSON has only text.
+fn comparable(
+    mut reads: Vec<Use>,
+    by_tasks: bool,
+    counts: impl Fn(&Path, &Read) -> bool,
+) -> Vec<(PathBuf, Read)> {
     reads.retain(|it| {
         matches!(it.version, Version::File { is_read: true, .. })
             && it.path.extension().is_none_or(|it| it != "py")
             && !Version::is_of_database_log(&it.path)
     });
-    let mut reads = parallel::map(&reads, |it| Use { path: real(&it.path), ..it.clone() });
-    reads.retain(|it| it.path.to_str().is_some());
-    reads
+    let (aliases, mut all) = (parallel::map(&reads, |it| aliases_of(&it.path)), Vec::new());
+    for (Use { path, version }, aliases) in reads.into_iter().zip(aliases) {
+        let read = Read { version, by_tasks, aliases };
+        if counts(&path, &read)
+            && read.aliases.iter().chain([&path]).all(|it| it.to_str().is_some())
+        {
+            all.extend(read.aliases.last().map(|real| (real.clone(), read.clone())));
+            all.push((path, read));
+        }
+    }
+    all
+}
+
+/// Each has the first link or `..` of the one before taken out.
+fn aliases_of(path: &Path) -> Vec<PathBuf> {
+    let next = |path: &Path| {
+        Vec::from_iter(path.ancestors()).into_iter().rev().find_map(|start| {
+            let place = match start.ends_with("..") {
+                true => start.parent()?.parent().unwrap_or("/".as_ref()).to_owned(),
+                false => start.parent()?.join(start.read_link().ok()?),
+            };
+            Some(PathBuf::from_iter(place.join(path.strip_prefix(start).ok()?).components()))
+        })
+    };
+    std::iter::successors(next(path), |it| next(it)).take(LINKS_FOLLOWED).collect()
 }

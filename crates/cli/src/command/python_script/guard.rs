@@ -23,7 +23,6 @@ use serde::{Deserialize, Serialize};
 use super::{
     history::{Deed, Hindrance, Need},
     job::{Job, OwnFolders, real},
-    made::is_there,
     pass::{clears, need_of},
     script::Script,
 };
@@ -85,6 +84,8 @@ pub enum Intent {
     /// The user's own code has made the calls that it was asked about, or only those that list.
     Asked {
         may_look: bool,
+        /// A file is then as good as none.
+        for_a_folder: bool,
     },
     NotAsked,
     /// It leaves what it was doing, for an error.
@@ -98,8 +99,6 @@ pub struct Guard(Mutex<State>);
 #[derive(Default)]
 struct State {
     ward: Option<Arc<Ward>>,
-    /// During a rehearsal, what that has read or tried to change.
-    rehearsed: Option<BTreeSet<String>>,
     bar: Option<Bar>,
     /// Why the latest update in place was refused. That bars nothing, since SQLite then opens the file
     /// for reading, and HDF5 begins it anew.
@@ -116,8 +115,6 @@ struct State {
     changed_early: BTreeSet<PathBuf>,
     /// Those that it has opened there for an update.
     opened_early: BTreeSet<PathBuf>,
-    /// The jobs that it is known to come to, until it first clears something. Then their steps' files.
-    foreseen: (Vec<Job>, BTreeSet<PathBuf>),
     /// Where logstep's own code changes things.
     own: Vec<OwnFolders>,
 }
@@ -126,16 +123,6 @@ impl Guard {
     /// At each start of the script.
     pub fn take_on(&self, ward: Option<Ward>) {
         *self.0.lock() = State { ward: ward.map(Arc::new), ..State::default() };
-    }
-
-    /// Between two calls, a child goes through the script's first lines, and may change nothing. The
-    /// second gives the files that it has used.
-    pub fn rehearse(&self, begins: bool) -> Option<BTreeSet<String>> {
-        std::mem::replace(&mut self.0.lock().rehearsed, begins.then(BTreeSet::new))
-    }
-
-    pub fn foresee(&self, job: Job) {
-        self.0.lock().foreseen.0.push(job);
     }
 
     pub fn exempt(&self, own: OwnFolders) {
@@ -209,10 +196,12 @@ impl Guard {
                 self.0.lock().clearing = Some(folder);
             }
             Intent::List => self.0.lock().lists = true,
-            Intent::Asked { may_look } => {
+            Intent::Asked { may_look, for_a_folder } => {
                 let questions = std::mem::take(&mut self.0.lock().questions);
                 for (path, act) in questions.iter().filter(|it| may_look || it.1 == Act::List) {
-                    note_asked(path, *act, script)?;
+                    if !for_a_folder || Version::of(path)? == Version::Folder {
+                        note_asked(path, *act, script)?;
+                    }
                 }
             }
             Intent::NotAsked => self.0.lock().questions.clear(),
@@ -227,11 +216,6 @@ impl Guard {
 
     /// While the calling process waits.
     pub fn admit(&self, touch: &Touch, script: &Script) -> io::Result<()> {
-        if let Some(used) = &mut self.0.lock().rehearsed {
-            let is_used = touch.act == Act::Read || touch.act.is_change();
-            used.extend(is_used.then(|| touch.path.display().to_string()));
-            return if touch.act.is_change() { Err(Errno::ROFS.into()) } else { Ok(()) };
-        }
         let Some(ward) = self.0.lock().ward.clone() else { return Ok(()) };
         if !self.is_guarded(touch, script.is_paused()) {
             return Ok(());
@@ -327,12 +311,6 @@ impl Guard {
                 Err(error) => return Ok(Some(Bar::Replaced { message: error.to_string() })),
             }
         }
-        if clears(*act)
-            && script.led_job().is_none()
-            && let Some(path) = self.foreseen_work_within(path)?
-        {
-            return Ok(Some(Bar::Hindered { path, kind: Hindrance::Clears }));
-        }
         if act.is_change() {
             // Even a new folder: a later host may find that there, and go on to clear it.
             script.doubt_company();
@@ -364,17 +342,6 @@ impl Guard {
             }
         }
         Ok(None)
-    }
-
-    fn foreseen_work_within(&self, top: &Path) -> Result<Option<String>> {
-        let State { foreseen: (jobs, work), ward, .. } = &mut *self.0.lock();
-        for job in jobs.drain(..) {
-            work.extend(job.finished_work()?);
-        }
-        let within = work.range(top.to_owned()..).take_while(|it| it.starts_with(top));
-        let working = ward.as_ref().map_or(top, |it| &it.working);
-        let name = |it: &PathBuf| it.strip_prefix(working).unwrap_or(it).display().to_string();
-        Ok(within.filter(|it| is_there(it)).map(name).next())
     }
 
     fn add_to_prelude(&self, path: &Path, act: Act) -> Result<()> {

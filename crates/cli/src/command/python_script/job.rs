@@ -406,19 +406,6 @@ impl Job {
         Ok(undone.map(|it| it.strip_prefix(&self.working).unwrap_or(&it).to_owned()))
     }
 
-    /// The paths that finished steps have changed, and that the job has not gone on to remove.
-    pub fn finished_work(&self) -> Result<BTreeSet<PathBuf>> {
-        let (ledger, mut work) = (self.loaded_ledger()?, BTreeSet::new());
-        for step in 1..=self.steps()? {
-            if self.state_of(step).with_extension("").try_exists()? {
-                let stays = |it: &PathBuf| !ledger.has_removed(it, Moment::of_step(step));
-                work.extend(self.changed_by(step)?.into_iter().filter(stays));
-            }
-        }
-        work.retain(|it| self.shares(it));
-        Ok(work)
-    }
-
     /// As [`Self::undone`], for any step.
     pub fn is_any_undone(&self, scripts_own: &HashMap<PathBuf, Changed>) -> Result<bool> {
         for step in 1..=self.steps()? {

@@ -239,8 +239,8 @@ impl Pass {
         for (path, writing) in &news {
             self.note(stretch, path, Deed::Writes(*writing));
         }
-        if !news.is_empty() {
-            _ = self.write();
+        if !news.is_empty() && self.lines.extend(self.term, &self.unwritten).is_ok() {
+            self.unwritten.clear();
         }
     }
 
@@ -254,7 +254,11 @@ impl Pass {
         }
         let has_done = |act| self.done.contains(&(path.to_owned(), act));
         let is_known = needs_content(act) && CONTENT_ACTS.into_iter().any(has_done);
-        if is_known || act != Act::List && self.is_own(stretch, path) {
+        // As `ln -f` does.
+        let moves_new_link = act == Act::Move
+            && has_done(Act::MakeName)
+            && fs::symlink_metadata(path).is_ok_and(|it| !it.is_dir());
+        if is_known || moves_new_link || act != Act::List && self.is_own(stretch, path) {
             return Ok(());
         }
         if let Some(need) = need_of(path, act)? {

@@ -45,17 +45,29 @@ pub struct TermLines {
 impl TermLines {
     /// A line that JSON cannot hold is left out.
     pub fn append(&self, term: u64, lines: &[impl Serialize]) -> io::Result<File> {
-        let texts = lines.iter().filter_map(|line| serde_json::to_string(line).ok());
-        // The line before may have been cut short.
-        let text: String = texts.map(|line| format!("\n{line}")).collect();
-        let path = self.folder.join(format!("{}-{term}", self.run));
-        let open = || File::options().append(true).create(true).open(&path);
-        let mut file = open().or_else(|error| match error.kind() {
+        let open = || File::options().append(true).create(true).open(self.path(term));
+        let file = open().or_else(|error| match error.kind() {
             ErrorKind::NotFound => fs::create_dir(&self.folder).and_then(|()| open()),
             _ => Err(error),
         })?;
+        Self::write(file, lines)
+    }
+
+    /// The same, but it makes no file, since the script may be removing the state folder.
+    pub fn extend(&self, term: u64, lines: &[impl Serialize]) -> io::Result<File> {
+        Self::write(File::options().append(true).open(self.path(term))?, lines)
+    }
+
+    fn write(mut file: File, lines: &[impl Serialize]) -> io::Result<File> {
+        let texts = lines.iter().filter_map(|line| serde_json::to_string(line).ok());
+        // The line before may have been cut short.
+        let text: String = texts.map(|line| format!("\n{line}")).collect();
         file.write_all(text.as_bytes())?;
         Ok(file)
+    }
+
+    fn path(&self, term: u64) -> PathBuf {
+        self.folder.join(format!("{}-{term}", self.run))
     }
 
     /// Whether an error means that a finished job's state folder has been removed, or made read-only.

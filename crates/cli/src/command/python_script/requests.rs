@@ -10,7 +10,6 @@ use std::{
 
 use anyhow::{Context, Result};
 use logstep_api::{Environment, Trust, VariableNames};
-use logstep_engine::ownership;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -35,17 +34,6 @@ enum Request {
         ignored: Vec<PathBuf>,
     },
     Guard(Ward),
-    /// See [`Guard::rehearse`](super::guard::Guard::rehearse).
-    Rehearse {
-        begins: bool,
-    },
-    /// A job that the script is going to enter, and not to overwrite.
-    Foresee {
-        state: PathBuf,
-        working: PathBuf,
-        run: u64,
-        ignored: Vec<PathBuf>,
-    },
     /// The folders of a job that is about to be entered.
     Exempt {
         state: PathBuf,
@@ -205,11 +193,6 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
             json!(script.guard.exempt(OwnFolders::new(&state, &output)))
         }
         Request::Expect { intent } => json!(script.guard.expect(intent, script)?),
-        Request::Rehearse { begins } => json!(script.guard.rehearse(begins)),
-        Request::Foresee { state, working, run, ignored } => {
-            ownership::check(&state)?;
-            json!(script.guard.foresee(Job::new(state.clone(), &state, working, run, 0, &ignored)?))
-        }
         Request::Bar => json!(script.guard.bar()),
         Request::RefusedUpdate => json!(script.guard.refused_update()),
         Request::EndPrograms => json!(script.end_programs()),

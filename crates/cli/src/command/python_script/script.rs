@@ -447,6 +447,9 @@ impl Script {
 
     /// Before its launcher learns of that. Python does not tell its own exit handlers the status.
     fn handle_exit(&self, status: i32) {
+        for job in self.recorded_jobs().iter().filter(|_| status == 0) {
+            job.in_pass(|pass, stretch| pass.note_held(stretch, &HashSet::new()));
+        }
         let exits = self.state.lock().exits.take();
         _ = exits.map(|folder| fs::File::create(folder.join(status.to_string())));
         let is_past_block = |job: &Arc<Job>| {

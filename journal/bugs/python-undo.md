@@ -13,6 +13,6 @@ A finished step is kept by hard links before it is done again (`_superseded`). A
 **Open.** That holds only if neither the tasks nor the script have changed a shared file. Otherwise the old step would be reused over files that the new run has written, and to keep those too would take a copy of each.
 Nor are a finished job's steps kept when it is run again, though its output stays until the new one is whole.
 
-**Test.** The last two of `python/tests/test_overwrite.py`. One case is expected to fail.
+**Test.** The last three of `python/tests/test_overwrite.py`. One case is expected to fail.
 
 **Cost.** Replaced variables and steps stay in the state folder, for the owner alone, until the output is there.

@@ -544,6 +544,11 @@ def test_a_packages_generator_that_workers_would_repeat_is_refused(run, kind):
             "w.writeframes(b'abcd'); w.close(); f = wave.open('a')",
             *("f.readframes(1)", "share the open file `f`"),
         ),
+        pytest.param(
+            "import tarfile; os.system('tar cf a job.py job.py'); f = tarfile.open('a')",
+            *("f.next().offset", "share the open file `f`"),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it seeks to its place"),
+        ),
     ],
 )
 def test_what_the_script_has_opened_is_not_gone_through_by_each_worker(start, setup, use, refusal):

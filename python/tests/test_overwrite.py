@@ -429,3 +429,17 @@ def test_undo_brings_back_a_step_though_no_later_one_has_begun(run):
     assert not os.path.exists("out.state/superseded")
     run(script.replace("old", "new"), "--overwrite")
     assert list(logstep.read("out")) == [(0, "new")]
+
+
+def test_and_an_environment_though_no_step_has_been_done_again(run, monkeypatch):
+    script = """
+        if "--overwrite" in sys.argv: logstep._engine._start = lambda _: sys.exit(75)
+        with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv) as job:
+            job.run([0], map=lambda n: [(n, open("made", "w").write(os.environ["BUILD"]))])
+            if not os.path.exists("go"): sys.exit(3)
+    """
+    monkeypatch.setenv("BUILD", "old"), run(script, status=3)
+    monkeypatch.setenv("BUILD", "new"), run(script, "--overwrite", status=75)
+    subprocess.run(["logstep", "undo", "out"], check=True), Path("go").touch()
+    monkeypatch.setenv("BUILD", "old")
+    assert "step 1 is reused" in run(script)

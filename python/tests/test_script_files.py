@@ -105,6 +105,8 @@ def test_rows_are_not_added_to_a_database_twice(run, halted):
         {"above": "import pandas", "between": "pandas.DataFrame([1]).to_csv('old')"},
         {"above": "import pandas", "between": "pandas.DataFrame([time.time()]).to_csv('new')"},
         {"above": "import h5py", "between": "h5py.File('new', 'w').close()"},
+        {"between": "os.path.exists('a') and print('again'), open('a', 'w').write('x')"},
+        {"before": "[*filter(os.path.isfile, os.listdir())]", "between": "os.system('date >a')"},
         {"between": "assert not os.path.isdir('a'); open('a', 'w').write('x')"},
         {"between": "assert not os.system('ln -sf a link; ln -sf b link')"},
         {"before": "os.path.exists('a') and os.remove('a')", "between": "os.system('date >a')"},

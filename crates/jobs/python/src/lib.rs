@@ -52,10 +52,20 @@ pub fn latest_step(state: &Path) -> PathBuf {
     begun.into_iter().max_by_key(date).unwrap_or_else(|| state.to_owned())
 }
 
-/// Whether the script has kept what the `step` with this state folder was before it was done again.
+/// Whether the unfinished script of the `step` with this state folder has kept an earlier environment,
+/// or what that step was before it was done again.
 pub fn has_kept_earlier(step: &Path) -> std::io::Result<bool> {
     let kept = step.with_file_name("superseded").join(step.file_stem().unwrap_or_default());
-    logstep_io::fs::try_is_dir(&kept)
+    let mut has_kept = logstep_io::fs::try_is_dir(&kept)?;
+    for entry in step.with_file_name("runs").read_dir()? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if let [run, _, "environment"] = Vec::from_iter(name.split('.'))[..] {
+            has_kept |=
+                !logstep_io::fs::try_exists(path.with_file_name(format!("{run}.finished")))?;
+        }
+    }
+    Ok(has_kept)
 }
 
 /// Tells the next launch of a script that it may go back to an environment which has been replaced.

@@ -6,12 +6,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    fs,
     ops::Bound,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use logstep_api::Version;
+use logstep_io::fs::if_present;
 use logstep_watch::Act;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,8 @@ use super::history::{Hindrance, Obstacle};
 
 /// A name with more digits has a date or a process in it, and no serial number.
 const SERIAL_DIGITS: usize = 4;
+
+const COMPARED_BYTES: u64 = 64 << 10;
 
 /// How far the script has come with a file, as far as its watcher has seen.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -49,6 +53,10 @@ pub struct Leftovers {
     listed: HashMap<PathBuf, PathBuf>,
     /// Those that it has asked for, and that only a later stretch has filled.
     too_early: BTreeSet<PathBuf>,
+    /// It asks about their entries only to sort them.
+    folders_listed: HashSet<PathBuf>,
+    /// What the small files held that it has asked for, and then written anew.
+    rewritten: Vec<(PathBuf, Vec<u8>)>,
 }
 
 impl Leftovers {
@@ -69,6 +77,7 @@ impl Leftovers {
     /// Notes that the user's own code has made that call.
     pub fn ask(&mut self, stretch: u64, path: &Path, act: Act, working: &Path) -> Result<()> {
         if act == Act::List {
+            self.folders_listed.insert(path.to_owned());
             for entry in Vec::from_iter(self.in_folder(stretch, path).cloned()) {
                 if !is_there(&entry) {
                     continue;
@@ -77,7 +86,9 @@ impl Leftovers {
                 // There it looks for its inputs.
                 self.seen.extend((path != working).then_some(entry));
             }
-        } else if let Some(made) = self.made.get(path).filter(|it| it.stretch >= stretch) {
+        } else if let Some(made) = self.made.get(path).filter(|it| it.stretch >= stretch)
+            && !path.parent().is_some_and(|it| self.folders_listed.contains(it))
+        {
             if made.stretch > stretch && bytes_of(path)?.is_some_and(|it| it > 0) {
                 self.too_early.insert(path.to_owned());
             }
@@ -92,20 +103,39 @@ impl Leftovers {
     /// has made it, though one has gone through this stretch.
     pub fn behind(&self, path: &Path, act: Act, is_new: bool) -> Option<Obstacle> {
         let is_left = |it: &&PathBuf| self.made.contains_key(*it);
-        let is_whole = self.made.get(path).is_some_and(|it| it.writing == Writing::Closed);
-        let rewritten = self.asked.get(path).filter(|_| act == Act::Begin && is_whole);
         let neighbour = path.parent().and_then(|it| self.asked_in.get(it));
         let namesake = without_serial(path).and_then(|it| self.listed.get(&it));
         let avoided = neighbour.filter(|it| is_variant(path, it)).or(namesake).filter(|_| is_new);
         let writes = !matches!(act, Act::Remove | Act::MakeName);
         let too_early = self.too_early.iter().filter(|_| writes);
-        let found = rewritten.into_iter().chain(avoided).chain(too_early).find(is_left);
+        let found = avoided.into_iter().chain(too_early).find(is_left);
         let path = found.filter(|_| self.is_same_code)?.clone();
         Some(Obstacle { path, kind: Hindrance::Asked })
     }
 
-    /// What keeps the script from going on to a step, or from ending well.
-    pub fn obstacle(&self, stretch: u64) -> Result<Option<Obstacle>> {
+    /// Before this pass begins a file anew that no later stretch has changed.
+    pub fn hold_if_asked(&mut self, path: &Path) {
+        let is_whole = self.made.get(path).is_some_and(|it| it.writing == Writing::Closed);
+        let is_small = || matches!(bytes_of(path), Ok(Some(..=COMPARED_BYTES)));
+        if self.is_same_code && is_whole && self.asked.contains(path) && is_small() {
+            self.rewritten.extend(fs::read(path).map(|old| (path.to_owned(), old)));
+        }
+    }
+
+    /// What keeps the script from going on to a step, or from ending well, with the files that it has
+    /// `made` by now. One that has come out otherwise is put back.
+    pub fn obstacle(
+        &mut self,
+        stretch: u64,
+        made: &BTreeMap<PathBuf, Made>,
+    ) -> Result<Option<Obstacle>> {
+        for (path, old) in std::mem::take(&mut self.rewritten) {
+            let is_closed = made.get(&path).is_some_and(|it| it.writing == Writing::Closed);
+            if is_closed && if_present(fs::read(&path))?.is_some_and(|new| new != old) {
+                fs::write(&path, old)?;
+                return Ok(Some(Obstacle { path, kind: Hindrance::Asked }));
+            }
+        }
         for (path, made) in self.seen.iter().filter_map(|it| self.made.get_key_value(it)) {
             let is_cut = match made.writing {
                 Writing::Closed => false,

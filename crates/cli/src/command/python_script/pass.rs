@@ -276,6 +276,13 @@ impl Pass {
         if act == Act::Begin && self.history.made.contains_key(path) {
             self.note(stretch, path, Deed::Writes(Writing::Begun));
             self.unclosed.add(path);
+            // Otherwise, what the script reads may rightly have been edited.
+            if self.changed_before.get(path) == Some(&stretch)
+                && self.history.began > Some(stretch)
+                && !self.outset.overwrites
+            {
+                self.leftovers.hold_if_asked(path);
+            }
         }
         if clears(act) {
             self.take_for_own(stretch, path);

@@ -258,7 +258,8 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         }
         Action::EndStretch => {
             script.end_stretch(job)?;
-            let obstacle = job.in_pass(|pass, stretch| pass.leftovers.obstacle(stretch));
+            let obstacle =
+                job.in_pass(|pass, stretch| pass.leftovers.obstacle(stretch, &pass.history.made));
             json!(obstacle.transpose()?.flatten().map(bar))
         }
         Action::Fail { has_tidied } => {

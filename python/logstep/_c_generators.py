@@ -53,7 +53,8 @@ class _Rand48(CGenerator):
         earlier = _LIBC.seed48(bytes(6))
         # `struct drand48_data`: the state, the state before that call, an addend, and the flag.
         self._fields: Any = (ctypes.c_uint16 * 8).from_address(earlier - 6)
-        self._state = self._fields[:3] = self._fields[3:6]
+        ctypes.memmove(self._fields, earlier, 6)
+        self._state = self._fields[:3]
         self._fields[7] = self._UNSEEDED
 
     def state(self) -> Any:

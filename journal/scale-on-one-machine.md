@@ -70,7 +70,7 @@ at once, each of about 140,000 lanes. It then read them all again, to find what 
 The two changes were not measured apart.
 
 **The goal of 256 MiB is still missed.** The leader holds one phase's receipts, and 16 bytes for each input file, which is 320 MB. Each epoch also begins that pass anew, so by our reading
-a job of this size cannot end while hosts are lost more often than the pass takes. The remedy for both is to divide the files among the nodes by their hashes. It is not built.
+a job of this size cannot end while hosts are lost more often than the pass takes. The remedy for both is to divide the files among the nodes by their hashes. [Both were later mended](memory-axes.md#ten-million-lanes) in another way.
 
 ## 100,000 samples
 

@@ -12,6 +12,7 @@
 
 pub mod audit;
 mod format_9;
+mod long_reading;
 mod mixed;
 pub mod review;
 pub mod store;

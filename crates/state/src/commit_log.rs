@@ -18,8 +18,11 @@ use logstep_protocol::{
 use logstep_store::{
     anchor::Anchor,
     log::{Appended, Log, LogError, LogId},
+    note,
     storage::until_seen,
 };
+
+use crate::files::SCRATCH;
 
 /// The commit log of one job.
 #[derive(Clone)]
@@ -179,6 +182,27 @@ impl CommitLog {
         Ok(recovery.finish()?)
     }
 
+    /// How many of the first `records` there are before the openings at their end, which change no ledger. Those
+    /// add up while hosts are lost and nothing is saved, so each leader of a `launch` notes them for the next.
+    pub fn before_last_openings(&self, records: u64, launch: u64) -> Result<u64> {
+        let state = self.anchor().home();
+        let path = state.join(SCRATCH).join("openings");
+        let known = note::find::<(u64, Range<u64>)>(&path).filter(|(of, _)| *of == launch);
+        let (known, mut first) = (known.unwrap_or_default().1, records);
+        for (position, record) in self.read_back(records, 8) {
+            if known.contains(&position) {
+                first = known.start;
+                break;
+            }
+            match record? {
+                Record::Epoch(opening) if opening.launch.discards.is_empty() => first = position,
+                _ => break,
+            }
+        }
+        note::put(&path, &(launch, first..records), &state.join("runs"));
+        Ok(first)
+    }
+
     /// Makes a record durable, unless another has its position. Says whether it did.
     pub fn append(&self, position: u64, record: &Record) -> Result<bool> {
         Ok(matches!(self.0.append(position, &stored::encode(record)?)?, Appended::Won))
@@ -221,8 +245,9 @@ pub fn unless_lost(read: Result<Record>) -> Result<Option<Record>> {
 
 #[cfg(test)]
 mod tests {
+    use logstep_collective::view::{Epoch, View};
     use logstep_protocol::{
-        message::record::{Halt, SavedPhase},
+        message::record::{Halt, Launch, SavedPhase},
         saved::entry::Entry,
     };
 
@@ -237,6 +262,28 @@ mod tests {
         assert!(commit_log.ledger_while(20, || true).is_ok());
         let is_wanted = std::cell::Cell::new(true);
         assert!(commit_log.ledger_while(20, || is_wanted.take()).is_err());
+    }
+
+    #[test]
+    fn a_leader_does_not_read_the_openings_that_the_last_one_has() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::create_dir(dir.path().join("runs")).unwrap();
+        let log = CommitLog::open(dir.path(), "leader");
+        for at in 0..100 {
+            let opening = EpochRecord {
+                view: View::new(Epoch(at as u32), Vec::new()),
+                launch: Launch { discards: (0..u64::from(at == 9)).into(), ..Launch::default() },
+                missing: String::new(),
+                excluded: Vec::new(),
+                unix_ms: 0,
+                losses: Default::default(),
+            };
+            assert!(log.append(at, &Record::Epoch(opening)).unwrap());
+        }
+        assert_eq!(log.before_last_openings(90, 1).unwrap(), 10);
+        std::fs::remove_file(log.0.path(50)).unwrap();
+        assert!(log.append(50, &Record::Halt(Halt::Stopped)).unwrap());
+        assert_eq!([1, 2].map(|launch| log.before_last_openings(100, launch).unwrap()), [10, 51]);
     }
 
     #[test]

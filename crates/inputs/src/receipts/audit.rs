@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
-    MOST_COUNTED, Seen, differences,
+    MOST_COUNTED, Seen, THREADS, differences, long_reading,
     mixed::Stamps,
     settle, store,
     trail::{Place, Trail},
@@ -324,7 +324,17 @@ fn with_recall(job: &dyn Job, reading: Reading) -> Reading {
 /// A node's share of a round.
 pub fn check(spec: &JobSpec, readings: &[Reading], progress: Progress) -> Result<Findings> {
     let trust = spec.options.trust().for_later_changes();
-    Ok(settle(&*spec.job, &trust, readings, progress)?.0)
+    let shorten = |it: &Reading| {
+        let file = (&*spec.job.path_of(&it.file), &trust);
+        let rest =
+            progress(0).map(|()| long_reading::shortened(it.receipt, file, &spec.state, progress));
+        // The settling meets any error of storage again, and judges it.
+        rest.map(|rest| Reading { receipt: rest.unwrap_or(it.receipt), ..it.clone() })
+    };
+    let readings =
+        parallel::map_on(THREADS, readings, shorten).into_iter().collect::<Result<Vec<_>, _>>()?;
+    progress(0)?;
+    Ok(settle(&*spec.job, &trust, &readings, progress)?.0)
 }
 
 /// The whole audit of a serial run, whose tasks have made these `readings`.

@@ -52,6 +52,9 @@ use crate::{
 /// The leader is as quick to delete this many files of work alone.
 const FEW_FILES: u64 = 1024;
 
+/// And to read the openings of so many epochs.
+const FEW_EPOCHS: u32 = 32;
+
 /// Writes the records of one epoch.
 pub struct Committer {
     writer: EpochWriter,
@@ -459,9 +462,12 @@ fn read_ledger(
 ) -> Result<(Ledger, Vec<PathBuf>, BTreeSet<ManifestId>)> {
     let (state, log) = (&runtime.node_state.spec.state, writer.log());
     let (launch, shape) = (writer.opening.launch.id, &runtime.plan.shape);
-    let logged = log
-        .ledger_while(writer.log_len(), is_wanted)?
-        .unwrap_or_else(|| Ledger::new(launch, shape.clone()));
+    let records = match writer.opening.view.epoch.0 {
+        ..FEW_EPOCHS => writer.log_len(),
+        _ => log.before_last_openings(writer.log_len(), launch)?,
+    };
+    let logged =
+        log.ledger_while(records, is_wanted)?.unwrap_or_else(|| Ledger::new(launch, shape.clone()));
     let (mut ledger, mut stale_links) = (logged.clone(), Vec::new());
     if ledger.launch() != launch {
         stale_links = shared::left_by_other_launches(state, launch);

@@ -119,6 +119,7 @@ a MooseFS file server on one machine.
 - [What a failure costs](recovery.md): how long work stops after each kind of fault.
 - [Many nodes on one machine](many-on-one-machine.md): 2,048 processes and then 8,000, and what broke.
 - [Scale on one machine, at 0.2.0](scale-on-one-machine.md): 1,000 hosts, ten million lanes and 100,000 samples, and the two bugs that they showed.
+- [Memory along each axis](memory-axes.md): lanes, tasks, samples, depth and contigs at ten times their usual size.
 - [Results of builds before 0.1.0](earlier-results.md): the figures that were published then, and the benchmarks that are gone.
 - [Many machines](many-machines.md): the same questions across a network, and a model of the real campaign. [The build before 0.1.0](scale.md) and [earlier ones](scale-earlier.md) have pages of their own.
 - [What grows with the cluster](log-n.md): a node's peers and control state up to 64,000 nodes.

@@ -13,4 +13,4 @@ A window cannot be spilled, since any match may point anywhere in it. gzip's is 
 
 **Test.** `memory::threads_take_turns_with_long_zstd_windows`, and the two after it.
 
-**Cost.** `zstd --long` takes `--memory 512MiB`, or 1 GiB for a lane of two files, for each thread that is to read at once. `call` refuses only once a task meets the frame.
+**Cost.** `zstd --long` takes `--memory 512MiB`, or 1 GiB for a lane of two files, for each thread that is to read at once. With less, tasks wait, and may decode a frame from its start again: 1,320 small ones took 48 s on a busy machine. `call` refuses only once a task meets the frame.

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, SystemTime},
 };
@@ -13,15 +13,16 @@ use crate::harness::{Job, ms};
 
 const PATIENTS: usize = 8;
 const NODES: usize = 2;
-const STAGES: usize = 3;
 
 /// What a run came to.
 #[derive(Debug)]
 struct Counts {
     largest_message: usize,
     largest_record: usize,
-    /// The most that the state folder held, apart from the log and the output.
-    files: usize,
+    /// The most packs, sections and manifests that the state folder held.
+    files_of_phases: usize,
+    /// The most of any other kind, apart from the log and the output.
+    other_files: usize,
     phases: usize,
     requests: usize,
 }
@@ -57,13 +58,20 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
     job.write("sheet.csv", sheet);
     job.set("--samples", "sheet.csv");
 
-    let mut host = job.start(&format!(
-        "--cram --gvcf --task-size 1KiB --nodes {NODES} --threads 4 --save-every 1h"
-    ));
-    let mut files = 0;
+    let mut host =
+        job.start(&format!("--cram --gvcf --task-size 1KiB --nodes {NODES} --threads 4"));
+    let (mut files_of_phases, mut other_files) = (0, 0);
     while !host.has_exited() {
         let folders = ["listings", "manifests", "runs", "scratch"];
-        files = files.max(folders.iter().map(|it| sizes_in(&job.state().join(it)).len()).sum());
+        let files = folders.iter().flat_map(|it| files_in(&job.state().join(it)));
+        // A manifest and its spare count as one.
+        let files =
+            files.filter(|(path, _)| path.extension().is_none_or(|it| it != "manifest-spare"));
+        let (of_phases, others): (Vec<_>, Vec<_>) = files.partition(|(path, _)| {
+            path.extension().is_some_and(|it| it == "pack" || it == "section" || it == "manifest")
+        });
+        files_of_phases = files_of_phases.max(of_phases.len());
+        other_files = other_files.max(others.len());
         thread::sleep(ms(50));
     }
     host.wait().assert_success();
@@ -73,8 +81,9 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
     assert_eq!(job.reported("total_tasks") as usize, PATIENTS * (whole + 3 * sliced));
     let [largest_message, phases, requests] =
         ["largest_message_bytes", "phases", "storage_requests"].map(|it| job.reported(it) as usize);
-    let largest_record = sizes_in(&job.state().join("log")).into_iter().max().unwrap();
-    Counts { largest_message, largest_record, files, phases, requests }
+    let largest_record =
+        files_in(&job.state().join("log")).into_iter().map(|it| it.1).max().unwrap();
+    Counts { largest_message, largest_record, files_of_phases, other_files, phases, requests }
 }
 
 /// Checks that each sample has so many files in the provenance, by path.
@@ -88,11 +97,13 @@ fn assert_provenance_names(job: &Job, lanes: usize) {
     }
 }
 
-/// The size of each file below a path, which may be changing.
-fn sizes_in(path: &Path) -> Vec<usize> {
+/// Each file below a path, which may be changing, with its size.
+fn files_in(path: &Path) -> Vec<(PathBuf, usize)> {
     match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().flat_map(|entry| sizes_in(&entry.path())).collect(),
-        Err(_) => fs::metadata(path).iter().map(|file| file.len() as usize).collect(),
+        Ok(entries) => entries.flatten().flat_map(|entry| files_in(&entry.path())).collect(),
+        Err(_) => {
+            fs::metadata(path).iter().map(|file| (path.into(), file.len() as usize)).collect()
+        }
     }
 }
 
@@ -104,15 +115,11 @@ fn compare(apart: Duration) {
     // every eight further lanes.
     assert!(many.largest_message < few.largest_message + PATIENTS * (8400 + 290) / 8);
     assert!(many.largest_record < few.largest_record + 1024);
-    // Nothing is saved for its age, so a slow machine takes no more phases than a quick one.
-    assert_eq!([few.phases, many.phases], [STAGES; 2]);
-    // Each node has up to four listings, and each phase a pack and a manifest. The others are three leases,
-    // two files of cursors, the audit's bookmark and the pack of the VCF's header.
-    let spares = 4 * NODES + STAGES - 1;
-    let most_files = 7 + 4 * NODES + 2 * STAGES + spares;
-    assert!(few.files <= most_files);
-    // An output file of over 1 MiB has a bookmark. The receipts of so many lanes make evidence that large.
-    assert!(many.files <= most_files + PATIENTS);
+    // A slow machine takes more phases, which must excuse no other file.
+    assert!(many.files_of_phases <= 3 * many.phases);
+    // Each node has about four listings, each with a spare. An output file of over 1 MiB has a bookmark, and the
+    // receipts of so many lanes make evidence that large.
+    assert!(many.other_files < 10 + 8 * NODES + PATIENTS);
     // A page of a listing serves dozens of lanes, and each lane takes a few requests for its stamp.
     // A slice's cursor takes a few.
     assert!(many.requests < few.requests + PATIENTS * (84 * 425 + 290 * 3 * 5));

@@ -11,7 +11,7 @@ With `--memory 64MiB` the limit is 112 MiB, and a few KB more for each sample.
 
 | Axis | Size | At first | Now | What grew |
 | --- | --- | --- | --- | --- |
-| Lanes | One sample of 100,000 pairs of files | **181** | 109 | Copies of its receipts. [400 bytes a file are left](bugs/memory-sample-of-very-many-files.md) |
+| Lanes | One sample of 100,000 pairs of files | **181** | 109 | Copies of its receipts. [Under 1 KB a file is left](bugs/memory-sample-of-very-many-files.md) |
 | Tasks | Ten million, in `stream` | 100 and **120** | 77 | Freed memory between tiny runs, and whole plans that the leader read for their heads |
 | Samples | 10,000, of 20 lanes each | 156 | 122 | The names in `provenance.json`, which are now 131,072 at most, and the lists of output files |
 | Depth | A million, on a target of 1 kb, in lanes of 500 pairs | Not run | 73 | |

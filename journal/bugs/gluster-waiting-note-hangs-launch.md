@@ -7,6 +7,7 @@
 **Cause.** Four hosts renamed a draft over `STATE/waiting`, twice a second. GlusterFS 10.3 with two bricks deadlocks on that.
 
 **Fix.** Each writer has a note of its own, and `status` takes the latest. A name for each seat would not do, since two allocations have the same seats.
+The hosts' tables of mounts later brought the hang back, since hosts with equal tables wrote one name. Those files are now linked if absent.
 
 **Test.** `outside_faults::hosts_that_wait_for_others_each_write_a_note_of_their_own`. On GlusterFS, 9 launches of 9 finished, where one of the first two used to hang.
 

@@ -215,6 +215,14 @@ fn hosts_that_wait_for_others_each_write_a_note_of_their_own() {
 }
 
 #[test]
+fn no_host_renames_a_draft_over_a_table_of_mounts_that_others_write_too() {
+    let job = Job::grouping(b"b\na\n");
+    let renames = Calls { name: "rename", path: "*/table-*", numbers: 1..=1 };
+    job.finish([job.start_faulty(renames, Fault::Kill, "")]);
+    job.sh("ls out.state/mounts/table-*");
+}
+
+#[test]
 fn a_listing_outlasts_a_full_disk() {
     let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
     // Three attempts a second make this about 20 s.

@@ -27,7 +27,7 @@ use logstep_state::files;
 use logstep_store::{
     anchor::Anchor,
     retry::Outlast,
-    storage::{ensure_dir, patiently, refresh, replace_within},
+    storage::{create_once, ensure_dir, patiently, refresh, replace_within},
     stuck::Patience,
 };
 use logstep_timing::GRACE;
@@ -102,12 +102,15 @@ impl Table {
 
     fn store(&self, anchor: &Anchor, options: &ClusterOptions) -> Result<()> {
         let (digest, all) = (self.digest(), logstep_launcher::share(options).all);
-        if !matches!(read::<Self>(&table_path(anchor, digest)), Ok(Some(_))) {
-            write(anchor, &table_path(anchor, digest), self)?;
+        let path = table_path(anchor, digest);
+        match read::<Self>(&path) {
+            Ok(Some(_)) => {}
+            Ok(None) => write(anchor, &path, self, Writers::Many)?,
+            Err(_) => write(anchor, &path, self, Writers::One)?,
         }
         let Some(number) = logstep_launcher::host_number(options) else { return Ok(()) };
         let path = folder_of(anchor).join(format!("host-{number}-of-{all}"));
-        write(anchor, &path, &(digest, logstep_launcher::host_name(options)))
+        write(anchor, &path, &(digest, logstep_launcher::host_name(options)), Writers::One)
     }
 }
 
@@ -164,7 +167,7 @@ pub fn awaiting_hosts(tick: &dyn Fn(), mut check: impl FnMut() -> Result<()>) ->
 
 /// Notes that a host with this `table` has been heard on a `topic`, which is a digest or an id.
 pub fn note_heard(anchor: &Anchor, topic: u64, table: Mounts) -> Result<()> {
-    write(anchor, &heard_path(anchor, topic, table), &())
+    write(anchor, &heard_path(anchor, topic, table), &(), Writers::Many)
 }
 
 /// The same for this host's own, unless that has been noted. A failure can only make the leader doubt it.
@@ -239,13 +242,24 @@ fn list(anchor: &Anchor, wanted: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>> 
     files::list(&folder, wanted).with_context(|| fs::unreadable(&folder))
 }
 
-fn write(anchor: &Anchor, path: &Path, value: &impl Serialize) -> Result<()> {
+/// How many hosts write a file at once.
+#[derive(Clone, Copy)]
+enum Writers {
+    One,
+    /// They all write the same. GlusterFS deadlocks if they each rename a draft to its name.
+    Many,
+}
+
+fn write(anchor: &Anchor, path: &Path, value: &impl Serialize, writers: Writers) -> Result<()> {
     let mut bytes = postcard::to_stdvec(value)?;
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     let write = || {
         anchor.find(anchor.home())?;
         ensure_dir(folder_of(anchor))?;
-        replace_within(anchor, path, bytes.clone(), |_| Ok(()))
+        match writers {
+            Writers::One => replace_within(anchor, path, bytes.clone(), |_| Ok(())),
+            Writers::Many => create_once(path, &bytes, |draft| anchor.create_new(draft)),
+        }
     };
     patiently(write).with_context(|| format!("cannot write {}", path.display()))
 }

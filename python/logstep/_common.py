@@ -277,7 +277,7 @@ class Watch:
         room = _WRITABLE_BYTES
         for name, array in sorted(arrays, key=lambda pair: pair[1].nbytes):
             room -= array.nbytes
-            if room >= 0 and not _is_mapped(array):
+            if room >= 0 and array.flags.forc and not _is_mapped(array):
                 self._writable.append((name, array, array.tobytes("A")))
             else:
                 array.flags.writeable = False

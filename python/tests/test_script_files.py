@@ -311,6 +311,13 @@ def test_a_file_that_was_cut_short_is_not_taken_for_done(run, blow, buffering, s
     assert Path("result").read_text() == "first\nsecond"
 
 
+def test_nor_one_that_was_cut_as_rows_were_added(run):
+    script = ONCE.format(blow="os.kill(os.getpid(), 15)", buffering=1)
+    begun = 'open("result", "w").close() or os.kill(os.getpid(), 0) or open("result", "a",'
+    run(script := script.replace('open("result", "w",', begun), status=75)
+    assert "the script takes result as it is" in run(script, status=1)
+
+
 def test_one_that_python_has_closed_at_its_exit_is_whole(run):
     script = """
         with logstep.Job("out", threads=1) as job: job.run([(0, 0)])

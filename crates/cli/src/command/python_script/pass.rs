@@ -163,6 +163,13 @@ impl Pass {
     /// Records a call that is about to be made, unless it must not be.
     pub fn admit(&mut self, stretch: u64, path: &Path, act: Act) -> Result<Option<Obstacle>> {
         let just_opened = self.just_opened.take().filter(|it| it.0 == path);
+        if matches!(act, Act::Append | Act::Begin)
+            && self.history.made.contains_key(path)
+            && self.cleared.contains_key(path)
+        {
+            // It opens its file once more.
+            self.unclosed.add(path);
+        }
         if self.done.contains(&(path.to_owned(), act)) {
             return Ok(None);
         }

@@ -38,6 +38,8 @@ A pipe or a socket holds thousands of small keys, so the end of the pairs comes 
 
 From outside, `sort | slow` and `sort | quick` look the same until they have had all their input. So no method bounds the first without starting the second twice.
 
+A reducer that only waits, with all its keys in the pipe, at first seemed to have stalled just as its stint of 20 s ended. Its reading, or in Python its records, now count as progress.
+
 ## Figures
 
 One run each, on five crowded cores.

@@ -13,6 +13,7 @@ A wave of an earlier stage that outlasts `--save-every`, and 20 s, is given up f
 
 **Limit.** Only a call that has returned can be saved, and lines that a command has read cannot be taken back. So one that reads far ahead of its work, as `sort | slow` does, overruns
 if its keys turn far slower than those before, or if it takes over a second to start. A key that never ends keeps that call's earlier keys unsaved, which is at most one stint of work.
+A signal that reaches a `stream` command too, as Ctrl-C does, costs its running call. A signal to logstep alone costs nothing.
 
 **Test.** `slow_reducers.rs`, `test_reducers_that_turn_slow_are_saved_as_they_go` in `python/tests/test_workers.py`, `named_outputs::so_they_are_if_calls_are_ended_early`,
 and `appending::a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_same_files`.

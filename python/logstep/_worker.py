@@ -44,6 +44,7 @@ _LENGTHS = struct.Struct("<II")
 _REQUEST = struct.Struct("<cQ")
 _BUFFER_BYTES = 1 << 16
 _STDERR_LETTERS = 16 << 10
+_FLUSH_SECONDS = 1
 _LEAK_BYTES = 128 << 20
 _LEAK_SECONDS = 0.02
 
@@ -103,7 +104,7 @@ def serve(
     problem, leaks, left_open = b"", _Leaks(), LeftOpen()
     while not problem and (request := requests.read(_REQUEST.size)):
         kind, number = _REQUEST.unpack(request)
-        raised = None
+        raised, flushed = None, time.monotonic()
         try:
             if kind == b"i":
                 raise JobFailed(_account(deaths.get(number), step))
@@ -115,6 +116,10 @@ def serve(
                 frames = step.map(task, trail)
             for key, value in frames:
                 out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
+                # Only its records show that a reducer which waits, as for a server, does not hang.
+                if task is None and time.monotonic() > flushed + _FLUSH_SECONDS:
+                    out.flush()
+                    flushed = time.monotonic()
             watch.check(partial(draws.look, task))
             left_open.flush()
         except (Failure, JobFailed) as error:

@@ -173,3 +173,12 @@ def test_reducers_that_turn_slow_are_saved_as_they_go(run, start, how, most_repe
     Path("go").touch()
     run(text)
     assert len(ran()) - 3600 <= most_repeated
+
+
+def test_a_reducer_that_waits_for_each_key_is_not_taken_for_stalled(run):
+    said = run("""
+        wait = lambda key, values: time.sleep(1)
+        with logstep.Job("out", threads=1, save_every="1h") as job:
+            job.run([(key, 1) for key in range(24)], reduce=wait)
+    """)
+    assert "no progress" not in said

@@ -31,6 +31,7 @@ struct State {
     /// How long its program took to start.
     start: Duration,
     is_over: bool,
+    is_job_stopping: bool,
     /// How many bytes a program may be given, and how many it has been.
     portion: u64,
     fed: u64,
@@ -53,7 +54,8 @@ impl Stint {
     pub fn next(&self, took: Duration) -> Self {
         let State { time, fed, quickest, .. } = self.state.lock().clone();
         let fixed = quickest.map_or(took, |it| it.min(took));
-        let allowed = time.max(2 * fixed);
+        // A program that has read all its input cannot be ended, so this leaves some slack.
+        let allowed = (time / 4 * 3).max(2 * fixed);
         let mut factor = allowed.div_duration_f64(took);
         if quickest.is_some() {
             let for_the_bytes = (took - fixed).max(fixed / FINEST_TIMING);
@@ -71,13 +73,24 @@ impl Stint {
 
     fn new(time: Duration, portion: u64, quickest: Option<Duration>) -> Self {
         let (began, (start, is_over, fed, rest_from)) = (Instant::now(), Default::default());
-        let state = State { time, began, start, is_over, portion, fed, quickest, rest_from };
+        let state = State {
+            time,
+            began,
+            start,
+            is_over,
+            is_job_stopping: false,
+            portion,
+            fed,
+            quickest,
+            rest_from,
+        };
         Self { takes_no_more_keys: AtomicBool::new(false), state: Mutex::new(state) }
     }
 
     /// Ends it if its time is up, or if the job `is_stopping`. A program gets as long to work as it took to start.
     pub fn handle_tick(&self, is_stopping: bool) {
         let state = &mut *self.state.lock();
+        state.is_job_stopping = is_stopping;
         let worked = state.began.elapsed().saturating_sub(state.start);
         if is_stopping || worked >= state.time.max(state.start) {
             state.is_over = true;
@@ -88,6 +101,11 @@ impl Stint {
     /// Whether the call should return soon, even if that takes [`end_after`](Self::end_after).
     pub fn is_over(&self) -> bool {
         self.state.lock().is_over
+    }
+
+    /// Whether the leader has said so. If the call fails now, that is held against nobody.
+    pub fn is_job_stopping(&self) -> bool {
+        self.state.lock().is_job_stopping
     }
 
     /// Has the call's pairs end with those of the current key.

@@ -88,6 +88,15 @@ fn a_reducer_that_is_slow_to_start_is_started_once() {
 }
 
 #[test]
+fn one_that_waits_for_each_key_is_not_taken_for_stalled() {
+    let input: String = (10..35).map(|key| format!("{key}\n")).collect();
+    let reduce = "while read -r key; do sleep 1; echo $key; echo >>reduced; done";
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce]);
+    job.finish([job.start("--nodes 1 --threads 1 --save-every 1h")]);
+    assert_eq!(reduced(&job), 25);
+}
+
+#[test]
 fn no_key_is_divided_between_two_calls() {
     let lines = (1000..1400).flat_map(|key| (0..key % 7).map(move |it| format!("{key}\t{it}\n")));
     let reduce = r#"sleep 1.1; while read -r line; do sleep 0.01; echo "$line"; done"#;

@@ -239,7 +239,9 @@ impl Running<'_> {
         }
         // A call that fails only once it is cancelled is not held against its task or its host.
         let deadline = Instant::now() + STOPPING;
-        while !self.shell.cx.is_cancelled() && Instant::now() < deadline {
+        let cx = self.shell.cx;
+        let is_excused = || cx.is_cancelled() || cx.stint().is_some_and(|it| it.is_job_stopping());
+        while !is_excused() && Instant::now() < deadline {
             thread::sleep(LONGEST_WAIT);
         }
         bail!("a signal to stop may have cut the {} command short", self.shell.option)

@@ -79,9 +79,10 @@ impl Reduction<'_> {
         let Input { delivery, subranges, .. } = input;
         let mut due = delivery.reduced.gaps_in(&subranges[index].keys);
         due.reverse();
+        let is_closed = || self.runtime.node_state.mapper.is_closed();
         let mut stint = Stint::first(self.stint, delivery.bytes / subranges.len() as u64);
         while let Some(mut keys) = due.pop() {
-            if self.runtime.node_state.mapper.is_closed() {
+            if is_closed() {
                 return Ok(false);
             }
             let (began, mut attempt) = (Instant::now(), Arc::new(stint));
@@ -89,8 +90,13 @@ impl Reduction<'_> {
                 attempt = Arc::new(attempt.again());
                 cx.with_stint(attempt.clone())
             };
-            let written =
-                self.call(input, &keys, limit, |pairs, cx| self.reduce(pairs, shelf, cx))?;
+            let reduce = |pairs: &mut PairReader, cx: &Context| match self.reduce(pairs, shelf, cx)
+            {
+                // Ctrl-C also kills the job's own commands.
+                Err(_) if is_closed() => Ok(None),
+                written => written.map(Some),
+            };
+            let Some(written) = self.call(input, &keys, limit, reduce)? else { return Ok(false) };
             if let Some(from) = attempt.rest_from().filter(|from| keys.contains(from)) {
                 due.push(KeyRange { to: keys.to.replace(from.clone()), from });
             }

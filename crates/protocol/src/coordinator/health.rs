@@ -429,7 +429,10 @@ impl Health {
     }
 
     fn handle_failure(&mut self, failure: Failure, members: &Members, now: Duration) {
-        if !self.failures.seen.insert(failure.id()) {
+        // A host that is back was only paused or cut off, so no task has taken it down.
+        let is_back =
+            failure.origin == Origin::LostHost && members.host(failure.node.host).is_some();
+        if is_back || !self.failures.seen.insert(failure.id()) {
             return;
         }
         self.steps.handle_failure(&failure, now);

@@ -39,8 +39,9 @@ impl Shell<'_> {
         stint.take_no_more_keys();
         fed += feed(&mut running, u64::MAX)?;
         stint.handle_fed(fed);
-        while running.unread()? > 0 {
+        while let unread @ 1.. = running.unread()? {
             running.turn(Awaited::Reading)?;
+            running.note_reading(unread)?;
             running.end_if_due()?;
         }
         running.finish()
@@ -48,6 +49,14 @@ impl Shell<'_> {
 }
 
 impl Running<'_> {
+    /// A reducer that only waits, as for a server, still makes progress if it has read some of what was `unread`.
+    fn note_reading(&self, unread: u64) -> io::Result<()> {
+        if self.unread()? < unread {
+            self.shell.cx.note_progress();
+        }
+        Ok(())
+    }
+
     /// Once a reducer's stint is over, gives it only the next key or two of those in its pipe.
     pub(super) fn end_if_due(&mut self) -> Result<()> {
         let Some(stint) = self.shell.cx.stint() else { return Ok(()) };

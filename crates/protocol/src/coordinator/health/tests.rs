@@ -835,6 +835,20 @@ fn a_slow_commit_does_not_count_as_stalled_beside_a_reducer_that_has() {
 }
 
 #[test]
+fn a_task_is_not_blamed_for_the_loss_of_hosts_that_have_come_back() {
+    for (gone, is_blamed) in [(10..14, true), (1..5, false)] {
+        let (mut bench, crash) = (Bench::new(), Cause::Crash { alone: true });
+        let loss = |host| Failure {
+            origin: Origin::LostHost,
+            ..bench.failure(host, Work::Map(7.into()), crash)
+        };
+        let losses = gone.map(loss).collect();
+        bench.report(losses);
+        assert_eq!(bench.health.bad_tasks().contains(7), is_blamed);
+    }
+}
+
+#[test]
 fn a_task_that_is_always_killed_is_named_in_the_end() {
     let mut bench = Bench::of(1);
     let kills = (1..100).find(|&epoch| {

@@ -31,10 +31,10 @@ A pipe or a socket holds thousands of small keys, so the end of the pairs comes 
 
 | Option | Result |
 | --- | --- |
-| Feed only a share of what has been consumed | Not built. After many quick keys that share holds all the slow ones, and a pipeline's first stage swallows everything anyway |
+| **`stream`: feed the first 64 KB in growing doses** | Kept, for programs that read in blocks. It is not enough by itself: after many quick keys, a dose holds all the slow ones |
 | **Python: a second channel** | Kept. The worker looks at an `eventfd` between keys, and says after which it has stopped |
 | **`stream`: take back what is still in the pipe** | Kept. It is exact for a shell's `read`, and leaves any other program its own buffer |
-| **`stream`: time a small call first** | Kept, for programs that read ahead. It is skipped if the first read takes over a second |
+| `stream`: time a small call first | Built (db01f369), and removed. It bounded `sort \| slow`, but `grep` failed on a first range with no match, and `wc -l` on one thread gave two counts |
 
 From outside, `sort | slow` and `sort | quick` look the same until they have had all their input. So no method bounds the first without starting the second twice.
 

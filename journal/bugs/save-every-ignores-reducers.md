@@ -11,12 +11,15 @@ A wave of an earlier stage that outlasts `--save-every`, and 20 s, is given up f
 
 **Tried first.** [Timed waves](new-timed-waves.md), which made other bugs.
 
-**Limit.** Only a call that has returned can be saved, and lines that a command has read cannot be taken back. So one that reads far ahead of its work, as `sort | slow` does, overruns
-if its keys turn far slower than those before, or if it takes over a second to start. A key that never ends keeps that call's earlier keys unsaved, which is at most one stint of work.
+**Open.** Only a call that has returned can be saved, and lines that a command has read cannot be taken back. So a `stream` reducer overruns by what it has read ahead of its work:
+all its input for `sort | slow`, and up to about 68 KB for each earlier stage of a pipeline. [A fix was built, and broke quick jobs](../stints.md#reducers-in-other-processes). After two losses, waves shrink until they are saved.
+
+A key that never ends keeps that call's earlier keys unsaved, which is at most one stint of work.
 A signal that reaches a `stream` command too, as Ctrl-C does, costs its running call. A signal to logstep alone costs nothing.
 
 **Test.** `slow_reducers.rs`, `test_reducers_that_turn_slow_are_saved_as_they_go` in `python/tests/test_workers.py`, `named_outputs::so_they_are_if_calls_are_ended_early`,
 and `appending::a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_same_files`.
+Expected to fail: `slow_reducers::a_crash_loses_as_little_if_the_reducer_reads_all_its_input_first`.
 
 **Cost.** A job whose last wave reduces for over a stint writes its map output to storage, and has a part for each thread and stint.
-A `stream` reducer that reads within a second is started once more on each thread, or up to three times more if it has fixed costs of many seconds after that.
+A stop waits for up to 8 s for reducers to end.

@@ -162,9 +162,9 @@ fn a_corrected_reducer_keeps_the_map_and_is_refused_once_the_job_is_finished() {
 fn a_new_reducer_drops_the_parts_that_the_old_one_saved() {
     const SMALL: &str = "--nodes 1 --threads 1 --memory 32MiB";
     // The pairs take several waves. The first is reduced wrongly, and the second fails.
-    let mut job = Job::paced(&[&data::skewed(24 * MIB)[..], b"~last\n"].concat(), TASKS);
-    job.set("--reduce", "awk '/^~last/ { exit 1 } { print toupper($0) }'");
-    job.run(SMALL).assert_refused(&["toupper"]);
+    let mut job = Job::paced(&data::skewed(24 * MIB), TASKS);
+    job.set("--reduce", "mkdir first && tr a-z A-Z");
+    job.run(SMALL).assert_refused(&["mkdir first"]);
     assert!(!job.sh("find out.state -name '*.part' -size +1k").is_empty());
     job.set("--reduce", "cat");
     assert_resumes(&job, 2);
@@ -236,8 +236,7 @@ fn damaged_saved_data_is_made_again_or_refused_by_name() {
 
 #[test]
 fn a_part_that_is_damaged_while_its_reducer_runs_is_made_again() {
-    // With one key there is one wave.
-    let input = data::keyed(4 * MIB, |_, _| "key".into());
+    let input = data::skewed(4 * MIB);
     let reduce = "cat; while [ -e hold ]; do sleep 0.1; done";
     let job = Job::grouping(&input).args(["--reduce", reduce]);
     job.write("hold", "");

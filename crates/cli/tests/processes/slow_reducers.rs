@@ -36,7 +36,33 @@ fn a_crash_loses_no_more_of_the_reducers_work_than_save_every() {
 }
 
 #[test]
-fn nor_if_the_reducer_reads_far_ahead_of_its_work() {
+fn nor_if_the_reducer_reads_in_blocks() {
+    let mut job = job();
+    job.write(
+        "reduce.py",
+        "import os, time
+for line in open(0, buffering=1 << 20, mode='rb'):
+    time.sleep(0.1 * (not os.path.exists('hurry')))
+    os.write(1, line)
+    with open('reduced', 'a') as file: print(file=file)
+",
+    );
+    job.set("--reduce", "python3 reduce.py");
+    assert_a_crash_loses_little(job);
+}
+
+#[test]
+fn a_quick_reducer_is_called_once_for_each_range() {
+    let input: String = (10_000..60_000).map(|key| format!("{key}\n")).collect();
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", "grep 999$ | wc -l"]);
+    job.run("--nodes 1 --threads 1").assert_success();
+    assert_eq!(job.sh("cat out/part-*"), "50\n");
+}
+
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "keys were reduced again")]
+fn a_crash_loses_as_little_if_the_reducer_reads_all_its_input_first() {
     assert_a_crash_loses_little(job_behind("sort | "));
 }
 

@@ -80,15 +80,13 @@ impl Reduction<'_> {
         let mut due = delivery.reduced.gaps_in(&subranges[index].keys);
         due.reverse();
         let is_closed = || self.runtime.node_state.mapper.is_closed();
-        let mut stint = Stint::first(self.stint, delivery.bytes / subranges.len() as u64);
         while let Some(mut keys) = due.pop() {
             if is_closed() {
                 return Ok(false);
             }
-            let (began, mut attempt) = (Instant::now(), Arc::new(stint));
+            let (began, mut attempt) = (Instant::now(), None);
             let limit = |cx: &Context| {
-                attempt = Arc::new(attempt.again());
-                cx.with_stint(attempt.clone())
+                cx.with_stint(attempt.insert(Arc::new(Stint::new(self.stint))).clone())
             };
             let reduce = |pairs: &mut PairReader, cx: &Context| match self.reduce(pairs, shelf, cx)
             {
@@ -97,10 +95,10 @@ impl Reduction<'_> {
                 written => written.map(Some),
             };
             let Some(written) = self.call(input, &keys, limit, reduce)? else { return Ok(false) };
-            if let Some(from) = attempt.rest_from().filter(|from| keys.contains(from)) {
+            let rest_from = attempt.and_then(|stint| stint.rest_from());
+            if let Some(from) = rest_from.filter(|from| keys.contains(from)) {
                 due.push(KeyRange { to: keys.to.replace(from.clone()), from });
             }
-            stint = attempt.next(began.elapsed());
             self.shelve(Finished { keys, began, written }, shelf)?;
         }
         Ok(true)

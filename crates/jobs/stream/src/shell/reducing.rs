@@ -20,6 +20,11 @@ use rustix::{
 use super::{Awaited, LONGEST_WAIT, Running, Shell, try_again};
 use crate::{Sink, lines};
 
+/// A program's own buffer may hold as much work, and nothing can be taken back from that. So the first bytes
+/// come in doses, each of one in so many of those that it has read.
+const DOSED_BYTES: u64 = 64 << 10;
+const DOSE_SHARE: u64 = 4;
+
 impl Shell<'_> {
     /// As [`filter`](Self::filter), with a line for each pair.
     pub fn reduce(self, pairs: &mut Pairs, sink: Sink) -> Result<()> {
@@ -35,24 +40,28 @@ impl Shell<'_> {
         while fed > 0 && running.unread()? >= fed {
             running.turn(Awaited::Reading)?;
         }
-        fed += feed(&mut running, stint.handle_first_read().saturating_sub(fed))?;
-        stint.take_no_more_keys();
-        fed += feed(&mut running, u64::MAX)?;
-        stint.handle_fed(fed);
-        while let unread @ 1.. = running.unread()? {
-            running.turn(Awaited::Reading)?;
-            running.note_reading(unread)?;
-            running.end_if_due()?;
+        stint.handle_first_read();
+        while fed < DOSED_BYTES
+            && let dose @ 1.. = feed(&mut running, 1 + fed / DOSE_SHARE)?
+        {
+            running.await_reading()?;
+            fed += dose;
         }
+        feed(&mut running, u64::MAX)?;
+        running.await_reading()?;
         running.finish()
     }
 }
 
 impl Running<'_> {
-    /// A reducer that only waits, as for a server, still makes progress if it has read some of what was `unread`.
-    fn note_reading(&self, unread: u64) -> io::Result<()> {
-        if self.unread()? < unread {
-            self.shell.cx.note_progress();
+    /// Waits until the pipe is empty. A reducer that only waits, as for a server, shows its progress by reading.
+    fn await_reading(&mut self) -> Result<()> {
+        while let unread @ 1.. = self.unread()? {
+            self.turn(Awaited::Reading)?;
+            if self.unread()? < unread {
+                self.shell.cx.note_progress();
+            }
+            self.end_if_due()?;
         }
         Ok(())
     }

@@ -54,6 +54,18 @@ A file of up to 1 MiB had no [bookmark](last-check.md#reading-back-across-epochs
 **What is left.** The second run of 250 hosts had the fix, but reached its output only at 295 s. It shared its cores with a test suite, and wrote three times what the first had.
 We take it that slices of saves kept being lost, but have not shown that. The 1,000 hosts were not run again, so we do not know whether this bug is what stopped them.
 
+### 250 hosts, and a loss every 5 s
+
+`bench/many-hosts --hosts 250 --every 5 --seed 5411`, once each, with development builds on a machine with a load of 60 to 90. Every file equalled the serial run's, and no host was excluded.
+
+| Cohort | Commit | Seconds | Faults | Phases | MB read, written |
+| --- | --- | --- | --- | --- | --- |
+| 500 patients of 100 kb | 52e3c77f | 115 | 22 | 37 | 1,932, 793 |
+| 6 patients of 6 Mb, each spread over all hosts | An early form of 027574d0 | 136 | 27 | 31 | 1,582, 1,284 |
+
+In the second, the first phase was saved after 49 s, and no later one took over 11 s.
+The first is of a build before [stints](stints.md), so those are not what made it end. We take it that the two runs above were given up for their machine's load of 150 to 350, but have not run their builds again.
+
 ## Ten million lanes
 
 `bench/rehearsal --only runs --nodes 8 --seed 54101`, crowded, as in [the first rehearsal](real-counts.md#measured). The counts are of 5d5d6d5f.

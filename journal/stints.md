@@ -20,6 +20,7 @@ Earlier stages cannot do the same cheaply: their reducers append to files that m
 ## How
 
 When its time is up, a call finds that its pairs end after the current key. The thread reports the part, and goes on with another call. No thread waits for another.
+A call's longest pause in reading does not count, and it gets at least as long to work. Our first rule excused only the time before the first read, and `cut -f1 | slow-to-start` then got one pipeful a call.
 
 Each part names its range of keys. The leader commits those that have come, once the map output that they were made from is saved, since the other keys must come from the same attempts.
 The ranges lie in the manifests, and not in the log, which would otherwise grow with the threads. A later wave's survey reads them, and that wave neither sends nor reduces their keys.

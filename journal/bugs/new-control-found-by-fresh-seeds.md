@@ -78,8 +78,18 @@ After 5d5d6d5f these were mended. Each change gives every seed another course, s
 
 About 108,000 seeds were run meanwhile, on five builds, and six failed, none with a wrong answer. Two showed the last two causes above. The others are among those below, and one of them, a hang, only begins as the second case does.
 
+From 52e3c77f on, these were mended, with no new excuse:
+
+- A planner that had lost the race deleted the hidden folder of deliveries (700000002867, and one in 600 such seeds).
+- [Three ways in which a sound host was excluded](new-control-sound-host-is-excluded.md) (1763, 2222, 5839 and 34001026).
+- A host whose first write hung started 10 s late, and `--overwrite` was refused for want of it (2515 and 22007). It now waits for 2 s.
+- A task was blamed for hosts that had only been paused (400000000120). The loss of a host that has come back no longer counts.
+
 What is left:
 
+- A parcel's file is written to just after it was read back, and its date moves only after the rename (700000000867, before db01f369). That is [the limit of any last check](../last-check.md), but the simulator does not spare parcels that moment.
+- A host whose writes are choked for good exits with the failure of the only other (29036, before 027574d0).
+- A host that another has told of a refusal may plan on for a moment, and print that `--overwrite` discards the job, before it exits (35299, on that build).
 - After one stall, an unrelated one in the same step of a wave is waited for four times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).

@@ -22,4 +22,4 @@ and `appending::a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which
 Expected to fail: `slow_reducers::a_crash_loses_as_little_if_the_reducer_reads_all_its_input_first`.
 
 **Cost.** A job whose last wave reduces for over a stint writes its map output to storage, and has a part for each thread and stint.
-A stop waits for up to 8 s for reducers to end.
+A reducer whose start, or slowest key, outlasts a stint runs for twice that before it is saved. A stop waits for up to 8 s for reducers to end.

@@ -44,7 +44,7 @@ _LENGTHS = struct.Struct("<II")
 _REQUEST = struct.Struct("<cQ")
 _BUFFER_BYTES = 1 << 16
 _STDERR_LETTERS = 16 << 10
-_FLUSH_SECONDS = 1
+_FLUSH_SECONDS = 0.2
 _LEAK_BYTES = 128 << 20
 _LEAK_SECONDS = 0.02
 

@@ -14,14 +14,16 @@ use logstep_io::{sync::Mutex, time::Instant};
 /// process, far ahead of that one's work, needs to know of them.
 pub struct Stint {
     takes_no_more_keys: AtomicBool,
+    /// Since the last tick.
+    has_read: AtomicBool,
     state: Mutex<State>,
 }
 
 struct State {
     time: Duration,
     began: Instant,
-    /// How long its program took to start.
-    start: Duration,
+    last_read: Instant,
+    longest_pause: Duration,
     is_over: bool,
     is_job_stopping: bool,
     rest_from: Option<Vec<u8>>,
@@ -33,18 +35,34 @@ impl Stint {
 
     /// Starts a call that should take no longer than `time`.
     pub fn new(time: Duration) -> Self {
-        let (start, is_over, is_job_stopping, rest_from) = Default::default();
-        let state =
-            State { time, began: Instant::now(), start, is_over, is_job_stopping, rest_from };
-        Self { takes_no_more_keys: AtomicBool::new(false), state: Mutex::new(state) }
+        let (longest_pause, is_over, is_job_stopping, rest_from) = Default::default();
+        let began = Instant::now();
+        let state = State {
+            time,
+            began,
+            last_read: began,
+            longest_pause,
+            is_over,
+            is_job_stopping,
+            rest_from,
+        };
+        let (takes_no_more_keys, has_read) = Default::default();
+        Self { takes_no_more_keys, has_read, state: Mutex::new(state) }
     }
 
-    /// Ends it if its time is up, or if the job `is_stopping`. A program gets as long to work as it took to start.
+    /// Ends it if its time is up, or if the job `is_stopping`.
+    ///
+    /// Its longest pause in reading may be a start that every call needs, such as the loading of a model. So that
+    /// does not count, and it gets at least as long to work.
     pub fn handle_tick(&self, is_stopping: bool) {
         let state = &mut *self.state.lock();
         state.is_job_stopping = is_stopping;
-        let worked = state.began.elapsed().saturating_sub(state.start);
-        if is_stopping || worked >= state.time.max(state.start) {
+        state.longest_pause = state.longest_pause.max(state.last_read.elapsed());
+        if self.has_read.swap(false, Relaxed) {
+            state.last_read = Instant::now();
+        }
+        let worked = state.began.elapsed().saturating_sub(state.longest_pause);
+        if is_stopping || worked >= state.time.max(state.longest_pause) {
             state.is_over = true;
             self.take_no_more_keys();
         }
@@ -71,11 +89,10 @@ impl Stint {
         self.takes_no_more_keys.load(Relaxed)
     }
 
-    /// Starts the clock anew, since a program that has been given one pair has only now read it.
-    pub fn handle_first_read(&self) {
-        let state = &mut *self.state.lock();
-        (state.start, state.is_over) = (state.began.elapsed(), false);
-        self.takes_no_more_keys.store(false, Relaxed);
+    /// Notes that the reducer has got on with its input.
+    #[inline]
+    pub fn note_reading(&self) {
+        self.has_read.store(true, Relaxed);
     }
 
     /// Says that the call reduces no key beyond this one, though it may have taken their pairs.

@@ -149,6 +149,7 @@ impl PairSource for PairReader<'_> {
         self.cx.check_wanted()?;
         if let Some(monitor) = &self.monitor {
             monitor.note_progress();
+            self.cx.stint().inspect(|stint| stint.note_reading());
         }
         match self.place {
             Place::Before => self.place = Place::Within,

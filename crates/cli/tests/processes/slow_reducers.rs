@@ -114,6 +114,15 @@ fn a_reducer_that_is_slow_to_start_is_started_once() {
 }
 
 #[test]
+fn so_is_one_behind_a_stage_that_reads_at_once() {
+    let input: String = (100_000..300_000).map(|key| format!("{key}\n")).collect();
+    let reduce = "echo >>reduced; cut -f1 | { sleep 8; cat; }";
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce]);
+    job.finish([job.start("--nodes 1 --threads 1 --save-every 20s")]);
+    assert_eq!(reduced(&job), 1);
+}
+
+#[test]
 fn one_that_waits_for_each_key_is_not_taken_for_stalled() {
     let input: String = (10..35).map(|key| format!("{key}\n")).collect();
     let reduce = "while read -r key; do sleep 1; echo $key; echo >>reduced; done";

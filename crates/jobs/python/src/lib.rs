@@ -173,6 +173,7 @@ impl Job for Step {
                 let feeder = scope.spawn(|| requests.feed((&key, &value), pairs));
                 let received = replies.each(|key, record| {
                     cx.note_progress();
+                    cx.stint().inspect(|stint| stint.note_reading());
                     let checksum = crc32fast::hash(record);
                     borders.add(key, 8 + record.len() as u64, checksum);
                     content = content.wrapping_add(xxh3_128(record));

@@ -134,6 +134,7 @@ impl<'a> Shell<'a> {
             buffer: vec![0; buffer_bytes(self.cx).min(PIPE_BYTES)],
             exit_wait: SHORTEST_WAIT,
             last_write: Instant::now(),
+            last_unread: 0,
             last_try_to_end: Instant::now(),
             shell: self,
             sink,
@@ -161,6 +162,8 @@ struct Running<'a> {
     /// How long to wait next for an exit that should follow the end of the output.
     exit_wait: Duration,
     last_write: Instant,
+    /// What was in its pipe at the last turn.
+    last_unread: u64,
     last_try_to_end: Instant,
 }
 
@@ -258,6 +261,7 @@ impl Running<'_> {
         (self.sink)(read(&mut self.stdout, &mut self.buffer)?)?;
         self.read_stderr()?;
         self.check_for_fault()?;
+        self.note_reading()?;
         self.cpu.poll(self.shell.cx);
         self.interim.poll(self.child.watcher(), self.shell.cx);
         if let Some(bytes) = self.memory.poll().filter(|_| !self.exited) {

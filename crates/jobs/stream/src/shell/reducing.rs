@@ -6,6 +6,7 @@
 use std::{
     fs::File,
     io::{self, Read, Write},
+    mem,
     os::fd::AsRawFd,
     time::Instant,
 };
@@ -29,18 +30,11 @@ impl Shell<'_> {
     /// As [`filter`](Self::filter), with a line for each pair.
     pub fn reduce(self, pairs: &mut Pairs, sink: Sink) -> Result<()> {
         let cx = self.cx;
-        let Some(stint) = cx.stint() else {
-            return self.filter(|command| lines::join(pairs, command, cx), sink);
-        };
         let mut running = self.start(sink)?;
         let mut feed = |running: &mut Running, bytes| {
             lines::join_up_to(bytes, pairs, &mut |lines| running.feed(lines), cx)
         };
-        let mut fed = feed(&mut running, 1)?;
-        while fed > 0 && running.unread()? >= fed {
-            running.turn(Awaited::Reading)?;
-        }
-        stint.handle_first_read();
+        let mut fed = 0;
         while fed < DOSED_BYTES
             && let dose @ 1.. = feed(&mut running, 1 + fed / DOSE_SHARE)?
         {
@@ -54,13 +48,21 @@ impl Shell<'_> {
 }
 
 impl Running<'_> {
-    /// Waits until the pipe is empty. A reducer that only waits, as for a server, shows its progress by reading.
+    /// A reducer that only waits, as for a server, shows its progress by reading.
+    pub(super) fn note_reading(&mut self) -> io::Result<()> {
+        let Some(stint) = self.shell.cx.stint() else { return Ok(()) };
+        let unread = self.unread()?;
+        if unread < mem::replace(&mut self.last_unread, unread) {
+            self.shell.cx.note_progress();
+            stint.note_reading();
+        }
+        Ok(())
+    }
+
+    /// Waits until the pipe is empty.
     fn await_reading(&mut self) -> Result<()> {
-        while let unread @ 1.. = self.unread()? {
+        while self.unread()? > 0 {
             self.turn(Awaited::Reading)?;
-            if self.unread()? < unread {
-                self.shell.cx.note_progress();
-            }
             self.end_if_due()?;
         }
         Ok(())

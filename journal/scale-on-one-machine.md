@@ -56,14 +56,15 @@ We take it that slices of saves kept being lost, but have not shown that. The 1,
 
 ### 250 hosts, and a loss every 5 s
 
-`bench/many-hosts --hosts 250 --every 5 --seed 5411`, once each, with development builds on a machine with a load of 60 to 90. Every file equalled the serial run's, and no host was excluded.
+`bench/many-hosts --hosts 250 --every 5 --seed 5411`, once each, with development builds. Every file equalled the serial run's. The machine had a load of 60 to 90, and in the last run of 170 to 330, when one host was excluded.
 
 | Cohort | Commit | Seconds | Faults | Phases | MB read, written |
 | --- | --- | --- | --- | --- | --- |
 | 500 patients of 100 kb | 52e3c77f | 115 | 22 | 37 | 1,932, 793 |
 | 6 patients of 6 Mb, each spread over all hosts | An early form of 027574d0 | 136 | 27 | 31 | 1,582, 1,284 |
+| 500 patients again | Soon after 027574d0 | 430 | 85 | 95 | 3,256, 2,258 |
 
-In the second, the first phase was saved after 49 s, and no later one took over 11 s.
+In the second, the first phase was saved after 49 s, and no later one took over 11 s. In the third, the first came after 37 s, and the longest gap was 20 s. We have not told its load from the changes before it.
 The first is of a build before [stints](stints.md), so those are not what made it end. We take it that the two runs above were given up for their machine's load of 150 to 350, but have not run their builds again.
 
 ## Ten million lanes

@@ -14,7 +14,7 @@ use logstep_output::{
 use logstep_protocol::{
     message::{
         answer::{Answer, Answers, Damage, Opinions, Shuffled, Survey},
-        health::Work,
+        health::{Origin, Work},
         orders::{AssemblyOp, Parcel, Step, Twins, WriteId},
         record::EpochRecord,
         splitters::Splitters,
@@ -24,7 +24,7 @@ use logstep_protocol::{
 use logstep_state::{
     cleanup,
     commit_log::CommitLog,
-    errors::{is_storage_error, origin_of},
+    errors::{is_storage_error, origin_of, system_errors},
     files,
     manifests::keys_of_parts,
     timeline,
@@ -34,6 +34,7 @@ use logstep_store::{
     ranges::RangeSet,
     retry::Outlast,
     run::{self, KeyRange, Resolution, Sketch},
+    storage::is_full,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -140,6 +141,10 @@ impl Steps {
                             _ if self.cx.is_cancelled() => {}
                             Work::Store if !is_storage_error(&error) => {
                                 watched.fail_reducer(origin_of(&error), message.clone())
+                            }
+                            // Whatever else a step writes to is shared, such as the folder of deliveries.
+                            _ if system_errors(&error).any(is_full) => {
+                                watched.fail(Origin::FullDisk, message.clone())
                             }
                             _ => watched.fail(origin_of(&error), message.clone()),
                         }

@@ -6,7 +6,7 @@
 
 **Cause.** Only evidence of the same rows was weighed.
 
-**Fix.** Once files are gone, evidence of the sample's name is a rival if it has a further file whose path the rows would match (`archive/choice`).
+**Fix.** Once files are gone, evidence of the sample's name is a rival if it has a further file whose path the rows would match (`archive/choice`). Evidence whose files are gone replaces no delivered folder from other files, whatever their paths, except after a swap of names.
 
 **Test.** `superseded::a_correction_whose_rows_are_spelt_otherwise_is_a_rival_too`.
 

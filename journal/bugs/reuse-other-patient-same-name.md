@@ -6,7 +6,7 @@
 
 **Cause.** The patient was compared only if the sample's name differed.
 
-**Fix.** The manifest always has the patient, and another one makes [a stranger](reuse-path-used-again.md).
+**Fix.** The manifest always has the patient, and another one makes [a stranger](reuse-path-used-again.md). A resume holds its patients against the saved plan's in the same way.
 
 **Test.** `superseded::another_patients_sample_of_the_same_name_takes_no_evidence`.
 

@@ -22,7 +22,7 @@ fn corrected() -> Job {
 }
 
 /// The same with an unfinished job, which has saved A and B.
-fn unfinished(options: &str) -> Job {
+pub fn unfinished(options: &str) -> Job {
     let job = corrected().args(["--keep-going", "--reuse", "batch"]);
     job.sh(SPOIL_C);
     job.run(options).assert_refused(&["truncated"]);
@@ -114,6 +114,8 @@ fn a_finished_job_does_not_pass_over_a_correction_that_is_not_there() {
     for options in ["", "--overwrite"] {
         job.run(&format!("--reuse ./batch {options}")).assert_success();
         job.run(&format!("--reuse fix {options}")).assert_refused(&["--reuse fix"]);
+        job.run(&format!("--reuse batch --reuse fix/batch {options}"))
+            .assert_refused(&["fix/batch"]);
     }
 }
 
@@ -214,4 +216,24 @@ fn verify_names_delivered_folders_whose_names_are_swapped() {
     job.run("--deliver dir").assert_success();
     job.sh("cp -a dir/A dir/A.copy && logstep verify dir && mv dir/A x && mv dir/B dir/A && mv x dir/B");
     assert!(job.sh("! logstep verify dir 2>&1").contains("dir/A holds sample B"));
+}
+
+#[test]
+fn a_saved_sample_does_not_go_to_another_patient() {
+    let job = unfinished("");
+    job.sh("rm -r reads/A; sed -i s/^A,A/bob,A/ sheet.csv");
+    job.run("").assert_refused(&["as patient A's", "--assume-unchanged reads/A"]);
+    job.run("--assume-unchanged reads/A").assert_success();
+}
+
+#[test]
+fn a_folder_that_was_corrected_from_another_path_is_not_delivered_again_from_old_evidence() {
+    let job = project().args(["--cram", "--deliver", "dir", "--overwrite"]);
+    job.sh("sh sheet A");
+    job.run("").assert_success();
+    job.sh("sh sheet A=B");
+    call(&job, "--cram --deliver dir --overwrite --output fix");
+    job.sh("rm -r reads; sh sheet A");
+    job.run("").assert_refused(&["either may be the right one"]);
+    job.sh("cmp fix/samples/A.cram dir/A/A.cram");
 }

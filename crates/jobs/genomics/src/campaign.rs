@@ -121,6 +121,15 @@ impl Campaign {
         plan::make(&self.reference, &self.sheet, &self.options, &own, saved)
     }
 
+    /// Holds the patients of a `plan` against the data of a `saved` one, unless another build has made that.
+    fn checked_against(&self, saved: Option<&[u8]>, plan: Plan) -> Result<Plan> {
+        if let Some(Ok(saved)) = saved.map(plan::study_in) {
+            let own = (&plan::study_in(&plan.data)?, &plan.sources[..]);
+            renames::check_patients(&saved, own, &self.folders, &self.options.trust)?;
+        }
+        Ok(plan)
+    }
+
     /// The host's copy of the index, mapped on first use.
     fn index(&self, cx: &Context) -> Result<&Index> {
         // Opening it takes a second or two for a human genome, so one thread does it for all.
@@ -271,8 +280,12 @@ impl Job for Campaign {
         self.plan_after(None)
     }
 
+    fn plan_again(&self, saved: &dyn Fn() -> Option<Vec<u8>>) -> Result<Plan> {
+        self.checked_against(saved().as_deref(), self.plan()?)
+    }
+
     fn plan_by_saved(&self, plan_data: &[u8]) -> Result<Option<Plan>> {
-        self.plan_after(Some(plan_data)).map(Some)
+        self.checked_against(Some(plan_data), self.plan_after(Some(plan_data))?).map(Some)
     }
 
     fn plan_by_output(&self, output: &Path) -> Result<Option<Plan>> {

@@ -268,7 +268,9 @@ impl Candidate {
         let respell = match self.has_same_rows() {
             true => String::new(),
             false => {
-                format!(". To take that of {ours}, give the sample the rows that it had there")
+                format!(
+                    ". If you keep that of {ours}, also give the sample the rows that it had there"
+                )
             }
         };
         format!(

@@ -114,8 +114,8 @@ impl Recorded {
         self.settings.get(&none.name).is_some_and(|it| *it != none.value)
     }
 
-    /// Whether its `--reuse` may have named this `output`, which may have been spelt from another folder.
-    pub fn may_have_reused(&self, output: &Path) -> bool {
+    /// Whether its `--reuse` may have named this `output` of `all` that are named now, which may have been spelt from another folder.
+    pub fn may_have_reused(&self, output: &Path, all: &[PathBuf]) -> bool {
         let steps = |path: &Path| {
             PathBuf::from_iter(path.components().filter(|it| matches!(it, Component::Normal(_))))
         };
@@ -128,7 +128,10 @@ impl Recorded {
                 // A project may have been moved.
                 let is_moved =
                     then.is_absolute() && now.is_absolute() && then.file_name() == now.file_name();
-                is_moved || now.ends_with(steps(then)) || then.ends_with(steps(now))
+                let is_alike = is_moved || now.ends_with(steps(then)) || then.ends_with(steps(now));
+                // One that is still named stands for no other.
+                steps(now) == steps(then)
+                    || is_alike && all.iter().all(|it| steps(it) != steps(then))
             })
     }
 

@@ -133,7 +133,7 @@ impl Delivery for Campaign {
         let sample = study.in_slot(slot, cx)?;
         let both = || Ok([evidence_in(old, sample, options)?, evidence_in(new, sample, options)?]);
         let both = unless_trouble(both())?;
-        both.iter().try_for_each(|both| self.check_is_no_step_back(both))?;
+        both.iter().try_for_each(|both| self.check_is_no_step_back(both, study))?;
         let compare = || {
             check_settings(old, sample, study, options)?;
             let [old, new] = both?;
@@ -254,15 +254,14 @@ impl Campaign {
         Ok(true)
     }
 
-    /// Refuses to replace an `old` folder by a `new` one from the same rows or paths, unless the new has all its files, or
-    /// is from the files that are there. Another job may have delivered it since this one was planned.
-    fn check_is_no_step_back(&self, [old, new]: &[Candidate; 2]) -> Result<()> {
+    /// Refuses to replace an `old` folder, unless the `new` one has all its files, or is from the files that are
+    /// there, or its rows are now another sample's. Another job may have delivered it since this one was planned.
+    fn check_is_no_step_back(&self, [old, new]: &[Candidate; 2], study: &Study) -> Result<()> {
         let Ok(theirs) = unless_trouble(old.archived.contents())? else { return Ok(()) };
         let ours = new.archived.contents()?;
-        let paths = HashSet::<_>::from_iter(theirs.inputs().into_iter().map(|it| it.path));
-        let is_same_sample =
-            old.has_same_rows() || ours.inputs().iter().any(|it| paths.contains(&it.path));
-        if !is_same_sample || ours.includes(&theirs) != Some(false) {
+        if ours.includes(&theirs) != Some(false)
+            || !renamed_in(slice::from_ref(&old.archived.output), study)?.is_empty()
+        {
             return Ok(());
         }
         for file in ours.inputs() {

@@ -46,7 +46,7 @@ pub fn check_samples(
         // One that is gone, and that the job never had, may be meant to correct it. It is refused below.
         let is_known = match left.contains(&named) {
             true => recorded.was_compared_with(&named)?,
-            false => recorded.may_have_reused(&named),
+            false => recorded.may_have_reused(&named, &options.reuse),
         };
         uncompared.extend((!is_known).then_some(named));
     }

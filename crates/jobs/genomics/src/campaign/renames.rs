@@ -8,15 +8,15 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Result, ensure};
-use logstep_api::{Trust, shell_word};
+use anyhow::{Result, bail, ensure};
+use logstep_api::{Source, Trust, shell_word};
 use serde::{Deserialize, Serialize};
 
-use super::reuse::Candidates;
+use super::{reuse::Candidates, work::Rows};
 use crate::{
     archive::Candidate,
     sheet::{Folders, RowSet},
-    study::Sample,
+    study::{Sample, Study},
 };
 
 /// The evidence of a sample's rows that nothing in the sheet ties to it.
@@ -68,13 +68,7 @@ pub fn drop_strangers(
     let is_stranger =
         |it: &Candidate| names.contains(&(it.archived.output.clone(), it.sample.clone()));
     let Some(stranger) = candidates.all().find(|it| is_stranger(it)) else { return Ok(()) };
-    let folder = folders.root().join(RowSet::common_folder(sets));
-    let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { &folder };
-    if std::path::absolute(folder)?.ancestors().any(|it| trust.assumes(it))
-        || !RowSet::files_left(sets, folders)?.is_empty()
-    {
-        return Ok(());
-    }
+    let Some(folder) = folder_in_doubt(sets, folders, trust)? else { return Ok(()) };
     let old = if stranger.sample == sample { "another patient's sample" } else { &stranger.sample };
     ensure!(
         candidates.all().any(|it| it.has_same_rows() && !is_stranger(it)),
@@ -86,4 +80,43 @@ pub fn drop_strangers(
     candidates.named.retain(|it| !is_stranger(it));
     candidates.own.candidates.retain(|it| !is_stranger(it));
     Ok(())
+}
+
+/// Refuses to give a sample that the `saved` work has under one patient to another, on the same terms.
+pub fn check_patients(
+    saved: &Study,
+    (study, sources): (&Study, &[Source]),
+    folders: &Folders,
+    trust: &Trust,
+) -> Result<()> {
+    let saved = HashMap::<_, _>::from_iter(saved.samples.iter().map(|it| (&it.name, it)));
+    for (sample, own) in study.samples.iter().zip(sources.chunk_by(|a, b| a.group == b.group)) {
+        let is_taken_over = |old: &&&Sample| {
+            old.patient != sample.patient && old.paths.as_written == sample.paths.as_written
+        };
+        let Some(old) = saved.get(&sample.name).filter(is_taken_over) else { continue };
+        let mut sets = Vec::new();
+        for source in own {
+            sets.extend(postcard::from_bytes::<Rows>(&source.data)?.sets);
+        }
+        if let Some(folder) = folder_in_doubt(&sets, folders, trust)? {
+            bail!(
+                "the files of sample {} are gone or have not come, and the job has had it as patient {}'s. \
+                 If only that name was wrong, say so with --assume-unchanged {}",
+                sample.name,
+                old.patient,
+                shell_word(folder)
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The folder of some `sets` of rows, unless a file is left to compare or the user vouches for it.
+fn folder_in_doubt(sets: &[RowSet], folders: &Folders, trust: &Trust) -> Result<Option<PathBuf>> {
+    let folder = folders.root().join(RowSet::common_folder(sets));
+    let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { &folder };
+    let is_clear = std::path::absolute(folder)?.ancestors().any(|it| trust.assumes(it))
+        || !RowSet::files_left(sets, folders)?.is_empty();
+    Ok((!is_clear).then(|| folder.to_owned()))
 }

@@ -41,8 +41,11 @@ Each lane has twice the reads of the one before, so `samtools view -c` and `qc.t
 | 0.2.0 | 300 from 1 | 2,861 | 1,642 | 27 | 8 | 30 |
 | b92be129 | 2,400 from 30,000 | 25,327 | 14,232 | 0 | 3 | 0 |
 | 82c21664 | 800 from 40,000 | 8,429 | 4,687 | 0 | 0 | 0 |
+| 52e3c77f | 400 from 100,000 | 4,201 | 2,348 | 0 | 0 | 0 |
+| df53810f | 200 from 110,000 | 2,105 | 1,190 | 0 | 0 | 0 |
+| b87ec053, with deleted deliveries and lost saved work | 500 from 120,000 | 5,279 | 2,887 | 0 | 0 | 0 |
 
-The last three columns count seeds. The last two rows had 789 kills, 1,024 undos, and 14,270 calls that had to succeed.
+The last three columns count seeds. The second and third rows had 789 kills, 1,024 undos, and 14,270 calls that had to succeed.
 In the three failures, a delivered folder that was about to be replaced was not weighed. Twice it had another name, after a swap. Once an earlier, killed run had claimed it. Both causes are mended, with tests in `choice_of_evidence`.
 
 Earlier runs served to mend the model, and are not counted. It had demanded success of a rerun between true rivals, which may add to 0.2.0's refusals, and had not looked again after an undo. One run ended when the machine had no processes left.

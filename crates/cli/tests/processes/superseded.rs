@@ -115,7 +115,7 @@ fn a_finished_job_does_not_pass_over_a_correction_that_is_not_there() {
         job.run(&format!("--reuse ./batch {options}")).assert_success();
         job.run(&format!("--reuse fix {options}")).assert_refused(&["--reuse fix"]);
         job.run(&format!("--reuse batch --reuse fix/batch {options}"))
-            .assert_refused(&["fix/batch"]);
+            .assert_refused(&["it is no output"]);
     }
 }
 
@@ -236,4 +236,12 @@ fn a_folder_that_was_corrected_from_another_path_is_not_delivered_again_from_old
     job.sh("rm -r reads; sh sheet A");
     job.run("").assert_refused(&["either may be the right one"]);
     job.sh("cmp fix/samples/A.cram dir/A/A.cram");
+}
+
+#[test]
+fn two_new_patients_do_not_pass_for_a_swap_of_names() {
+    let job = project().args(["--reuse", "batch"]);
+    call(&job, "--output batch");
+    job.sh("rm -r reads; sh sheet A=B B=A; sed -i s/^[AB]/new-\\&/ sheet.csv");
+    job.run("").assert_refused(&["--assume-unchanged reads/"]);
 }

@@ -34,6 +34,8 @@ impl Strangers {
         let is_swapped = |(sample, candidates): (&Sample, &Candidates)| {
             let is_known =
                 candidates.all().any(|it| it.sample == sample.name && !it.has_same_rows());
+            // The patient has gone with either the name or the rows.
+            let is_known = is_known && candidates.all().any(|it| !it.has_other_patient);
             (sample.name.clone(), is_known && other_names(sample, candidates).next().is_some())
         };
         let is_swapped = HashMap::<_, _>::from_iter(samples.iter().zip(&*all).map(is_swapped));

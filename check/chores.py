@@ -277,8 +277,8 @@ class Consortium:
             if self.present[folder]:
                 names = {file_name(lane, "") for lane in self.present[folder]}
                 return all(file_name(lane, "") in names for _, it in same for lane in it.lanes)
-            parcel = self.root / command.deliver / name
-            if any(path == parcel and it.folder not in self.rows.values() for path, it, _ in visible):
+            parcel, folders = self.root / command.deliver / name, self.rows.values()
+            if any(path == parcel and it.folder not in folders for path, it, _ in visible):
                 return False
             named = (command.output, *command.reuse)
             usable = [it for path, it in same if path.relative_to(self.root).parts[0] in named]

@@ -15,4 +15,6 @@ And when a note in the old output kept a mistaken `--overwrite` from publishing,
 
 **Test.** `unpublished.rs` among the process tests.
 
-**Cost.** With `--overwrite`, a changed command still publishes that output first, and then replaces it. The last check also deletes the parts of an unfinished job that was overwritten, so after such an `undo` they are made again.
+**Cost.** With `--overwrite`, a changed command still publishes that output first, and then replaces it. An edit of a job that replaces an output needs that option, as it does before the seal.
+
+**What is left.** The last check deletes the parts of an unfinished job that was overwritten. So after the seal, `undo` goes back only to a finished job, and otherwise refuses.

@@ -368,6 +368,7 @@ pub fn is_late_edit(
 ) -> bool {
     let sealed = &relocation::seal_of(sealed, &spec.state, Some(&spec.output));
     !spec.options.overwrite
+        && sealed.replaces.is_none()
         && is_of_a_change(refusal)
         && check_can_resume(spec, launch).is_ok()
         && matches!(output::locate(&Anchor::new(&spec.state), sealed), Ok(Whereabouts::Staged))

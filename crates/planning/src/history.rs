@@ -64,10 +64,11 @@ impl<'a> History<'a> {
 
     /// Takes a job whose output still waits for its rename for one that is only stopped, and gives the seal
     /// that a launch must then withdraw. `--overwrite` publishes that output instead, and replaces it.
+    /// A job that replaces an output needs that option in any case.
     pub fn reopen(&mut self, spec: &JobSpec) -> Result<Option<Sealed>> {
         let Some((_, sealed)) = &self.finished else { return Ok(None) };
         let is_staged = || output::locate(self.commit_log.anchor(), sealed).map(|it| it == Staged);
-        if spec.options.overwrite || !is_staged()? {
+        if spec.options.overwrite || sealed.replaces.is_some() || !is_staged()? {
             return Ok(None);
         }
         output::check_is_no_copy(self.commit_log, sealed, &spec.output)?;

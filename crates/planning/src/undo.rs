@@ -61,7 +61,15 @@ fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> 
         .last()
         .with_context(|| format!("no --overwrite has discarded work in {}", state.display()))?;
     refused::check_none_since(state, &launch)?;
-    unpublished.iter().try_for_each(|sealed| withdraw(commit_log, &launch, sealed))?;
+    if let Some(sealed) = &unpublished {
+        ensure!(
+            matches!(commit_log.backwards(records).next().transpose()?, Some(Record::Sealed(_))),
+            "the job in {} has sealed its output, and so has given up files of the unfinished job that it \
+             replaced. Run its command again to put that output in place",
+            state.display()
+        );
+        withdraw(commit_log, &launch, sealed)?;
+    }
     let keep = |end| keeper.map_or(Ok(()), |job| keep_files(job, commit_log, end));
     let kept_until = keep(end).map(|()| end)?;
     // A running launch may take the next position first.

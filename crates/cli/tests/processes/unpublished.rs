@@ -77,3 +77,25 @@ fn so_is_one_that_was_killed_between_its_renames_and_its_last_cram_is_kept() {
     job.run("").assert_success();
     job.sh("diff -r before out");
 }
+
+#[test]
+fn an_edit_between_those_renames_needs_overwrite_and_leaves_the_way_back() {
+    let mut job = Job::grouping(b"b\na\n").args(["--reduce", "cat"]);
+    job.finish([job.start("")]);
+    job.set("--reduce", "sed s/^/new/");
+    kill_at_the_rename(&job, "--overwrite");
+    job.set("--reduce", "false");
+    job.run("").assert_refused(&["give --overwrite"]);
+    job.sh("logstep undo out.state");
+    job.assert_answer();
+}
+
+#[test]
+fn undo_does_not_give_up_a_sealed_output_for_work_whose_files_are_gone() {
+    let mut job = Job::grouping(b"b\na\n").args(["--map", "sed s/^/old/"]);
+    let _killed = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Kill, "").wait();
+    job.set("--map", "cat");
+    kill_at_the_rename(&job, "--overwrite --suspect-after 1s");
+    assert!(job.sh("! logstep undo out.state 2>&1").contains("Run its command again"));
+    job.finish([job.start("--overwrite")]);
+}

@@ -71,7 +71,6 @@ def test_nor_is_a_file_edited_that_the_script_has_written(start):
     assert edit_midway(start, script, "new")[0] == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has no spare")
 def test_a_damaged_record_of_the_scripts_bars_no_step(run):
     run(script := "with logstep.Job('out') as job: job.run([(0, 0)]), sys.exit(3)", status=3)
     os.truncate("out.state/runs/id", 3)

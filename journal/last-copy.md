@@ -44,11 +44,12 @@ Each lane has twice the reads of the one before, so `samtools view -c` and `qc.t
 | 52e3c77f | 400 from 100,000 | 4,201 | 2,348 | 0 | 0 | 0 |
 | df53810f | 200 from 110,000 | 2,105 | 1,190 | 0 | 0 | 0 |
 | b87ec053, with deleted deliveries and lost saved work | 500 from 120,000 | 5,279 | 2,887 | 0 | 0 | 0 |
+| Shortly before 432d7ec4 | 400 from 130,000 | 4,215 | 2,400 | 0 | 0 | 0 |
 
 The last three columns count seeds. The second and third rows had 789 kills, 1,024 undos, and 14,270 calls that had to succeed.
 In the three failures, a delivered folder that was about to be replaced was not weighed. Twice it had another name, after a swap. Once an earlier, killed run had claimed it. Both causes are mended, with tests in `choice_of_evidence`.
 
-Earlier runs served to mend the model, and are not counted. It had demanded success of a rerun between true rivals, which may add to 0.2.0's refusals, and had not looked again after an undo. One run ended when the machine had no processes left.
+Earlier runs served to mend the model, and are not counted. It had demanded success of a rerun between true rivals, which may add to 0.2.0's refusals, and had not looked again after an undo. With the two new chores, 6 of 200 seeds failed, as it demanded a deleted delivery, or success with one lane under two patients. One run ended when the machine had no processes left.
 
 The model missed what the independent test then found in the first fix: it uses no path for a second patient, and moves or copies no project.
 

@@ -13,7 +13,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
   at ab3fdbc5, one small run moved 1.07x, and one of `bench/large-files` was served 1.06x. Without a cache it would be about 2x.
 - **The real counts.** At cc93bea0, `bench/rehearsal --only runs` finished ten million lanes in 370 s on a crowded machine, with 42 million requests where it had made 0.8 million. With 10,000 patients, its slowest tick missed the goal of 50 ms, at 80.
 - **Formats.** State folders, indexes and `evidence/` from before are refused. Run `logstep index` again. Hosts of earlier versions cannot join a job.
-- **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [took about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.
+- **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [took about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.. **Open.**
 - **Mounts.** One host whose mounts show more inputs than the others' stops the job, and the output may wait 30 s for it.
 - **Resumes** of `stream` and Python compare more, and so refuse some harmless changes, with a way out.
 - **`--overwrite`** runs a finished job of the user's own code again. After a `kill -9` it first waits for twice `--suspect-after`.
@@ -72,7 +72,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [`--overwrite` discards the work of a job that is paused on another machine](new-state-paused-job-overwritten.md).
 - new: [A paused `--overwrite` deleted another job's output](new-state-paused-run-buries-another-output.md).
 - new: [A power cut can hide an output that has been seen](new-state-power-cut-hides-the-output.md). **Open.**
-- new: [A job failed, or could never be finished, once a purge had taken a marker](new-state-purged-marker-blocks-the-output.md). **Open.**
+- new: [A job failed, or could never be finished, once a purge had taken a marker](new-state-purged-marker-blocks-the-output.md)
 - new: [Two errors gave a remedy that did not work](new-state-remedies-that-fail.md).
 - new: [One mishap was taken for storage that keeps damaging files](new-state-repairs-are-given-up.md).
 - new: [The report of an overwritten run stayed while the new one ran](new-state-report-outlives-its-run.md).
@@ -101,7 +101,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - storage 13: [`--overwrite` takes away files that the user keeps in the output](storage-13-overwrite-takes-users-file.md).
 - storage 14: [A user's folder is accepted as `--state`, and their `scratch/` is deleted](storage-14-users-folder-as-state.md).
 - storage 15: [An old grave blocks `--overwrite` for good](storage-15-stale-grave-blocks-overwrite.md).
-- storage 16: [Inputs of one size and date could change places unnoticed](storage-16-swapped-inputs-unnoticed.md)
+- storage 16: [Inputs of one size and date could change places unnoticed](storage-16-swapped-inputs-unnoticed.md). **Open.**
 - storage 17: [Folders that the job makes above its output are not synced](storage-17-output-parents-not-synced.md).
 
 ## Launching, planning and mounts
@@ -233,7 +233,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A member that was still planning an old launch could not propose an epoch](new-control-overtaken-planner-cannot-propose.md).
 - new: [`--overwrite` exited 1 on a finished job in which nothing had changed](new-control-overwrite-fails-an-unchanged-job.md).
 - new: [A member that had slept through a stall of all storage blamed another for it](new-control-paused-member-misses-a-stall.md).
-- new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md)
+- new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md). **Open.**
 - new: [A mount that was mended as its host checked the plan ended the launch](new-control-plan-found-late-ends-the-launch.md).
 - new: [A burst of errors on all hosts got the planning host excluded](new-control-planner-excluded-for-errors-of-all.md).
 - new: [A power cut under `--overwrite` could leave a marker in the old output](new-control-power-cut-leaves-a-marker.md).
@@ -517,7 +517,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A late host with the earlier command replaced the newer job](overwrite-late-host-replaces-newer-job.md). **Open.**
 - [Lost evidence hides that lanes are gone](overwrite-lost-evidence-hides-lost-lanes.md).
 - [`--overwrite` replaces another kind of job's output](overwrite-takes-another-kind-of-output.md).
-- [`--overwrite` discarded a suspended job's work](overwrite-takes-paused-job-for-dead.md).
+- [`--overwrite` discarded a suspended job's work](overwrite-takes-paused-job-for-dead.md).. **Open.**
 - [A resume missed a constant that only a query named](python-constant-in-a-query.md).
 - [A failed script left status 0 in `LOGSTEP_EXITS`](python-failure-leaves-exit-0.md).
 - [Hosts' scripts could differ in a pipe, and a notebook in its settings](python-hosts-differ-unseen.md).
@@ -526,10 +526,10 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md).
 - [On NFS, a script missed the files that other hosts' tasks had made](python-script-misses-files-on-nfs.md).
 - [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md). **Open.**
-- [Workers each went through what the script had opened](python-scripts-open-objects.md)
+- [Workers each went through what the script had opened](python-scripts-open-objects.md). **Open.**
 - [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md).
 - [`undo` did not bring back a Python job's work](python-undo.md). **Open.**
-- [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
+- [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md). **Open.**
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md).
 - [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md)
 - [A finished job whose lanes are gone fails its rerun](rerun-fails-with-lanes-gone.md).
@@ -545,7 +545,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A new patient gets an earlier patient's genotypes](reuse-path-used-again.md).
 - [`--reuse OLD --overwrite` puts back superseded evidence](reuse-puts-back-superseded-evidence.md).
 - [A resume gives up a saved sample for older evidence, or for some of its lanes](reuse-resume-reverts-saved-sample.md).
-- [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md)
+- [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md). **Open.**
 - [After a kill between the seal and the rename, an edit takes `--overwrite`](seal-unpublished-takes-overwrite.md). **Open.**
 - [A short outage, a passing ENOSPC or five kills at a commit failed every host](short-outage-fails-all-hosts.md).
 - [A Slurm task waited for others that had been told to stop](signalled-tasks-are-awaited.md).
@@ -590,9 +590,9 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A sample's list of files lies outside `--memory`](memory-sample-of-very-many-files.md). **Open.**
 - [Timed waves started reducers again and again, and shrank to one key](new-timed-waves.md)
 - [Many threads' merges could open more files than `ulimit -n` allows](open-files-of-many-merges.md)
-- [`--overwrite` closed files of another output](overwrite-closes-another-jobs-files.md)
-- [`--overwrite` put superseded evidence in the place of a corrected sample](overwrite-gives-up-saved-sample.md)
-- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md)
+- [`--overwrite` closed files of another output](overwrite-closes-another-jobs-files.md). **Open.**
+- [`--overwrite` put superseded evidence in the place of a corrected sample](overwrite-gives-up-saved-sample.md). **Open.**
+- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md). **Open.**
 - [Every host wrote to a file that was opened for an update above the `with` block](python-every-host-writes-an-early-file.md)
 - [The guards on a script's files missed those in `$TMPDIR`, and after a `chdir`](python-guards-miss-other-folders.md)
 - [A host that stood by took the sound first host's place in any step of over 30 s](python-idle-host-deposes-the-first.md)
@@ -620,3 +620,8 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A task's listing of a folder that it had made was not compared](used-own-folder-not-compared.md)
 - [`verify` passed two delivered folders whose names were swapped](verify-passes-swapped-folders.md)
 - [Sound work was done again behind a cached listing](withdrawn-folder-behind-a-cached-listing.md)
+- [A disk that was full for seconds failed a delivery](deliver-short-full-disk.md)
+- [Without `STATE/manifests`, an archived sample's only CRAM is deleted](lost-manifests-cost-the-only-cram.md). **Open.**
+- [Each new leader read every opening since the last phase](new-leader-reads-all-openings.md)
+- [Each epoch links all files of the output again](output-is-linked-again-in-each-epoch.md). **Open.**
+- [A sample that was left out of one run comes back with superseded evidence](reuse-ignores-kept-folders.md). **Open.**

@@ -17,3 +17,5 @@ always kills a task for its memory looks the same, and that task must be named. 
 **Test.** `bad_tasks::any_number_of_pauses_counts_against_no_task`, `outside_faults::a_task_and_a_reducer_each_outlast_a_dozen_kills_from_outside`, and `health::tests::a_task_that_is_always_killed_is_named_in_the_end`.
 
 **Cost.** Such a daemon's victim is named after 24 epochs instead of five. So is a Rust or `--unwatched` task that sends its own node `SIGKILL`.
+
+**Open.** A host now gives up a node after about 33 outside kills with no progress between them, where it allowed 30 minutes. That has no test yet.

@@ -12,4 +12,5 @@ The same guard refused `--reuse DIR/NAME` for a partly purged sample, though tha
 **Test.** `superseded::a_saved_sample_is_not_given_up_for_a_new_name`, and the four after it.
 
 **Cost.** Where no work is left, going back to older evidence takes `--assume-unchanged`. A saved sample whose reads are gone is renamed only once the job has finished.
-The option that vouches for a new name vouches for that too, so with a moved output and a rename together it lets the older evidence pass.
+
+**Open.** The option that vouches for a new name vouches for that too, so with a moved output and a rename together it lets the older evidence pass.

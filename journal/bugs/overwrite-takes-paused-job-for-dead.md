@@ -10,7 +10,7 @@
 If no knock gets to any of the job's machines, a pause [cannot be told from death](new-state-paused-job-overwritten.md), and a command that would discard saved work refuses too.
 A job of one host listens only on its own machine, so its launch records that machine's name. The refusal names the heartbeat, which a user who knows the job to be dead removes.
 
-**What is left.** A port that is refused, or that the new command's host has taken, counts as death. A firewall that rejects, or another machine of the same name, can feign that. The work is then kept for `undo`
+**Open.** A port that is refused, or that the new command's host has taken, counts as death. A firewall that rejects, or another machine of the same name, can feign that. The work is then kept for `undo`
 until the new output is in place. Of a Python script that is out of reach, only the step that was running is refused so, and not those that had finished.
 
 **Tried first.** We did not go back to locks on the file server, for the reasons on that page. To keep the work past the new output would leave a killed campaign's petabyte for good.

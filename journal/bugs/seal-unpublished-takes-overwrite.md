@@ -17,4 +17,4 @@ And when a note in the old output kept a mistaken `--overwrite` from publishing,
 
 **Cost.** With `--overwrite`, a changed command still publishes that output first, and then replaces it. An edit of a job that replaces an output needs that option, as it does before the seal.
 
-**What is left.** The last check deletes the parts of an unfinished job that was overwritten. So after the seal, `undo` goes back only to a finished job, and otherwise refuses.
+**Open.** The last check deletes the parts of an unfinished job that was overwritten. So after the seal, `undo` goes back only to a finished job, and otherwise refuses.

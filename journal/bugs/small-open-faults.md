@@ -2,15 +2,12 @@
 
 **Found by.** Independent tests of the fixes, and reviews by their authors.
 
-**Open.** None of these has a fix or a test yet.
+**Open.** Each was seen once or twice, and could not be repeated, so none has a test.
 
-| What happens | Cause, as far as it is known |
+| What happened | Cause, as far as it is known |
 | --- | --- |
-| With no reads left, a patient's new sample in the folder of their withdrawn one takes that one's evidence | The patient is known, so it passes for a corrected name of the sample |
-| A renamed sample's new delivered folder is open, though the old one was closed | Access is carried over only from a folder of the same name |
-| Lasting I/O errors in the log, or a read that hangs in the leader's own commit, are awaited without limit | They are retried as an outage |
-| Hosts whose Python script stands by exit 0 after a bare `raise SystemExit(3)` below the block | They learn only of `sys.exit` and of other exceptions |
-| A resume still needs its `--reuse` folder if the lanes are there, or for CRAMs that are not delivered | Only samples whose lanes are gone keep their saved listing |
-| With a saved sample partly purged, the advised `--reuse DIR/NAME` is itself refused | Not traced |
-| Seeds 700000000288 and 700000000391 of the simulator fail for a missing hidden folder of deliveries | Not traced |
-| A host whose reads were silently corrupt changed a `stream` answer, once | Not repeated. Only one host reads each stretch of an input |
+| A host that restarted just as an `--overwrite` ended was told that the job had changed | It checked 0.1 s after the rename, on a mount with a cache of 1 s |
+| After a Python overwrite was abandoned, the old script exited 0, but `status` said "stopped" | Not traced |
+| On GlusterFS, `STATE/receipts` got two ids, and launches failed with `ESTALE` | Hosts made it at once |
+| BAM with deep spots under `--cram`, at 16 MiB a thread, passed the limit by 4 to 12 MiB | Not measured since deep spots spill |
+| A full disk, or `ESTALE`, failed a launch while a changed command was being planned | Not traced |

@@ -25,7 +25,7 @@ The cause was a false premise of [frozen names](../frozen-names.md): that a name
 as a pattern's are, and a host that lacks them stays out. That costs a `stat` for each file and look, with `--reuse` or `--overwrite` only.
 The old test moved the lane away on its only host, which is just what archiving does, so no system could pass it. Its successor has three hosts, of which one lacks the mount.
 
-**Still open.** Up to 4 GiB are read as part of planning, which gives no signs of progress. So the first host is excluded, until it passes a trial, if another with the input in its cache plans far sooner.
+**Open.** Up to 4 GiB are read as part of planning, which gives no signs of progress. So the first host is excluded, until it passes a trial, if another with the input in its cache plans far sooner.
 
 **Test.** `edits.rs` among the process tests, the last tests of `large_files.rs` and `reuse.rs`, and `files_of_one_size_and_date_that_change_places_are_noticed_and_copies_of_them_are_not` with
 the tests after it in `views.rs`. Expected to fail, in `known_issues::inputs`: `a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded`.

@@ -252,7 +252,7 @@ fn a_discarded_cram_of_several_waves_is_kept_in_pieces() {
          gzip -dc reads/*/00000_R1* | head -4000 | gzip >good.fq.gz; head -c -8 good.fq.gz >bad.fq.gz
          echo B,B,1,bad.fq.gz, >>sheet.csv"
     ));
-    job.run("").assert_refused(&["truncated"]);
+    job.run("--save-every 100ms").assert_refused(&["truncated"]);
     job.sh("rm -r reads; sed -i /P0001/d sheet.csv; cp good.fq.gz bad.fq.gz");
     job.run("--overwrite").assert_success();
     job.sh("cat out.replaced-*/samples/P0001.cram/* | cmp - fresh/samples/P0001.cram");

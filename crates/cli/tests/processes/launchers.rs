@@ -273,7 +273,7 @@ with logstep.Job('out') as job:
         while step == 2 and os.environ['SLURM_PROCID'] == '1' and not os.path.exists('out.state/step-2'):
             time.sleep(0.01)
         pairs = job.run(pairs, map=lambda it: [(0, it[1] + 1)])
-    print(list(pairs))";
+    print(str(list(pairs)) + os.linesep, end='')";
     let (job, step, python) = (Job::new(), Step::new(1, 2), PYTHON.join(" "));
     job.write("job.py", SCRIPT);
     let [first, second] =

@@ -1,6 +1,6 @@
 //! Open MPI with several hosts on one machine, and the launchers that only their variables stand in for.
 
-use std::fs;
+use std::{fs, time::Instant};
 
 use rustix::process::Signal;
 
@@ -22,7 +22,14 @@ fn on_three_hosts(job: &Job, flags: &str) -> Host {
         job.path("here").display()
     );
     let mpirun = Vec::from_iter(MPIRUN.into_iter().chain(flags.split_whitespace()));
-    let mpirun = job.start_under(&mpirun, "--threads 1");
+    // On a crowded machine, mpirun itself now and then hangs before it has started anything.
+    let start = |_| {
+        let (mpirun, began) = (job.start_under(&mpirun, "--threads 1"), Instant::now());
+        let has_task = || (0..3).any(|rank| job.path(&format!("pid{rank}")).exists());
+        wait_until("it starts a task", || has_task() || began.elapsed().as_secs() > 90);
+        has_task().then_some(mpirun)
+    };
+    let mpirun = (0..3).find_map(start).expect("mpirun starts no task");
     wait_until("all work", || job.count("live_nodes") == 3);
     mpirun
 }

@@ -34,6 +34,7 @@ fn a_touch_of_lanes_that_one_host_has_listed_alone_does_not_stop_the_job_as_anot
     let reads = Calls::first("pread64", "*A/1.fq");
     let mut first = job.start_faulty(reads, Fault::Hold, &format!("{list} --host-index 0"));
     wait_until("it reads a lane", || job.path("faults.log").exists() && job.matching_calls() > 0);
+    wait_until("all lanes are listed", || job.count("total_tasks") == 130);
     job.sh("touch -d yesterday C/*");
     let mut second = job.start(&format!("{list} --host-index 1"));
     let has_joined = || job.sh("cat host-*.log").contains("2 hosts");

@@ -9,7 +9,7 @@
 **Fix.** After a pause by a signal, the host has the node go on, and nothing counts against the task. A kill counts only as [a quarter of an outage](../outside-faults.md#kills),
 unless the kernel or one of the job's own processes is seen to be behind it.
 
-**Open.** A kill of the task's own command, and not of its node, counts as an error, so the fourth fails the job. It has no test yet.
+**Open.** A kill of the task's own command, and not of its node, counts as an error, so the fourth fails the job. `known_issues::kills` is expected to fail.
 
 **Limit.** The 24th kill under one task fails the job, and so does a debugger or a frozen cgroup that holds one node thirteen times. There must be some such number: a daemon that
 always kills a task for its memory looks the same, and that task must be named. No saved work is lost.

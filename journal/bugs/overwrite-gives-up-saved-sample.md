@@ -14,3 +14,4 @@ The same guard refused `--reuse DIR/NAME` for a partly purged sample, though tha
 **Cost.** Where no work is left, going back to older evidence takes `--assume-unchanged`. A saved sample whose reads are gone is renamed only once the job has finished.
 
 **Open.** The option that vouches for a new name vouches for that too, so with a moved output and a rename together it lets the older evidence pass.
+`known_issues::campaigns::vouching_for_a_new_name_does_not_vouch_for_older_evidence` is expected to fail.

@@ -162,7 +162,7 @@ pub(super) fn make_room(state: &Anchor, sealed: &Sealed) -> Result<()> {
         .with_context(|| format!("cannot write in {}", trash.display()))
 }
 
-/// Undoes [`make_room`], for a seal that has been withdrawn.
+/// Undoes `make_room`, for a seal that has been withdrawn.
 pub fn put_back(sealed: &Sealed) -> Result<()> {
     let (Some(trash), output) = (unjudged_output(sealed)?, &sealed.output) else { return Ok(()) };
     fs::unless_absent(fs::remove_dir(trash.join(MARKER)))

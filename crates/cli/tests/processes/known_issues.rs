@@ -7,6 +7,7 @@ mod campaigns;
 mod ending;
 mod hosts;
 mod inputs;
+mod kills;
 mod launching;
 mod links;
 mod memory;

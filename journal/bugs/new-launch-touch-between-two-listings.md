@@ -11,4 +11,4 @@ A `chmod` or a copy that keeps the dates does no harm.
 
 **Open.** A task of `call` still fails if its lane has another date than was listed, so a `touch` of lanes that are yet to be read stops the job, on any number of hosts. The same command lists afresh.
 
-**Test.** `known_issues::inputs::a_touch_of_lanes_that_one_host_has_listed_alone_does_not_stop_the_job_as_another_joins`.
+**Test.** `known_issues::inputs::a_touch_of_unread_lanes_does_not_stop_the_job`.

@@ -4,10 +4,18 @@
 
 **Found by.** [Reasoning about the design](../libraries.md#flags-on-records-that-lie-elsewhere).
 
-**Cause.** The record may lie on another chromosome than its primary one, and all regions are written at once, each in one pass.
+**Cause.** The record may lie on another chromosome than its primary one, and all regions are written at once, each in one pass. So it is judged by the copies that it meets there.
+Most often they parted because the clip fits several places equally, and the read's name chose among them.
 
-**Open.** The primary's verdict could reach it only by one more shuffle before any CRAM is written, which has not been built. To tell molecules apart by their split would leave true duplicates unflagged.
+**Fix,** in part. The place at which the molecule starts now chooses (`align/splits.rs`). We simulated 2,000 junctions on chromosome 20, with a quarter of the molecules read twice and 0.5% of bases misread.
+Of 8,344 supplementary records of duplicates, 60 lacked the flag, and now 10 do. Nine of those have a mapping quality of 0. No record is flagged wrongly.
 
-**Test.** `order::a_duplicate_that_is_split_otherwise_than_its_better_copy_is_flagged_throughout` is expected to fail.
+**Open.** Copies still part if a misread base makes another place the best. The region that gets one of them receives exactly what it would if the other did not exist, so no rule can flag it within one shuffle.
+The two ways out each do more harm:
+
+- To tell molecules apart by their splits would leave those pairs' primary records unflagged too. The flags would then disagree with `DP`, and with Picard.
+- To wait for the primary's verdict, no region could be written before all had been judged. Every read of the campaign would be shuffled and saved a second time.
+
+**Test.** `order::duplicates_that_are_split_into_a_repeat_are_flagged_throughout`. `order::a_duplicate_that_is_split_otherwise_than_its_better_copy_is_flagged_throughout` is expected to fail.
 
 **Cost.** None.

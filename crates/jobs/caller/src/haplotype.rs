@@ -74,6 +74,11 @@ impl Window {
     /// No window may be longer.
     pub const LONGEST: usize = 700;
 
+    /// Whether a guessed event lies at `position`, or so near that it may be spelt there.
+    fn is_guessed_at(&self, position: i32) -> bool {
+        self.guesses.iter().any(|guess| guess.abs_diff(position) as usize <= assembly::TIP)
+    }
+
     pub fn weigh(&self, pile: &Pile, model: &ErrorModel) -> Verdict {
         let room = 16 + 2 * self.longest_gap;
         let span = pile.reference.clamp(self.span.start - room..self.span.end + room);

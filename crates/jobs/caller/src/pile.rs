@@ -79,7 +79,7 @@ pub struct Read {
     pub fragment: u32,
     /// That of its first poor match.
     poor_quality: u8,
-    turn: u16,
+    turn: i16,
     /// Where its gaps, its mismatches and its poor matches start in the pile's bytes, and end.
     parts: [u32; 4],
 }
@@ -330,21 +330,21 @@ impl Read {
         if self.mate != Mate::Merged {
             return start..end;
         }
-        let turn = (start + i32::from(self.turn)).min(end);
+        let turn = (start + i32::from(self.turn)).clamp(start, end);
         let other_end = start + end - turn;
         turn.min(other_end)..turn.max(other_end)
     }
 
     /// About how long each of its mates is, if they were merged.
     pub fn mate_length(&self) -> Option<usize> {
-        let turn = usize::from(self.turn);
+        let turn = self.turn.max(0) as usize;
         (self.mate == Mate::Merged).then(|| turn.max(self.span.len().saturating_sub(turn)))
     }
 
     /// Whether its base at `position` counts as read backwards.
     #[inline]
     pub fn is_reverse_at(&self, position: i32) -> bool {
-        (position - self.span.start).max(0) >= self.turn.into()
+        position - self.span.start >= self.turn.into()
     }
 
     /// Turns the offsets of some marks into positions.

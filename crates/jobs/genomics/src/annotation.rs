@@ -87,7 +87,7 @@ impl Filter {
     };
     const IMPRECISE: Self = Self {
         name: "Imprecise",
-        description: "No read spans any alternate allele with the repeat that it lies in, so its length is inferred",
+        description: "No read spans any alternate allele with the repeat that it lies in, so its length is inferred. Or it may be the end of such an insertion",
         fails: |variant, _| variant.imprecise_alleles().all(|is_imprecise| is_imprecise),
     };
     const HETEROPLASMY: Self = Self {

@@ -47,9 +47,16 @@ impl Evidence {
             out.flag(true);
             self.sites.iter().for_each(|site| write_tail(&mut out, site));
         }
-        if !self.breakpoints.is_empty() {
+        let snps = self.sites.iter().filter(|site| site.kind == Kind::Snp);
+        let imprecise = snps.flat_map(|site| &site.alleles[1..]).map(|it| it.1.is_imprecise);
+        let has_imprecise_snp = imprecise.clone().any(|is_imprecise| is_imprecise);
+        if !self.breakpoints.is_empty() || has_imprecise_snp {
             out.flag(true);
             write_list(&mut out, &self.breakpoints, |it| it.offset, |out, it| out.flag(it.rises));
+        }
+        if has_imprecise_snp {
+            out.flag(true);
+            imprecise.for_each(|is_imprecise| out.flag(is_imprecise));
         }
         out.finish();
     }
@@ -103,6 +110,12 @@ impl Evidence {
             read_list(&mut bits, &mut self.breakpoints, |bits, offset| {
                 Ok(Breakpoint { offset, rises: bits.flag()? })
             })?;
+        }
+        if !bits.is_at_end() && bits.flag()? {
+            let snps = self.sites.iter_mut().filter(|site| site.kind == Kind::Snp);
+            for (_, support) in snps.flat_map(|site| &mut site.alleles[1..]) {
+                support.is_imprecise = bits.flag()?;
+            }
         }
         Ok(())
     }

@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use super::{
     Window,
-    assembly::TIP,
     candidates::{Candidates, Haplotype},
     diplotypes::{ORDINARY, SECOND_COPY},
     duplication,
+    event::Event,
     support::{Counter, Counts},
 };
 use crate::{
@@ -51,9 +51,10 @@ pub fn sites(
             return None;
         }
         let mut counts = counter.count(&locus);
-        if window.guesses.iter().any(|guess| guess.abs_diff(position) as usize <= TIP) {
-            for ((allele, _), support) in locus.alleles.iter().zip(&mut counts.anchored) {
-                support.is_imprecise |= allele.change() > 0;
+        if window.is_guessed_at(position) {
+            for (&(allele, _), support) in locus.alleles.iter().zip(&mut counts.anchored).skip(1) {
+                let event = Event { position, allele: allele.clone() };
+                support.is_imprecise |= is_part_of_guess(window, &event, best);
             }
         }
         let mut site = locus.site(&table, &mut counts)?;
@@ -88,6 +89,15 @@ pub fn sites(
             .then_some((site, counts.sightings))
     };
     places.into_iter().filter_map(weigh).collect()
+}
+
+/// Whether an `event` beside a guess is the insertion, or comes only with that in the `best` haplotypes.
+/// It may then be the insertion's first or last bases, which happen to resemble the reference.
+fn is_part_of_guess(window: &Window, event: &Event, best: [&Vec<Event>; 2]) -> bool {
+    let is_guess = |it: &Event| it.change() > 0 && window.is_guessed_at(it.position);
+    let mut carriers = best.into_iter().filter(|events| events.contains(event)).peekable();
+    is_guess(event)
+        || (carriers.peek().is_some() && carriers.all(|events| events.iter().any(is_guess)))
 }
 
 /// For each haplotype, whether it is in a pair that has a chance, or is such a one less some events.

@@ -28,6 +28,9 @@ struct Part {
     read: usize,
     /// The read's bases before it and after it, as they were sequenced.
     rest: [u32; 2],
+    /// Stands for the read's name in choosing among equally good places. All copies of a molecule have the
+    /// same, so their supplementary records meet, and the duplicates among those can be flagged.
+    lot: [u8; 8],
 }
 
 impl Splits {
@@ -44,20 +47,26 @@ impl Splits {
             let Some(hit) = hits.get(read) else { continue };
             let [head, tail] = as_sequenced(hit.clipped, hit.reverse);
             let others = |clip: u32| (query.bases.len() as u32 - clip).saturating_sub(OVERLAP);
+            let origin = if hit.reverse {
+                hit.end + u64::from(head)
+            } else {
+                hit.start.wrapping_sub(head.into())
+            };
+            let lot = origin.to_le_bytes();
             if head >= SHORTEST_CLIP {
-                self.parts.push(Part { read, rest: [0, others(head)] });
+                self.parts.push(Part { read, rest: [0, others(head)], lot });
             }
             let is_adapter = || paired && hits.get(read ^ 1).is_some_and(|it| meets(&hit, &it));
             if tail >= SHORTEST_CLIP && !is_adapter() {
-                self.parts.push(Part { read, rest: [others(tail), 0] });
+                self.parts.push(Part { read, rest: [others(tail), 0], lot });
             }
         }
-        let query = |&Part { read, rest: [before, after] }: &Part| {
-            let Query { name, bases } = reads[read];
-            Query { name, bases: &bases[before as usize..bases.len() - after as usize] }
-        };
+        let queries = self.parts.iter().map(|Part { read, rest: [before, after], lot }| {
+            let bases = reads[*read].bases;
+            Query { name: lot, bases: &bases[*before as usize..bases.len() - *after as usize] }
+        });
         let usual = aligner.set_sensitivity(Sensitivity::Low);
-        aligner.align(&self.parts.iter().map(query).collect::<Vec<_>>(), None, &mut self.hits);
+        aligner.align(&queries.collect::<Vec<_>>(), None, &mut self.hits);
         aligner.set_sensitivity(usual);
     }
 

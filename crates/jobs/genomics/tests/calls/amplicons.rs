@@ -159,8 +159,9 @@ fn second_reads_that_go_dark_make_no_insertion() {
     assert_eq!(changes(&cohort.call(Builtin, "--keep-duplicates")), [0; 20]);
 }
 
-/// The percentage of records that fail `StrandBias`, where one chromosome has 25 bases in the place of 15.
-fn biased_records_of_replacements() -> usize {
+/// One chromosome has 25 bases in the place of 15.
+#[test]
+fn no_record_of_a_replaced_stretch_seems_biased_to_a_strand() {
     let mut cohort = Cohort::new(&[SPACING * AMPLICONS], &[]);
     let (mut rng, mut fragments) = (fastrand::Rng::with_seed(2), Vec::new());
     for start in (100..SPACING * AMPLICONS).step_by(SPACING) {
@@ -172,20 +173,30 @@ fn biased_records_of_replacements() -> usize {
     cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(60));
     let records = cohort.call(Builtin, "--keep-duplicates");
     assert!(records.len() > AMPLICONS);
-    (100 * records.iter().filter(|it| it[6].contains("StrandBias")).count()).div_ceil(records.len())
+    let biased = Vec::from_iter(records.iter().filter(|it| it[6].contains("StrandBias")));
+    assert!(biased.is_empty(), "true records are filtered: {biased:?}");
 }
 
+/// Five bases are replaced just before the first mates end, and the second ones do not reach there.
 #[test]
-fn few_records_of_a_replaced_stretch_seem_biased_to_a_strand() {
-    let percent = biased_records_of_replacements();
-    assert!(percent <= 15, "{percent}%");
-}
-
-/// See `journal/bugs/call-amplicon-replacement-half-filtered.md`.
-#[test]
-#[should_panic(expected = "true records are filtered")]
-fn no_record_of_a_replaced_stretch_does() {
-    assert!(biased_records_of_replacements() == 0, "true records are filtered");
+fn nothing_passes_that_may_be_part_of_a_guessed_insertion() {
+    let mut cohort = Cohort::new(&[SPACING * 600], &[]);
+    let (mut rng, mut fragments) = (fastrand::Rng::with_seed(3), Vec::new());
+    for start in (100..SPACING * 600).step_by(SPACING) {
+        let new = String::from_iter((0..5).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])));
+        for edits in [&[(start + READ - rng.usize(7..10), 5, &*new)][..], &[]] {
+            fragments.push(cohort.chromosome(start..start + 2 * READ, edits));
+        }
+    }
+    cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(20));
+    let records = cohort.call(Builtin, "--keep-duplicates");
+    let amplicons_with = |filter: &str| {
+        let records = records.iter().filter(|it| it[6] == filter);
+        Vec::from_iter(records.map(|it| it[1].parse::<usize>().unwrap() / SPACING))
+    };
+    let (guessed, passing) = (amplicons_with("Imprecise"), amplicons_with("PASS"));
+    assert!(guessed.len() > 20 && passing.len() > 20);
+    assert_eq!(guessed.iter().find(|it| passing.contains(it)), None);
 }
 
 #[test]

@@ -128,6 +128,23 @@ fn count_records(cohort: &Cohort, sample: &str, flags: &str) -> usize {
 }
 
 #[test]
+fn duplicates_that_are_split_into_a_repeat_are_flagged_throughout() {
+    let repeat = Cohort::new(&[30_000], &[]).genome[25_000..25_060].to_owned();
+    let mut cohort =
+        Cohort::new(&[20_000], &[8000, 11_000, 14_000, 17_000].map(|at| (at, &*repeat)));
+    let chimera = |(at, misread): (usize, usize)| {
+        let mate = reverse_complement(&cohort.genome[at + 300..at + 400]);
+        [cohort.chromosome(at..at + 60, &[cohort.snp(at + 20)][..misread]) + &repeat[10..50], mate]
+    };
+    let pairs =
+        Vec::from_iter((1000..5000).step_by(200).flat_map(|at| [(at, 0), (at, 1)]).map(chimera));
+    add_lane(&mut cohort, "a", &pairs);
+    cohort.call(Builtin, "--cram");
+    let counts = ["SUPPLEMENTARY", "DUP,READ2", "DUP,SUPPLEMENTARY"];
+    assert_eq!(counts.map(|flags| count_records(&cohort, "a", flags)), [40, 20, 20]);
+}
+
+#[test]
 #[should_panic(expected = "a duplicate's supplementary record is not flagged")]
 fn a_duplicate_that_is_split_otherwise_than_its_better_copy_is_flagged_throughout() {
     let mut cohort = Cohort::new(&[20_000], &[]);

@@ -22,7 +22,8 @@ pub struct Body<'a> {
     /// The quality of one base drawn at random. Many reads' probes show how qualities are spread.
     pub probe: u8,
     /// The bases before this offset count as read forwards, and the others as read backwards.
-    pub turn: u16,
+    /// It may lie in a clip, and so before the read's start.
+    pub turn: i16,
     pub gaps: Gaps<'a>,
     pub mismatches: Marks<'a>,
     pub poor_matches: PoorMatches<'a>,

@@ -27,7 +27,7 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
         let depth = 4 * reads + rng.u32(..9);
         Site {
             offset,
-            kind: Kind::Indel,
+            kind: if rng.bool() { Kind::Indel } else { Kind::Snp },
             alleles,
             depth,
             likelihoods,

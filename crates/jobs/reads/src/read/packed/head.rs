@@ -14,7 +14,7 @@ use crate::read::{CUT_SHORT, append, take};
 pub(super) struct Head {
     pub quality: u8,
     pub probe: u8,
-    pub turn: u16,
+    pub turn: i16,
     /// That of the first poor match.
     pub poor_quality: u8,
     pub gap_bytes: usize,
@@ -22,7 +22,7 @@ pub(super) struct Head {
 }
 
 /// The turns of a read that runs forwards, and of one that runs backwards.
-const USUAL_TURNS: [u16; 2] = [u16::MAX, 0];
+const USUAL_TURNS: [i16; 2] = [i16::MAX, i16::MIN];
 
 const HAS_LISTS: u16 = 1 << 14;
 const HAS_GAPS: u8 = 1 << 7;

@@ -46,7 +46,11 @@ impl<'a> Packer<'a> {
         read.bases.extend_from_slice(&[0; LANES]);
         read.qualities.extend_from_slice(&[0; LANES]);
         let poor_quality = self.list_marks(read, span.clone(), quality);
-        let turn = read.turn.saturating_sub(span.start).min(u16::MAX.into()) as u16;
+        let turn = match read.turn {
+            0 => i16::MIN,
+            turn => (i128::from(turn) - i128::from(span.start))
+                .clamp(i16::MIN.into(), i16::MAX.into()) as i16,
+        };
         let (gap_bytes, mismatch_bytes) = (self.lists[0].len(), self.lists[1].len());
         Envelope { length: (span.end - span.start) as u16, ..envelope }.write(span.start, out)?;
         Head { quality, probe, turn, poor_quality, gap_bytes, mismatch_bytes }.write(out)?;
@@ -86,7 +90,8 @@ impl<'a> Packer<'a> {
         let poor_quality = SetLanes::of(poor).next().map_or(0, quality_at);
         let [a, b, c, d] = mismatches;
         let marks = a.count_ones() + b.count_ones() + c.count_ones() + d.count_ones();
-        let (turn, mismatch_bytes) = (if hit.reverse { 0 } else { u16::MAX }, 2 * marks as usize);
+        let (turn, mismatch_bytes) =
+            (if hit.reverse { i16::MIN } else { i16::MAX }, 2 * marks as usize);
         envelope.write(hit.start, out)?;
         Head { quality, probe, turn, poor_quality, gap_bytes: 0, mismatch_bytes }.write(out)?;
         let mut marks = MarkList { bytes: out, offset: 0 };
@@ -221,7 +226,7 @@ pub fn cut(body: &[u8], mut part: Range<u16>) -> Result<Option<(Range<u16>, Vec<
     let head = Head {
         quality,
         probe,
-        turn: turn.saturating_sub(part.start),
+        turn: turn.saturating_sub_unsigned(part.start),
         poor_quality: poor.qualities.map_or(0, |[first, _]| first),
         gap_bytes: lists[0].len(),
         mismatch_bytes: lists[1].len(),

@@ -322,23 +322,12 @@ impl Read {
         [self.span.start, self.span.end][side as usize]
     }
 
-    /// About where both its mates have bases, if they were merged, and otherwise its whole span.
+    /// About how long each of its mates is, if they were merged.
     ///
     /// The strand turns at one end of the overlap, and mates are nearly always equally long.
-    pub fn overlap(&self) -> Range<i32> {
-        let Range { start, end } = self.span;
-        if self.mate != Mate::Merged {
-            return start..end;
-        }
-        let turn = (start + i32::from(self.turn)).clamp(start, end);
-        let other_end = start + end - turn;
-        turn.min(other_end)..turn.max(other_end)
-    }
-
-    /// About how long each of its mates is, if they were merged.
     pub fn mate_length(&self) -> Option<usize> {
-        let turn = self.turn.max(0) as usize;
-        (self.mate == Mate::Merged).then(|| turn.max(self.span.len().saturating_sub(turn)))
+        let turn = i32::from(self.turn);
+        (self.mate == Mate::Merged).then(|| turn.max(self.span.len() as i32 - turn) as usize)
     }
 
     /// Whether its base at `position` counts as read backwards.

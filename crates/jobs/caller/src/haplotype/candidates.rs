@@ -12,7 +12,7 @@ use super::{Window, duplication, event::Event};
 use crate::{
     allele::{self, BASES},
     errors::Calibration,
-    pile::{Pile, Reference, Spelling},
+    pile::{Pile, Read, Reference, Spelling},
 };
 
 /// More than one wrong base costs, in decibels.
@@ -92,14 +92,8 @@ impl<'a> Candidates<'a> {
             this.costs.extend(costs.clone().map(|[cost, _]| cost));
             let expected_cost = costs.map(|[_, expected]| u32::from(expected)).sum::<u32>() / 16;
             let diagonals = spelling.diagonals.clone();
-            let Range { start, end } = read.overlap();
-            // Each mate is measured from its outer end, so the reverse one starts later by any insertion.
-            let (first, last) = (diagonals[0], diagonals[diagonals.len() - 1]);
-            let [start, end] = [start - first.min(last), end - first].map(|it| it.max(0) as usize);
-            let start = start.min(end);
             let overlap =
-                (read.span.start < read.overlap().start && 0 < start && end < bases.len())
-                    .then_some(start..end);
+                overlap(read, &diagonals).filter(|it| 0 < it.start && it.end < bases.len());
             this.reads.push(Excerpt {
                 read: index,
                 expected_cost,
@@ -261,6 +255,18 @@ impl<'a> Candidates<'a> {
             ))
         })
     }
+}
+
+/// The indexes of the bases that both mates have, in a spelling of a merged `read` with these `diagonals`.
+/// Gives nothing if each mate has the whole molecule.
+fn overlap(read: &Read, diagonals: &[i32]) -> Option<Range<usize>> {
+    let (length, first, last) =
+        (read.mate_length()? as i32, *diagonals.first()?, *diagonals.last()?);
+    // Each mate is measured from its outer end, so the reverse one starts later by any insertion.
+    let reverse_start = read.span.end - length + (first - last).max(0);
+    let [start, end] =
+        [reverse_start, read.span.start + length].map(|it| (it - first).max(0) as usize);
+    (read.span.start < reverse_start).then_some(start.min(end)..end)
 }
 
 /// How far a base of the reference has moved, before the first gap of `events` and after each.

@@ -177,7 +177,7 @@ fn no_record_of_a_replaced_stretch_seems_biased_to_a_strand() {
     assert!(biased.is_empty(), "true records are filtered: {biased:?}");
 }
 
-/// Five bases are replaced just before the first mates end, and the second ones do not reach there.
+/// Five bases are replaced just before the first mates end, and the second ones barely reach there.
 #[test]
 fn nothing_passes_that_may_be_part_of_a_guessed_insertion() {
     let mut cohort = Cohort::new(&[SPACING * 600], &[]);
@@ -185,7 +185,7 @@ fn nothing_passes_that_may_be_part_of_a_guessed_insertion() {
     for start in (100..SPACING * 600).step_by(SPACING) {
         let new = String::from_iter((0..5).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])));
         for edits in [&[(start + READ - rng.usize(7..10), 5, &*new)][..], &[]] {
-            fragments.push(cohort.chromosome(start..start + 2 * READ, edits));
+            fragments.push(cohort.chromosome(start..start + 2 * READ - 4, edits));
         }
     }
     cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(20));

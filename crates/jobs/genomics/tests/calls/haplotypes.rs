@@ -573,9 +573,7 @@ fn mates_that_are_merged_a_copy_too_soon_do_not_give_a_triplication_a_shorter_al
     assert_triplications_are_homozygous(40);
 }
 
-/// An open bug: see `journal/bugs/new-call-triplication-called-as-duplication.md`.
 #[test]
-#[should_panic(expected = "a false allele passes")]
 fn a_triplication_of_over_half_a_reads_length_gets_no_shorter_allele() {
     assert_triplications_are_homozygous(55);
 }

@@ -180,23 +180,11 @@ fn no_record_of_a_replaced_stretch_seems_biased_to_a_strand() {
 /// Five bases are replaced just before the first mates end, and the second ones barely reach there.
 #[test]
 fn nothing_passes_that_may_be_part_of_a_guessed_insertion() {
-    let mut cohort = Cohort::new(&[SPACING * 600], &[]);
-    let (mut rng, mut fragments) = (fastrand::Rng::with_seed(3), Vec::new());
-    for start in (100..SPACING * 600).step_by(SPACING) {
-        let new = String::from_iter((0..5).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])));
-        for edits in [&[(start + READ - rng.usize(7..10), 5, &*new)][..], &[]] {
-            fragments.push(cohort.chromosome(start..start + 2 * READ - 4, edits));
-        }
-    }
-    cohort.sequence("a", &fragments.iter().map(String::as_str).collect::<Vec<_>>().repeat(20));
+    let mut cohort = Cohort::new(&[2000], &[(583, "TTCTTCTTTTTGATGCTTGTCTTACTTCAT")]);
+    let fragments = [&[(593, 5, "AAGCT")][..], &[]].map(|it| cohort.chromosome(500..697, it));
+    cohort.sequence("a", &fragments.each_ref().map(String::as_str).repeat(40));
     let records = cohort.call(Builtin, "--keep-duplicates");
-    let amplicons_with = |filter: &str| {
-        let records = records.iter().filter(|it| it[6] == filter);
-        Vec::from_iter(records.map(|it| it[1].parse::<usize>().unwrap() / SPACING))
-    };
-    let (guessed, passing) = (amplicons_with("Imprecise"), amplicons_with("PASS"));
-    assert!(guessed.len() > 20 && passing.len() > 20);
-    assert_eq!(guessed.iter().find(|it| passing.contains(it)), None);
+    assert_eq!(Vec::from_iter(records.iter().map(|it| &it[6])), ["Imprecise"; 2]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 
 1. No lane loses its last copy, as reads or as evidence.
 2. An output with status 0 has the newest version of each sample that its command could see.
+   It sees the folders that are kept beside its output, and remembers an output that was shipped.
 3. Whatever is kept of a replaced folder is named, and nothing stays hidden.
 4. A command is not refused if nothing is in doubt, nor is any step of docs/consortium.md.
 
@@ -53,6 +54,10 @@ def require(holds: object, breach: str) -> None:
         raise Breach(breach)
 
 
+def is_earlier_output(folder: Path) -> bool:
+    return ".replaced-" in folder.name and (folder / "qc.tsv").exists()
+
+
 class Command(NamedTuple):
     output: str
     cram: bool
@@ -85,6 +90,7 @@ class Consortium:
         self.last_present: dict[tuple[str, Lanes], int] = {}
         self.ages: dict[tuple[Path, Held], int] = {}  # That, as of when the sample came there.
         self.saved: dict[str, dict[Held, int]] = {}  # The same for each unfinished job.
+        self.shipped: dict[str, dict[Held, int]] = {}  # And for each output that is gone.
         self.killed: set[str] = set()  # The state of these may have files that no record names.
         self.taken: set[str] = set()  # The samples whose delivered folders have been deleted.
         self.usual_seconds = 0.5
@@ -165,8 +171,17 @@ class Consortium:
         self.take_stock()
 
     def lose_saved_work(self) -> None:
+        folder = self.rng.choice(["runs", "manifests", "listings"])
         for output in self.saved:
-            shutil.rmtree(self.root / f"{output}.state/runs", ignore_errors=True)
+            shutil.rmtree(self.root / f"{output}.state" / folder, ignore_errors=True)
+
+    def ship(self) -> None:
+        output = self.root / self.rng.choice(OUTPUTS[:2])
+        if output.exists() and output.name not in self.saved:
+            own = {it: age for (path, it), age in self.ages.items() if path == output}
+            self.shipped[output.name] = own
+            output.rename(self.root / f"shipped-{output.name}-{self.clock}")
+            self.take_stock()
 
     def run(self, line: list[str], output: str, is_killed: bool = False) -> tuple[int, str]:
         """Runs any command of a job, and holds it to rule 1."""
@@ -206,6 +221,7 @@ class Consortium:
     def visible_to(self, command: Command) -> list[tuple[Path, Held, int]]:
         """Each sample in the folders that a command names, with its age."""
         named = [self.root / it for it in (command.output, *command.reuse)]
+        named += self.root.glob(f"{command.output}.replaced-*")
         named += [parcel for it in command.reuse for parcel in (self.root / it).glob("[A-Z]*")]
         named += [self.root / command.deliver / name for name in self.rows if command.deliver]
         return [(path, it, age) for (path, it), age in self.ages.items() if path in named]
@@ -242,6 +258,10 @@ class Consortium:
         if status == 0:
             state = self.root / f"{command.output}.state"
             visible += [(state, it, age) for it, age in saved.items()]
+            shipped = self.shipped.pop(command.output, {})
+            visible += [(state, it, age) for it, age in shipped.items()]
+            # After an undo, the job stands as it was.
+            visible = [it for it in visible if self.has_worked or ".undone" not in it[0].name]
             self.judge_samples(command, visible)
             self.judge_what_is_kept(command, said)
             self.saved.pop(command.output, None)
@@ -274,6 +294,8 @@ class Consortium:
     def is_beyond_doubt(self, command: Command, visible: list[tuple[Path, Held, int]]) -> bool:
         def is_clear(name: str, folder: str) -> bool:
             same = [(path, it) for path, it, _ in visible if it.folder == folder]
+            if any(path.name == command.output for path, _ in same):
+                same = [(path, it) for path, it in same if not is_earlier_output(path)]
             if self.present[folder]:
                 names = {file_name(lane, "") for lane in self.present[folder]}
                 return all(file_name(lane, "") in names for _, it in same for lane in it.lanes)
@@ -288,7 +310,7 @@ class Consortium:
                 else bool(usable) and not any(it.has_cram for _, it in same)
             )
 
-        is_free = command.overwrite and command.output not in self.saved
+        is_free = command.overwrite and command.output not in {*self.saved, *self.shipped}
         return is_free and all(is_clear(*row) for row in self.rows.items())
 
     def judge_samples(self, command: Command, visible: list[tuple[Path, Held, int]]) -> None:
@@ -358,6 +380,7 @@ class Consortium:
         command = self.draw_command(Command(OUTPUTS[0], cram=rng.random() < 0.7))
         of_files = {"top_up": 3, "mix_up": 3, "archive": 5, "purge": 1, "recall": 2}
         of_rows = {"rename": 1, "swap_names": 1, "withdraw": 2, "enrol": 2}
+        of_results = {"take_delivery": 1, "lose_saved_work": 2, "ship": 1}
         for _ in range(calls):
             [ending] = rng.choices(["", "unfinished", "killed"], [7, 2, 1])
             if self.call(command, ending):
@@ -372,7 +395,7 @@ class Consortium:
             elif rng.random() < 0.4:
                 self.recall()
             for _ in range(rng.choice([0, 1, 1, 2, 3])):
-                self.do_chore({**of_files, **of_rows, "take_delivery": 1, "lose_saved_work": 1})
+                self.do_chore({**of_files, **of_rows, **of_results})
             command = self.draw_command(command)
 
     def follow_the_guide(self) -> None:

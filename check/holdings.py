@@ -86,16 +86,21 @@ class Holdings:
         self._lanes: dict[bytes, Lanes] = {}  # By the digest of a CRAM or of a file of evidence.
 
     def samples(self, output: Path) -> Iterator[Held]:
-        if not (output / "evidence/manifest.json").exists() or not (output / "qc.tsv").exists():
+        manifest, table = output / "evidence/manifest.json", output / "qc.tsv"
+        if not manifest.exists():
             return
-        rows = csv.DictReader((output / "qc.tsv").read_text().splitlines(), delimiter="\t")
+        lines = table.read_text().splitlines() if table.exists() else []
+        rows = csv.DictReader(lines, delimiter="\t")
         counted = {row["sample"]: lanes_with(int(row["reads"])) for row in rows}
-        for entry in json.loads((output / "evidence/manifest.json").read_text())["samples"]:
+        for entry in json.loads(manifest.read_text())["samples"]:
             name, evidence = entry["sample"], output / "evidence" / entry["file"]
             folder = self._pool.folders.get(entry["paths"]["as_written"]["files"])
-            if folder and evidence.exists():
-                self._lanes[digest(evidence)] = counted[name]
-                yield Held(name, folder, counted[name], bool(entry["cram"]))
+            cram = output / "samples" / f"{name}.cram"
+            # What is kept of an unfinished job has no table.
+            lanes = counted.get(name) or (self.in_cram(cram) if cram.is_file() else None)
+            if folder and lanes and evidence.is_file():
+                self._lanes[digest(evidence)] = lanes
+                yield Held(name, folder, lanes, bool(entry["cram"]))
 
     def in_cram(self, path: Path) -> Lanes:
         if digest(path) not in self._lanes:

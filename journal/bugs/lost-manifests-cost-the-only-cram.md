@@ -4,10 +4,11 @@
 
 **Found by.** An independent test of the fixes, at 6bf1aa77.
 
-**Cause.** Only the manifest says which files are the sample's.
+**Cause.** Only the manifest says which files are the sample's, and the guard took a manifest that it could not read for an empty one.
 
-**Fix.** Such a manifest has [a spare](state-damaged-log-bars-saved-work.md).
+**Fix.** Its [spare](state-damaged-log-bars-saved-work.md) lies with its packs, so no one folder has both. If both are lost, the guard keeps every file that it may have named, in `OUT.replaced-*/unnamed` (`output/discarded/unnamed`).
+A repair now keeps the files of any sample that was done, even if its reads are still there, since a purge may come a second later.
 
-**Open.** If the whole folder is deleted, the spares go too. Files that no manifest names look like those of failed attempts, and a small CRAM lies within a pack. Keeping the spares in another folder was not tried.
+**Test.** `kept_folders::a_sample_outlives_the_loss_of_all_manifests`, and the one after it.
 
-**Test.** `spares::a_campaign_keeps_the_samples_whose_reads_are_gone`. Expected to fail: `known_issues::campaigns::a_sample_outlives_the_loss_of_all_manifests`.
+**Cost.** A link for each such file. Those have no names or checksums, so only the user removes them, and a small CRAM has to be cut out of its pack by hand.

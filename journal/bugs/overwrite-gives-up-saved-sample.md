@@ -9,9 +9,9 @@ The same guard refused `--reuse DIR/NAME` for a partly purged sample, though tha
 
 **Fix.** It also finds a sample by its rows, and covers any listing whose files are all gone (`planning/lost_inputs`). Evidence may take their place if it was made from all of them (`Job::is_made_from`).
 
-**Test.** `superseded::a_saved_sample_is_not_given_up_for_a_new_name`, and the four after it.
+That also holds for a sample that the moved output had from its own predecessor.
+To go back to older evidence, the user vouches for that evidence's folder. At first it was the reads' folder, which also vouches for a new name, and so let both pass.
+
+**Test.** `superseded::a_saved_sample_is_not_given_up_for_a_new_name` and the four after it, and the last two of `kept_folders.rs`.
 
 **Cost.** Where no work is left, going back to older evidence takes `--assume-unchanged`. A saved sample whose reads are gone is renamed only once the job has finished.
-
-**Open.** The option that vouches for a new name vouches for that too, so with a moved output and a rename together it lets the older evidence pass.
-`known_issues::campaigns::vouching_for_a_new_name_does_not_vouch_for_older_evidence` is expected to fail.

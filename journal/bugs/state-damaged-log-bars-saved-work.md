@@ -6,7 +6,7 @@
 
 **Cause.** Each was stored once. Skipping a record is not sound, since it may have discarded work or released files.
 
-**Fix.** Each has a spare beside it, which is read if the file is damaged or gone (`store/spare`). A record's spare is written only once the record is durable, and is not synced, so the commit protocol is as it was.
+**Fix.** Each has a spare, which is read if the file is damaged or gone (`store/spare`). A record's spare is written only once the record is durable, and is not synced, so the commit protocol is as it was.
 A position that has a spare counts as taken.
 
 **Tried first.** On paper: each record carrying the one before. That needs no second file, but leaves the last one bare. Two copies within a file outlast no truncation.

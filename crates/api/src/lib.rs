@@ -170,6 +170,17 @@ pub trait Job: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// For such a job: fails if a group of the `plan` would be made from less than a `kept` folder has of it, or
+    /// from what that may have superseded. Only the groups that are `due` count, since the others' work is saved.
+    fn check_against_kept(
+        &self,
+        _plan: &Plan,
+        _due: &(dyn Fn(u64) -> bool + Sync),
+        _kept: &[Kept],
+    ) -> Result<()> {
+        Ok(())
+    }
+
     /// Fails unless a resume may keep groups whose first stage was the work of a build with these
     /// [makers](Setting::maker). Only a job with [`Plan::group_names`] is asked.
     fn check_maker(&self, _makers: &[Setting]) -> Result<()> {
@@ -182,8 +193,9 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
-    /// Whether such an `item` is earlier work on all of these `files`, as they were once listed.
-    fn is_made_from(&self, _item: &Item, _files: &[(PathBuf, FileStamp)]) -> Result<bool> {
+    /// Whether such an `item` is earlier work on all that some `old` items were of. If those were earlier work too,
+    /// it is enough that its own inputs are there.
+    fn is_made_from(&self, _item: &Item, _old: &[Item]) -> Result<bool> {
         Ok(false)
     }
 
@@ -337,6 +349,14 @@ pub trait Job: Send + Sync + 'static {
     fn describe(&self, _task: TaskId, _cx: &Context) -> Option<String> {
         None
     }
+}
+
+/// A folder beside the output that is kept for its [losses](Job::losses): an earlier output, or discarded work.
+pub struct Kept {
+    /// Where it lies.
+    pub path: PathBuf,
+    /// Whether its work may have been done after the output that is in place now was made.
+    pub is_later: bool,
 }
 
 /// Numbers a job's tasks from 0. There are gaps only where nodes list the [`Source`]s.

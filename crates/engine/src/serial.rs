@@ -73,6 +73,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         warn(&[format!("--overwrite replaces {}", output.display())]);
     }
     let slots = Slots::assign(&mut plan, &Slots::default())?;
+    replaced::check_plan_against_kept((&**job, &plan), &|_| true, output, None)?;
     let former_names = planning::deliveries::admit_serial(spec, &slots, &plan.sources)?;
     let name = output.file_name().unwrap_or_default().display();
     let scratch = output.with_file_name(format!(".{name}.serial-{:016x}", fastrand::u64(..)));

@@ -2,10 +2,12 @@
 //!
 //! Their inputs may have been archived. So they are [replaced](crate::replaced) like any old output.
 
+pub(super) mod unnamed;
+
 use std::{collections::BTreeMap, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result};
-use logstep_api::{Job, Stage};
+use logstep_api::{Job, Stage, parallel};
 use logstep_io::fs;
 use logstep_protocol::{
     file_names::is_part,
@@ -26,7 +28,7 @@ use logstep_store::{
 
 use super::{access, checksums::List, make_folder, sync_rename, write_file, write_list};
 
-const README: (&str, &str) = (
+pub(super) const README: (&str, &str) = (
     "README.txt",
     "These files were saved by an unfinished job, whose work --overwrite or a repair has discarded.\n\
      One that was saved in pieces is a folder here. To join it: cat FOLDER/* >FILE\n",
@@ -46,18 +48,17 @@ pub fn keep_files(
     }
     let groups =
         saved.shape().groups_fed_by(Stage::FIRST, &tasks.within(&saved.consumed(Stage::FIRST)));
-    let files = match manifests::appended_by(&groups, saved, folders) {
-        // One lost manifest must not cost the files that others name.
-        Err(Error::Damaged { .. }) => {
-            let each =
-                groups.iter().map(|group| manifests::appended_by(&group.into(), saved, folders));
-            each.filter(|it| !matches!(it, Err(Error::Damaged { .. })))
-                .collect::<Result<Vec<_>, _>>()?
-                .concat()
+    let manifests = Vec::from_iter(saved.appended().filter(|it| it.units.meets(&groups)));
+    let lists = parallel::map(&manifests, |it| manifests::appended_in(it, &groups, folders));
+    let (mut files, mut lost) = (Vec::new(), Vec::new());
+    for (manifest, list) in manifests.iter().zip(lists) {
+        match list {
+            Err(Error::Damaged { .. }) => lost.push(manifest.id),
+            list => files.extend(list?),
         }
-        files => files?,
-    };
-    if files.is_empty() {
+    }
+    let unnamed = unnamed::find(&lost, saved, folders)?;
+    if files.is_empty() && unnamed.is_empty() {
         return Ok(false);
     }
 
@@ -72,17 +73,18 @@ pub fn keep_files(
     if more.is_empty() {
         return Ok(false);
     }
-    keep(&files, more, folders, kept).map(|()| true)
+    keep((&files, &unnamed), more, folders, kept).map(|()| true)
 }
 
-/// Makes the folder `kept`, of some `saved` files and `more`. Like the state folder, it is its owner's alone.
+/// Makes the folder `kept`, of some `saved` files, some [`unnamed`] ones, and `more`. Like the state folder, it is its owner's alone.
 fn keep(
-    saved: &[AppendedFile],
+    (saved, unnamed): (&[AppendedFile], &[String]),
     mut more: Vec<(String, Vec<u8>)>,
     folders: &Folders,
     kept: &Path,
 ) -> Result<()> {
     more.push((README.0.into(), README.1.into()));
+    more.extend(unnamed::index(unnamed));
     let whole = find_withdrawn(saved, folders)?;
     let pieces = name_pieces(saved.iter().filter(|it| !whole.contains_key(&it.name)));
     // They are named as an old epoch's folders, so a sweep deletes what a kill leaves.
@@ -90,6 +92,7 @@ fn keep(
         [(); 2].map(|()| folders.out.child(&format!("0-{:016x}.staging", fastrand::u64(..))));
     let names = whole.keys().chain(pieces.keys()).chain(more.iter().map(|it| &it.0));
     make_folder(&draft, names.map(String::as_str))?;
+    unnamed::take(unnamed, folders, &draft)?;
     let mut list = List::default();
     for (name, (folder, sum)) in whole {
         if fs::hard_link(folder.path_of(&name), draft.path_of(&name)).is_err() {

@@ -20,9 +20,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{Job, parallel};
+use logstep_api::{Job, Kept, Plan, parallel};
 use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, File, FileKind, unreadable};
+use logstep_protocol::message::record::OldOutput;
 use logstep_state::{files, panics, warn};
 use logstep_store::{
     log::LogId,
@@ -34,6 +35,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     access,
     checksums::{LIST, List},
+    discarded::{README, unnamed},
     replacement::{MARKER, TIMESTAMP, entries_of},
     whereabouts::{is_empty, parent},
 };
@@ -74,9 +76,14 @@ impl Tag {
 
     /// Whether some `text` starts with this tag, or with that of an earlier or undone epoch of its log.
     fn reaches(self, text: &str) -> bool {
-        text.split_once(&format!("-{:016x}", self.log.0)).is_some_and(|(epoch, rest)| {
-            rest.contains(UNDONE) || epoch.parse().is_ok_and(|it| Epoch(it) <= self.epoch)
-        })
+        Self::parse(text, self.log)
+            .is_some_and(|(epoch, rest)| rest.contains(UNDONE) || epoch <= self.epoch)
+    }
+
+    /// If some `text` starts with a tag of this `log`, its epoch and the rest.
+    fn parse(text: &str, log: LogId) -> Option<(Epoch, &str)> {
+        let (epoch, rest) = text.split_once(&format!("-{:016x}", log.0))?;
+        Some((Epoch(epoch.parse().ok()?), rest))
     }
 }
 
@@ -113,6 +120,35 @@ pub fn kept_beside(output: &Path) -> Result<Vec<PathBuf>> {
         // An output may lie in a folder that its user may only write in.
         Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(Vec::new()),
         listed => listed.with_context(|| unreadable(parent(output))),
+    }
+}
+
+/// Has the job hold the groups of a `plan` that are `due` to be made against the folders that are kept beside the
+/// `output`. That is the `old` one of its log, if it is known.
+pub fn check_plan_against_kept(
+    (job, plan): (&dyn Job, &Plan),
+    due: &(dyn Fn(u64) -> bool + Sync),
+    output: &Path,
+    old: Option<OldOutput>,
+) -> Result<()> {
+    if plan.group_names.is_empty() {
+        return Ok(());
+    }
+    let describe = |path: PathBuf| {
+        let is_later = match old {
+            Some(OldOutput { log, epoch, .. }) => {
+                let name = name_of(&path);
+                let tag = name.strip_prefix(&prefix_of(output)).unwrap_or_default();
+                // An `undo` gives the old output a new epoch.
+                Tag::parse(tag, log).is_some_and(|(own, rest)| own > epoch || rest.contains(UNDONE))
+            }
+            None => !matches!(is_there(&path.join(README.0)), Ok(false)),
+        };
+        Kept { path, is_later }
+    };
+    match &Vec::from_iter(kept_beside(output)?.into_iter().map(describe))[..] {
+        [] => Ok(()),
+        kept => panics::catch("check_against_kept", || job.check_against_kept(plan, due, kept)),
     }
 }
 
@@ -217,6 +253,12 @@ fn reasons_to_keep(job: &dyn Job, old: &[PathBuf], new: &Path) -> Vec<Option<Str
             return Ok(None);
         }
         let list = list_of(folder)?;
+        if list.0.contains_key(unnamed::INDEX) {
+            return Ok(Some(format!(
+                "it has saved files whose names are lost: see its {}",
+                unnamed::INDEX
+            )));
+        }
         let was_delivered = job.delivery().is_some_and(|it| it.could_have_delivered(&list));
         ensure!(was_delivered || job.recognises(&list), "another kind of job has made it");
         let losses = losses.as_ref().map_err(|it| anyhow::Error::msg(it.clone()))?;
@@ -310,6 +352,6 @@ fn prefix_of(output: &Path) -> String {
     format!("{}.replaced-", name_of(output))
 }
 
-fn name_of(path: &Path) -> String {
+pub(super) fn name_of(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
 }

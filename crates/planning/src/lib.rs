@@ -99,7 +99,7 @@ pub fn prepare(
         )?;
     }
     warn(&survey.warnings);
-    let withdraws = survey.withdraws;
+    let (withdraws, saved) = (survey.withdraws, survey.saved);
     let Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, .. } =
         survey;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
@@ -148,8 +148,11 @@ pub fn prepare(
         logstep_inputs::names::tables::Table::own().leave(anchor, &spec.options);
     }
     if let Some(discard) = &discard {
-        if sealed.is_none() {
-            lost_inputs::keep_discarded(spec, &folders, outset.records, &discard.tasks)?;
+        // Only now can the job see into that work.
+        if sealed.is_none()
+            && lost_inputs::keep_discarded(spec, &folders, outset.records, &discard.tasks)?
+        {
+            lost_inputs::check_against_kept(spec, &planned, saved.as_ref(), replaces)?;
         }
         let way_back = match superseded.last() == Some(&outset.records) {
             true => ". Until the new output is in place, `logstep undo` takes that back",

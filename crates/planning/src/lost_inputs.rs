@@ -5,17 +5,25 @@
 
 use std::{
     collections::HashMap,
-    path::{self, Path},
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Result, bail};
-use logstep_api::{Job, Setting, Source, parallel, shell_word};
+use logstep_api::{Job, Setting, Source, Stage, Trust, parallel, shell_word};
 use logstep_inputs::listing::{
     changes::{are_all_gone, digest_of, earlier_work, first_gone},
     pages,
 };
-use logstep_output::{discarded, replaced::Tag};
-use logstep_protocol::saved::{ledger::Ledger, listing::Listing};
+use logstep_io::fs;
+use logstep_output::{
+    checksums::LIST,
+    discarded,
+    replaced::{self, Tag},
+};
+use logstep_protocol::{
+    message::record::OldOutput,
+    saved::{ledger::Ledger, listing::Listing},
+};
 use logstep_state::{
     JobSpec,
     commit_log::{CommitLog, first_epoch},
@@ -86,23 +94,28 @@ pub fn check(
         }
         // Where there is no work to lose, a bad file may have been taken away on purpose.
         let is_held = holder != Holder::Nobody && saved_tasks.covers(&tasks);
-        if !is_held && !are_all_gone(job, listing, state)? {
-            return Ok(());
-        }
-        let Some(gone) = first_gone(job, listing, state)? else { return Ok(()) };
+        let gone = match is_held || are_all_gone(job, listing, state)? {
+            true => first_gone(job, listing, state)?,
+            // The output was its own input.
+            false => {
+                (holder == Holder::Nobody && has_no_file(listing, state)).then(|| output.clone())
+            }
+        };
+        let Some(gone) = gone else { return Ok(()) };
         let asks_for_all = |(_, new): &(u32, &[Source])| job.asks_for_all_of(new, old);
         let heir = namesake.iter().chain(&changed).copied().find(asks_for_all);
         let Some((first, new)) = heir.or(namesake.filter(|_| is_held)) else { return Ok(()) };
-        let folder = gone.parent().unwrap_or(&gone);
+        let mut earlier = output.clone();
         let is_less = match earlier_work(job, (first, &new[0])) {
             Ok(Some(item)) => {
-                let items = pages::items(listing, state).map(|it| Ok(it?.1.files));
-                !job.is_made_from(&item, &items.collect::<Result<Vec<_>>>()?.concat())?
+                item.files.iter().for_each(|(file, _)| earlier = output_with(&job.path_of(file)));
+                let items = pages::items(listing, state).map(|it| Ok(it?.1));
+                !job.is_made_from(&item, &items.collect::<Result<Vec<_>>>()?)?
             }
             Err(error) if heir.is_none() || !is_held => return Err(error),
             _ => heir.is_some() && is_held,
         };
-        if !is_less || !is_held && path::absolute(&gone)?.ancestors().any(|it| trust.assumes(it)) {
+        if !is_less || !is_held && vouches_for(&trust, &earlier, &gone)? {
             return Ok(());
         }
         let way_on = match holder {
@@ -110,7 +123,7 @@ pub fn check(
                 "Earlier work on other files would take their place. If a folder has work on these, as \
                  {}.replaced-* may, add that to --reuse. If the earlier work is right, give --assume-unchanged {}",
                 output.display(),
-                shell_word(Path::new(".").join(folder))
+                shell_word(Path::new(".").join(earlier))
             ),
             Holder::Output => format!("To do without them, move {} elsewhere", output.display()),
             _ => "To keep that work, take the source's other files away too, and finish the job with the \
@@ -128,23 +141,52 @@ pub fn check(
     parallel::map(&Vec::from_iter(saved.listings()), check).into_iter().collect()
 }
 
+fn has_no_file(listing: &Listing, state: &Path) -> bool {
+    matches!(pages::items(listing, state).next(), Some(Ok((_, item))) if item.files.is_empty())
+}
+
+/// The output that a `file` is of.
+fn output_with(file: &Path) -> PathBuf {
+    let has_list = |folder: &&Path| matches!(fs::try_exists(folder.join(LIST)), Ok(true));
+    file.ancestors().find(has_list).unwrap_or(file).to_owned()
+}
+
+/// Whether the user vouches for some `earlier` work. A folder that also holds the input that is `gone` says nothing of
+/// it, since that vouches for a new name.
+fn vouches_for(trust: &Trust, earlier: &Path, gone: &Path) -> Result<bool> {
+    let (earlier, gone) = (fs::resolve(earlier)?, fs::resolve(gone)?);
+    Ok(earlier.ancestors().any(|it| trust.assumes(it) && !gone.starts_with(it)))
+}
+
+/// Refuses to make a group from less than a folder has that is kept beside the `old` output, unless its work is `saved`.
+pub fn check_against_kept(
+    spec: &JobSpec,
+    planned: &Planned,
+    saved: Option<&Ledger>,
+    old: Option<OldOutput>,
+) -> Result<()> {
+    let reduced = saved.map(|it| it.reduced(Stage::FIRST)).unwrap_or_default();
+    let due = &|group| !reduced.contains(group);
+    replaced::check_plan_against_kept((&*spec.job, &planned.plan), due, &spec.output, old)
+}
+
 /// Whether the launch with these `settings` was of this `job`'s kind, as far as the digests of its code tell.
 pub fn is_its_kind(job: &dyn Job, settings: &[Setting]) -> bool {
     let (ours, mut theirs) = (job.settings(), settings.iter().filter(|it| it.is_build).peekable());
     theirs.peek().is_none() || theirs.any(|it| ours.iter().any(|own| own.name == it.name))
 }
 
-/// [Keeps](discarded) the files of the groups that lose these `tasks` of the first `records`.
+/// [Keeps](discarded) the files of the groups that lose these `tasks` of the first `records`. Says whether there were any.
 pub fn keep_discarded(
     spec: &JobSpec,
     folders: &Folders,
     records: u64,
     tasks: &RangeSet,
-) -> Result<()> {
+) -> Result<bool> {
     let log = CommitLog::open(&spec.state, "planner");
     let Some((saved, last)) = log.ledger(records)?.zip(first_epoch(log.backwards(records))?) else {
-        return Ok(());
+        return Ok(false);
     };
     let kept = Tag { log: last.launch.log, epoch: last.view.epoch }.beside(&spec.output);
-    discarded::keep_files(&*spec.job, folders, &saved, tasks, &kept).map(drop)
+    discarded::keep_files(&*spec.job, folders, &saved, tasks, &kept)
 }

@@ -23,7 +23,7 @@ use logstep_store::{anchor::Anchor, ranges::RangeSet};
 use super::{
     Discard, deliveries, earlier_run,
     history::History,
-    mounts,
+    lost_inputs, mounts,
     out_folder::{check_parts_are_in, out_folder},
     overwrite,
     planned::{Planned, plan},
@@ -38,6 +38,8 @@ const NOTHING_TO_OVERWRITE: &str = "the job is finished, and nothing has changed
 pub(super) struct Survey {
     pub planned: Planned,
     pub discard: Option<Discard>,
+    /// The work that it would go on from.
+    pub saved: Option<Ledger>,
     /// The last epoch of the launch that it would undo, if that has not ended.
     pub undoes: Option<EpochRecord>,
     pub replaces: Option<OldOutput>,
@@ -95,6 +97,7 @@ pub fn examine(
         }
         gone => refuse(&spec.state, gone)?,
     }
+    lost_inputs::check_against_kept(spec, planned, saved.as_ref(), history.old_output)?;
     Ok((discard, saved))
 }
 
@@ -175,6 +178,7 @@ pub(super) fn survey(
     Ok(Survey {
         planned,
         discard,
+        saved,
         undoes,
         replaces,
         superseded,

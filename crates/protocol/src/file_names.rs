@@ -83,3 +83,8 @@ pub fn is_linked(name: &str) -> bool {
 pub fn is_part(name: &str) -> bool {
     name.ends_with(".part")
 }
+
+/// Whether a file is one wave's share of a file of the output.
+pub fn is_section(name: &str) -> bool {
+    name.ends_with(".section")
+}

@@ -47,8 +47,7 @@ pub fn release(manifests: &[Manifest], folders: &Folders, commit_log: &CommitLog
     for manifest in manifests {
         let mut files = loose_files(manifest, folders).unwrap_or_default();
         files.push(manifest.file());
-        let spare = spare::path_of(&folders.path_of(&manifest.file()));
-        delete_all(&Vec::from_iter(files.iter().map(|file| folders.path_of(file)).chain([spare])));
+        delete_all(&Vec::from_iter(files.iter().map(|file| folders.path_of(file))));
         let packs = folders.packs_of(manifest.id);
         delete_all(&leftovers(&packs, |_| true));
         let _ = fs::remove_dir(packs);
@@ -58,9 +57,10 @@ pub fn release(manifests: &[Manifest], folders: &Folders, commit_log: &CommitLog
 /// Deletes a manifest that no record names, and its folders if the final clean-up has had to leave them.
 pub fn remove_manifest(name: &str, folders: &Folders, commit_log: &CommitLog) {
     let Some(pinned) = Pinned::new(folders, commit_log) else { return };
-    let path = pinned.folders.path_of(name);
-    let _ = [&spare::path_of(&path), &path].map(fs::remove_file);
-    let _ = path.parent().map(fs::remove_dir);
+    for path in [pinned.folders.spare_of(name), pinned.folders.path_of(name)] {
+        let _ = fs::remove_file(&path);
+        let _ = path.parent().map(fs::remove_dir);
+    }
     let _ = pinned.remove_root(pinned.folders.manifests.path());
 }
 
@@ -89,10 +89,7 @@ pub fn sweep(view: &View, ledgers: &[Ledger], folders: &Folders, commit_log: &Co
         }
         delete_all(&loose);
     }
-    let paths_of = |it: &Manifest| {
-        let file = folders.path_of(&it.file());
-        [folders.packs_of(it.id), spare::path_of(&file), file]
-    };
+    let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];
     let listings = ledgers.iter().flat_map(Ledger::listings);
     let listings = listings.map(|listing| folders.path_of(&listing.batch.file()));
     let listings = listings.flat_map(|path| [spare::path_of(&path), path]);

@@ -10,6 +10,7 @@
 //! listings/EPOCH/EPOCH-BATCH.listing
 //! manifests/EPOCH/EPOCH-PHASE.manifest
 //! runs/EPOCH/PHASE/EPOCH-PHASE-HOST.pack
+//! runs/EPOCH/PHASE/EPOCH-PHASE.manifest-spare
 //! runs/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.spill
 //! out/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.part
 //! out/EPOCH-PHASE-LAUNCH.staging/
@@ -206,6 +207,11 @@ impl Folders {
     /// The folder of one phase's packs.
     pub fn packs_of(&self, id: ManifestId) -> PathBuf {
         self.runs.path().join(writers_folder(&id.to_string()))
+    }
+
+    /// Where the [spare](logstep_store::spare) of a `manifest` lies: with its packs, so that no one folder has both.
+    pub fn spare_of(&self, manifest: &str) -> PathBuf {
+        logstep_store::spare::path_of(&self.runs.path_of(manifest))
     }
 
     /// Makes the names of some new files durable. Their writers have already synced their content.

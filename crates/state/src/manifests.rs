@@ -16,6 +16,7 @@ use logstep_store::{
     ranges::RangeSet,
     run::{Error, Extent, Flaw, KeySet},
     spare::{self, Copies},
+    storage::ensure_dir,
 };
 
 use super::files::Folders;
@@ -38,7 +39,7 @@ pub struct ManifestReader {
 impl ManifestReader {
     /// Reads its directory.
     pub fn open(manifest: &Manifest, folders: &Folders) -> Result<Self, Error> {
-        let file = Copies::open(&folders.manifests, &manifest.file())?;
+        let file = Copies::open_apart(&folders.manifests, &folders.runs, &manifest.file())?;
         let directory = decode(&file, manifest.directory)?;
         Ok(Self { file, directory, pieces: manifest.pieces })
     }
@@ -102,7 +103,9 @@ pub fn entry_for(
         // The inputs of a reduced group may be taken away, and its work can then not be done again.
         if matches!(change, Change::Reduced(wave) if ledger.shape().has_named_groups() && ledger.shape().has_groups(wave.stage))
         {
-            _ = spare::write_at(folders.manifests.anchor(), &folders.path_of(&name), &bytes, 0);
+            let beside_packs = folders.runs.path_of(&name);
+            _ = beside_packs.parent().map(ensure_dir);
+            _ = spare::write_at(folders.runs.anchor(), &beside_packs, &bytes, 0);
         }
         folders.sync_names(change.files().chain([&name]))?;
     }
@@ -131,11 +134,18 @@ pub fn appended_by(
     folders: &Folders,
 ) -> Result<Vec<AppendedFile>, Error> {
     let manifests = Vec::from_iter(ledger.appended().filter(|it| it.units.meets(groups)));
-    flattened(parallel::map(&manifests, |manifest| {
-        let mut files = ManifestReader::open(manifest, folders)?.appended()?;
-        files.retain(|file| manifest.units.contains(file.group) && groups.contains(file.group));
-        Ok(files)
-    }))
+    flattened(parallel::map(&manifests, |manifest| appended_in(manifest, groups, folders)))
+}
+
+/// The same in one `manifest`.
+pub fn appended_in(
+    manifest: &Manifest,
+    groups: &RangeSet,
+    folders: &Folders,
+) -> Result<Vec<AppendedFile>, Error> {
+    let mut files = ManifestReader::open(manifest, folders)?.appended()?;
+    files.retain(|file| manifest.units.contains(file.group) && groups.contains(file.group));
+    Ok(files)
 }
 
 fn flattened<T>(lists: Vec<Result<Vec<T>, Error>>) -> Result<Vec<T>, Error> {

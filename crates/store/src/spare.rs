@@ -1,7 +1,7 @@
 //! Second copies of the small files that all saved work rests on.
 //!
 //! Damaged work is done again, but nothing can make a lost plan, listing, manifest or table again. So each has a *spare*
-//! beside it, which is read only if the file itself fails. Spares are not synced, and may be cut short: their
+//! beside it or in another folder, which is read only if the file itself fails. Spares are not synced, and may be cut short: their
 //! readers go by checksums.
 
 use std::{
@@ -66,19 +66,25 @@ pub struct Copies {
     /// It is the spare if the file itself is gone.
     first: Reader,
     folder: Folder,
+    spares: Folder,
     name: String,
 }
 
 impl Copies {
     /// Opens the file of this `name`.
     pub fn open(folder: &Folder, name: &str) -> Result<Self, Error> {
-        let first = or_spare(folder.open(name), (folder, name), Ok)?;
-        Ok(Self { first, folder: folder.clone(), name: name.to_owned() })
+        Self::open_apart(folder, folder, name)
+    }
+
+    /// The same for one whose spare lies in the folder `spares`.
+    pub fn open_apart(folder: &Folder, spares: &Folder, name: &str) -> Result<Self, Error> {
+        let first = or_spare(folder.open(name), (spares, name), Ok)?;
+        Ok(Self { first, folder: folder.clone(), spares: spares.clone(), name: name.to_owned() })
     }
 
     /// As [`Reader::read`].
     pub fn read(&self, extent: Extent) -> Result<Vec<u8>, Error> {
-        or_spare(self.first.read(extent), (&self.folder, &self.name), |spare| spare.read(extent))
+        or_spare(self.first.read(extent), (&self.spares, &self.name), |spare| spare.read(extent))
     }
 
     /// The error for a `flaw` in the file.

@@ -3,7 +3,6 @@
 //! Each states the right behaviour, and is expected to fail for the reason that its `should_panic`
 //! gives. So once its bug is mended it fails the suite, until it is moved among the other tests.
 
-mod campaigns;
 mod ending;
 mod hosts;
 mod inputs;

@@ -32,6 +32,7 @@ mod file_sweep;
 mod gateways;
 mod groups;
 mod harness;
+mod kept_folders;
 mod known_issues;
 mod large_files;
 mod last_copy;

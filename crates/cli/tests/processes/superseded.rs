@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Has a `batch` in which A and B are mixed up, and the right answer in `fresh`.
-fn corrected() -> Job {
+pub fn corrected() -> Job {
     let job = project().args(["--cram"]);
     for (output, names) in [("batch", "A B"), ("fresh", "A B C")] {
         job.sh(&format!("{SWAP}; sh sheet {names}"));
@@ -100,7 +100,7 @@ fn an_output_that_was_moved_away_is_not_made_again_from_what_it_has_corrected() 
     let job = corrected().args(["--reuse", "batch", "--overwrite"]);
     job.run("").assert_success();
     job.sh("rm -r reads; mv out shipped");
-    job.run("").assert_refused(&["add that to --reuse", "--assume-unchanged ./reads/A"]);
+    job.run("").assert_refused(&["add that to --reuse", "--assume-unchanged ./batch"]);
     call(&job, "--cram --output out --overwrite --reuse shipped");
     assert_is_right(&job);
 }

@@ -5,6 +5,7 @@ mod delivery;
 mod finished;
 mod finisher;
 mod joint;
+mod kept;
 mod novelties;
 mod plan;
 mod proportions;
@@ -27,7 +28,7 @@ use std::{
 use anyhow::{Context as _, anyhow, ensure};
 use logstep_align::Index;
 use logstep_api::{
-    Context, Delivery, Emit, FileStamp, Finish, Found, FrozenNames, Item, Job, Pairs, Part, Plan,
+    Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Kept, Pairs, Part, Plan,
     Proportions, Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
 };
 
@@ -310,6 +311,15 @@ impl Job for Campaign {
         Ok(vec![replaced::manifest_of_saved(plan_data, notes).unwrap_or_else(empty)])
     }
 
+    fn check_against_kept(
+        &self,
+        plan: &Plan,
+        due: &(dyn Fn(u64) -> bool + Sync),
+        kept: &[Kept],
+    ) -> Result<()> {
+        kept::check(plan, due, kept, &self.folders, &self.options.trust)
+    }
+
     fn check_maker(&self, makers: &[Setting]) -> Result<()> {
         Maker::of_settings(makers).check("the saved work of some samples", &self.options)
     }
@@ -322,12 +332,20 @@ impl Job for Campaign {
         Work::checksum_of(item)
     }
 
-    fn is_made_from(&self, item: &Item, files: &[(PathBuf, FileStamp)]) -> Result<bool> {
+    fn is_made_from(&self, item: &Item, old: &[Item]) -> Result<bool> {
         let Work::Archived { archived, .. } = Work::of_item(item.clone(), 0)? else {
             return Ok(false);
         };
-        let inventory = archived.inventory()?;
-        Ok(files.iter().all(|file| inventory.has(sheet::Version::of(file))))
+        if let [old] = old
+            && let Ok(Work::Archived { archived: old, .. }) = Work::of_item(old.clone(), 0)
+        {
+            let is_there =
+                |path: &str| matches!(self.folders.root().join(path).try_exists(), Ok(true));
+            return Ok(old.receipt.reads.files == archived.receipt.reads.files
+                || archived.contents()?.inputs().iter().all(|it| is_there(&it.path)));
+        }
+        let (inventory, mut files) = (archived.inventory()?, old.iter().flat_map(|it| &it.files));
+        Ok(files.all(|file| inventory.has(sheet::Version::of(file))))
     }
 
     fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {

@@ -254,6 +254,29 @@ impl<'c> Compared<'c> {
 }
 
 impl Candidate {
+    /// Whether [`choose`] would prefer it to the `chosen` evidence, or else to the reads, or would refuse both. The
+    /// sample has these `sets` of rows.
+    pub fn would_upset(
+        &self,
+        chosen: Option<&Self>,
+        sets: &[RowSet],
+        folders: &Folders,
+        trust: &Trust,
+    ) -> Result<bool> {
+        let files = RowSet::files_left(sets, folders)?;
+        let compare = |it| {
+            let it: &Self = it;
+            Compared::new(it, &Recogniser::new(&it.archived, folders.root(), trust)?, &files, None)
+        };
+        let own = compare(self)?;
+        let has_more = own.files.includes(&own.left) && own.files.files().max(1) > own.left.files();
+        Ok(match chosen.map(compare).transpose()? {
+            Some(chosen) if self.has_same_rows() => has_more && !chosen.includes(&own),
+            Some(chosen) => own.is_rival_by_other_rows(&chosen, sets),
+            None => self.has_same_rows() && has_more,
+        })
+    }
+
     /// Whether it is fit, and has any CRAM file that is wanted, given whether each read keeps its read group.
     fn will_do(&self, has_same_lanes: bool) -> bool {
         self.unfit.is_none() && !self.lacks_cram && (self.archived.cram.is_none() || has_same_lanes)

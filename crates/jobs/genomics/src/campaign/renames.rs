@@ -115,7 +115,11 @@ pub fn check_patients(
 }
 
 /// The folder of some `sets` of rows, unless a file is left to compare or the user vouches for it.
-fn folder_in_doubt(sets: &[RowSet], folders: &Folders, trust: &Trust) -> Result<Option<PathBuf>> {
+pub fn folder_in_doubt(
+    sets: &[RowSet],
+    folders: &Folders,
+    trust: &Trust,
+) -> Result<Option<PathBuf>> {
     let folder = folders.root().join(RowSet::common_folder(sets));
     let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { &folder };
     let is_clear = std::path::absolute(folder)?.ancestors().any(|it| trust.assumes(it))

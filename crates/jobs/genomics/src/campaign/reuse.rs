@@ -195,7 +195,8 @@ impl Candidates {
         Ok(&self.find(chosen)?.maker)
     }
 
-    fn find(&self, chosen: &Archived) -> Result<&Candidate> {
+    /// The candidate that has been chosen.
+    pub fn find(&self, chosen: &Archived) -> Result<&Candidate> {
         let is_chosen = |Candidate { archived, .. }: &&Candidate| {
             (&archived.output, &archived.receipt) == (&chosen.output, &chosen.receipt)
         };

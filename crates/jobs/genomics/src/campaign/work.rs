@@ -1,7 +1,7 @@
 //! What the map tasks read: a sample's lanes, or else its evidence in an earlier output.
 
 use anyhow::{Context as _, bail};
-use logstep_api::{Context, Item, NoFiles, Result, Source, TaskId};
+use logstep_api::{Context, Item, NoFiles, Result, Source, TaskId, Trust};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,11 +58,15 @@ impl Rows {
         all.into_iter().map(source).collect()
     }
 
+    /// What the sample is made from.
+    pub fn choose(&mut self, folders: &Folders, trust: &Trust) -> Result<Choice> {
+        renames::drop_strangers(&mut self.candidates, &self.sets, folders, trust)?;
+        self.candidates.choose(&self.sets, folders, trust)
+    }
+
     /// Finds the files of the sample in `slot`. An item for the evidence takes their place, if it can.
     pub fn list(mut self, slot: u32, folders: &Folders, options: &Options) -> Result<Vec<Item>> {
-        let choice =
-            renames::drop_strangers(&mut self.candidates, &self.sets, folders, &options.trust)
-                .and_then(|()| self.candidates.choose(&self.sets, folders, &options.trust));
+        let choice = self.choose(folders, &options.trust);
         let mark = |error| match RowSet::are_gone(&self.sets, folders) {
             Ok(true) => NoFiles(error).into(),
             _ if self.candidates.has_lost_that_of(&self.sets, folders) => NoFiles(error).into(),

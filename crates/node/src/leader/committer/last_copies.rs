@@ -11,7 +11,8 @@ use logstep_store::ranges::RangeSet;
 use super::Committer;
 
 impl Committer {
-    /// [Keeps](discarded) the files of each group that a `loss` is about to undo, and that has lost an input.
+    /// [Keeps](discarded) the files of each group that a `loss` is about to undo, and that has lost an input. One that
+    /// has been called done may lose them at any moment.
     pub(super) fn keep_last_copies(&self, loss: &Loss) -> Result<()> {
         let (ledger, spec) = (self.phases.ledger(), &self.runtime.node_state.spec);
         if !ledger.shape().has_named_groups() {
@@ -20,13 +21,15 @@ impl Committer {
         let groups: RangeSet = loss.units.iter().skip(1).collect();
         let groups = groups.within(&ledger.reduced(Stage::FIRST));
         let tasks = ledger.shape().units_of(Stage::FIRST, &groups);
+        let done = groups.within(&ledger.finished_groups());
+        let mut at_stake = ledger.shape().units_of(Stage::FIRST, &done);
+        let tasks = tasks.minus(&at_stake);
         let listings =
             Vec::from_iter(ledger.listings().filter(|it| tasks.meets(&it.task_range().into())));
         let gone = parallel::map(&listings, |listing| {
             self.runtime.node_state.monitor.note_progress();
             first_gone(&*spec.job, listing, &spec.state)
         });
-        let mut at_stake = RangeSet::default();
         for (listing, gone) in listings.iter().zip(gone) {
             if gone?.is_some() {
                 at_stake.add(&listing.task_range().into());
@@ -36,7 +39,7 @@ impl Committer {
         let kept = Tag { log: opening.launch.log, epoch: opening.view.epoch }.beside(&spec.output);
         if discarded::keep_files(&*spec.job, &self.runtime.folders, ledger, &at_stake, &kept)? {
             warn(&[format!(
-                "saved work is damaged, and its inputs are gone. What is left of it is now in {}.*",
+                "saved work is damaged, and its inputs may be gone. What is left of it is now in {}.*",
                 kept.display()
             )]);
         }

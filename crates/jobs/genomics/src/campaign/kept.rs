@@ -1,0 +1,159 @@
+//! Holding each sample's choice against the folders that are kept beside the output.
+//!
+//! They are no inputs, since users are told to remove them. But one may have the only record of a correction. An
+//! output that has the sample's rows has been held against the folders from before it, and speaks for those.
+
+use std::slice;
+
+use anyhow::{Result, ensure};
+use logstep_api::{Kept, Plan, Source, Trust, parallel, shell_word};
+
+use super::{plan, renames::folder_in_doubt, reuse::unless_trouble, work::Rows};
+use crate::{
+    archive::{Candidate, Catalogue, Choice},
+    cram,
+    sheet::{Folders, RowSet},
+    study::Sample,
+};
+
+/// Samples that are checked at once. Each may take some megabytes.
+const THREADS: usize = 8;
+
+/// What a kept folder has of a sample.
+enum Trace {
+    Evidence(Box<Candidate>),
+    /// Perhaps a file that does not say what it was made from.
+    Unknown,
+}
+
+/// What a sample would be made from.
+struct Intent<'a> {
+    sample: &'a Sample,
+    sets: &'a [RowSet],
+    /// Without any, it is aligned.
+    chosen: Option<&'a Candidate>,
+    folders: &'a Folders,
+    trust: &'a Trust,
+}
+
+/// See [`Job::check_against_kept`](logstep_api::Job::check_against_kept).
+pub fn check(
+    plan: &Plan,
+    due: &(dyn Fn(u64) -> bool + Sync),
+    kept: &[Kept],
+    folders: &Folders,
+    trust: &Trust,
+) -> Result<()> {
+    let study = plan::study_in(&plan.data)?;
+    let catalogues =
+        parallel::map(kept, |it| Catalogue::open(slice::from_ref(&it.path), None).ok());
+    let check = |sources: &&[Source]| {
+        let Some(mut rows) = joined(sources)? else { return Ok(()) };
+        let sample = &study.samples[rows.sets[0].sample() as usize];
+        let is_in_output = rows.candidates.own.candidates.iter().any(Candidate::has_same_rows);
+        let mut traces = Vec::new();
+        for (folder, catalogue) in kept.iter().zip(&catalogues) {
+            if folder.is_later || !is_in_output {
+                let found = Trace::all_of(sample, folder, catalogue.as_ref()).into_iter();
+                traces.extend(found.filter(|it| !it.is_among(&rows)).map(|it| (folder, it)));
+            }
+        }
+        if traces.is_empty() {
+            return Ok(());
+        }
+        // The listing refuses it too.
+        let Ok(choice) = unless_trouble(rows.choose(folders, trust))? else { return Ok(()) };
+        let chosen = match &choice {
+            Choice::Evidence(archived) => Some(rows.candidates.find(archived)?),
+            Choice::Reads(_) => None,
+        };
+        let intent = Intent { sample, sets: &rows.sets, chosen, folders, trust };
+        traces.iter().try_for_each(|(folder, trace)| intent.check_against(folder, trace))
+    };
+    let groups = plan.sources.chunk_by(|a, b| a.group == b.group).filter(|it| due(it[0].group));
+    parallel::map_on(THREADS, &Vec::from_iter(groups), check).into_iter().collect()
+}
+
+/// All rows of the sample that has these `sources`, unless its slot is vacant.
+fn joined(sources: &[Source]) -> Result<Option<Rows>> {
+    let mut all: Option<Rows> = None;
+    for source in sources.iter().filter(|it| !it.is_vacant()) {
+        let rows: Rows = postcard::from_bytes(&source.data)?;
+        match &mut all {
+            Some(all) => all.sets.extend(rows.sets),
+            None => all = Some(rows),
+        }
+    }
+    Ok(all)
+}
+
+impl Trace {
+    /// A `folder` has no `catalogue` if that cannot be read.
+    fn all_of(sample: &Sample, folder: &Kept, catalogue: Option<&Catalogue>) -> Vec<Self> {
+        let Some(found) = catalogue.map(|it| it.find(sample, false)) else {
+            return vec![Self::Unknown];
+        };
+        let [cram, _] = cram::names(&sample.name);
+        if found.is_empty() && !matches!(folder.path.join(cram).try_exists(), Ok(false)) {
+            return vec![Self::Unknown];
+        }
+        found.into_iter().map(|it| Self::Evidence(it.into())).collect()
+    }
+
+    /// Whether the choice for these `rows` weighs the same evidence in any case.
+    fn is_among(&self, rows: &Rows) -> bool {
+        let Self::Evidence(own) = self else { return false };
+        rows.candidates.all().any(|it| {
+            it.archived.receipt.checksum() == own.archived.receipt.checksum()
+                && (&it.sample, it.has_same_rows()) == (&own.sample, own.has_same_rows())
+        })
+    }
+}
+
+impl Intent<'_> {
+    fn check_against(&self, Kept { path, .. }: &Kept, trace: &Trace) -> Result<()> {
+        let (name, kept) = (&self.sample.name, path.display());
+        let source = self.chosen.map_or("the files that are left".into(), |it| {
+            it.archived.output.display().to_string()
+        });
+        let is_known = match trace {
+            Trace::Evidence(own) if !self.may_be_its_own(own)? => true,
+            Trace::Evidence(own) if own.archived.contents().is_ok() => {
+                ensure!(
+                    !own.would_upset(self.chosen, self.sets, self.folders, self.trust)?,
+                    "sample {name} would be made from {source}, but {kept} has evidence of it from other \
+                     files, which are gone. Restore those, or add --reuse {}. If that evidence is wrong, \
+                     move its folder elsewhere",
+                    shell_word(path)
+                );
+                true
+            }
+            Trace::Evidence(own) => self.chosen.is_some_and(|it| {
+                it.archived.receipt.reads.files == own.archived.receipt.reads.files
+            }),
+            Trace::Unknown => false,
+        };
+        ensure!(
+            is_known || !self.rests_on_files_that_are_gone()?,
+            "sample {name} would be made from {source}, but its files are gone, and {kept} may have a \
+             later version of it, whose evidence cannot be read. Restore the files. If {source} is \
+             right, move {kept} elsewhere"
+        );
+        Ok(())
+    }
+
+    /// Evidence of another name or patient may only have had the same path, as in [`renames`](super::renames).
+    fn may_be_its_own(&self, kept: &Candidate) -> Result<bool> {
+        let whose = |it: &Candidate| (it.sample.clone(), it.has_other_patient);
+        Ok(whose(kept) == (self.sample.name.clone(), false)
+            || self.chosen.is_some_and(|it| whose(it) == whose(kept))
+            || folder_in_doubt(self.sets, self.folders, self.trust)?.is_none())
+    }
+
+    fn rests_on_files_that_are_gone(&self) -> Result<bool> {
+        let Some(chosen) = self.chosen else { return Ok(false) };
+        // Evidence of format 1 names no file, and has had one at least.
+        let files = chosen.archived.inventory()?.files().max(1);
+        Ok(files > RowSet::files_left(self.sets, self.folders)?.len())
+    }
+}

@@ -75,8 +75,8 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let slots = Slots::assign(&mut plan, &Slots::default())?;
     replaced::check_plan_against_kept((&**job, &plan), &|_| true, output, None)?;
     let former_names = planning::deliveries::admit_serial(spec, &slots, &plan.sources)?;
-    let name = output.file_name().unwrap_or_default().display();
-    let scratch = output.with_file_name(format!(".{name}.serial-{:016x}", fastrand::u64(..)));
+    let name = format!("{}{:016x}", replaced::serial_prefix_of(output), fastrand::u64(..));
+    let scratch = output.with_file_name(name);
     ownership::claim(&scratch)?;
     planning::out_folder::inherit_from_output(output, &scratch)?;
 
@@ -95,14 +95,13 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         )?;
         commit(spec, &staging, &tag.beside(output))?;
         warn(&warnings);
-        replaced::review(&**job, output, tag);
         Ok(())
     });
     for own in [staging, scratch.join("shared"), scratch.join("created")] {
         let _ = fs::remove_dir_all(own);
     }
     let _ = fs::remove_dir(scratch);
-    done
+    done.map(|()| replaced::review(&**job, output, tag))
 }
 
 /// With no log to tell its own output from another's, `--overwrite` replaces that of any job of its kind.

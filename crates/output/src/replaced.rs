@@ -115,8 +115,17 @@ pub fn review(job: &dyn Job, output: &Path, last: Tag) {
 
 /// The folders that are kept from earlier versions of an `output`.
 pub fn kept_beside(output: &Path) -> Result<Vec<PathBuf>> {
-    let prefix = prefix_of(output);
-    match files::list(parent(output), |name| name.starts_with(&prefix)) {
+    beside(output, &[&prefix_of(output)])
+}
+
+/// How the names start of the folders in which reference runs make an `output`.
+pub fn serial_prefix_of(output: &Path) -> String {
+    format!(".{}.serial-", name_of(output))
+}
+
+/// What lies beside an `output` under a name with one of these `prefixes`.
+fn beside(output: &Path, prefixes: &[&str]) -> Result<Vec<PathBuf>> {
+    match files::list(parent(output), |name| prefixes.iter().any(|it| name.starts_with(it))) {
         // An output may lie in a folder that its user may only write in.
         Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(Vec::new()),
         listed => listed.with_context(|| unreadable(parent(output))),
@@ -153,8 +162,17 @@ pub fn check_plan_against_kept(
 }
 
 fn review_outputs(job: &dyn Job, output: &Path, last: Tag) -> Result<()> {
-    let prefix = prefix_of(output);
-    for folder in kept_beside(output)? {
+    let (prefix, serial) = (prefix_of(output), serial_prefix_of(output));
+    for folder in beside(output, &[&prefix, &serial])? {
+        // Such a run has no log to show whether it has ended, and may have the only files of some inputs.
+        if name_of(&folder).starts_with(&serial) {
+            warn(&[format!(
+                "{} is left of a --serial run, and has its results so far. Unless that is still running, remove it: rm -r {}",
+                folder.display(),
+                logstep_api::shell_word(&folder)
+            )]);
+            continue;
+        }
         let is_own = name_of(&folder).strip_prefix(&prefix).is_some_and(|tag| last.reaches(tag));
         match reason_to_keep(job, &folder, output) {
             None if is_own => delete(&folder),

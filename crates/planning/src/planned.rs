@@ -180,12 +180,16 @@ pub fn plan_of_job(JobSpec { job, state, .. }: &JobSpec) -> Result<Plan> {
 /// See [`logstep_api::Delivery::note_own`].
 pub fn note_own_deliveries(spec: &JobSpec) -> Result<()> {
     let Some(delivery) = spec.job.delivery() else { return Ok(()) };
-    let is_sealed = || CommitLog::open(&spec.state, "planner").last_seal().map(|it| it.is_some());
-    let starts_afresh = spec.options.overwrite && is_sealed()?;
+    let log = CommitLog::open(&spec.state, "planner");
+    let starts_afresh = spec.options.overwrite && log.last_seal()?.is_some();
     let earlier = if starts_afresh { None } else { saved_by(&spec.state)? };
+    let saved = log.ledger(log.count()?)?.map(|it| it.saved_tasks()).unwrap_or_default();
     let names = earlier.iter().flat_map(|earlier| {
-        let is_own =
-            |(slot, _): &(u64, _)| earlier.deliveries.iter().any(|it| it.own.contains(*slot));
+        // Once a group's work is lost, its folder is as good as any other job's.
+        let is_own = |&(slot, _): &(u64, _)| {
+            earlier.deliveries.iter().any(|it| it.own.contains(slot))
+                && saved.meets(&earlier.shape.tasks_of(slot..slot + 1).into())
+        };
         earlier.slots.names().into_iter().filter(is_own).map(|(_, name)| name.to_owned())
     });
     delivery.note_own(names.collect());

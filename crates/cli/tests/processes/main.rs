@@ -56,6 +56,7 @@ mod overwrite;
 mod places;
 mod publishing;
 mod python;
+mod recovery;
 mod reference;
 mod rehearsal;
 mod repeated_losses;

@@ -282,7 +282,14 @@ impl Job for Campaign {
     }
 
     fn plan_again(&self, saved: &dyn Fn() -> Option<Vec<u8>>) -> Result<Plan> {
-        self.checked_against(saved().as_deref(), self.plan()?)
+        let (mut plan, saved) = (self.plan()?, saved());
+        if let Some(saved) = &saved
+            && plan::has_lost_own_output(saved, &self.options)?
+        {
+            // Another build's plan may not decode.
+            plan = reuse::unless_trouble(self.plan_after(Some(saved)))?.unwrap_or(plan);
+        }
+        self.checked_against(saved.as_deref(), plan)
     }
 
     fn plan_by_saved(&self, plan_data: &[u8]) -> Result<Option<Plan>> {

@@ -34,7 +34,7 @@ use logstep_cram::Version;
 pub use self::{
     bin::Bin,
     emitter::Emitter,
-    files::{ArchivedCram, Checksums, check_is_whole, checksums_in, delivered_name, names},
+    files::{ArchivedCram, Checksums, check_is_whole, checksums_in, delivered_name, is_in, names},
     tee::Workspace,
 };
 use self::{header::Header, section::Section, tee::Tee};

@@ -101,7 +101,12 @@ pub fn choose(
         }
         return Ok(Choice::Evidence(archived));
     }
-    let lanes = lanes?;
+    let lanes = match lanes {
+        Err(error) if files.is_empty() && of_same_rows.is_empty() => {
+            return Err(error.context(first.is_from_other_rows()));
+        }
+        lanes => lanes?,
+    };
     // Other rows may have come or gone beside a pattern that has lost files.
     for old in all.iter().filter(|it| !has_same_rows(it) && !it.is_unchanged()) {
         let aliases = RowSet::aliases(sets, folders)?;
@@ -301,6 +306,15 @@ impl Candidate {
              the right files, or take away the wrong evidence: leave it out of --reuse, or move it \
              elsewhere if this job would replace it. If you need its other samples, first reuse \
              them in a new output, with a sheet that lacks this one{respell}"
+        )
+    }
+
+    fn is_from_other_rows(&self) -> String {
+        format!(
+            "{} has a sample {}, but from rows that name other paths. If it is this one, and the project has \
+             moved since, give its rows the absolute paths that its files had then",
+            self.output(),
+            self.sample
         )
     }
 

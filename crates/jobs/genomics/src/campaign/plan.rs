@@ -65,22 +65,34 @@ fn candidates_after(
     }
     let outputs = reuse::Outputs::open(study, &left, own)?;
     let (mut all, mut unknown) = (outputs.find(&study.samples)?, gone.clone());
-    let earlier = study_in(saved)?;
+    let (earlier, is_own_gone) = (study_in(saved)?, has_lost_own_output(saved, options)?);
     let earlier =
         HashMap::<_, _>::from_iter(earlier.samples.iter().zip(0..).map(|it| (&it.0.name, it)));
     for (sample, candidates) in study.samples.iter().zip(&mut all) {
         let Some(&(then, column)) = earlier.get(&sample.name) else { continue };
-        let mut named = rows_to_reuse(saved, column)?.candidates.named;
+        let reuse::Candidates { mut named, own, .. } = rows_to_reuse(saved, column)?.candidates;
         named.retain(|it| gone.iter().any(|gone| it.archived.output.starts_with(gone)));
         unknown.retain(|gone| !named.iter().any(|it| it.archived.output.starts_with(gone)));
         let is_as_before = (then.paths, then.libraries) == (sample.paths, sample.libraries);
         ensure!(named.is_empty() || is_as_before, "sample {} has other rows", sample.name);
+        // Other evidence is weighed as if the job's own had never been there.
+        if is_own_gone && is_as_before && candidates.is_empty() {
+            candidates.own = own;
+        }
         candidates.named.extend(named);
         let place_of = |output: &Path| options.reuse.iter().position(|it| output.starts_with(it));
         candidates.named.sort_by_key(|it| place_of(&it.archived.output));
     }
     ensure!(unknown.is_empty(), "the saved work has reused nothing of {unknown:?}");
     Ok((all, [outputs.editions, editions_in(saved)?].concat()))
+}
+
+/// Whether a `saved` plan has evidence from the output that it was to replace, and that is gone.
+pub fn has_lost_own_output(saved: &[u8], options: &Options) -> Result<bool> {
+    let Some(output) = &options.replaces else { return Ok(false) };
+    let mut all = (0..).map_while(|column| rows_to_reuse(saved, column).ok());
+    Ok(!output.try_exists().with_context(|| unreadable(output))?
+        && all.any(|it| !it.candidates.own.candidates.is_empty()))
 }
 
 /// The study in a plan's `data`.

@@ -15,6 +15,7 @@ use super::{joint::SampleNote, plan, reuse::unless_trouble};
 use crate::{
     Options,
     archive::{Candidate, Choice, Manifest, provenance::Recorded},
+    cram,
 };
 
 /// What that output has for one sample.
@@ -127,12 +128,14 @@ pub fn check_nothing_is_dropped(candidate: &Candidate, left: usize) -> Result<()
     let gone = candidate.archived.inventory()?.files().max(1).saturating_sub(left);
     let (sample, output) = (&candidate.sample, candidate.archived.output.display());
     ensure!(
-        gone == 0 || !candidate.has_unwanted_cram,
+        gone == 0
+            || !candidate.has_unwanted_cram
+            || !cram::is_in(&candidate.archived.output, sample)?,
         "{gone} files of sample {sample} are gone, and --overwrite would delete its CRAM file in \
          {output}, which has their reads. Give --cram, or choose another --output with --reuse {output}"
     );
     ensure!(
-        gone == 0,
+        gone == 0 || !candidate.has_unwanted_windows,
         "{gone} files of sample {sample} are gone, and --overwrite would delete its evidence beyond \
          these targets in {output}. Choose another --output with --reuse {output}"
     );

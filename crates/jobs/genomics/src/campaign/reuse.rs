@@ -185,6 +185,16 @@ impl Candidates {
         self.own.candidates.iter().chain(&self.named)
     }
 
+    /// The first copy of some evidence whose files are whole, or else the last. The one that was chosen may have
+    /// moved with the project, or have lost a file that a backup has.
+    fn soundest(&self, is_a_copy: impl Fn(&Archived) -> bool) -> Option<&Archived> {
+        let copies = Vec::from_iter(self.all().filter(|it| is_a_copy(&it.archived)));
+        let (last, others) = copies.split_last()?;
+        let is_whole =
+            |it: &&&Candidate| it.archived.check_is_whole(&it.sample, self.own.most_read).is_ok();
+        Some(&others.iter().find(is_whole).unwrap_or(last).archived)
+    }
+
     /// Whether the evidence that has been chosen is that of the job's own output.
     pub fn is_own(&self, chosen: &Archived) -> bool {
         self.own.candidates.iter().any(|it| it.archived.output == chosen.output)
@@ -212,11 +222,13 @@ pub fn take_cram(
     (slot, sample): (u32, &str),
     cx: &Context,
 ) -> Result<()> {
+    let all = plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(slot)?)?.candidates;
+    let has_reads = |it: &Archived| it.receipt.reads == reads && it.cram.is_some();
     // Work that release 0.1.0 has saved has another kind of checksums.
-    let found = evidence_of(cx.place_of_slot(slot)?, cx)?
-        .filter(|it| it.receipt.reads == reads)
-        .filter_map(|it| Some(ArchivedCram { checksums: it.cram?, output: it.output }))
-        .min_by_key(|it| it.checksums != cram.checksums)
+    let found = all
+        .soundest(|it| has_reads(it) && it.cram == Some(cram.checksums))
+        .or_else(|| all.soundest(has_reads))
+        .and_then(|it| Some(ArchivedCram { checksums: it.cram?, output: it.output.clone() }))
         .context("no output that --reuse names has the CRAM file that was reused")?;
     Suspects::mark_unless(found.take(sample, cx), sample, cx).map_err(|error| {
         match error.is::<Damage>() {
@@ -234,18 +246,12 @@ pub fn link_evidence(receipt: &Receipt, column: u32, sample: &str, cx: &Context)
     if receipt.bytes < LEAST_BYTES || receipt.file != Section::file_of(sample) {
         return Ok(false);
     }
-    match evidence_of(column, cx)?.find(|it| it.receipt == *receipt) {
+    let all = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
+    match all.soundest(|it| it.receipt == *receipt) {
         // The link is as its output's list has it. Its end shows that the output has not been replaced.
         Some(it) if cx.link_output(&receipt.name(), &it.output)? => it.contents().map(|_| true),
         _ => Ok(false),
     }
-}
-
-/// All the evidence that this launch has found for the sample in a `column`. The project may have moved since
-/// the sample was reused.
-fn evidence_of(column: u32, cx: &Context) -> Result<impl Iterator<Item = Archived>> {
-    let Candidates { named, own, .. } = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
-    Ok(own.candidates.into_iter().chain(named).map(|it| it.archived))
 }
 
 /// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.

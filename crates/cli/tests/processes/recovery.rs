@@ -1,0 +1,93 @@
+//! A campaign whose reads are archived goes on from whatever copy of its work is left.
+
+use crate::{
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+    },
+    last_copy::{CALL, MEND_C, SPOIL_C, call, project},
+};
+
+const SAME_AS_BEFORE: &str = "diff -r -x evidence -x checksums.tsv before out";
+
+/// Runs a command that has to fail, and gives what it says.
+#[track_caller]
+fn failure(job: &Job, options: &str) -> String {
+    job.sh(&format!("! {CALL} {options} 2>&1"))
+}
+
+#[test]
+fn a_backup_mends_a_cram_that_is_lost_or_damaged() {
+    let job = project();
+    call(&job, "--output out --cram");
+    job.sh("cp -a out before; rm -r reads");
+    for harm in ["rm A.cram", "printf x | dd of=A.cram bs=1 seek=2000 conv=notrunc; rm ../qc.tsv"] {
+        job.sh(&format!("cd out/samples; cp A.cram own; mv own A.cram; {harm}"));
+        call(&job, "--output other --cram --reuse out --reuse before");
+        job.sh("cmp before/samples/A.cram other/samples/A.cram && rm -r other*");
+        call(&job, "--output out --cram --overwrite --reuse before");
+        job.sh(SAME_AS_BEFORE);
+    }
+}
+
+#[test]
+fn crams_that_have_been_archived_do_not_stop_a_withdrawal() {
+    let job = project();
+    call(&job, "--output out --cram");
+    job.sh("rm -r reads out/samples/[BC].cram*; sh sheet A C");
+    assert!(failure(&job, "--output out --overwrite").contains("would delete its CRAM"));
+    job.sh("rm out/samples/A.cram");
+    call(&job, "--output out --overwrite");
+    assert_eq!(job.sh("cut -f1 out/qc.tsv"), "sample\nA\nC\n");
+}
+
+#[test]
+fn a_jobs_own_delivery_stands_for_saved_work_that_is_lost() {
+    let (job, options) = (project(), "--output out --cram --deliver dir --reuse dir --keep-going");
+    call(&job, "--output before --cram");
+    job.sh(&format!("mkdir dir; {SPOIL_C}"));
+    failure(&job, options);
+    job.sh(&format!("{MEND_C}; rm -r reads/A out.state/out"));
+    // The first launch finds the loss.
+    job.sh(&format!("{CALL} {options} || {CALL} {options} --overwrite"));
+    job.sh(SAME_AS_BEFORE);
+}
+
+#[test]
+fn an_overwrite_does_without_the_old_output_once_its_samples_are_saved() {
+    let (job, options) = (project(), "--output out --cram --overwrite --keep-going");
+    call(&job, "--output before --cram");
+    job.sh("sh sheet A B");
+    call(&job, options);
+    job.sh(&format!("rm -r reads/[AB]; sh sheet A B C; {SPOIL_C}"));
+    failure(&job, options);
+    job.sh(&format!("{MEND_C}; rm -r out"));
+    call(&job, options);
+    job.sh(SAME_AS_BEFORE);
+}
+
+#[test]
+fn after_a_move_the_refusal_says_how_to_find_a_batch_whose_sheet_lay_elsewhere() {
+    let job = project();
+    job.sh(&format!(
+        "set -e; mkdir -p old/batch; mv reads sheet.csv old/batch
+         logstep call --reference ref.fa --samples old/batch/sheet.csv --output before
+         rm -r old/batch/reads; sed s,reads/,batch/reads/,g old/batch/sheet.csv >sheet.csv; mv old new
+         {CALL} --output out --reuse before 2>&1 | grep 'the absolute paths that its files had'
+         sed -i \"s,batch/,$(pwd -P)/old/batch/,g\" sheet.csv"
+    ));
+    call(&job, "--output out --reuse before");
+    job.sh("cmp before/cohort.vcf.gz out/cohort.vcf.gz");
+}
+
+#[test]
+fn what_a_killed_serial_run_has_left_is_named_until_it_is_removed() {
+    let job = project().args(["--cram"]);
+    let kill =
+        job.start_faulty(Calls::first("rename", "*.serial-*/output"), Fault::Kill, "--serial");
+    assert!(!kill.wait().status.success());
+    let said = ["", "--serial"].map(|it| call(&job, &format!("--output out --overwrite {it}")));
+    assert!(said.iter().all(|it| it.matches("is left of a --serial run").count() == 1), "{said:?}");
+    job.sh(said[0].split("remove it: ").nth(1).unwrap().lines().next().unwrap());
+    assert_eq!(job.sh("find . -name '*.cram'"), "");
+}

@@ -8,7 +8,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine, _exits, _frozen, _lead, _salt, _stops, _superseded, _watcher
+from . import _engine, _exits, _frozen, _known_jobs, _lead, _salt, _stops, _superseded, _watcher
 from ._calls import Step
 from ._causes import Causes
 from ._dispatcher import workers
@@ -88,7 +88,7 @@ class Job:
     @reporting_storage()
     def __enter__(self) -> Job:
         _stops.heed()
-        with _watcher.paused():
+        with _watcher.paused(), _known_jobs.putting_back_if_refused():
             if not self._options.get("unwatched") and (
                 self._place.launch or not _watcher.is_a_session()
             ):
@@ -108,6 +108,8 @@ class Job:
             assumed = list(map(os.path.abspath, self._listed("assume_unchanged")))
             self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
             patiently(self._set_out)
+            if self._lead.leads():
+                _known_jobs.note(self._state, self._output, self._run)
             self._lead.stand_by_if_it_may_write()
         salt, host_vars = self._runs.id, self._listed("host_var")
         # Launch scripts number their hosts so. Any other number may be a taxon's.
@@ -142,7 +144,11 @@ class Job:
             warn(f"the job begins again, since it has changed {bar.path}, which the script has used")
             revise(self._restarts_record(), self._restarts() + 1)
             self._files.begin(0, is_new=True)
-        _watcher.ask_of(self._lead.number, "take_prelude")
+        if cleared := _watcher.ask_of(self._lead.number, "take_prelude"):
+            raise JobFailed(
+                f"the job in {self._state} is still running, and this script would clear {cleared}, "
+                "which its tasks have changed: wait for it, or stop it first"
+            )
 
     def _restarts_record(self) -> Path:
         return Path(self._state, "runs", f"{self._run}.restarts")

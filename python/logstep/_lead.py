@@ -12,6 +12,7 @@ import atexit
 import os
 import signal
 import sys
+import sysconfig
 import threading
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -20,6 +21,7 @@ from typing import Any, Callable, Dict, Iterator, NoReturn, Union
 from . import _engine, _exits, _guard, _restart, _stops
 from ._errors import JobFailed, warn
 from ._guard import Bar
+from ._own_code import is_installed_file, is_own_file, read_sources
 from ._storage import is_trouble, outlasting, patiently
 from ._watcher import WATCHER, ask, ask_of, paused
 
@@ -182,9 +184,10 @@ class Lead:
 
     def set_out(self) -> Bar | None:
         """Says what keeps a lead's script from going through the job as the earlier ones did."""
-        if not (WATCHER.is_watching and ask_of(self.outermost().number, "role")["leads"]):
-            return None
-        return self._set_out(replays=True)
+        return self._set_out(replays=True) if WATCHER.is_watching and self.leads() else None
+
+    def leads(self) -> bool:
+        return bool(ask_of(self.outermost().number, "role")["leads"])
 
     def _set_out(self, replays: bool) -> Bar | None:
         outset = self._outset(_SCRIPT.has_taken_over)
@@ -251,7 +254,7 @@ class Lead:
     def _end_stretch(self) -> None:
         """Before a step, or as the script exits."""
         try:
-            bar = patiently(lambda: ask_of(self.number, "end_stretch"))
+            bar = patiently(lambda: ask_of(self.number, "end_stretch", imports=_imports()))
         except JobFailed as error:
             _SCRIPT.jobs[-1].fail_all(str(error))
         if bar:
@@ -340,6 +343,21 @@ class Lead:
                 "the first host is lost, and this script cannot start again by itself to do that "
                 "host's work: run it again. Its steps are saved"
             )
+
+
+def _imports() -> dict[str, list[str]]:
+    """As `Imports` in firsts.rs."""
+    folders = [it for it in (*sys.path, *sys.path_importer_cache) if isinstance(it, str)]
+    imports = {
+        "sources": list(read_sources().values()),
+        "folders": list(filter(is_own_file, folders)),
+        "installed": [sysconfig.get_path("stdlib"), os.path.dirname(__file__)]
+        + [it for it in sys.path if is_installed_file(f"{it}/")],
+    }
+    return {
+        kind: [os.path.normpath(it) for it in map(str, paths) if it.isprintable()]
+        for kind, paths in imports.items()
+    }
 
 
 def _raise_again() -> NoReturn:

@@ -29,6 +29,9 @@ _PR_SET_PTRACER = 0x59616D61
 _LIBC = ctypes.CDLL(None)
 # A watched process that looks for this path is let go.
 _RELEASE = "/.logstep/release"
+_CACHE = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "logstep")
+# See `_known_jobs`.
+KNOWN_JOBS = _CACHE / "jobs"
 
 
 class Seen(NamedTuple):
@@ -68,7 +71,7 @@ def watch() -> None:
         process = ask("process")
         installed = [program(), os.path.dirname(__file__), sys.prefix, sys.base_prefix]
         installed += filter(_holds_packages, sys.path)
-        installed += filter(None, [os.environ.get("LOGSTEP_EXITS")])
+        installed += filter(None, [os.environ.get("LOGSTEP_EXITS"), str(_CACHE)])
         hand_over(process) if _is_started_by_a_script() else allow_tracing_by(process)
         ask("watch", thread=threading.get_native_id(), working=os.getcwd(), ignored=installed)
         WATCHER.is_watching = True

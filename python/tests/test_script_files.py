@@ -350,17 +350,6 @@ def test_what_a_script_learns_of_its_own_file_gets_into_no_other(start, halted):
         raise Spoilt
 
 
-@pytest.mark.xfail(strict=True, raises=Spoilt, reason="the job is not known yet")
-def test_a_saved_steps_files_are_not_cleared_above_the_block(run, halted):
-    run(halted(above="shutil.rmtree('chunks', ignore_errors=True)"), status=1)
-    if not os.path.exists("chunks/0"):
-        raise Spoilt
-
-
-def test_unless_the_script_clears_its_state_too(run, halted):
-    assert run(halted(above="os.system('rm -rf chunks ou*')")).startswith("[(0, 2)]")
-
-
 @pytest.mark.xfail(strict=True, raises=Refused, reason="it might add rows instead")
 def test_a_table_may_be_made_anew_in_a_database(start, halted):
     anew = "drop table if exists t; create table t as select 1"

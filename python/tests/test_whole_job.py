@@ -64,11 +64,79 @@ def test_a_link_may_be_pointed_elsewhere_only_by_the_job(start, is_own):
     assert (statuses, "has read two versions" in said) == ([int(not is_own)], not is_own), said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job has changed it too")
 def test_nor_is_a_file_edited_that_the_script_has_written(start):
     first = f"open('table', 'w').write('own') and {BY_TASKS}"
     script = READS_TWICE.format(first=first, second=BY_TASKS, options="")
     assert edit_midway(start, script, "new")[0] == [1]
+
+
+USES_TWICE = """
+    import warnings
+    def put(path, text="own"): return open(path, "w").write(text)
+    def in_a_task(call): job.run([0], map=lambda n: [(n, call())])
+    with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv) as job:
+        {before}
+        in_a_task(lambda: {use})
+        open("paused", "w").close()
+        while not os.path.exists("go"): time.sleep(0.01)
+        {between}
+        in_a_task(lambda: {use})
+"""
+READS = "open('d/a').read()"
+
+
+def change_midway(start, change, use, before="", between=""):
+    os.mkdir("d"), Path("d/a").write_text("old"), Path("tool.py").write_text("print(1)")
+    started = start(script := USES_TWICE.format(before=before, use=use, between=between))
+    await_true(Path("paused").exists)
+    os.system(change), Path("go").touch()
+    return script, *ends_of([started])
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        ("echo new >d/b", "open('d/b').read()", "in_a_task(lambda: put('d/b'))"),
+        ("echo 'print(2)' >tool.py", "os.popen(sys.executable + ' tool.py').read()"),
+        ("rm d/a", "os.popen('cat d/a').read()"),
+        ("touch d/mask", "os.path.exists('d/mask')"),
+        ("touch d/b", "len(os.listdir('d'))"),
+        ("touch d/b", "len(os.listdir('d'))", "", "put('d/c')"),
+        ("echo more >>d/a", "os.path.getsize('d/a')"),
+    ],
+)
+def test_nor_is_anything_else_changed_that_two_steps_use(start, run, parts):
+    script, statuses, said = change_midway(start, *parts)
+    assert statuses == [1] and "has read two versions" in said
+    run(script, status=1), run(script, "--overwrite")
+
+
+def test_nor_a_file_that_the_script_reads_and_then_rewrites(start):
+    _, statuses, said = change_midway(start, "echo new >d/a", READS, "", f"put('d/a', {READS})")
+    assert statuses == [1] and "has read two versions" in said
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        (":", READS, "put('d/a')", "put('d/a', 'next')"),
+        (":", READS, "", f"put('d/a', {READS} + '+')"),
+        (":", READS, "", "in_a_task(lambda: put('d/a'))"),
+        (":", READS, "held = open('d/a', 'w', 1); print(1, file=held)", "print(2, file=held)"),
+        (":", READS, "held = open('d/a', 'w')", "print(2, file=held), held.close()"),
+        (":", READS, "", "os.system('mkdir e; echo new >e/a; mv d old; mv e d')"),
+        (":", "(os.path.exists('d/b'), os.listdir('d'))", "", "put('d/b')"),
+        (":", "os.listdir('d')", "", "in_a_task(lambda: os.rename('d/a', 'd/b'))"),
+        (":", "os.listdir('d')", "", "with logstep.Job('d/inner') as it: it.run([(0, 0)])"),
+        ("touch d/a", "os.path.getsize('d/a')"),
+        ("touch d/.a.swp", "len(os.listdir('d')) > 0"),
+        ("touch slurm-2.out", "os.popen(sys.executable + ' tool.py').read()"),
+        ("echo '# A note.' >>job.py", "warnings.warn('mind')"),
+    ],
+)
+def test_but_the_job_may_change_its_own_and_others_may_do_chores(start, parts):
+    _, statuses, said = change_midway(start, *parts)
+    assert statuses == [0], said
 
 
 def test_a_damaged_record_of_the_scripts_bars_no_step(run):

@@ -5,6 +5,7 @@
 //! is. It also starts the script's [engine]s, which must not inherit the watch.
 //! `python/logstep/_watcher.py` is the other side. See `journal/python-scripts.md` for the reasons.
 
+mod cleared;
 mod engine;
 mod firsts;
 mod fuse;

@@ -71,28 +71,28 @@ pub fn changed_by_several(state: &Path, working: &Path) -> Result<Vec<PathBuf>> 
     Ok(paths.chunk_by(PathBuf::eq).filter_map(|it| it.get(1).cloned()).collect())
 }
 
-/// What the tasks of the job's last complete launch have read.
-pub fn reads(state: &Path, working: &Path) -> Result<Vec<Use>> {
-    reads_of(state, working, last_launch(state, true)?)
+/// What the tasks of the job's last complete launch have used.
+pub fn uses(state: &Path, working: &Path) -> Result<Vec<Use>> {
+    uses_of(state, working, last_launch(state, true)?)
 }
 
 /// The same for its latest launch, as far as that has saved its work.
-pub fn reads_so_far(state: &Path, working: &Path) -> Result<Vec<Use>> {
-    reads_of(state, working, last_launch(state, false)?)
+pub fn uses_so_far(state: &Path, working: &Path) -> Result<Vec<Use>> {
+    uses_of(state, working, last_launch(state, false)?)
 }
 
-fn reads_of(state: &Path, working: &Path, launch: Option<u64>) -> Result<Vec<Use>> {
-    let mut reads = Vec::new();
+fn uses_of(state: &Path, working: &Path, launch: Option<u64>) -> Result<Vec<Use>> {
+    let mut all = Vec::new();
     if let Some(launch) = launch
         && review::head_of(state, launch)?.is_some()
     {
         each_entry(&launch_folder(state, launch), |entries| {
-            let uses = entries.into_iter().map(|it| it.used).filter(|it| it.version.is_read());
-            reads.extend(uses.map(|it| Use { path: working.join(it.path), ..it }));
+            let uses = entries.into_iter().map(|it| it.used);
+            all.extend(uses.map(|it| Use { path: working.join(it.path), ..it }));
             Ok(())
         })?;
     }
-    Ok(reads)
+    Ok(all)
 }
 
 fn changed_by_launches(

@@ -1,10 +1,12 @@
-//! The first content that a job has read of each input, over all its steps and its script.
+//! The first version that a job has found of each path, over all its steps and its script.
 //!
 //! The engine holds only one step's tasks to one version. So the lead leaves these in the state folder,
-//! and a step's leader holds that step's table against them before it finishes.
+//! and a step's leader holds that step's table against them before it finishes. A version is forgotten
+//! once the job itself changes the path.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap, HashSet},
+    ffi::{OsStr, OsString},
     fs, io,
     path::{Path, PathBuf},
 };
@@ -13,6 +15,7 @@ use anyhow::{Result, bail};
 use logstep_api::{Trust, Use, Version, parallel};
 use logstep_engine::used::finished;
 use logstep_io::fs::if_present;
+use logstep_watch::Folders;
 use serde::{Deserialize, Serialize};
 
 use super::records::{self, TermLines};
@@ -25,49 +28,119 @@ const LINKS_FOLLOWED: usize = 40;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Firsts {
     /// By the names that were used, and by their paths without links.
-    versions: HashMap<PathBuf, Read>,
-    pub trusts_dates: bool,
+    targets: HashMap<PathBuf, Found>,
+    listings: HashMap<PathBuf, Found>,
+    scope: Scope,
     #[serde(skip)]
     is_stored: bool,
 }
 
+/// Which paths are compared, and how.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Scope {
+    pub working: PathBuf,
+    /// The folder of the job's output.
+    pub beside: Option<PathBuf>,
+    /// With all below them.
+    pub excused: Vec<PathBuf>,
+    pub imports: Imports,
+    pub trusts_dates: bool,
+}
+
+/// Python looks at these again for any import, warning or traceback, though it has loaded its code.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Imports {
+    /// Of the user's modules that the script has loaded.
+    sources: BTreeSet<PathBuf>,
+    /// The user's folders in which it looks for modules.
+    folders: BTreeSet<PathBuf>,
+    /// The folders of all other modules.
+    installed: Vec<PathBuf>,
+}
+
+/// What the script has done between two steps.
+#[derive(Clone, Default)]
+pub struct Stretch {
+    reads: Vec<Use>,
+    /// Those of them that came before its first change of the file. None until it has any reads.
+    before_changes: Option<Vec<Use>>,
+    pub changed: HashSet<PathBuf>,
+    /// What may have changed at any time since the step before began, as through an open descriptor.
+    pub unseen: HashSet<PathBuf>,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
-struct Read {
+struct Found {
     version: Version,
     by_tasks: bool,
     /// What else its name was, as each link on the way was followed.
     aliases: Vec<PathBuf>,
+    /// The entries of a listing that the job has changed since.
+    own_names: BTreeSet<OsString>,
+}
+
+impl Stretch {
+    /// One that begins with these of the script's own files open.
+    pub fn with_open(unseen: HashSet<PathBuf>) -> Self {
+        Self { unseen, ..Self::default() }
+    }
+
+    /// Adds one record of the watcher's. A file comes twice in that if it was read and then changed.
+    pub fn add(&mut self, reads: Vec<Use>) {
+        self.before_changes.get_or_insert_with(|| {
+            let mut earlier = HashMap::new();
+            reads.iter().filter_map(|it| earlier.insert(&it.path, it)).cloned().collect()
+        });
+        self.reads.extend(reads);
+    }
 }
 
 impl Firsts {
-    /// Adds what has been read `by_tasks`, or else by the script. Only those files count that are still
-    /// `inputs`. The script by itself is free to read one again for news.
-    pub fn add(
-        &mut self,
-        reads: Vec<Use>,
-        by_tasks: bool,
-        is_input: impl Fn(&Path) -> bool,
-    ) -> Result<()> {
-        let counts =
-            |path: &Path, read: &Read| is_input(path) && read.aliases.iter().all(|it| is_input(it));
-        let before = self.versions.len();
-        self.versions.retain(|path, read| counts(path, read));
-        self.is_stored &= self.versions.len() == before;
-        for (path, read) in comparable(reads, by_tasks, counts) {
-            match self.versions.get(&path).map(|it| it.by_tasks) {
-                Some(were_tasks) if were_tasks == by_tasks => {}
-                Some(true) => self.check(&path, &read)?,
-                _ => {
-                    self.versions.insert(path, read);
-                    self.is_stored = false;
-                }
+    pub fn limit_to(&mut self, scope: Scope) {
+        self.is_stored &= self.scope == scope;
+        self.scope = scope;
+    }
+
+    /// Adds the table of a step that has run in a `working` folder. Its leader has checked that.
+    pub fn add_step(&mut self, uses: Vec<Use>, working: &Path) -> Result<()> {
+        for (path, found) in self.scope.comparable(uses, true, working)? {
+            let says_as_much =
+                |it: &Found| it.by_tasks && (it.version.is_read() || !found.version.is_read());
+            if !self.first(&path, &found).is_some_and(says_as_much) {
+                self.insert(path, found);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the script has read other content than tasks. By itself, it is free to read a file again
+    /// for news.
+    pub fn add_stretch(&mut self, stretch: Stretch) -> Result<()> {
+        let comparable = |uses| self.scope.comparable(uses, false, &self.scope.working);
+        let before_changes = comparable(stretch.before_changes.unwrap_or_default())?;
+        let reads = comparable(stretch.reads)?;
+        self.forget(&stretch.unseen);
+        for (path, found) in &before_changes {
+            if self.first(path, found).is_some_and(|it| it.by_tasks) {
+                self.check(path, found)?;
+            }
+        }
+        self.forget(&stretch.changed);
+        for (path, found) in reads {
+            if found.is_in(&path, &stretch.unseen) || found.is_in(&path, &stretch.changed) {
+                continue;
+            }
+            if self.first(&path, &found).is_some_and(|it| it.by_tasks) {
+                self.check(&path, &found)?;
+            } else {
+                self.insert(path, found);
             }
         }
         Ok(())
     }
 
     pub fn store(&mut self, file: &Path) -> io::Result<()> {
-        let stored = match (self.is_stored, self.versions.is_empty()) {
+        let stored = match (self.is_stored, self.targets.is_empty() && self.listings.is_empty()) {
             (true, _) => Ok(()),
             (_, true) => if_present(fs::remove_file(file)).map(drop),
             _ => records::replace(file, self),
@@ -76,27 +149,63 @@ impl Firsts {
         stored.or_else(|error| if TermLines::is_closed(&error) { Ok(()) } else { Err(error) })
     }
 
-    /// Fails if the tasks of the running step with this `state` folder have read other content.
+    /// Fails if the tasks of the running step with this `state` folder have found another version.
     pub fn check_step(state: &Path) -> Result<()> {
-        let Some(firsts) = records::read::<Self>(&state.with_file_name(FILE))? else {
+        let Some(mut firsts) = records::read::<Self>(&state.with_file_name(FILE))? else {
             return Ok(());
         };
         let working = std::env::current_dir()?;
-        let reads = finished::reads_so_far(state, &working)?;
-        let own = finished::changed_by_tasks(state, &working)?;
-        let is_own = |path: &Path| {
-            path.ancestors().any(|it| own.binary_search_by(|own| own.as_path().cmp(it)).is_ok())
-        };
-        let counts =
-            |path: &Path, read: &Read| !is_own(path) && !read.aliases.iter().any(|it| is_own(it));
-        comparable(reads, true, counts).iter().try_for_each(|(path, read)| firsts.check(path, read))
+        let uses = finished::uses_so_far(state, &working)?;
+        let own = HashSet::from_iter(finished::changed_by_tasks(state, &working)?);
+        firsts.forget(&own);
+        for (path, found) in firsts.scope.comparable(uses, true, &working)? {
+            if !found.is_in(&path, &own) {
+                firsts.check(&path, &found)?;
+            }
+        }
+        Ok(())
     }
 
-    fn check(&self, path: &Path, read: &Read) -> Result<()> {
-        let Some(Read { version, .. }) = self.versions.get(path) else { return Ok(()) };
+    fn first(&self, path: &Path, like: &Found) -> Option<&Found> {
+        if like.is_listing() { &self.listings } else { &self.targets }.get(path)
+    }
+
+    fn insert(&mut self, path: PathBuf, found: Found) {
+        if found.is_listing() { &mut self.listings } else { &mut self.targets }.insert(path, found);
+        self.is_stored = false;
+    }
+
+    /// What the job has `changed`, with all below it.
+    fn forget(&mut self, changed: &HashSet<PathBuf>) {
+        for versions in [&mut self.targets, &mut self.listings] {
+            self.is_stored &= versions.extract_if(|path, it| it.is_in(path, changed)).count() == 0;
+        }
+        let mut by_folder = HashMap::<_, Vec<_>>::new();
+        for path in changed.iter().filter(|_| !self.listings.is_empty()) {
+            by_folder.entry(path.parent()).or_default().extend(path.file_name());
+        }
+        for (path, found) in &mut self.listings {
+            let real = found.aliases.last().unwrap_or(path);
+            for &name in by_folder.get(&Some(real.as_path())).into_iter().flatten() {
+                self.is_stored &= !found.own_names.insert(name.to_owned());
+            }
+        }
+    }
+
+    fn check(&self, path: &Path, found: &Found) -> Result<()> {
+        let Some(Found { version, own_names, .. }) = self.first(path, found) else { return Ok(()) };
+        let bytes = |it: &Version| it.stamp().map(|it| it.bytes);
+        let has_size = bytes(version).is_some() && bytes(version) == bytes(&found.version);
+        if has_size && !(version.is_read() && found.version.is_read()) {
+            return Ok(());
+        }
         let first = Use { path: path.to_owned(), version: version.clone() };
-        let trust = Trust { dates: self.trusts_dates, ..Trust::default() };
-        if let Some(how) = first.difference(&read.version, &trust, &mut |_| true) {
+        let trust = Trust { dates: self.scope.trusts_dates, ..Trust::default() };
+        let mut of_note = |entry: &Path| {
+            !self.scope.leaves_out_entry(entry)
+                && entry.file_name().is_some_and(|it| !own_names.contains(it))
+        };
+        if let Some(how) = first.difference(&found.version, &trust, &mut of_note) {
             bail!(
                 "the job has read two versions of a file: {} {how}. Put the first back, or pass \
                  overwrite=True. If it is meant to change, name it in assume_unchanged=",
@@ -107,29 +216,73 @@ impl Firsts {
     }
 }
 
-/// Each that `counts`, by both its names. Python reads its sources again for a traceback or a warning,
-/// and JSON has only text.
-fn comparable(
-    mut reads: Vec<Use>,
-    by_tasks: bool,
-    counts: impl Fn(&Path, &Read) -> bool,
-) -> Vec<(PathBuf, Read)> {
-    reads.retain(|it| {
-        matches!(it.version, Version::File { is_read: true, .. })
-            && it.path.extension().is_none_or(|it| it != "py")
-            && !Version::is_of_database_log(&it.path)
-    });
-    let (aliases, mut all) = (parallel::map(&reads, |it| aliases_of(&it.path)), Vec::new());
-    for (Use { path, version }, aliases) in reads.into_iter().zip(aliases) {
-        let read = Read { version, by_tasks, aliases };
-        if counts(&path, &read)
-            && read.aliases.iter().chain([&path]).all(|it| it.to_str().is_some())
-        {
-            all.extend(read.aliases.last().map(|real| (real.clone(), read.clone())));
-            all.push((path, read));
+impl Found {
+    fn is_listing(&self) -> bool {
+        matches!(self.version, Version::Listing(_))
+    }
+
+    /// Whether it lies at or below one of some `paths`, by this `name` or another.
+    fn is_in(&self, name: &Path, paths: &HashSet<PathBuf>) -> bool {
+        let names = self.aliases.iter().map(PathBuf::as_path).chain([name]);
+        !paths.is_empty() && names.flat_map(Path::ancestors).any(|it| paths.contains(it))
+    }
+}
+
+impl Scope {
+    /// Each use that counts, by both its names. JSON has only text.
+    fn comparable(
+        &self,
+        mut uses: Vec<Use>,
+        by_tasks: bool,
+        working: &Path,
+    ) -> Result<Vec<(PathBuf, Found)>> {
+        let shared = self.beside.iter().chain([&self.working]);
+        let folders = shared.fold(Folders::new(&self.excused)?, |all, it| all.sharing(it));
+        let counts = |path: &Path, version: &Version| {
+            folders.shares(path) && path.to_str().is_some() && self.counts(path, version, working)
+        };
+        uses.retain(|it| counts(&it.path, &it.version));
+        let (aliases, mut all) = (parallel::map(&uses, |it| aliases_of(&it.path)), Vec::new());
+        for (Use { path, version }, aliases) in uses.into_iter().zip(aliases) {
+            if aliases.iter().all(|it| counts(it, &version)) {
+                let found = Found { version, by_tasks, aliases, own_names: BTreeSet::new() };
+                all.extend(found.aliases.last().map(|real| (real.clone(), found.clone())));
+                all.push((path, found));
+            }
+        }
+        Ok(all)
+    }
+
+    fn counts(&self, path: &Path, version: &Version, working: &Path) -> bool {
+        let name = path.strip_prefix(&self.working).unwrap_or(path);
+        let is_among = |all: &BTreeSet<PathBuf>| all.contains(path) || all.contains(name);
+        let is_below = |all: &[PathBuf]| all.iter().any(|it| path.starts_with(it));
+        let is_loaded = is_among(&self.imports.sources) || is_below(&self.imports.installed);
+        // Packages keep caches in hidden folders, which all the user's programs fill.
+        let is_of_note = !is_loaded && !name.iter().any(is_hidden);
+        match version {
+            _ if is_below(&self.excused) || Version::is_of_database_log(path) => false,
+            Version::File { is_read: true, .. } => {
+                !(is_loaded && path.extension().is_some_and(|it| it == "py"))
+            }
+            Version::File { .. } | Version::Absent | Version::Folder => is_of_note,
+            Version::Listing(_) => {
+                is_of_note && path != working && !is_among(&self.imports.folders)
+            }
+            _ => false,
         }
     }
-    all
+
+    /// Whether an entry makes no difference to a listing.
+    fn leaves_out_entry(&self, entry: &Path) -> bool {
+        let name = entry.file_name().unwrap_or_default();
+        let is_transient = name == "__pycache__" || name.as_encoded_bytes().ends_with(b"-shm");
+        is_hidden(name) || is_transient || self.excused.iter().any(|it| it == entry)
+    }
+}
+
+fn is_hidden(name: &OsStr) -> bool {
+    name != ".." && name.as_encoded_bytes().starts_with(b".")
 }
 
 /// Each has the first link or `..` of the one before taken out.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::Version;
+use logstep_api::{Change, Version};
 use logstep_io::sync::Mutex;
 use logstep_watch::{Act, Touch, interrupt, is_database};
 use rustix::{
@@ -340,6 +340,9 @@ impl Guard {
             if let Some(it) = obstacle.transpose()?.flatten() {
                 return Ok(Some(Bar::Hindered { path: job.name_of(&it.path), kind: it.kind }));
             }
+        }
+        if clears(*act) {
+            script.cleared.keep(path, *act, || script.note_change(path, Change::Write));
         }
         Ok(None)
     }

@@ -272,8 +272,19 @@ impl History {
         Ok(gone.chain(new).find(|it| counts(it)))
     }
 
+    /// What the tasks of a step or of later ones have changed, even if those steps are void.
+    pub fn changed_by_tasks_since(&self, step: u64) -> impl Iterator<Item = &PathBuf> {
+        self.by_tasks.iter().filter(move |it| it.1.last() >= Some(&step)).map(|it| it.0)
+    }
+
+    /// The same for the script, from a stretch on.
+    pub fn changed_by_script_since(&self, stretch: u64) -> impl Iterator<Item = &PathBuf> {
+        let since = self.by_script.iter().filter(move |it| *it.1.end() >= stretch);
+        since.map(|it| it.0).chain(&self.once_changed)
+    }
+
     /// The first stretch by whose end the job had changed a path.
-    pub fn first_change(&self, path: &Path) -> Option<u64> {
+    fn first_change(&self, path: &Path) -> Option<u64> {
         self.steps_changing(path).chain(self.by_script.get(path).map(|it| *it.start())).min()
     }
 

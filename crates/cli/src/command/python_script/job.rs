@@ -6,16 +6,17 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Change, Place, Trust, Use, Version};
+use logstep_api::{Change, Place, Trust, Version};
 use logstep_engine::used::finished;
 use logstep_io::sync::{Mutex, MutexGuard};
 use logstep_watch::{Act, Folders};
 use serde::Serialize;
 
 use super::{
-    firsts::{self, Firsts},
+    cleared::Shelf,
+    firsts::{self, Firsts, Imports, Scope, Stretch},
     fuse,
-    history::{Deed, Event, Need, Obstacle},
+    history::{Deed, Event, Hindrance, Need, Obstacle},
     lead::{Lead, Note, Reached},
     ledger::{Ledger, Moment},
     made::is_there,
@@ -30,8 +31,10 @@ pub struct Job {
     own_folders: OwnFolders,
     /// The script's, or that of a fork of it.
     pub process: u32,
-    working: PathBuf,
+    pub working: PathBuf,
     folders: Folders,
+    /// Its state folder, and what the user says is each host's own.
+    ignored: Vec<PathBuf>,
     /// None within another job's block.
     pub lead: Option<Lead>,
     progress: Mutex<Progress>,
@@ -138,6 +141,7 @@ impl Job {
             process,
             working,
             folders,
+            ignored: ignored.to_owned(),
             lead: None,
             progress: Mutex::default(),
             ledger,
@@ -201,9 +205,42 @@ impl Job {
         if steps > 0 && pass.history.began.is_none() {
             self.presume_needs(&mut pass, steps)?;
         }
-        let obstacle = pass.obstacle(replays, |path| self.shares(path))?;
+        let obstacle = match self.cleared_early(&pass)? {
+            Some(path) => Some(Obstacle { path, kind: Hindrance::Clears }),
+            None => pass.obstacle(replays, |path| self.shares(path))?,
+        };
         *self.pass.lock() = Some(pass);
         Ok(obstacle)
+    }
+
+    /// A file of saved work that a script has [cleared](super::cleared) above its block.
+    fn cleared_early(&self, pass: &Pass) -> Result<Option<PathBuf>> {
+        let mut shelf = Shelf::of(self)?;
+        if shelf.is_empty() || pass.outset.overwrites {
+            return Ok(None);
+        }
+        let is_lost =
+            |it: &PathBuf| self.shares(it) && !pass.is_assumed(it) && shelf.has_more_than(it);
+        let lost = self.saved_files(pass.outset.last_saved)?.into_iter().find(is_lost);
+        if lost.is_some() {
+            // A launch that was killed has not done that.
+            let changed = self.changed_paths()?;
+            let all = BTreeSet::from_iter(
+                changed.iter().flat_map(|it| it.ancestors()).map(PathBuf::from),
+            );
+            shelf.put_back(all.iter().filter(|it| !is_there(it)))?;
+        }
+        Ok(lost)
+    }
+
+    /// What the tasks of the steps up to the `last` have changed, unless the job has gone on to remove it.
+    pub fn saved_files(&self, last: u64) -> Result<Vec<PathBuf>> {
+        let (ledger, mut all) = (self.loaded_ledger()?, Vec::new());
+        for step in 1..=last.min(self.steps()?) {
+            let changed = self.changed_by(step)?.into_iter();
+            all.extend(changed.filter(|it| !ledger.has_removed(it, Moment::of_step(step))));
+        }
+        Ok(all)
     }
 
     /// Before a script that has taken over clears a path. Other hosts' tasks may have made that since.
@@ -277,13 +314,22 @@ impl Job {
     }
 
     /// In any launch, by a lead's script or by tasks.
-    pub fn has_changed_files(&self) -> Result<bool> {
-        let mut events = self.history.read()?.into_iter().flat_map(|(_, events)| events);
-        let mut has = events.any(|it| matches!(it, Event::At(_, _, Deed::Changes | Deed::Clears)));
-        for step in 1..=self.steps()? {
-            has = has || !self.changed_by(step)?.is_empty();
+    pub fn changed_paths(&self) -> Result<BTreeSet<PathBuf>> {
+        let mut paths = BTreeSet::new();
+        for event in self.history.read()?.into_iter().flat_map(|(_, events)| events) {
+            if let Event::At(_, path, Deed::Changes | Deed::Clears) = event {
+                paths.insert(self.working.join(path));
+            }
         }
-        Ok(has)
+        for step in 1..=self.steps()? {
+            paths.extend(self.changed_by(step)?);
+        }
+        Ok(paths)
+    }
+
+    /// A path in the state folder that the script began with.
+    pub fn in_state(&self, name: &str) -> PathBuf {
+        self.held.join(name)
     }
 
     /// Whether a path without links is the same for all hosts, and not logstep's own.
@@ -370,8 +416,10 @@ impl Job {
     /// A path that the tasks before a step have changed, and that it would no longer find as it did.
     pub fn moved_on(&self, step: u64) -> Result<Option<PathBuf>> {
         let ledger = self.loaded_ledger()?;
-        let read = finished::reads(&self.state_of(step), &self.working_of(step)?)?;
-        let read = BTreeSet::from_iter(read.iter().map(|it| real(&it.path)));
+        let read = finished::uses(&self.state_of(step), &self.working_of(step)?)?;
+        let read = BTreeSet::from_iter(
+            read.iter().filter(|it| it.version.is_read()).map(|it| real(&it.path)),
+        );
         let has_moved_on = |path: &PathBuf| {
             let since = Moment { step, is_after: !read.contains(path) };
             ledger.has_changed(path, since) || ledger.has_removed(path, since)
@@ -484,18 +532,23 @@ impl Job {
         self.held.join(&format!("step-{step}.working"))
     }
 
-    /// In the lead. Holds the job to one content of each input, with these further `reads` of the script's.
-    pub fn add_reads(&self, reads: Vec<Use>, is_own: impl Fn(&Path) -> bool) -> Result<()> {
-        let added = self.in_pass(|pass, stretch| {
-            let is_input = |it: &Path| self.shares(it) && pass.is_input(it) && !is_own(it);
+    /// In the lead. Holds the job to one version of each input, up to the end of a stretch of the script's.
+    pub fn add_stretch(&self, mut stretch: Stretch, imports: Imports) -> Result<()> {
+        let added = self.in_pass(|pass, latest| {
             let (firsts, last) = &mut *self.firsts.lock();
-            firsts.trusts_dates = pass.trust().dates;
-            for step in *last + 1..=stretch {
-                let reads = finished::reads(&self.state_of(step), &self.working_of(step)?)?;
-                firsts.add(reads, true, is_input)?;
-                *last = step;
+            let excused = [&self.ignored, &pass.outset.assumed, &self.own_folders.0[..]].concat();
+            let beside = self.own_folders.0[1].parent().map(PathBuf::from);
+            let (working, trusts_dates) = (self.working.clone(), pass.outset.trusts_dates);
+            firsts.limit_to(Scope { working, beside, excused, imports, trusts_dates });
+            let since = latest.min(*last + 1);
+            stretch.unseen.extend(pass.history.changed_by_tasks_since(since).cloned());
+            stretch.changed.extend(pass.history.changed_by_script_since(since).cloned());
+            for step in *last + 1..=latest {
+                let working = self.working_of(step)?;
+                firsts.add_step(finished::uses(&self.state_of(step), &working)?, &working)?;
             }
-            firsts.add(reads, false, is_input)?;
+            firsts.add_stretch(stretch)?;
+            *last = latest;
             Ok(firsts.store(&self.held.join(firsts::FILE))?)
         });
         added.unwrap_or(Ok(()))

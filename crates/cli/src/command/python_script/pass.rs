@@ -44,7 +44,7 @@ pub struct Pass {
     lines: TermLines,
     term: u64,
     working: PathBuf,
-    outset: Outset,
+    pub outset: Outset,
     pub history: History,
     /// They matter only once something is changed, and are written before that.
     unwritten: Vec<Event>,
@@ -370,16 +370,11 @@ impl Pass {
         Ok(file)
     }
 
-    /// Whether a file is to stay the same, since neither the job nor the user says otherwise.
-    pub fn is_input(&self, path: &Path) -> bool {
-        !self.is_assumed(path) && path.ancestors().all(|it| self.history.first_change(it).is_none())
-    }
-
-    pub fn trust(&self) -> Trust {
+    fn trust(&self) -> Trust {
         Trust { dates: self.outset.trusts_dates, ..Trust::default() }
     }
 
-    fn is_assumed(&self, path: &Path) -> bool {
+    pub fn is_assumed(&self, path: &Path) -> bool {
         self.outset.assumed.iter().any(|it| path.starts_with(it))
     }
 }

@@ -14,10 +14,12 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
+    cleared::{Known, Shelf},
     engine,
+    firsts::Imports,
     guard::{Bar, Intent, Ward},
     history::Obstacle,
-    job::{Job, OwnFolders, Prelude},
+    job::{Job, OwnFolders, Prelude, real},
     lead::{Lead, Past, Place, Reached},
     pass::Outset,
     script::Script,
@@ -34,6 +36,12 @@ enum Request {
         ignored: Vec<PathBuf>,
     },
     Guard(Ward),
+    /// The jobs of each earlier launch that was like this one.
+    ExpectJobs {
+        launches: Vec<Vec<Known>>,
+    },
+    /// What the script has cleared of their files.
+    PutBack,
     /// The folders of a job that is about to be entered.
     Exempt {
         state: PathBuf,
@@ -111,10 +119,13 @@ enum Action {
         outset: Outset,
         replays: bool,
     },
-    /// What the script has done above the block counts from now on.
+    /// What the script has done above the block counts from now on. It gives a path instead if the script
+    /// has cleared that, while another leads.
     TakePrelude,
     /// What keeps the script from leaving its stretch.
-    EndStretch,
+    EndStretch {
+        imports: Imports,
+    },
     /// See [`Pass::fail`](super::pass::Pass::fail).
     Fail {
         has_tidied: bool,
@@ -189,7 +200,10 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
             json!(script.watch(thread, &working, &ignored)?)
         }
         Request::Guard(ward) => json!(script.guard.take_on(Some(ward))),
+        Request::ExpectJobs { launches } => json!(script.cleared.expect(launches)),
+        Request::PutBack => json!(script.cleared.put_back()?),
         Request::Exempt { state, output } => {
+            script.cleared.come_to(&real(&state));
             json!(script.guard.exempt(OwnFolders::new(&state, &output)))
         }
         Request::Expect { intent } => json!(script.guard.expect(intent, script)?),
@@ -242,7 +256,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             json!(script.company(job, stopped_at, Duration::from_secs_f64(patience))?)
         }
         Action::FailAll { message } => json!(lead()?.fail_all(&message)),
-        Action::HasChangedFiles => json!(job.has_changed_files()?),
+        Action::HasChangedFiles => json!(!job.changed_paths()?.is_empty()),
         Action::OpenedEarly => json!(script.guard.opened_early(job)?),
         Action::ChangedEarly => json!(script.guard.changed_early(job)),
         Action::SetOut { outset, replays } => {
@@ -251,13 +265,19 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             json!(obstacle.map(bar))
         }
         Action::TakePrelude => {
+            if script.term_in(job).is_some() {
+                Shelf::of(job)?.remove();
+            } else if let Some(path) = script.cleared.by_tasks_of(job)? {
+                return Ok(json!(job.name_of(&path)));
+            }
+            script.cleared.pass(job);
             json!(job.take_over_from(Prelude {
                 needs: script.guard.go_on(),
                 changed: script.changed()
             })?)
         }
-        Action::EndStretch => {
-            script.end_stretch(job)?;
+        Action::EndStretch { imports } => {
+            script.end_stretch(job, imports)?;
             let obstacle =
                 job.in_pass(|pass, stretch| pass.leftovers.obstacle(stretch, &pass.history.made));
             json!(obstacle.transpose()?.flatten().map(bar))

@@ -18,6 +18,8 @@ use logstep_io::sync::Mutex;
 use logstep_watch::{Brink, Folders, Rules, Watcher};
 
 use super::{
+    cleared::Cleared,
+    firsts::{Imports, Stretch},
     guard::Guard,
     job::{Changed, Job, Progress, real},
     lead::{BEAT, Beat, Company, Lead, Note, Reached, SILENCE},
@@ -39,6 +41,7 @@ pub struct Script {
     watcher: OnceLock<(Watcher, PathBuf)>,
     state: Mutex<State>,
     pub guard: Guard,
+    pub cleared: Cleared,
     /// Whether it has been seen to run since the last beat.
     has_run: AtomicBool,
     has_ended: AtomicBool,
@@ -63,8 +66,8 @@ struct State {
     may_be_alone: bool,
     /// The files that it has opened for an update, and may write to unseen.
     updatable: HashSet<PathBuf>,
-    /// What it has read since it last came to a step.
-    reads: Vec<Use>,
+    /// What it has done since it last came to a step.
+    stretch: Stretch,
     stopped_for: Duration,
     /// The folder in which to leave its exit status.
     exits: Option<PathBuf>,
@@ -130,22 +133,29 @@ impl Script {
             uses.clone().filter(|it| it.version.is_read() && !self.guard.is_cache(&it.path));
         let reads = Vec::from_iter(reads);
         let mut state = self.state.lock();
-        state.reads.extend(reads);
+        state.stretch.add(reads);
         let is_own =
             |path: &Path| state.changed.get(path).is_some_and(|it| !it.has_left_alone(path));
         Ok(seen::in_uses(uses, is_own))
     }
 
     /// As the script comes to a step of a job, or exits. Fails if it has read a second version of a file.
-    pub fn end_stretch(&self, job: &Job) -> Result<()> {
+    pub fn end_stretch(&self, job: &Job, imports: Imports) -> Result<()> {
         self.note_open_files(true);
-        let mut state = self.state.lock();
-        let own = state.changed.keys().chain(&state.updatable).cloned();
-        let mut own = HashSet::<PathBuf>::from_iter(own);
-        own.extend(state.changed_by_jobs.iter().filter(|_| state.jobs.len() > 1).cloned());
-        let reads = std::mem::take(&mut state.reads);
+        let Some((watcher, _)) = self.watcher.get() else { return Ok(()) };
+        let mut held = watcher.held_files()?;
+        let state = self.state.lock();
+        let mut stretch = state.stretch.clone();
+        if state.jobs.len() > 1 {
+            // Their steps may come in any order.
+            let all = state.changed.keys().chain(&state.updatable).chain(&state.changed_by_jobs);
+            stretch.unseen.extend(all.cloned());
+        }
+        held.retain(|it| state.changed.contains_key(it) || state.updatable.contains(it));
         drop(state);
-        job.add_reads(reads, |path| path.ancestors().any(|it| own.contains(it)))
+        job.add_stretch(stretch, imports)?;
+        self.state.lock().stretch = Stretch::with_open(held);
+        Ok(())
     }
 
     /// Notes what a step's tasks have changed, if this script leads.
@@ -294,7 +304,7 @@ impl Script {
     }
 
     /// Before a change that the guard has admitted.
-    fn note_change(&self, path: &Path, change: Change) {
+    pub fn note_change(&self, path: &Path, change: Change) {
         let before = path.symlink_metadata();
         let had_data = match &before {
             Ok(found) => found.is_dir() || found.len() > 0,
@@ -309,6 +319,7 @@ impl Script {
         } else {
             state.updatable.insert(path.to_owned());
         }
+        state.stretch.changed.insert(path.to_owned());
         if change != Change::Append {
             state.newly_changed.insert(path.to_owned());
         }
@@ -449,6 +460,9 @@ impl Script {
     fn handle_exit(&self, status: i32) {
         for job in self.recorded_jobs().iter().filter(|_| status == 0) {
             job.in_pass(|pass, stretch| pass.note_held(stretch, &HashSet::new()));
+        }
+        if status == 0 {
+            self.cleared.give_up();
         }
         let exits = self.state.lock().exits.take();
         _ = exits.map(|folder| fs::File::create(folder.join(status.to_string())));

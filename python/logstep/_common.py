@@ -8,13 +8,14 @@ A *cursor* is a generator or a file: something that moves on as it is used.
 from __future__ import annotations
 
 import gc
-import io
 import mmap
 import pickle
 import random
+import re
 import sys
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from types import ModuleType
 from typing import Any, Callable, Iterable
 
@@ -22,6 +23,7 @@ from ._c_generators import CGenerator
 from ._errors import JobFailed, warn
 from ._objects import is_a
 from ._own_code import is_installed_file
+from ._readers import Sought, place_in
 
 _NUMPY = [
     f"numpy.random.{it}" for it in ("Generator", "RandomState", "BitGenerator", "SeedSequence")
@@ -85,8 +87,9 @@ def of_packages() -> dict[str, Any]:
             if not kinds.isdisjoint(map(type, list(variables.values()))):
                 for name, it in list(variables.items()):
                     if type(it) in kinds and id(it) not in seen and _is_unseeded(it):
-                        seen.add(id(it))
-                        found[f"{module_name}.{name}"] = it
+                        if _is_made_from_nothing(name, variables["__file__"]):
+                            seen.add(id(it))
+                            found[f"{module_name}.{name}"] = it
     return found
 
 
@@ -95,6 +98,14 @@ def _is_unseeded(generator: Any) -> bool:
     seeds = getattr(generator._bit_generator, "_seed_seq", None)
     entropy = getattr(seeds, "entropy", None)
     return isinstance(entropy, int) and entropy.bit_length() > 100
+
+
+def _is_made_from_nothing(variable: str, source: str) -> bool:
+    """Whether a module sets it by a call without arguments. A given seed may have 128 bits too."""
+    setting = rf"\b{re.escape(variable)}(?::[^=\n]*)? *= *[\w.(]+\((?:(?:seed=)?None)?\)"
+    with suppress(FileNotFoundError, NotADirectoryError):
+        return bool(re.search(setting, Path(source).read_text(errors="replace")))
+    return False
 
 
 def global_name(generator: Any) -> str | None:
@@ -112,10 +123,7 @@ def state(cursor: Any) -> Any:
         return pickle.dumps(cursor, 4), getattr(seeds, "n_children_spawned", 0)
     if is_a(cursor, "sqlite3.Connection"):
         return cursor.total_changes
-    # A text file has no position while it is being iterated over.
-    with suppress(OSError, ValueError, AttributeError):
-        return cursor.tell()
-    return None
+    return place_in(cursor)
 
 
 class Rewinds:
@@ -201,35 +209,6 @@ def _watched_bits(bits: Any, seed: Callable[..., Any]) -> Any:
     return Watched(0)
 
 
-class _Sought:
-    """In a worker, a shared file in which the code may seek.
-
-    Each call must do so before it reads, or else leave the file where it has found it.
-    """
-
-    def __init__(self, variable: str, file: Any) -> None:
-        self.variable, self._file = variable, file
-        file.seek = partial(self._seek, file.seek)
-        self._before = state(file)
-        # Until the call has sought, this is None.
-        self._has_read_first: bool | None = None
-
-    @staticmethod
-    def is_possible(file: Any) -> bool:
-        return isinstance(file, io.IOBase) and not (file.closed or file.writable())
-
-    def has_gone_on(self) -> bool:
-        """After each call. A lazy reader closes the file once it has all of it."""
-        before, self._before = self._before, state(self._file)
-        has_read_first, self._has_read_first = self._has_read_first, None
-        return has_read_first is not False and self._before != before and not self._file.closed
-
-    def _seek(self, seek: Callable[..., Any], offset: int, whence: int = io.SEEK_SET) -> Any:
-        if whence != io.SEEK_CUR and self._has_read_first is None:
-            self._has_read_first = state(self._file) != self._before
-        return seek(offset, whence)
-
-
 class Watch:
     """Notices when a call changes what tasks have in common. The script makes it for its workers.
 
@@ -250,8 +229,8 @@ class Watch:
         self._cursors = [(variable, it, state(it)) for variable, it in cursors]
         self._doubtful = {id(it): (name, it) for name, it in doubtful if _Seeded.is_possible(it)}
         self._seeded: list[_Seeded] = []
-        self._files = {id(it): (name, it) for name, it in doubtful if _Sought.is_possible(it)}
-        self._sought: list[_Sought] = []
+        self._files = {id(it): (name, it) for name, it in doubtful if Sought.is_possible(it)}
+        self._sought: list[Sought] = []
         self._writable: list[tuple[str, Any, bytes]] = []
         self._renewed = {**_globals(), **of_packages}
         self._calls_seed = calls_seed
@@ -285,7 +264,7 @@ class Watch:
     def start(self) -> None:
         """In a new worker. Any library may draw from the global generators, so they are renewed."""
         self._seeded = [_Seeded(*pair) for pair in self._doubtful.values()]
-        self._sought = [_Sought(*pair) for pair in self._files.values()]
+        self._sought = [Sought(*pair) for pair in self._files.values()]
         looks = []
         for name, generator in self._renewed.items():
             _renew(generator)

@@ -18,7 +18,7 @@ import sys
 from dataclasses import dataclass
 from itertools import compress
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Iterable
 
 from . import _c_generators
 from ._c_generators import CGenerator
@@ -31,6 +31,8 @@ _SEEDS_A_WORKER = 4
 _WATCHED_A_WORKER = 256
 # A twister's place among its words, until it is first drawn from.
 _UNDRAWN = 624
+# So many sets of words of a twister are searched for a landmark.
+_SETS_AHEAD = 4096
 
 
 @dataclass
@@ -39,6 +41,8 @@ class _Watched:
     state: Any
     # Once a call has drawn from it.
     seed: str | None = None
+    # The same, if there was no room to compare it then.
+    has_moved: bool = False
 
 
 class Draws:
@@ -51,12 +55,15 @@ class Draws:
         self._watched: list[_Watched] = []
         self._noted: set[str] = set()
         self._looks = 0
-        self._room = _SEEDS_A_WORKER
+        self._claims = 0
+        # Each with the name of the seed that this worker has first given it, once it has.
+        self._of_c: dict[CGenerator, str | None] = {}
 
     def prepare(self, watched_elsewhere: list[Any]) -> None:
         """In the script. A worker's search finds only what was made after its fork."""
         self._known = {id(it): it for it in (*watched_elsewhere, *self._in_variables())}
-        generators = *self._new_generators(everywhere=True), *_c_generators.inherited()
+        self._of_c = dict.fromkeys(_c_generators.inherited())
+        generators = *self._new_generators(everywhere=True), *self._of_c
         self._watched = [_Watched(it, state(it)) for it in generators]
 
     def look(self, task: int | None) -> None:
@@ -64,9 +71,11 @@ class Draws:
         for it in self._watched:
             before, it.state = it.state, state(it.generator)
             if it.seed:
-                self._note(it, "rested" if it.state == before else "drawn")
+                self._note(it.seed, it.generator, "rested" if it.state == before else "drawn")
             elif it.state != before:
                 self._claim(it, task)
+        for generator in [it for it in self._of_c if it.is_seeded]:
+            self._follow_seeded(generator, task)
         self._looks += 1
         # A search of all objects may cost more than a call, and so is made ever less often.
         for generator in self._new_generators(everywhere=not self._looks & self._looks - 1):
@@ -89,7 +98,7 @@ class Draws:
             found = {id(it): it for it in (*found, *self._in_variables())}.values()
             return [it for it in found if id(it) not in self._known and not global_name(it)]
 
-        if not self._room or len(self._watched) >= 2 * _WATCHED_A_WORKER or not search():
+        if self._claims == 2 * _SEEDS_A_WORKER or len(self._watched) >= 2 * _WATCHED_A_WORKER or not search():
             return []
         # One that is only garbage has not been kept.
         if everywhere:
@@ -105,19 +114,40 @@ class Draws:
         return list(filter(is_generator, held))
 
     def _claim(self, watched: _Watched, task: int | None) -> None:
-        if self._room:
-            self._room -= 1
-            watched.seed = digest(repr(_seed_of(watched.generator)))
-            # A cache may have one for each key, and a second attempt makes that again.
-            is_cached = any(watched.generator in in_cache(read()) for _, read in self._variables)
-            maker = task if is_cached or task is not None else secrets.token_hex(8)
-            if remember(self._folder / watched.seed, maker) != maker:
-                self._note(watched, "again")
+        """Half of the room is for those that a second call has drawn from."""
+        generator, is_second, watched.has_moved = watched.generator, watched.has_moved, True
+        if self._claims < _SEEDS_A_WORKER * (1 + is_second):
+            self._claims += 1
+            watched.seed = self._compare_seed(generator, _seed_of(generator), task)
+            if is_second:
+                self._note(watched.seed, generator, "drawn")
 
-    def _note(self, watched: _Watched, finding: str) -> None:
-        if (name := f"{watched.seed}.{finding}") not in self._noted:
+    def _follow_seeded(self, generator: CGenerator, task: int | None) -> None:
+        """Only a later call shows whether each seeds it, or only a worker's first."""
+        if not (seed := self._of_c[generator]):
+            seed = self._compare_seed(generator, (generator.name, generator.seed()), task)
+            self._of_c[generator] = seed
+            self._note(seed, generator, "rested")
+            generator.mark()
+        elif (has_gone_on := generator.has_gone_on()) is not None:
+            del self._of_c[generator]
+            if has_gone_on:
+                self._note(seed, generator, "drawn")
+
+    def _compare_seed(self, generator: Any, seed: Any, task: int | None) -> str:
+        """With those of other tasks. Returns its name."""
+        name = digest(repr(seed))
+        # A cache may have one for each key, and a second attempt makes that again.
+        is_cached = any(generator in in_cache(read()) for _, read in self._variables)
+        maker = task if is_cached or task is not None else secrets.token_hex(8)
+        if remember(self._folder / name, maker) != maker:
+            self._note(name, generator, "again")
+        return name
+
+    def _note(self, seed: str, generator: Any, finding: str) -> None:
+        if (name := f"{seed}.{finding}") not in self._noted:
             self._noted.add(name)
-            remember(self._folder / name, self._name_of(watched.generator))
+            remember(self._folder / name, self._name_of(generator))
 
     def _name_of(self, generator: Any) -> str:
         if isinstance(generator, CGenerator):
@@ -152,17 +182,25 @@ def _has_been_drawn_from(generator: Any) -> bool:
 
 
 def _seed_of(generator: Any) -> Any:
-    """Or what stands for it. A twister's words last for some hundred draws."""
+    """Or what stands for it."""
     if isinstance(generator, CGenerator):
         return generator.name
     if isinstance(generator, random.Random):
-        return generator.getstate()[1][:-1]
+        return _landmark(generator.getstate()[1][:-1])
     if is_a(generator, "torch.Generator"):
         return generator.initial_seed()
     bits = getattr(generator, "_bit_generator", generator)
     seeds = getattr(bits, "_seed_seq", None)
     if is_a(bits, "numpy.random.MT19937") and seeds is None:
-        return bits.state["state"]["key"].tolist()
+        return _landmark(bits.state["state"]["key"].tolist())
     if not is_a(seeds, "numpy.random.SeedSequence"):
         return state(generator)
     return seeds.entropy, seeds.spawn_key
+
+
+def _landmark(words: Iterable[int]) -> int:
+    """The least start of a twister's coming sets of words. Two of one seed most likely share it."""
+    copy, bits = random.Random(0), 32 * _UNDRAWN * _SETS_AHEAD
+    copy.setstate((copy.VERSION, (*words, _UNDRAWN), None))
+    coming = copy.getrandbits(bits).to_bytes(bits // 8, "little")
+    return min(memoryview(coming).cast("Q")[:: _UNDRAWN // 2])

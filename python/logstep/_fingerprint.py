@@ -32,6 +32,7 @@ from ._own_code import (
     is_own_module,
     uses_of,
 )
+from ._readers import remembers_its_place
 from ._result import Result
 from ._storage import digest
 
@@ -376,7 +377,7 @@ class _Walk:
         is_output = thing is sys.stdout or thing is sys.stderr
         if hasattr(kind, "readline") and self._installed_above is None and not is_output:
             found.cursors.append((self.variable, thing))
-        elif isinstance(thing, io.IOBase):
+        elif isinstance(thing, io.IOBase) or remembers_its_place(thing):
             found.held_files.append((self.variable, thing))
         if is_a(thing, "sqlite3.Connection", "pysam.HTSFile"):
             found.cursors.append((self.variable, thing))

@@ -14,7 +14,7 @@ from typing import Callable, Iterable, Mapping
 
 from . import _descriptors, _lead, _outline, _restart, _salt
 from ._errors import JobFailed, warn
-from ._storage import digest, exists, keep, names_in, recall, refresh_name, revise
+from ._storage import digest, exists, is_recorded, keep, names_in, recall, refresh_name, revise
 from ._watcher import ask
 
 ENVIRONMENT = "the environment"
@@ -56,14 +56,14 @@ class Frozen:
             revise(self._earlier(renewals), [renewals, frozen])
             self._file.with_name(_UNDONE).unlink(missing_ok=True)
             self._write(
-                renewals := next(it for it in count(renewals) if not exists(self._earlier(it)))
+                renewals := next(it for it in count(renewals) if not is_recorded(self._earlier(it)))
             )
         return {ENVIRONMENT: str(renewals)} if renewals else {}
 
     def _take_back(self, named: set[str]) -> tuple[int, dict[str, str] | None]:
         """After `logstep undo`, the earlier command goes on in whichever is most like its own."""
         renewals, frozen = latest = self._read()
-        earlier = [recall(it) for it in map(self._earlier, range(renewals)) if exists(it)]
+        earlier = [recall(it) for it in map(self._earlier, range(renewals)) if is_recorded(it)]
         known = [it for it in (latest, *reversed(earlier)) if it[1] is not None]
         closest = min(known, key=lambda it: len(self._differences(it[1], named)), default=latest)
         if closest is not latest:
@@ -181,7 +181,7 @@ class Frozen:
 
     def _read(self) -> tuple[int, dict[str, str] | None]:
         refresh_name(self._file)
-        renewals, frozen = recall(self._file) if exists(self._file) else (0, None)
+        renewals, frozen = recall(self._file) if is_recorded(self._file) else (0, None)
         return renewals, frozen
 
     def _write(self, renewals: int) -> None:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import atexit
 import os
-import re
 import signal
 import sys
 import threading
@@ -14,16 +13,13 @@ from typing import Any, Callable, ClassVar, NamedTuple, NoReturn
 
 from . import _exits
 from ._errors import JobFailed, say
-from ._own_code import is_own
+from ._questions import asker
 from ._watcher import WATCHER, ask
 
 # By this the watcher calls a script away from its own code.
 _SIGNAL = signal.SIGRTMAX - 3
 _LOGGERS = "logging", "loguru"
 _IMPORTERS = "importlib", "_frozen_importlib", "pkgutil", "pkg_resources"
-# The standard library's functions that only tell what is there. The first few are in C.
-_LOOKS = {"stat", "lstat", "access"}
-_QUESTIONS = re.compile(r"l?stat|l?exists|is_?(file|dir)|get(size|.time)|[ir]?glob|iterdir|_?walk")
 _RESUME = "a resume runs the script's own code again, but skips the saved steps"
 _HINDRANCES = {
     "spent": (
@@ -92,7 +88,7 @@ def take_on(leave_own_code: Callable[[Bar], NoReturn]) -> None:
     def heed(_: int, frame: FrameType | None) -> None:
         if bar := ask("bar"):
             end_after(lambda: leave_own_code(Bar(**bar)))
-        ask("expect", intent=_asker(frame))
+        ask("expect", intent=asker(frame))
 
     if threading.current_thread() is threading.main_thread():
         signal.signal(_SIGNAL, heed)
@@ -106,18 +102,6 @@ def take_on(leave_own_code: Callable[[Bar], NoReturn]) -> None:
 def is_guarded() -> bool:
     """Whether this is the watched script itself, and no fork of it."""
     return _Guarded.process == os.getpid()
-
-
-def _asker(frame: FrameType | None) -> str | dict[str, Any]:
-    """As an `Intent`, whether it is the user's own code that has just looked for a file."""
-    called = None
-    while frame and not is_own(frame.f_globals.get("__name__")):
-        called, frame = frame.f_code.co_name, frame.f_back
-    if not frame or called and not _QUESTIONS.fullmatch(called):
-        return "not_asked"
-    # A compiled function has no frame, and may be a package's.
-    may_look = bool(called or _LOOKS.intersection(frame.f_code.co_names))
-    return {"asked": {"may_look": may_look, "for_a_folder": called in ("isdir", "is_dir")}}
 
 
 def end_after(call: Callable[[], NoReturn]) -> NoReturn:

@@ -25,7 +25,17 @@ from ._result import LIST, REPAIR, Result
 from ._runs import Runs
 from ._saved import CACHE_SECONDS, SavedStep, Verdict, has_work
 from ._script_inputs import Role, ScriptInputs
-from ._storage import digest, exists, outlasting, patiently, recall, refresh_name, revise, wait_for
+from ._storage import (
+    digest,
+    exists,
+    is_recorded,
+    outlasting,
+    patiently,
+    recall,
+    refresh_name,
+    revise,
+    wait_for,
+)
 from ._worker import serve
 
 _NOTHING: Any = object()
@@ -155,7 +165,7 @@ class Job:
 
     def _restarts(self) -> int:
         refresh_name(record := self._restarts_record())
-        return int(recall(record)) if exists(record) else 0
+        return int(recall(record)) if is_recorded(record) else 0
 
     def _folder_of(self, step: int) -> str:
         return os.path.join(self._state, f"step-{step}")

@@ -22,7 +22,7 @@ from typing import Any, Iterable, Iterator
 from . import _engine
 from ._errors import JobFailed, reporting_storage
 from ._keys import Key
-from ._storage import OwnFolder, digest, exists, recall, refresh_name, remember
+from ._storage import OwnFolder, digest, exists, forget, is_recorded, recall, refresh_name, remember
 
 LIST = "checksums.tsv"
 # A setting that has the engine do a damaged step again. It is no part of what the step is.
@@ -109,7 +109,7 @@ class Result:
 
     def _confirm_damage(self) -> bool:
         """Of which there is a sign. Whoever left that may have read wrongly."""
-        if not (self._damage_sign and exists(self._damage_sign)):
+        if not (self._damage_sign and is_recorded(self._damage_sign)):
             return False
         try:
             if (task := recall(self._damage_sign)) is not None:
@@ -125,7 +125,7 @@ class Result:
             # Another host has found the step sound.
             return False
         with suppress(OSError):
-            self._damage_sign.unlink()
+            forget(self._damage_sign)
         return False
 
     def _task_count(self) -> int:

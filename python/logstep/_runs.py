@@ -24,6 +24,7 @@ from ._errors import JobFailed
 from ._storage import (
     OwnFolder,
     exists,
+    is_recorded,
     make_folder,
     names_in,
     recall,
@@ -63,7 +64,7 @@ class Runs:
 
     def check_folder(self) -> None:
         self.state.check()
-        if not exists(self._folder / "id") or recall(self._folder / "id") != self.id:
+        if not is_recorded(self._folder / "id") or recall(self._folder / "id") != self.id:
             raise JobFailed(
                 f"{self._folder.parent} is no longer the state folder that this script began with: "
                 "check this host's mount, and run the script again"
@@ -76,7 +77,7 @@ class Runs:
 
     def is_removed(self) -> bool:
         refresh_name(self._folder / "id")
-        return not exists(self._folder / "id")
+        return not is_recorded(self._folder / "id")
 
     def choose(self, overwriter: _engine.Place | None, run_of_first_step: Callable[[], int]) -> int:
         """The number of the run that this script takes part in."""
@@ -85,7 +86,7 @@ class Runs:
 
         def has_begun() -> bool:
             refresh_name(sign)
-            return exists(sign)
+            return is_recorded(sign)
 
         if not last:
             return 1

@@ -20,7 +20,7 @@ from ._files import FILES, Files, Findings
 from ._identity import RUN, Identity
 from ._result import Result
 from ._script_inputs import Role, ScriptInputs
-from ._storage import OwnFolder, digest, exists, recall, refresh_name, revise, wait_for
+from ._storage import OwnFolder, digest, exists, is_recorded, recall, refresh_name, revise, wait_for
 from ._watcher import Seen, ask
 
 # For a client to forget what it has cached.
@@ -120,7 +120,7 @@ class SavedStep:
         """As a setting, how often the script has removed or emptied what tasks had written."""
         record = self.identity.script_files.with_suffix(".undone")
         refresh_name(record)
-        times, path = recall(record) if exists(record) else (0, "")
+        times, path = recall(record) if is_recorded(record) else (0, "")
         if (undone := self._files.undone(self.number)) and self.has_work():
             times, path = times + 1, undone
             # The next launch may find nothing left to remove.
@@ -139,7 +139,7 @@ class SavedStep:
         There are such only if they differed from the first launch's when that work was done.
         """
         record = self.identity.script_files.with_suffix(".accepted")
-        accepted = recall(record) if exists(record) else {}
+        accepted = recall(record) if is_recorded(record) else {}
         vouched = {it: accepted[it] for it in accepted if it.partition(": ")[2] in names}
         now = {**vouched, **self.identity.differences, **settings}
         if now != accepted and (self._overwrites or not self.has_work()):

@@ -21,7 +21,7 @@ from typing import Any, Callable, Dict, Iterable, Tuple
 from . import _descriptors, _restart
 from ._errors import JobFailed, warn
 from ._own_code import read_sources
-from ._storage import digest, exists, keep, recall, refresh_name, revise
+from ._storage import digest, is_recorded, keep, recall, refresh_name, revise
 from ._watcher import WATCHER, Seen, ask, is_a_session, is_interactive
 
 # The user may name these in `assume_unchanged`, and `sys.stdin` too.
@@ -114,9 +114,9 @@ class ScriptInputs:
         changed, entries = {}, Path(f"{record}.entries")
         refresh_name(record)
         # Only the lead makes records.
-        if role is Role.LEAD or exists(entries):
+        if role is Role.LEAD or is_recorded(entries):
             changed.update(_changed_entries(entries, answers))
-        if role is Role.LEAD or exists(record):
+        if role is Role.LEAD or is_recorded(record):
             changed.update(self._changed(record, {**contents, **self._streams()}))
         if answers["left"] and rewrites:
             changed = _without_rewrites(changed, rewrites, answers)
@@ -138,7 +138,7 @@ class ScriptInputs:
             trusts_dates = self._options.get("trust_dates") == "True"
             return version.partition(_CHANGE_TIME)[0] if trusts_dates else version
 
-        first = keep(record, now) if now or exists(record) else {}
+        first = keep(record, now) if now or is_recorded(record) else {}
         both = now.keys() & first.keys()
         return {it: (it, now[it]) for it in both if compared(now[it]) != compared(first[it])}
 
@@ -232,7 +232,7 @@ def _are_alike(first: list[Any], now: list[Any]) -> bool:
 
 def _without_rewrites(changed: _Changes, record: Path, answers: _Answers) -> _Changes:
     """Without the files that the script found as it had once left them, and has changed again."""
-    earlier = {(path, content) for path, content in (recall(record) if exists(record) else ())}
+    earlier = {(path, content) for path, content in (recall(record) if is_recorded(record) else ())}
     found, left = answers["content"], answers["left"]
     own = {path for path in left if (path, found.get(path)) in earlier}
     changed = {path: changed[path] for path in changed.keys() - own}

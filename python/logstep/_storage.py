@@ -118,11 +118,12 @@ def exists(path: str | Path) -> bool:
 
 
 def names_in(folder: str | Path) -> list[str]:
-    """Empty if there is no such folder. The spares of records are left out."""
+    """Empty if there is no such folder. A record's spare comes under the name of that record."""
     try:
-        return sorted(it for it in os.listdir(folder) if not it.endswith(_SPARE))
+        names = os.listdir(folder)
     except FileNotFoundError:
         return []
+    return sorted({it[1 : -len(_SPARE)] if it.endswith(_SPARE) else it for it in names})
 
 
 def status_of(path: str | Path) -> os.stat_result | None:
@@ -190,12 +191,21 @@ def make_folder(path: Path) -> None:
             sync(path.parent)
 
 
+def is_recorded(record: Path) -> bool:
+    return exists(record) or exists(_spare_of(record))
+
+
+def forget(record: Path) -> None:
+    for path in _spare_of(record), record:
+        path.unlink(missing_ok=True)
+
+
 def remember(path: Path, value: Any) -> Any:
     """Returns what the first host or launch to get here has stored."""
-    if not exists(path):
+    if not is_recorded(path):
         make_folder(path.parent)
         draft = path.with_name(f"draft-{secrets.token_hex(8)}")
-        draft.write_text(json.dumps(value))
+        draft.write_text(_text_of(value))
         sync(draft)
         with suppress(FileExistsError):
             os.link(draft, path)
@@ -231,7 +241,7 @@ def witnesses_of(folder: Path) -> Path:
 def require(record: Path) -> None:
     """Refuses a state folder without a record that it is known to have had."""
     refresh_name(record)
-    if not exists(record):
+    if not is_recorded(record):
         raise JobFailed(
             f"{record} is missing, as after a purge, so changes to the job's inputs could go "
             "unnoticed. Check this host's mount. Then restore it, or remove the state folder to "
@@ -248,36 +258,51 @@ def revise(path: Path, value: Any) -> None:
 
 
 def _spare_of(record: Path) -> Path:
-    """It stands for a record that is damaged. One that is absent may have been removed on purpose."""
+    """It stands for a record that is damaged or gone."""
     return record.with_name(f".{record.name}{_SPARE}")
 
 
 def _replace(path: Path, value: Any) -> None:
     draft = path.with_name(f"draft-{secrets.token_hex(8)}")
     draft.touch(0o600)
-    draft.write_text(json.dumps(value))
+    draft.write_text(_text_of(value))
     sync(draft)
     try:
         draft.replace(path)
     except FileNotFoundError:
         # NFS sends a rename again if its reply is lost, and the second finds the draft gone.
-        if path.read_text() != json.dumps(value):
+        if path.read_text() != _text_of(value):
             raise
 
 
 def recall(path: Path) -> Any:
     try:
-        if not (text := path.read_text()):
-            # For a second, GlusterFS may show an empty stub in the place of a file with a new name.
-            wait_for(lambda: path.stat().st_mode != stat.S_IFREG | stat.S_ISVTX, 10)
-            text = path.read_text()
-        return json.loads(text)
-    except ValueError:
-        with suppress(OSError, ValueError):
-            return json.loads(_spare_of(path).read_text())
+        return _read_record(path)
+    except (ValueError, FileNotFoundError) as error:
+        with suppress(FileNotFoundError, ValueError):
+            return _read_record(_spare_of(path))
+        if isinstance(error, FileNotFoundError):
+            raise
         raise JobFailed(
             f"{path} is damaged: restore it, or remove the state folder to start again"
         ) from None
+
+
+def _read_record(path: Path) -> Any:
+    if not (text := path.read_text()):
+        # For a second, GlusterFS may show an empty stub in the place of a file with a new name.
+        wait_for(lambda: path.stat().st_mode != stat.S_IFREG | stat.S_ISVTX, 10)
+        text = path.read_text()
+    # Version 0.2.0 wrote only the JSON.
+    checksum, has_checksum, text = text.rpartition("\n")
+    if has_checksum and checksum != f"#{digest(text)}":
+        raise ValueError(f"{path} has the wrong checksum")
+    return json.loads(text)
+
+
+def _text_of(value: Any) -> str:
+    text = json.dumps(value)
+    return f"#{digest(text)}\n{text}"
 
 
 def wait_for(condition: Callable[[], bool], seconds: float) -> bool:

@@ -74,3 +74,14 @@ def test_or_go_on_to_another_job(run):
     Path("go").touch()
     for output in "one", "two":
         assert run(script, output).startswith("[(0, 2)]") and not spares()
+
+
+@pytest.mark.parametrize("clear", [CLEARS, "os.system('mkdir -p chunks; echo head >chunks/0')"])
+def test_without_a_home_to_write_in_the_step_no_longer_holds(run, halted, monkeypatch, clear):  # noqa: F811
+    monkeypatch.setenv("XDG_CACHE_HOME", "/dev/null")
+    script = halted(above=f"os.path.exists('stop') and {clear}")
+    Path("stop").touch()
+    assert "the script then removed or emptied it" in run(script, status=1)
+    os.remove("stop")
+    assert "the script then removed or emptied it" in run(script, status=1)
+    assert run(script, "--overwrite").startswith("[(0, 2)]")

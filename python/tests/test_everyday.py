@@ -272,6 +272,14 @@ DRAWS = """
         ("import ctypes", "ctypes.CDLL(None).rand()", 1),
         (LIBC + "c.srand(7)", "[c.random() for _ in range(1 + 99 * n)][0]", 2),
         (LIBC + "c.srand48(7)", "c.lrand48()", 2),
+        (LIBC, "kept(lambda: [c.srand(7)]) and [c.rand() for _ in range(1 + 99 * n)][0]", 2),
+        (LIBC, "kept(lambda: [c.srand48(7)]) and [c.lrand48() for _ in range(1 + n)][0]", 2),
+        ("", "[kept(lambda: random.Random(0)).random() for _ in range(1 + 999 * n)][0]", 1),
+        ("", "kept(lambda: numpy.random.RandomState(0)).random(1 + 999 * n)[0]", 1),
+        (
+            "def five(): return [*(random.Random() for _ in range(4)), random.Random(0)]",
+            *("[each.random() for each in kept(five)][-1]", 2),
+        ),
         pytest.param(
             *(LIBC, "c.rand_r(kept(lambda: (ctypes.c_int * 1)()))", 2),
             marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it is like any variable"),
@@ -301,7 +309,11 @@ def test_nor_one_that_each_worker_makes_on_first_use(start, run, setup, draw, ca
         ("def anew(): global it; it = random.Random(0)", "anew() or it.random() + n"),
         (LIBC, "(c.srand(n + 2), c.srand48(n)) and (c.rand(), c.lrand48())"),
         (LIBC, "[c.srand(7), *(c.rand() for _ in range(1 + n))][-1]"),
+        (LIBC, "[c.srand48(7), *(c.lrand48() for _ in range(1 + n))][-1]"),
         (LIBC, "kept(c.rand) + n"),
+        (LIBC, "kept(lambda: [c.srand(7), c.rand()])[1] + n"),
+        (LIBC, "kept(lambda: [c.srand(os.getpid())]) and c.rand()"),
+        (LIBC, "kept(lambda: [c.srand48(os.getpid())]) and c.lrand48()"),
     ],
 )
 def test_but_a_worker_may_keep_one_whose_draws_are_sound(run, setup, draw):
@@ -324,11 +336,6 @@ def test_the_generator_of_an_installed_package_is_renewed_in_each_worker(run, ki
     assert said.startswith("4\n") and "draws from `lab._rng`" in said
 
 
-class Scrambled(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=Scrambled, reason="it looks like a seed from the system")
 def test_one_with_a_seed_of_128_bits_is_left_as_it_is(run):
     Path("site-packages").mkdir()
     Path("site-packages/lab.py").write_text(
@@ -336,8 +343,7 @@ def test_one_with_a_seed_of_128_bits_is_left_as_it_is(run):
         "def draw(): return rng.bit_generator.jumped().random_raw()"
     )
     setup = "sys.path.append(os.path.abspath('site-packages')); import lab"
-    if not run(DRAWS.format(setup=setup, draw="lab.draw()", calls=1)).startswith("1\n"):
-        raise Scrambled
+    assert run(DRAWS.format(setup=setup, draw="lab.draw()", calls=1)).startswith("1\n")
 
 
 def test_but_not_if_it_has_a_seed_and_a_module_may_only_pose_as_one(run):
@@ -525,6 +531,13 @@ def test_a_packages_generator_that_workers_would_repeat_is_refused(run, kind):
     assert "share the random generator" in run(script, status=1)
 
 
+WAVE = (
+    "import wave; w = wave.open('a', 'w'); w.setparams((1, 1, 1, 0, 'NONE', '')); "
+    "w.writeframes(b'abcd'); w.close(); f = wave.open('a')"
+)
+TAR = "import tarfile; os.system('seq 4 | split -dl1; tar cf a x0?'); f = tarfile.open('a')"
+
+
 @pytest.mark.parametrize(
     "setup, use, refusal",
     [
@@ -539,16 +552,9 @@ def test_a_packages_generator_that_workers_would_repeat_is_refused(run, kind):
             "int(f.read_ints()[0])",
             "share the open file `f`",
         ),
-        (
-            "import wave; w = wave.open('a', 'w'); w.setparams((1, 1, 1, 0, 'NONE', '')); "
-            "w.writeframes(b'abcd'); w.close(); f = wave.open('a')",
-            *("f.readframes(1)", "share the open file `f`"),
-        ),
-        pytest.param(
-            "import tarfile; os.system('tar cf a job.py job.py'); f = tarfile.open('a')",
-            *("f.next().offset", "share the open file `f`"),
-            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it seeks to its place"),
-        ),
+        (WAVE, "f.readframes(1)", "share the open file `f`"),
+        (WAVE + "; f.rewind()", "f.readframes(1 - n % 2)", "share the open file `f`"),
+        (TAR, "f.next().offset", "share the open file `f`"),
     ],
 )
 def test_what_the_script_has_opened_is_not_gone_through_by_each_worker(start, setup, use, refusal):
@@ -556,6 +562,19 @@ def test_what_the_script_has_opened_is_not_gone_through_by_each_worker(start, se
     if printed:
         raise Repeated
     assert refusal in said
+
+
+@pytest.mark.parametrize(
+    "setup, use",
+    [
+        (WAVE, "f.setpos(n) or f.readframes(1)"),
+        (WAVE, "f.rewind() or f.readframes(1 + n)"),
+        (TAR, "f.extractfile(f'x0{n}').read()"),
+        (TAR, "next(it.offset for it in f if it.name == f'x0{n}')"),
+    ],
+)
+def test_but_each_task_may_go_to_its_own_place_there(run, setup, use):
+    assert run(DRAWS.format(setup=setup, draw=use, calls=2)).startswith("4\n")
 
 
 def test_workers_print_one_after_another_to_a_file_that_the_script_can_read(run):

@@ -203,6 +203,7 @@ def test_a_new_output_of_another_job_that_a_function_reads_is_refused(run):
     assert refuses(stop_edit_and_resume(run, script, lambda: run(upstream, "new")), "model")
 
 
+WOULD_CLEAR = "the script would remove, empty or make again "
 CLEARING = """
     import glob, shutil
     os.makedirs("work", exist_ok=True)
@@ -226,8 +227,7 @@ def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(
     run(script, "overwrite", status=3)
     Path("go").touch()
     for _ in range(2):
-        cause = "the script has used work/0," if "*" in clear else "the script then removed"
-        assert cause in run(script, status=1)
+        assert WOULD_CLEAR + "work/0," in run(script, status=1)
     assert run(script, "overwrite").startswith("[(0, 2)]")
 
 
@@ -249,7 +249,7 @@ def test_that_is_so_however_the_files_were_made(start, run, make):
     Path("go").touch()
     if start(script).communicate(timeout=120)[0].startswith("[(0, 0)]"):
         raise Stale
-    assert "the script then removed" in run(script, status=1)
+    assert WOULD_CLEAR + "work/" in run(script, status=1)
 
 
 @pytest.mark.parametrize(
@@ -266,7 +266,7 @@ def test_and_if_the_launch_that_removed_them_ended_before_it_reached_the_step(st
     Path("go").touch()
     if start(script).communicate(timeout=120)[0].startswith("[(0, 0)]"):
         raise Stale
-    assert refuses(run(script, status=1), "work/0")
+    assert WOULD_CLEAR + "work/0," in run(script, status=1)
     assert run(script, "overwrite").startswith("[(0, 2)]")
 
 
@@ -331,7 +331,7 @@ def test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in(start, run
     said = resumed.communicate(timeout=120)[1]
     if resumed.returncode == 0:
         raise Stale
-    assert refuses(said, "table") and "the script then removed or emptied" in said
+    assert WOULD_CLEAR + "table," in said
     # Nothing shows whether a task reads what others have written to a file that it maps.
     excused = ", host_path=['go', 'table']" * ("mmap_mode" in fill)
     run(script.replace("threads=1", f"threads=1, overwrite=True{excused}"))
@@ -361,7 +361,7 @@ def test_a_log_that_tasks_have_appended_to_may_be_deleted(run):
 def test_and_if_the_script_removes_some_others_after_the_step(run):
     script = CLEARING.format(before="shutil.rmtree('work')", between="os.system('rm -f work/0')")
     run(script, status=3)
-    assert "the script then removed" in run(script, status=1)
+    assert WOULD_CLEAR + "work/" in run(script, status=1)
 
 
 @pytest.mark.parametrize("name", ["logfile%d.txt", "logs/%d", "%d.err", "logs/align/%d.out"])
@@ -379,7 +379,7 @@ def test_nor_for_the_scratch_files_of_a_step_that_was_stopped(start, run):
     script += "f = lambda n: open('work/%d' % n, 'w').close()" + HALF
     run(script, status=1)
     Path("go").touch()
-    if "the script then removed" in start(script).communicate(timeout=120)[1]:
+    if WOULD_CLEAR in start(script).communicate(timeout=120)[1]:
         raise Refused
 
 
@@ -393,7 +393,7 @@ def test_no_script_publishes_once_another_has_removed_them(start, run):
     first = start(script)
     await_true(lambda: os.path.exists("paused"))
     write("signs", "")
-    assert refuses(run(script, status=1), "work/0")
+    assert WOULD_CLEAR + "work/0," in run(script, status=1)
     os.remove("hold")
     assert "has taken over" in first.communicate(timeout=120)[1] and not os.path.exists("out")
 

@@ -112,6 +112,14 @@ def test_rows_are_not_added_to_a_database_twice(run, halted):
         {"before": "os.path.exists('a') and os.remove('a')", "between": "os.system('date >a')"},
         {"between": "os.path.isdir('d') or os.mkdir('d'), open(f'd/{time.time()}', 'w')"},
         {"between": "glob.glob('*.in'), open(f'log{time.time()}', 'w'), open('a1', 'w')"},
+        {"between": "has = os.path.exists('a'); has or open('a', 'w'); os.system('date +%N >b')"},
+        {"between": "print(f'{os.path.exists(chr(97))}'), open('a', 'w'), open('b', 'w')"},
+        {"between": "[open(it, 'w') for it in 'ab' if not os.path.exists(it)], open('c', 'w')"},
+        {
+            "above": "def has(it): return os.path.exists(it) and os.path.getsize(it) > 0",
+            "between": f"if has('a'): it = open('a').read(){THEN}"
+            f"else: open('a', 'w').write(it := str(1)){THEN}open('b', 'w').write(it)",
+        },
     ],
 )
 def test_everyday_scripts_resume_and_run_again(run, halted, parts):
@@ -221,7 +229,7 @@ def test_a_replaced_first_host_appends_nothing_when_it_wakes(launch):  # noqa: F
 
 def test_a_file_keeps_its_other_name_after_the_loss_of_a_whole_host(run, halted):
     script = halted(between="open('table', 'w').write('x')")
-    os.link("table", "published"), os.system("sed -i /Ended/d out.state/history/*")
+    os.link("table", "published"), os.system("sed -i /Ended/d $(find */history -type f)")
     run(script)
     assert os.path.samefile("table", "published")
 
@@ -259,6 +267,9 @@ def files_here():
     return {it: it.is_dir() or it.read_bytes() for it in paths}
 
 
+MAKES, TELLS = "open('a', 'w').write('x')", "open('b', 'w').write(str(had))"
+
+
 @pytest.mark.parametrize(
     "parts, own",
     [
@@ -267,6 +278,16 @@ def files_here():
         ({"between": "os.system('test -e a; echo $? >a')"}, "a"),
         ({"between": "open('a-2' if os.path.isfile('a') else 'a', 'w').write('x')"}, "a"),
         ({"before": "os.mkdir('run%d' % len(glob.glob('run*')))"}, "run0"),
+        ({"between": f"had = os.path.exists('a'); had or open('a', 'w'); {TELLS}"}, "a"),
+        ({"between": f"had = 0{THEN}if os.path.exists('a'): had = 1{THEN}{MAKES}; {TELLS}"}, "a"),
+        ({"between": f"had = 'old' if os.path.isfile('a') else 'new'; {TELLS}; {MAKES}"}, "a"),
+        (
+            {
+                "above": "def has(it): return __import__('pathlib').Path(it).exists()",
+                "between": f"had = dict(a=has('a')); {MAKES}; {TELLS}",
+            },
+            "a",
+        ),
         (
             {
                 "before": "had = os.path.exists('a'); open('b', 'w').write(str(had))",
@@ -282,6 +303,18 @@ def test_a_script_does_nothing_else_for_finding_its_own_file(run, halted, parts,
     assert files_here() == files
     os.system(f"rm -r {own}")
     assert "step 1 is reused" in run(script) and files_here() == files
+
+
+def test_nor_does_it_choose_another_name_after_its_last_step(run):
+    script = """
+        with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
+        name = "report"
+        while os.path.exists(name): name = "new-" + name
+        open(name, "w").write("x")
+    """
+    run(script)
+    assert "asks whether report is there" in run(script, status=1)
+    assert not os.path.exists("new-report")
 
 
 ONCE = """
@@ -342,9 +375,9 @@ def test_a_cut_one_is_not_taken_by_the_host_that_takes_over(launch):  # noqa: F8
     assert "takes result as it is" in assert_ends(scripts, [-9, 1, 1], "round\n0")
 
 
-@pytest.mark.xfail(strict=True, raises=Spoilt, reason="so it is with a cache, and a timing")
+@pytest.mark.xfail(strict=True, raises=Spoilt, reason="it looks just like a cache")
 def test_what_a_script_learns_of_its_own_file_gets_into_no_other(start, halted):
-    between = "had = os.path.exists('a'); had or open('a', 'w'); open('b', 'w').write(str(had))"
+    between = f"had = bool(open('a').read()) if os.path.exists('a') else not {MAKES}; {TELLS}"
     start(halted(between=between)).communicate(timeout=120)
     if Path("b").read_text() != "False":
         raise Spoilt

@@ -145,6 +145,33 @@ def test_a_damaged_record_of_the_scripts_bars_no_step(run):
     run(script, status=3)
 
 
+@pytest.mark.parametrize("damage", ["rm", "sed -i y/0123456789/1234567891/"])
+def test_nor_does_one_that_is_gone_or_is_still_json(run, damage):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            open("table").read(), job.run([(0, 0)])
+            sys.exit(3)
+    """
+    Path("table").write_text("old"), run(script, "word", status=3)
+    assert not os.system(f"{damage} out.state/runs/* out.state/inputs/*/*")
+    for text, status, words in ("old", 3, "step 1 is reused"), ("new", 1, "(table)"):
+        Path("table").write_text(text)
+        assert words in run(script, "word", status=status)
+
+
+@pytest.mark.parametrize("damage", ["rm", "sed -i s/114,111/115,111/g", "truncate -s 60"])
+def test_damage_to_a_scripts_history_lets_it_add_no_row_twice(run, damage):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run([(0, 0)])
+            old = open("rows").read()
+            open("rows", "w").write(old + "row")
+    """
+    Path("rows").touch(), run(script)
+    assert not os.system(f"{damage} out.state/history/*")
+    assert "the script uses rows" in run(script, status=1) and Path("rows").read_text() == "row"
+
+
 FILLS_A_TABLE = """
     with logstep.Job("{place}out", threads=1) as job:
         {first}

@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
-    ffi::{OsStr, OsString},
+    ffi::OsStr,
     fs, io,
     path::{Path, PathBuf},
 };
@@ -75,8 +75,10 @@ struct Found {
     by_tasks: bool,
     /// What else its name was, as each link on the way was followed.
     aliases: Vec<PathBuf>,
-    /// The entries of a listing that the job has changed since.
-    own_names: BTreeSet<OsString>,
+    /// Those in a folder, if it was listed.
+    names: Option<BTreeSet<String>>,
+    /// Those that the job has changed there since.
+    own_names: BTreeSet<String>,
 }
 
 impl Stretch {
@@ -130,10 +132,10 @@ impl Firsts {
             if found.is_in(&path, &stretch.unseen) || found.is_in(&path, &stretch.changed) {
                 continue;
             }
-            if self.first(&path, &found).is_some_and(|it| it.by_tasks) {
-                self.check(&path, &found)?;
-            } else {
-                self.insert(path, found);
+            match self.first(&path, &found).map(|it| it.by_tasks) {
+                Some(true) => self.check(&path, &found)?,
+                Some(false) => {}
+                None => self.insert(path, found),
             }
         }
         Ok(())
@@ -187,25 +189,14 @@ impl Firsts {
         for (path, found) in &mut self.listings {
             let real = found.aliases.last().unwrap_or(path);
             for &name in by_folder.get(&Some(real.as_path())).into_iter().flatten() {
-                self.is_stored &= !found.own_names.insert(name.to_owned());
+                self.is_stored &= !found.own_names.insert(name.display().to_string());
             }
         }
     }
 
     fn check(&self, path: &Path, found: &Found) -> Result<()> {
-        let Some(Found { version, own_names, .. }) = self.first(path, found) else { return Ok(()) };
-        let bytes = |it: &Version| it.stamp().map(|it| it.bytes);
-        let has_size = bytes(version).is_some() && bytes(version) == bytes(&found.version);
-        if has_size && !(version.is_read() && found.version.is_read()) {
-            return Ok(());
-        }
-        let first = Use { path: path.to_owned(), version: version.clone() };
-        let trust = Trust { dates: self.scope.trusts_dates, ..Trust::default() };
-        let mut of_note = |entry: &Path| {
-            !self.scope.leaves_out_entry(entry)
-                && entry.file_name().is_some_and(|it| !own_names.contains(it))
-        };
-        if let Some(how) = first.difference(&found.version, &trust, &mut of_note) {
+        let Some(first) = self.first(path, found) else { return Ok(()) };
+        if let Some(how) = self.scope.difference(path, first, found) {
             bail!(
                 "the job has read two versions of a file: {} {how}. Put the first back, or pass \
                  overwrite=True. If it is meant to change, name it in assume_unchanged=",
@@ -218,7 +209,7 @@ impl Firsts {
 
 impl Found {
     fn is_listing(&self) -> bool {
-        matches!(self.version, Version::Listing(_))
+        self.names.is_some()
     }
 
     /// Whether it lies at or below one of some `paths`, by this `name` or another.
@@ -245,7 +236,14 @@ impl Scope {
         let (aliases, mut all) = (parallel::map(&uses, |it| aliases_of(&it.path)), Vec::new());
         for (Use { path, version }, aliases) in uses.into_iter().zip(aliases) {
             if aliases.iter().all(|it| counts(it, &version)) {
-                let found = Found { version, by_tasks, aliases, own_names: BTreeSet::new() };
+                let (version, names) = match version {
+                    Version::Listing(entries) => (
+                        Version::Folder,
+                        Some(entries.keys().map(|it| it.display().to_string()).collect()),
+                    ),
+                    version => (version, None),
+                };
+                let found = Found { version, by_tasks, aliases, names, own_names: BTreeSet::new() };
                 all.extend(found.aliases.last().map(|real| (real.clone(), found.clone())));
                 all.push((path, found));
             }
@@ -273,11 +271,27 @@ impl Scope {
         }
     }
 
-    /// Whether an entry makes no difference to a listing.
-    fn leaves_out_entry(&self, entry: &Path) -> bool {
-        let name = entry.file_name().unwrap_or_default();
-        let is_transient = name == "__pycache__" || name.as_encoded_bytes().ends_with(b"-shm");
-        is_hidden(name) || is_transient || self.excused.iter().any(|it| it == entry)
+    /// In words that can follow the path.
+    fn difference(&self, path: &Path, first: &Found, now: &Found) -> Option<String> {
+        if let Some((old, new)) = first.names.as_ref().zip(now.names.as_ref()) {
+            let counts =
+                |it: &&String| !first.own_names.contains(*it) && self.counts_entry(path, it);
+            let name = old.symmetric_difference(new).find(counts)?;
+            let how = if old.contains(name) { "no longer has" } else { "now has" };
+            return Some(format!("{how} the entry {name}"));
+        }
+        let [old, new] = [first, now].map(|it| it.version.stamp().map(|it| it.bytes));
+        if old.is_some() && old == new && !(first.version.is_read() && now.version.is_read()) {
+            return None;
+        }
+        let trust = Trust { dates: self.trusts_dates, ..Trust::default() };
+        let first = Use { path: path.to_owned(), version: first.version.clone() };
+        first.difference(&now.version, &trust, &mut |_| true)
+    }
+
+    fn counts_entry(&self, folder: &Path, name: &str) -> bool {
+        let is_a_readers = ["__pycache__", "-wal", "-shm"].iter().any(|it| name.ends_with(it));
+        !(is_hidden(name.as_ref()) || is_a_readers || self.excused.contains(&folder.join(name)))
     }
 }
 

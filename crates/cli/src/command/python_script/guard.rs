@@ -86,6 +86,8 @@ pub enum Intent {
         may_look: bool,
         /// A file is then as good as none.
         for_a_folder: bool,
+        /// See `python/logstep/_questions.py`.
+        keeps_answer: bool,
     },
     NotAsked,
     /// It leaves what it was doing, for an error.
@@ -196,11 +198,11 @@ impl Guard {
                 self.0.lock().clearing = Some(folder);
             }
             Intent::List => self.0.lock().lists = true,
-            Intent::Asked { may_look, for_a_folder } => {
+            Intent::Asked { may_look, for_a_folder, keeps_answer } => {
                 let questions = std::mem::take(&mut self.0.lock().questions);
                 for (path, act) in questions.iter().filter(|it| may_look || it.1 == Act::List) {
                     if !for_a_folder || Version::of(path)? == Version::Folder {
-                        note_asked(path, *act, script)?;
+                        note_asked(path, *act, keeps_answer, script)?;
                     }
                 }
             }
@@ -258,7 +260,7 @@ impl Guard {
             matters |= job.in_pass(|it, at| it.leftovers.show(at, path, *act)) == Some(true);
         }
         if matters && ASKING_PROGRAMS.contains(&touch.program) {
-            note_asked(path, *act, script)?;
+            note_asked(path, *act, false, script)?;
         } else if matters && touch.process == ward.process && ward.takes_signal() {
             self.0.lock().questions.push((path.clone(), *act));
             interrupt(ward.process, ward.signal);
@@ -357,9 +359,11 @@ impl Guard {
     }
 }
 
-fn note_asked(path: &Path, act: Act, script: &Script) -> Result<()> {
-    let jobs = script.recorded_jobs();
-    jobs.iter().filter_map(|job| job.in_pass(|it, stretch| it.ask(stretch, path, act))).collect()
+fn note_asked(path: &Path, act: Act, keeps_answer: bool, script: &Script) -> Result<()> {
+    let note = |job: &Arc<Job>| {
+        job.in_pass(|it, stretch| it.leftovers.ask(stretch, path, act, keeps_answer, &job.working))
+    };
+    script.recorded_jobs().iter().filter_map(note).collect()
 }
 
 /// Waits until the lead has made a folder, and then fails as the call would. Succeeds if the lead has gone

@@ -53,6 +53,8 @@ pub struct Leftovers {
     listed: HashMap<PathBuf, PathBuf>,
     /// Those that it has asked for, and that only a later stretch has filled.
     too_early: BTreeSet<PathBuf>,
+    /// The first of which it has kept the answer, which may get into anything that it then writes.
+    kept_answer: Option<PathBuf>,
     /// It asks about their entries only to sort them.
     folders_listed: HashSet<PathBuf>,
     /// What the small files held that it has asked for, and then written anew.
@@ -71,11 +73,18 @@ impl Leftovers {
         }
         let is_left = self.made.get(path).is_some_and(|it| it.stretch >= stretch) && is_there(path);
         self.seen.extend(is_left.then(|| path.to_owned()));
-        is_left && act == Act::Look && !self.asked.contains(path)
+        is_left && act == Act::Look
     }
 
     /// Notes that the user's own code has made that call.
-    pub fn ask(&mut self, stretch: u64, path: &Path, act: Act, working: &Path) -> Result<()> {
+    pub fn ask(
+        &mut self,
+        stretch: u64,
+        path: &Path,
+        act: Act,
+        keeps_answer: bool,
+        working: &Path,
+    ) -> Result<()> {
         if act == Act::List {
             self.folders_listed.insert(path.to_owned());
             for entry in Vec::from_iter(self.in_folder(stretch, path).cloned()) {
@@ -91,6 +100,9 @@ impl Leftovers {
         {
             if made.stretch > stretch && bytes_of(path)?.is_some_and(|it| it > 0) {
                 self.too_early.insert(path.to_owned());
+            }
+            if keeps_answer {
+                self.kept_answer.get_or_insert_with(|| path.to_owned());
             }
             self.asked.insert(path.to_owned());
             self.listed.extend(without_serial(path).map(|it| (it, path.to_owned())));
@@ -108,7 +120,8 @@ impl Leftovers {
         let avoided = neighbour.filter(|it| is_variant(path, it)).or(namesake).filter(|_| is_new);
         let writes = !matches!(act, Act::Remove | Act::MakeName);
         let too_early = self.too_early.iter().filter(|_| writes);
-        let found = avoided.into_iter().chain(too_early).find(is_left);
+        let found =
+            avoided.into_iter().chain(too_early).find(is_left).or(self.kept_answer.as_ref());
         let path = found.filter(|_| self.is_same_code)?.clone();
         Some(Obstacle { path, kind: Hindrance::Asked })
     }

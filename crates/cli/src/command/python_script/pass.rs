@@ -235,11 +235,6 @@ impl Pass {
         act.is_change().then(|| self.leftovers.behind(path, act, is_new))?
     }
 
-    /// See [`Leftovers::ask`].
-    pub fn ask(&mut self, stretch: u64, path: &Path, act: Act) -> Result<()> {
-        self.leftovers.ask(stretch, path, act, &self.working)
-    }
-
     /// Records which of its files are still `held` open.
     pub fn note_held(&mut self, stretch: u64, held: &HashSet<PathBuf>) {
         let news = self.unclosed.update(held);

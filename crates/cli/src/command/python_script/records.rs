@@ -4,8 +4,9 @@
 //! locked. None is synced: they matter only while their scripts run.
 
 use std::{
+    cmp,
     collections::BTreeSet,
-    fs::{self, File},
+    fs::{self, File, OpenOptions},
     io::{self, ErrorKind, Write},
     os::{
         fd::{AsRawFd, OwnedFd},
@@ -16,9 +17,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use logstep_io::fs::if_present;
 use rustix::fs::{Mode, OFlags};
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A state folder as the script has claimed it. Whoever can write in the folder above may put another in
 /// its place, and that one must get nothing.
@@ -35,7 +38,8 @@ impl HeldFolder {
     }
 }
 
-/// Lines of JSON about one run of a job. Each lead appends to a file of its own, `RUN-TERM`.
+/// Lines of JSON about one run of a job. Each lead appends to a file of its own, `RUN-TERM`, and to a
+/// hidden spare of that. A tab and a checksum follow each line, unless version 0.2.0 has written it.
 #[derive(Clone)]
 pub struct TermLines {
     pub folder: PathBuf,
@@ -45,29 +49,30 @@ pub struct TermLines {
 impl TermLines {
     /// A line that JSON cannot hold is left out.
     pub fn append(&self, term: u64, lines: &[impl Serialize]) -> io::Result<File> {
-        let open = || File::options().append(true).create(true).open(self.path(term));
-        let file = open().or_else(|error| match error.kind() {
-            ErrorKind::NotFound => fs::create_dir(&self.folder).and_then(|()| open()),
+        let write = || self.write(term, lines, File::options().append(true).create(true));
+        write().or_else(|error| match error.kind() {
+            ErrorKind::NotFound => fs::create_dir(&self.folder).and_then(|()| write()),
             _ => Err(error),
-        })?;
-        Self::write(file, lines)
+        })
     }
 
     /// The same, but it makes no file, since the script may be removing the state folder.
     pub fn extend(&self, term: u64, lines: &[impl Serialize]) -> io::Result<File> {
-        Self::write(File::options().append(true).open(self.path(term))?, lines)
+        self.write(term, lines, File::options().append(true))
     }
 
-    fn write(mut file: File, lines: &[impl Serialize]) -> io::Result<File> {
+    fn write(&self, term: u64, lines: &[impl Serialize], how: &OpenOptions) -> io::Result<File> {
         let texts = lines.iter().filter_map(|line| serde_json::to_string(line).ok());
         // The line before may have been cut short.
-        let text: String = texts.map(|line| format!("\n{line}")).collect();
-        file.write_all(text.as_bytes())?;
-        Ok(file)
+        let text: String = texts.map(|it| format!("\n{it}\t{}", checksum(&it))).collect();
+        let write =
+            |path| how.open(path).and_then(|mut it| it.write_all(text.as_bytes()).map(|()| it));
+        let [path, spare] = self.paths(term);
+        write(path).inspect(|_| _ = write(spare))
     }
 
-    fn path(&self, term: u64) -> PathBuf {
-        self.folder.join(format!("{}-{term}", self.run))
+    fn paths(&self, term: u64) -> [PathBuf; 2] {
+        ["", "."].map(|start| self.folder.join(format!("{start}{}-{term}", self.run)))
     }
 
     /// Whether an error means that a finished job's state folder has been removed, or made read-only.
@@ -86,13 +91,29 @@ impl TermLines {
             names => names?.map(|it| Ok(it?.file_name())).collect::<io::Result<Vec<_>>>()?,
         };
         let prefix = format!("{}-", self.run);
-        let terms = names.iter().filter_map(|it| it.to_str()?.strip_prefix(&prefix)?.parse().ok());
+        let terms = names.iter().filter_map(|it| {
+            it.to_str()?.trim_start_matches('.').strip_prefix(&prefix)?.parse().ok()
+        });
         let of_term = |term| {
-            let text = fs::read(self.folder.join(format!("{prefix}{term}")))?;
-            Ok((term, text.split(|&it| it == b'\n').flat_map(serde_json::from_slice).collect()))
+            let [lines, spare] = self.paths(term).map(|it| sound_lines(&it));
+            Ok((term, cmp::max_by_key(spare?, lines?, Vec::len)))
         };
         BTreeSet::<u64>::from_iter(terms).into_iter().map(of_term).collect()
     }
+}
+
+fn sound_lines<T: DeserializeOwned>(file: &Path) -> io::Result<Vec<T>> {
+    let bytes = if_present(fs::read(file))?.unwrap_or_default();
+    let parse = |line: &str| match line.split_once('\t') {
+        Some((text, sum)) if sum == checksum(text) => serde_json::from_str(text).ok(),
+        Some(_) => None,
+        None => serde_json::from_str(line).ok(),
+    };
+    Ok(String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect())
+}
+
+fn checksum(text: &str) -> String {
+    format!("{:x}", xxh3_64(text.as_bytes()))
 }
 
 pub fn is_read_only(error: &io::Error) -> bool {

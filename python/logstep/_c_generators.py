@@ -19,7 +19,7 @@ _DRAWS_FOLLOWED = 1 << 22
 
 
 class CGenerator:
-    """The stream that the script has left to its workers, and then the first that a worker seeds."""
+    """The stream that the script has left to its workers, and then the first that one seeds."""
 
     name = ""
     is_seeded = False
@@ -113,7 +113,7 @@ class _Rand48(CGenerator):
 
 
 def _table_of_rand(turned_by: int = 0) -> tuple[list[int], int]:
-    """Its words, the oldest first, and its cursor. It is a ring, so it can be turned with no effect."""
+    """Its words, the oldest first, and its cursor. It is a ring, so a turn has no effect."""
     table = (ctypes.c_uint32 * (1 + _WORDS))(_USUAL_KIND)
     _LIBC.setstate.restype = ctypes.POINTER(ctypes.c_uint32)
     own = _LIBC.setstate(table)
@@ -132,7 +132,7 @@ def _table_of_rand(turned_by: int = 0) -> tuple[list[int], int]:
 def _draws_between(earlier: list[int], later: list[int]) -> int:
     """Negative if they are too many. The words' lowest bits show it.
 
-    Each of those is the exclusive or of two earlier ones, and so also of two that lie twice as far back.
+    Each is the exclusive or of two earlier ones, and so also of two that lie twice as far back.
     """
     bits = bytearray(it % 2 for it in earlier)
     wanted, stride = bytes(it % 2 for it in later), 1

@@ -14,7 +14,7 @@ from typing import Any, Iterable, Iterator, NamedTuple
 
 from ._errors import warn
 from ._storage import is_file, status_of
-from ._watcher import WATCHER, ask_of
+from ._watcher import ask_of
 
 # A setting that has the engine do a step again whose files have changed.
 FILES = "its files"
@@ -55,8 +55,8 @@ class Files:
         """Those that are not as the job itself has left them since this step began."""
         return list(ask_of(self._job, "unexplained", step=step, working=os.getcwd(), paths=paths))
 
-    def undone(self, step: int) -> str | None:
-        """A path that tasks have changed, and the script has then removed or begun anew."""
+    def undone(self, step: int | None) -> str | None:
+        """A path that its tasks, or any, have changed, and the script has then cleared."""
         path: str | None = ask_of(self._job, "undone", step=step, assumed=self._trust["assumed"])
         return path
 
@@ -69,9 +69,10 @@ class Files:
         """As the script reaches a step. One that `is_new` voids all that came after it before."""
         ask_of(self._job, "begin_step", step=step, is_new=is_new)
 
-    def has_changed_any(self) -> bool:
-        """In any launch of this run, by its script or its tasks. Unwatched, it may have."""
-        return not WATCHER.is_watching or bool(ask_of(self._job, "has_changed_files"))
+    def changed_from(self, step: int) -> list[str]:
+        """What the tasks of this step and all later ones have changed, in order."""
+        paths = ask_of(self._job, "changed_from", step=step)
+        return [os.fsdecode(bytes(it["Unix"])) for it in paths]
 
     def note_working(self, step: int) -> None:
         """Before the engine is started."""

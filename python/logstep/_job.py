@@ -8,7 +8,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine, _exits, _frozen, _known_jobs, _lead, _salt, _stops, _superseded, _watcher
+from . import _engine, _exits, _frozen, _known_jobs, _lead, _salt, _stops, _watcher
 from ._calls import Step
 from ._causes import Causes
 from ._dispatcher import workers
@@ -23,7 +23,7 @@ from ._output import Output
 from ._own_code import read_sources, source_of
 from ._result import LIST, REPAIR, Result
 from ._runs import Runs
-from ._saved import CACHE_SECONDS, SavedStep, Verdict, has_work
+from ._saved import CACHE_SECONDS, UNHEARD, SavedStep, Verdict, has_work, refuse_if_unheard
 from ._script_inputs import Role, ScriptInputs
 from ._storage import (
     digest,
@@ -36,6 +36,7 @@ from ._storage import (
     revise,
     wait_for,
 )
+from ._superseded import Superseded
 from ._worker import serve
 
 _NOTHING: Any = object()
@@ -114,21 +115,20 @@ class Job:
             self._series = _engine.Series(self._options, self._lead.earlier_series)
             ignored = [self._state, *map(os.path.abspath, self._listed("host_path"))]
             paths = {"state": self._state, "output": self._output, "ignored": ignored}
-            insist(lambda: self._lead.enter(self._run, self._series, **paths))
             assumed = list(map(os.path.abspath, self._listed("assume_unchanged")))
+            self._script_inputs = ScriptInputs(
+                self._as_given, assumed, self._listed("host_path"), bool(self._place.launch)
+            )
+            command = digest([_code_digest(), self._script_inputs.arguments()])
+            insist(lambda: self._lead.enter(self._run, self._series, command, **paths))
             self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
             patiently(self._set_out)
-            if self._lead.leads():
-                _known_jobs.note(self._state, self._output, self._run)
             self._lead.stand_by_if_it_may_write()
         salt, host_vars = self._runs.id, self._listed("host_var")
         # Launch scripts number their hosts so. Any other number may be a taxon's.
         if os.environ.get("HOST") == str(self._options.get("host_index")):
             host_vars = [*host_vars, "HOST"]
         self._frozen = _frozen.Frozen(self._state, self._run, salt, host_vars)
-        self._script_inputs = ScriptInputs(
-            self._as_given, assumed, self._listed("host_path"), has_others=bool(self._place.launch)
-        )
         self._is_open, self._script = True, os.getpid()
         return self
 
@@ -143,7 +143,7 @@ class Job:
             "overwrites": self._overwrites and not has_taken_over,
             "takes_over": has_taken_over,
             "trusts_dates": bool(self._options.get("trust_dates")),
-            "code": digest(sorted(map(source_of, set(read_sources().values())))),
+            "code": _code_digest(),
             "assumed": list(map(os.path.realpath, self._listed("assume_unchanged"))),
         }
 
@@ -151,14 +151,19 @@ class Job:
         """With `overwrite`, a job whose script cannot go through its saved steps begins again."""
         bar = self._lead.set_out()
         if bar and bar.kind == "moved_on":
+            refuse_if_unheard(self._state)
             warn(f"the job begins again, since it has changed {bar.path}, which the script has used")
             revise(self._restarts_record(), self._restarts() + 1)
             self._files.begin(0, is_new=True)
-        if cleared := _watcher.ask_of(self._lead.number, "take_prelude"):
-            raise JobFailed(
-                f"the job in {self._state} is still running, and this script would clear {cleared}, "
-                "which its tasks have changed: wait for it, or stop it first"
+        if self._lead.leads():
+            _known_jobs.note(self._state, self._output, self._run, self._runs.id)
+        elif cleared := self._files.undone(None):
+            self._lead.fail_all(
+                f"a script that joined the job in {self._state} has cleared {cleared} above its "
+                "`with` block, so tasks may have missed that. Run the script again. To avoid this, "
+                "do not clear a step's files before the step"
             )
+        _watcher.ask_of(self._lead.number, "take_prelude")
 
     def _restarts_record(self) -> Path:
         return Path(self._state, "runs", f"{self._run}.restarts")
@@ -220,16 +225,20 @@ class Job:
                     raise
 
     def _first_steps_run(self) -> int:
-        first = os.path.join(self._state, "step-1")
+        first = Superseded(self._state).after_undo(1) or self._folder_of(1)
         return int(Result(first)._settings[RUN]) if exists(first) else 0
 
     def _publish(self) -> None:
         self._runs.check_folder()
-        self._lead.check_is_not_replaced()
+        # Another command's steps may have written over this one's files.
+        leads = self._lead.leads()
         self._destination.publish(self._results[-1], self._run, self._place)
         _PUBLISHED.add(self._output)
         self._frozen.forget()
-        _superseded.forget_all(self._state)
+        if leads:
+            with suppress(OSError):
+                Path(self._state, UNHEARD).unlink(missing_ok=True)
+                Superseded(self._state).forget()
         if self._overwrites:
             self._runs.note_leaving(self._run, self._place)
         if self._was_finished and not self._has_worked:
@@ -244,7 +253,6 @@ class Job:
             )
 
     @reporting_storage()
-    @_watcher.paused()
     def run(
         self,
         tasks: Iterable[Any],
@@ -285,10 +293,11 @@ class Job:
                 'rows or slices, such as `table.to_dict("records")`'
             )
         extra = () if shared is _NOTHING else (shared,)
+        # This may run the user's own code, so it comes before the pause.
         items = tasks if isinstance(tasks, Result) else list(tasks)
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
         step = Step(items, map, combine, reduce, extra, chunksize)
-        with self._lead.standing_by_if_storage_fails():
+        with _watcher.paused(), self._lead.standing_by_if_storage_fails():
             self._catch_up()
             return self._run_step(step, parts, chunksize)
 
@@ -368,6 +377,7 @@ class Job:
             say(f"logstep: step {number} is reused from {folder}\n")
             if saved.is_judged_here:
                 _engine.clear_up_after(folder)
+        result._notes_reading = saved.is_judged_here
         self._results.append(result)
         self._has_written = verdict.has_written
         return result
@@ -397,7 +407,11 @@ class Job:
         """In the lead."""
 
         def may_renew() -> bool:
-            return self._overwrites or not saved.has_work()
+            if not saved.has_work():
+                return True
+            if self._overwrites:
+                refuse_if_unheard(self._state)
+            return self._overwrites
 
         if self._options.get("serial"):
             saved.discard_if_serial()
@@ -415,6 +429,8 @@ class Job:
         changed = dict(saved.earlier_release_changes())
         settings.update({f"map: {it}": changed[it] for it in changed.keys() - vouched})
         settings.update(saved.vouched_for(settings, vouched))
+        if saved.bring_back_if_undone(settings):
+            self._lead.read_history_again()
         return saved.judge(settings, has_others=bool(self._place.launch))
 
     def _launch(
@@ -468,3 +484,9 @@ class Job:
         # Without it, a resume allows any version of the files that the step has changed.
         with suppress(OSError, JobFailed):
             self._files.settle(saved.number)
+            if saved.is_judged_here:
+                Path(self._state, UNHEARD).unlink(missing_ok=True)
+
+
+def _code_digest() -> str:
+    return digest(sorted(map(source_of, set(read_sources().values()))))

@@ -14,6 +14,7 @@ import signal
 import sys
 import sysconfig
 import threading
+import time
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any, Callable, Dict, Iterator, NoReturn, Union
@@ -26,6 +27,7 @@ from ._storage import is_trouble, outlasting, patiently
 from ._watcher import WATCHER, ask, ask_of, paused
 
 _STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
+_WAIT_SECONDS = 2
 # As `Reached` in lead.rs.
 _Reached = Union[str, Dict[str, Any], None]
 
@@ -125,17 +127,23 @@ class Lead:
         if len(_SCRIPT.jobs) < len(_SCRIPT.replayed):
             self.number, self.earlier_run, self.earlier_series = _SCRIPT.replayed[len(_SCRIPT.jobs)]
 
-    def enter(self, run: int, series: _engine.Series, **paths: str | list[str]) -> None:
+    def enter(
+        self, run: int, series: _engine.Series, command: str, **paths: str | list[str]
+    ) -> None:
         """The `paths` are its `state` and `output`, and those that are `ignored` from now on."""
         if self.earlier_run is None:
-            place = self._place._asdict()
+            place = {**self._place._asdict(), "command": command}
             if self._place.launch and _SCRIPT.leads is not None:
                 place["is_first"] = _SCRIPT.leads
             may_lead = not _SCRIPT.has_left_work_to_another or self._place.launch is None
-            fields = {"run": run, "process": os.getpid(), "may_lead": may_lead, **paths}
-            self.number = ask(
-                "enter", place=None if self._outer else place, working=os.getcwd(), **fields
-            )
+            fields: dict[str, Any] = {"run": run, "process": os.getpid(), "may_lead": may_lead}
+            fields.update(paths, place=None if self._outer else place, working=os.getcwd())
+            if (number := ask("enter", **fields)) is None:
+                warn(f"the same command is still running in {paths['state']}, so this one waits")
+            while number is None:
+                time.sleep(_WAIT_SECONDS)
+                number = ask("enter", **fields)
+            self.number = number
         self._is_open, self._run, self._series = True, run, series
         if not _SCRIPT.jobs:
             atexit.register(_end_jobs)
@@ -186,7 +194,12 @@ class Lead:
         """Says what keeps a lead's script from going through the job as the earlier ones did."""
         return self._set_out(replays=True) if WATCHER.is_watching and self.leads() else None
 
+    def read_history_again(self) -> None:
+        """In the lead, once an earlier one is back."""
+        self._set_out(replays=False)
+
     def leads(self) -> bool:
+        """Fails if the job has, or if another command's script has taken it over."""
         return bool(ask_of(self.outermost().number, "role")["leads"])
 
     def _set_out(self, replays: bool) -> Bar | None:
@@ -294,10 +307,6 @@ class Lead:
             cause = "its step differs from the first host's, perhaps for files that have changed"
             warn(f"{self._place.name} stands idle, since {cause}")
             _guard.end_after(lambda: self.outermost().stand_by(cause, has_missed_work=True))
-
-    def check_is_not_replaced(self) -> None:
-        """By another command's script, whose steps may have written over this one's files."""
-        ask_of(self.outermost().number, "role")
 
     def _end(self, *, waits: bool, reached: _Reached = "end") -> None:
         """Before the script's next job, or as it exits."""

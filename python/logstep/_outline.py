@@ -21,7 +21,7 @@ import warnings
 from contextlib import suppress
 from functools import lru_cache
 from itertools import chain
-from typing import Any, Iterator, NamedTuple
+from typing import Any, Iterable, Iterator, NamedTuple
 
 from ._own_code import read_sources, source_of, would_be_own
 from ._storage import digest
@@ -101,11 +101,22 @@ def all_words() -> set[str]:
     return {it for path in read_sources().values() for piece in _pieces(path) for it in piece.words}
 
 
+def all_strings() -> set[str]:
+    """Of the user's loaded code."""
+    return _strings_in(_trees())
+
+
 def strings_in_options() -> set[str]:
     """Those between the brackets of `Job(...)`, which no piece has."""
-    trees = filter(None, map(_tree, read_sources().values()))
-    calls = [it for tree in trees for it in ast.walk(tree) if _callee(it) == "Job"]
-    constants = [it.value for call in calls for it in ast.walk(call) if type(it) is ast.Constant]
+    return _strings_in(it for tree in _trees() for it in ast.walk(tree) if _callee(it) == "Job")
+
+
+def _trees() -> Iterable[ast.AST]:
+    return filter(None, map(_tree, read_sources().values()))
+
+
+def _strings_in(trees: Iterable[ast.AST]) -> set[str]:
+    constants = (it.value for tree in trees for it in ast.walk(tree) if type(it) is ast.Constant)
     return {it for it in constants if isinstance(it, str)}
 
 

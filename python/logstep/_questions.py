@@ -1,6 +1,6 @@
 """Whose code has asked whether a file is there, and what that does with the answer.
 
-A resumed script finds its own earlier files, where one plain run would not (`python_script/made.rs`).
+A resumed script finds its own earlier files, as one plain run would not (`python_script/made.rs`).
 To *test* for such a file chooses what to run, as with a cache. To *keep* the answer as a value may
 put it into any other file. The calls are the same, so only the source tells the two apart.
 """
@@ -37,7 +37,8 @@ def asker(frame: FrameType | None) -> str | dict[str, Any]:
             # A compiled function has no frame, and may be a package's.
             "may_look": bool(called or _LOOKS.intersection(frame.f_code.co_names)),
             "for_a_folder": called in ("isdir", "is_dir"),
-            "keeps_answer": (called or "access") in _YES_OR_NO and _keeps(frame, called or "access"),
+            "keeps_answer": (called or "access") in _YES_OR_NO
+            and _keeps(frame, called or "access"),
         }
     }
 

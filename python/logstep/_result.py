@@ -43,6 +43,8 @@ class Result:
     ) -> None:
         """A saved step has its `state` folder, and an output has none."""
         self._folder, self._state = folder, state
+        # In the lead. A resume then checks the step before its script can come upon any damage.
+        self._notes_reading = False
         refresh_name(folder)
         self._list, text = self._read_list_and_index()
         self._damage_sign = Path(f"{folder}.damaged-{digest(self._list)}") if state else None
@@ -64,6 +66,10 @@ class Result:
     def __iter__(self) -> Iterator[tuple[Key, Any]]:
         for task in range(self._task_count()):
             yield from self._task(task)
+        if self._notes_reading:
+            self._notes_reading = False
+            with suppress(OSError):
+                os.mkdir(f"{self._folder}.read")
 
     def __repr__(self) -> str:
         return f"logstep.read({self._folder!r})"
@@ -106,6 +112,15 @@ class Result:
                 remember(self._damage_sign, task)
                 remedy = f"run the script again, which does that step again. If not, {remedy}"
         return JobFailed(f"{finding}: {remedy}")
+
+    def _has_been_read(self) -> bool:
+        return exists(f"{self._folder}.read")
+
+    def _look_for_damage(self) -> None:
+        """Leaves a sign of any."""
+        with suppress(JobFailed):
+            for task in range(self._task_count()):
+                self._records(task)
 
     def _confirm_damage(self) -> bool:
         """Of which there is a sign. Whoever left that may have read wrongly."""

@@ -14,17 +14,21 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from . import _engine, _superseded
+from . import _engine
 from ._errors import JobFailed, warn
 from ._files import FILES, Files, Findings
 from ._identity import RUN, Identity
 from ._result import Result
 from ._script_inputs import Role, ScriptInputs
 from ._storage import OwnFolder, digest, exists, is_recorded, recall, refresh_name, revise, wait_for
-from ._watcher import Seen, ask
+from ._superseded import Superseded
+from ._watcher import WATCHER, Seen, ask
 
 # For a client to forget what it has cached.
 CACHE_SECONDS = 4
+UNHEARD = "lead/unheard"
+# The lead reads a step of up to this size before it hands that to the next.
+_CHECKED_BYTES = 4 << 30
 
 
 class Verdict(NamedTuple):
@@ -56,6 +60,16 @@ def has_work(folder: str) -> bool:
     return exists(folder) or exists(state := f"{folder}.state") and _engine.has_saved_tasks(state)
 
 
+def refuse_if_unheard(state: str) -> None:
+    """Before work is discarded. See `Lead::knock` in lead.rs."""
+    if exists(sign := os.path.join(state, UNHEARD)):
+        raise JobFailed(
+            f"an earlier launch of the job in {state} is out of reach, and may only be paused, so "
+            f"its work is not discarded. If you know that it is dead, remove {sign}, and run the "
+            "script again"
+        )
+
+
 class SavedStep:
     """The step of a `number`, which the script now asks for with an `identity`."""
 
@@ -73,6 +87,7 @@ class SavedStep:
         self._state, self._overwrites = state, overwrites
         self._digest = digest(sorted(identity.settings.items()))
         self._inputs_record = identity.script_files.name
+        self._superseded = Superseded(os.path.dirname(folder))
         self.is_judged_here = False
 
     def has_work(self) -> bool:
@@ -150,7 +165,6 @@ class SavedStep:
         """In the lead, which has found these further `settings`."""
         self.is_judged_here = True
         findings, repair, is_damaged = Findings([], [], False), None, False
-        self._bring_back_if_undone(settings)
         if saved := self._result():
             settings.update({it: saved._settings[it] for it in {FILES} & saved._settings.keys()})
             self.identity.settings.update(settings)
@@ -162,13 +176,14 @@ class SavedStep:
                 repair, is_damaged = self._repair_of(saved, findings)
             is_same_run = saved._settings.get(RUN) == self.identity.settings[RUN]
             is_changed = findings.changed or self.identity.changes_from(saved)
-            is_redone = self._overwrites and is_same_run and is_changed
-            if is_redone and self.number > 1:
-                self._refuse_if_moved_on()
-            if is_redone and not self._files.has_changed_any():
+            if self._overwrites and is_changed:
+                refuse_if_unheard(os.path.dirname(self.folder))
+                if is_same_run and self.number > 1:
+                    self._refuse_if_moved_on()
                 # Only `undo` needs it.
                 with suppress(OSError):
-                    _superseded.keep(Path(self.folder))
+                    if WATCHER.is_watching and not self._superseded.has(self.number):
+                        self._superseded.keep(self.number, self._files.changed_from(self.number))
         elif exists(self._following_state()):
             # So this one has been saved before.
             findings = self._compare(0)._replace(changed=[])
@@ -214,15 +229,27 @@ class SavedStep:
             warn(f"step {self.number} no longer holds, since {changes}")
         return not changes
 
-    def _bring_back_if_undone(self, settings: dict[str, str]) -> None:
-        """Files that the job has changed would not come back with it."""
-        kept = _superseded.after_undo(Path(self.folder))
-        if kept and not self._files.has_changed_any():
-            earlier, wanted = Result(kept), copy(self.identity)
-            files = {it: earlier._settings[it] for it in {FILES} & earlier._settings.keys()}
-            wanted.settings = {**wanted.settings, **settings, **files}
-            if not wanted.changes_from(earlier):
-                _superseded.bring_back(Path(self.folder))
+    def bring_back_if_undone(self, settings: dict[str, str]) -> bool:
+        """In the lead, with the later steps, if this is the command that they were made for."""
+        if not (kept := self._superseded.after_undo(self.number)):
+            return False
+        earlier, wanted = Result(kept), copy(self.identity)
+        files = {it: earlier._settings[it] for it in {FILES} & earlier._settings.keys()}
+        wanted.settings = {**wanted.settings, **settings, **files}
+        if wanted.changes_from(earlier):
+            return False
+        if lost := self._superseded.written_over():
+            cause = f"step {self.number} cannot be brought back, since {lost} has been written over"
+            if not self._overwrites:
+                raise JobFailed(f"{cause}: pass overwrite=True to do the step again")
+            warn(cause)
+            return False
+        ask("expect", intent={"restore": True})
+        try:
+            self._superseded.bring_back(self._files.changed_from(self.number))
+        finally:
+            ask("expect", intent={"restore": False})
+        return True
 
     def _result(self) -> Result | None:
         try:
@@ -243,6 +270,11 @@ class SavedStep:
 
     def _repair_of(self, saved: Result, findings: Findings) -> tuple[str | None, bool]:
         """The engine does a damaged step again, once two hosts ask for that."""
+        is_last = not exists(self._following_state()[: -len(".state")])
+        is_due = is_last and not exists(Path(self.folder).with_name("published"))
+        is_small = sum(saved._sizes.values()) <= _CHECKED_BYTES
+        if not findings.rewritten and (saved._has_been_read() or is_due and is_small):
+            saved._look_for_damage()
         if not (saved._confirm_damage() or self._overwrites and saved._incomplete_file()):
             return saved._repair, False
         self._refuse_if_rewritten(findings)

@@ -82,7 +82,7 @@ class ScriptInputs:
         """As a setting, which of the lists of arguments that the step has met is this host's."""
         if is_a_session() or os.path.abspath(ARGUMENTS) in self._assumed:
             return {}
-        now = [self._without_options(sys.argv[1:]), [self._options.get(it) for it in _PLACES]]
+        now = [self.arguments(), [self._options.get(it) for it in _PLACES]]
         # With a record of the host's own, no other change can pass for another `host_index`.
         hosts = ["all", *filter(None, [self._options.get("host_index")])]
 
@@ -184,9 +184,9 @@ class ScriptInputs:
         """What has counted for one step need not count for those that follow it."""
         self._streams_counted.update([EARLY_READS, CELLS, *_descriptors.versions_read()])
 
-    def _without_options(self, arguments: list[str]) -> list[str]:
+    def arguments(self) -> list[str]:
         """Without the likes of `--nodes 4`, `nodes=4` and `--overwrite`, if the job has that."""
-        rest, waiting = [], arguments[::-1]
+        rest, waiting = [], sys.argv[:0:-1]
         while waiting:
             argument = waiting.pop()
             flag, has_value, value = argument.partition("=")

@@ -16,6 +16,7 @@ import socket
 import struct
 import subprocess
 import sys
+import sysconfig
 import threading
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -29,9 +30,8 @@ _PR_SET_PTRACER = 0x59616D61
 _LIBC = ctypes.CDLL(None)
 # A watched process that looks for this path is let go.
 _RELEASE = "/.logstep/release"
-_CACHE = Path(os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache"), "logstep")
-# See `_known_jobs`.
-KNOWN_JOBS = _CACHE / "jobs"
+_PREFIX_FOLDERS = "bin", "conda-meta", "etc", "include", "lib", "lib64", "libexec", "share", "ssl"
+_VERSION = sysconfig.get_python_version()
 
 
 class Seen(NamedTuple):
@@ -69,9 +69,9 @@ def watch() -> None:
     """Has this thread watched from now on, with all that it starts."""
     if not WATCHER.is_watching:
         process = ask("process")
-        installed = [program(), os.path.dirname(__file__), sys.prefix, sys.base_prefix]
+        installed = [program(), os.path.dirname(__file__), *_parts_of_python()]
         installed += filter(_holds_packages, sys.path)
-        installed += filter(None, [os.environ.get("LOGSTEP_EXITS"), str(_CACHE)])
+        installed += filter(None, [os.environ.get("LOGSTEP_EXITS")])
         hand_over(process) if _is_started_by_a_script() else allow_tracing_by(process)
         ask("watch", thread=threading.get_native_id(), working=os.getcwd(), ignored=installed)
         WATCHER.is_watching = True
@@ -83,6 +83,16 @@ def _is_started_by_a_script() -> bool:
         tracer = Path("/proc/thread-self/status").read_bytes().split(b"TracerPid:")[1].split()[0]
         return b"\0python-script\0" in Path(f"/proc/{int(tracer)}/cmdline").read_bytes()
     return False
+
+
+def _parts_of_python() -> Iterator[str]:
+    """Its prefix may hold the project too, as after `python -m venv .`."""
+    yield from (sys.executable or program(), sysconfig.get_path("stdlib"))
+    for prefix in map(Path, {sys.prefix, sys.base_prefix}):
+        is_the_projects = prefix.resolve() == Path.cwd()
+        folders = () if is_the_projects else _PREFIX_FOLDERS
+        own = (f"lib/python{it}" for it in (_VERSION, _VERSION.replace(".", "") + ".zip"))
+        yield from (str(prefix / it) for it in ("pyvenv.cfg", *own, *folders))
 
 
 def _holds_packages(folder: str) -> bool:

@@ -52,7 +52,6 @@ def on_a_loopback_network_of_its_own():
 @pytest.fixture(autouse=True)
 def in_a_folder_of_its_own(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path.with_name(".cache")))
 
 
 @pytest.fixture

@@ -59,6 +59,22 @@ def test_and_what_lies_on_another_file_system(run, monkeypatch):
         assert sorted(os.listdir("chunks")) == ["0", "1"]
 
 
+@pytest.mark.parametrize(
+    "job",
+    [
+        "f'results/{sys.argv[1]}/out'",
+        "os.path.join(os.environ['PLACE'], 'calls' + sys.argv[1])",
+        "'out', state='results/1/deep/saved'",
+    ],
+)
+def test_wherever_the_job_lies_and_whatever_its_options(run, monkeypatch, job):
+    script = chunks(above=CLEARS).replace('"out"', job)
+    os.makedirs("results/1/deep"), monkeypatch.setenv("PLACE", "results/1/deep")
+    Path("go").touch(), run(script, "1")
+    assert "the script would remove" in run(script, "1", "--threads=1", status=1)
+    assert sorted(os.listdir("chunks")) == ["0", "1"]
+
+
 def test_with_overwrite_they_are_made_again(run, halted):  # noqa: F811
     assert run(halted(above=CLEARS), "--overwrite").startswith("[(0, 2)]") and not spares()
 
@@ -77,9 +93,10 @@ def test_or_go_on_to_another_job(run):
 
 
 @pytest.mark.parametrize("clear", [CLEARS, "os.system('mkdir -p chunks; echo head >chunks/0')"])
-def test_without_a_home_to_write_in_the_step_no_longer_holds(run, halted, monkeypatch, clear):  # noqa: F811
-    monkeypatch.setenv("XDG_CACHE_HOME", "/dev/null")
-    script = halted(above=f"os.path.exists('stop') and {clear}")
+def test_a_step_no_longer_holds_if_nothing_leads_to_its_job(run, clear):
+    script = chunks(above=f"os.path.exists('stop') and {clear}")
+    script = script.replace('"out"', '"tuo/c/b/a"[::-1]')
+    os.makedirs("a/b/c"), run(script, status=1), Path("go").touch()
     Path("stop").touch()
     assert "the script then removed or emptied it" in run(script, status=1)
     os.remove("stop")

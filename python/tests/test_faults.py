@@ -264,8 +264,12 @@ def test_a_change_in_a_module_that_is_imported_indirectly_is_refused(run, functi
     assert "its `map` changed" in run(script, status=1)
 
 
+# The lead then reads no saved step in advance.
+AS_IF_LARGE = "        logstep._saved._CHECKED_BYTES = 0"
+
+
 def test_a_damaged_step_is_refused_and_the_remedy_works(run):
-    script = """
+    script = AS_IF_LARGE + """
         with logstep.Job("out", nodes=1, threads=1) as job:
             first = job.run([1], map=lambda x: [(x, "AAAA")])
             if os.path.exists("stop"): sys.exit(3)
@@ -424,8 +428,9 @@ def test_a_script_outlasts_a_passing_error_of_storage_before_between_and_after_s
 
 @pytest.mark.parametrize("hosts", [1, 2])
 @pytest.mark.parametrize("last", ["pass", "job.run(first)"])
-def test_a_step_that_was_found_damaged_is_done_again_by_the_same_command(start, hosts, last):
-    script = f"""
+@pytest.mark.parametrize("large", [False, True])
+def test_a_step_that_was_found_damaged_is_done_again_by_the_same_command(start, hosts, last, large):
+    script = "\n" + AS_IF_LARGE * large + f"""
         with job:
             first = job.run([1], map=lambda n: [(n, "AAAA")])
             if not os.path.exists("go"): sys.exit(3)
@@ -448,7 +453,7 @@ def test_a_step_that_was_found_damaged_is_done_again_by_the_same_command(start, 
     part = Path("out.state/step-1/part-00000")
     for _ in range(2):
         part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
-        assert launch() == [1] * hosts and launch() == [0] * hosts
+        assert (not large or launch() == [1] * hosts) and launch() == [0] * hosts
         assert b"AAAA" in Path("out/part-00000").read_bytes()
         os.system("rm -r out out.state/step-2 out.state/step-2.state")
 
@@ -568,7 +573,7 @@ def test_a_damaged_index_or_list_gives_no_other_pairs(run, name, old, new):
 
 
 def test_a_sound_part_of_another_run_is_damage(run):
-    script = """
+    script = AS_IF_LARGE + """
         with logstep.Job("out", threads=1, overwrite=True) as job:
             first = job.run([(0, sys.argv[1])])
             if not os.path.exists("go"): sys.exit(3)
@@ -703,8 +708,7 @@ def test_an_error_of_storage_does_not_confirm_damage(run):
         assert "step 1 is reused" in run(script)
 
 
-@pytest.mark.xfail(strict=True, raises=GaveUp, reason="the script cannot go back to the step")
-def test_a_damaged_step_is_done_again(start, run):
+def test_a_damaged_step_is_done_again(run):
     script = """
         with logstep.Job("out", threads=1) as job:
             job.run([(1, "AAAA")])
@@ -714,6 +718,28 @@ def test_a_damaged_step_is_done_again(start, run):
     Path("go").touch()
     part = Path("out.state/step-1/part-00000")
     part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
+    assert "so that step is done again" in run(script) and list(logstep.read("out")) == [(1, "AAAA")]
+
+
+def test_so_is_an_earlier_one_that_the_script_reads(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            print(list(job.run([(1, "AAAA")])))
+            job.run([(0, 0)])
+    """
+    run(script)
+    part = Path("out.state/step-1/part-00000")
+    part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
+    assert (said := run(script)).startswith("[(1, 'AAAA')]") and "step 2 is reused" in said
+
+
+@pytest.mark.xfail(strict=True, raises=GaveUp, reason="the script cannot go back to the step")
+def test_and_one_that_is_damaged_once_the_script_has_gone_past_it(start):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run([(1, "AAAA")])
+            os.system("test -e once || sed -i s/AAAA/AAAE/ out.state/step-1/part*; touch once")
+    """
     if "has been damaged" in start(script).communicate(timeout=120)[1]:
         raise GaveUp
 

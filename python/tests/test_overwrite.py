@@ -390,30 +390,22 @@ UNDONE = """
 """
 
 
-class Gone(Exception):
-    """Discarded work has not come back."""
-
-
 @pytest.mark.parametrize(
     "first",
     [
         "",
         "job.run([(0, 0)])",
         "job.run(job.run([(0, 0)]))",
-        pytest.param(
-            "job.run([0], map=lambda n: [(n, open('made', 'w').write(os.environ['BUILD']))])",
-            marks=pytest.mark.xfail(strict=True, raises=Gone, reason="its file has been written over"),
-        ),
+        "job.run([0], map=lambda n: [(n, open('made', 'w').write(os.environ['BUILD']))])",
     ],
 )
-def test_undo_brings_back_a_scripts_work_and_its_environment(start, run, monkeypatch, first):
+def test_undo_brings_back_a_scripts_work_and_its_environment(run, monkeypatch, first):
     script = UNDONE.format(first=first)
     monkeypatch.setenv("BUILD", "old"), run(script, status=1)
     monkeypatch.setenv("BUILD", "new"), run(script, "--overwrite", status=1)
     subprocess.run(["logstep", "undo", "out"], check=True)
     monkeypatch.setenv("BUILD", "old"), Path("go").touch(), ran_since()
-    if "step 1 is saved" in start(script).communicate(timeout=120)[1]:
-        raise Gone
+    run(script)
     assert list(logstep.read("out")) == [(0, "old"), (1, "old")] and ran() == ["1"]
 
 

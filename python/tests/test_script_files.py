@@ -129,6 +129,43 @@ def test_everyday_scripts_resume_and_run_again(run, halted, parts):
     assert "step 2 is reused" in run(script)
 
 
+ADDS_ROWS = "os.makedirs('d', exist_ok=True); open('d/rows', 'a').write('row')"
+
+
+@pytest.mark.parametrize(
+    "clear",
+    [
+        "os.path.exists('d/rows') and os.remove('d/rows')",
+        "os.system('rm -f d/rows')",
+        "shutil.rmtree('d', ignore_errors=True)",
+    ],
+)
+def test_a_script_may_remove_its_table_if_that_is_there_and_then_append(run, halted, clear):
+    script = halted(before=clear, between=ADDS_ROWS)
+    for reused in "12":
+        assert f"step {reused} is reused" in run(script) and Path("d/rows").read_text() == "row"
+
+
+def test_but_not_only_look_for_it_even_if_the_steps_are_done_again(run, halted):
+    script = halted(before="os.path.exists('d/rows')", between=ADDS_ROWS)
+    edited = script.replace("range(2)", "range(3)")
+    for arguments in [script], [edited, "--overwrite"], [edited, "--overwrite"], [edited]:
+        assert "d/rows" in run(*arguments, status=1) and Path("d/rows").read_text() == "row"
+
+
+def test_tasks_that_are_listed_lazily_count_as_the_scripts_listing(run):
+    script = """
+        def use_up(path):
+            assert path.name == "a" or os.path.exists("go")
+            yield path.name, path.unlink()
+        with logstep.Job("out", threads=1, overwrite=True, keep_going=True) as job:
+            job.run("ab", map=lambda it: [(0, open(f"d/{it}", "w").write(it))])
+            print(len(list(job.run(__import__("pathlib").Path("d").glob("*"), map=use_up))))
+    """
+    os.mkdir("d"), run(script, status=1), Path("go").touch()
+    assert run(script).startswith("2\n")
+
+
 def test_a_replaced_first_host_writes_nothing_through_a_file_that_it_has_open(launch):  # noqa: F811
     scripts = launch("write(str(turn), lambda: host or turn or os.kill(os.getpid(), 19))")
     assert_ends(scripts[1:], [0, 0], "round\n1")

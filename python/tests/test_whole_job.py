@@ -3,6 +3,10 @@
 import os
 import signal
 import sqlite3
+import subprocess
+import sys
+import venv
+from functools import partial
 from pathlib import Path
 
 import logstep
@@ -193,6 +197,27 @@ def test_nor_one_whose_output_lies_among_temporary_files(run, tmp_path_factory, 
     run(script := FILLS_A_TABLE.format(place=f"{project}/", first=""))
     assert "the script would remove" in run(script, status=1)
     assert (project / "table").read_text() == "head row"
+
+
+@pytest.mark.parametrize("holder", ["TMPDIR", "prefix"])
+def test_nor_one_whose_data_does_or_lies_in_pythons_prefix(tmp_path, monkeypatch, holder):
+    os.mkdir("data"), os.mkdir("run"), Path("data/table").write_text("old")
+    python = sys.executable
+    if holder == "TMPDIR":
+        monkeypatch.setenv("TMPDIR", str(tmp_path)), monkeypatch.chdir("run")
+    else:
+        venv.create(".", symlinks=True, system_site_packages=True)
+        python = "bin/python"
+    Path("job.py").write_text(
+        f"import logstep, tempfile\nopen('{tmp_path}/data/table').read()\n"
+        "with tempfile.TemporaryDirectory() as it: open(it + '/a', 'a').write('scratch')\n"
+        "with logstep.Job('out', threads=1) as job: job.run([(0, 0)])"
+    )
+    run = partial(subprocess.run, [python, "job.py"], capture_output=True, text=True)
+    for _ in range(2):
+        assert not (done := run()).returncode, done.stderr
+    (tmp_path / "data/table").write_text("new")
+    assert "data/table" in run().stderr
 
 
 def test_only_the_first_host_writes_to_a_file_that_was_opened_above_the_block(launch):  # noqa: F811

@@ -28,6 +28,12 @@ const CREDENTIALS: &[&str] = &["KRB5CCNAME", "X509_USER_PROXY", "XAUTHORITY"];
 /// How the names start of Python's cache, of credentials in their usual places, and of Java's counters.
 const HOUSEKEEPING: &[&str] = &["__pycache__", "krb5cc_", "x509up_u", "hsperfdata_"];
 
+/// How the names start that programs give their own files in `$TMPDIR`, unless they have `tmp` in them.
+#[rustfmt::skip]
+const TEMPORARY: &[&str] = &[
+    ".", "dask-", "joblib_", "matplotlib-", "ompi.", "openmpi-", "pmix", "pymp-", "sh-thd", "torchinductor_",
+];
+
 /// Sorts paths by the innermost of some folders that holds them.
 #[derive(Clone, Debug)]
 pub struct Folders {
@@ -35,6 +41,8 @@ pub struct Folders {
     /// Of two with one path, the later counts.
     known: Vec<(PathBuf, Kind)>,
     skipped: Option<PathBuf>,
+    /// `$TMPDIR`, if that [holds the project](Self::for_script).
+    scratch: Vec<PathBuf>,
     inputs: Arc<HashSet<PathBuf>>,
     pub(crate) has_patterns: bool,
 }
@@ -59,6 +67,7 @@ impl Folders {
             working: env::current_dir()?,
             known: Vec::new(),
             skipped: None,
+            scratch: Vec::new(),
             inputs: Arc::default(),
             has_patterns: false,
         };
@@ -83,6 +92,25 @@ impl Folders {
         self.add(folder, Kind::Shared);
         let added = self.known.len() - before;
         self.known.rotate_right(added);
+        self
+    }
+
+    /// The same for a script, which compares nothing of a host's own. On a host without a disk, `$TMPDIR` may
+    /// be the user's folder on shared storage. So if it holds the `project`, all but its temporary files is shared.
+    #[must_use]
+    pub fn for_script(mut self, project: &Path) -> Self {
+        let Some(folder) = env::var_os("TMPDIR").map(|it| self.working.join(it)) else {
+            return self;
+        };
+        let Ok(real) = fs::canonicalize(&folder) else { return self };
+        let holds_it = project.starts_with(&real) || project.starts_with(&folder);
+        if holds_it
+            && self.kind_of(&real) == Kind::Local
+            && !LOCAL.iter().any(|it| real == Path::new(it))
+        {
+            self.add(&folder, Kind::Shared);
+            self.scratch = vec![folder, real];
+        }
         self
     }
 
@@ -172,8 +200,25 @@ impl Folders {
             return Kind::Ignored;
         }
         let holders = self.known.iter().filter(|(folder, _)| path.starts_with(folder));
-        holders.max_by_key(|(folder, _)| folder.as_os_str().len()).map_or(Kind::Shared, |it| it.1)
+        match holders.max_by_key(|(folder, _)| folder.as_os_str().len()) {
+            Some((folder, Kind::Shared))
+                if self.scratch.contains(folder) && is_temporary(&path, folder) =>
+            {
+                Kind::Local
+            }
+            holder => holder.map_or(Kind::Shared, |it| it.1),
+        }
     }
+}
+
+/// By its first name within a `folder`.
+fn is_temporary(path: &Path, folder: &Path) -> bool {
+    let name = path.iter().nth(folder.iter().count()).unwrap_or_default().to_string_lossy();
+    // `sort` and compilers add six letters.
+    let stem = name.split('.').next().unwrap_or_default();
+    let is_a_tools =
+        ["sort", "cc"].iter().any(|it| stem.strip_prefix(it).is_some_and(|it| it.len() == 6));
+    is_a_tools || name.contains("tmp") || TEMPORARY.iter().any(|it| name.starts_with(it))
 }
 
 /// Whether a file is one that whoever comes first makes, that others make again with other bytes, and that holds

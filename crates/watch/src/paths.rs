@@ -151,7 +151,7 @@ impl Paths {
     }
 
     pub fn share(&mut self, folder: &Path) {
-        self.folders = self.folders.clone().sharing(folder);
+        self.folders = self.folders.clone().for_script(folder).sharing(folder);
     }
 
     pub fn ignore(&mut self, path: &Path) {

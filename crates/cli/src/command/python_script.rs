@@ -12,6 +12,7 @@ mod fuse;
 mod guard;
 mod history;
 mod job;
+mod known;
 mod lead;
 mod ledger;
 mod made;

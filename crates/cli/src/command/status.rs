@@ -80,10 +80,11 @@ pub fn state_folder(path: &Path) -> PathBuf {
 fn read(state: &Path) -> Result<Status> {
     let step = latest_step(state);
     let mut status = status::read(&step)?;
-    // Once the project has been moved, a step misses its own output. The script's is what counts.
+    // The script's output is what counts. A step misses its own once the project has been moved, and its
+    // log may end with an overwrite that the user has given up.
     let published = published_output(state);
-    let is_moved = status.state == State::Failed && published.is_some();
-    if step != state && (status.state == State::Complete || is_moved) {
+    let is_over = matches!(status.state, State::Failed | State::Stopped) && published.is_some();
+    if step != state && (status.state == State::Complete || is_over) {
         (status.state, status.error, status.output) = (State::Complete, None, published);
         match status.output.as_deref().map(logstep_engine::check_sizes) {
             Some(Ok(())) => {}

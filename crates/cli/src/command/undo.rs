@@ -26,16 +26,21 @@ impl Args {
         let state = state_folder(&self.state);
         let step = logstep_python::latest_step(&state);
         let is_finished = || CommitLog::open(&step, "reader").last_seal().map(|it| it.is_some());
-        if step != state && logstep_python::has_kept_earlier(&step)? && is_finished()? {
-            logstep_python::note_undo(&state)?;
-            print_line("logstep: the earlier steps are kept: run the earlier command");
-            return Ok(ExitCode::SUCCESS);
-        }
-        let saved = logstep_engine::undo_keeping(&step, Some(&any_campaign))?;
+        let has_kept = step != state && logstep_python::has_kept_earlier(&step)?;
+        let undo = || logstep_engine::undo_keeping(&step, Some(&any_campaign));
+        let saved = match has_kept {
+            false => Some(undo()?),
+            true if is_finished()? => None,
+            // The earlier command may never have come to this step.
+            true => undo().ok(),
+        };
         if step != state {
             logstep_python::note_undo(&state)?;
         }
-        print_line(&format!("logstep: {saved} tasks are saved again: run the earlier command"));
+        let news = saved.map_or("the earlier steps are kept".into(), |it| {
+            format!("{it} tasks are saved again")
+        });
+        print_line(&format!("logstep: {news}: run the earlier command"));
         Ok(ExitCode::SUCCESS)
     }
 }

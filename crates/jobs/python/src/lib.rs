@@ -53,10 +53,9 @@ pub fn latest_step(state: &Path) -> PathBuf {
 }
 
 /// Whether the unfinished script of the `step` with this state folder has kept an earlier environment,
-/// or what that step was before it was done again.
+/// or the steps that it is doing again.
 pub fn has_kept_earlier(step: &Path) -> std::io::Result<bool> {
-    let kept = step.with_file_name("superseded").join(step.file_stem().unwrap_or_default());
-    let mut has_kept = logstep_io::fs::try_is_dir(&kept)?;
+    let mut has_kept = logstep_io::fs::try_is_dir(step.with_file_name("superseded"))?;
     for entry in step.with_file_name("runs").read_dir()? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();

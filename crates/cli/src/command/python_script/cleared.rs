@@ -22,32 +22,36 @@ use logstep_io::{
     sync::Mutex,
 };
 use logstep_watch::Act;
-use rustix::process::geteuid;
-use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{job::Job, made::is_there};
+use super::{
+    job::Job,
+    known::{Known, Search, is_the_users},
+    made::is_there,
+};
 
 /// Starts the name of a link to a folder on another file system.
 const ELSEWHERE: &str = "at-";
 
-/// A job that an earlier launch of the script has entered. See `python/logstep/_known_jobs.py`.
-#[derive(Deserialize)]
-pub struct Known {
-    state: PathBuf,
-    output: PathBuf,
-    working: PathBuf,
-    run: u64,
-}
+/// So many jobs are expected at once.
+const JOBS: usize = 16;
 
-/// The jobs that the script may yet come to.
 #[derive(Default)]
-pub struct Cleared(Mutex<Vec<Expected>>);
+pub struct Cleared(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    search: Option<Search>,
+    /// The jobs that the script may yet come to.
+    expected: Vec<Expected>,
+    /// Once it has come to one, the earlier launch that did so too, if any did.
+    is_like: Option<Option<String>>,
+}
 
 struct Expected {
     job: Job,
     /// The same for the jobs of one earlier launch.
-    launch: usize,
+    launch: String,
     /// What the job has changed. None until the script clears something.
     paths: Option<BTreeSet<PathBuf>>,
     /// None until something is kept.
@@ -57,31 +61,24 @@ struct Expected {
 }
 
 impl Cleared {
-    /// As the script starts. A state folder that cannot be opened would refuse it anyway.
-    pub fn expect(&self, launches: Vec<Vec<Known>>) {
-        let mut expected = self.0.lock();
-        for (launch, jobs) in launches.into_iter().enumerate() {
-            for Known { state, output, working, run } in jobs {
-                if let Ok(job) = Job::new(state, &output, working, run, 0, &[])
-                    && is_the_users(&job.in_state("."))
-                {
-                    let (paths, shelf, kept) = Default::default();
-                    expected.push(Expected { job, launch, paths, shelf, kept });
-                }
-            }
-        }
+    /// As the script starts.
+    pub fn expect(&self, search: Search) {
+        self.0.lock().search.get_or_insert(search);
     }
 
     /// Before a call clears a path. `before_emptying` is called if this does that in its place.
-    pub fn keep(&self, path: &Path, act: Act, before_emptying: impl FnOnce()) {
+    pub fn keep(&self, path: &Path, act: Act, is_in_block: bool, before_emptying: impl FnOnce()) {
         let Ok(found) = fs::symlink_metadata(path) else { return };
         if act == Act::Begin && found.len() == 0 {
             return;
         }
         // A file that is emptied must part from its second name, but not from its owner or other names.
         let copies = act == Act::Begin && (found.nlink() > 1 || !is_the_users(path));
-        let mut is_kept = false;
-        for expected in self.0.lock().iter_mut() {
+        let (mut state, mut is_kept) = (self.0.lock(), false);
+        if !is_in_block && state.is_like != Some(None) {
+            state.expect_jobs_near(path);
+        }
+        for expected in &mut state.expected {
             // To fail the call would leave stale files to a script that ignores errors as it clears.
             is_kept |= expected.keep(path, act, copies).unwrap_or(false);
         }
@@ -92,50 +89,55 @@ impl Cleared {
     }
 
     /// As the script comes to a job. The jobs of launches that did not are no longer expected.
-    pub fn come_to(&self, state: &Path) {
-        let mut expected = self.0.lock();
-        let alike =
-            BTreeSet::from_iter(expected.iter().filter(|it| it.is(state)).map(|it| it.launch));
-        expected.extract_if(.., |it| !alike.contains(&it.launch)).for_each(Expected::give_up);
-    }
-
-    /// A path that this script has cleared, and that a job's tasks have changed.
-    pub fn by_tasks_of(&self, job: &Job) -> Result<Option<PathBuf>> {
-        let ([state, _], expected) = (job.own_folders(), self.0.lock());
-        let Some(own) = expected.iter().find(|it| it.is(&state) && !it.kept.is_empty()) else {
-            return Ok(None);
-        };
-        Ok(job.saved_files(u64::MAX)?.into_iter().find(|it| own.kept.contains(it)))
+    pub fn come_to(&self, folder: &Path) {
+        let State { search, expected, is_like } = &mut *self.0.lock();
+        let launch = search.as_mut().and_then(|it| it.come_to(folder)).map(|it| it.first);
+        expected
+            .extract_if(.., |it| Some(&it.launch) != launch.as_ref())
+            .for_each(Expected::give_up);
+        *is_like = Some(launch);
     }
 
     /// Once a job has let the script in.
     pub fn pass(&self, job: &Job) {
-        let [state, _] = job.own_folders();
-        self.0.lock().retain(|it| !it.is(&state));
+        self.0.lock().expected.retain(|it| it.job.own_folders()[0] != job.own_folders()[0]);
     }
 
     /// Once a job has refused the script.
     pub fn put_back(&self) -> Result<()> {
-        for Expected { job, kept, .. } in self.0.lock().iter_mut().filter(|it| !it.kept.is_empty())
-        {
-            Shelf::of(job)?.put_back(kept.iter())?;
-            kept.clear();
+        for Expected { job, kept, shelf, .. } in &mut self.0.lock().expected {
+            if shelf.take().is_some() {
+                Shelf::of(job)?.put_back(std::mem::take(kept).iter())?;
+            }
         }
-        self.0.lock().iter_mut().for_each(|it| it.shelf = None);
         Ok(())
     }
 
     /// As the script ends well, and so has meant what it did.
     pub fn give_up(&self) {
-        self.0.lock().drain(..).for_each(Expected::give_up);
+        self.0.lock().expected.drain(..).for_each(Expected::give_up);
+    }
+}
+
+impl State {
+    /// A state folder that cannot be opened would refuse the script anyway.
+    fn expect_jobs_near(&mut self, path: &Path) {
+        for Known { state, output, working, run, first, .. } in
+            self.search.iter_mut().flat_map(|it| it.near(path))
+        {
+            if self.expected.len() < JOBS
+                && self.is_like.as_ref().is_none_or(|it| it.as_ref() == Some(&first))
+                && let Ok(job) = Job::new(state, &output, working, run, 0, &[])
+                && is_the_users(&job.in_state("."))
+            {
+                let (paths, shelf, kept) = Default::default();
+                self.expected.push(Expected { job, launch: first, paths, shelf, kept });
+            }
+        }
     }
 }
 
 impl Expected {
-    fn is(&self, state: &Path) -> bool {
-        self.job.own_folders()[0] == state
-    }
-
     /// Says whether `top` itself is newly kept.
     fn keep(&mut self, top: &Path, act: Act, copies: bool) -> Result<bool> {
         let paths = self.paths.get_or_insert_with(|| self.job.changed_paths().unwrap_or_default());
@@ -321,9 +323,4 @@ fn replace_by_an_empty_file(path: &Path) -> io::Result<()> {
 
 fn copy_access(from: &Path, to: &Path) -> io::Result<()> {
     access(from)?.map_or(Ok(()), |it| set_access(to, &it))
-}
-
-/// Whoever can write in the folder above may have put a link or a folder of their own there.
-fn is_the_users(path: &Path) -> bool {
-    path.symlink_metadata().is_ok_and(|it| it.uid() == geteuid().as_raw())
 }

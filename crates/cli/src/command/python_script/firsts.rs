@@ -228,7 +228,8 @@ impl Scope {
         working: &Path,
     ) -> Result<Vec<(PathBuf, Found)>> {
         let shared = self.beside.iter().chain([&self.working]);
-        let folders = shared.fold(Folders::new(&self.excused)?, |all, it| all.sharing(it));
+        let folders =
+            shared.fold(Folders::new(&self.excused)?, |all, it| all.for_script(it).sharing(it));
         let counts = |path: &Path, version: &Version| {
             folders.shares(path) && path.to_str().is_some() && self.counts(path, version, working)
         };

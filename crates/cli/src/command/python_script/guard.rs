@@ -90,6 +90,8 @@ pub enum Intent {
         keeps_answer: bool,
     },
     NotAsked,
+    /// Whether logstep itself is putting files back, for `undo`.
+    Restore(bool),
     /// It leaves what it was doing, for an error.
     Break,
     Stop,
@@ -111,6 +113,7 @@ struct State {
     questions: Vec<(PathBuf, Act)>,
     logs: BTreeSet<PathBuf>,
     is_stopping: bool,
+    is_restoring: bool,
     /// What the script has needed since it was last in a `with` block.
     prelude: HashMap<(PathBuf, Act), Need>,
     /// The files that it has changed above its first block, where no script knows whether it leads.
@@ -192,9 +195,7 @@ impl Guard {
             Intent::Log(file) => _ = self.0.lock().logs.insert(real(&file)),
             Intent::Clear(folder) => {
                 let folder = real(&folder);
-                for job in script.recorded_jobs().iter().filter(|job| job.shares(&folder)) {
-                    job.in_pass(|pass, stretch| pass.note(stretch, &folder, Deed::Clears));
-                }
+                note_clearing(&folder, script);
                 self.0.lock().clearing = Some(folder);
             }
             Intent::List => self.0.lock().lists = true,
@@ -207,6 +208,7 @@ impl Guard {
                 }
             }
             Intent::NotAsked => self.0.lock().questions.clear(),
+            Intent::Restore(is_restoring) => self.0.lock().is_restoring = is_restoring,
             Intent::Break => script.break_off(),
             Intent::Stop => {
                 self.0.lock().is_stopping = true;
@@ -229,6 +231,9 @@ impl Guard {
             return Err(io::Error::from_raw_os_error(errno));
         }
         if !self.counts(touch, &ward) {
+            if touch.program == "rm" && touch.fails_with.is_some() {
+                note_clearing(&touch.path, script);
+            }
             return Ok(());
         }
         if self.bar().is_none() {
@@ -272,7 +277,7 @@ impl Guard {
     fn is_guarded(&self, touch: &Touch, is_paused: bool) -> bool {
         let (is_cache, Touch { path, act, .. }) = (self.is_cache(&touch.path), touch);
         let state = self.0.lock();
-        if is_cache || state.logs.contains(path) {
+        if is_cache || state.is_restoring || state.logs.contains(path) {
             return false;
         }
         if is_paused {
@@ -344,7 +349,9 @@ impl Guard {
             }
         }
         if clears(*act) {
-            script.cleared.keep(path, *act, || script.note_change(path, Change::Write));
+            script
+                .cleared
+                .keep(path, *act, script.is_in_block(), || script.note_change(path, Change::Write));
         }
         Ok(None)
     }
@@ -356,6 +363,13 @@ impl Guard {
             self.0.lock().prelude.extend(need.map(|need| (key, need)));
         }
         Ok(())
+    }
+}
+
+/// Whether or not anything is there this time.
+fn note_clearing(path: &Path, script: &Script) {
+    for job in script.recorded_jobs().iter().filter(|job| job.shares(path)) {
+        job.in_pass(|pass, stretch| pass.note(stretch, path, Deed::Clears));
     }
 }
 

@@ -163,6 +163,20 @@ impl History {
         self.by_script.iter().map(|(path, all)| (path.clone(), *all.end())).collect()
     }
 
+    /// The files that only the script has made, by appending, once it had looked for them or tried to remove
+    /// them. It may well remove them if they are there, and only another pass can show that.
+    pub fn begun_after_a_look(&self) -> impl Iterator<Item = &PathBuf> {
+        let is_such = |path: &Path, needs: &[(u64, Need)]| {
+            let first = |need: Need| needs.iter().filter(|it| it.1 == need).map(|it| it.0).min();
+            let Some(begun) = first(Need::Content(Version::Absent)) else { return false };
+            let is_cleared =
+                |it: &Path| (0..=begun).any(|at| self.cleared.contains(&(at, it.to_owned())));
+            let has_looked = first(Need::Status(Version::Absent)).is_some_and(|it| it <= begun);
+            !self.by_tasks.contains_key(path) && (has_looked || path.ancestors().any(is_cleared))
+        };
+        self.needs.iter().filter(move |it| is_such(it.0, it.1)).map(|it| it.0)
+    }
+
     /// Whether the script has once found this content there.
     pub fn has_found(&self, path: &Path, trust: &Trust) -> Result<bool> {
         for (_, need) in self.needs.get(path).into_iter().flatten() {

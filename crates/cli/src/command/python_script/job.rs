@@ -130,8 +130,9 @@ impl Job {
         process: u32,
         ignored: &[PathBuf],
     ) -> Result<Self> {
-        let folders = Folders::new(ignored)?.sharing(&working);
-        let folders = output.parent().into_iter().fold(folders, Folders::sharing);
+        let project = [working.as_path()].into_iter().chain(output.parent());
+        let folders =
+            project.fold(Folders::new(ignored)?, |all, it| all.for_script(it).sharing(it));
         let held = HeldFolder::open(&state)?;
         let lines = |name| TermLines { folder: held.join(name), run };
         let ledger = Mutex::new(Ledger::new(lines("changes"), working.clone()));
@@ -195,6 +196,9 @@ impl Job {
     /// Begins a pass of the lead's script, and says what stands in its way.
     pub fn set_out(&self, term: u64, outset: Outset, replays: bool) -> Result<Option<Obstacle>> {
         let mut pass = Pass::begin(self.history.clone(), term, &self.working, outset)?;
+        if let Some(earlier) = self.pass.lock().as_mut().filter(|_| !replays) {
+            pass.go_on_from(earlier);
+        }
         // Another lead may have added to it.
         self.ledger.lock().unload();
         *self.firsts.lock() = Default::default();
@@ -315,13 +319,19 @@ impl Job {
 
     /// In any launch, by a lead's script or by tasks.
     pub fn changed_paths(&self) -> Result<BTreeSet<PathBuf>> {
-        let mut paths = BTreeSet::new();
+        let mut paths = self.changed_from(1)?;
         for event in self.history.read()?.into_iter().flat_map(|(_, events)| events) {
             if let Event::At(_, path, Deed::Changes | Deed::Clears) = event {
                 paths.insert(self.working.join(path));
             }
         }
-        for step in 1..=self.steps()? {
+        Ok(paths)
+    }
+
+    /// By the tasks of the steps from the `first` on.
+    pub fn changed_from(&self, first: u64) -> Result<BTreeSet<PathBuf>> {
+        let mut paths = BTreeSet::new();
+        for step in first..=self.steps()? {
             paths.extend(self.changed_by(step)?);
         }
         Ok(paths)
@@ -455,13 +465,17 @@ impl Job {
     }
 
     /// As [`Self::undone`], for any step.
-    pub fn is_any_undone(&self, scripts_own: &HashMap<PathBuf, Changed>) -> Result<bool> {
-        for step in 1..=self.steps()? {
-            if self.undone(step, &Trust::default(), scripts_own)?.is_some() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    pub fn any_undone(
+        &self,
+        trust: &Trust,
+        scripts_own: &HashMap<PathBuf, Changed>,
+    ) -> Result<Option<PathBuf>> {
+        let steps =
+            if scripts_own.values().all(|it| it.how < Change::Write) { 0 } else { self.steps()? };
+        let undone = (1..=steps).find_map(|it| self.undone(it, trust, scripts_own).transpose());
+        // Another script is adding to it.
+        self.ledger.lock().unload();
+        undone.transpose()
     }
 
     /// How many have a state folder.

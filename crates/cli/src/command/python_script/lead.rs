@@ -9,6 +9,7 @@
 //!
 //! ```text
 //! terms/N             Term N. Like a note, it is written once.
+//! unheard             A launch was out of reach when another took its place.
 //! N/beat              Changes while the script of term N runs.
 //! N/gone              That script has stopped leading.
 //! SERIES/note-K       The series' note number K.
@@ -31,7 +32,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 use logstep_engine::life::{self, Door, Life};
-use logstep_io::{fs::if_present, sync::Mutex};
+use logstep_io::{fs::if_present, process::machine_name, sync::Mutex};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -57,6 +58,8 @@ const DOORS: u64 = 64;
 pub struct Place {
     /// The same for all of them. None for one that was started alone.
     pub launch: Option<String>,
+    /// A digest of its code and its arguments, without the options of its job.
+    pub command: String,
     pub rank: u64,
     pub ip: IpAddr,
     pub is_first: bool,
@@ -73,11 +76,16 @@ pub struct Past<'a> {
     pub has_undone_work: &'a dyn Fn() -> Result<bool>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+/// Version 0.2.0 wrote only the first three fields.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 struct Term {
     launch: Option<String>,
     run: u64,
     series: u64,
+    command: String,
+    /// Where the series began.
+    machine: String,
 }
 
 /// What the lead has come to.
@@ -138,19 +146,20 @@ struct Role {
 }
 
 impl Lead {
-    /// Joins the scripts that are at work on this run of the job, or else leads it.
-    pub fn enter(state: &Path, place: Place, run: u64, past: &Past) -> Result<Self> {
-        let term = Term { launch: place.launch.clone(), run, series: 0 };
-        let role = Mutex::new(Role { number: 0, term, leads: false });
+    /// Joins the scripts that are at work on this run of the job, or else leads it. None means that it
+    /// must wait for the same command, which is paused or takes no guests.
+    pub fn enter(state: &Path, place: Place, run: u64, past: &Past) -> Result<Option<Self>> {
+        let role = Mutex::new(Role { number: 0, term: Term::default(), leads: false });
         let lead = Self { state: state.to_owned(), held: HeldFolder::open(state)?, place, role };
-        *lead.role.lock() = lead.find_role(run, past)?;
+        let Some(role) = lead.find_role(run, past)? else { return Ok(None) };
+        *lead.role.lock() = role;
         if lead.place.launch.is_some() {
             let joined = lead.joined(&lead.role.lock().term);
             // Without it, a later launch's script may take itself for late, and do nothing.
             let _ = fs::create_dir_all(joined);
         }
         lead.open_door();
-        Ok(lead)
+        Ok(Some(lead))
     }
 
     /// Without it, this script seems dead to another launch while it is paused between steps.
@@ -182,10 +191,20 @@ impl Lead {
         {
             doors.extend(read::<Door>(&entry?.path())?);
         }
-        Ok(life::knock(&doors)?)
+        let life = life::knock(&doors)?;
+        let is_elsewhere = !term.machine.is_empty() && term.machine != machine_name();
+        let is_unheard = match doors.iter().all(|it| it.address.ip().is_loopback()) {
+            true => is_elsewhere && !doors.is_empty() && life == Life::Shut,
+            false => life == Life::Unreachable,
+        };
+        if is_unheard && self.place.is_first {
+            // It may be only paused. The same command may go on with its work, but none may discard that.
+            first_written(&self.held.join("lead/unheard"), ())?;
+        }
+        Ok(life)
     }
 
-    fn find_role(&self, run: u64, past: &Past) -> Result<Role> {
+    fn find_role(&self, run: u64, past: &Past) -> Result<Option<Role>> {
         let launch = &self.place.launch;
         let first_seen = self.latest_term()?.map_or(0, |role| role.number);
         let (mut waited, mut last_signs, mut knocked_at) = (Waited::new(), None, None);
@@ -200,7 +219,7 @@ impl Lead {
                 let is_ours = launch.is_some() && (&term.launch, term.run) == (launch, run);
                 let may_be_late = is_ours && !self.joined(term).try_exists()?;
                 if is_ours && *number > first_seen || may_be_late && has_left == Some(true) {
-                    return Ok(role.clone());
+                    return Ok(latest);
                 }
                 let is_over = has_left.is_some() || term.launch.is_none() && self.is_gone(role)?;
                 let signs = self.signs_of_life(*number)?;
@@ -219,13 +238,16 @@ impl Lead {
                     // A guest of a silent lead would soon take its place.
                     let is_welcome = may_be_late || is_ours && life == Life::Running;
                     if is_welcome || has_moved && term.launch.is_some() && term.run == run {
-                        return Ok(role.clone());
+                        return Ok(latest);
                     }
-                    ensure!(
-                        (past.has_undone_work)()?,
-                        "the job in {} {account}: wait for it, or stop it first",
-                        self.state.display()
-                    );
+                    if !(past.has_undone_work)()? {
+                        ensure!(
+                            (&term.command, term.run) == (&self.place.command, run),
+                            "the job in {} {account}: wait for it, or stop it first",
+                            self.state.display()
+                        );
+                        return Ok(None);
+                    }
                     waited.total = Duration::MAX / 2;
                 }
                 patience = match (self.place.is_first, is_over) {
@@ -242,12 +264,13 @@ impl Lead {
                      the script again. If that host is only slow, give a longer start_wait"
                 );
                 let number = latest.map_or(1, |role| role.number + 1);
-                let term = Term { launch: launch.clone(), run, series: number };
+                let (command, machine) = (self.place.command.clone(), machine_name());
+                let term = Term { launch: launch.clone(), run, series: number, command, machine };
                 match self.claim(number, &term) {
                     Ok(false) => waited = Waited::new(),
                     // A finished job's folder may be read-only. Then no script can do any work there.
                     Err(error) if !is_read_only(&error) => return Err(error.into()),
-                    _ => return Ok(Role { number, term, leads: true }),
+                    _ => return Ok(Some(Role { number, term, leads: true })),
                 }
             }
             waited.sleep();
@@ -434,7 +457,7 @@ impl Lead {
         let numbers = entries.iter().filter_map(|it| it.file_name().to_str()?.parse::<u64>().ok());
         let Some(number) = numbers.max() else { return Ok(None) };
         // A crash of storage may have left it empty.
-        let lost = Term { launch: None, run: 0, series: number };
+        let lost = Term { series: number, ..Term::default() };
         let term = read(&self.term_file(number))?.unwrap_or(lost);
         Ok(Some(Role { number, term, leads: false }))
     }

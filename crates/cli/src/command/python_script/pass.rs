@@ -52,6 +52,8 @@ pub struct Pass {
     changed_before: HashMap<PathBuf, u64>,
     /// Those of them that this pass has read, though a plain run would not have made them yet.
     read_too_early: HashSet<PathBuf>,
+    /// Those that it must clear before it adds to them. See [`History::begun_after_a_look`].
+    owed: HashSet<PathBuf>,
     pub leftovers: Leftovers,
     pub unclosed: Unclosed,
     /// The files that a paused script may still have open.
@@ -115,6 +117,7 @@ impl Pass {
             may_be_held,
             unwritten: Vec::new(),
             read_too_early: HashSet::new(),
+            owed: HashSet::new(),
             cleared: HashMap::new(),
             done: HashSet::new(),
             needs_content_of: HashSet::new(),
@@ -126,13 +129,24 @@ impl Pass {
         Ok(pass)
     }
 
+    /// Where the same script has come to in an `earlier` one, whose history has been replaced.
+    pub fn go_on_from(&mut self, earlier: &mut Self) {
+        if earlier.term == self.term {
+            earlier.cleared.iter().for_each(|(path, &stretch)| self.take_for_own(stretch, path));
+            earlier.unwritten.iter().for_each(|event| self.add(event.clone()));
+            self.unclosed = std::mem::take(&mut earlier.unclosed);
+        }
+    }
+
     /// See [`History::obstacle`].
     pub fn obstacle(
-        &self,
+        &mut self,
         replays: bool,
         is_shared: impl Fn(&Path) -> bool,
     ) -> Result<Option<Obstacle>> {
-        let counts = |path: &Path| is_shared(path) && !self.is_assumed(path);
+        self.owed = self.history.begun_after_a_look().cloned().collect();
+        let counts =
+            |path: &Path| is_shared(path) && !self.is_assumed(path) && !self.owed.contains(path);
         self.history.obstacle(replays, self.outset.last_saved, &self.trust(), counts)
     }
 
@@ -145,7 +159,14 @@ impl Pass {
             self.may_be_overtaken = false;
             self.changed_before.clear();
             self.leftovers.forget_all();
+            let voids = self.history.began >= Some(step);
             self.add(Event::Began(step));
+            // The rows of the history that is now void are still there.
+            for path in Vec::from_iter(self.owed.iter().filter(|_| voids).cloned()) {
+                for need in [Need::Status, Need::Content] {
+                    self.note(0, &path, Deed::Needs(need(Version::Absent)));
+                }
+            }
             self.write()?.sync_data()?;
         }
         Ok(())
@@ -210,6 +231,12 @@ impl Pass {
         if clears(act) && self.read_too_early.contains(path) {
             return Ok(spent());
         }
+        if needs_content(act)
+            && self.owed.contains(path)
+            && Version::of(path)?.stamp().is_some_and(|it| it.bytes > 0)
+        {
+            return Ok(spent());
+        }
         if !needs_content(act) || self.is_own(stretch, path) {
             return Ok(None);
         }
@@ -272,6 +299,9 @@ impl Pass {
 
     fn note_change(&mut self, stretch: u64, path: &Path, act: Act) -> io::Result<()> {
         self.note(stretch, path, if clears(act) { Deed::Clears } else { Deed::Changes });
+        if act != Act::Retouch {
+            self.owed.remove(path);
+        }
         if !is_there(path) {
             self.note(stretch, path, Deed::Makes);
         }
@@ -344,6 +374,7 @@ impl Pass {
     /// What the script finds there from now on, it would make again in any pass.
     pub fn take_for_own(&mut self, stretch: u64, path: &Path) {
         self.cleared.insert(path.to_owned(), stretch);
+        self.owed.remove(path);
         self.leftovers.forget(path);
     }
 

@@ -14,12 +14,13 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    cleared::{Known, Shelf},
+    cleared::Shelf,
     engine,
     firsts::Imports,
     guard::{Bar, Intent, Ward},
     history::Obstacle,
     job::{Job, OwnFolders, Prelude, real},
+    known::Search,
     lead::{Lead, Past, Place, Reached},
     pass::Outset,
     script::Script,
@@ -36,10 +37,7 @@ enum Request {
         ignored: Vec<PathBuf>,
     },
     Guard(Ward),
-    /// The jobs of each earlier launch that was like this one.
-    ExpectJobs {
-        launches: Vec<Vec<Known>>,
-    },
+    ExpectJobs(Search),
     /// What the script has cleared of their files.
     PutBack,
     /// The folders of a job that is about to be entered.
@@ -119,8 +117,7 @@ enum Action {
         outset: Outset,
         replays: bool,
     },
-    /// What the script has done above the block counts from now on. It gives a path instead if the script
-    /// has cleared that, while another leads.
+    /// What the script has done above the block counts from now on.
     TakePrelude,
     /// What keeps the script from leaving its stretch.
     EndStretch {
@@ -161,11 +158,15 @@ enum Action {
         assumed: Vec<PathBuf>,
         places: Vec<PathBuf>,
     },
+    ChangedFrom {
+        step: u64,
+    },
     MovedOn {
         step: u64,
     },
+    /// Without a `step`, of any.
     Undone {
-        step: u64,
+        step: Option<u64>,
         assumed: Vec<PathBuf>,
     },
     Unexplained {
@@ -200,7 +201,7 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
             json!(script.watch(thread, &working, &ignored)?)
         }
         Request::Guard(ward) => json!(script.guard.take_on(Some(ward))),
-        Request::ExpectJobs { launches } => json!(script.cleared.expect(launches)),
+        Request::ExpectJobs(search) => json!(script.cleared.expect(search)),
         Request::PutBack => json!(script.cleared.put_back()?),
         Request::Exempt { state, output } => {
             script.cleared.come_to(&real(&state));
@@ -228,8 +229,12 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::RunEngine(_) => Value::Null,
         Request::Enter { state, output, working, run, process, place, may_lead, ignored } => {
             let mut job = Job::new(state.clone(), &output, working, run, process, &ignored)?;
-            let past = Past { may_lead, has_undone_work: &|| job.is_any_undone(&script.changed()) };
-            job.lead = place.map(|place| Lead::enter(&state, place, run, &past)).transpose()?;
+            let undone = || Ok(job.any_undone(&Trust::default(), &script.changed())?.is_some());
+            let past = Past { may_lead, has_undone_work: &undone };
+            match place.map(|place| Lead::enter(&state, place, run, &past)).transpose()? {
+                Some(None) => return Ok(Value::Null),
+                lead => job.lead = lead.flatten(),
+            }
             json!(script.add(job, &ignored))
         }
         Request::OfJob { job, action } => act(action, &*script.job(job)?, script)?,
@@ -267,8 +272,6 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         Action::TakePrelude => {
             if script.term_in(job).is_some() {
                 Shelf::of(job)?.remove();
-            } else if let Some(path) = script.cleared.by_tasks_of(job)? {
-                return Ok(json!(job.name_of(&path)));
             }
             script.cleared.pass(job);
             json!(job.take_over_from(Prelude {
@@ -315,9 +318,16 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             let trust = Trust { dates: trusts_dates, assumed };
             json!(job.compare(step, &working, &trust, &places, &script.changed())?)
         }
+        Action::ChangedFrom { step } => {
+            json!(Vec::from_iter(job.changed_from(step)?.iter().map(|it| it.as_os_str())))
+        }
         Action::MovedOn { step } => json!(job.moved_on(step)?.map(|it| job.name_of(&it))),
         Action::Undone { step, assumed } => {
-            let undone = job.undone(step, &Trust { dates: false, assumed }, &script.changed())?;
+            let (trust, changed) = (Trust { dates: false, assumed }, script.changed());
+            let undone = match step {
+                Some(step) => job.undone(step, &trust, &changed)?,
+                None => job.any_undone(&trust, &changed)?,
+            };
             json!(undone.map(|it| it.display().to_string()))
         }
         Action::Unexplained { step, working, mut paths } => {

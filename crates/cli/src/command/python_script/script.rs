@@ -76,7 +76,7 @@ struct State {
 impl Script {
     pub fn watch(self: &Arc<Self>, thread: u32, working: &Path, ignored: &[PathBuf]) -> Result<()> {
         env::set_current_dir(working)?;
-        let (folders, script) = (Folders::new(ignored)?, Arc::clone(self));
+        let (folders, script) = (Folders::new(ignored)?.for_script(working), Arc::clone(self));
         // It keeps no folder busy.
         env::set_current_dir("/")?;
         let gate = Box::new(move |path: &Path, change| {

@@ -1,0 +1,72 @@
+"""A launch that meets another, which is running or may be."""
+
+import os
+from pathlib import Path
+
+import logstep
+import pytest
+from test_faults import await_true, ran
+from test_lead import ends_of, launch  # noqa: F401
+
+WAITS = """
+    def note(n): yield n, print(n, file=open("ran", "a"))
+    with logstep.Job("out", threads=1, overwrite=True) as job:
+        job.run([1], map=note)
+        open("paused", "w").close()
+        while not os.path.exists("go"): time.sleep(0.01)
+        job.run([2], map=note)
+"""
+
+
+@pytest.mark.parametrize("first_status", [0, -9])
+def test_the_same_command_waits_for_a_lone_script_and_repeats_nothing(start, first_status):
+    first = start(WAITS)
+    await_true(Path("paused").exists)
+    second = start(WAITS, "--threads=1")
+    assert "so this one waits" in second.stderr.readline()
+    first_status and (first.kill(), first.wait()), Path("go").touch()
+    assert ends_of([first, second])[0] == [first_status, 0]
+    assert ran() == ["1", "2"] and list(logstep.read("out")) == [(2, None)]
+
+
+def put_out_of_reach(start):
+    """As if it were paused on another machine."""
+    first = start(WAITS)
+    await_true(Path("paused").exists)
+    door = Path("out.state/lead/1/doors/0")
+    address = door.read_text()
+    first.kill(), await_true(lambda: not door.exists())
+    door.write_text(address), os.remove("out.state/lead/1/gone"), Path("go").touch()
+    os.system("""sed -i 's/"machine":"/&another-/' out.state/lead/terms/1""")
+
+
+def test_the_finished_steps_of_one_that_is_out_of_reach_stay_until_it_is_called_dead(start, run):
+    put_out_of_reach(start)
+    edited = WAITS.replace("[1]", "[3]")
+    for _ in range(2):
+        assert "remove " + os.path.abspath("out.state/lead/unheard") in run(edited, status=1)
+    os.remove("out.state/lead/unheard"), run(edited)
+    assert ran() == ["1", "3", "2"]
+
+
+def test_but_the_same_command_goes_on_with_them(start, run):
+    put_out_of_reach(start)
+    run(WAITS), run(WAITS.replace("[1]", "[3]"))
+    assert ran() == ["1", "2", "3", "2"]
+
+
+def test_a_job_is_stopped_if_a_script_that_joins_it_has_cleared_its_files(launch):  # noqa: F811
+    script = """
+    if host == 0: os.system("rm -f chunk")
+    options["port"] = 7100 if os.path.exists("paused") else 7000
+    with logstep.Job("out", start_wait="120s", **options) as job:
+        job.run([0], map=lambda n: [(n, open("chunk", "w").write("x"))])
+        open("paused", "w").close(), until("go", 600)
+        job.run([0], map=lambda n: [(n, os.path.exists("chunk"))])
+    """
+    scripts = launch("", hosts=2, script=script)
+    await_true(Path("paused").exists)
+    late = launch("", hosts=2, script=script, only=[0])
+    assert late[0].wait(60) == 1 and Path("chunk").read_text() == "x"
+    Path("go").touch()
+    assert ends_of(scripts)[0] == [1, 1] and not os.path.exists("out")

@@ -18,7 +18,7 @@ from . import _engine
 from ._errors import JobFailed, warn
 from ._files import FILES, Files, Findings
 from ._identity import RUN, Identity
-from ._result import Result
+from ._result import LIST, Result
 from ._script_inputs import Role, ScriptInputs
 from ._storage import OwnFolder, digest, exists, is_recorded, recall, refresh_name, revise, wait_for
 from ._superseded import Superseded
@@ -271,7 +271,7 @@ class SavedStep:
     def _repair_of(self, saved: Result, findings: Findings) -> tuple[str | None, bool]:
         """The engine does a damaged step again, once two hosts ask for that."""
         is_last = not exists(self._following_state()[: -len(".state")])
-        is_due = is_last and not exists(Path(self.folder).with_name("published"))
+        is_due = is_last and not exists(Path(self.folder).with_name("published") / LIST)
         is_small = sum(saved._sizes.values()) <= _CHECKED_BYTES
         if not findings.rewritten and (saved._has_been_read() or is_due and is_small):
             saved._look_for_damage()

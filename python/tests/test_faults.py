@@ -464,7 +464,6 @@ def test_so_is_one_that_has_lost_a_part(run):
             print(list(job.run([(0, 7)]))), sys.exit(3)
     """
     run(script, status=3), os.remove("out.state/step-1/part-00000")
-    assert "is missing: run the script again, which does" in run(script, status=1)
     assert run(script, status=3).startswith("[(0, 7)]")
 
 

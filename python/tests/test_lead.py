@@ -446,6 +446,8 @@ def test_a_call_runs_once_though_a_slow_host_replaces_its_file_with_the_same(lau
 def test_a_step_fails_if_a_late_host_writes_its_file_above_the_with_block(launch):
     """There no script knows of the others yet."""
     script = "    host and until('signs/using1', 600), write('start'), host and os.remove('hold')"
+    # At the block, the file would be put back.
+    script += ", host and until('go', 600)"
     script += ROUNDS.replace("**options", 'start_wait="1s", **options')
     Path("hold").touch()
     first, _ = launch("write(str(turn))", hosts=2, script=script)

@@ -112,15 +112,17 @@ def test_saved_work_is_private_and_an_output_keeps_the_access_of_the_folder_befo
 
 
 def test_a_damaged_step_is_not_published(run, monkeypatch):
+    # As if the damage had come after the resume's check.
+    script = "    logstep.Result._look_for_damage = lambda _: None" + SCRIPT
     monkeypatch.setenv("FAIL", "1")
-    run(SCRIPT, "out", "state", status=1)
+    run(script, "out", "state", status=1)
     monkeypatch.delenv("FAIL")
     part = Path("state/step-1/part-00000")
     part.write_bytes(part.read_bytes().replace(b"x", b"y", 1))
-    assert "has been damaged" in run(SCRIPT, "out", "state", status=1)
+    assert "has been damaged" in run(script, "out", "state", status=1)
     assert sorted(os.listdir()) == ["job.py", "state"]
     os.system("rm -r state/step-1 state/step-1.state")
-    run(SCRIPT, "out", "state")
+    run(script, "out", "state")
 
 
 def test_an_error_of_storage_is_not_taken_for_a_missing_input(run, monkeypatch):

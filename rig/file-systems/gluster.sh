@@ -1,11 +1,12 @@
 #!/bin/bash
-# Runs scenario.sh on GlusterFS, with a FUSE client for each of two hosts. It all happens in namespaces of
+# Runs scenario.sh on GlusterFS, with a FUSE client for each host. It all happens in namespaces of
 # its own, and ends with the script. Needs root, /dev/fuse, and Debian's glusterfs-server and glusterfs-client.
-#   gluster.sh WORK_DIR LOGSTEP
+#   [SCENARIO=steps] gluster.sh WORK_DIR LOGSTEP
 set -u
 [[ $$ == 1 ]] || exec timeout 600 unshare --net --mount --pid --uts --fork --mount-proc --kill-child "$0" "$@"
 export here=$(dirname "$(realpath "$0")") logstep=$(realpath "$2") work=$(realpath -m "$1")
-export shared=$work/shared signals=$work/signals hosts=10.9.0.2,10.9.0.3
+source "$here/${SCENARIO:-scenario}.sh"
+export shared=$work/shared signals=$work/signals hosts=$(seq -s, -f 10.9.0.%g 2 $((host_count + 1)))
 rm -rf "$work"; mkdir -p "$work"/{shared,signals,state,log,brick1,brick2}; cd "$work" || exit
 
 mount -t tmpfs tmpfs /run; hostname server
@@ -17,7 +18,7 @@ mount --bind state /var/lib/glusterd; mount --bind log /var/log/glusterfs; glust
 gluster --mode=script volume create shared 10.9.0.1:"$work"/brick{1,2} force && gluster volume start shared || exit
 
 be_host() {
-  source "$here/scenario.sh"
+  source "$here/${SCENARIO:-scenario}.sh"
   until ip link set eth0 up 2>/dev/null; do sleep 0.1; done
   ip link set lo up; ip addr add "10.9.0.$(($1 + 2))/24" dev eth0
   glusterfs --volfile-server=10.9.0.1 --volfile-id=shared "$shared"
@@ -26,11 +27,11 @@ be_host() {
   scenario "$1" gluster && touch "$signals/passed.$1"
 }
 export -f be_host
-for host in 0 1; do
+for ((host = 0; host < host_count; host++)); do
   unshare --net --mount bash -c "touch signals/apart.$host; be_host $host" >"host$host.log" 2>&1 &
   until [[ -e signals/apart.$host ]]; do sleep 0.1; done
   ip link add "host$host" up master br0 type veth peer eth0 netns $!
 done
 wait
-[[ -e signals/passed.0 && -e signals/passed.1 ]] || { tail -n 50 host?.log; exit 1; }
+(($(ls signals | grep -c ^passed) == host_count)) || { tail -n 50 host?.log; exit 1; }
 grep -h 'is right' host?.log

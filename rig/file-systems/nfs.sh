@@ -1,10 +1,12 @@
 #!/bin/bash
-# Runs scenario.sh on Linux's NFS, versions 4.2 and 3 side by side. Each has three QEMU guests: a server and two hosts.
+# Runs scenario.sh on Linux's NFS, versions 4.2 and 3 side by side. Each has a QEMU guest for its server, and one for each host.
 # Needs root, Debian's nfs-kernel-server, and what ../guests.sh needs.
-#   nfs.sh WORK_DIR LOGSTEP
+#   [SCENARIO=steps] nfs.sh WORK_DIR LOGSTEP
 here=$(dirname "$(realpath "$0")")
 shared=/nfs logstep=/run/logstep
-source "$here/scenario.sh"
+[[ -z ${WORK:-} ]] || SCENARIO=$(<"$WORK/scenario")
+source "$here/${SCENARIO:=scenario}.sh"
+guests=$((1 + host_count))
 
 serve() {
   modprobe -a crc32c_generic ext4 nfsd
@@ -13,12 +15,14 @@ serve() {
   mount -t nfsd nfsd /proc/fs/nfsd; rpcbind; rpc.statd
   exportfs -o rw,sync,no_root_squash,no_subtree_check,fsid=0 10.9.0.0/24:/export
   rpc.mountd; rpc.nfsd --grace-time 10 --lease-time 10 8
-  touch "$signals/serving"; await done.0; await done.1
+  touch "$signals/serving"
+  for ((host = 0; host < host_count; host++)); do await "done.$host"; done
 }
 
 # HOST: host 1 replaces one input and adds another, while host 0's cache still holds the old names.
 edits_are_seen() {
   local folder=$shared/edited
+  (($1 < 2)) || return 0
   if (($1 == 1)); then
     await cached
     mv "$folder/a" "$shared/old-a" && echo new >"$folder/a" && echo more >"$folder/b"
@@ -41,18 +45,16 @@ be_host() {
 
 # guests.sh runs this script in each guest, with WORK set.
 if [[ ${WORK:-} ]]; then
-  if (($1 < 3)); then
-    version=4.2 server=10.9.0.1 folder=/ hosts=10.9.0.2,10.9.0.3
-  else
-    version=3 server=10.9.0.4 folder=/export hosts=10.9.0.5,10.9.0.6
-  fi
+  if (($1 < guests)); then version=4.2 first=1 folder=/; else version=3 first=$((guests + 1)) folder=/export; fi
+  server=10.9.0.$first hosts=$(seq -s, -f 10.9.0.%g $((first + 1)) $((first + host_count)))
   signals=/out/$version; mkdir -p $signals
-  if (($1 % 3 == 0)); then serve; else be_host $(($1 % 3 - 1)); fi
+  if (($1 % guests == 0)); then serve; else be_host $(($1 % guests - 1)); fi
   exit
 fi
 set -e
 mkdir -p "$1"
 strip -o "$1/logstep" "$2"
-LIMIT=600 "$here/../guests.sh" "$1" 6 "$0" >"$1/log"
-ls "$1"/out/{4.2,3}/passed.{0,1} >/dev/null || { cat "$1/log"; exit 1; }
+echo "$SCENARIO" >"$1/scenario"
+LIMIT=${LIMIT:-600} "$here/../guests.sh" "$1" $((2 * guests)) "$0" >"$1/log"
+(($(ls "$1"/out/{4.2,3} | grep -c ^passed) == 2 * host_count)) || { cat "$1/log"; exit 1; }
 grep 'is right' "$1/log"

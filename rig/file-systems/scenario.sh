@@ -1,6 +1,7 @@
 # What two hosts do on a shared file system. Sourced by the scripts beside it, which set:
 #   logstep  the program     shared  the mount     signals  a folder in which the hosts leave each other word
 #   hosts    their addresses, with a comma between
+host_count=2
 
 say() { echo "[${SECONDS}s] $*"; }
 await() { until [[ -e $signals/$1 ]]; do sleep 0.2; done; }

@@ -1,4 +1,4 @@
-"""steps.py HOSTS: a job of several steps that pass files to each other, run by scenario.sh.
+"""steps.py HOSTS: a job of several steps that pass files to each other, run by steps.sh.
 
 Each round's tasks read the script's model and the chunks of the round before. `$HOST` is the
 host's index. A task of round 2 leaves `$signals/reached`, and waits for `$signals/hold` to go.

@@ -37,8 +37,8 @@ pub enum Role {
     Eval,
     /// `source`: the next file that the shell opens is text for it to run.
     Source,
-    /// A subshell that only repeats the status of a last stage, which has no process under `lastpipe`.
-    Status,
+    /// A `return` within a last stage. Under `lastpipe` that leaves the function, and the stage gets no status.
+    Return,
 }
 
 /// What becomes of a command's status.
@@ -56,7 +56,7 @@ impl Mark {
     fn all() -> impl Iterator<Item = (i32, Self)> {
         let fates = [Fate::Dropped, Fate::Asked, Fate::Tested];
         let roles =
-            [Role::EarlyStage, Role::LastStage, Role::Call, Role::Eval, Role::Source, Role::Status];
+            [Role::EarlyStage, Role::LastStage, Role::Call, Role::Eval, Role::Source, Role::Return];
         let pairs = roles.into_iter().flat_map(move |role| fates.map(|fate| (role, fate)));
         let marks = pairs.flat_map(|(role, fate)| {
             [false, true].map(|is_returned| Self { role, fate, is_returned })
@@ -76,6 +76,12 @@ impl fmt::Display for Mark {
     }
 }
 
+/// That of a marked command. Only one that has no process of its own is seen to end.
+pub(crate) enum Border {
+    Start(Role),
+    End(Role),
+}
+
 /// The marked commands that one process of a shell is within.
 #[derive(Clone, Default)]
 pub(crate) struct Nesting {
@@ -87,23 +93,21 @@ pub(crate) struct Nesting {
 }
 
 impl Nesting {
-    /// For a process that closes one of the marks' descriptors. Gives the mark, if its command now begins.
-    pub fn handle_close(&mut self, descriptor: i32) -> Option<Mark> {
+    /// For a process that closes one of the marks' descriptors. Says which command now begins or ends, if any.
+    pub fn handle_close(&mut self, descriptor: i32) -> Option<Border> {
         let Some(first) = self.half.take() else {
             self.half = Some(descriptor);
             return None;
         };
         let begun = Mark::of(first);
-        match begun {
-            Some(Mark { role, fate, is_returned }) => {
-                // Whatever a test calls may ask a question.
-                let callers = self.fate().min(if is_returned { Fate::Tested } else { Fate::Asked });
-                self.commands.push((role, fate.max(callers)));
-            }
-            None => drop(self.commands.pop()),
-        }
         self.is_sourcing = begun.is_some_and(|it| it.role == Role::Source);
-        begun
+        let Some(Mark { role, fate, is_returned }) = begun else {
+            return self.commands.pop().map(|(role, _)| Border::End(role));
+        };
+        // Whatever a test calls may ask a question.
+        let callers = self.fate().min(if is_returned { Fate::Tested } else { Fate::Asked });
+        self.commands.push((role, fate.max(callers)));
+        Some(Border::Start(role))
     }
 
     /// For the shell that runs the command itself.

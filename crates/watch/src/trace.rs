@@ -4,6 +4,7 @@ mod calls;
 mod following;
 mod habits;
 mod interpreters;
+mod last_status;
 mod mounts;
 mod pipelines;
 mod signals;
@@ -34,7 +35,7 @@ use self::{
 };
 use crate::{
     Brink, EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
-    mark::Nesting,
+    mark::{Border, Nesting},
     paths::{Access, Heed, Named, Trouble},
     tree::Tree,
 };
@@ -190,7 +191,11 @@ impl Tracer<'_> {
                 file.map_or(Ok(()), |file| Ok(self.tree.paths().note_rewind(&file)?))
             }
             Call::Write { .. } | Call::Harmless => Ok(()),
+            Call::CloseInput => return self.handle_new_input(tracee, None),
             Call::Duplicate { from, to } => {
+                if to == 0 {
+                    self.handle_new_input(tracee, Some(from));
+                }
                 if is_shell {
                     self.pipelines.handle_duplicate(
                         tracee,
@@ -227,19 +232,21 @@ impl Tracer<'_> {
         }
     }
 
+    fn handle_new_input(&mut self, tracee: Tracee, from: Option<i32>) {
+        self.pipelines.handle_new_input(tracee, from);
+        self.publish_stages();
+    }
+
     fn handle_mark(&mut self, tracee: Tracee, descriptor: i32) {
         let Some(Thread { nesting, .. }) = self.threads.get_mut(&tracee.0) else { return };
-        match nesting.handle_close(descriptor).map(|mark| mark.role).filter(|_| self.has_begun) {
-            Some(Role::EarlyStage) => self.pipelines.handle_early_stage(tracee),
-            Some(Role::LastStage) => self.pipelines.handle_last_stage(tracee, nesting.fate()),
-            Some(Role::Status) => {
-                self.pipelines.handle_status(
-                    tracee,
-                    self.signals.parent_of(tracee.0),
-                    nesting.fate(),
-                );
+        match nesting.handle_close(descriptor).filter(|_| self.has_begun) {
+            Some(Border::Start(Role::EarlyStage)) => self.pipelines.handle_early_stage(tracee),
+            Some(Border::Start(Role::LastStage)) => {
+                self.pipelines.handle_last_stage(tracee, nesting.fate())
             }
-            Some(Role::Call | Role::Eval | Role::Source) | None => return,
+            Some(Border::End(Role::Return)) => self.pipelines.handle_return(tracee),
+            Some(Border::End(Role::LastStage)) => self.pipelines.handle_end_of_own_stage(tracee),
+            _ => return,
         }
         self.publish_stages();
     }

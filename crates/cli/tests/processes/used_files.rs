@@ -579,3 +579,12 @@ fn a_file_is_not_compared_once_it_is_the_hosts_own_or_the_job_is_unwatched() {
         assert_resumes(&job, &[], option);
     }
 }
+
+#[test]
+fn a_last_stage_that_fails_by_a_builtin_under_another_texts_lastpipe_is_judged() {
+    let job = four_tasks(
+        ". ./lib; f() { return 3; }; cat | f && echo; echo",
+        "echo shopt -s lastpipe >lib",
+    );
+    assert!(!job.run("").status.success(), "a failed stage has counted");
+}

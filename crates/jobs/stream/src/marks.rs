@@ -11,7 +11,7 @@ use crate::syntax::{Command, Kind, List, Place, Script, Span, Statement, Substit
 #[rustfmt::skip]
 const PLAIN_BUILTINS: &[&str] = &[
     ":", "[", "break", "continue", "declare", "echo", "exec", "exit", "export", "false", "getopts", "let",
-    "local", "printf", "read", "return", "set", "shift", "test", "true", "unset",
+    "local", "printf", "read", "set", "shift", "test", "true", "unset",
 ];
 
 /// The same text with marks, for one that another calls. It does just the same, also where nobody watches.
@@ -64,11 +64,18 @@ struct Fates {
     others: Fate,
     /// Whether it may run within another marked command.
     has_caller: bool,
+    /// How many of those it stands within, in its own function or file.
+    last_stages: usize,
 }
 
 impl Fates {
-    const DROPPED: Self =
-        Self { last: Fate::Dropped, is_returned: false, others: Fate::Dropped, has_caller: true };
+    const DROPPED: Self = Self {
+        last: Fate::Dropped,
+        is_returned: false,
+        others: Fate::Dropped,
+        has_caller: true,
+        last_stages: 0,
+    };
     const OF_COMMAND: Self = Self { has_caller: false, ..Self::DROPPED };
     /// Those of a sourced file, or of a function.
     const OF_CALLEE: Self = Self { is_returned: true, ..Self::DROPPED };
@@ -125,25 +132,10 @@ impl Marker<'_> {
         }
     }
 
-    /// Under `lastpipe` the shell runs all but a program by itself. So a subshell repeats its status, for the
-    /// watcher to see. If another text has set that option, the watcher wants each of its programs to succeed.
     fn last_stage(&mut self, stage: &Command, fates: Fates) {
-        // After a brace that word would be bash's own.
-        let is_timed = self.text[stage.span.clone()].split_whitespace().next() == Some("time");
-        // Within quotes, the outer shell may expand the status.
-        let may_hide = fates.last != Fate::Tested
-            && self.offset == 0
-            && !is_timed
-            && self.text.contains("lastpipe");
-        if may_hide {
-            self.add_code(stage.span.start, "{ { ".into());
-        }
         self.add(stage, Role::LastStage, fates);
-        self.command(stage, fates);
-        if may_hide {
-            let [status, last] = [Role::Status, Role::LastStage].map(|role| fates.mark(role));
-            self.add_code(stage.span.end, format!("; (builtin exit $?){status}; }}{last}; }}"));
-        } else if self.text[stage.span.end..]
+        self.command(stage, Fates { last_stages: fates.last_stages + 1, ..fates });
+        if self.text[stage.span.end..]
             .trim_start_matches([' ', '\t'])
             .starts_with(|it: char| it == '}' || it.is_alphabetic())
         {
@@ -209,6 +201,7 @@ impl Marker<'_> {
                 }
                 self.add(command, Role::Eval, fates);
             }
+            "return" => (0..fates.last_stages).for_each(|_| self.add(command, Role::Return, fates)),
             name if PLAIN_BUILTINS.contains(&name) => {}
             // A mark would say nothing new, and keep bash from running a last command in its own place.
             _ if (fates.is_returned || !fates.has_caller) && fates.last == Fate::Dropped => {}

@@ -50,6 +50,7 @@ pub enum Call {
         from: i32,
         to: i32,
     },
+    CloseInput,
     /// It closes a descriptor of a [`Mark`](crate::Mark).
     Mark {
         descriptor: i32,
@@ -108,8 +109,9 @@ pub fn filter() -> Vec<sock_filter> {
     filter.push(skip_unless(BPF_JEQ, SYS_io_uring_setup as u32, 1));
     filter.push(answer(SECCOMP_RET_ERRNO | ENOSYS as u32));
     filter.extend([
-        skip_unless(BPF_JEQ, SYS_close as u32, 4),
+        skip_unless(BPF_JEQ, SYS_close as u32, 5),
         load(argument(0)),
+        skip_if(BPF_JEQ, 0, 2),
         skip_if(BPF_JGE, SECOND_DESCRIPTOR as u32, 1),
         allow,
         stop,
@@ -213,6 +215,7 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_pwrite64 | SYS_ftruncate => Call::Write { descriptor: int(0) },
         SYS_lseek => Call::Rewind { descriptor: int(0) },
         SYS_close if int(0) >= SECOND_DESCRIPTOR => Call::Mark { descriptor: int(0) },
+        SYS_close if int(0) == 0 => Call::CloseInput,
         SYS_dup2 => Call::Duplicate { from: int(0), to: int(1) },
         SYS_kill | SYS_tkill | SYS_rt_sigqueueinfo => {
             Call::Kill { whom: Whom::Named(int(0)), signal: int(1) }

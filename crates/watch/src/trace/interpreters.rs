@@ -68,6 +68,6 @@ fn first_word(text: &[u8], separators: &[u8]) -> Option<PathBuf> {
     word.map(|word| OsStr::from_bytes(word).into())
 }
 
-fn number(little_endian: &[u8]) -> u64 {
+pub fn number(little_endian: &[u8]) -> u64 {
     little_endian.iter().rev().fold(0, |number, &byte| number << 8 | u64::from(byte))
 }

@@ -5,6 +5,8 @@
 //! read where it is, so it never gets a reader in this sense, and `a` is not a stage.
 //!
 //! The last stage of a pipeline may fail if the command deals with that, as its [`Mark`](crate::Mark) says.
+//! Under `lastpipe` the shell runs that stage itself, unless it is a program. Its status is then read as the shell
+//! takes its own input back.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -19,7 +21,7 @@ use std::{
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::tracee::Tracee;
+use super::{last_status::LastStatuses, tracee::Tracee};
 use crate::{Fate, Fault, tree::RunningStage};
 
 /// Scripts use the descriptors below this one, and the shell takes the others for itself.
@@ -39,7 +41,11 @@ pub struct Pipelines {
     pipes: HashMap<PipeId, Pipe>,
     /// Each running process that must succeed if its pipe has a reader, with that pipe.
     stages: HashMap<i32, Vec<PipeId>>,
-    last_stages: HashMap<i32, LastStage>,
+    /// Those that each process is within, the innermost last.
+    last_stages: HashMap<i32, Vec<LastStage>>,
+    /// Those that a shell has just finished by itself.
+    finished: HashMap<i32, LastStage>,
+    last_statuses: LastStatuses,
     /// The processes whose last child to end has said "no" to a question.
     told_no: HashSet<i32>,
     /// The stages that have been started with no output at all.
@@ -54,6 +60,14 @@ struct LastStage {
     /// If it has no mark, it is a stage only if another writes to this. It may be a here-document.
     input: Option<PipeId>,
     output: Option<PipeId>,
+    /// It has been left by `return`.
+    has_returned: bool,
+}
+
+impl LastStage {
+    fn new(process: Tracee, fate: Fate, input: Option<PipeId>) -> Self {
+        Self { fate, input, output: pipe_at(process, 1), has_returned: false }
+    }
 }
 
 #[derive(Default)]
@@ -65,15 +79,23 @@ struct Pipe {
     partner: Option<i32>,
     /// The shell that has started its stage.
     shell: Option<i32>,
-    /// Its partner has taken it as the input of a last stage, whose status is not known to be seen or tested.
-    feeds_unseen_stage: bool,
-    is_marked: bool,
+    /// That of the last stage whose input it is, unless that has a mark.
+    unmarked_fate: Option<Fate>,
+    /// How that stage has failed, if its partner turns out to be the shell itself.
+    failure_within_shell: Option<Fault>,
     /// It is that of `>(...)`, so its reader is the stage.
     is_substituted: bool,
     /// A process has found that nobody reads it any more.
     is_broken: bool,
     /// How the process at one end has failed, until the other shows that it was a stage.
     failure: Option<Fault>,
+}
+
+impl Pipe {
+    fn take_proved_failure(&mut self) -> Option<Fault> {
+        let within_shell = self.failure_within_shell.take_if(|_| self.shell == self.partner);
+        self.failure.take_if(|_| self.has_stage && self.has_reader).or(within_shell)
+    }
 }
 
 impl Pipelines {
@@ -95,12 +117,10 @@ impl Pipelines {
             to == 1 && !pipe.is_substituted
         } else {
             if !pipe.has_reader && !pipe.is_substituted {
-                (pipe.partner, pipe.feeds_unseen_stage) = (Some(shell.0), to == 0);
-                let last = LastStage { fate, input: Some(id), output: pipe_at(shell, 1) };
-                self.last_stages.extend(
-                    (to == 0 && !self.last_stages.contains_key(&shell.0))
-                        .then_some((shell.0, last)),
-                );
+                (pipe.partner, pipe.unmarked_fate) = (Some(shell.0), (to == 0).then_some(fate));
+                if to == 0 && self.last_stages.get(&shell.0).is_none_or(Vec::is_empty) {
+                    self.last_stages.insert(shell.0, vec![LastStage::new(shell, fate, Some(id))]);
+                }
             }
             pipe.has_reader = true;
             to == 0 && pipe.is_substituted
@@ -110,9 +130,7 @@ impl Pipelines {
             self.stages.entry(shell.0).or_default().push(id);
             self.last_stages.remove(&shell.0);
         }
-        if pipe.has_stage && pipe.has_reader {
-            self.failure = self.failure.take().or(pipe.failure.take());
-        }
+        self.failure = self.failure.take().or(pipe.take_proved_failure());
     }
 
     /// For a marked one. That may be in another bash, to which a function has been exported.
@@ -123,23 +141,74 @@ impl Pipelines {
     }
 
     pub fn handle_last_stage(&mut self, stage: Tracee, fate: Fate) {
-        let input = pipe_at(stage, 0).and_then(|id| self.pipes.get_mut(&id));
-        if let Some(pipe) = input {
-            // A second mark is that of a stage whose status a subshell repeats.
-            pipe.feeds_unseen_stage &=
-                pipe.partner == Some(stage.0) && fate != Fate::Tested && !pipe.is_marked;
-            pipe.is_marked = true;
+        let input = pipe_at(stage, 0);
+        if let Some(pipe) = input.and_then(|id| self.pipes.get_mut(&id)) {
+            pipe.unmarked_fate = None;
+            let presumed = pipe.partner.and_then(|it| self.last_stages.get_mut(&it));
+            presumed.into_iter().for_each(|all| all.retain(|it| it.input != input));
         }
-        self.last_stages
-            .insert(stage.0, LastStage { fate, input: None, output: pipe_at(stage, 1) });
+        self.told_no.remove(&stage.0);
+        self.last_stages.entry(stage.0).or_default().push(LastStage::new(stage, fate, None));
     }
 
-    /// For a subshell that ends as the last stage of its `parent` has.
-    pub fn handle_status(&mut self, subshell: Tracee, parent: Option<i32>, fate: Fate) {
-        if parent.is_some_and(|it| self.told_no.contains(&it)) {
-            self.told_no.insert(subshell.0);
+    pub fn handle_return(&mut self, shell: Tracee) {
+        let stage = self
+            .last_stages
+            .get_mut(&shell.0)
+            .and_then(|all| all.iter_mut().rfind(|it| !it.has_returned));
+        stage.into_iter().for_each(|it| it.has_returned = true);
+    }
+
+    /// For a shell that has run a marked last stage by itself. It has yet to note the status.
+    pub fn handle_end_of_own_stage(&mut self, shell: Tracee) {
+        let stage = self.last_stages.get_mut(&shell.0).and_then(Vec::pop);
+        let stage = stage.filter(|it| !it.has_returned && it.fate != Fate::Tested);
+        self.finished.extend(stage.map(|it| (shell.0, it)));
+    }
+
+    /// For a process that is about to close its input, or to take another `from` a descriptor. So does a shell
+    /// after a last stage that it has run by itself.
+    pub fn handle_new_input(&mut self, shell: Tracee, from: Option<i32>) {
+        if let Some(stage) = self.finished.remove(&shell.0) {
+            self.failure = self.failure.take().or(self.failure_of_own_stage(shell, &stage));
+        } else if from >= Some(FIRST_HIGH_DESCRIPTOR)
+            && let Some(id) = pipe_at(shell, 0)
+            && let Some(&Pipe { unmarked_fate: Some(fate), partner, .. }) = self.pipes.get(&id)
+            && partner == Some(shell.0)
+        {
+            let failure = self.failure_of_own_stage(shell, &LastStage::new(shell, fate, Some(id)));
+            let pipe = self.pipes.entry(id).or_default();
+            pipe.failure_within_shell = failure;
+            self.failure = self.failure.take().or(pipe.take_proved_failure());
         }
-        self.handle_last_stage(subshell, fate);
+    }
+
+    fn failure_of_own_stage(&mut self, shell: Tracee, stage: &LastStage) -> Option<Fault> {
+        let Some(code) = self.last_statuses.of(shell) else {
+            let why = "this bash has no symbols, which hides how a stage ends unless you leave out `lastpipe`";
+            return shell.program().map(|_| Fault::Unwatchable(why.into()));
+        };
+        let status = ExitStatus::from_raw(code.min(255) << 8);
+        let says_no = code == 1 && self.told_no.contains(&shell.0);
+        (code != 0 && !self.excuses(stage, status, says_no))
+            .then(|| Fault::Stage { stage: "the last stage".into(), status })
+    }
+
+    /// Whether a last stage may end with a `status` of failure.
+    fn excuses(&self, stage: &LastStage, status: ExitStatus, says_no: bool) -> bool {
+        let is_dealt_with = match stage.fate {
+            Fate::Dropped => false,
+            Fate::Asked => says_no,
+            Fate::Tested => true,
+        };
+        // Whether SIGPIPE is a fault is decided as for any process.
+        is_dealt_with
+            || status.signal() == Some(libc::SIGPIPE)
+            || stage.output.is_some_and(|it| self.is_broken(it))
+    }
+
+    fn is_broken(&self, id: PipeId) -> bool {
+        self.pipes.get(&id).is_some_and(|it| it.is_broken && !it.is_substituted)
     }
 
     /// For a process that runs a new program.
@@ -170,7 +239,10 @@ impl Pipelines {
         self.silent.remove(&process);
         let passes_it_on = self.told_no.remove(&process) && program == "bash";
         let says_no = status.code() == Some(1) && (passes_it_on || QUESTIONS.contains(&program));
+        let feeds_another = |id| self.pipes.get(id).is_some_and(|it| it.has_reader);
         match parent {
+            // It may end after the stage whose status counts.
+            _ if pipes.iter().flatten().any(feeds_another) => {}
             Some(parent) if says_no => drop(self.told_no.insert(parent)),
             _ => self.told_no.retain(|&it| Some(it) != parent),
         }
@@ -180,29 +252,9 @@ impl Pipelines {
         let stage =
             if program == "bash" { "a stage".into() } else { format!("the stage `{program}`") };
         let fault = Fault::Stage { stage, status };
-        let is_broken =
-            |id| self.pipes.get(&id).is_some_and(|it| it.is_broken && !it.is_substituted);
-        let mut failed =
-            Vec::from_iter(pipes.into_iter().flatten().filter(|&id| !is_broken(id)).map(Some));
-        let within = || parent.filter(|&it| self.runs_unseen_stage(Tracee(it)));
-        let last = last.or_else(|| {
-            Some(LastStage {
-                fate: Fate::Asked,
-                input: None,
-                output: pipe_at(Tracee(within()?), 1),
-            })
-        });
-        if let Some(LastStage { fate, input, output }) = last {
-            let is_dealt_with = match fate {
-                Fate::Dropped => false,
-                Fate::Asked => says_no,
-                Fate::Tested => true,
-            };
-            // Whether SIGPIPE is a fault is decided as for any process.
-            let has_lost_reader =
-                status.signal() == Some(libc::SIGPIPE) || output.is_some_and(is_broken);
-            failed.extend((!is_dealt_with && !has_lost_reader).then_some(input));
-        }
+        let early = pipes.into_iter().flatten().filter(|&id| !self.is_broken(id)).map(Some);
+        let last = last.iter().flatten().filter(|it| !self.excuses(it, status, says_no));
+        let failed = Vec::from_iter(early.chain(last.map(|it| it.input)));
         for id in failed {
             let in_doubt = id
                 .and_then(|id| self.pipes.get_mut(&id))
@@ -232,13 +284,6 @@ impl Pipelines {
         }
     }
 
-    /// Whether a shell does so by itself, as under `lastpipe`. Nothing will show that stage's status, so each of
-    /// its programs must succeed.
-    fn runs_unseen_stage(&self, shell: Tracee) -> bool {
-        let input = pipe_at(shell, 0).and_then(|id| self.pipes.get(&id));
-        input.is_some_and(|it| it.feeds_unseen_stage && it.shell == Some(shell.0))
-    }
-
     pub fn take_failure(&mut self) -> Option<Fault> {
         self.failure.take()
     }
@@ -248,7 +293,8 @@ impl Pipelines {
             let pipes = ids.iter().filter_map(|id| self.pipes.get(id)).filter(|it| it.has_reader);
             pipes.map(move |pipe| RunningStage { process, partner: pipe.partner })
         });
-        let last = self.last_stages.keys().map(|&process| RunningStage { process, partner: None });
+        let last = self.last_stages.iter().filter(|(_, stages)| !stages.is_empty());
+        let last = last.map(|(&process, _)| RunningStage { process, partner: None });
         early.chain(last).filter(|it| !self.silent.contains(&it.process)).collect()
     }
 }

@@ -7,7 +7,7 @@ use crate::{
         file_faults::{Calls, Fault},
         wait_until,
     },
-    used_files::{assert_resumes, four_tasks, partly_saved},
+    used_files::{assert_resumes, partly_saved},
     views::large_patterns,
 };
 
@@ -79,14 +79,4 @@ fn a_compressed_input_stays_accepted_though_that_launch_has_saved_nothing() {
     job.run("--assume-unchanged in0").assert_refused(&["task 3"]);
     job.write("go", "");
     assert!(job.run("").status.success(), "the option was needed again");
-}
-
-#[test]
-#[should_panic(expected = "a failed stage has counted")]
-fn a_last_stage_that_fails_by_a_builtin_under_another_texts_lastpipe_is_judged() {
-    let job = four_tasks(
-        ". ./lib; f() { return 3; }; cat | f && echo; echo",
-        "echo shopt -s lastpipe >lib",
-    );
-    assert!(!job.run("").status.success(), "a failed stage has counted");
 }

@@ -259,6 +259,40 @@ fn so_do_those_with_lastpipe_or_with_text_that_is_made_as_they_run() {
     try_idioms(&careless, &careful, 160);
 }
 
+#[test]
+fn a_last_stage_without_a_process_is_judged_whichever_text_has_set_lastpipe() {
+    let start = "echo shopt -s last''pipe >lib; . ./lib; f() { return 3; }";
+    for script in [
+        "cat | f && echo",
+        "g() { cat | f; echo; }; g",
+        "(cat | { read; false; }; echo)",
+        "cat | [[ a = b ]] && echo",
+        "cat | while read x; do ((0)); done && echo",
+        "cat | { cat | read x; f; } </dev/null && echo",
+        "exec <&-; echo | f && echo",
+        "grep -q z 0; cat | false && echo",
+        "source <(echo 'cat | f && echo')",
+        "g() { cat | f && echo; :; }; export -f f g; bash -O last''pipe -c g",
+        "(cat | { exit 3; }) && echo",
+    ] {
+        let found = Trial::new(&format!("{start}; {script}; echo end")).under_logstep();
+        assert!(format!("{found:?}").contains("of a pipeline"), "{script}\n{found:?}");
+    }
+    for script in [
+        "cat | read x && echo $x",
+        "cat | f || echo $?",
+        "cat | { env false; cat; } && echo",
+        "cat | { grep -q z; } && echo",
+        "g() { cat | while read x; do [ z = \"$x\" ] || return 0; done; echo no; }; g",
+        "g() { cat | { cat | { false || return 2; }; }; echo no; }; g || echo $?",
+        "exec {d}<0; cat | while read x; do false || read y <&$d; echo $x $y; done",
+        "(cat | read x; cat 0 | sort; exit 3) || echo $?",
+        "false; read x <<<a; f <<<b; source <(echo 'cat | { env false; cat; }')",
+    ] {
+        Trial::new(&format!("{start}; {script}; echo end")).assert_as_in_bash();
+    }
+}
+
 fn try_idioms(careless: &[&str], careful: &[&str], seeds: u64) {
     let idioms = careless.iter().map(|it| (it, false)).chain(careful.iter().map(|it| (it, true)));
     let cases = Vec::from_iter(idioms.flat_map(|idiom| PIPELINES.map(|it| (idiom, it))));

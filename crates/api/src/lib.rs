@@ -76,7 +76,7 @@ pub use receipt::{Progress, Receipt, Settled, Trust, Verdict};
 use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
 #[doc(hidden)]
-pub use stint::Stint;
+pub use stint::{Overrun, Ration, Stint};
 #[doc(hidden)]
 pub use used::UseTable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};

@@ -3,12 +3,16 @@
 //! What a call has done can be saved only once it has returned. So a call that has had its share of
 //! `--save-every` finds that its pairs end after the current key, and another call takes the rest.
 
+mod ration;
+
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
 use logstep_io::{sync::Mutex, time::Instant};
+
+pub use self::ration::{Overrun, Ration};
 
 /// The limits of one call of [`Job::reduce`](crate::Job::reduce). Only a job that passes its pairs on to another
 /// process, far ahead of that one's work, needs to know of them.
@@ -17,6 +21,8 @@ pub struct Stint {
     /// Since the last tick.
     has_read: AtomicBool,
     state: Mutex<State>,
+    /// The call leaves in it what the next is to know.
+    pub ration: Mutex<Ration>,
 }
 
 struct State {
@@ -47,7 +53,12 @@ impl Stint {
             rest_from,
         };
         let (takes_no_more_keys, has_read) = Default::default();
-        Self { takes_no_more_keys, has_read, state: Mutex::new(state) }
+        Self { takes_no_more_keys, has_read, state: Mutex::new(state), ration: Mutex::default() }
+    }
+
+    /// How long the call should take at most.
+    pub fn time(&self) -> Duration {
+        self.state.lock().time
     }
 
     /// Ends it if its time is up, or if the job `is_stopping`.

@@ -245,6 +245,13 @@ impl Watcher {
         self.tree.state().fault.clone()
     }
 
+    /// Kills the processes if they can be run again with nothing done twice or by halves, and says whether it has.
+    /// They may have made temporary files, and written logs where nothing is compared.
+    pub fn kill_if_repeatable(&self) -> bool {
+        let mut state = self.tree.state();
+        (!state.may_have_effects).then(|| state.kill()).is_some()
+    }
+
     /// Whether a process takes its signals in a way that the watcher cannot see, as by `sigwait`.
     pub fn may_miss_signals(&self) -> bool {
         self.tree.state().may_miss_signals
@@ -268,7 +275,7 @@ impl Watcher {
 
     /// Kills all the processes. They need no more time than the system call that each is in.
     pub fn kill(&self) {
-        self.tree.kill();
+        self.tree.state().kill();
     }
 
     /// Kills all but the first.

@@ -215,6 +215,7 @@ impl Tracer<'_> {
             }
             Call::DieWithParent => return self.signals.handle_tie_to_parent(process),
             Call::AwaitSignals => return self.tree.state().may_miss_signals = true,
+            Call::Connect => return self.tree.state().may_have_effects = true,
             Call::Trace => return self.tree.state().has_met_tracer = true,
             Call::Hides(how) => return self.give_up_on(tracee, how),
         };
@@ -323,6 +324,9 @@ impl Tracer<'_> {
             }
             access => access,
         };
+        if paths.may_last(&named, access) {
+            self.tree.state().may_have_effects = true;
+        }
         paths.note(&named, access)?;
         paths.note_code(&named.absolute, target.is_run);
         let Some(thread) = self.threads.get_mut(&tracee.0) else { return Ok(()) };

@@ -36,6 +36,8 @@ pub struct State {
     pub fault: Option<Fault>,
     pub may_miss_signals: bool,
     pub has_met_tracer: bool,
+    /// See [`Watcher::kill_if_repeatable`](crate::Watcher::kill_if_repeatable).
+    pub may_have_effects: bool,
     is_killed: bool,
 }
 
@@ -97,12 +99,6 @@ impl Tree {
         }
     }
 
-    pub fn kill(&self) {
-        let mut state = self.state();
-        state.is_killed = true;
-        state.threads.iter().copied().for_each(kill);
-    }
-
     pub fn kill_all_but(&self, process: u32) {
         let is_anothers =
             |it: &i32| matches!(std::fs::exists(format!("/proc/{process}/task/{it}")), Ok(false));
@@ -127,6 +123,11 @@ impl Tree {
 }
 
 impl State {
+    pub fn kill(&mut self) {
+        self.is_killed = true;
+        self.threads.iter().copied().for_each(kill);
+    }
+
     pub fn outcome(&self) -> Option<ExitStatus> {
         self.status.filter(|status| {
             !status.success() || !self.running_stages.iter().any(RunningStage::is_awaited)

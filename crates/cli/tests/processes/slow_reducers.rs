@@ -59,11 +59,51 @@ fn a_quick_reducer_is_called_once_for_each_range() {
     assert_eq!(job.sh("cat out/part-*"), "50\n");
 }
 
-/// One of the README's known issues.
 #[test]
-#[should_panic(expected = "keys were reduced again")]
 fn a_crash_loses_as_little_if_the_reducer_reads_all_its_input_first() {
     assert_a_crash_loses_little(job_behind("sort | "));
+}
+
+/// A job of 30 keys, each of which takes a tenth of a second behind a `sort`, and is then given to a `command`.
+fn behind_sort(command: &str, rest: &str) -> Job {
+    let input: String = (10..40).map(|key| format!("{key}\n")).collect();
+    let reduce = format!("sort | while read -r key; do sleep 0.1; {command}; done {rest}");
+    Job::grouping(input.as_bytes()).comparing().args([
+        "--reduce",
+        &reduce,
+        "--threads",
+        "1",
+        "--save-every",
+        "1s",
+    ])
+}
+
+#[test]
+fn such_a_reducer_is_started_again_with_fewer_keys() {
+    let job = behind_sort("t=$(mktemp); echo $key >>$t; cat $t; rm $t", "");
+    job.finish([job.start("")]);
+    assert!(job.sh("ls out/part-*").lines().count() > 1);
+}
+
+#[test]
+fn but_not_once_it_has_changed_a_file_or_called_a_server() {
+    let job = behind_sort("echo $key | tee -a results", "");
+    job.finish([job.start("")]);
+    job.sh("cmp results in0");
+
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = server.local_addr().unwrap().port();
+    let job = behind_sort("echo $key", &format!("3>/dev/tcp/127.0.0.1/{port}"));
+    job.finish([job.start("")]);
+    server.set_nonblocking(true).unwrap();
+    assert_eq!(server.incoming().map_while(Result::ok).count(), 1);
+}
+
+#[test]
+fn one_that_fails_on_so_few_keys_gets_them_all_again() {
+    let job = behind_sort("echo $key", "| grep 25");
+    job.run("").assert_success();
+    assert_eq!(job.sh("cat out/part-*"), "25\n");
 }
 
 fn assert_a_crash_loses_little(job: Job) {

@@ -24,17 +24,24 @@ pub struct Splitter<'a> {
 
 /// Gives `sink` a line for each pair.
 pub fn join(pairs: &mut Pairs, sink: Sink, cx: &Context) -> Result<()> {
-    join_up_to(u64::MAX, pairs, sink, cx).map(drop)
+    join_up_to(u64::MAX, pairs, |_, _| {}, sink, cx).map(drop)
 }
 
-/// The same, until it has given `enough` bytes. Returns how many it has.
-pub fn join_up_to(enough: u64, pairs: &mut Pairs, sink: Sink, cx: &Context) -> Result<u64> {
+/// The same, until it has given `enough` bytes. Returns how many it has. It has each line's key and size `noted`.
+pub fn join_up_to(
+    enough: u64,
+    pairs: &mut Pairs,
+    mut noted: impl FnMut(&[u8], u64),
+    sink: Sink,
+    cx: &Context,
+) -> Result<u64> {
     let (mut buffer, mut given) = (Vec::with_capacity(buffer_bytes(cx)), 0);
     while given < enough
         && let Some(pair) = pairs.next_pair()?
     {
         let bytes = pair.key.len() + pair.value.len();
         given += bytes as u64 + 1;
+        noted(pair.key, bytes as u64 + 1);
         if buffer.len() + bytes >= buffer.capacity() {
             sink(&buffer)?;
             buffer.clear();

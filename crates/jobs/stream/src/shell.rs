@@ -24,6 +24,7 @@ use rustix::{
     pipe::fcntl_setpipe_size,
 };
 
+use self::reducing::Intake;
 use crate::{Sink, bash::Bash, buffer_bytes, marks::marked, memory::Sampler, warden::Ward};
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
@@ -134,8 +135,7 @@ impl<'a> Shell<'a> {
             buffer: vec![0; buffer_bytes(self.cx).min(PIPE_BYTES)],
             exit_wait: SHORTEST_WAIT,
             last_write: Instant::now(),
-            last_unread: 0,
-            last_try_to_end: Instant::now(),
+            intake: Intake::new(),
             shell: self,
             sink,
         })
@@ -162,9 +162,7 @@ struct Running<'a> {
     /// How long to wait next for an exit that should follow the end of the output.
     exit_wait: Duration,
     last_write: Instant,
-    /// What was in its pipe at the last turn.
-    last_unread: u64,
-    last_try_to_end: Instant,
+    intake: Intake,
 }
 
 /// What a turn waits for, besides the command's output.
@@ -185,7 +183,10 @@ impl Running<'_> {
             && !bytes.is_empty()
         {
             match stdin.write(bytes) {
-                Ok(written) => (bytes, self.last_write) = (&bytes[written..], Instant::now()),
+                Ok(written) => {
+                    (bytes, self.last_write) = (&bytes[written..], Instant::now());
+                    self.intake.fed += written as u64;
+                }
                 Err(error) if try_again(&error) && !self.is_done() => {
                     self.turn(Awaited::Room)?;
                     self.end_if_due()?;
@@ -258,7 +259,9 @@ impl Running<'_> {
     fn turn(&mut self, awaited: Awaited) -> Result<()> {
         self.wait(awaited).context("cannot wait for a command")?;
         ensure!(!self.shell.cx.is_cancelled(), "cancelled");
-        (self.sink)(read(&mut self.stdout, &mut self.buffer)?)?;
+        let output = read(&mut self.stdout, &mut self.buffer)?;
+        self.intake.has_written |= !output.is_empty();
+        (self.sink)(output)?;
         self.read_stderr()?;
         self.check_for_fault()?;
         self.note_reading()?;
@@ -276,7 +279,7 @@ impl Running<'_> {
             self.check_for_fault()?;
             return self.fail(&status, status.code());
         }
-        Ok(())
+        self.check_for_overrun()
     }
 
     fn wait(&mut self, awaited: Awaited) -> io::Result<()> {

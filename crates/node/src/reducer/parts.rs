@@ -6,7 +6,7 @@
 use std::{mem, sync::Arc};
 
 use anyhow::{Result, ensure};
-use logstep_api::{Context, Layout, Pairs, Part, Stint};
+use logstep_api::{Context, Layout, Overrun, Pairs, Part, Ration, Stint};
 use logstep_io::{sync::Mutex, time::Instant};
 use logstep_output::{
     layout::MOST_PART_FILES,
@@ -80,35 +80,44 @@ impl Reduction<'_> {
         let mut due = delivery.reduced.gaps_in(&subranges[index].keys);
         due.reverse();
         let is_closed = || self.runtime.node_state.mapper.is_closed();
+        let mut ration = Ration::default();
         while let Some(mut keys) = due.pop() {
             if is_closed() {
                 return Ok(false);
             }
             let (began, mut attempt) = (Instant::now(), None);
             let limit = |cx: &Context| {
-                cx.with_stint(attempt.insert(Arc::new(Stint::new(self.stint))).clone())
+                let stint = attempt.insert(Arc::new(Stint::new(self.stint)));
+                *stint.ration.lock() = ration;
+                cx.with_stint(stint.clone())
             };
             let reduce = |pairs: &mut PairReader, cx: &Context| match self.reduce(pairs, shelf, cx)
             {
                 // Ctrl-C also kills the job's own commands.
-                Err(_) if is_closed() => Ok(None),
+                Err(error) if is_closed() || error.is::<Overrun>() => Ok(None),
                 written => written.map(Some),
             };
-            let Some(written) = self.call(input, &keys, limit, reduce)? else { return Ok(false) };
+            let written = self.call(input, &keys, limit, reduce)?;
+            ration = attempt.as_ref().map_or(ration, |stint| *stint.ration.lock());
+            let Some(written) = written else {
+                due.push(keys);
+                self.shelve(None, shelf)?;
+                continue;
+            };
             let rest_from = attempt.and_then(|stint| stint.rest_from());
             if let Some(from) = rest_from.filter(|from| keys.contains(from)) {
                 due.push(KeyRange { to: keys.to.replace(from.clone()), from });
             }
-            self.shelve(Finished { keys, began, written }, shelf)?;
+            self.shelve(Some(Finished { keys, began, written }), shelf)?;
         }
         Ok(true)
     }
 
     /// Reports all calls on the shelf, once the work of any has grown old.
-    fn shelve(&self, call: Finished, shelf: &Shelf) -> Result<()> {
+    fn shelve(&self, call: Option<Finished>, shelf: &Shelf) -> Result<()> {
         let shelved = &mut *shelf.calls.lock();
         if let Ok(calls) = shelved {
-            calls.push(call);
+            calls.extend(call);
             if calls.iter().any(|call| call.began.elapsed() > self.stint / 2) {
                 *shelved = self.report(mem::take(calls), shelf).map(|()| Vec::new());
             }

@@ -10,7 +10,7 @@ use crate::{mark::SECOND_DESCRIPTOR, paths::Access};
 
 /// The calls that are always stopped.
 #[rustfmt::skip]
-const STOPPED: [c_long; 66] = [
+const STOPPED: [c_long; 67] = [
     SYS_openat, SYS_open, SYS_openat2, SYS_creat, SYS_execve, SYS_execveat, SYS_stat, SYS_lstat,
     SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_chdir, SYS_getdents,
     SYS_getdents64, SYS_truncate, SYS_ftruncate, SYS_pwrite64, SYS_mkdir, SYS_mkdirat, SYS_mknod,
@@ -21,6 +21,7 @@ const STOPPED: [c_long; 66] = [
     SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr,
     SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
     SYS_newfstatat, SYS_statx, SYS_open_tree, SYS_name_to_handle_at, SYS_GETXATTRAT, SYS_LISTXATTRAT,
+    SYS_connect,
 ];
 
 /// Linux has had these since 6.13.
@@ -64,6 +65,8 @@ pub enum Call {
     /// It takes signals without their being delivered.
     AwaitSignals,
     Trace,
+    /// It calls a server, which may then do anything.
+    Connect,
     /// It puts calls out of the watcher's sight, in the way described.
     Hides(&'static str),
     Harmless,
@@ -227,6 +230,7 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         }
         SYS_rt_sigtimedwait | SYS_signalfd4 => Call::AwaitSignals,
         SYS_prctl if int(0) == PR_SET_PDEATHSIG => Call::DieWithParent,
+        SYS_connect if !is_name_service(tracee, arguments[1]) => Call::Connect,
         SYS_ptrace => Call::Trace,
         SYS_seccomp
             if arguments[1] & SECCOMP_FILTER_FLAG_NEW_LISTENER != 0 && arguments[2] != 0 =>
@@ -235,6 +239,14 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         }
         _ => Call::Harmless,
     }
+}
+
+/// Whether the socket address at a place is one at which the C library looks up users.
+fn is_name_service(tracee: Tracee, place: u64) -> bool {
+    let path = tracee.read_string(place + size_of::<sa_family_t>() as u64).unwrap_or_default();
+    ["/nscd/", "/sss/pipes/", "/systemd/userdb/"]
+        .iter()
+        .any(|it| String::from_utf8_lossy(&path).contains(it))
 }
 
 /// What `access` asks, given its mode.

@@ -81,7 +81,15 @@ impl<'a> Recollection<'a> {
         let &(last_byte, checksum) = self.notes.files.get(file.index).filter(|_| its_cut == cut)?;
         let (bytes, sum, bookmarks) =
             (file.text_bytes, file.surveyed, self.table.bookmarks(&file).ok()?);
-        Some(Survey { bytes, last_byte, checksum, sum, starts, bookmarks })
+        Some(Survey {
+            bytes,
+            last_byte,
+            checksum,
+            sum,
+            starts,
+            bookmarks,
+            seams: self.table.seams(&file),
+        })
     }
 
     /// The checksum that a file had, if it had as much text as in this `survey`.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use logstep_api::{FileStamp, NodeContext, Sum, Summer};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
 use logstep_io::{fs::unreadable, sync::Mutex};
-use memchr::memchr_iter;
+use memchr::{memchr, memchr_iter};
 use xxhash_rust::xxh3::Xxh3;
 
 /// As much as it takes to recognise a format.
@@ -50,6 +50,31 @@ pub struct Survey {
     pub starts: Vec<u64>,
     /// In a compressed file, the byte before the start of a task, now and then.
     pub bookmarks: Vec<Bookmark>,
+    /// That of the text up to each place at which a task's lines may start or end, if planning has read it.
+    pub seams: Vec<Sum>,
+}
+
+/// Takes those sums.
+#[derive(Default)]
+struct Seams {
+    all: Vec<Sum>,
+    summer: Summer,
+    /// A task has started since the last.
+    is_due: bool,
+}
+
+impl Seams {
+    fn add(&mut self, mut text: &[u8]) {
+        // The first line may belong to an earlier file's task.
+        if (self.is_due || self.all.is_empty())
+            && let Some(line) = memchr(b'\n', text).and_then(|end| text.split_off(..=end))
+        {
+            self.summer.add(line);
+            self.all.push(self.summer.sum());
+            self.is_due = false;
+        }
+        self.summer.add(text);
+    }
 }
 
 /// The memory that the surveys of one plan share.
@@ -129,7 +154,7 @@ impl<'a> InputFile<'a> {
                 lines.get()
             }
         };
-        let (mut sum, mut summed) = (Xxh3::new(), 0);
+        let (mut sum, mut summed, mut seams) = (Xxh3::new(), 0, Seams::default());
         while let (offset, text @ [.., last]) = (reader.text_offset(), reader.fill()?) {
             // What was not consumed comes again.
             let news = text.get((summed - offset) as usize..).unwrap_or_default();
@@ -138,9 +163,13 @@ impl<'a> InputFile<'a> {
             survey.last_byte = Some(*last);
             let size = text.len();
             let Some(before_start) = cut.find(text, &mut left) else {
+                seams.add(text);
                 reader.consume(size);
                 continue;
             };
+            seams.add(&text[..before_start]);
+            seams.is_due = true;
+            seams.add(&text[before_start..=before_start]);
             reader.consume(before_start);
             if self.is_compressed && reader.text_offset() + 1 >= next_bookmark {
                 let (marks, new) = (&mut survey.bookmarks, reader.bookmark()?);
@@ -159,7 +188,9 @@ impl<'a> InputFile<'a> {
             }
         }
         (survey.bytes, survey.checksum) = (reader.text_offset(), Some(sum.digest()));
-        survey.sum = summer.lock().sum();
+        seams.all.push(seams.summer.sum());
+        seams.all.dedup();
+        (survey.sum, survey.seams) = (summer.lock().sum(), seams.all);
         survey.starts.pop_if(|start| *start == survey.bytes);
         Ok(survey)
     }

@@ -2,7 +2,7 @@
 //! pay for the number of tasks.
 //!
 //! It starts with little-endian words: a [`Header`], a [`Row`] for each file, each task's first byte
-//! if tasks are cut by lines, and a [`Mark`] for each bookmark. Paths and bookmarks follow.
+//! if tasks are cut by lines, a [`Mark`] for each bookmark, and the [`Seam`]s. Paths and bookmarks follow.
 
 use std::{ffi::OsStr, ops::Range, os::unix::ffi::OsStrExt, path::Path};
 
@@ -10,21 +10,26 @@ use anyhow::{Context as _, Result};
 use logstep_api::{FileStamp, Sum, TaskId};
 use logstep_compressed::Bookmark;
 
+use crate::survey::Survey;
+
 const DAMAGED: &str = "the plan is damaged";
 
 type Word = [u8; 8];
-/// The numbers of files, of bytes in a task, of starts and of marks.
-type Header = [Word; 4];
+/// The numbers of files, of bytes in a task, of starts, of marks and of seams.
+type Header = [Word; 5];
 /// The fields of a [`File`], with its tasks first, and where its path lies.
 type Row = [Word; 13];
 /// A bookmark's file, its place in the text, and where it is encoded.
 type Mark = [Word; 3];
+/// A file, a place in its text, and the checksum up to there.
+type Seam = [Word; 3];
 
 pub struct Table<'a> {
     task_bytes: u64,
     rows: &'a [Row],
     starts: &'a [Word],
     marks: &'a [Mark],
+    seams: &'a [Seam],
     heap: &'a [u8],
 }
 
@@ -49,6 +54,7 @@ pub struct Builder {
     rows: Vec<[u64; 13]>,
     starts: Vec<u64>,
     marks: Vec<[u64; 3]>,
+    seams: Vec<[u64; 3]>,
     heap: Vec<u8>,
 }
 
@@ -59,11 +65,12 @@ impl<'a> Table<'a> {
         };
         let mut parse = || {
             let header: &Header = take(1, size_of::<Header>())?.first_chunk()?;
-            let [files, task_bytes, starts, marks] = header.map(u64::from_le_bytes);
+            let [files, task_bytes, starts, marks, seams] = header.map(u64::from_le_bytes);
             let rows = take(files, size_of::<Row>())?.as_chunks().0;
             let starts = take(starts, size_of::<Word>())?;
             let marks = take(marks, size_of::<Mark>())?.as_chunks().0;
-            Some(Self { task_bytes, rows, starts, marks, heap: &[] })
+            let seams = take(seams, size_of::<Seam>())?.as_chunks().0;
+            Some(Self { task_bytes, rows, starts, marks, seams, heap: &[] })
         };
         let table = parse().context(DAMAGED)?;
         Ok(Self { heap: data, ..table })
@@ -113,13 +120,22 @@ impl<'a> Table<'a> {
 
     /// All of a file's bookmarks.
     pub fn bookmarks(&self, file: &File) -> Result<Vec<Bookmark>> {
-        let place_of =
-            |index| self.marks.partition_point(|[of, ..]| u64::from_le_bytes(*of) < index as u64);
-        let marks = &self.marks[place_of(file.index)..place_of(file.index + 1)];
-        marks
+        of_file(self.marks, file)
             .iter()
             .map(|[_, offset, _]| self.bookmark(file, u64::from_le_bytes(*offset)))
             .collect()
+    }
+
+    /// All of a file's [seams](Survey::seams).
+    pub fn seams(&self, file: &File) -> Vec<Sum> {
+        of_file(self.seams, file).iter().map(sum_at).collect()
+    }
+
+    /// The one at a place in its text, if any.
+    pub fn seam(&self, file: &File, offset: u64) -> Option<Sum> {
+        let seams = of_file(self.seams, file);
+        let found = seams.binary_search_by_key(&offset, |it| sum_at(it).bytes).ok();
+        found.map(|at| sum_at(&seams[at])).or((offset == 0).then(Sum::default))
     }
 
     /// The first byte of each of a file's tasks, if they are cut by lines.
@@ -151,9 +167,24 @@ impl<'a> Table<'a> {
     }
 }
 
+/// Those marks or seams that are of a file.
+fn of_file<'a>(all: &'a [[Word; 3]], file: &File) -> &'a [[Word; 3]] {
+    let place_of = |index| all.partition_point(|[of, ..]| u64::from_le_bytes(*of) < index as u64);
+    &all[place_of(file.index)..place_of(file.index + 1)]
+}
+
+fn sum_at(seam: &Seam) -> Sum {
+    let [_, bytes, crc] = seam.map(u64::from_le_bytes);
+    Sum { bytes, crc }
+}
+
 impl Builder {
-    /// Adds the next file, with the first byte of each of its tasks if they are cut by lines.
-    pub fn push(&mut self, file: &File, starts: &[u64], bookmarks: &[Bookmark]) -> Result<()> {
+    /// Adds the next file.
+    pub fn push(
+        &mut self,
+        file: &File,
+        Survey { starts, bookmarks, seams, .. }: &Survey,
+    ) -> Result<()> {
         let File { index, path, stamp, ref tasks, text_bytes, .. } = *file;
         let path_start = self.heap.len() as u64;
         self.heap.extend_from_slice(path.as_os_str().as_bytes());
@@ -173,6 +204,7 @@ impl Builder {
             self.heap.len() as u64,
         ]);
         self.starts.extend(starts);
+        self.seams.extend(seams.iter().map(|it| [index as u64, it.bytes, it.crc]));
         for bookmark in bookmarks {
             self.marks.push([index as u64, bookmark.text_offset(), self.heap.len() as u64]);
             postcard::to_io(bookmark, &mut self.heap)?;
@@ -182,9 +214,16 @@ impl Builder {
 
     /// `task_bytes` is 0 unless tasks are cut by size.
     pub fn finish(self, task_bytes: u64) -> Vec<u8> {
-        let Self { rows, starts, marks, heap } = self;
-        let header = [rows.len() as u64, task_bytes, starts.len() as u64, marks.len() as u64];
-        let words = [&header[..], rows.as_flattened(), &starts, marks.as_flattened()];
+        let Self { rows, starts, marks, seams, heap } = self;
+        let header = [
+            rows.len() as u64,
+            task_bytes,
+            starts.len() as u64,
+            marks.len() as u64,
+            seams.len() as u64,
+        ];
+        let words =
+            [&header[..], rows.as_flattened(), &starts, marks.as_flattened(), seams.as_flattened()];
         words.into_iter().flatten().flat_map(|word| word.to_le_bytes()).chain(heap).collect()
     }
 }

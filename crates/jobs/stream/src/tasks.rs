@@ -10,12 +10,13 @@ use std::{
     path::{self, Path, PathBuf},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use derive_more::Display;
 use logstep_api::{Input, Plan, Trust, parallel};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
+    read::misread,
     recollection::{Notes, Recollection},
     survey::{Cut, InputFile, Room, Survey},
     table::{Builder, File},
@@ -139,6 +140,7 @@ impl Planner {
                 // All of a file's tasks move if its first line is counted with an earlier file.
                 if opens_mid_line {
                     let again = file.survey(Cut::Lines { lines, opens_mid_line }, &self.room)?;
+                    ensure!(again.sum == survey.sum, misread(path));
                     survey = Survey { checksum: survey.checksum, ..again };
                 }
                 let from = if opens_mid_line { " from its second line" } else { "" };
@@ -194,7 +196,7 @@ impl Planner {
             opens_mid_line,
         };
         self.notes.push(&survey);
-        self.table.push(&row, &survey.starts, &survey.bookmarks)
+        self.table.push(&row, &survey)
     }
 
     fn tasks_by_size(&mut self, name: &Path, text_bytes: u64, task_bytes: u64) -> Range<u64> {

@@ -325,6 +325,27 @@ fn a_file_that_changes_after_planning_is_not_read() {
     assert!(fixture.error().contains("changed while the job ran"));
 }
 
+/// As for a host that misreads: the plan is of one content, and the task gets another under the same stamp.
+#[test]
+fn a_task_fails_if_it_reads_other_bytes_than_planning_has() {
+    let text = b"one\ntwo\nsix\nten\n";
+    // One stored block, whose text can change without breaking its code.
+    let head = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3, 1, 16, 0, !16, !0];
+    let gzip = [&head[..], text, &0xa331_cafb_u32.to_le_bytes(), &[16, 0, 0, 0]].concat();
+    let [line, bytes] = [1, 3].map(|it| NonZeroU64::new(it).unwrap());
+    for (mut file, size) in [(text.to_vec(), TaskSize::Lines(line)), (gzip, TaskSize::Bytes(bytes))]
+    {
+        let fixture = Fixture::new(&[file.clone()], size, None);
+        let path = &fixture.job.options.inputs[0];
+        let date = fs::metadata(path).unwrap().modified().unwrap();
+        *file.iter_mut().find(|it| **it == b'w').unwrap() = b'o';
+        fs::write(path, file).unwrap();
+        fs::File::open(path).unwrap().set_modified(date).unwrap();
+        let found = fixture.map(1);
+        assert!(format!("{found:?}").contains("two readings differ"), "{size}: {found:?}");
+    }
+}
+
 fn wait_until(condition: impl Fn() -> bool) {
     let start = Instant::now();
     while !condition() {

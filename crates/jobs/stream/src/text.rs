@@ -21,7 +21,7 @@ use crate::{
 };
 
 pub struct Text<'a> {
-    file: File<'a>,
+    pub file: File<'a>,
     cursor: Cursor,
     cx: &'a Context,
 }

@@ -20,7 +20,7 @@ use logstep_protocol::{
 };
 use logstep_state::{
     JobSpec, bad_tasks,
-    commit_log::CommitLog,
+    commit_log::{CommitLog, first_epoch},
     errors::is_not_found,
     makers, panics,
     plans::{self, Dependencies},
@@ -167,9 +167,12 @@ pub fn plan_of_job(JobSpec { job, state, .. }: &JobSpec) -> Result<Plan> {
     // Without that the job reads its inputs, so an error here costs only time.
     let saved_data = || {
         let log = CommitLog::open(state, "planner");
-        plans::read_sections(state, log.ledger(log.count().ok()?).ok()??.launch())
-            .ok()
-            .map(|(data, _)| data)
+        let records = log.count().ok()?;
+        let data_of = |launch| plans::read_sections(state, launch).ok().map(|(data, _)| data);
+        // The last launch may know more than the one that has last saved work.
+        let last =
+            first_epoch(log.backwards(records)).ok().flatten().and_then(|it| data_of(it.launch.id));
+        last.or_else(|| data_of(log.ledger(records).ok()??.launch()))
     };
     match panics::catch("plan", || job.plan_again(&saved_data)) {
         Err(error) if is_not_found(&error) => by_saved().ok().flatten().ok_or(error),

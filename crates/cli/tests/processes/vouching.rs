@@ -32,3 +32,17 @@ fn an_edit_stays_accepted_though_that_launch_has_saved_nothing() {
     job.sh("rm fail-3");
     assert!(job.run("").status.success(), "the user's word has lapsed");
 }
+
+#[test]
+fn a_compressed_input_stays_accepted_though_that_launch_has_saved_nothing() {
+    let job = Job::numbered(4, "[ $LOGSTEP_TASK != 3 ] || [ -e go ] || exit 1", "");
+    job.sh("seq 4 | gzip -n >in0");
+    job.run("--keep-going").assert_refused(&["task 3"]);
+    job.sh("seq 4 | tr 1 0 | gzip -n >in0");
+    job.run("--assume-unchanged in0").assert_refused(&["task 3"]);
+    job.run("").assert_refused(&["task 3"]);
+    job.sh("cp in0 accepted; seq 4 | tr 1 9 | gzip -n >in0");
+    job.run("").assert_refused(&["in0 was"]);
+    job.sh("cp accepted in0; touch go");
+    assert!(job.run("").status.success(), "the option was needed again");
+}

@@ -92,10 +92,12 @@ impl<'a> Recollection<'a> {
         })
     }
 
-    /// The checksum that a file had, if it had as much text as in this `survey`.
-    pub fn checksum(&self, path: &Path, survey: &Survey) -> Option<u64> {
+    /// The checksum that a file has gone by, if it has the same bytes in this `survey`, or as much text and the
+    /// user's word.
+    pub fn checksum(&self, path: &Path, survey: &Survey, trust: &Trust) -> Option<u64> {
         let file = self.table.files(*self.places.get(path)?).next()?;
-        self.notes.files.get(file.index)?.1.filter(|_| file.text_bytes == survey.bytes)
+        let stands = || file.surveyed == survey.sum || trust.assumes(path);
+        self.notes.files.get(file.index)?.1.filter(|_| file.text_bytes == survey.bytes && stands())
     }
 
     fn file(&self, path: &Path, stamp: FileStamp) -> Option<File<'a>> {

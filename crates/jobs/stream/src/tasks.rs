@@ -92,9 +92,9 @@ pub fn plan(
         occurrences: HashMap::new(),
     };
     for (index, (file, survey)) in files.iter().zip(surveys).enumerate() {
-        let vouched =
-            earlier.as_ref().filter(|_| survey.checksum.is_some() && trust.assumes(file.path));
-        let checksum = vouched.and_then(|it| it.checksum(file.path, &survey)).or(survey.checksum);
+        let earlier = earlier.as_ref().filter(|_| survey.checksum.is_some());
+        let checksum =
+            earlier.and_then(|it| it.checksum(file.path, &survey, trust)).or(survey.checksum);
         planner.add(index, file, Survey { checksum, ..survey })?;
     }
     planner.finish()

@@ -68,15 +68,3 @@ fn a_chmod_of_a_large_file_that_one_task_has_read_needs_no_option() {
         panic!("the chmod took an option");
     }
 }
-
-#[test]
-#[should_panic(expected = "the option was needed again")]
-fn a_compressed_input_stays_accepted_though_that_launch_has_saved_nothing() {
-    let job = Job::numbered(4, "[ $LOGSTEP_TASK != 3 ] || [ -e go ] || exit 1", "");
-    job.sh("seq 4 | gzip -n >in0");
-    job.run("--keep-going").assert_refused(&["task 3"]);
-    job.sh("seq 4 | tr 1 0 | gzip -n >in0");
-    job.run("--assume-unchanged in0").assert_refused(&["task 3"]);
-    job.write("go", "");
-    assert!(job.run("").status.success(), "the option was needed again");
-}

@@ -42,6 +42,8 @@ struct Open {
     file: File,
     /// As it was opened.
     stamp: FileStamp,
+    /// As it was planned, if a new date is no reason to fail.
+    before_touch: Option<FileStamp>,
     cx: Context,
     fetched: Mutex<Fetched>,
 }
@@ -68,12 +70,34 @@ impl InputFile {
     ///
     /// Until it is told what to [`expect`](Self::expect), each read is one request of its own size.
     pub fn open(folder: &Path, name: &Path, planned: FileStamp, cx: &Context) -> Result<Self> {
+        Self::open_as(folder, name, planned, None, cx)
+    }
+
+    /// The same, but the very file that was `listed` may have got a new date since. All inputs are then held against
+    /// their receipts before the output is made. This is for a job that [takes those](crate::Job::takes_receipts),
+    /// and whose plan depends on nothing in the file.
+    pub fn open_even_if_touched(
+        folder: &Path,
+        name: &Path,
+        listed: FileStamp,
+        cx: &Context,
+    ) -> Result<Self> {
+        Self::open_as(folder, name, listed, Some(listed), cx)
+    }
+
+    fn open_as(
+        folder: &Path,
+        name: &Path,
+        planned: FileStamp,
+        before_touch: Option<FileStamp>,
+        cx: &Context,
+    ) -> Result<Self> {
         let path = folder.join(name);
         let open = || File::open(&path).and_then(|file| Ok((file.metadata()?.into(), file)));
         let (stamp, file) = open().with_context(|| unreadable(&path))?;
-        planned.check_same(stamp, &path)?;
         let (name, cx, fetched) = (name.to_owned(), cx.clone(), Mutex::default());
-        Ok(Self(Arc::new(Open { name, path, file, stamp, cx, fetched })))
+        let open = Open { name, path, file, stamp, before_touch, cx, fetched };
+        open.check(planned, stamp).map(|()| Self(Arc::new(open)))
     }
 
     /// Opens a file, reads all of it, and closes it.
@@ -155,7 +179,7 @@ impl InputFile {
     /// Fails if the file has another size or date than it was opened with. Gives its stamp.
     pub fn check(&self) -> Result<FileStamp> {
         let now = FileStamp::from(self.0.file.metadata().with_context(|| unreadable(self.path()))?);
-        self.0.stamp.check_same(now, self.path()).map(|()| now)
+        self.0.check(self.0.stamp, now).map(|()| now)
     }
 
     /// [Checks](Self::check) the file, and gives the engine the receipts for all that has been read. A task
@@ -165,6 +189,8 @@ impl InputFile {
         let mut receipts = Receipt::joined(fetched.lock().receipts.clone());
         // Receipts that differ in their stamps put the file in doubt.
         receipts.extend((now != *stamp).then(|| Receipt::of_stamp(now)));
+        receipts
+            .extend(self.0.before_touch.filter(|it| it.was_touched_to(now)).map(Receipt::of_stamp));
         cx.note_receipts(name, &receipts);
         Ok(())
     }
@@ -209,6 +235,13 @@ impl FileExt for InputFile {
 }
 
 impl Open {
+    fn check(&self, was: FileStamp, now: FileStamp) -> Result<()> {
+        if self.before_touch.is_some() && was.was_touched_to(now) {
+            return Ok(());
+        }
+        was.check_same(now, &self.path)
+    }
+
     /// A task may have two files open, and much else to do with its memory.
     fn request_bytes(&self) -> u64 {
         (self.cx.scratch_bytes() as u64 / 8).clamp(LEAST_REQUEST_BYTES, REQUEST_BYTES)

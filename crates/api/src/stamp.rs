@@ -66,6 +66,14 @@ impl FileStamp {
         Self { changed_ns: now.changed_ns, ..self }.completed_from(now) == now
     }
 
+    /// Whether a later `touch` of the same file could have. A host's old copy has another inode, or an earlier change time.
+    pub(crate) fn was_touched_to(self, now: Self) -> bool {
+        (self.bytes, self.inode) == (now.bytes, now.inode)
+            && self.modified_ns != now.modified_ns
+            && self.shows_edits()
+            && self.changed_ns < now.changed_ns
+    }
+
     /// This stamp, with `other`'s change time and inode if it lacks them, as one that 0.1.0 stored may.
     pub(crate) fn completed_from(self, other: Self) -> Self {
         let changed_ns = if self.changed_ns == 0 { other.changed_ns } else { self.changed_ns };

@@ -24,6 +24,7 @@ mod consortium;
 mod cram;
 mod cram_round_trip;
 mod crashes;
+mod dates;
 mod delivery;
 mod edits;
 mod examples;

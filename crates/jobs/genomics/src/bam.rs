@@ -123,7 +123,7 @@ impl Task<'_> {
             _ => Some((join(Sequence::Starts)?, join(Sequence::Strays)?)),
         };
         let (path, stamp) = &self.lane.files[0];
-        let file = InputFile::open(self.folder, path, *stamp, self.cx)?;
+        let file = InputFile::open_even_if_touched(self.folder, path, *stamp, self.cx)?;
         let (mut rest, mut is_aligning) = (self.sorter(1), false);
         let starts = handovers.as_mut().map(|(starts, _)| &mut **starts);
         let groups = self.read_slice(&file, slice, starts, &mut |chunk| {

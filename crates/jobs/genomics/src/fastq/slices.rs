@@ -50,7 +50,7 @@ pub fn open(
 
     let (mut sources, mut records) = (Vec::new(), None);
     for ((name, listed), handover) in files.iter().zip(handovers) {
-        let file = InputFile::open(folder, name, *listed, cx)?;
+        let file = InputFile::open_even_if_touched(folder, name, *listed, cx)?;
         let slice_bytes = slice.bytes as f64 * listed.bytes as f64 / files[0].1.bytes as f64;
         let (pace, room) = (Pace::new(slice_bytes), source::room_for(slice_bytes as u64, cx));
         file.read_part_keeping(room);

@@ -37,14 +37,15 @@ impl Text {
 }
 
 impl Source {
-    /// All of a file in `folder`, which must still have the size and the date that were listed.
+    /// All of a file in `folder`, which must still be the one that was listed.
     pub fn whole(
         folder: &Path,
         (name, listed): &(PathBuf, FileStamp),
         lender: &Lender,
         cx: &Context,
     ) -> Result<Self> {
-        let (file, share) = (InputFile::open(folder, name, *listed, cx)?, 0..listed.bytes);
+        let (file, share) =
+            (InputFile::open_even_if_touched(folder, name, *listed, cx)?, 0..listed.bytes);
         file.expect(share.clone());
         let reader = Reader::new(file.clone(), listed.bytes);
         let text = Text::rest_of(reader.with_context(|| unreadable(file.path()))?, lender);

@@ -498,6 +498,8 @@ impl LogClient {
                 let launch = workload.prepare(state, outset, peers);
                 *self.planned.lock() =
                     launch.as_ref().ok().map(|it| it.id).zip(peers.folders.take());
+                view.excluded
+                    .retain(|it| !(peers.has_read_again && matches!(it.trial, Trial::Send { .. })));
                 (launch, std::mem::take(&mut peers.unfit))
             });
         let launch = launch?;

@@ -163,6 +163,7 @@ pub fn prepare(
 
     let Planned { plan, dependencies, mut shared, distrusts_cursors, review, receipts, .. } =
         planned;
+    peers.has_read_again = receipts.read_bytes > 0;
     if distrusts_cursors {
         cleanup::remove_cursors(&spec.state);
     }

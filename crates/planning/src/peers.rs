@@ -47,6 +47,9 @@ pub struct Peers<'a> {
     pub unfit: Vec<(SocketAddr, String)>,
     /// The launch's folders, held on the mounts on which its planner has made its sentinel, if it has one.
     pub folders: Option<Folders>,
+    /// Whether saved input had to be read again. One host may have that in its cache, so another is not slow for
+    /// being overtaken.
+    pub has_read_again: bool,
 }
 
 /// One host.
@@ -81,6 +84,7 @@ impl Peers<'_> {
             is_overtaken: Box::new(|| false),
             unfit: Vec::new(),
             folders: None,
+            has_read_again: false,
         }
     }
 

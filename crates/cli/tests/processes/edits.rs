@@ -127,6 +127,19 @@ fn mark(job: &Job, file: &str) {
 }
 
 #[test]
+fn a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded() {
+    let job = half_done("seq 1000000 1999999 >in/a; echo 1 >in/b", 1, "cat", "--whole-files");
+    job.sh("chmod g+w in/a; touch hold");
+    let list = format!("{} --threads 1 --start-wait 5m", Job::loopback_hosts(3));
+    let (outer, reads) = (["env", "FAULT_LEAST_READ=10000"], Calls::first("pread*", "*/in/a"));
+    let _slow =
+        job.start_faulty_under(&outer, reads, Fault::Hold, &format!("{list} --host-index 0"));
+    let others = [1, 2].map(|index| job.start(&format!("{list} --host-index {index}")));
+    let is_blamed = others.map(|host| host.wait().stderr.contains("planned the job far sooner"));
+    assert!(is_blamed == [false; 2], "a sound host was excluded");
+}
+
+#[test]
 fn one_error_in_reading_again_does_not_end_a_resume() {
     let job = half_done("seq 1000000 1999999 >in/a; echo 1 >in/b", 1, "cat", "--whole-files");
     copy(&job, "in/a");

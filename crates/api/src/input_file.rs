@@ -44,6 +44,7 @@ struct Open {
     stamp: FileStamp,
     /// As it was planned, if a new date is no reason to fail.
     before_touch: Option<FileStamp>,
+    is_in_memory: bool,
     cx: Context,
     fetched: Mutex<Fetched>,
 }
@@ -93,10 +94,11 @@ impl InputFile {
         cx: &Context,
     ) -> Result<Self> {
         let path = folder.join(name);
-        let open = || File::open(&path).and_then(|file| Ok((file.metadata()?.into(), file)));
-        let (stamp, file) = open().with_context(|| unreadable(&path))?;
+        let open = || File::open_input(&path).and_then(|file| Ok((file.metadata()?, file)));
+        let (found, file) = open().with_context(|| unreadable(&path))?;
+        let (stamp, is_in_memory) = (found.into(), found.is_in_memory);
         let (name, cx, fetched) = (name.to_owned(), cx.clone(), Mutex::default());
-        let open = Open { name, path, file, stamp, before_touch, cx, fetched };
+        let open = Open { name, path, file, stamp, before_touch, is_in_memory, cx, fetched };
         open.check(planned, stamp).map(|()| Self(Arc::new(open)))
     }
 
@@ -191,6 +193,7 @@ impl InputFile {
         receipts.extend((now != *stamp).then(|| Receipt::of_stamp(now)));
         receipts
             .extend(self.0.before_touch.filter(|it| it.was_touched_to(now)).map(Receipt::of_stamp));
+        receipts.extend(self.0.is_in_memory.then(|| Receipt::of_stamp(now).with_recall()));
         cx.note_receipts(name, &receipts);
         Ok(())
     }

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | the same stamp | The work stands. |
 //! | another size | The file has changed. |
-//! | any other difference, or no change time | It is in doubt, and is read again. Its checksum decides. |
+//! | any other difference, no change time, or its place in memory | It is in doubt, and is read again. Its checksum decides. |
 //!
 //! Nothing short of reading tells a `chmod` from an edit whose date was put back. The user can spare
 //! that reading: see [`Trust`].
@@ -86,7 +86,8 @@ impl Receipt {
 
     /// Reads as much of a file as it had with some `stamp`.
     pub fn of_start(path: &Path, stamp: FileStamp) -> Result<Self> {
-        let sum = File::open(path).and_then(|file| sum_of(&file, 0..stamp.bytes, &|_| Ok(())));
+        let sum =
+            File::open_input(path).and_then(|file| sum_of(&file, 0..stamp.bytes, &|_| Ok(())));
         Ok(Self { stamp, offset: 0, sum: Some(sum.with_context(|| unreadable(path))?) })
     }
 
@@ -184,7 +185,10 @@ impl Trust {
                 true => Settled::Changed(how.to_owned()),
                 false => Settled::Changed(format!("was {was}, and is now {now}")),
             };
-            match (self.verdict(path, was, now), receipt.sum) {
+            let is_cheap_to_doubt = found.is_in_memory && receipt.sum.is_some();
+            let shown =
+                FileStamp { changed_ns: if is_cheap_to_doubt { 0 } else { now.changed_ns }, ..now };
+            match (self.verdict(path, was, shown), receipt.sum) {
                 (Verdict::Stands, None) => receipt.stamp = was.completed_from(now),
                 (Verdict::Stands, _) => {}
                 (Verdict::InDoubt, _)
@@ -195,7 +199,9 @@ impl Trust {
                 (Verdict::InDoubt, Some(sum)) => {
                     let mut read = || match &file {
                         Some(file) => sum_of(file, receipt.range(), progress),
-                        None => sum_of(file.insert(File::open(path)?), receipt.range(), progress),
+                        None => {
+                            sum_of(file.insert(File::open_input(path)?), receipt.range(), progress)
+                        }
                     };
                     if read().with_context(|| unreadable(path))? != sum {
                         return Ok(changed(

@@ -1,5 +1,7 @@
 //! A new date is no edit, and an edit need not bring a new date.
 
+use std::process::Child;
+
 use crate::{
     harness::{
         Exit, Host, Job,
@@ -58,4 +60,39 @@ fn a_touch_of_lanes_that_one_host_has_listed_alone_is_no_dispute_with_another_th
     wait_until("it has joined or ended", || second.has_exited() || has_joined());
     job.sh("rm hold");
     [first, second].map(Host::wait).iter().for_each(Exit::assert_success);
+}
+
+/// Keeps a dirty page of the file `table` mapped. Its first byte becomes a 9 once there is a file `edit`.
+fn start_editor(job: &Job) -> Child {
+    let script = "import mmap, os, time
+file = open('table', 'r+b')
+map = mmap.mmap(file.fileno(), 0)
+map[:1] = b'1'
+open('mapped', 'w')
+while os.path.exists('mapped') and not os.path.exists('edit'): time.sleep(0.02)
+map[:1] = b'9'";
+    let editor = job.command("python3").args(["-c", script]).spawn().unwrap();
+    wait_until("the file is mapped", || job.path("mapped").exists());
+    editor
+}
+
+#[test]
+fn an_edit_through_a_memory_map_that_was_dirty_already_is_noticed() {
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let in_memory = format!("ln -s {}/table table", memory.path().display());
+    for (set_up, input, reading) in [
+        (":", "table", "cat"),
+        (&*in_memory, "table", "cat"),
+        ("truncate -s 65M table", "other", "head -c 1 table"),
+    ] {
+        let map = format!("[ $LOGSTEP_TASK = 0 -o -e go ] && {reading}");
+        let job = Job::new().args(["logstep", "stream", "--input", input, "last", "--map", &map]);
+        let job = job.args(["--host-path", "go"]).comparing();
+        job.sh(&format!("{set_up}; seq 3 | tee -a table other last"));
+        let mut editor = start_editor(&job);
+        job.run("--threads 1 --keep-going").assert_refused(&["task 1"]);
+        job.sh("touch edit go");
+        assert!(editor.wait().unwrap().success());
+        job.run("").assert_refused(&["table was"]);
+    }
 }

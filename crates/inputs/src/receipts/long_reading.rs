@@ -35,7 +35,7 @@ pub fn shortened(
     let key = hash_of(&(path, now, receipt.range()));
     let bookmark = state.join(format!("{SCRATCH}/readings/{:03x}/{key:016x}", key >> 52));
     let work = state.join("runs");
-    let (file, mut pace) = (File::open(path)?, Pace::start());
+    let (file, mut pace) = (File::open_input(path)?, Pace::start());
     let mut read: Sum = note::find(&bookmark).unwrap_or_default();
     let sum_at = |&start: &u64| {
         let mut bytes = vec![0; REQUEST_BYTES as usize];

@@ -31,7 +31,7 @@ pub fn make(state: &Anchor, launch: u64, files: &mut [SharedFile]) -> Result<()>
         }
         let read = || {
             let mut bytes = vec![0; file.stamp.bytes as usize];
-            File::open(&file.path)?.read_exact_at(&mut bytes, 0).map(|()| bytes)
+            File::open_input(&file.path)?.read_exact_at(&mut bytes, 0).map(|()| bytes)
         };
         let bytes = patiently(read)?;
         file.stamp.check_same(FileStamp::of(&file.path)?, &file.path)?;

@@ -35,7 +35,7 @@ impl Originals {
         let unreadable = || format!("cannot read {}", path.display());
         let open = || match path.starts_with(self.state.home()) {
             true => self.state.find(path)?.ok_or(io::ErrorKind::NotFound.into()),
-            false => File::open(path),
+            false => File::open_input(path),
         };
         let file = match self.open.take() {
             Some((open, file)) if open == index => file,

@@ -122,6 +122,12 @@ impl File {
         _ = self.0.advise(bytes, advice);
     }
 
+    /// Opens a file for reading, so that any later edit will [move its times](OpenFile::write_back).
+    pub fn open_input(path: impl AsRef<Path>) -> io::Result<Self> {
+        let file = Self::open(path)?;
+        file.0.write_back().map(|()| file)
+    }
+
     /// See [`OpenFile::request_huge_pages`].
     pub fn request_huge_pages(&self) -> Option<Filler> {
         self.0.request_huge_pages()

@@ -25,7 +25,11 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Linux, access, folders, guard, huge_pages, nfs_names};
+use super::{
+    Linux, access, folders,
+    gateways::{Nature, nature_of},
+    guard, huge_pages, nfs_names,
+};
 use crate::access::Access;
 use crate::mounts::{self, Mount};
 use crate::traits::{
@@ -320,6 +324,26 @@ impl OpenFile for File {
         Ok(fadvise(self, start, NonZero::new(end - start), advice)?)
     }
 
+    #[allow(unsafe_code)]
+    fn write_back(&self) -> io::Result<()> {
+        let all = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+            | libc::SYNC_FILE_RANGE_WRITE
+            | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+        let written = match nature_of(Self::metadata(self)?.dev()) {
+            // Only this call reaches the file below.
+            Nature::Overlay => self.sync_data(),
+            // Unlike that one, this asks nothing of a server or a disk if all is clean.
+            // SAFETY: it takes only numbers.
+            _ if unsafe { libc::sync_file_range(self.as_raw_fd(), 0, 0, all) } == 0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        };
+        match written.as_ref().err().and_then(Errno::from_io_error) {
+            // Read-only file systems, and some sandboxes, have no such call.
+            Some(Errno::INVAL | Errno::ROFS | Errno::NOSYS | Errno::PERM) => Ok(()),
+            _ => written,
+        }
+    }
+
     fn request_huge_pages(&self) -> Option<Filler> {
         huge_pages::request(self)
     }
@@ -361,6 +385,7 @@ impl From<&fs::Metadata> for Metadata {
             ),
             mode: found.mode() & 0o7777,
             owner: (found.uid(), found.gid()),
+            is_in_memory: false,
             is_offline: is_offline(found.len(), found.blocks()),
             links: found.nlink(),
         };
@@ -388,6 +413,7 @@ fn metadata_of(found: &Statx) -> Metadata {
         ),
         mode: u32::from(found.stx_mode) & 0o7777,
         owner: (found.stx_uid, found.stx_gid),
+        is_in_memory: false,
         is_offline: is_offline(found.stx_size, found.stx_blocks),
         links: found.stx_nlink.into(),
     };

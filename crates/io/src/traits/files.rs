@@ -235,6 +235,12 @@ pub trait OpenFile: Debug + Send + Sync {
     /// Tells the client's cache how some bytes will be used, or all of them.
     fn advise(&self, bytes: Option<Range<u64>>, advice: Advice) -> io::Result<()>;
 
+    /// Writes out what this machine's processes have changed in it. A write through a memory map moves a file's
+    /// times only if its page is clean, so without this an edit could keep them.
+    fn write_back(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Starts to give a file from [`FileSystem::create_in_memory`] huge pages.
     fn request_huge_pages(&self) -> Option<Filler> {
         None
@@ -295,6 +301,8 @@ pub struct Metadata {
     pub owner: (u32, u32),
     /// Whether none of its bytes are on disk, as when they have been moved to tape.
     pub is_offline: bool,
+    /// Whether it is never [written back](OpenFile::write_back), so that a write through a memory map may move no time.
+    pub is_in_memory: bool,
 }
 
 /// Opening a file makes NFS drop the attributes that it has cached.

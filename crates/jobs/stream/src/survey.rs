@@ -8,7 +8,7 @@ use std::{fs::File, io, num::NonZeroU64, os::unix::fs::FileExt, path::Path, slic
 use anyhow::{Context, Result, bail};
 use logstep_api::{FileStamp, NodeContext, Sum, Summer};
 use logstep_compressed::{Bookmark, Format, Reader, binary_format};
-use logstep_io::{fs::unreadable, sync::Mutex};
+use logstep_io::{fs::unreadable, sync::Mutex, traits::OpenFile};
 use memchr::{memchr, memchr_iter};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -111,6 +111,7 @@ impl<'a> InputFile<'a> {
     /// Refuses a file that plainly does not hold lines.
     pub fn recognise(path: &'a Path, stamp: FileStamp) -> Result<Self> {
         let file = File::open(path).with_context(|| unreadable(path))?;
+        OpenFile::write_back(&file).with_context(|| unreadable(path))?;
         let glanced = glance(&file, path, stamp);
         stamp.check(&file, path)?;
         let (format, last_byte) = glanced.with_context(|| unreadable(path))?;

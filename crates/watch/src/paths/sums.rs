@@ -45,6 +45,10 @@ impl Paths {
             None => SUMMED_IF_READ_BYTES,
         };
         let summed = (stamp.bytes <= limit).then(|| receipt_of(&path, stamp)).flatten();
+        if is_read && summed.is_none() {
+            // The process meets any error too.
+            _ = logstep_io::fs::File::open_input(&path);
+        }
         Ok(Version::File { receipt: summed.unwrap_or(Receipt::without_sum(stamp)), is_read })
     }
 }

@@ -99,6 +99,7 @@ impl OpenFile for MemoryFile {
             mode: 0o500,
             owner: (0, 0),
             identity: (0, 0),
+            is_in_memory: false,
             is_offline: false,
             links: 1,
         })

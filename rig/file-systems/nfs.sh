@@ -11,7 +11,7 @@ guests=$((1 + host_count))
 serve() {
   modprobe -a crc32c_generic ext4 nfsd
   mkfs.ext4 -q /dev/vda; mkdir -p /export /run/rpcbind /var/lib/nfs/v4recovery; mount /dev/vda /export
-  make_input >/export/in.txt
+  make_input >/export/in.txt; seq 2 >/export/two.txt; printf .. >/export/parts; : >/export/lines
   mount -t nfsd nfsd /proc/fs/nfsd; rpcbind; rpc.statd
   exportfs -o rw,sync,no_root_squash,no_subtree_check,fsid=0 10.9.0.0/24:/export
   rpc.mountd; rpc.nfsd --grace-time 10 --lease-time 10 8
@@ -35,11 +35,25 @@ edits_are_seen() {
   "${run[@]}" && [[ $(cat "$shared"/sorted/part-*) == $'more\nnew' ]] && say "the edited job is right"
 }
 
+# HOST: each host's task writes its part of one file, and appends to another. Neither closes them until both have.
+tasks_write_one_file() {
+  local code='$n = $ENV{LOGSTEP_TASK}; ($shared, $signals) = @ARGV;
+    open PARTS, "+<", "$shared/parts"; sysseek PARTS, $n, 0; syswrite PARTS, "x" or die;
+    open LINES, ">>", "$shared/lines"; syswrite LINES, "x" or die;
+    open SIGN, ">", "$signals/wrote.$n"; sleep 1 until -e "$signals/wrote." . (1 - $n)'
+  local map="perl -e '$code' $shared $signals"
+  "$logstep" stream --input "$shared/two.txt" --task-lines 1 --output "$shared/written" --map "$map" --host-path "$signals" \
+    --hosts "$hosts" --host-index "$1" --nodes 1 --threads 1 --memory 128MiB --start-wait 5m --quiet || return
+  [[ $(dd if=$shared/parts iflag=direct status=none) == xx ]] && say "the file of two hosts is right" || return
+  # Expected to fail: see journal/bugs/used-nfs-hosts-write-one-file.md.
+  [[ $(dd if=$shared/lines iflag=direct status=none) != xx ]]
+}
+
 be_host() {
   modprobe -a nfsv4 nfsv3; cp "$WORK/logstep" $logstep; mkdir -p $shared /run/rpcbind; rpcbind; rpc.statd
   await serving
   mount -t nfs -o "vers=$version" "$server:$folder" $shared && scenario "$1" "v$version" && edits_are_seen "$1" &&
-    touch "$signals/passed.$1"
+    tasks_write_one_file "$1" && touch "$signals/passed.$1"
   touch "$signals/done.$1"
 }
 

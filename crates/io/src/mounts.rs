@@ -36,6 +36,21 @@ pub struct Mount {
     pub device: String,
 }
 
+/// The kinds of mount that need care.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Nature {
+    /// It may make up change times.
+    Gateway,
+    /// Its files are never written back.
+    Memory,
+    /// Its files lie on other mounts.
+    Overlay,
+    /// Its clients' caches know nothing of each other.
+    Nfs,
+    /// Any other.
+    Plain,
+}
+
 impl Mount {
     /// Reads a process's `mountinfo`.
     pub fn all_in(mountinfo: &[u8]) -> Vec<Self> {

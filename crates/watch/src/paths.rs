@@ -3,6 +3,7 @@
 //! A path is looked at just before its first use, and again when the record is taken. If the two agree,
 //! the processes have seen that version.
 
+mod effects;
 pub mod observer;
 mod record;
 mod sums;
@@ -194,23 +195,6 @@ impl Paths {
             Access::Name { present, absent } => return self.set_name(&path, [present, absent]),
         };
         Ok(noted?)
-    }
-
-    /// For a call that is yet to be noted. Whether its effect may matter beyond the attempt.
-    pub fn may_last(&self, named: &Named, access: Access) -> bool {
-        let change = match access {
-            Access::Open { present, .. } | Access::Name { present, .. } => present,
-            Access::Unlink => Some(Change::Remove),
-            _ => return false,
-        };
-        match self.classify(named, access) {
-            (Kind::Shared, _) => true,
-            (Kind::Local, path) => {
-                !matches!(change, None | Some(Change::Write)) && !self.is_changed(&path)
-            }
-            // It may be a database.
-            _ => change == Some(Change::Update) && !named.absolute.starts_with("/dev"),
-        }
     }
 
     /// Only what is read is compared in a host's own folder. So a link there counts by what it leads to, and a module

@@ -328,6 +328,9 @@ impl Tracer<'_> {
             self.tree.state().may_have_effects = true;
         }
         paths.note(&named, access)?;
+        if paths.may_undo_others_writes(&named, access) {
+            tracee.open_with(libc::O_DSYNC);
+        }
         paths.note_code(&named.absolute, target.is_run);
         let Some(thread) = self.threads.get_mut(&tracee.0) else { return Ok(()) };
         for question in target.questions {

@@ -9,20 +9,15 @@ use std::{
 
 use rustix::fs::{major, minor};
 
-use crate::{fs::Metadata, mounts::Mount};
+use crate::{
+    fs::Metadata,
+    mounts::{Mount, Nature},
+};
 
 const KINDS: [&str; 6] = ["fuse", "fuseblk", "vfat", "exfat", "9p", "vboxsf"];
 /// Those under FUSE that are known to keep true metadata, or never to change, by their type or source.
 const SOUND: [&str; 8] =
     ["glusterfs", "mfs", "moosefs", "lizardfs", "ceph-fuse", "juicefs", "squashfuse", "cvmfs2"];
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Nature {
-    Gateway,
-    Memory,
-    Overlay,
-    Plain,
-}
 
 /// What can be believed of a file with so many `blocks`, on a `device`.
 pub fn believable(mut found: Metadata, device: u64, blocks: u64) -> Metadata {
@@ -36,10 +31,10 @@ pub fn believable(mut found: Metadata, device: u64, blocks: u64) -> Metadata {
         found.is_offline &= !has_no_blocks;
         found.identity.1 *= i64::from(has_own_change_time);
     }
-    found.is_in_memory = found.is_file() && nature_of(device) == Nature::Memory;
     found
 }
 
+/// That of the mount of a device.
 pub fn nature_of(device: u64) -> Nature {
     static KNOWN: Mutex<BTreeMap<u64, Nature>> = Mutex::new(BTreeMap::new());
     let look_up = || {
@@ -52,6 +47,7 @@ pub fn nature_of(device: u64) -> Nature {
         let is_sound = SOUND.iter().any(|it| subtype.starts_with(it) || source.starts_with(it));
         match kind {
             "tmpfs" | "ramfs" | "hugetlbfs" => Nature::Memory,
+            "nfs" | "nfs4" => Nature::Nfs,
             "overlay" => Nature::Overlay,
             _ if KINDS.contains(&kind) && !is_sound => Nature::Gateway,
             _ => Nature::Plain,

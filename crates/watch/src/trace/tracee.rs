@@ -230,6 +230,17 @@ impl Tracee {
         self.set_registers(&user_regs_struct { orig_rax, rsi: address, rdx, ..own })
     }
 
+    /// For a thread that is about to open a file. Has it add a `flag`, unless its flags are in memory.
+    pub fn open_with(self, flag: i32) {
+        let Ok(mut own) = self.registers() else { return };
+        match own.orig_rax.cast_signed() {
+            libc::SYS_open => own.rsi |= flag as u64,
+            libc::SYS_openat => own.rdx |= flag as u64,
+            _ => return,
+        }
+        _ = self.set_registers(&own);
+    }
+
     /// How the signal that it is about to get was sent, and by which process if by one.
     pub fn signal_source(self) -> Option<(i32, i32)> {
         let mut info = MaybeUninit::<libc::siginfo_t>::zeroed();

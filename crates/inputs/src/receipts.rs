@@ -38,6 +38,9 @@ const THREADS: usize = 8;
 /// A message counts no more files than these.
 const MOST_COUNTED: usize = 1001;
 
+const MISREAD: &str =
+    "gave two tasks different bytes under one stamp: compare its checksum on your hosts";
+
 /// Saved work, and the log that tells of it.
 #[derive(Clone, Copy)]
 pub struct Work<'a> {
@@ -88,7 +91,14 @@ fn settle(
     };
     let settled = parallel::map_on(THREADS, readings, settle_one).into_iter().flatten();
     let (mut findings, mut receipts) = (Findings::default(), Vec::new());
+    let sums = BTreeSet::from_iter(readings.iter().filter_map(mixed::stretch_of));
+    let is_disputed =
+        |(stretch, _)| sums.range((stretch, 0)..=(stretch, u64::MAX)).nth(1).is_some();
     for (reading, settled) in readings.iter().zip(settled.collect::<Result<Vec<_>>>()?) {
+        let settled = match mixed::stretch_of(reading).is_some_and(is_disputed) {
+            true => Settled::Changed(MISREAD.into()),
+            false => settled,
+        };
         receipts.push(match settled {
             Settled::Stands(now) => now,
             Settled::Changed(how) => {

@@ -140,6 +140,15 @@ fn a_host_that_reads_saved_input_again_more_slowly_than_another_is_not_excluded(
 }
 
 #[test]
+fn two_tasks_that_have_read_one_stretch_differently_are_both_done_again() {
+    let job = Job::new().args(["logstep", "stream", "--input", "in", "in", "--whole-files"]);
+    job.sh("seq 10000 >in; sort in in >expected");
+    let host = job.start_faulty(Calls::first("pread64", "*/in"), Fault::Spoil, "");
+    host.wait().assert_refused(&["gave two tasks different bytes"]);
+    job.finish([job.start("")]);
+}
+
+#[test]
 fn one_error_in_reading_again_does_not_end_a_resume() {
     let job = half_done("seq 1000000 1999999 >in/a; echo 1 >in/b", 1, "cat", "--whole-files");
     copy(&job, "in/a");

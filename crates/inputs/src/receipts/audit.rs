@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
-    MOST_COUNTED, Seen, THREADS, differences, long_reading,
+    MISREAD, MOST_COUNTED, Seen, THREADS, differences, long_reading,
     mixed::Stamps,
     settle, store,
     trail::{Place, Trail},
@@ -183,7 +183,7 @@ impl Audit {
             let Bookmark { key, records, stamps, are_all_current, pass, .. } = &mut self.mark;
             if let Some(batch) = self.trail.next_batch()? {
                 *are_all_current &= batch.is_current;
-                batch.readings.iter().for_each(|it| stamps.add(&it.file, it.receipt.stamp));
+                batch.readings.iter().for_each(|it| stamps.add_reading(it));
             } else {
                 shared.iter().for_each(|&(file, stamp)| stamps.add(file, stamp));
                 *pass = Pass::Comparing;
@@ -255,6 +255,9 @@ impl Audit {
         }
         self.mark.round_bytes = most_bytes.max(2 * bytes);
         self.put(&Bookmark { round_bytes: bytes / 4, ..passed }, progress)?;
+        let disputed = round.iter().filter(|it| self.mark.stamps.dispute(it));
+        let changed = disputed.map(|it| (it.clone(), MISREAD.into())).collect();
+        self.handle(Findings { changed, ..Findings::default() });
         let stamps = &self.mark.stamps;
         let mixed = Vec::from_iter(round.extract_if(.., |it| stamps.are_mixed_for(&it.file)));
         round.extend(parallel::map(&mixed, |it| with_recall(job, it.clone())));
@@ -340,7 +343,11 @@ pub fn check(spec: &JobSpec, readings: &[Reading], progress: Progress) -> Result
 /// The whole audit of a serial run, whose tasks have made these `readings`.
 pub fn at_once(job: &dyn Job, trust: &Trust, readings: Vec<Reading>) -> Result<()> {
     let readings = store::merged(readings);
-    let is_mixed = |all: &&[Reading]| all.iter().any(|it| it.receipt.stamp != all[0].receipt.stamp);
+    let is_mixed = |all: &&[Reading]| {
+        all.array_windows().any(|[a, b]| {
+            a.receipt.stamp != b.receipt.stamp || a.receipt.range() == b.receipt.range()
+        })
+    };
     let mixed =
         Vec::from_iter(readings.chunk_by(|a, b| a.file == b.file).filter(is_mixed)).concat();
     let mixed = Vec::from_iter(mixed.into_iter().map(|it| with_recall(job, it)));

@@ -2,6 +2,7 @@
 //!
 //! Each reading gives a pair of hashes: of its file's name, and of its stamp. Pairs are written out in *sheets*,
 //! which are all cut into the same *shares* of the names. One share of all sheets is then compared at a time.
+//! A second pair, of its stretch and its checksum, finds the stretches that tasks have read differently.
 
 use std::{
     collections::BTreeSet,
@@ -12,6 +13,7 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_api::{FileStamp, parallel};
 use logstep_io::fs::{self, File};
+use logstep_protocol::saved::intake::Reading;
 use logstep_state::files;
 use logstep_store::{note, run::Extent, storage::patiently};
 use rustix::io::Errno;
@@ -23,7 +25,7 @@ use super::audit::hash_of;
 const MOST_HELD: usize = 1 << 19;
 
 /// A share is for about so many files.
-const FILES_A_SHARE: u64 = 1 << 16;
+const FILES_A_SHARE: u64 = 1 << 15;
 
 /// With more mixed files than these, every file counts as one.
 const MOST_NAMED: usize = 1 << 16;
@@ -51,7 +53,18 @@ impl Stamps {
     }
 
     pub fn add(&mut self, file: &Path, stamp: FileStamp) {
-        let pair = Pair::from(hash_of(&file)) << 64 | Pair::from(hash_of(&stamp));
+        self.add_pair(hash_of(&file), hash_of(&stamp));
+    }
+
+    pub fn add_reading(&mut self, reading: &Reading) {
+        self.add(&reading.file, reading.receipt.stamp);
+        if let Some((stretch, crc)) = stretch_of(reading) {
+            self.add_pair(stretch, crc);
+        }
+    }
+
+    fn add_pair(&mut self, subject: u64, version: u64) {
+        let pair = Pair::from(subject) << 64 | Pair::from(version);
         self.held.extend(Some(pair).filter(|pair| self.held.last() != Some(pair)));
     }
 
@@ -129,9 +142,20 @@ impl Stamps {
         self.mixed.len() == MOST_NAMED || self.mixed.contains(&hash_of(&file))
     }
 
+    /// Whether another reading has found other bytes in the same stretch, under the same stamp.
+    pub fn dispute(&self, reading: &Reading) -> bool {
+        stretch_of(reading).is_some_and(|(stretch, _)| self.mixed.contains(&stretch))
+    }
+
     fn share_of(&self, pair: Pair) -> usize {
         (((pair >> 64) * self.shares as u128) >> 64) as usize
     }
+}
+
+/// A hash of its file, stamp and range, and its checksum, if it is of any bytes.
+pub fn stretch_of(Reading { file, receipt, .. }: &Reading) -> Option<(u64, u64)> {
+    let sum = receipt.sum.filter(|sum| sum.bytes > 0)?;
+    Some((hash_of(&(file, receipt.stamp, receipt.range())), sum.crc))
 }
 
 fn read_pairs(sheet: &Path, extent: Extent) -> io::Result<Vec<Pair>> {

@@ -2,7 +2,7 @@
 //
 // A call counts if its name matches the pattern $FAULT_CALL, and its path $FAULT_PATH. $FAULT_LOG gets a
 // byte for each. Those from the $FAULT_FIRST-th to the $FAULT_LAST-th meet $FAULT, which is `kill`, `stop`,
-// `kill-caller`, `hold` (the call waits while there is a file `hold`), `repeat`, `spoil` (for `pwrite64`),
+// `kill-caller`, `hold` (the call waits while there is a file `hold`), `repeat`, `spoil` (for `pwrite64` or `pread64`),
 // or the number of an error. After a `+`, the call is carried out all the same.
 // No call counts while there is a file `calls-mended`.
 // Reads of fewer than $FAULT_LEAST_READ bytes, if that is set, are left alone. Those of a file whose path
@@ -76,6 +76,12 @@ static long write_spoilt(long file, const char *bytes, long count, long offset) 
     return written;
 }
 
+static long read_spoilt(long file, char *bytes, long count, long offset) {
+    long read = syscall(SYS_pread64, file, bytes, count, offset);
+    if (read > 0) bytes[read / 2] ^= 4;
+    return read;
+}
+
 // No such call has more than five arguments, and each fits a register.
 #define SPOILT(call, path, failure)                                                      \
     long spoilt_##call(long a, long b, long c, long d, long e) __asm__(#call);           \
@@ -83,6 +89,8 @@ static long write_spoilt(long file, const char *bytes, long count, long offset) 
         long (*real)(long, long, long, long, long) = dlsym(RTLD_NEXT, #call);            \
         __attribute__((unused)) char buffer[PATH_MAX] = "";                              \
         int error = fault(#call, (const char *)(path));                                  \
+        int is_read = !strcmp(#call, "pread64");                                         \
+        if (error == SPOIL && is_read) return read_spoilt(a, (char *)b, c, d);           \
         if (error == SPOIL) return write_spoilt(a, (const char *)b, c, d);               \
         if (error == REPEAT) real(a, b, c, d, e);                                        \
         if (error <= 0) return real(a, b, c, d, e);                                      \

@@ -14,7 +14,7 @@ pub enum Fault {
     ErrorAfterwards(Errno),
     /// The call is carried out twice, as by an NFS client whose first reply was lost.
     Repeat,
-    /// A byte of what the call writes is changed.
+    /// A byte of what the call writes or reads is changed.
     Spoil,
     Kill,
     /// Only the process that makes the call is killed.

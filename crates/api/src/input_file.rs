@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use logstep_io::{
     fs::{Advice, File, unreadable},
+    mounts::Nature,
     sync::Mutex,
 };
 use logstep_store::sum::{Sum, Summer};
@@ -96,7 +97,7 @@ impl InputFile {
         let path = folder.join(name);
         let open = || File::open_input(&path).and_then(|file| Ok((file.metadata()?, file)));
         let (found, file) = open().with_context(|| unreadable(&path))?;
-        let (stamp, is_in_memory) = (found.into(), found.is_in_memory);
+        let (stamp, is_in_memory) = (found.into(), found.mount == Nature::Memory);
         let (name, cx, fetched) = (name.to_owned(), cx.clone(), Mutex::default());
         let open = Open { name, path, file, stamp, before_touch, is_in_memory, cx, fetched };
         open.check(planned, stamp).map(|()| Self(Arc::new(open)))

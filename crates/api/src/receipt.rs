@@ -19,7 +19,10 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_io::fs::{self, File, unreadable};
+use logstep_io::{
+    fs::{self, File, unreadable},
+    mounts::Nature,
+};
 use logstep_store::sum::{Sum, Summer};
 use serde::{Deserialize, Serialize};
 
@@ -185,7 +188,7 @@ impl Trust {
                 true => Settled::Changed(how.to_owned()),
                 false => Settled::Changed(format!("was {was}, and is now {now}")),
             };
-            let is_cheap_to_doubt = found.is_in_memory && receipt.sum.is_some();
+            let is_cheap_to_doubt = found.mount == Nature::Memory && receipt.sum.is_some();
             let shown =
                 FileStamp { changed_ns: if is_cheap_to_doubt { 0 } else { now.changed_ns }, ..now };
             match (self.verdict(path, was, shown), receipt.sum) {

@@ -41,7 +41,7 @@ pub struct Mount {
 pub enum Nature {
     /// It may make up change times.
     Gateway,
-    /// Its files are never written back.
+    /// Its files are never written back, so a write through a memory map may move no time.
     Memory,
     /// Its files lie on other mounts.
     Overlay,

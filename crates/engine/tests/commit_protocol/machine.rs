@@ -235,7 +235,7 @@ impl OpenFile for Handle {
             mode: 0o600,
             owner: (0, 0),
             identity: (0, 0),
-            is_in_memory: false,
+            mount: logstep_io::mounts::Nature::Plain,
             is_offline: false,
             links: 1,
         })

@@ -25,13 +25,9 @@ use rustix::{
     io::Errno,
 };
 
-use super::{
-    Linux, access, folders,
-    gateways::{Nature, nature_of},
-    guard, huge_pages, nfs_names,
-};
+use super::{Linux, access, folders, guard, huge_pages, nfs_names};
 use crate::access::Access;
-use crate::mounts::{self, Mount};
+use crate::mounts::{self, Mount, Nature};
 use crate::traits::{
     Advice, FileKind, FileSystem, Filler, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags,
     Place, Striping, Volume, metadata_after_opening,
@@ -329,7 +325,7 @@ impl OpenFile for File {
         let all = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-        let written = match nature_of(Self::metadata(self)?.dev()) {
+        let written = match OpenFile::metadata(self)?.mount {
             // Only this call reaches the file below.
             Nature::Overlay => self.sync_data(),
             // Unlike that one, this asks nothing of a server or a disk if all is clean.
@@ -385,7 +381,7 @@ impl From<&fs::Metadata> for Metadata {
             ),
             mode: found.mode() & 0o7777,
             owner: (found.uid(), found.gid()),
-            is_in_memory: false,
+            mount: Nature::Plain,
             is_offline: is_offline(found.len(), found.blocks()),
             links: found.nlink(),
         };
@@ -413,7 +409,7 @@ fn metadata_of(found: &Statx) -> Metadata {
         ),
         mode: u32::from(found.stx_mode) & 0o7777,
         owner: (found.stx_uid, found.stx_gid),
-        is_in_memory: false,
+        mount: Nature::Plain,
         is_offline: is_offline(found.stx_size, found.stx_blocks),
         links: found.stx_nlink.into(),
     };

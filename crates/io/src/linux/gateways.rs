@@ -24,18 +24,17 @@ pub fn believable(mut found: Metadata, device: u64, blocks: u64) -> Metadata {
     let modified = found.modified.duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
     let has_own_change_time = i128::from(found.identity.1) > modified.as_nanos().cast_signed();
     let has_no_blocks = found.is_offline && blocks == 0;
-    if found.is_file()
-        && (has_no_blocks || !has_own_change_time)
-        && nature_of(device) == Nature::Gateway
-    {
+    if found.is_file() {
+        found.mount = nature_of(device);
+    }
+    if (has_no_blocks || !has_own_change_time) && found.mount == Nature::Gateway {
         found.is_offline &= !has_no_blocks;
         found.identity.1 *= i64::from(has_own_change_time);
     }
     found
 }
 
-/// That of the mount of a device.
-pub fn nature_of(device: u64) -> Nature {
+fn nature_of(device: u64) -> Nature {
     static KNOWN: Mutex<BTreeMap<u64, Nature>> = Mutex::new(BTreeMap::new());
     let look_up = || {
         let number = format!("{}:{}", major(device), minor(device));

@@ -301,8 +301,8 @@ pub struct Metadata {
     pub owner: (u32, u32),
     /// Whether none of its bytes are on disk, as when they have been moved to tape.
     pub is_offline: bool,
-    /// Whether it is never [written back](OpenFile::write_back), so that a write through a memory map may move no time.
-    pub is_in_memory: bool,
+    /// That of its mount, if it is a regular file.
+    pub mount: crate::mounts::Nature,
 }
 
 /// Opening a file makes NFS drop the attributes that it has cached.

@@ -6,7 +6,7 @@
 use std::{collections::HashMap, path::Path};
 
 use anyhow::Result;
-use logstep_api::FileStamp;
+use logstep_api::{FileStamp, Trust};
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -1,8 +1,7 @@
 //! What a call does to others than its own attempt.
 
 use logstep_api::Change;
-use logstep_io::linux::gateways::{Nature, nature_of};
-use rustix::fs::stat;
+use logstep_io::{fs, mounts::Nature};
 
 use super::{Access, Named, Paths};
 use crate::folders::Kind;
@@ -31,8 +30,8 @@ impl Paths {
         let is_in_place =
             matches!(access, Access::Open { present: Some(change), .. } if !change.is_sure());
         is_in_place && !self.is_script && {
-            let nearest = named.absolute.ancestors().take(2).find_map(|it| stat(it).ok());
-            nearest.is_some_and(|it| nature_of(it.st_dev) == Nature::Nfs)
+            let nearest = named.absolute.ancestors().take(2).find_map(|it| fs::metadata(it).ok());
+            nearest.is_some_and(|it| it.mount == Nature::Nfs)
         }
     }
 }

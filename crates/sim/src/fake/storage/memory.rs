@@ -99,7 +99,7 @@ impl OpenFile for MemoryFile {
             mode: 0o500,
             owner: (0, 0),
             identity: (0, 0),
-            is_in_memory: false,
+            mount: logstep_io::mounts::Nature::Plain,
             is_offline: false,
             links: 1,
         })

@@ -247,7 +247,7 @@ impl Node {
             mode: self.mode,
             owner: (0, 0),
             identity: self.identity,
-            is_in_memory: false,
+            mount: logstep_io::mounts::Nature::Plain,
             is_offline: false,
             links: 1,
         }

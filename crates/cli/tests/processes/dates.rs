@@ -71,7 +71,7 @@ map[:1] = b'1'
 open('mapped', 'w')
 while os.path.exists('mapped') and not os.path.exists('edit'): time.sleep(0.02)
 map[:1] = b'9'";
-    let editor = job.command("python3").args(["-c", script]).spawn().unwrap();
+    let editor = job.command("/usr/bin/env").args(["python3", "-c", script]).spawn().unwrap();
     wait_until("the file is mapped", || job.path("mapped").exists());
     editor
 }

@@ -79,6 +79,8 @@ pub use stamp::FileStamp;
 pub use stint::{Overrun, Ration, Stint};
 #[doc(hidden)]
 pub use used::UseTable;
+#[doc(hidden)]
+pub use used::portable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
 
 /// The file that marks an output with evidence, which may be all that is left of its inputs.

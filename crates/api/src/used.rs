@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "it looks at the files of real processes")]
 
+pub mod portable;
 mod question;
 
 use std::{
@@ -57,7 +58,7 @@ pub enum Place {
 /// One version of one path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Use {
-    /// It is relative to the working folder, if it was named so.
+    /// It is relative to the working folder, if it was named so. It may be a [`portable`] name.
     #[serde(with = "any_path")]
     pub path: PathBuf,
     /// What was found there.
@@ -168,7 +169,7 @@ impl Change {
 impl Use {
     /// What is at its path now, in the same [`Aspect`]. A file is read only if it is in doubt.
     pub fn now(&self, trust: &Trust) -> Result<Version> {
-        let path = &Path::new(".").join(&self.path);
+        let path = &Path::new(".").join(portable::path_of(&self.path));
         let now = match self.version.aspect() {
             Aspect::Listing => return Version::of_listing(path),
             Aspect::Link => return Version::of_link(path),
@@ -265,8 +266,8 @@ impl Use {
     /// Its path, for people.
     pub fn name(&self) -> impl fmt::Display {
         match self.path.as_os_str().is_empty() || self.is_full_listing() {
-            true => Path::new("the working folder").display(),
-            false => self.path.display(),
+            true => "the working folder".into(),
+            false => portable::path_of(&self.path).display().to_string(),
         }
     }
 }

@@ -588,3 +588,31 @@ fn a_last_stage_that_fails_by_a_builtin_under_another_texts_lastpipe_is_judged()
     );
     assert!(!job.run("").status.success(), "a failed stage has counted");
 }
+
+#[test]
+fn a_copy_in_a_folder_that_is_named_after_the_allocation_is_compared() {
+    let local = tempfile::tempdir_in("/tmp").unwrap();
+    let local = local.path().display();
+    for (folder, export, remedy) in [
+        ("$TMPDIR".into(), "export", "--overwrite".into()),
+        (
+            format!("{local}/job$SLURM_JOB_ID"),
+            ":",
+            format!("--assume-unchanged {local}/job903/table"),
+        ),
+    ] {
+        let allocation = |number| {
+            format!(
+                r#"export SLURM_JOB_ID={number}; own={local}/job{number}; {export} TMPDIR=$own; mkdir $own; cp table $own
+                "$@"; status=$?; rm -r $own; exit $status"#
+            )
+        };
+        let map = format!("cat {folder}/table >&2; cat");
+        let job = partly_saved(&map, "echo old >table", &["sh", "-c", &allocation(901), "sh"]);
+        job.write("table", "new\n");
+        let start =
+            |number, options| job.start_under(&["sh", "-c", &allocation(number), "sh"], options);
+        start(902, "").wait().assert_refused(&["job902/table"]);
+        job.finish([start(903, &remedy)]);
+    }
+}

@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use logstep_api::Trust;
+use logstep_api::{Trust, portable};
 use logstep_io::fs;
 use logstep_state::files;
 use logstep_store::anchor::Anchor;
@@ -34,7 +34,11 @@ pub fn standing(folder: &Path, trust: &Trust) -> Result<Vec<PathBuf>> {
             );
         }
         paths.extend(
-            entries.iter().map(|it| &it.used.path).filter(|it| !edited.contains(it)).cloned(),
+            entries
+                .iter()
+                .map(|it| &it.used.path)
+                .filter(|it| !edited.contains(it))
+                .map(|it| portable::path_of(it).into_owned()),
         );
         Ok(())
     });

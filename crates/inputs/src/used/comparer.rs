@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Job, Place, Question, Trust, Use, Version};
+use logstep_api::{Aspect, Job, Place, Question, Trust, Use, Version, portable};
 use logstep_io::fs;
 use logstep_state::JobSpec;
 use logstep_store::{anchor::Anchor, storage::patiently};
@@ -114,11 +114,12 @@ impl Comparer {
 
     /// Whether the user's options say so, or it is the job's own output.
     pub fn may_differ(&self, path: &Path) -> bool {
+        let path = &portable::path_of(path);
         self.place_of(path) == Place::Excused || self.is_output(path) || self.trust.assumes(path)
     }
 
     pub fn place_of(&self, path: &Path) -> Place {
-        self.job.as_ref().map_or(Place::Shared, |job| job.place_of(path))
+        self.job.as_ref().map_or(Place::Shared, |job| job.place_of(&portable::path_of(path)))
     }
 
     /// Whether a path is of the output, or of the hidden folder in which that may be put together.

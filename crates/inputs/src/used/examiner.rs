@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Result;
 use glob::{MatchOptions, Pattern};
-use logstep_api::{Aspect, EntryKind, Place, Receipt, Use, Version};
+use logstep_api::{Aspect, EntryKind, Place, Receipt, Use, Version, portable};
 
 use super::{Comparer, Head};
 
@@ -120,7 +120,10 @@ impl<'a> Examiner<'a> {
             && self.reread_bytes.fetch_add(sum.bytes.max(LEAST_BYTES_A_FILE), Relaxed)
                 < REREAD_BYTES
         {
-            return Ok(Version::File { receipt: Receipt::of_file(&used.path)?, is_read: true });
+            return Ok(Version::File {
+                receipt: Receipt::of_file(&portable::path_of(&used.path))?,
+                is_read: true,
+            });
         }
         Ok(now)
     }
@@ -132,7 +135,7 @@ impl<'a> Examiner<'a> {
             || self.comparer.place_of(path) == Place::Local && !path.starts_with(self.old_working);
         let is_explained = match now {
             Version::Absent => changes.have_removed(path) || is_local(),
-            _ => changes.have_rewritten(path),
+            _ => changes.have_rewritten(&portable::path_of(path)),
         };
         is_explained && !matches!(version, Version::ReadBack(_)) && !trust.assumes(path)
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Use, Version, Watching, parallel, shell_word};
+use logstep_api::{Aspect, Use, Version, Watching, parallel, portable, shell_word};
 use logstep_io::fs;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{JobSpec, plans, refusal::listed, warn};
@@ -225,9 +225,9 @@ impl Review {
                 match finding {
                     Finding::Stands(_) if is_finished => {}
                     Finding::Stands(uses) => {
-                        let new = uses
-                            .iter()
-                            .filter(|&it| *it != used && comparer.trust.assumes(&it.path));
+                        let new = uses.iter().filter(|&it| {
+                            *it != used && comparer.trust.assumes(&portable::path_of(&it.path))
+                        });
                         self.accepted
                             .1
                             .extend(new.map(|it| Entry { used: it.clone(), is_of_reducer }));
@@ -241,7 +241,7 @@ impl Review {
                     Finding::Differs(_) if self.differences.len() >= MOST_DIFFERENCES => {}
                     Finding::Differs(how) => self.differences.push(format!(
                         "{how} (if the answer does not depend on that, give --assume-unchanged {})",
-                        shell_word(Path::new(".").join(&used.path))
+                        shell_word(Path::new(".").join(portable::path_of(&used.path)))
                     )),
                 }
             }

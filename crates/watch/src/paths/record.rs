@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Change, FileStamp, Question, Use, Version};
+use logstep_api::{Aspect, Change, FileStamp, Question, Use, Version, portable};
 use rustix::io::Errno;
 
 use super::{Heed, Paths, entry_at};
@@ -242,6 +242,8 @@ impl Paths {
             let is_flag = is_look && !Version::is_of_database_log(&path);
             uses.extend(is_flag.then(|| Use { path: path.clone(), version: answer }));
             if version.is_read() {
+                let name = portable::name_of(&path).filter(|_| version.stamp().is_some());
+                uses.extend(name.map(|path| Use { path, version: version.clone() }));
                 uses.push(Use { path, version });
             } else if version == Version::Absent || version.aspect() == Aspect::Listing {
                 uses.push(Use { path, version: version.into_former() });

@@ -1,0 +1,53 @@
+//! One name for the copies of a file that each host or allocation keeps under another, as in its own `$TMPDIR`.
+
+use std::{
+    borrow::Cow,
+    env,
+    path::{Path, PathBuf},
+};
+
+const FOLDERS: [&str; 2] = ["TMPDIR", "SLURM_TMPDIR"];
+/// Users name folders after these.
+const NUMBERS: [&str; 4] = ["SLURM_JOB_ID", "PBS_JOBID", "JOB_ID", "LSB_JOBID"];
+
+/// That of a path in a host's own folders, such as `/${TMPDIR}/table`, if it has one.
+pub fn name_of(path: &Path) -> Option<PathBuf> {
+    let within =
+        |name| Some(Path::new("/").join(blank(name)).join(path.strip_prefix(value(name)?).ok()?));
+    let mut portable = FOLDERS.into_iter().find_map(within).unwrap_or_else(|| path.to_owned());
+    for (name, number) in NUMBERS.into_iter().filter_map(|it| Some((it, value(it)?))) {
+        portable = replace_word(&portable.to_string_lossy(), &number, &blank(name)).into();
+    }
+    (portable != path).then_some(portable)
+}
+
+/// Where such a name leads for this process. Any other path stays as it is.
+pub fn path_of(name: &Path) -> Cow<'_, Path> {
+    let Some(text) = name.to_str().filter(|it| it.contains("${")) else { return name.into() };
+    let fill = |text: String, name| {
+        let otherwise = if FOLDERS.contains(&name) { "/tmp" } else { "0" };
+        text.replace(&blank(name), value(name).as_deref().unwrap_or(otherwise))
+    };
+    let text = FOLDERS.into_iter().chain(NUMBERS).fold(text.to_owned(), fill);
+    Cow::Owned(Path::new(&text).components().collect())
+}
+
+fn blank(name: &str) -> String {
+    format!("${{{name}}}")
+}
+
+fn value(name: &str) -> Option<String> {
+    env::var(name).ok().filter(|it| !it.is_empty())
+}
+
+/// Leaves a `word` alone within a longer number.
+fn replace_word(text: &str, word: &str, by: &str) -> String {
+    let is_digit = |it: char| it.is_ascii_digit();
+    let mut places =
+        text.match_indices(word).map(|(at, _)| (&text[..at], &text[at + word.len()..]));
+    match places.find(|(before, after)| !before.ends_with(is_digit) && !after.starts_with(is_digit))
+    {
+        Some((before, after)) => [before, by, after].concat(),
+        None => text.to_owned(),
+    }
+}

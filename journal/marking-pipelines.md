@@ -23,7 +23,7 @@ It adds two redirections that close descriptors which no process can have. The f
 - A function's last pipeline has its caller's fate. So calls are marked too. Bash undoes redirections in the opposite order, which shows where a call ends.
 - A shell that sources a file is given a marked copy in memory. Exported functions are marked in the environment.
 - An `eval` of unknown text is made to read it from a here-document, and gets a marked copy likewise.
-- In a text that names `lastpipe`, a last stage is followed by a subshell that repeats its status.
+- Under `lastpipe`, a last stage's mark is undone too. The tracer then reads its status from the shell's memory.
 - A last stage without a mark must succeed, or be a "no" of `grep`. So where the parser gives up, a command can fail needlessly, but no failure counts.
 
 ## Wrong guesses

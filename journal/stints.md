@@ -37,9 +37,23 @@ A pipe or a socket holds thousands of small keys, so the end of the pairs comes 
 | **`stream`: take back what is still in the pipe** | Kept. It is exact for a shell's `read`, and leaves any other program its own buffer |
 | `stream`: time a small call first | Built (db01f369), and removed. It bounded `sort \| slow`, but `grep` failed on a first range with no match, and `wc -l` on one thread gave two counts |
 
-From outside, `sort | slow` and `sort | quick` look the same until they have had all their input. So no method bounds the first without starting the second twice.
-
 A reducer that only waits, with all its keys in the pipe, at first seemed to have stalled just as its stint of 20 s ended. Its reading, or in Python its records, now count as progress.
+
+## Reducers that read far ahead
+
+From outside, `sort | slow` and `sort | quick` look the same until they have had all their input. So one of the two must be started twice, and we chose the slow one (`api/src/stint/ration.rs`).
+
+A call is given up if it has read several keys, and then nothing for a stint, though its input has ended or it is writing. The tracer must vouch that it has left no trace. The next call gets one key,
+and later ones what takes half a stint at the last one's pace.
+
+| Case | What happens |
+| --- | --- |
+| The one key takes long too | That may be the start, so all the rest is tried again, with six times that patience |
+| The slow keys come last | No call gets over an eighth of what has overrun, so each overrun closes in on them |
+| One key is slow | Patience grows by the time that was given up, which bounds the waste |
+| The command fails on few keys | It gets all the rest, and is not given up again |
+
+Taking lines back from the pipes between stages was not built. Nothing proves which keys those lines are of, and it does nothing for a program that loads its input by itself.
 
 ## Figures
 

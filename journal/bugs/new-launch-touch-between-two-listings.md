@@ -9,6 +9,11 @@ A `chmod` or a copy that keeps the dates does no harm.
 
 **Fix.** The first host now lists again too. The committed listing stands if the two then agree, and its sizes are unchanged. Receipts settle the rest.
 
-**Open.** A task of `call` still fails if its lane has another date than was listed, so a `touch` of lanes that are yet to be read stops the job, on any number of hosts. The same command lists afresh.
+A task of `call` also failed if its lane had another date than was listed. It now goes on if the size and the inode are the listed ones, and the change time is later, which no host's old copy has.
+That admits nothing new: the same edit with its date put back always got so far, and receipts decide in both cases. The task also hands in the listed stamp, so that all inputs are looked at again before the output is made.
 
-**Test.** `known_issues::inputs::a_touch_of_unread_lanes_does_not_stop_the_job`.
+A lane that is replaced by another file of another date still fails its task, since an old copy looks the same. So does an input of `stream`, whose plan depends on its bytes. The same command lists afresh.
+
+**Test.** `dates.rs` among the process tests.
+
+**Cost.** Lanes that were read before such a `touch` are read once more, as a resume would.

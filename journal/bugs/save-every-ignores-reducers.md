@@ -11,15 +11,19 @@ A wave of an earlier stage that outlasts `--save-every`, and 20 s, is given up f
 
 **Tried first.** [Timed waves](new-timed-waves.md), which made other bugs.
 
-**Open.** Only a call that has returned can be saved, and lines that a command has read cannot be taken back. So a `stream` reducer overruns by what it has read ahead of its work:
-all its input for `sort | slow`, and up to about 68 KB for each earlier stage of a pipeline. [A fix was built, and broke quick jobs](../stints.md#reducers-in-other-processes). After two losses, waves shrink until they are saved.
+**Reducers that read ahead.** Only a call that has returned can be saved, and `sort | slow` reads all its input at once. Such a call is now killed a stint after its last reading, and made again
+[with fewer keys](../stints.md#reducers-that-read-far-ahead). A quick one is never divided.
+
+**What no fix can do.** One that has changed a file or called a server is left to run, since a second call would do that twice. Its input cannot be taken back either, so the only bound would be to give it less beforehand.
+But any key may be the first slow one, so that means one process for each key, for every reducer. Nor can a command be divided that fails on a part of its range, as `slow | grep rare` does, and
+`--unwatched` hides whether it has effects. For all these, waves shrink after two losses until they are saved. A log under `--host-path` counts as no effect.
 
 A key that never ends keeps that call's earlier keys unsaved, which is at most one stint of work.
 A signal that reaches a `stream` command too, as Ctrl-C does, costs its running call. A signal to logstep alone costs nothing.
 
 **Test.** `slow_reducers.rs`, `test_reducers_that_turn_slow_are_saved_as_they_go` in `python/tests/test_workers.py`, `named_outputs::so_they_are_if_calls_are_ended_early`,
 and `appending::a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_same_files`.
-Expected to fail: `slow_reducers::a_crash_loses_as_little_if_the_reducer_reads_all_its_input_first`.
 
 **Cost.** A job whose last wave reduces for over a stint writes its map output to storage, and has a part for each thread and stint.
 A reducer whose start, or slowest key, outlasts a stint runs for twice that before it is saved. A stop waits for up to 8 s for reducers to end.
+One that reads ahead loses a stint of work in each wave. If its start or one key is slow, it loses up to about twice that time, and the bound grows by as much.

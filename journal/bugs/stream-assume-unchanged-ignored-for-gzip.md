@@ -8,7 +8,8 @@
 
 **Fix.** A file that the user vouches for keeps the checksum of the saved plan, if it has as much text. Another size, or another number of tasks, is still refused, as for a plain file.
 
-**Test.** `vouching::assume_unchanged_holds_for_a_compressed_input`.
+The option was at first needed again if that launch saved nothing, or after a `touch`. Planning now recalls the last launch's plan, and a file keeps the checksum that it has gone by for as long as it has the same bytes.
 
-**Open.** For such a file the option is needed again if that launch saves nothing, or after a `touch`, since the saved plan alone has the old checksum.
-Expected to fail: `known_issues::inputs::a_compressed_input_stays_accepted_though_that_launch_has_saved_nothing`.
+**Test.** `vouching::assume_unchanged_holds_for_a_compressed_input` and `a_compressed_input_stays_accepted_though_that_launch_has_saved_nothing`.
+
+**Cost.** None.

@@ -10,7 +10,12 @@
 Modes and owners are compared likewise, for `ls -l`, `stat`, `-perm` or `st_mode`.
 Where nothing shows it, all three count for any file that an attempt looks at and does not read. Shells and plain tools such as `cp` are known not to want them, and Python's look at a cached module is left out.
 
-**What no fix can tell.** A program that shows no sign, reads a file and also goes by its date makes the same calls as one that only reads it. Refusing the first would let a `touch` or a `cp -r` of its sources cost every job its work.
+**What no fix can tell.** Take two programs that each call `stat` on a table and then read it, as Python's `open` does. One drops the date, and the other chooses by it. Until the table is touched, they make the same calls and write the same bytes.
+So any rule resumes both after a `touch`, or neither. The first is nearly every program, and a `touch` or a `cp -r` of its files must not cost its work. Only running the saved tasks again would tell them apart, and that is the loss itself.
+Showing later tasks the old date would give the answer for files that no longer exist.
+
+The same holds for `ls | grep fq` and `ls | wc -l`, once a scheduler has put a new log in the working folder, or any program a new name in `/tmp`. A requeue must not stop the first, so it cannot stop the second.
+A task that *uses* a name which a saved task's listing lacked does stop the job.
 
 **Test.** The rows of `used_files::CHANGES` that say "dated" or "of mode", and those of `HARMLESS` with a `chmod`.
 

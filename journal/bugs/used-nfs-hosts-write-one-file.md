@@ -1,0 +1,16 @@
+# On NFS, hosts that wrote one file lost each other's bytes
+
+**Showed.** Tasks on two hosts each wrote their own part of one file, and appended a line to another. With status 0, 27 parts of 100 were lost, and 10 lines.
+
+**Found by.** An independent test.
+
+**Cause.** Linux's client widens a write to the whole page that it has cached, with old bytes for the other parts. And the protocol has no append: each client writes where it last saw the end.
+
+**Fix.** The tracer adds `O_DSYNC` where a task opens an existing file on NFS to write in place. The client then sends just the bytes that were written.
+
+**Open.** Lines that several hosts append without a lock are still lost, as they are under any tool. The tracer would have to stop every `write` and hold a lock across it, and a host that paused just then would hold up all others.
+The job's output is not affected. Tasks that `--host-path` lets fill one memory map lose parts likewise, since the kernel knows only which pages they have changed.
+
+**Test.** `tasks_write_one_file` in `rig/file-systems/nfs.sh`, which also expects the appended byte to be lost.
+
+**Cost.** Each such write waits for the server.

@@ -1,0 +1,14 @@
+# A file in a folder that is named after the allocation was never compared
+
+**Showed.** A batch script copied a table to `$TMPDIR`, where the mappers read it. The table was corrected between two allocations, and the resume exited 0 with both versions in its output.
+
+**Found by.** An independent test.
+
+**Cause.** Files were known by their paths, and the old path, in a host's own folder, may be gone.
+
+**Fix.** Such a file gets a second entry under a portable name, such as `/${TMPDIR}/table`, which each process reads with its own values (`api/used/portable`).
+That goes for `$TMPDIR`, `$SLURM_TMPDIR`, and a job's number under Slurm, PBS, SGE and LSF. Other variables are frozen, or vouched for by `--host-var`.
+
+**Test.** `used_files::a_copy_in_a_folder_that_is_named_after_the_allocation_is_compared`.
+
+**Cost.** One more entry for each such file. Hosts whose copies may differ need `--host-path`.

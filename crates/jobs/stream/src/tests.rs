@@ -328,12 +328,15 @@ fn a_file_that_changes_after_planning_is_not_read() {
 /// As for a host that misreads: the plan is of one content, and the task gets another under the same stamp.
 #[test]
 fn a_task_fails_if_it_reads_other_bytes_than_planning_has() {
-    let text = b"one\ntwo\nsix\nten\n";
-    // One stored block, whose text can change without breaking its code.
-    let head = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3, 1, 16, 0, !16, !0];
-    let gzip = [&head[..], text, &0xa331_cafb_u32.to_le_bytes(), &[16, 0, 0, 0]].concat();
-    let [line, bytes] = [1, 3].map(|it| NonZeroU64::new(it).unwrap());
-    for (mut file, size) in [(text.to_vec(), TaskSize::Lines(line)), (gzip, TaskSize::Bytes(bytes))]
+    let (lines, blocks) = (b"one\ntwo\nsix\nten\n", 100_000);
+    // The text of a stored block can change without breaking its code.
+    let block = |is_last| [&[is_last, 16, 0, !16, !0][..], lines].concat();
+    let head = vec![0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3];
+    let end = [0x58f5_64c3, 16 * blocks as u32].map(u32::to_le_bytes).concat();
+    let gzip = [head, block(0).repeat(blocks - 1), block(1), end].concat();
+    let size = NonZeroU64::new(999).unwrap();
+    for (mut file, size) in
+        [(lines.repeat(blocks), TaskSize::Lines(size)), (gzip, TaskSize::Bytes(size))]
     {
         let fixture = Fixture::new(&[file.clone()], size, None);
         let path = &fixture.job.options.inputs[0];
@@ -341,8 +344,7 @@ fn a_task_fails_if_it_reads_other_bytes_than_planning_has() {
         *file.iter_mut().find(|it| **it == b'w').unwrap() = b'o';
         fs::write(path, file).unwrap();
         fs::File::open(path).unwrap().set_modified(date).unwrap();
-        let found = fixture.map(1);
-        assert!(format!("{found:?}").contains("two readings differ"), "{size}: {found:?}");
+        assert!(fixture.error().contains("two readings differ"), "{size}");
     }
 }
 

@@ -7,16 +7,16 @@
 **Cause.** Only a file of over 256 MiB had a bookmark. A join kept no progress at all, since each epoch fills a new staging folder. A new launch ignored bookmarks.
 
 **Fix.** Files are joined, and then read back, in rounds in which all nodes share a few files (`output/joining.rs`). Once every writer of a file has answered, the leader gives it a second name, from which
-later epochs and launches link it. The name has a digest of the file's parts, so nothing was added to the log. A file whose round did not end is never used, so no paused node can write to the output.
+later epochs and launches link it. The name has a digest of the file's parts, so nothing was added to the log.
 Every file of over 1 MiB has a bookmark. The next launch still reads the file again, since a flipped bit moves no date. But that second reading counts in later launches, until it is ten times as old as the one that it replaced.
 
 Later, one patient's CRAM under a kill every 20 s never got through its 42 s of copying. So writers now leave receipts as they close a file, and the next epoch
 goes on with it if it has them all (`output/begun.rs`). The reading of a joined file has bookmarks for each stretch.
 The VCF goes on in the same way. Its sum is not known beforehand, so its writers stop only where all that they have written is checked.
 
-Last, a file was still joined anew whenever one of its writers was lost, since that one may only be paused. Now a *guarded* writer checks each byte before it writes it, so one that wakes late writes only what is
-there already. Guarded writers leave receipts as they go, and nobody waits for them. The VCF's parts have a checksum for each MiB, so it is always guarded. A CRAM's section has only one sum, and must first be read for the
-sums of its blocks (`output/vetting.rs`). For all files that would be 200 TB more to read. So such a file is given up once, at the first loss of a writer, and is guarded from then on.
+Last, a file was still joined anew whenever one of its writers was lost, since that one may only be paused. Now every writer checks each byte before it writes it, so one that wakes late writes only what is
+there already. Writers leave receipts as they go, and nobody waits for them. The VCF's parts have a checksum for each MiB. A CRAM's section has only one sum, and is first read for the
+sums of its blocks (`output/vetting.rs`). To spare that reading, such a file was at first vetted only once it had lost a writer, and was then begun again. That took two kinds of writer, and one restart.
 
 We also weighed asking storage before each write whether the writer is still wanted. That costs a request for each MiB, and a client's cache may answer it.
 
@@ -26,4 +26,4 @@ For lost writers, `a_file_is_joined_though_each_epoch_loses_one_of_its_writers` 
 
 **Cost.** A tick for each round: one more for a small output, and by estimate a few hundred for 200 TB. A link and a small write for each file, and 2 s on a file server before the reading. A damaged section costs a second join of its file.
 After a withdrawn seal, the VCF is joined again. Launches that are too short read most files twice, and [the window for silent damage](known-11-damage-after-the-last-reading.md) is wider for them. Messages between nodes have changed.
-A CRAM that loses a writer is begun twice, and its sections are read once more. A guarded writer that wakes after the job has ended may move the date of a published file, though it changes no byte.
+A file that is joined from sections, or copied for a delivery to another file system, is read three times instead of twice. A CRAM is joined only if its sample takes several waves. A writer that wakes after the job has ended may move the date of a published file, though it changes no byte.

@@ -42,13 +42,6 @@ pub struct Site<'a> {
     pub launch: u64,
 }
 
-/// How a copy checks its parts. See [`AssemblyOp::Copy`].
-#[derive(Clone, Copy)]
-pub struct Care {
-    pub is_thorough: bool,
-    pub is_guarded: bool,
-}
-
 /// Takes the bytes of a copy.
 type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), Error>;
 
@@ -91,7 +84,7 @@ pub fn copies(
     name: &str,
     parts: &[Body],
     stretches: Vec<Range<u64>>,
-    Care { is_thorough, is_guarded }: Care,
+    is_thorough: bool,
 ) -> Vec<AssemblyOp> {
     let (mut parts, mut part_start) = (parts.iter().peekable(), 0);
     let copy = |stretch: Range<u64>| {
@@ -111,7 +104,6 @@ pub fn copies(
             offset: stretch.start,
             sources,
             is_thorough,
-            is_guarded,
         }
     };
     stretches.into_iter().map(copy).collect()
@@ -149,13 +141,13 @@ fn read_on(
     site: &Site,
     progress: Progress,
 ) -> Vec<Error> {
-    let (mut errors, care) = (vec![first], Care { is_thorough: true, is_guarded: false });
+    let mut errors = vec![first];
     for in_one_file in sources.chunk_by(|(a, _), (b, _)| a.file() == b.file()) {
         let file = site.folders.path_of(in_one_file[0].0.file());
         if errors.iter().any(|it| matches!(it, Error::Damaged { path, .. } if *path == file)) {
             continue;
         }
-        errors.extend(copy(in_one_file, care, site, &mut |_| progress(), progress).err());
+        errors.extend(copy(in_one_file, true, site, &mut |_| progress(), progress).err());
         let may_pass = |it: &&Error| matches!(it, Error::Damaged { flaw, .. } if flaw.may_pass());
         let is_outage = errors.iter().filter(may_pass).count() > MAX_UNREADABLE;
         if is_outage || !matches!(errors.last(), Some(Error::Damaged { .. })) {
@@ -167,14 +159,8 @@ fn read_on(
 
 fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Error> {
     let Site { folders, staging, bookmarks, launch } = site;
-    let is_wanted = progress().is_ok();
+    progress()?;
     match op {
-        // A copy has to leave its receipt all the same.
-        AssemblyOp::Link { .. } | AssemblyOp::Vet { .. } | AssemblyOp::Read { .. }
-            if !is_wanted =>
-        {
-            Err(Error::Cancelled)
-        }
         AssemblyOp::Link { part, name, date } => {
             let (folder, sum) = (&folders.out, part.sum);
             let reading =
@@ -196,7 +182,6 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                             offset: 0,
                             sources,
                             is_thorough: true,
-                            is_guarded: false,
                         },
                         site,
                         progress,
@@ -217,7 +202,7 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
             )?;
             Ok(part)
         }
-        AssemblyOp::Copy { name, offset, sources, is_thorough, is_guarded } => {
+        AssemblyOp::Copy { name, offset, sources, is_thorough } => {
             let bytes = sources.iter().map(|(_, it)| it.end - it.start).sum();
             let is_resumable = bookmarks.are_kept_for(Sum { bytes: offset + bytes, crc: 0 });
             let leave_receipt = |sum| {
@@ -232,14 +217,14 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                 let mut out = |bytes: &[u8]| {
                     writer.push(bytes)?;
                     let written = writer.checksums().sum();
-                    if is_guarded && written.bytes > 0 && pace.is_due() {
+                    if written.bytes > 0 && pace.is_due() {
                         file.sync().map(|()| leave_receipt(written))?;
                     }
                     Ok(())
                 };
                 let sum = match copy(
                     &sources,
-                    Care { is_thorough, is_guarded },
+                    is_thorough,
                     site,
                     &mut out,
                     progress,
@@ -252,9 +237,9 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                 };
                 file.sync().map(|()| sum)
             };
-            let sum = if is_wanted { write()? } else { Sum::default() };
+            let sum = write()?;
             leave_receipt(sum);
-            (is_wanted && sum.bytes == bytes)
+            (sum.bytes == bytes)
                 .then_some(Content { file: name, offset, sum })
                 .ok_or(Error::Cancelled)
         }
@@ -329,7 +314,7 @@ fn recover(saved: &str, name: &str, Site { folders, .. }: &Site) -> Result<bool,
 
 fn copy(
     sources: &[(Body, Range<u64>)],
-    Care { is_thorough, is_guarded }: Care,
+    is_thorough: bool,
     Site { folders, bookmarks, .. }: &Site,
     out: Sink,
     progress: Progress,
@@ -344,38 +329,11 @@ fn copy(
             Body::File(part) => {
                 copy_packed(&std::mem::take(&mut packed), folders, out, progress)?;
                 let vetting = Vetting { part, folders, notes: bookmarks };
-                match is_guarded {
-                    true => vetting.copy(wanted, is_thorough, &mut *out, progress),
-                    false => copy_file(part, wanted, is_thorough, folders, out, progress),
-                }?;
+                vetting.copy(wanted, is_thorough, &mut *out, progress)?;
             }
         }
     }
     copy_packed(&packed, folders, out, progress)
-}
-
-fn copy_file(
-    part: &Content,
-    wanted: &Range<u64>,
-    is_thorough: bool,
-    folders: &Folders,
-    out: Sink,
-    progress: Progress,
-) -> Result<(), Error> {
-    let file = folders.of(&part.file).open(&part.file)?;
-    if !is_thorough && *wanted != (0..part.sum.bytes) {
-        let copy = |bytes: &[u8]| progress().and_then(|()| out(bytes));
-        return file.stream(wanted.clone(), copy).map(drop);
-    }
-    progress()?;
-    let mut start = 0;
-    file.verify(0, part.sum, |bytes| {
-        // A later epoch keeps what a cancelled copy has written, so that must all have been checked.
-        let _ = progress();
-        let within = packs::overlap(wanted, start, bytes.len() as u64);
-        start += bytes.len() as u64;
-        out(&bytes[within])
-    })
 }
 
 /// A large cluster leaves thousands of small parts, so several packs are read at once. Neighbouring

@@ -1,13 +1,11 @@
 //! Going on with a joined file that an earlier epoch has begun.
 //!
 //! One large file may take longer to join than an epoch lasts. So before a round the leader notes which
-//! stretches get a writer, and gives the file a second name. Each writer leaves a *receipt* for what it has
-//! synced, once it has closed the file, whether it has finished or was cancelled.
+//! stretches get a writer, and gives the file a second name. Each writer leaves *receipts* for what it has
+//! synced, as it goes.
 //!
-//! A writer without a receipt may only be paused, and write whatever it reads when it wakes. So that file is
-//! given up, and its successor is *guarded*: all its writers [check](super::vetting) each byte before they
-//! write it. A late one then writes only what is there already, so they leave receipts as they go, and no
-//! later epoch waits for them. Packed parts are always checked first, so their files are guarded from the start.
+//! A writer that is lost may only be paused. But all writers [check](super::vetting) each byte before they write
+//! it, so one that wakes late writes only what is there already, and no later epoch waits for it.
 //!
 //! Whoever takes it up renames it first, so only one leader can. A note or a receipt that is lost costs
 //! only time, and so does a wrong one, since the file is checked against the sum of its parts.
@@ -17,10 +15,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use logstep_io::{fs, thread, time::Instant};
+use logstep_api::parallel;
+use logstep_io::fs;
 use logstep_state::files;
 use logstep_store::{run::Folder, sum::Sum};
-use logstep_timing::{OVERDUE, POLL};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,8 +38,6 @@ pub struct Stretches {
     pub written: Vec<(u64, Sum)>,
     /// The rest. Each has one writer.
     pub open: Vec<Range<u64>>,
-    /// Whether every writer that the file has ever had is guarded.
-    pub is_guarded: bool,
 }
 
 impl Begun {
@@ -50,51 +46,37 @@ impl Begun {
         (staging, name): (&Folder, &str),
         key: u128,
         open: Vec<Range<u64>>,
-        is_guarded: bool,
         notes: &Bookmarks,
     ) -> Option<Self> {
         drop(staging.write_from(name.to_owned(), 0).ok()?);
         let begun = Self::note(
             (staging, name),
             key,
-            Stretches { written: Vec::new(), open, is_guarded },
+            Stretches { written: Vec::new(), open },
             notes,
         );
         fs::hard_link(staging.path_of(name), &begun.path).ok().map(|()| begun)
     }
 
-    /// Takes over the file that an earlier round has left at `path`, if it is guarded, or all of its writers
-    /// have closed it. Those that were only cancelled get a moment to, from one epoch.
+    /// Takes over the file that an earlier round has left at `path`.
     pub fn take_over(
         path: &Path,
         (staging, name): (&Folder, &str),
         notes: &Bookmarks,
     ) -> Option<Self> {
         let (key, round) = files::parse_begun(path.file_name()?.to_str()?)?;
-        let Stretches { mut written, open, is_guarded } =
+        let Stretches { mut written, open } =
             notes.find_note(&format!("{round:x}/{name}"))?;
-        let has_waited = notes.find_note(&missed_key(key)) == Some(round);
-        let (mut rest, began) = (Vec::new(), Instant::now());
-        for Range { start, end } in open {
-            let sum: Sum = loop {
-                match notes.find_note(&receipt_key(round, name, start)) {
-                    Some(sum) => break sum,
-                    None if is_guarded => break Sum::default(),
-                    // Giving it up costs nothing, so its successor need not be guarded.
-                    None if fs::fresh_metadata(path).is_ok_and(|it| it.bytes == 0) => return None,
-                    None => notes.put_note(&missed_key(key), &round, path),
-                }
-                if has_waited || began.elapsed() > OVERDUE {
-                    return None;
-                }
-                thread::sleep(POLL.having_waited(began.elapsed()));
-                notes.refresh();
-            };
+        notes.refresh();
+        let receipts = parallel::map(&open, |it| notes.find_note(&receipt_key(round, name, it.start)));
+        let mut rest = Vec::new();
+        for (Range { start, end }, receipt) in open.into_iter().zip(receipts) {
+            let sum: Sum = receipt.unwrap_or_default();
             written.extend((sum.bytes > 0).then_some((start, sum)));
             rest.extend(Some(start + sum.bytes..end).filter(|rest| !rest.is_empty()));
         }
         let begun =
-            Self::note((staging, name), key, Stretches { written, open: rest, is_guarded }, notes);
+            Self::note((staging, name), key, Stretches { written, open: rest }, notes);
         fs::rename(path, &begun.path).ok().map(|()| begun)
     }
 
@@ -110,12 +92,7 @@ impl Begun {
     }
 }
 
-/// Whether some epoch has missed a receipt for a file of the parts that `key` stands for.
-pub fn has_missed_a_writer(key: u128, notes: &Bookmarks) -> bool {
-    notes.find_note::<u64>(&missed_key(key)).is_some()
-}
-
-/// Says what the writer of the stretch at `offset` has made durable. Unless it is guarded, it has closed the file.
+/// Says what the writer of the stretch at `offset` has made durable.
 pub fn leave_receipt((staging, name): (&Folder, &str), offset: u64, sum: Sum, notes: &Bookmarks) {
     notes.put_note(&receipt_key(round_in(staging), name, offset), &sum, staging.path());
 }
@@ -127,8 +104,4 @@ fn round_in(staging: &Folder) -> u64 {
 
 fn receipt_key(round: u64, name: &str, offset: u64) -> String {
     format!("{round:x}/{name}@{offset}")
-}
-
-fn missed_key(key: u128) -> String {
-    format!("missed a writer of {key:x}")
 }

@@ -37,8 +37,8 @@ use logstep_timing::DATE_LAG;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    assembly::{self, Care},
-    begun::{self, Begun},
+    assembly,
+    begun::Begun,
     named::list_of,
     read_back::{Bookmark, Bookmarks, Reading},
     vetting,
@@ -64,11 +64,8 @@ pub struct Recipe {
     pub bodies: Vec<Body>,
     /// Stands for its name and its bytes.
     key: u128,
-    /// Whether nodes check each part that they copy from, for which they must read all of it, and report
-    /// one that is damaged.
+    /// Whether nodes report a part that is damaged, for which they may have to read all of it.
     is_thorough: bool,
-    /// Whether nodes check each byte before they write it. That stays so for as long as the file does.
-    is_guarded: bool,
     /// How far it has come, if a later epoch could go on with it.
     begun: Option<Begun>,
 }
@@ -143,8 +140,7 @@ enum Round {
 impl Recipe {
     pub fn new(name: String, bodies: Vec<Body>) -> Self {
         let key = xxh3_128(&postcard::to_stdvec(&(&name, &bodies)).expect("plain data serializes"));
-        let is_guarded = !bodies.iter().any(|body| matches!(body, Body::File(_)));
-        let mut recipe = Self { name, bodies, key, is_thorough: false, is_guarded, begun: None };
+        let mut recipe = Self { name, bodies, key, is_thorough: false, begun: None };
         recipe.is_thorough = recipe.expected().is_none();
         recipe
     }
@@ -173,8 +169,7 @@ impl Recipe {
 
     /// The operations that join it.
     pub fn copies(&self, nodes: usize) -> Vec<AssemblyOp> {
-        let care = Care { is_thorough: self.is_thorough, is_guarded: self.is_guarded };
-        assembly::copies(&self.name, &self.bodies, self.open_stretches(nodes), care)
+        assembly::copies(&self.name, &self.bodies, self.open_stretches(nodes), self.is_thorough)
     }
 
     /// What is left to write, in one stretch for each writer.
@@ -211,20 +206,14 @@ impl Joins {
                 .as_ref()
                 .filter(|_| rest.is_none())
                 .inspect(|(path, _)| _ = fs::remove_file(path));
-            let is_guarded = match &rest {
-                Some(begun) => begun.stretches.is_guarded,
-                None => recipe.is_guarded || whole.is_none() && shop.has_missed_a_writer(recipe),
-            };
-            anyhow::Ok((whole, rest, is_guarded))
+            anyhow::Ok((whole, rest))
         });
         let (mut unjoined, mut undated) = (VecDeque::new(), Vec::new());
         for (recipe, adopted) in recipes.into_iter().zip(adopted) {
             match adopted? {
-                (Some(file), ..) => undated.push(file),
-                (None, None, is_guarded) => unjoined.push_back(Recipe { is_guarded, ..recipe }),
-                (None, begun, is_guarded) => {
-                    unjoined.push_front(Recipe { begun, is_guarded, ..recipe })
-                }
+                (Some(file), _) => undated.push(file),
+                (None, None) => unjoined.push_back(recipe),
+                (None, begun) => unjoined.push_front(Recipe { begun, ..recipe }),
             }
         }
         Ok(Self {
@@ -289,7 +278,7 @@ impl Joins {
             let mut recipes;
             (recipes, ops, bytes) =
                 take_round(waiting, budget, |it| (it.copies(nodes), it.bytes()));
-            let new = recipes.iter().filter(|it| it.is_guarded && it.begun.is_none());
+            let new = recipes.iter().filter(|it| it.begun.is_none());
             let vettings = Vec::from_iter(new.flat_map(|it| vetting::ops_for(&it.bodies)));
             if !is_vetted && !vettings.is_empty() {
                 recipes.into_iter().rev().for_each(|recipe| waiting.push_front(recipe));
@@ -444,11 +433,7 @@ impl Workshop {
             return None;
         }
         let (file, open) = ((&self.staging, &*recipe.name), recipe.open_stretches(self.nodes));
-        Begun::start(file, recipe.key, open, recipe.is_guarded, &self.bookmarks)
-    }
-
-    fn has_missed_a_writer(&self, recipe: &Recipe) -> bool {
-        self.is_large(recipe) && begun::has_missed_a_writer(recipe.key, &self.bookmarks)
+        Begun::start(file, recipe.key, open, &self.bookmarks)
     }
 
     fn is_large(&self, recipe: &Recipe) -> bool {

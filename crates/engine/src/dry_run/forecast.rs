@@ -116,10 +116,10 @@ impl Workload {
     fn spills(&self, cluster: Cluster) -> u64 {
         let overflows = self.running(cluster) > cluster.map_output() / cluster.nodes.max(1)
             || self.group() > cluster.map_output();
-        // A group of several waves is saved first, and the files that it appends to are joined.
+        // A group of several waves is saved first, and the files that it appends to are vetted and joined.
         let (saves, joins) = match self.group_fits(cluster) {
             true => (0, 0),
-            false => (self.pairs(), 2 * self.scaled(self.proportions.appended)),
+            false => (self.pairs(), 3 * self.scaled(self.proportions.appended)),
         };
         joins + if overflows { 2 * self.pairs() } else { saves }
     }

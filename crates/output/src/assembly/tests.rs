@@ -72,7 +72,7 @@ fn copies(
     is_thorough: bool,
 ) -> Vec<AssemblyOp> {
     let stretches = divide(parts.iter().map(Body::bytes).sum(), nodes, stripe);
-    super::copies(name, parts, stretches, Care { is_thorough, is_guarded: false })
+    super::copies(name, parts, stretches, is_thorough)
 }
 
 #[test]

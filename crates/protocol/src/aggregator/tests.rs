@@ -158,7 +158,6 @@ fn everyone_gets_a_step_but_only_the_assembly_of_its_own_ranks() {
                 offset: 0,
                 sources: vec![],
                 is_thorough: true,
-                is_guarded: false,
             },
         )
     };

@@ -288,7 +288,7 @@ pub enum AssemblyOp {
         date: SystemTime,
     },
     /// Write a stretch of a joined file. Stretches meet at round offsets, so no two hosts write to
-    /// one page.
+    /// one page. Each byte is checked before it is written, so a writer that wakes late does no harm.
     Copy {
         /// The file's name in the output.
         name: String,
@@ -296,13 +296,10 @@ pub enum AssemblyOp {
         offset: u64,
         /// What goes there: parts, each with the bytes wanted from it.
         sources: Vec<(Body, Range<u64>)>,
-        /// Whether to read and check all of a part's file, though only some of it is wanted. If not,
-        /// the leader checks the sum of the whole joined file, and a damaged part only gives a wrong sum.
+        /// Whether to report a damaged part. If not, that only gives the joined file a wrong sum.
         is_thorough: bool,
-        /// Whether to check each byte before it is written. A writer that wakes late then does no harm.
-        is_guarded: bool,
     },
-    /// Note the sums of the blocks in a stretch of a part, for guarded copies. It gives the part.
+    /// Note the sums of the blocks in a stretch of a part, for copies to check them by. It gives the part.
     Vet {
         /// The part.
         part: Content,

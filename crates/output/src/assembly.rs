@@ -99,12 +99,7 @@ pub fn copies(
             }
             (part_start, _) = (part_end, parts.next());
         }
-        AssemblyOp::Copy {
-            name: name.to_owned(),
-            offset: stretch.start,
-            sources,
-            is_thorough,
-        }
+        AssemblyOp::Copy { name: name.to_owned(), offset: stretch.start, sources, is_thorough }
     };
     stretches.into_iter().map(copy).collect()
 }
@@ -173,21 +168,9 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                 }
                 read => read,
             }?;
-            match link(&part.file, &name, site) {
+            match link((folder, &part.file), &name, staging) {
                 Err(Error::Io { cause, .. }) if is_given_away(&cause) => {
-                    let sources = vec![(Body::File(part.clone()), 0..sum.bytes)];
-                    carry_out(
-                        AssemblyOp::Copy {
-                            name: name.clone(),
-                            offset: 0,
-                            sources,
-                            is_thorough: true,
-                        },
-                        site,
-                        progress,
-                    )?;
-                    bookmarks
-                        .read_back(&Reading { folder: staging, file: &name, ..reading }, progress)
+                    link_a_copy(&part, &reading, site, progress)
                 }
                 linked => linked,
             }?;
@@ -222,13 +205,7 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                     }
                     Ok(())
                 };
-                let sum = match copy(
-                    &sources,
-                    is_thorough,
-                    site,
-                    &mut out,
-                    progress,
-                ) {
+                let sum = match copy(&sources, is_thorough, site, &mut out, progress) {
                     // The leader takes this for a wrong sum, and has all such files tried again together.
                     Err(Error::Damaged { .. }) if !is_thorough => Sum { bytes, crc: 0 },
                     // What is buffered is dropped, so that the next writer starts on a page of its own.
@@ -264,11 +241,34 @@ pub fn is_given_away(error: &std::io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::PERM)
 }
 
+/// Copies a part beside the staging folder, and links that. A later epoch takes any file in the folder for whole.
+fn link_a_copy(
+    part: &Content,
+    reading: &Reading,
+    site: &Site,
+    progress: Progress,
+) -> Result<(), Error> {
+    let (beside, name) = (site.folders.out.child(""), reading.name);
+    let path = files::joined_path(site.staging.path(), fastrand::u128(..), part.sum.crc);
+    let file = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let sources = vec![(Body::File(part.clone()), 0..part.sum.bytes)];
+    let copy = AssemblyOp::Copy { name: file.clone(), offset: 0, sources, is_thorough: true };
+    carry_out(
+        copy,
+        &Site { staging: beside.clone(), bookmarks: site.bookmarks.clone(), ..*site },
+        progress,
+    )?;
+    // The part's own would pass for the copy's.
+    site.bookmarks.remove(name, part.sum);
+    site.bookmarks.read_back(&Reading { folder: &beside, file: &file, ..*reading }, progress)?;
+    link((&beside, &file), name, &site.staging)
+}
+
 /// Gives a part a name in the staging folder. The leader will delete its saved name, so the new one
 /// must be on the shared storage. But a link goes by paths, and a wrong mount may take it.
-fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result<(), Error> {
+fn link((folder, saved): (&Folder, &str), name: &str, staging: &Folder) -> Result<(), Error> {
     let path = staging.path().join(name);
-    let link = || match fs::hard_link(folders.out.path_of(saved), &path) {
+    let link = || match fs::hard_link(folder.path_of(saved), &path) {
         // No other process makes this name. If it exists, an earlier try made it.
         Err(cause) if cause.kind() != ErrorKind::AlreadyExists => Err(cause),
         _ => staging.anchor().open(&path).map(drop),
@@ -276,12 +276,11 @@ fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result
     // If the new name is not there, the mount that took it has gone again. Or else this client has deleted
     // another name of the part, and believes that none is left until it asks the server.
     let may_pass = |cause: &std::io::Error| {
-        cause.kind() == ErrorKind::NotFound
-            && fs::fresh_metadata(folders.out.path_of(saved)).is_ok()
+        cause.kind() == ErrorKind::NotFound && fs::fresh_metadata(folder.path_of(saved)).is_ok()
     };
     let linked = Outlast::Moment.errors(may_pass, link);
     linked.or_else(|cause| {
-        folders.out.open(saved)?;
+        folder.open(saved)?;
         Err(Error::Io { action: "create", path: path.clone(), cause })
     })
 }

@@ -49,12 +49,8 @@ impl Begun {
         notes: &Bookmarks,
     ) -> Option<Self> {
         drop(staging.write_from(name.to_owned(), 0).ok()?);
-        let begun = Self::note(
-            (staging, name),
-            key,
-            Stretches { written: Vec::new(), open },
-            notes,
-        );
+        let begun =
+            Self::note((staging, name), key, Stretches { written: Vec::new(), open }, notes);
         fs::hard_link(staging.path_of(name), &begun.path).ok().map(|()| begun)
     }
 
@@ -65,18 +61,17 @@ impl Begun {
         notes: &Bookmarks,
     ) -> Option<Self> {
         let (key, round) = files::parse_begun(path.file_name()?.to_str()?)?;
-        let Stretches { mut written, open } =
-            notes.find_note(&format!("{round:x}/{name}"))?;
+        let Stretches { mut written, open } = notes.find_note(&format!("{round:x}/{name}"))?;
         notes.refresh();
-        let receipts = parallel::map(&open, |it| notes.find_note(&receipt_key(round, name, it.start)));
+        let receipts =
+            parallel::map(&open, |it| notes.find_note(&receipt_key(round, name, it.start)));
         let mut rest = Vec::new();
         for (Range { start, end }, receipt) in open.into_iter().zip(receipts) {
             let sum: Sum = receipt.unwrap_or_default();
             written.extend((sum.bytes > 0).then_some((start, sum)));
             rest.extend(Some(start + sum.bytes..end).filter(|rest| !rest.is_empty()));
         }
-        let begun =
-            Self::note((staging, name), key, Stretches { written, open: rest }, notes);
+        let begun = Self::note((staging, name), key, Stretches { written, open: rest }, notes);
         fs::rename(path, &begun.path).ok().map(|()| begun)
     }
 

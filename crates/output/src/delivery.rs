@@ -20,7 +20,7 @@ use logstep_state::files::Folders;
 use logstep_store::run::Folder;
 
 use super::{
-    Round, Staged,
+    Round, Rounds,
     joining::{Recipe, Workshop},
     layout::{self, Making},
     make_folder,
@@ -40,7 +40,7 @@ pub struct Depot {
 /// The files of some groups, as they are assembled.
 pub struct Batch {
     /// There is none once the last round has been given out.
-    staged: Option<Staged>,
+    rounds: Option<Rounds>,
     pub parcels: Vec<Parcel>,
 }
 
@@ -90,19 +90,19 @@ impl Depot {
             is_output_small: false,
             is_partial: true,
         };
-        let staged = Some(Staged::new(shop, dates, makings, &self.folder)?);
-        Ok(Batch { staged, parcels: parcels.into_values().collect() })
+        let rounds = Some(Rounds::new(shop, dates.linked, makings, &self.folder)?);
+        Ok(Batch { rounds, parcels: parcels.into_values().collect() })
     }
 }
 
 impl Batch {
     /// Takes the nodes' answers to the last round, and gives the next, unless the parcels can be packed.
     pub fn advance(&mut self, stretches: Vec<Content>) -> Result<Option<Vec<AssemblyOp>>> {
-        let Some(staged) = &mut self.staged else { return Ok(None) };
-        Ok(match staged.advance(stretches)? {
+        let Some(rounds) = &mut self.rounds else { return Ok(None) };
+        Ok(match rounds.advance(stretches)? {
             Round::Joins(ops) => Some(ops),
             Round::Links(ops) => {
-                self.staged = None;
+                self.rounds = None;
                 Some(ops).filter(|ops| !ops.is_empty())
             }
         })

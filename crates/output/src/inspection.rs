@@ -25,6 +25,7 @@ use logstep_store::{
     sum::Sum,
 };
 use logstep_timing::DATE_LAG;
+use serde::{Deserialize, Serialize};
 
 use super::{
     checksums::{LIST, List},
@@ -44,7 +45,7 @@ const STRETCH_BYTES: u64 = 64 << 20;
 const MOST_STRETCHES: u64 = 16;
 
 /// The dates that the files of one staging folder are given.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Dates {
     /// For files that nodes have joined in the folder. It is the earliest, since tools distrust an
     /// index that is older than its data.

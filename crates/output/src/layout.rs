@@ -2,7 +2,7 @@
 
 use logstep_protocol::{
     file_names::is_part,
-    saved::files::{AppendedFile, Body, Content},
+    saved::files::{AppendedFile, Body, Content, SavedPart},
 };
 
 use super::joining::Recipe;
@@ -16,6 +16,26 @@ pub enum Making {
     Link(String, Content),
     /// It is joined from parts.
     Join(Recipe),
+}
+
+impl Making {
+    pub fn name_and_size(&self) -> (&str, u64) {
+        match self {
+            Self::Link(name, part) => (name, part.sum.bytes),
+            Self::Join(recipe) => (&recipe.name, recipe.bytes()),
+        }
+    }
+}
+
+/// The bodies of the `parts`, and the files that the job has named.
+pub fn of_saved(parts: Vec<SavedPart>, appended: Vec<AppendedFile>) -> (Vec<Body>, Vec<Making>) {
+    let (mut bodies, mut makings) = (Vec::new(), Vec::new());
+    for mut part in parts {
+        bodies.append(&mut part.bodies);
+        makings.extend(part.named.into_iter().map(|(name, part)| Making::Link(name, part)));
+    }
+    makings.extend(appended_files(appended));
+    (bodies, makings)
 }
 
 /// A file in the output for each part. If that would be over `most` files, some are joined from

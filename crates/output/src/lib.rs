@@ -28,26 +28,24 @@ mod publish;
 pub mod read_back;
 pub mod replaced;
 mod replacement;
+mod rounds;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod vetting;
 mod whereabouts;
 pub mod writer;
 
-use std::mem;
-
-use std::path::PathBuf;
+use std::{collections::BTreeSet, mem, path::PathBuf};
 
 use anyhow::{Context as _, Result};
 use checksums::{LIST, List};
 pub use inspection::{Dates, Verification, check_sizes, outputs_in, verify};
-use joining::{Joins, Recipe, Workshop};
+use joining::{Recipe, Workshop};
 use layout::Making;
 use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
 use logstep_io::fs;
-use logstep_protocol::{
-    appended::STRIPE_BYTES, message::orders::AssemblyOp, saved::files::Content,
-};
+use logstep_protocol::{message::orders::AssemblyOp, saved::files::Content};
 use logstep_state::{files::Folders, manifests::SavedOutput, panics};
 pub use logstep_store::checksums;
 use logstep_store::{
@@ -63,50 +61,47 @@ use read_back::{Bookmarks, Reading};
 pub use replacement::{
     check_has_only_its_own, check_output_is_free, is_output, put_back, unjudged_output,
 };
+pub use rounds::Round;
+use rounds::Rounds;
+use serde::{Deserialize, Serialize};
 pub use whereabouts::{
     Whereabouts, check_is_whole, has_receipt, is_withdrawn, locate, what_is_lost,
 };
 use writer::Writer;
+use xxhash_rust::xxh3::xxh3_128;
 
-/// One node reads a saved file back, unless that is over so many times its share of all such files.
-const MOST_SHARES: u64 = 4;
-
-/// A staging folder with the job's own small files in it.
+/// A staging folder that is being filled.
 pub struct Staged {
+    pub account: Account,
+    folder: Folder,
+    /// They are over once the folder lacks only links.
+    rounds: Option<Rounds>,
+    /// The operations of the last round, if the folder has been taken over.
+    links: Vec<AssemblyOp>,
+    /// The job's own files, until they are in the list.
+    files: Vec<Content>,
+    list: List,
+    notes: Bookmarks,
+}
+
+/// What the seal of a staging folder is made from.
+#[derive(Serialize, Deserialize)]
+pub struct Account {
+    /// Stands for the saved work that the folder is filled from.
+    key: u128,
     /// The job's tables, for the report.
     pub tables: Vec<Table>,
     /// The job's warnings about its output.
     pub warnings: Vec<String>,
     pub dates: Dates,
-    folder: Folder,
-    /// The job's own files.
-    files: Vec<Content>,
-    joins: Joins,
-    /// The operations of the last round.
-    links: Vec<AssemblyOp>,
-    /// Those of its files whose reading is still to be shared among the nodes, by their names in the output.
-    large: Vec<(String, Content)>,
-    /// Where those lie.
-    parts: Folder,
-    launch: u64,
-}
-
-/// What the nodes are to do next in a staging folder.
-pub enum Round {
-    /// Join some files, or read them back. Their answers go to [`Staged::advance`].
-    Joins(Vec<AssemblyOp>),
-    /// Link all others. Their answers go to [`Staged::complete`].
-    Links(Vec<AssemblyOp>),
-}
-
-/// A staging folder that is complete and durable.
-pub struct Filled {
     /// The sum of its list of checksums.
     pub list: Sum,
     /// The size of the files in that list.
     pub bytes: u64,
-    /// How much will be read before it is published.
+    /// How much of them the last check has to read.
     pub bytes_to_read: u64,
+    /// The saved files that may have their names in the folder before they have been read back.
+    linked_early: BTreeSet<String>,
 }
 
 /// What [`stage`] works on.
@@ -123,70 +118,74 @@ pub struct Staging<'a> {
 }
 
 impl Staged {
-    /// The files that are linked lie in `parts`.
-    fn new(shop: Workshop, dates: Dates, makings: Vec<Making>, parts: &Folder) -> Result<Self> {
-        let (mut links, mut recipes) = (Vec::new(), Vec::new());
-        for making in makings {
-            match making {
-                Making::Link(name, part) => links.push((name, part)),
-                Making::Join(recipe) => recipes.push(recipe),
-            }
-        }
-        let (folder, (tables, warnings, files)) = (shop.staging.clone(), Default::default());
-        let (launch, date) = (shop.launch, dates.linked);
-        let share = links.iter().map(|(_, part)| part.sum.bytes).sum::<u64>() / shop.nodes as u64;
-        let joins = Joins::new(shop, recipes)?;
-        let most = MOST_SHARES * share.max(STRIPE_BYTES);
-        let large = links.iter().filter(|(_, part)| part.sum.bytes > most).cloned().collect();
-        let links =
-            links.into_iter().map(|(name, part)| AssemblyOp::Link { part, name, date }).collect();
-        let parts = parts.clone();
-        Ok(Self { tables, warnings, dates, folder, files, joins, links, large, parts, launch })
+    /// Whether it lacks only links.
+    pub fn is_joined(&self) -> bool {
+        self.rounds.is_none()
     }
 
     /// Takes the nodes' answers to the last round, if there was one, and gives the next.
     pub fn advance(&mut self, stretches: Vec<Content>) -> Result<Round> {
-        if let Some(ops) = self.joins.advance(stretches)? {
-            return Ok(Round::Joins(ops));
+        let Some(rounds) = &mut self.rounds else {
+            return Ok(Round::Links(mem::take(&mut self.links)));
+        };
+        let round = rounds.advance(stretches)?;
+        if let Some(rounds) = self.rounds.take_if(|_| matches!(round, Round::Links(_))) {
+            self.add_list(rounds, &round)?;
+            takeover::offer(&self.folder, &self.account, &self.notes);
         }
-        // These come last, so that the nodes go on from where their early readings have ended.
-        let (folder, date, launch) = (&self.parts, self.dates.linked, self.launch);
-        for (name, Content { file, sum, .. }) in &mem::take(&mut self.large) {
-            self.joins.share_reading(&Reading { folder, file, name, sum: *sum, date, launch })?;
-        }
-        Ok(match self.joins.advance(Vec::new())? {
-            Some(ops) => Round::Joins(ops),
-            None => Round::Links(mem::take(&mut self.links)),
-        })
+        Ok(round)
     }
 
-    /// Adds the list of checksums, given what the nodes have `linked`, and makes the names of all
-    /// files durable.
-    pub fn complete(&self, linked: Vec<Content>) -> Result<Filled> {
+    /// Makes the names of all files durable, once the nodes have linked theirs.
+    pub fn complete(self) -> Result<Account> {
+        sync_names(&self.folder, &self.list).map(|()| self.account)
+    }
+
+    /// Writes the list of checksums, before the `last` round.
+    fn add_list(&mut self, rounds: Rounds, last: &Round) -> Result<()> {
+        let (Self { account, folder, .. }, files) = (&*self, &self.files);
         // Ignore a file that cannot be opened. The last check will report it.
         let date =
-            |it: &Content| self.folder.open(&it.file).map(|it| it.set_date(self.dates.written));
-        parallel::map(&self.files, date);
-        let list = named::list_of([&linked[..], &self.joins.contents, &self.files].concat())?;
-        let bytes = list.bytes();
-        let bytes_to_read = match inspection::is_small(list.0.len(), bytes) {
-            true => bytes,
-            false => {
-                self.joins.unchecked_bytes + self.files.iter().map(|it| it.sum.bytes).sum::<u64>()
-            }
+            |it: &Content| folder.open(&it.file).map(|it| it.set_date(account.dates.written));
+        parallel::map(files, date);
+        let (joined, unchecked_bytes) = rounds.into_joined();
+        let list = named::list_of(last.linked().chain(joined).chain(files.clone()).collect())?;
+        self.account.list = write_file(folder, LIST.to_owned(), &list.encode())?.sum;
+        self.account.bytes = list.bytes();
+        self.account.bytes_to_read = match inspection::is_small(list.0.len(), list.bytes()) {
+            true => list.bytes(),
+            false => unchecked_bytes + files.iter().map(|it| it.sum.bytes).sum::<u64>(),
         };
-        Ok(Filled { list: write_list(&self.folder, &list)?, bytes, bytes_to_read })
+        self.list = list;
+        Ok(())
     }
 }
 
-/// Lets the job finish its output, and plans the rest. A joined file's header and trailer go to the
-/// file that `pack` opens.
+/// Lets the job finish its output, and plans the rest, unless an earlier epoch has come as far as the links. A
+/// joined file's header and trailer go to the file that `pack` opens.
 pub fn stage(
     staging: Staging,
     SavedOutput { parts, appended }: SavedOutput,
     pack: impl FnOnce() -> Appender,
 ) -> Result<Staged> {
     let Staging { job, cx, layout, folders, name, nodes, launch } = staging;
+    let (folder, notes) = (folders.out.child(name), Bookmarks::new(folders.runs.anchor().home()));
+    let key = xxh3_128(&postcard::to_stdvec(&(&parts, &appended))?);
+    if let Some((account, list, lacking)) = takeover::take(&folders.out, name, key, &notes)? {
+        let (bodies, mut makings) = layout::of_saved(parts, appended);
+        if matches!(layout, Layout::Parts) {
+            makings.extend(layout::part_files(&bodies, layout::MOST_PART_FILES));
+        }
+        let link = |making| match making {
+            Making::Link(name, part) if lacking.contains(&name) => {
+                Some(AssemblyOp::Link { part, name, date: account.dates.linked })
+            }
+            _ => None,
+        };
+        let links = makings.into_iter().filter_map(link).collect();
+        return Ok(Staged { account, folder, rounds: None, links, files: Vec::new(), list, notes });
+    }
+
     let header = match layout {
         Layout::Parts => Vec::new(),
         Layout::Joined(_) => panics::catch("header", || job.header(cx))?,
@@ -194,14 +193,9 @@ pub fn stage(
     let whole = notes::merge_all(&parts, folders, job, cx)?;
     let whole = WrittenPart { offset: header.len() as u64, ..whole };
     let finish = panics::catch("finish", || job.finish(&whole, cx))?;
-    let (mut bodies, mut named) = (Vec::new(), Vec::new());
-    for mut part in parts {
-        bodies.append(&mut part.bodies);
-        named.append(&mut part.named);
-    }
+    let (bodies, others) = layout::of_saved(parts, appended);
 
-    let folder = folders.out.child(name);
-    let names = named.iter().map(|(name, _)| &**name).chain(appended.iter().map(|it| &*it.name));
+    let names = others.iter().map(|it| it.name_and_size().0);
     let names = names.chain(finish.shards.iter().map(|(name, _)| &**name));
     let dates = make_folder(&folder, names.chain(finish.files.iter().map(|(name, _)| &**name)))?;
     let files =
@@ -231,27 +225,29 @@ pub fn stage(
             }
         }
     };
-    makings.extend(named.into_iter().map(|(name, part)| Making::Link(name, part)));
-    makings.extend(layout::appended_files(appended));
-    let sizes = makings.iter().map(|making| match making {
-        Making::Link(name, part) => (name.as_str(), part.sum.bytes),
-        Making::Join(recipe) => (recipe.name.as_str(), recipe.bytes()),
-    });
+    makings.extend(others);
+    let sizes = makings.iter().map(Making::name_and_size);
     let sizes: Vec<_> =
         sizes.chain(files.iter().map(|it| (it.file.as_str(), it.sum.bytes))).collect();
     named::check_distinct(sizes.iter().map(|it| it.0).chain([LIST]))?;
     let is_output_small = inspection::is_small(sizes.len(), sizes.iter().map(|it| it.1).sum());
 
-    let bookmarks = Bookmarks::new(folders.runs.anchor().home());
-    let (staging, date) = (folder, dates.joined);
+    let (staging, bookmarks, date) = (folder.clone(), notes.clone(), dates.joined);
     let shop =
         Workshop { staging, bookmarks, launch, date, nodes, is_output_small, is_partial: false };
-    Ok(Staged {
+    let rounds = Rounds::new(shop, dates.linked, makings, &folders.out)?;
+    let account = Account {
+        key,
         tables: finish.tables,
         warnings: finish.warnings,
-        files,
-        ..Staged::new(shop, dates, makings, &folders.out)?
-    })
+        dates,
+        list: Sum::default(),
+        bytes: 0,
+        bytes_to_read: 0,
+        linked_early: rounds.linked_early(),
+    };
+    let (rounds, links, list) = (Some(rounds), Vec::new(), List::default());
+    Ok(Staged { account, folder, rounds, links, files, list, notes })
 }
 
 /// Makes a new folder, with the subfolders for files of these `names`. Gives the dates for those files.
@@ -272,13 +268,16 @@ fn make_folder<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a str>) ->
 /// Adds the `list` of a folder's files, and makes all their names durable. Gives the list's own sum.
 fn write_list(folder: &Folder, list: &List) -> Result<Sum> {
     let sum = write_file(folder, LIST.to_owned(), &list.encode())?.sum;
+    sync_names(folder, list).map(|()| sum)
+}
+
+fn sync_names(folder: &Folder, list: &List) -> Result<()> {
     let subfolders = named::subfolders(list.0.keys().map(String::as_str));
     let sync =
         |path: PathBuf| sync_dir(&path).with_context(|| format!("cannot sync {}", path.display()));
     let synced =
         logstep_api::parallel::map(&Vec::from_iter(subfolders), |it| sync(folder.path().join(it)));
-    synced.into_iter().collect::<Result<()>>().and_then(|()| sync(folder.path().to_owned()))?;
-    Ok(sum)
+    synced.into_iter().collect::<Result<()>>().and_then(|()| sync(folder.path().to_owned()))
 }
 
 fn write_file(folder: &Folder, name: String, bytes: &[u8]) -> Result<Content> {

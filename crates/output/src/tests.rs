@@ -114,7 +114,7 @@ fn measure(nodes: u64, samples: u64, joined_bytes: u64, file_bytes: u64) -> Resu
     };
     let mut staged =
         stage(staging, SavedOutput { parts, appended: Vec::new() }, || open_pack(nodes).unwrap())?;
-    assert_eq!(staged.warnings, [format!("{} {bytes}", 200 * nodes)]);
+    assert_eq!(staged.account.warnings, [format!("{} {bytes}", 200 * nodes)]);
     let done = |op| match op {
         AssemblyOp::Link { part, name, .. } => Content { file: name, ..part },
         AssemblyOp::Copy { name, offset, sources, .. } => {
@@ -133,7 +133,7 @@ fn measure(nodes: u64, samples: u64, joined_bytes: u64, file_bytes: u64) -> Resu
         stretches = ops.into_iter().map(done).collect();
         assembled += postcard::to_stdvec(&stretches)?.len();
     }
-    let list = staged.complete(stretches)?.list.bytes;
+    let list = staged.complete()?.list.bytes;
     Ok(Sizes { answers, orders, assembled, list, most_merged: job.most_merged_bytes.into_inner() })
 }
 

@@ -13,7 +13,7 @@ use logstep_api::parallel;
 use logstep_collective::view::{Epoch, View};
 use logstep_io::fs;
 use logstep_protocol::{
-    file_names::writer_of,
+    file_names::{WriteId, writer_of},
     message::record::Sealed,
     saved::{ledger::Ledger, manifest::Manifest},
 };
@@ -25,8 +25,8 @@ use logstep_store::{
 use super::{
     commit_log::CommitLog,
     files::{
-        CURSORS, Folders, REPORTS, SCRATCH, WITHDRAWN, delete_all, delete_output_files, epoch_of,
-        is_host, is_second_name, leftovers,
+        CURSORS, Folders, REPORTS, SCRATCH, SWEPT, WITHDRAWN, delete_all, delete_output_files,
+        epoch_of, is_host, is_second_name, is_staging_of, leftovers, staging_name, stagings_before,
     },
     manifests::loose_files,
     ownership::DRAFT,
@@ -65,19 +65,28 @@ pub fn remove_manifest(name: &str, folders: &Folders, commit_log: &CommitLog) {
 }
 
 /// Deletes what earlier epochs left behind: whatever none of the `ledgers` names, and no member of
-/// `view` can still be holding. The last ledger is the one in force.
-pub fn sweep(view: &View, ledgers: &[Ledger], folders: &Folders, commit_log: &CommitLog) {
+/// `view` can still be holding. The last ledger is the one in force. The `launch`'s latest staging folder stays.
+pub fn sweep(
+    view: &View,
+    launch: u64,
+    ledgers: &[Ledger],
+    folders: &Folders,
+    commit_log: &CommitLog,
+) {
     let Some(pinned @ Pinned { folders, .. }) = &Pinned::new(folders, commit_log) else { return };
     let is_old = |name: &str| epoch_of(name).is_some_and(|epoch| epoch < view.epoch);
     // While any part is saved, only the assembly can tell which joined files are of use.
     let keeps_joined =
         ledgers.last().is_some_and(|it| !it.parts().is_empty() || it.appended().next().is_some());
+    let own_staging = staging_name(view.epoch, WriteId(0), launch);
+    let mut stagings = stagings_before(folders.out.path(), &own_staging);
     let (mut phases, mut hosts) = (Vec::new(), Vec::new());
     for root in folders.roots() {
         let loose = leftovers(root, |name| {
             is_old(name)
                 && name.contains('.')
                 && !name.ends_with(WITHDRAWN)
+                && !is_staging_of(name, launch)
                 && !(keeps_joined && is_second_name(name))
         });
         for epoch in leftovers(root, |name| is_old(name) && !name.contains('.')) {
@@ -89,6 +98,8 @@ pub fn sweep(view: &View, ledgers: &[Ledger], folders: &Folders, commit_log: &Co
         }
         delete_all(&loose);
     }
+    stagings.pop();
+    remove_stagings(&stagings);
     let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];
     let listings = ledgers.iter().flat_map(Ledger::listings);
     let listings = listings.map(|listing| folders.path_of(&listing.batch.file()));
@@ -111,6 +122,16 @@ pub fn sweep(view: &View, ledgers: &[Ledger], folders: &Folders, commit_log: &Co
     parallel::map(&hosts, |folder| {
         leftovers(folder, is_litter).into_iter().for_each(|file| _ = fs::remove_file(file));
     });
+}
+
+/// Deletes staging folders of this launch. Each is renamed first, since a later leader may be taking it over.
+pub fn remove_stagings(folders: &[PathBuf]) {
+    for folder in folders {
+        let swept = folder.with_extension(SWEPT);
+        if fs::rename(folder, &swept).is_ok() {
+            delete_all(&[swept]);
+        }
+    }
 }
 
 /// The epoch that made a seal. The files of any later one are those of a launch with `--overwrite`.
@@ -176,7 +197,8 @@ fn clear(pinned: &Pinned, root: &Path, last: Epoch) -> bool {
     }
     let mut work = Vec::new();
     for (entry, content) in entries.iter().zip(contents) {
-        match entry.extension().is_some_and(|it| it == "staging" || it == WITHDRAWN) {
+        match entry.extension().is_some_and(|it| it == "staging" || it == SWEPT || it == WITHDRAWN)
+        {
             true => delete_output_files(&content),
             false => work.extend(content),
         }

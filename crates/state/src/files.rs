@@ -53,6 +53,9 @@ pub const PAGE: &str = "report.html";
 /// The extension of a staging folder that was found damaged after its seal.
 pub const WITHDRAWN: &str = "withdrawn";
 
+/// The same of one that is being deleted.
+pub(super) const SWEPT: &str = "swept";
+
 /// The extension of a file that has been joined for the output, and that later epochs may link.
 const JOINED: &str = "joined";
 /// The same while it is still being joined.
@@ -346,6 +349,27 @@ pub fn staging_name(epoch: Epoch, write_id: WriteId, launch: u64) -> String {
     format!("{epoch}-{write_id}-{launch:016x}.staging")
 }
 
+/// Whether a name is that of one of a launch's staging folders.
+pub(super) fn is_staging_of(name: &str, launch: u64) -> bool {
+    name.ends_with(&format!("-{launch:016x}.staging"))
+}
+
+/// The staging folders in `out` that are of the same launch as `name`, and of earlier epochs. The latest comes last.
+pub fn stagings_before(out: &Path, name: &str) -> Vec<PathBuf> {
+    fn fields(name: &str) -> Option<(Epoch, u32, &str)> {
+        let (write_id, launch) = name.split_once('-')?.1.split_once('-')?;
+        Some((epoch_of(name)?, write_id.parse().ok()?, launch))
+    }
+    let is_earlier = |other: &str| {
+        fields(other)
+            .zip(fields(name))
+            .is_some_and(|(other, own)| other.0 < own.0 && other.2 == own.2)
+    };
+    let mut found = leftovers(out, is_earlier);
+    found.sort_by_key(|it| fields(it.file_name()?.to_str()?).map(|it| (it.0, it.1)));
+    found
+}
+
 /// The file with the name of the folder that was withdrawn last. A client's cached listing may not show that.
 pub fn last_withdrawn(state: &Path) -> PathBuf {
     state.join("plans").join(WITHDRAWN)
@@ -381,7 +405,7 @@ pub fn is_second_name(name: &str) -> bool {
 
 /// The epoch that made a file or a subfolder, unless its name is none of ours.
 pub fn epoch_of(name: &str) -> Option<Epoch> {
-    const EXTENSIONS: [&str; 6] = ["probe", "staging", BEGUN, JOINED, LEAVING, WITHDRAWN];
+    const EXTENSIONS: [&str; 7] = ["probe", "staging", BEGUN, JOINED, LEAVING, SWEPT, WITHDRAWN];
     let is_ours =
         name.rsplit_once('.').is_none_or(|(_, extension)| EXTENSIONS.contains(&extension));
     name.split(['-', '+']).next()?.parse().ok().filter(|_| is_ours).map(Epoch)

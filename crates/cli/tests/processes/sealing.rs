@@ -187,3 +187,31 @@ fn a_commit_that_a_later_epoch_has_cleared_away_does_not_end_that_epoch() {
     job.sh("rm hold");
     job.finish([leader]);
 }
+
+/// A job whose only node is killed as it links the last sample's evidence, once this `damage` is done.
+fn finish_after_a_takeover(damage: &str) -> Job {
+    let data = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let job = Job::call(data.path(), "--patients 6 --genome-size 10k --depth 2");
+    job.write("hold", "");
+    let last = Calls { name: "linkat", path: "*.staging/*.evidence", numbers: 6..=6 };
+    let host = job.start_faulty(last, Fault::Hold, "--nodes 1 --threads 1 --save-every 1h");
+    wait_until("all others are linked", || job.matching_calls() == 6);
+    job.sh(&format!(
+        "cd out.state/out/*.staging; file=$(find . -name '*.evidence' | sed -n 1p); {damage}"
+    ));
+    host.nodes().iter().for_each(|node| node.signal(Signal::KILL));
+    job.finish([host]);
+    job.sh("logstep verify out; test ! -e out.state/out");
+    job
+}
+
+#[test]
+fn a_later_epoch_does_not_link_all_files_again() {
+    assert_eq!(finish_after_a_takeover("").matching_calls(), 7, "files were linked again");
+}
+
+#[test]
+fn damage_to_a_folder_that_a_later_epoch_would_take_over_is_made_good() {
+    let others = ["rm -r evidence", "rm cohort.vcf.gz", "echo >>checksums.tsv", "touch stray"];
+    DAMAGES.into_iter().chain(others).for_each(|how| drop(finish_after_a_takeover(how)));
+}

@@ -16,7 +16,7 @@ use logstep_inputs::{
     },
     shared, used,
 };
-use logstep_output::{self as output, Fate, Filled, Round, Staged, Staging, delivery::Batch};
+use logstep_output::{self as output, Account, Fate, Round, Staged, Staging, delivery::Batch};
 use logstep_protocol::{
     coordinator::{Effect, Outcome, OutputOutcome},
     message::{
@@ -175,8 +175,8 @@ impl Committer {
             (Effect::Joined(stretches), Output::Staged(name, staged)) => {
                 self.next_round(name, staged, stretches).map_err(Stop::from)
             }
-            (Effect::Seal { files, progress }, Output::Staged(name, staged)) => {
-                self.seal(&name, *staged, files, progress).and_then(|it| self.publish(name, it))
+            (Effect::Seal { progress }, Output::Staged(name, staged)) => {
+                self.seal(&name, *staged, progress).and_then(|it| self.publish(name, it))
             }
             (Effect::Conclude, Output::Published(sealed)) => Err(self.conclude(&sealed)),
             (effect, _) => unreachable!("{effect:?} is out of order"),
@@ -347,11 +347,11 @@ impl Committer {
         let staged =
             parts.and_then(|it| output::stage(staging, it, || runtime.pack(view.epoch, write_id)));
         match (staged.map(Box::new), twins.filter(|it| !it.is_empty())) {
-            (Ok(staged), None) => Ok(self.next_round(name, staged, Vec::new())?),
-            (Ok(staged), Some(twins)) => {
+            (Ok(staged), Some(twins)) if !staged.is_joined() => {
                 self.output = Output::Staged(name, staged);
                 Ok(Outcome::Output(OutputOutcome::Sharing(twins)))
             }
+            (Ok(staged), _) => Ok(self.next_round(name, staged, Vec::new())?),
             (Err(error), _) => self.report_damage(error),
         }
     }
@@ -376,14 +376,9 @@ impl Committer {
         }))
     }
 
-    fn seal(
-        &mut self,
-        name: &str,
-        staged: Staged,
-        files: Vec<Content>,
-        progress: Progress,
-    ) -> Result<Sealed, Stop> {
-        let Filled { list, bytes, bytes_to_read } = staged.complete(files)?;
+    fn seal(&mut self, name: &str, staged: Staged, progress: Progress) -> Result<Sealed, Stop> {
+        let Account { list, bytes, bytes_to_read, dates, tables, warnings, .. } =
+            staged.complete()?;
         self.runtime.folders.sync_staging()?;
         // Count the last check's reads in advance, since no record follows the seal.
         self.usage.storage_read_bytes += bytes_to_read;
@@ -393,11 +388,11 @@ impl Committer {
             replaces: self.writer.opening.launch.replaces,
             list,
             bytes,
-            checked: Some(staged.dates.linked),
+            checked: Some(dates.linked),
             progress,
             usage: mem::take(&mut self.usage),
-            tables: staged.tables,
-            warnings: staged.warnings.into_iter().chain(self.warning.take()).collect(),
+            tables,
+            warnings: warnings.into_iter().chain(self.warning.take()).collect(),
             unix_ms: unix_ms(),
         };
         self.writer.append(&Record::Sealed(sealed.clone()))?;
@@ -483,7 +478,7 @@ fn read_ledger(
     let mut kept: Vec<_> = superseded.collect::<Result<_>>()?;
     let spared = kept.iter().flat_map(Ledger::all_manifests).map(|it| it.id).collect();
     kept.push(logged);
-    drop(blocking(move || cleanup::sweep(&opening.view, &kept, &runtime.folders, &log)));
+    drop(blocking(move || cleanup::sweep(&opening.view, launch, &kept, &runtime.folders, &log)));
     Ok((ledger, stale_links, spared))
 }
 

@@ -153,12 +153,7 @@ fn everyone_gets_a_step_but_only_the_assembly_of_its_own_ranks() {
     let op = |rank| {
         (
             Rank(rank),
-            AssemblyOp::Copy {
-                name: String::new(),
-                offset: 0,
-                sources: vec![],
-                is_thorough: true,
-            },
+            AssemblyOp::Copy { name: String::new(), offset: 0, sources: vec![], is_thorough: true },
         )
     };
     let step = Step::Assemble {

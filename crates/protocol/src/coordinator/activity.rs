@@ -194,8 +194,8 @@ impl Coordinator {
                 self.commits.request(Effect::Joined(stretches));
                 self.activity = Activity::Staging(write_id);
             }
-            (Activity::Assembling(_), Answer::Assembled(files)) => {
-                self.commits.request(Effect::Seal { files, progress: Progress::default() });
+            (Activity::Assembling(_), Answer::Assembled(_)) => {
+                self.commits.request(Effect::Seal { progress: Progress::default() });
                 self.activity = Activity::Sealing;
             }
             (Activity::Delivering(_), Answer::Delivered(arrivals)) => {

@@ -47,8 +47,6 @@ pub enum Effect {
     /// Append the seal, and publish the output. This ends the job, unless the final check of the
     /// files finds damage.
     Seal {
-        /// What the nodes have linked into the folder.
-        files: Vec<Content>,
         /// Where the job stands.
         progress: Progress,
     },

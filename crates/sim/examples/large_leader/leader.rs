@@ -89,7 +89,7 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
 
     let began = Instant::now();
     let ledger = log.ledger(opened_at + 1)?.unwrap_or(Ledger::new(LAUNCH, shape(options)?));
-    cleanup::sweep(&view, std::slice::from_ref(&ledger), &folders, &log);
+    cleanup::sweep(&view, 0, std::slice::from_ref(&ledger), &folders, &log);
     let mut phases = PhaseWriter::new(ledger.clone());
     let settings = Settings {
         save_every: Duration::from_secs(60).into(),

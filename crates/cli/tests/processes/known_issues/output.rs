@@ -54,17 +54,3 @@ fn an_outage_of_one_file_discards_nothing() {
         job.start_faulty(Calls::all("pread64", &part), Fault::Error(Errno::IO), "--nodes 2").wait();
     assert!(job.attempts().len() == attempts, "saved tasks were run again");
 }
-
-#[test]
-#[should_panic(expected = "all files were linked again")]
-fn a_later_epoch_does_not_link_all_files_again() {
-    let data = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let job = Job::call(data.path(), "--patients 6 --genome-size 10k --depth 2");
-    job.write("hold", "");
-    let last = Calls { name: "linkat", path: "*.staging/*.evidence", numbers: 6..=6 };
-    let host = job.start_faulty(last, Fault::Hold, "--nodes 1 --threads 1 --save-every 1h");
-    wait_until("all others are linked", || job.matching_calls() == 6);
-    host.nodes().iter().for_each(|node| node.signal(Signal::KILL));
-    job.finish([host]);
-    assert!(job.matching_calls() < 12, "all files were linked again");
-}

@@ -303,7 +303,7 @@ fn link(
         return Ok(None);
     };
     let reading = Reading { folder, file, name, sum, date, launch };
-    Bookmarks::new(&node_state.spec.state).note_checked(&reading);
+    Bookmarks::new(&node_state.spec.state).note_checked(&reading, cx.trust());
     Ok(Some((sum, owner)))
 }
 

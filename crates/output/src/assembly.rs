@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{io::ErrorKind, ops::Range};
+use std::{io::ErrorKind, ops::Range, time::SystemTime};
 
 use logstep_api::parallel;
 use logstep_io::fs;
@@ -17,7 +17,7 @@ use logstep_store::{
     note::Pace,
     retry::Outlast,
     run::{Error, Extent, Flaw, Folder, MAX_UNREADABLE},
-    storage::{patiently, refresh},
+    storage::{patiently, refresh, rename},
     sum::{Sum, Summer},
 };
 use rustix::io::Errno;
@@ -65,11 +65,14 @@ pub fn stretches_of(parts: &[Body], stretches: Vec<Range<u64>>) -> Vec<Body> {
 
 /// The reading of the `rest` of a file, in at most one stretch for each node. A few nodes more or less
 /// seldom change the stretches, so those that an earlier epoch has begun go on.
-pub fn reads(name: &str, rest: Range<u64>, nodes: usize) -> Vec<AssemblyOp> {
+pub fn reads(name: &str, reading: SystemTime, rest: Range<u64>, nodes: usize) -> Vec<AssemblyOp> {
     let share = rest.end.saturating_sub(rest.start).div_ceil(nodes as u64);
     let stretch = share.next_power_of_two().max(STRIPE_BYTES);
-    let read =
-        |at| AssemblyOp::Read { name: name.to_owned(), range: at..rest.end.min(at + stretch) };
+    let read = |at| AssemblyOp::Read {
+        name: name.to_owned(),
+        reading,
+        range: at..rest.end.min(at + stretch),
+    };
     rest.clone().step_by(stretch as usize).map(read).collect()
 }
 
@@ -168,9 +171,9 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                 }
                 read => read,
             }?;
-            match link((folder, &part.file), &name, staging) {
+            match link(&part.file, &name, site) {
                 Err(Error::Io { cause, .. }) if is_given_away(&cause) => {
-                    link_a_copy(&part, &reading, site, progress)
+                    put_in_a_copy(&part, &reading, site, progress)
                 }
                 linked => linked,
             }?;
@@ -220,11 +223,11 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                 .then_some(Content { file: name, offset, sum })
                 .ok_or(Error::Cancelled)
         }
-        AssemblyOp::Read { name, range } => {
+        AssemblyOp::Read { name, reading, range } => {
             let read = staging.open(&name).and_then(|file| {
                 file.distrust_cache();
                 bookmarks.read_stretch(
-                    &name,
+                    &format!("{name}, {reading:?}"),
                     (&staging.path_of(&name), &file),
                     range.clone(),
                     progress,
@@ -241,8 +244,8 @@ pub fn is_given_away(error: &std::io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::PERM)
 }
 
-/// Copies a part beside the staging folder, and links that. A later epoch takes any file in the folder for whole.
-fn link_a_copy(
+/// Copies a part beside the staging folder, and then moves it in. A later epoch takes any file in the folder for whole.
+fn put_in_a_copy(
     part: &Content,
     reading: &Reading,
     site: &Site,
@@ -261,14 +264,16 @@ fn link_a_copy(
     // The part's own would pass for the copy's.
     site.bookmarks.remove(name, part.sum);
     site.bookmarks.read_back(&Reading { folder: &beside, file: &file, ..*reading }, progress)?;
-    link((&beside, &file), name, &site.staging)
+    let place = site.staging.path().join(name);
+    let moved = rename(&path, &place).and_then(|()| site.staging.anchor().open(&place));
+    moved.map(drop).map_err(|cause| Error::Io { action: "create", path: place, cause })
 }
 
 /// Gives a part a name in the staging folder. The leader will delete its saved name, so the new one
 /// must be on the shared storage. But a link goes by paths, and a wrong mount may take it.
-fn link((folder, saved): (&Folder, &str), name: &str, staging: &Folder) -> Result<(), Error> {
+fn link(saved: &str, name: &str, Site { folders, staging, .. }: &Site) -> Result<(), Error> {
     let path = staging.path().join(name);
-    let link = || match fs::hard_link(folder.path_of(saved), &path) {
+    let link = || match fs::hard_link(folders.out.path_of(saved), &path) {
         // No other process makes this name. If it exists, an earlier try made it.
         Err(cause) if cause.kind() != ErrorKind::AlreadyExists => Err(cause),
         _ => staging.anchor().open(&path).map(drop),
@@ -276,11 +281,12 @@ fn link((folder, saved): (&Folder, &str), name: &str, staging: &Folder) -> Resul
     // If the new name is not there, the mount that took it has gone again. Or else this client has deleted
     // another name of the part, and believes that none is left until it asks the server.
     let may_pass = |cause: &std::io::Error| {
-        cause.kind() == ErrorKind::NotFound && fs::fresh_metadata(folder.path_of(saved)).is_ok()
+        cause.kind() == ErrorKind::NotFound
+            && fs::fresh_metadata(folders.out.path_of(saved)).is_ok()
     };
     let linked = Outlast::Moment.errors(may_pass, link);
     linked.or_else(|cause| {
-        folder.open(saved)?;
+        folders.out.open(saved)?;
         Err(Error::Io { action: "create", path: path.clone(), cause })
     })
 }

@@ -24,7 +24,7 @@ use logstep_store::{
     storage::{is_local, until_seen},
     sum::Sum,
 };
-use logstep_timing::DATE_LAG;
+use logstep_timing::{DATE_LAG, READING_LIFE};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -39,6 +39,9 @@ const LOOKS: usize = 4;
 /// Reading no more files and bytes than these is about as quick as waiting for their dates.
 const FEW_FILES: usize = 1000;
 const FEW_BYTES: u64 = 128 << 20;
+
+/// One host reads at least so fast.
+const BYTES_A_SECOND: u64 = 100 << 20;
 
 /// A large file is read by many threads, in stretches of at least this size.
 const STRETCH_BYTES: u64 = 64 << 20;
@@ -180,12 +183,34 @@ pub fn check_sizes(output: &Path) -> Result<()> {
     Ok(dates(&List::read(&folder)?.0, &folder).into_iter().try_for_each(|it| it.map(drop))?)
 }
 
-/// The last check: makes sure that a folder holds `list` and its files, and no others. A large output
+/// The last check of a folder whose seal has this `age`, and says that files of the date `checked` have been read
+/// back. If it has lain for longer than it takes to read, no earlier reading counts.
+pub fn inspect_sealed(
+    (list, folder): (&List, &Folder),
+    (checked, age): (Option<SystemTime>, Duration),
+    bookmarks: Bookmarks,
+    quiet_since: Instant,
+) -> Result<()> {
+    let reading_time = Duration::from_secs(list.bytes() / BYTES_A_SECOND);
+    match checked.filter(|_| age > reading_time.max(READING_LIFE)) {
+        // No file bears this date. It still lets one check go on from another.
+        Some(date) => inspect(
+            list,
+            folder,
+            &[date + Duration::from_nanos(1)],
+            &bookmarks.doubted(),
+            quiet_since,
+        ),
+        None => inspect(list, folder, checked.as_slice(), &bookmarks, quiet_since),
+    }
+}
+
+/// Makes sure that a folder holds `list` and its files, and no others. A large output
 /// is not read again where a file bears one of the `trusted` dates, or that of its last bookmark.
 ///
 /// The job's last write to any of them was before `quiet_since`. A file server may be slow to show
 /// the date of such a write, so no date is looked at until [`DATE_LAG`] has passed since then.
-pub fn inspect(
+fn inspect(
     list: &List,
     folder: &Folder,
     trusted: &[SystemTime],
@@ -466,17 +491,28 @@ mod tests {
         assert!(bookmarks.read_back(&reading, &|| Ok(())).is_err());
     }
 
-    /// A known issue.
+    /// Whether the last check of a large output, sealed so long ago, finds a bit that has flipped since it was read.
+    fn finds_a_flip(age: Duration) -> bool {
+        let (_dir, folder, list, dates) = with_a_joined_file(FEW_FILES);
+        let state = tempfile::tempdir().unwrap();
+        let (bookmarks, sum, date) = (Bookmarks::new(state.path()), list.0["0"], dates.linked);
+        let reading = Reading { folder: &folder, file: "0", name: "0", sum, date, launch: 1 };
+        bookmarks.read_back(&reading, &|| Ok(())).unwrap();
+        folder.write_from("0".into(), 5).unwrap().append(&[6]).unwrap();
+        folder.open("0").unwrap().set_date(date);
+        inspect_sealed((&list, &folder), (Some(date), age), bookmarks, Instant::now()).is_err()
+    }
+
+    #[test]
+    fn a_large_output_that_was_sealed_long_ago_is_read_again() {
+        assert!(finds_a_flip(2 * READING_LIFE));
+    }
+
+    /// A limit.
     #[test]
     #[should_panic(expected = "damage that moved no date has passed")]
     fn in_a_large_output_a_bit_that_flips_after_its_reading_is_found() {
-        let (_dir, folder, list, dates) = with_a_joined_file(FEW_FILES);
-        let state = tempfile::tempdir().unwrap();
-        folder.write_from("0".into(), 5).unwrap().append(&[6]).unwrap();
-        folder.open("0").unwrap().set_date(dates.linked);
-        let bookmarks = Bookmarks::new(state.path());
-        let checked = inspect(&list, &folder, &[dates.linked], &bookmarks, Instant::now());
-        assert!(checked.is_err(), "damage that moved no date has passed");
+        assert!(finds_a_flip(Duration::ZERO), "damage that moved no date has passed");
     }
 
     #[test]

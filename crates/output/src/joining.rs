@@ -262,7 +262,7 @@ impl Joins {
                 return Ok(None);
             }
             let reads = |(Joined { name, sum, .. }, mark): &(Joined, Bookmark)| {
-                (assembly::reads(name, mark.read.bytes..sum.bytes, nodes), sum.bytes)
+                (assembly::reads(name, mark.expiry, mark.read.bytes..sum.bytes, nodes), sum.bytes)
             };
             let files;
             (files, ops, bytes) = take_round(&mut self.unread, budget, reads);

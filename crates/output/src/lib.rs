@@ -57,7 +57,7 @@ pub use publish::{
     Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, remove_work_if_published,
     review_replaced, sync_rename, withdraw,
 };
-use read_back::{Bookmarks, Reading};
+use read_back::Bookmarks;
 pub use replacement::{
     check_has_only_its_own, check_output_is_free, is_output, put_back, unjudged_output,
 };

@@ -8,6 +8,7 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -15,7 +16,7 @@ use logstep_api::Job;
 use logstep_io::{
     fs::{self, File, unreadable},
     process, thread,
-    time::Instant,
+    time::{self, Instant},
 };
 use logstep_protocol::message::record::{Record, Sealed};
 use logstep_report as report;
@@ -166,7 +167,7 @@ pub fn review_replaced(job: &dyn Job, log: LogId, sealed: &Sealed) {
 
 /// Makes the last check of a sealed folder, and renames it.
 fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result<()> {
-    let Sealed { staging, output, list, checked, .. } = sealed;
+    let Sealed { staging, output, list, .. } = sealed;
     let state = commit_log.anchor().home();
     let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
     // List the parts first, and then make sure that the folder is still there. Once it is withdrawn
@@ -192,7 +193,13 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
         Error::Damaged { flaw, .. } if flaw.may_pass() => List::read_sealed(&folder, *list),
         error => Err(error),
     })?;
-    inspection::inspect(&list, &folder, checked.as_slice(), &Bookmarks::new(state), quiet_since)?;
+    let age = time::age(UNIX_EPOCH + Duration::from_millis(sealed.unix_ms));
+    inspection::inspect_sealed(
+        (&list, &folder),
+        (sealed.checked, age),
+        Bookmarks::new(state),
+        quiet_since,
+    )?;
     tracing::info!("the last check is passed");
     replacement::take_over_access(sealed)?;
     replacement::make_room(folder.anchor(), sealed)?;

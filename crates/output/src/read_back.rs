@@ -9,8 +9,9 @@
 //! goes on from a bookmark therefore leaves the date alone, and whoever sets a date starts from the
 //! first byte. A bookmark that is lost, torn or late costs only time.
 //!
-//! A new launch may come weeks later, and a bit that flips on a disk changes no date. So it reads the
-//! file again. But launches may all be too short for the reading, so that second reading counts in
+//! A bit that flips on a disk changes no date. So a new launch reads the file again, and so does the same
+//! launch after [`READING_LIFE`], as when the file was delivered days ago.
+//! But launches may all be too short for the reading, so that second reading counts in
 //! later ones, for a while (`PATIENCE`) that grows each time that it has proved too short.
 
 use std::{
@@ -20,7 +21,11 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
-use logstep_io::{fs, thread, time::Instant};
+use logstep_api::Trust;
+use logstep_io::{
+    fs, thread,
+    time::{self, Instant},
+};
 use logstep_protocol::{
     budget::Budget,
     file_names::{is_linked, is_part},
@@ -32,6 +37,7 @@ use logstep_store::{
     storage::refresh,
     sum::Sum,
 };
+use logstep_timing::{FOR_EVER, READING_LIFE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
@@ -60,6 +66,8 @@ pub struct Bookmarks {
     threads: u64,
     /// See [`Self::with_small_files`].
     covers_small_files: bool,
+    /// See [`Self::doubted`].
+    vouches: bool,
     /// See [`Self::with_aliases`].
     aliases: BTreeMap<String, String>,
 }
@@ -82,6 +90,8 @@ pub struct Reading<'a> {
 pub struct Bookmark {
     launch: u64,
     date: SystemTime,
+    /// When its own launch stops going on from it, by the hosts' clocks. This also tells one reading from another.
+    pub expiry: SystemTime,
     /// For how long after that date other launches go on from it.
     life: Duration,
     /// The first bytes of the file.
@@ -103,6 +113,7 @@ impl Bookmarks {
             step: STEP_BYTES,
             threads: 1,
             covers_small_files: false,
+            vouches: true,
             aliases: BTreeMap::new(),
         }
     }
@@ -120,6 +131,11 @@ impl Bookmarks {
     /// The same, but files of any size get one. Together, small files may take longer than an epoch lasts.
     pub fn with_small_files(self) -> Self {
         Self { covers_small_files: true, ..self }
+    }
+
+    /// The same, but they [vouch](Self::vouch_for) for no file.
+    pub fn doubted(self) -> Self {
+        Self { vouches: false, ..self }
     }
 
     /// The same for so many `readings` that share a node's threads and memory.
@@ -156,7 +172,7 @@ impl Bookmarks {
         let is_unchanged =
             |it: &Bookmark| file.size_and_date().is_ok_and(|(_, date)| date == it.date);
         let life = match self.find(name, sum).filter(is_unchanged) {
-            Some(mark) if mark.launch == launch => return mark,
+            Some(mark) if mark.launch == launch && time::date() < mark.expiry => return mark,
             Some(mark) => match date.duration_since(mark.date) {
                 Ok(age) if age < mark.life => return mark,
                 // Dates are whole seconds.
@@ -173,11 +189,18 @@ impl Bookmarks {
         let was_dated =
             own < date && own.duration_since(UNIX_EPOCH).is_ok_and(|it| it.subsec_nanos() == 0);
         let is_shared = || fs::metadata(folder.path_of(file.name())).is_ok_and(|it| it.links > 1);
+        let fresh = Bookmark {
+            launch,
+            date,
+            expiry: time::date() + READING_LIFE,
+            life,
+            read: Sum::default(),
+        };
         if is_linked(file.name()) || (is_part(file.name()) || was_dated) && is_shared() {
-            return Bookmark { launch, date: own, life, read: Sum::default() };
+            return Bookmark { date: own, ..fresh };
         }
         file.set_date(date);
-        Bookmark { launch, date, life, read: Sum::default() }
+        fresh
     }
 
     /// Notes that others are about to read a file, for which [`Self::resume`] gave `mark`. Later epochs then
@@ -192,8 +215,13 @@ impl Bookmarks {
     }
 
     /// Notes that a file has been checked since it bore the `reading`'s date.
-    pub fn note_checked(&self, reading @ &Reading { launch, date, sum, .. }: &Reading) {
-        self.finish(reading, Bookmark { launch, date, life: Duration::ZERO, read: sum });
+    pub fn note_checked(
+        &self,
+        reading @ &Reading { launch, date, sum, .. }: &Reading,
+        trust: &Trust,
+    ) {
+        let expiry = time::date() + if trust.dates { FOR_EVER } else { READING_LIFE };
+        self.finish(reading, Bookmark { launch, date, expiry, life: Duration::ZERO, read: sum });
     }
 
     /// Whether a file of this size always gets a bookmark.
@@ -212,7 +240,8 @@ impl Bookmarks {
     ) -> Result<Sum, Error> {
         let ((bytes, date), key) = (file.size_and_date()?, format!("{key}@{stretch:?}"));
         let whole = Sum { bytes, crc: 0 };
-        let fresh = Bookmark { launch: 0, date, life: Duration::ZERO, read: Sum::default() };
+        let fresh =
+            Bookmark { launch: 0, date, expiry: date, life: Duration::ZERO, read: Sum::default() };
         let mark = self.find(&key, whole).filter(|it| it.date == date).unwrap_or(fresh);
         self.read_on(file, stretch, mark, |mark| self.put(&key, whole, mark, path), progress)
     }
@@ -277,7 +306,7 @@ impl Bookmarks {
     /// Whether the file `name` was read to its end, and had this sum, since it was given this date.
     pub fn vouch_for(&self, name: &str, sum: Sum, date: SystemTime) -> bool {
         let mark = note::find::<Bookmark>(&self.path_of(name, sum));
-        mark.is_some_and(|mark| (mark.read, mark.date) == (sum, date))
+        mark.is_some_and(|mark| self.vouches && (mark.read, mark.date) == (sum, date))
     }
 
     /// What [`Self::put_note`] has stored.
@@ -449,6 +478,17 @@ mod tests {
         assert_eq!([read(1), read(2), read(3)], [10, 10, 0]);
         bench.epoch.update(|seconds| seconds + 100);
         assert_eq!([read(4), read(5)], [10, 0]);
+    }
+
+    #[test]
+    fn so_does_the_launch_that_has_read_it() {
+        let (bench, sum) = (Bench::new(), Sum::of(TEXT));
+        let read = || bench.read(1, u32::MAX).1;
+        assert_eq!([read(), read()], [10, 0]);
+        let mark = bench.bookmarks.find("name", sum).unwrap();
+        let old = Bookmark { expiry: mark.expiry - READING_LIFE, ..mark };
+        bench.bookmarks.put("name", sum, old, bench.dir.path());
+        assert_eq!([read(), read()], [10, 0]);
     }
 
     #[test]

@@ -116,6 +116,10 @@ pub const DATE_LAG: Duration = seconds(2);
 /// How often a host makes its links to the shared files anew. Cleaners of `/tmp` count ages in days.
 pub const LINK_RENEWAL: Duration = seconds(3600);
 
+/// How long the reading back of a file of the output counts, unless another would take longer. A bit that flips
+/// on a disk moves no date.
+pub const READING_LIFE: Duration = seconds(3600);
+
 /// How long an NFS client may keep what it knows of a file or a folder.
 pub const CACHE_LIFE: Duration = seconds(60);
 

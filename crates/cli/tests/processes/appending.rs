@@ -3,9 +3,9 @@
 use rustix::io::Errno;
 
 use crate::harness::{
-    Job,
+    Job, Signal,
     file_faults::{Calls, Fault},
-    machine, wait_until,
+    machine, procfs, wait_until,
 };
 
 fn job() -> Job {
@@ -139,4 +139,19 @@ fn a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_
     let client = ["env", "KEEPS_LISTINGS=1", &job.preload("stale_listings")];
     job.start_under(&client, options).wait().assert_success();
     assert!(job.sh("logstep verify out >&2; cat mapped") == "3\n", "sound work was done again");
+}
+
+#[test]
+fn a_lone_host_finds_a_bit_of_a_large_output_that_flips_after_the_seal() {
+    let (_turn, job) = (machine::take_turn(2), Job::new().args(["./logstep"]));
+    job.sh("cp $(command -v appending) logstep");
+    let last_check = Calls::first("pread64", "*.staging/checksums.tsv");
+    let host = job.start_faulty(last_check, Fault::Stop, "--nodes 2 --threads 1 --memory 1GiB");
+    wait_until("the last check begins", || procfs::is_stopped(host.pid()));
+    job.sh("file=$(echo out.state/out/*.staging/files/0); touch -r $file date
+            printf x | dd conv=notrunc of=$file; touch -r date $file");
+    host.signal_all(Signal::CONT);
+    host.wait().assert_success();
+    assert!(job.reported("output_bytes") > f64::from(128 << 20));
+    job.sh("logstep verify out");
 }

@@ -381,7 +381,7 @@ impl Committer {
             staged.complete()?;
         self.runtime.folders.sync_staging()?;
         // Count the last check's reads in advance, since no record follows the seal.
-        self.usage.storage_read_bytes += bytes_to_read;
+        self.usage.storage_read_bytes += if self.reads_all_last() { bytes } else { bytes_to_read };
         let sealed = Sealed {
             staging: self.runtime.folders.out.path().join(name),
             output: self.runtime.node_state.spec.output.clone(),
@@ -399,7 +399,15 @@ impl Committer {
         Ok(sealed)
     }
 
-    fn publish(&mut self, name: String, sealed: Sealed) -> Result<Outcome, Stop> {
+    /// Whether its last check reads every byte, whatever the nodes have read. On a lone host they are no quicker.
+    fn reads_all_last(&self) -> bool {
+        let view = &self.writer.opening.view;
+        view.hosts.len() + view.excluded.len() == 1
+            && !self.runtime.node_state.spec.options.trust().dates
+    }
+
+    fn publish(&mut self, name: String, mut sealed: Sealed) -> Result<Outcome, Stop> {
+        sealed.checked.take_if(|_| self.reads_all_last());
         let (folders, view) = (&self.runtime.folders, &self.writer.opening.view);
         // The node's monitor takes traffic for progress.
         let publish =

@@ -310,6 +310,8 @@ pub enum AssemblyOp {
     Read {
         /// The file's name in the output.
         name: String,
+        /// Stands for one reading of the whole file, which may take many epochs.
+        reading: SystemTime,
         /// The stretch.
         range: Range<u64>,
     },

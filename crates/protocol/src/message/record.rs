@@ -274,6 +274,6 @@ pub struct Sealed {
     pub tables: Vec<Table>,
     /// What the job finds doubtful.
     pub warnings: Vec<String>,
-    /// When it was sealed, in milliseconds since 1970. For people only.
+    /// When it was sealed, in milliseconds since 1970.
     pub unix_ms: u64,
 }

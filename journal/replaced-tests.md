@@ -38,12 +38,12 @@ Their bodies, and those of the tests that had changed, were compared by reading.
 
 ## The reviews' scripts
 
-Six of the 148 scripts that reproduce [the old bugs](bugs/README.md) rely on something that has gone. An adapted copy of each passes at 091957ff.
+Six of the 148 scripts that reproduce [the old bugs](bugs/README.md) rely on something that has gone. An adapted copy of each passes, and so does its control.
 
 | Script | What the copy changes | At bc4a6a6 |
 | --- | --- | --- |
-| `drained-for-ever`, `stop-without-saving` | They steer their mappers by a variable and by files, which are now given as `--host-var` and `--host-path` | Both still fail |
+| `drained-for-ever`, `stop-without-saving` | They steer their mappers by a variable and by files, which are now given as `--host-var` and `--host-path`. In the first, twelve tasks fail together, since retries would fill the threads sooner | Both still fail |
 | `duplication-genotype-at-300x` | It counts records that are filtered as `Imprecise` too | Still fails |
-| `alt-list-missed` | Only the planner is struck, since nodes no longer open that file | Still fails |
-| `slow-host-held-against-itself` | `--save-every 200ms` brings about the save that it waits for | **Passes too,** four times of four. So the copy shows nothing, and this bug is only known not to arise as it did |
-| `python-stranger-takes-worker-socket` | It looks for the engine among the watcher's children too | Not run |
+| `alt-list-missed` | Nodes no longer open that file, so a node's open of each file of the index is struck in turn | Still fails |
+| `slow-host-held-against-itself` | `--save-every 3s` brings about the save that it waits for | Still fails. With 200 ms it passed there too |
+| `python-stranger-takes-worker-socket` | It finds the engine by its arguments, kills every holder of the socket, and checks that the stranger has got that | Still fails |

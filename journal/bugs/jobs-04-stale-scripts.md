@@ -23,4 +23,6 @@ that option waits for `--start-wait` before it exits. Some resumes are refused f
 matter, and each attempt opens more scripts.
 
 **Why that cost stays.** Once tasks were traced, the job was kept if a digest of each host's variables, programs and local files still held. An independent test got stale outputs from that within minutes: by a module in `/usr`, a log in `/var`,
-a database on a socket, and a variable of Slurm's in a script. No call shows which variables a process reads, or that it reads the clock, and both differ in every batch job. So it was taken out again. To keep a finished job, leave out `--overwrite`.
+a database on a socket, and a variable of Slurm's in a script. So it was taken out again, and no better rule exists.
+Reading a variable or the clock takes no system call, and both differ in every batch job. So a program that goes by today's date looks like one that does not, and a rule that kept the second's output would keep the first's,
+against the one option that asks for a new one. To keep a finished job, leave out `--overwrite`.

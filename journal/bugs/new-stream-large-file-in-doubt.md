@@ -9,6 +9,7 @@
 **Fix.** One node sums the large files that the first attempt has read, beside the work, up to 16 GiB in all (`used/large_files`). Those are the ones that tasks share.
 
 **Open.** A large file that only later tasks read still takes the option. Summing every task's inputs made Python's binning 29% slower.
+Nothing cheaper exists: a `chmod` leaves the same stamp as a `chmod` and an edit whose date is put back, so only a checksum from before tells them apart. That is a second reading of all such files in every job, however little of each a task needs.
 
 **Test.** `ordinary_use::a_large_file_that_all_tasks_read_gets_another_mode`. Expected to fail: `known_issues::inputs::a_chmod_of_a_large_file_that_one_task_has_read_needs_no_option`.
 

@@ -15,7 +15,7 @@ An empty `-wal` is as good as none, and only a write makes it a task's own. A fi
 | Every changed file refuses a resume | Refused tasks that read a file and then rewrite or remove it. Hence former versions. |
 | Know caches by the endings `-shm` and `.nbc` | An independent test mixed a table called `igh-shm`. A `-shm` now needs its database beside it. |
 
-**What no fix can tell.** With a file mapped, `m[i] = 1` and `m[i] = m[i - 1] + 1` make the same system calls and touch the same page, and the second mixes two contents. So tasks that fill one `numpy.memmap` are refused until `--host-path` names it.
+**What no fix can tell.** With a file mapped, `m[i] = 1` and `m[i] = m[i - 1] + 1` make the same system calls and touch the same page, and the second mixes two contents. Only stopping at every instruction could tell them apart, since no page can be made writable but unreadable. So tasks that fill one `numpy.memmap` are refused until `--host-path` names it.
 On NFS, hosts that map one file also [write back each other's pages](used-nfs-hosts-write-one-file.md).
 
 **Test.** `two_versions`, `ordinary_use`, and `used_files::an_edit_of_what_a_killed_attempt_was_changing_is_refused`.

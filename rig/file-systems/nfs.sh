@@ -38,9 +38,11 @@ edits_are_seen() {
 # HOST: each host's task writes its part of one file, and appends to another. Neither closes them until both have.
 tasks_write_one_file() {
   local code='$n = $ENV{LOGSTEP_TASK}; ($shared, $signals) = @ARGV;
+    sub meet { open SIGN, ">", "$signals/@_.$n"; sleep 1 until -e "$signals/@_." . (1 - $n) }
+    meet "ready";
     open PARTS, "+<", "$shared/parts"; sysseek PARTS, $n, 0; syswrite PARTS, "x" or die;
     open LINES, ">>", "$shared/lines"; syswrite LINES, "x" or die;
-    open SIGN, ">", "$signals/wrote.$n"; sleep 1 until -e "$signals/wrote." . (1 - $n)'
+    meet "written"'
   local map="perl -e '$code' $shared $signals"
   "$logstep" stream --input "$shared/two.txt" --task-lines 1 --output "$shared/written" --map "$map" --host-path "$signals" \
     --hosts "$hosts" --host-index "$1" --nodes 1 --threads 1 --memory 128MiB --start-wait 5m --quiet || return

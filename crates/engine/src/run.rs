@@ -11,6 +11,7 @@ use logstep_state::{
     JobSpec,
     life::{self, Door},
 };
+use logstep_store::retry::Outlast;
 
 use crate::{dry_run, serial};
 
@@ -19,6 +20,7 @@ use crate::{dry_run, serial};
 /// The process starts its nodes by running its own command line again, so call this early, and do
 /// nothing before it that must happen only once.
 pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
+    let _ = Outlast::Outage.errors(|_| true, process::regain_working_folder);
     let status = JobSpec::new(Arc::new(job), output, options).and_then(|spec| {
         if options.dry_run {
             return dry_run::run(&spec).map(|()| ExitCode::SUCCESS);

@@ -19,7 +19,7 @@ use logstep_net::{Endpoint, MAX_UNPROVEN, Secret};
 use logstep_planning::again;
 use logstep_protocol::message::record::Halt;
 use logstep_state::{
-    errors::{is_trouble, system_errors, wrong_mount_in},
+    errors::{is_trouble, may_be_an_outage, system_errors, wrong_mount_in},
     last_check, ownership, secret,
 };
 use logstep_store::{
@@ -61,18 +61,18 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     let log_client = LogClient::new(Arc::clone(&workload), id);
     let mut consulting = pin!(detached(move || consult_storage(log_client)));
     let findings = tokio::select! {
-            findings = &mut consulting => match findings? {
-     Err(_) if process::has_had_stop_signal() => return Ok(Ending::Halted(Halt::Stopped)),
-     findings => findings?,
-    },
-            _ = signals.next() => {
-                // The launcher's other hosts are to hear that this one will not come.
-                if logstep_launcher::unique_launch(workload.options()).is_some() {
-                    let _ = time::timeout(OVERDUE, consulting).await;
-                }
-                return Ok(Ending::Halted(Halt::Stopped));
+        findings = &mut consulting => match findings? {
+            Err(_) if process::has_had_stop_signal() => return Ok(Ending::Halted(Halt::Stopped)),
+            findings => findings?,
+        },
+        _ = signals.next() => {
+            // The launcher's other hosts are to hear that this one will not come.
+            if logstep_launcher::unique_launch(workload.options()).is_some() {
+                let _ = time::timeout(OVERDUE, consulting).await;
             }
-        };
+            return Ok(Ending::Halted(Halt::Stopped));
+        }
+    };
     let Some(findings) = findings else {
         // Say so only on a terminal. In a shared log, every host of a large job would repeat it.
         if process::stderr_is_terminal() && !workload.options().quiet {
@@ -196,11 +196,13 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
     // If a crash kept a later file and lost the secret, the same command would be refused.
     if log_status.opening.is_none() {
         let state = workload.state();
-        match sync_dir(state).with_context(|| format!("cannot sync {}", state.display())) {
-            // The others sync it too, and so does whoever begins the log.
-            Err(error) if has_company && may_be_this_hosts(&error) => {}
-            synced => synced?,
-        }
+        await_others(has_company, || {
+            match sync_dir(state).with_context(|| format!("cannot sync {}", state.display())) {
+                // The others sync it too, and so does whoever begins the log.
+                Err(error) if has_company && may_be_this_hosts(&error) => Ok(()),
+                synced => synced,
+            }
+        })?;
     }
     let shared_files = workload.job().map(|spec| spec.job.shared_files()).unwrap_or_default();
     let placement = logstep_launcher::place(
@@ -281,7 +283,8 @@ fn stand_by<T>(
 /// Makes something that any one host may make for all. If storage fails this host, it tries again for
 /// a while, and so finds what another has made.
 fn await_others<T>(has_company: bool, make: impl Fn() -> Result<T>) -> Result<T> {
-    Outlast::Outage.errors(|error| has_company && may_be_this_hosts(error), make)
+    Outlast::Outage
+        .errors(|error| may_be_an_outage(error) || has_company && may_be_this_hosts(error), make)
 }
 
 /// Whether it is an error that one host's mount may give while the others' work.

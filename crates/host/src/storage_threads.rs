@@ -14,7 +14,7 @@ use logstep_collective::{
     view::{Epoch, Exclusion, HostId, Trial, View},
 };
 use logstep_io::{
-    fs,
+    fs, process,
     sync::{Mutex, mpsc},
     thread,
     time::Instant,
@@ -29,7 +29,7 @@ use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch}
 use logstep_state::{
     commit_log::CommitLog,
     date::unix_ms,
-    errors::{is_trouble, may_come_of_a_mount, system_errors, wrong_mount_in},
+    errors::{is_trouble, may_be_an_outage, may_come_of_a_mount, system_errors, wrong_mount_in},
     heartbeat::{Heartbeat, HeartbeatReader},
     last_check,
     waiting::{Note, Waiting},
@@ -399,7 +399,7 @@ impl LogClient {
                 self.check_is_no_copy()?;
                 Some(Launch::clone(launch))
             }
-            Next::Launch => match self.prepare(&mut view) {
+            Next::Launch => match self.prepare_patiently(&mut view) {
                 Ok(launch) => Some(launch),
                 Err(_) if *self.entered.lock() >= view.epoch => None,
                 Err(refusal) => {
@@ -457,6 +457,13 @@ impl LogClient {
             thread::sleep(began.elapsed().min(OVERDUE));
         }
         has_returned
+    }
+
+    /// Tries again through an outage. If that is this host's alone, another overtakes it meanwhile.
+    fn prepare_patiently(&self, view: &mut View) -> Result<Launch> {
+        let epoch = view.epoch;
+        let may_pass = |error: &Error| may_be_an_outage(error) && *self.entered.lock() < epoch;
+        Outlast::Outage.errors(may_pass, || self.prepare(view))
     }
 
     /// Plans a launch. The hosts that lack something for it are left out of the view.
@@ -568,6 +575,8 @@ impl LogClient {
         &mut self,
         heartbeat: Option<&Heartbeat>,
     ) -> Result<LogStatus<LoggedEpoch, Ending>> {
+        // Without it, the command's relative paths would seem to be others.
+        let _ = process::regain_working_folder();
         if let Some(opened) = self.epoch_log.opened().filter(|_| !self.may_overwrite()) {
             let launch = &opened.opening.launch;
             match self.workload.job() {

@@ -21,6 +21,7 @@ pub mod stop_signals;
 mod tcp_info;
 mod threads;
 mod transport;
+mod working_folder;
 
 /// Implements every trait.
 pub struct Linux;

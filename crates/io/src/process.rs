@@ -43,6 +43,12 @@ pub fn parent_id() -> u32 {
     machine::current().processes.parent_id()
 }
 
+/// Enters the working folder again, if it has been cut off since the first call, as by a new mount. It fails
+/// while that cannot be done. Otherwise no later call touches storage.
+pub fn regain_working_folder() -> io::Result<()> {
+    machine::current().processes.regain_working_folder()
+}
+
 /// Takes charge of this process's descendants. Call it once.
 pub fn children() -> io::Result<Box<dyn Children>> {
     machine::current().processes.children()

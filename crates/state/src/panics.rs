@@ -14,6 +14,8 @@ use logstep_io::thread;
 
 /// Calls the job's method `name`, and turns a panic into an error.
 pub fn catch<T>(name: &str, call: impl FnOnce() -> Result<T>) -> Result<T> {
+    // If this fails, so does the call, should it use a relative path.
+    let _ = logstep_io::process::regain_working_folder();
     let was_in_engine = thread::abort_on_panic(false);
     let outcome = panic::catch_unwind(AssertUnwindSafe(call));
     thread::abort_on_panic(was_in_engine);

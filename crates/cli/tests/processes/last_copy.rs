@@ -256,6 +256,9 @@ fn a_discarded_cram_of_several_waves_is_kept_in_pieces() {
     job.sh("rm -r reads; sed -i /P0001/d sheet.csv; cp good.fq.gz bad.fq.gz");
     job.run("--overwrite").assert_success();
     job.sh("cat out.replaced-*/samples/P0001.cram/* | cmp - fresh/samples/P0001.cram");
+    job.sh("cp samples.csv sheet.csv");
+    call(&job, "--cram --output again --reuse out.replaced-*");
+    job.sh("cmp again/samples/P0001.cram fresh/samples/P0001.cram");
 }
 
 #[test]

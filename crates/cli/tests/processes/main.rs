@@ -38,6 +38,7 @@ mod known_issues;
 mod large_files;
 mod last_copy;
 mod late_looks;
+mod launch_outages;
 mod launchers;
 mod leaving;
 mod linked_crams;

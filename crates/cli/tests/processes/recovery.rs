@@ -91,3 +91,17 @@ fn what_a_killed_serial_run_has_left_is_named_until_it_is_removed() {
     job.sh(said[0].split("remove it: ").nth(1).unwrap().lines().next().unwrap());
     assert_eq!(job.sh("find . -name '*.cram'"), "");
 }
+
+#[test]
+fn a_delivered_folder_that_has_lost_its_manifest_is_not_passed_over() {
+    let job = project();
+    job.sh("mkdir late; mv reads/A/00002* late");
+    call(&job, "--output batch");
+    job.sh("mv late/* reads/A");
+    call(&job, "--output top-up --deliver dir");
+    job.sh("rm -r reads dir/A/evidence/manifest.json dir/B/*");
+    let options = "--output out --reuse batch --reuse dir";
+    assert!(failure(&job, options).contains("dir/A has lost evidence/manifest.json"));
+    job.sh("mv dir/A elsewhere");
+    call(&job, options);
+}

@@ -31,7 +31,7 @@ impl Originals {
         buffer: &mut [u8],
         sequential: bool,
     ) -> Result<()> {
-        let SharedFile { ref path, stamp, .. } = self.files[index];
+        let SharedFile { ref name, ref path, stamp, .. } = self.files[index];
         let unreadable = || format!("cannot read {}", path.display());
         let open = || match path.starts_with(self.state.home()) {
             true => self.state.find(path)?.ok_or(io::ErrorKind::NotFound.into()),
@@ -45,8 +45,11 @@ impl Originals {
         let read = file.read_exact_at(buffer, at);
         // Check its size and date before any host gets these bytes. It is opened again since that makes
         // NFS drop its cached attributes. An edit that keeps both is found by the audit.
-        let found = open().and_then(|file| file.metadata()).with_context(unreadable)?;
-        stamp.check_same(FileStamp::from(found), path)?;
+        // The job's own plan has a checksum instead, so a sweep that touches the state does no harm.
+        if name != logstep_state::plans::SHARED_NAME {
+            let found = open().and_then(|file| file.metadata()).with_context(unreadable)?;
+            stamp.check_same(FileStamp::from(found), path)?;
+        }
         self.open = Some((index, file));
         read.with_context(unreadable)
     }
@@ -67,7 +70,7 @@ impl Storage for Originals {
         sequential: bool,
     ) -> io::Result<()> {
         let read =
-            Outlast::Moment.errors(is_trouble, || self.try_read(file, at, buffer, sequential));
+            Outlast::Outage.errors(is_trouble, || self.try_read(file, at, buffer, sequential));
         read.map_err(|error| match wrong_mount_in(&error) {
             Some(wrong) => io::Error::other(wrong.clone()),
             None if is_not_found(&error) => {

@@ -22,7 +22,7 @@ use std::{
 use logstep_timing::OVERDUE;
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, wait, waitpid};
 
-use super::{procfs, starter, stderr_relay::StderrRelay};
+use super::{procfs, starter, stderr_relay::StderrRelay, working_folder};
 use crate::traits::{Channel, Children, Exit, LineSink};
 
 /// An environment variable with the inode number of a child's channel. Checking it against stdin
@@ -83,7 +83,8 @@ impl Children for Family {
         command
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
-            .env(NODE_VARIABLE, &mark);
+            .env(NODE_VARIABLE, &mark)
+            .envs(working_folder::noted().map(|it| (working_folder::VARIABLE, it)));
         self.oom_kills = procfs::oom_kills();
         let child = starter::spawn(command, [Some(theirs.into()), None, stderr.map(Into::into)])?;
         self.marks.insert(Pid::from_child(&child), mark);

@@ -34,6 +34,10 @@ impl Processes for Linux {
         std::os::unix::process::parent_id()
     }
 
+    fn regain_working_folder(&self) -> io::Result<()> {
+        super::working_folder::regain()
+    }
+
     fn children(&self) -> io::Result<Box<dyn Children>> {
         Ok(Box::new(Family::adopt()?))
     }

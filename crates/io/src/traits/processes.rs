@@ -29,6 +29,11 @@ pub trait Processes: Sync {
     /// The parent's process id.
     fn parent_id(&self) -> u32;
 
+    /// See [`crate::process::regain_working_folder`].
+    fn regain_working_folder(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Takes charge of this process's descendants. Call it once.
     fn children(&self) -> io::Result<Box<dyn Children>>;
 

@@ -21,6 +21,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::{AltContigs, Genome, Index, IndexKind, builder, with_suffix};
 use logstep_api::{Checksum, FileStamp};
+
 use logstep_io::{
     access::Access,
     fs::{access, if_present, set_access, unreadable},
@@ -129,9 +130,10 @@ pub fn check(reference: &Path) -> Result<Manifest> {
     let shown = reference.display();
     let remedy = remedy(reference);
     let path = with_suffix(reference, MANIFEST);
-    let text = fs::read(&path).map_err(|error| {
-        anyhow!("the index of {shown} is missing ({}: {error}): {remedy}", path.display())
-    })?;
+    let text =
+        if_present(fs::read(&path)).with_context(|| unreadable(&path))?.with_context(|| {
+            format!("the index of {shown} is missing (there is no {}): {remedy}", path.display())
+        })?;
     let manifest = serde_json::from_slice::<Manifest>(&text).ok();
     let is_whole = |it: &Manifest| {
         [it.file_bytes.len(), it.file_crc32s.len()] == [files(reference, it.kind()).len(); 2]
@@ -143,12 +145,16 @@ pub fn check(reference: &Path) -> Result<Manifest> {
 
     for (file, &expected) in files(reference, manifest.kind()).iter().zip(&manifest.file_bytes) {
         let name = file.display();
-        let found = fs::metadata(file)
-            .map_err(|error| anyhow!("the index file {name} is missing ({error}): {remedy}"))?;
+        let found = if_present(fs::metadata(file))
+            .with_context(|| unreadable(file))?
+            .with_context(|| format!("the index file {name} is missing: {remedy}"))?;
         let found = found.len();
         ensure!(found == expected, "{name} has {found} bytes, not {expected}: {remedy}");
     }
-    let genome = Genome::open(reference).map_err(|error| anyhow!("{error:#}: {remedy}"))?;
+    let genome = Genome::open(reference).map_err(|error| match error.is::<std::io::Error>() {
+        true => error,
+        false => anyhow!("{error:#}: {remedy}"),
+    })?;
     ensure!(
         genome.layout_checksum() == manifest.layout_checksum,
         "{} is damaged: {remedy}",

@@ -33,6 +33,7 @@ mod grid;
 pub mod index;
 mod options;
 mod qc;
+mod scratch;
 pub mod sheet;
 mod sieve;
 pub mod slice;

@@ -79,7 +79,7 @@ impl<'a> Spool<'a> {
             Some(file) => file,
             None => {
                 let _ = fs::create_dir(self.folder);
-                tempfile::tempfile_in(self.folder)?
+                crate::scratch::file_in(self.folder)?.into_file()
             }
         };
         let file = self.file.insert(file);

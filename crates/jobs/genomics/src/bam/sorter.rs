@@ -162,7 +162,7 @@ impl<'a> Merge<'a> {
 fn write_run(mut entries: Merge, folder: &Path) -> Result<File> {
     let mut write = || {
         let _ = fs::create_dir(folder);
-        let (file, mut entry) = (tempfile::tempfile_in(folder)?, Vec::new());
+        let (file, mut entry) = (crate::scratch::file_in(folder)?.into_file(), Vec::new());
         let mut writer = blocks::Writer::new(Place { file: &file, offset: 0, seed: 0 });
         while entries.next(&mut entry)? {
             writer.push(&entry)?;

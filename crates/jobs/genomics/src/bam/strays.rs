@@ -12,7 +12,6 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use logstep_api::{Context, SequenceId, Unwritable};
-use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -37,7 +36,7 @@ impl StrayFiles {
     pub fn write(&self, slice: u64, strays: &Sorted) -> Result<()> {
         let unwritable = || Unwritable(self.folder.clone());
         fs::create_dir_all(&self.folder).with_context(unwritable)?;
-        let draft = NamedTempFile::new_in(&self.folder).with_context(unwritable)?;
+        let draft = crate::scratch::file_in(&self.folder).with_context(unwritable)?;
         let (file, mut offsets) = (draft.as_file(), vec![8 * self.shares]);
         let (mut strays, mut entry) = (strays.merge()?, Vec::new());
         let mut has_entry = strays.next(&mut entry)?;

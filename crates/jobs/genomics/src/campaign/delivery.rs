@@ -13,11 +13,11 @@ use std::{
 
 use anyhow::{Context as _, bail, ensure};
 use logstep_api::{
-    Context, Delivered, Delivery, Result,
+    Context, Delivered, Delivery, EVIDENCE_MANIFEST, Result,
     checksums::{LIST, List},
     parallel,
 };
-use logstep_io::fs::{unless_absent, unreadable};
+use logstep_io::fs::{if_present, unless_absent, unreadable};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::{Campaign, finished, joint::SampleNote, plan, replaced, reuse::unless_trouble};
@@ -330,6 +330,9 @@ pub fn outputs_to_reuse(
                     folder[0].display()
                 )
             })?;
+            if !is_delivered && samples.contains(&**name) {
+                check_is_no_remnant(&folder[0])?;
+            }
             anyhow::Ok((is_delivered && may_serve()?).then(|| named.join(name)))
         };
         let folders = parallel::map(&names, is_wanted).into_iter().filter_map(Result::transpose);
@@ -339,6 +342,18 @@ pub fn outputs_to_reuse(
         }
     }
     Ok(outputs)
+}
+
+/// Refuses a `folder` without a manifest, if it once had one. Lesser evidence would win in its place.
+fn check_is_no_remnant(folder: &Path) -> Result<()> {
+    for sign in [LIST, archive::FOLDER].map(|name| folder.join(name)) {
+        ensure!(
+            if_present(fs::metadata(&sign)).with_context(|| unreadable(&sign))?.is_none(),
+            "--reuse: {} has lost {EVIDENCE_MANIFEST}. Restore that, or move the folder elsewhere to do without it",
+            folder.display()
+        );
+    }
+    Ok(())
 }
 
 /// Whether a `folder` is that of `--deliver`.

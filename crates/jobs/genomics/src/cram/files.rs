@@ -37,8 +37,12 @@ pub fn delivered_name(name: &str) -> &str {
 
 /// Those of a `sample`'s files, if an output's `list` has both.
 pub fn checksums_in(list: &List, sample: &str) -> Option<Checksums> {
-    let [cram, index] =
-        names(sample).map(|name| list.0.get(delivered_name(&name)).or(list.0.get(&name)));
+    let sum_of = |name: String| {
+        let whole = list.0.get(delivered_name(&name)).or(list.0.get(&name)).copied();
+        let pieces = (0..).map_while(|number: u32| list.0.get(&format!("{name}/{number:06}")));
+        whole.or_else(|| pieces.copied().reduce(Sum::followed_by))
+    };
+    let [cram, index] = names(sample).map(sum_of);
     Some([cram?.crc, index?.crc])
 }
 
@@ -48,6 +52,16 @@ fn path_in(output: &Path, name: &str) -> Result<PathBuf> {
     let is_there =
         at_the_top.try_exists().with_context(|| format!("cannot read {}", at_the_top.display()))?;
     Ok(if is_there { at_the_top } else { output.join(name) })
+}
+
+/// The files that make up the one at `path`. Saved work that is kept may have a folder of pieces in its place.
+fn pieces_of(path: &Path) -> io::Result<Vec<PathBuf>> {
+    if !path.metadata()?.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let mut pieces = path.read_dir()?.map(|it| Ok(it?.path())).collect::<io::Result<Vec<_>>>()?;
+    pieces.sort();
+    Ok(pieces)
 }
 
 /// Whether an `output` still has a `sample`'s CRAM file.
@@ -62,7 +76,8 @@ pub fn check_is_whole(output: &Path, sample: &str, sums: Checksums, most_read: u
     let [cram, index] = names(sample).map(|name| path_in(output, &name));
     let (cram, index) = (cram?, index?);
     let ends_well = || {
-        let (file, mut end) = (File::open(&cram)?, vec![0; END_MARKER.len()]);
+        let last = pieces_of(&cram)?.pop().ok_or(io::ErrorKind::NotFound)?;
+        let (file, mut end) = (File::open(last)?, vec![0; END_MARKER.len()]);
         let start = file.metadata()?.len().checked_sub(end.len() as u64);
         start.map_or(Ok(()), |start| file.read_exact_at(&mut end, start))?;
         io::Result::Ok(end == END_MARKER && index.metadata()?.len() > 0)
@@ -70,9 +85,11 @@ pub fn check_is_whole(output: &Path, sample: &str, sums: Checksums, most_read: u
     let ends_well = ends_well().with_context(|| format!("cannot read {}", cram.display()))?;
     ensure!(ends_well, "{} is cut short", cram.display());
     for (path, crc) in [cram, index].iter().zip(sums) {
-        let is_sound = path
-            .metadata()
-            .and_then(|it| Ok(it.len() > most_read || read_into(path, io::sink())?.crc == crc));
+        let is_sound = pieces_of(path)
+            .and_then(|all| all.iter().map(|it| Ok(it.metadata()?.len())).sum())
+            .and_then(
+                |bytes: u64| Ok(bytes > most_read || read_into(path, io::sink())?.crc == crc),
+            );
         let is_sound = is_sound.with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(is_sound, "{} is damaged", path.display());
     }
@@ -103,13 +120,15 @@ fn copy(path: &Path, name: &str, crc: u64, cx: &Context) -> Result<()> {
 
 /// Writes the file at `path` to `out`, and gives its sum.
 fn read_into(path: &Path, mut out: impl Write) -> io::Result<Sum> {
-    let mut file = BufReader::with_capacity(256 << 10, File::open(path)?);
     let mut summer = Summer::default();
-    while let bytes @ [_, ..] = file.fill_buf()? {
-        summer.add(bytes);
-        out.write_all(bytes)?;
-        let read = bytes.len();
-        file.consume(read);
+    for piece in pieces_of(path)? {
+        let mut file = BufReader::with_capacity(256 << 10, File::open(piece)?);
+        while let bytes @ [_, ..] = file.fill_buf()? {
+            summer.add(bytes);
+            out.write_all(bytes)?;
+            let read = bytes.len();
+            file.consume(read);
+        }
     }
     Ok(summer.sum())
 }

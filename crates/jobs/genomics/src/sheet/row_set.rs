@@ -139,7 +139,8 @@ impl RowSet {
                 if !left.contains(&path) && folders.was_file_at_launch(text, &path)? {
                     let path = folders.root().join(path);
                     return Err(io::Error::from(io::ErrorKind::NotFound))
-                        .with_context(|| format!("{place}: cannot read {}", path.display()));
+                        .with_context(|| format!("{place}: cannot read {}", path.display()))
+                        .context("reads have gone since the launch, before they could be compared with their evidence. If you have archived them, run the same command again");
                 }
             }
         }

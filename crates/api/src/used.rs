@@ -91,6 +91,9 @@ pub enum Version {
     Made {
         /// That size.
         bytes: u64,
+        /// All that it held, if the process has begun it and closed it.
+        #[serde(default)]
+        content: Option<Receipt>,
     },
     /// A file that has changed while it was open for reading, by no write that was seen. Nobody knows what
     /// has been read of it, so it differs from every other use.
@@ -176,6 +179,14 @@ impl Use {
             Aspect::Answer(question) => return Version::of_answer(path, question),
             Aspect::Target | Aspect::Made => Version::of(path)?,
         };
+        if let (Version::Made { content: Some(was), .. }, Some(stamp)) =
+            (&self.version, now.stamp())
+            && was.sum.is_some()
+            && was.stamp.bytes == stamp.bytes
+            && trust.verdict(path, was.stamp, stamp) != Verdict::Stands
+        {
+            return Ok(Version::File { receipt: Receipt::of_file(path)?, is_read: false });
+        }
         let found = self.version.as_found();
         let (&Version::File { receipt: was, is_read }, Some(stamp)) = (&*found, now.stamp()) else {
             return Ok(now);
@@ -200,7 +211,7 @@ impl Use {
     ) -> Option<String> {
         let (was, now) = (&*self.version.as_found(), &*now.as_found());
         let is_nothing = |it: &Version| {
-            matches!(it, Version::Absent | Version::Made { bytes: 0 })
+            matches!(it, Version::Absent | Version::Made { bytes: 0, .. })
                 || it.stamp().is_some_and(|it| it.bytes == 0)
         };
         match (was, now) {
@@ -249,7 +260,19 @@ impl Use {
                 }
             }
             (Version::Made { .. }, Version::Made { .. }) => None,
-            (Version::Made { bytes }, _) => {
+            (Version::Made { content: Some(old), .. }, Version::File { receipt: new, .. })
+                if old.stamp.bytes == new.stamp.bytes =>
+            {
+                match old.sum.zip(new.sum) {
+                    Some((old, new)) => (old != new).then_some("has other content than a task has left"),
+                    None => (!trust.dates && !old.stamp.is_like(new.stamp)).then_some(
+                        "has another date than a task has left, and is too large for a checksum (if it \
+                         is unchanged, give --trust-dates)",
+                    ),
+                }
+                .map(Into::into)
+            }
+            (Version::Made { bytes, content: None }, _) => {
                 let is_whole = now.stamp().is_some_and(|it| it.bytes >= *bytes);
                 (!is_whole).then(|| format!("was {was}, and is now {now}"))
             }
@@ -398,7 +421,7 @@ impl fmt::Display for Version {
             Self::File { receipt, .. } | Self::ReadBack(receipt) => write!(f, "{}", receipt.stamp),
             Self::Former(version) => version.fmt(f),
             Self::Link(target) => write!(f, "a link to {}", target.display()),
-            Self::Made { bytes } => write!(f, "written by a task, with {bytes} bytes"),
+            Self::Made { bytes, .. } => write!(f, "written by a task, with {bytes} bytes"),
             Self::NoLink => write!(f, "no link"),
             Self::Answer(_, answer) => write!(f, "{answer}"),
             Self::Updated => write!(f, "being changed"),

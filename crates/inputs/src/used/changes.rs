@@ -71,6 +71,7 @@ struct History {
     /// What the changes weigh together, if there are any, up to [`UNSETTLED`].
     weight: Option<u8>,
     was_removed: bool,
+    was_extended: bool,
     was_rewritten: bool,
     has_new_attributes: bool,
 }
@@ -180,6 +181,11 @@ impl Changes {
         self.greatest_weight(path) == Some(UNSETTLED)
     }
 
+    /// Whether other attempts may have gone on with a file that one has written.
+    pub fn may_have_continued(&self, path: &Path) -> bool {
+        self.histories_of(path).iter().any(|it| it.was_extended || it.was_rewritten)
+    }
+
     /// Whether the job has only appended to a file.
     pub fn is_log(&self, path: &Path) -> bool {
         self.greatest_weight(path) == Some(0)
@@ -258,6 +264,7 @@ impl History {
         match event {
             Event::Began(change) | Event::Continued(change) => Self {
                 weight: Some(UNSETTLED.min(self.weight.unwrap_or(0) + weight_of(change))),
+                was_extended: self.was_extended || change == Change::Append,
                 was_removed: self.was_removed || change == Change::Remove,
                 has_new_attributes: self.has_new_attributes || change != Change::Append,
                 ..self

@@ -85,7 +85,11 @@ impl Comparer {
         Ok(match both {
             _ if both.iter().all(|it| matches!(*it.as_found(), Version::Listing(_))) => false,
             _ if version.aspect() == Aspect::Answer(Question::Presence) => self.changes.hold(path),
-            [Version::Made { .. }, _] => self.changes.may_have_undone(path),
+            [&Version::Made { bytes, .. }, _] => {
+                let is_no_shorter = other.stamp().is_some_and(|it| it.bytes >= bytes);
+                self.changes.may_have_undone(path)
+                    || is_no_shorter && self.changes.may_have_continued(path)
+            }
             [Version::Answer(Question::Date, _), _] => self.changes.hold(path),
             [Version::Answer(..), Version::Answer(..)] => self.changes.have_set_attributes(path),
             // An attempt that reads its own writing depends on no other's.

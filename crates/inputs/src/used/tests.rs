@@ -160,7 +160,9 @@ fn what_another_node_has_changed_is_not_compared() {
 #[test]
 fn an_empty_log_of_a_database_that_an_earlier_release_has_stored_is_as_good_as_none() {
     let receipt = logstep_api::Receipt::without_sum(<_>::default());
-    for version in [Version::File { receipt, is_read: true }, Version::Made { bytes: 0 }] {
+    for version in
+        [Version::File { receipt, is_read: true }, Version::Made { bytes: 0, content: None }]
+    {
         let used = Use { path: "db-wal".into(), version };
         assert_eq!(used.difference(&Version::Absent, &<_>::default(), &mut |_| true), None);
     }

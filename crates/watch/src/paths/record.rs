@@ -32,15 +32,21 @@ impl Paths {
         }
         uses.extend(self.end_changes(&held)?);
         let changed = mem::take(&mut self.changed);
-        for real in changed.keys() {
+        for (real, &change) in &changed {
             let Some(left) = entry_at(real)? else { continue };
             // Other attempts may come upon it. Temporary files are gone by now, and cost shared storage nothing.
             if self.is_local(real) {
                 self.job.iter().try_for_each(|job| job.note_change(real, Change::Append))?;
             } else if left.is_file() {
+                let is_whole = change >= Change::Write && !held.contains(real);
+                let content =
+                    match is_whole.then(|| self.version_of(real, true, None)).transpose()? {
+                        Some(Version::File { receipt, .. }) => Some(receipt),
+                        _ => None,
+                    };
                 uses.push(Use {
                     path: self.name_of(real),
-                    version: Version::Made { bytes: left.len() },
+                    version: Version::Made { bytes: left.len(), content },
                 });
             }
         }

@@ -115,13 +115,30 @@ impl Firsts {
         Ok(())
     }
 
+    /// Adds the files that single tasks of the latest step have made.
+    fn add_made(&mut self, made: Vec<Use>) -> Result<()> {
+        let as_read = |Use { path, version }| match version {
+            Version::Made { content: Some(receipt), .. } => Some(Use {
+                path,
+                version: Version::File { receipt, is_read: receipt.sum.is_some() },
+            }),
+            _ => None,
+        };
+        let made = made.into_iter().filter_map(as_read).collect();
+        for (path, found) in self.scope.comparable(made, true, &self.scope.working)? {
+            self.insert(path, found);
+        }
+        Ok(())
+    }
+
     /// Fails if the script has read other content than tasks. By itself, it is free to read a file again
-    /// for news.
-    pub fn add_stretch(&mut self, stretch: Stretch) -> Result<()> {
+    /// for news. See [`Self::add_made`] for what is `made`.
+    pub fn add_stretch(&mut self, stretch: Stretch, made: Vec<Use>) -> Result<()> {
         let comparable = |uses| self.scope.comparable(uses, false, &self.scope.working);
         let before_changes = comparable(stretch.before_changes.unwrap_or_default())?;
         let reads = comparable(stretch.reads)?;
         self.forget(&stretch.unseen);
+        self.add_made(made)?;
         for (path, found) in &before_changes {
             if self.first(path, found).is_some_and(|it| it.by_tasks) {
                 self.check(path, found)?;

@@ -1,12 +1,12 @@
 //! One `with logstep.Job(...)` of the script: how far it has come, and whether its saved steps hold.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
-use logstep_api::{Change, Place, Trust, Version};
+use logstep_api::{Aspect, Change, Place, Trust, Version};
 use logstep_engine::used::finished;
 use logstep_io::sync::{Mutex, MutexGuard};
 use logstep_watch::{Act, Folders};
@@ -554,14 +554,29 @@ impl Job {
             let beside = self.own_folders.0[1].parent().map(PathBuf::from);
             let (working, trusts_dates) = (self.working.clone(), pass.outset.trusts_dates);
             firsts.limit_to(Scope { working, beside, excused, imports, trusts_dates });
+            let mut made = Vec::new();
+            for step in *last + 1..=latest {
+                let (state, working) = (self.state_of(step), self.working_of(step)?);
+                let (its_own, uses) = finished::uses(&state, &working)?
+                    .into_iter()
+                    .partition(|it| it.version.aspect() == Aspect::Made);
+                firsts.add_step(uses, &working)?;
+                made = its_own;
+            }
+            if !made.is_empty() {
+                let several = finished::changed_by_several(
+                    &self.state_of(latest),
+                    &self.working_of(latest)?,
+                )?;
+                let mut others = HashSet::<&Path>::from_iter(several.iter().map(AsRef::as_ref));
+                let later = pass.history.changed_by_tasks_since(latest + 1);
+                others.extend(later.chain(&stretch.unseen).map(PathBuf::as_path));
+                made.retain(|it| !it.path.ancestors().any(|it| others.contains(it)));
+            }
             let since = latest.min(*last + 1);
             stretch.unseen.extend(pass.history.changed_by_tasks_since(since).cloned());
             stretch.changed.extend(pass.history.changed_by_script_since(since).cloned());
-            for step in *last + 1..=latest {
-                let working = self.working_of(step)?;
-                firsts.add_step(finished::uses(&self.state_of(step), &working)?, &working)?;
-            }
-            firsts.add_stretch(stretch)?;
+            firsts.add_stretch(stretch, made)?;
             *last = latest;
             Ok(firsts.store(&self.held.join(firsts::FILE))?)
         });

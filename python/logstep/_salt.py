@@ -12,6 +12,7 @@ import os
 import sys
 from functools import lru_cache
 
+from ._computing import only_computes
 from ._own_code import is_own
 
 REMEDY = "put `import logstep` among the script's first imports, or start it with PYTHONHASHSEED=0"
@@ -86,7 +87,9 @@ def has_only_imported() -> bool:
         except (OSError, SyntaxError, ValueError):
             return False
         ran = [it for it in statements if name == "__main__" or not _is_main_guard(it)]
-        if any(_has_effects(it, reached.get(name, sys.maxsize)) for it in ran):
+        last_line = reached.get(name, sys.maxsize)
+        ran = [it for it in ran if it.lineno <= last_line]
+        if any(_has_effects(it, last_line) for it in ran) and not only_computes(ran):
             return False
     return True
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from conftest import FIRST_LINES
 from test_reruns import write
-from test_resumes import HALF, Refused, refuses
+from test_resumes import HALF, refuses
 
 OLD = "[(0, 'old'), (1, 'old')]\n"
 
@@ -253,8 +253,33 @@ def test_a_constant_counts_that_only_another_variables_text_names(run, definitio
     assert "LEAST" in run(definitions.replace("111", "222") + HALF, status=1)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="nothing shows what it has read")
-def test_nor_need_work_that_reads_nothing():
-    script("'old'", before="import heapq\nheapq.heapify([2, 1])\n"), stop()
-    if "reads before import logstep" in shell("JOB || :").stderr.rpartition("JobFailed")[2]:
-        raise Refused
+@pytest.mark.parametrize(
+    "work",
+    [
+        "import heapq\nheapq.heapify([2, 1])",
+        "import numpy as np\nfrom scipy.spatial import cKDTree\n"
+        "tree = cKDTree(np.random.default_rng(0).random((9, 2)))",
+        "def square(n): return n * n\ndef later(): return open('v')\nall_ = []\n"
+        "for n in range(9): all_.append(square(n))",
+    ],
+)
+def test_nor_need_work_that_reads_nothing(work):
+    script("'old'", before=work + "\n"), stop()
+    assert shell("JOB").stdout == OLD
+
+
+@pytest.mark.parametrize(
+    "work",
+    [
+        "import numpy as np\nnp.loadtxt('v')",
+        "from numpy import *\ngenfromtxt('v')",
+        "from numpy import fromfile as it\nit('v', 'u1')",
+        "def first(): return second()\ndef second(): return [*open('v')]\nfirst()",
+        "import os\nsorted(['cat v >&2'], key=os.system)",
+        "from pathlib import Path\nPath('v').read_text()",
+        "import argparse\nargparse.FileType()('v')",
+    ],
+)
+def test_but_work_that_may_read_is_neither_trusted_nor_done_twice(work):
+    script("'old'", before=work + "\n"), write("v", "1"), stop()
+    assert refuses(shell("JOB", 1).stderr, "reads before import logstep")

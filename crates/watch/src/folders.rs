@@ -223,7 +223,7 @@ fn is_temporary(path: &Path, folder: &Path) -> bool {
 
 /// Whether a file is one that whoever comes first makes, that others make again with other bytes, and that holds
 /// nothing of an answer. The caches among them are checked against their sources, and the watcher sees that.
-fn is_housekeeping(path: &Path) -> bool {
+pub(crate) fn is_housekeeping(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let is_numbas = name.contains(".py3") && (name.ends_with(".nbi") || name.ends_with(".nbc"));
     let is_matplotlibs = name.starts_with("fontlist-v") && name.contains(".json");

@@ -127,7 +127,12 @@ impl Watcher {
         let (theirs, (report, outcome)) = (Arc::clone(&tree), mpsc::channel());
         thread::Builder::new()
             .name("watcher".into())
-            .spawn(move || trace::run(pid.cast_signed(), &theirs, &report))
+            .spawn(move || {
+                trace::run(pid.cast_signed(), &theirs, &report);
+                if theirs.state().is_to_be_cleared {
+                    theirs.paths().remove_temporary();
+                }
+            })
             .context("cannot start a thread")?;
         outcome.recv().context("the watcher has died")??;
         Ok(Self { pid, tree })
@@ -246,10 +251,15 @@ impl Watcher {
     }
 
     /// Kills the processes if they can be run again with nothing done twice or by halves, and says whether it has.
-    /// They may have made temporary files, and written logs where nothing is compared.
+    /// They may have appended to files that are not compared, and made temporary ones, which it removes.
     pub fn kill_if_repeatable(&self) -> bool {
         let mut state = self.tree.state();
-        (!state.may_have_effects).then(|| state.kill()).is_some()
+        if state.may_have_effects {
+            return false;
+        }
+        state.kill();
+        state.is_to_be_cleared = true;
+        true
     }
 
     /// Whether a process takes its signals in a way that the watcher cannot see, as by `sigwait`.

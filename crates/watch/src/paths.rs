@@ -120,6 +120,8 @@ pub struct Paths {
     presumed: HashSet<PathBuf>,
     /// What the processes have made in the host's own folders, for this record or an earlier one.
     scratch: HashSet<PathBuf>,
+    /// Those of them that no other attempt can know of.
+    temporary: HashSet<PathBuf>,
     /// See [`note_code`](Self::note_code).
     uncompared_code: HashSet<PathBuf>,
     /// The folders that the client has checked with its server since the latest pause.
@@ -146,6 +148,7 @@ impl Paths {
             updatable: HashSet::new(),
             presumed: HashSet::new(),
             scratch: HashSet::new(),
+            temporary: HashSet::new(),
             uncompared_code: HashSet::new(),
             refreshed: HashSet::new(),
         }

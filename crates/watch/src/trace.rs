@@ -324,7 +324,8 @@ impl Tracer<'_> {
             }
             access => access,
         };
-        if paths.may_last(&named, access) {
+        let is_of_command = self.tree.mark_sourced.get().is_some();
+        if is_of_command && paths.may_last(&named, access, target.makes_temporary) {
             self.tree.state().may_have_effects = true;
         }
         paths.note(&named, access)?;

@@ -80,9 +80,15 @@ fn behind_sort(command: &str, rest: &str) -> Job {
 
 #[test]
 fn such_a_reducer_is_started_again_with_fewer_keys() {
-    let job = behind_sort("t=$(mktemp); echo $key >>$t; cat $t; rm $t", "");
+    let tmp = tempfile::tempdir_in("/tmp").unwrap();
+    let folder = tmp.path().display();
+    let job = behind_sort(
+        &format!("t=$(mktemp -dp {folder}); echo $key >$t/key; sleep 0.1; cat $t/key; rm -r $t"),
+        "",
+    );
     job.finish([job.start("")]);
     assert!(job.sh("ls out/part-*").lines().count() > 1);
+    assert_eq!(job.sh(&format!("ls {folder}")), "");
 }
 
 #[test]
@@ -90,6 +96,15 @@ fn but_not_once_it_has_changed_a_file_or_called_a_server() {
     let job = behind_sort("echo $key | tee -a results", "");
     job.finish([job.start("")]);
     job.sh("cmp results in0");
+
+    // Another call would take half of such a cache for the whole.
+    let tmp = tempfile::tempdir_in("/tmp").unwrap();
+    for cache in [tmp.path().join("cache"), "own/cache".into()] {
+        let job = behind_sort(&format!("echo $key | tee {}$key", cache.display()), "");
+        job.sh("mkdir own");
+        job.finish([job.start("--host-path own")]);
+        assert_eq!(job.sh("ls out/part-*").lines().count(), 1);
+    }
 
     let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let port = server.local_addr().unwrap().port();

@@ -3,24 +3,38 @@
 use logstep_api::Change;
 use logstep_io::{fs, mounts::Nature};
 
-use super::{Access, Named, Paths};
-use crate::folders::Kind;
+use super::{Access, Named, Paths, entry_at};
+use crate::folders::{Kind, is_housekeeping};
 
 impl Paths {
-    /// For a call that is yet to be noted. Whether its effect may matter beyond the attempt.
-    pub fn may_last(&self, named: &Named, access: Access) -> bool {
-        let change = match access {
-            Access::Open { present, .. } | Access::Name { present, .. } => present,
-            Access::Unlink => Some(Change::Remove),
-            _ => return false,
-        };
-        match self.classify(named, access) {
-            (Kind::Shared, _) => true,
-            (Kind::Local, path) => {
-                !matches!(change, None | Some(Change::Write)) && !self.is_changed(&path)
+    /// For a call that is yet to be noted. Whether its effect may matter beyond the attempt. It `makes_temporary` if
+    /// it is such as `mkstemp` or `mkdtemp` make.
+    pub fn may_last(&mut self, named: &Named, access: Access, makes_temporary: bool) -> bool {
+        if !matches!(access, Access::Open { .. } | Access::Name { .. } | Access::Unlink) {
+            return false;
+        }
+        let (path, kind) = (&named.absolute, self.classify(named, access).0);
+        let is_below = |folder| path.starts_with(folder);
+        match kind {
+            Kind::Shared => true,
+            _ if path.ancestors().any(|it| self.temporary.contains(it)) => false,
+            Kind::Local if makes_temporary && matches!(entry_at(path), Ok(None)) => {
+                self.temporary.insert(path.clone());
+                false
             }
-            // It may be a database.
-            _ => change == Some(Change::Update) && !named.absolute.starts_with("/dev"),
+            Kind::Local => true,
+            _ if is_below("/proc") || is_below("/dev") && !is_below("/dev/shm") => false,
+            _ => {
+                !is_housekeeping(path)
+                    && !matches!(access, Access::Open { present: Some(Change::Append), .. })
+            }
+        }
+    }
+
+    /// Removes what killed processes have left of those.
+    pub fn remove_temporary(&mut self) {
+        for path in self.temporary.drain() {
+            _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
         }
     }
 

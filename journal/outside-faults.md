@@ -21,10 +21,16 @@ If the log takes no write either, the work is not at fault, and [hosts wait for 
 ## Kills
 
 A node that is killed from outside looks like one that the kernel kills for its memory, or that its own task does. The first job should go on, and the others must end with a message.
-The host tells the second by `oom_kill` in `/proc/vmstat`, and the watcher sees the third coming. Any other `SIGKILL` counts as a quarter of an outage, whether it strikes a task, a reducer, a commit or an idle node.
-So work that a daemon always kills for its memory is named at the 24th kill.
+The host tells the second by `oom_kill` in `/proc/vmstat`, and the watcher sees the third coming. The watcher does the same for a task's commands and Python workers.
+Any other kill counts against nothing, whether it strikes a task, a reducer, a commit or an idle node, until kills have gone on for half an hour with nothing saved. Later ones count as the crashes or errors that they look like.
 
-The first version had three rules in the place of that one: half an hour for a host's nodes, and half an hour or fifty kills for a commit. Tasks had none.
+| Option | Result |
+| --- | --- |
+| Half an hour for a host's nodes, and half an hour or fifty kills for a commit | The first version. Tasks had no rule |
+| A kill is a quarter of an outage | Built, and removed. The 24th kill failed a job, however soon it came, and the 33rd ended a lone host |
+| Kills never count | Not built. Work that a daemon always kills for its memory would run for ever |
+| Tell a daemon's kill by the victim's size | Not built. Nothing tells what a daemon's limit is |
+| **Half an hour without saved work** | Kept. It has no count of its own |
 
 ## What failed
 

@@ -1,21 +1,19 @@
-# Pauses or kills of its node get a sound task blamed
+# Pauses or kills from outside get a sound task blamed
 
 **Showed.** The nodes of three hosts were paused for twice `--suspect-after`, again and again, under one long task. The fifth pause failed the job.
+So did the fifth kill of a task's node, and the fourth of its command. Our first fix moved that to the 24th kill of a node, and had a lone host give up at the 33rd.
 
-**Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
+**Found by.** Checks of the fixes, and a review of the design.
 
-**Cause.** So that [a task that stops its node](new-control-task-that-stops-its-node.md) was named, each silence counted as a crash of the node's calls.
+**Cause.** So that [a task that stops its node](new-control-task-that-stops-its-node.md) was named, each silence counted as a crash of the node's calls. Kills were counted too, and a killed command was an error like any other.
 
-**Fix.** After a pause by a signal, the host has the node go on, and nothing counts against the task. A kill counts only as [a quarter of an outage](../outside-faults.md#kills),
-unless the kernel or one of the job's own processes is seen to be behind it.
+**Fix.** After a pause by a signal, the host has the node go on, and nothing counts against the task. [No number of kills](../outside-faults.md#kills) of a node, a command or a Python worker counts either.
+A kill does count at once if the job's own code has sent it, or the kernel may have, for memory or for `ulimit -t`. Any other counts once kills have gone on for half an hour with nothing saved.
 
-**Open.** A kill of the task's own command, and not of its node, counts as an error, so the fourth fails the job. `known_issues::kills` is expected to fail.
+**Limit.** There must be some such time. A daemon that always kills a task for its memory sends the same signal as a user who will soon stop, and up to any moment the two runs are alike. The first job must end, so the second does too.
+The same goes for a debugger or a frozen cgroup that holds one node thirteen times. No saved work is lost. Under `--unwatched` nothing tells who has killed a command, so that is an error.
 
-**Limit.** The 24th kill under one task fails the job, and so does a debugger or a frozen cgroup that holds one node thirteen times. There must be some such number: a daemon that
-always kills a task for its memory looks the same, and that task must be named. No saved work is lost.
+**Test.** `bad_tasks::any_number_of_pauses_counts_against_no_task`, the tests of kills in `outside_faults.rs`, `memory::a_command_that_the_kernel_always_kills_for_its_memory_is_named`, and `test_a_task_outlasts_kills_of_its_worker`.
+The half hour is tested in `health::tests`, and by the simulator's seeds from 300,000,000,000.
 
-**Test.** `bad_tasks::any_number_of_pauses_counts_against_no_task`, `outside_faults::a_task_and_a_reducer_each_outlast_a_dozen_kills_from_outside`, and `health::tests::a_task_that_is_always_killed_is_named_in_the_end`.
-
-**Cost.** Such a daemon's victim is named after 24 epochs instead of five. So is a Rust or `--unwatched` task that sends its own node `SIGKILL`.
-
-**Open.** A host now gives up a node after about 33 outside kills with no progress between them, where it allowed 30 minutes. That has no test yet.
+**Cost.** Such a daemon's victim is named after half an hour instead of five attempts. So is a Rust or `--unwatched` task that sends its own node `SIGKILL`. The watcher reads `/proc/vmstat` once for each command.

@@ -777,3 +777,22 @@ def test_a_module_that_cannot_be_looked_at_is_not_left_out_of_the_comparison(run
             job.run([(0, own.K)])
     """
     assert "Input/output error" in run(script, status=1)
+
+
+def test_a_task_outlasts_kills_of_its_worker(start):
+    script = start("""
+    def wait(n):
+        with open("ran", "a") as log:
+            print(os.getpid(), file=log)
+        while not os.path.exists("go"):
+            time.sleep(0.01)
+        yield n, n
+    with logstep.Job("out", nodes=1, threads=1) as job:
+        assert list(job.run([7], map=wait)) == [(7, 7)]
+    """)
+    for kills in range(6):
+        await_true(lambda kills=kills: len(ran()) > kills or script.poll() is not None)
+        assert script.poll() is None, "the kills have failed the job"
+        os.kill(int(ran()[-1]), signal.SIGKILL)
+    Path("go").touch()
+    assert script.wait(60) == 0

@@ -46,6 +46,12 @@ pub struct Changed(pub Vec<String>);
 #[error("{0}")]
 pub struct FullDisk(pub String);
 
+/// A call has failed, with this message, because one of its processes was killed from outside the job. The engine
+/// makes it again, and does not hold that against the call.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Killed(pub String);
+
 /// The context for an error in writing to [`Context::scratch_dir`](crate::Context::scratch_dir). The engine then
 /// takes it as one of its own writes, and so outlasts a disk that is full for a moment.
 #[derive(Debug, thiserror::Error)]

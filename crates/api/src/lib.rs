@@ -51,7 +51,7 @@ pub use context::{Borrower, Context, Counters, LargePair, Loan, NodeContext};
 pub use delivery::{Delivered, Delivery};
 use derive_more::Display;
 pub use environment::{Environment, VariableNames};
-pub use errors::{BadGroup, Changed, Damage, FullDisk, NoFiles, Unwritable};
+pub use errors::{BadGroup, Changed, Damage, FullDisk, Killed, NoFiles, Unwritable};
 #[doc(hidden)]
 pub use handover::Handovers;
 pub use handover::{Cursor, Handover, SequenceId, Width};

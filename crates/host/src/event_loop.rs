@@ -21,7 +21,7 @@ use logstep_planning as planning;
 use logstep_protocol::{
     coordinator::HostStatus,
     message::{
-        health::{Cause, Failure},
+        health::{Cause, Failure, Origin},
         record::Halt,
     },
 };
@@ -421,6 +421,9 @@ impl EventLoop {
             }) => {
                 self.console
                     .say(format!("{attempt} on {host_name} is done again, since {message}"));
+            }
+            ToHost::Failed(failure @ Failure { origin: Origin::Killed, .. }) => {
+                self.console.say(format!("{} was killed: {}", failure.attempt, failure.summary()));
             }
             ToHost::Failed(Failure { attempt, host_name, cause: Cause::Crash { .. }, .. }) => {
                 self.console.warn(format!("warning: {attempt} was on {host_name} when that host was lost, and has been lost before"));

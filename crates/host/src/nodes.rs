@@ -26,7 +26,7 @@ use logstep_protocol::{
     probation::TrialId,
 };
 use logstep_store::anchor::Anchor;
-use logstep_timing::{FORGIVEN, OVERDUE, Outages};
+use logstep_timing::{FORGIVEN, OVERDUE};
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
@@ -60,8 +60,8 @@ pub(super) struct Nodes {
     /// the host is paused.
     now: Duration,
     last_loss: Duration,
-    /// Those of its nodes, since one last lived long or the job came to this `milestone`.
-    kills: Outages,
+    /// When a node was first killed from outside, since one last lived long or the job came to this `milestone`.
+    first_kill: Option<Duration>,
     milestone: Milestone,
     changed: bool,
     /// The latest epoch that the nodes have been told of.
@@ -143,7 +143,7 @@ impl Nodes {
             moved_slots: BTreeSet::new(),
             now: Duration::ZERO,
             last_loss: Duration::ZERO,
-            kills: Outages::default(),
+            first_kill: None,
             milestone: Milestone::default(),
             changed: false,
             epoch: Epoch::default(),
@@ -200,7 +200,7 @@ impl Nodes {
             (NodeEvent::Said(_), Lifecycle::OnTrial { .. }) => {}
             (NodeEvent::Said(ToHost::CallStarted(attempt)), _) => {
                 if std::mem::replace(&mut self.milestone, attempt.milestone) != attempt.milestone {
-                    self.kills = Outages::default();
+                    self.first_kill = None;
                 }
                 self.history.handle_start(serial, attempt);
             }
@@ -488,12 +488,9 @@ impl Nodes {
         let is_killed =
             dead.lifecycle == Lifecycle::Crashed && dead.exit == Some(process::Exit::KILLED);
         let has_lived_long = self.now >= dead.born + FORGIVEN;
-        if has_lived_long {
-            self.kills = Outages::default();
-        } else if is_killed {
-            self.kills.handle_kill();
-        }
-        let is_excused = is_killed && self.kills.may_pass();
+        self.first_kill.take_if(|_| has_lived_long);
+        let is_excused =
+            is_killed && self.now <= *self.first_kill.get_or_insert(self.now) + FORGIVEN;
         let earlier = if has_lived_long { 0 } else { dead.crashes };
         let crashes = earlier + u32::from(!is_excused);
         let exit = match dead.lifecycle {

@@ -5,7 +5,7 @@ use std::{any::Any, ffi::OsString, future::poll_fn, io};
 pub use crate::{
     linux::{
         processes::keep_exit_statuses,
-        procfs::{kill_tree, leaving_none},
+        procfs::{kill_tree, leaving_none, oom_kills},
         starter::spawn,
         stop_signals::has_had_stop_signal,
     },

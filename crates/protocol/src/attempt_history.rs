@@ -84,7 +84,11 @@ impl AttemptHistory {
 
     fn keep(&mut self, failure: Failure, now: Duration) {
         if self.failures.len() >= CAPACITY {
-            self.failures.pop_front();
+            // The first kill since work was saved tells for how long they have gone on.
+            let (oldest, _) = &self.failures[0];
+            let stays = oldest.origin == Origin::Killed
+                && oldest.attempt.milestone == failure.attempt.milestone;
+            self.failures.remove(stays.into());
         }
         self.failures.push_back((failure, now));
     }
@@ -174,6 +178,18 @@ mod tests {
         let crashes =
             history.handle_exit(node, Exit::Crashed("crashed"), (Epoch(3), ""), Duration::ZERO);
         assert_eq!(Vec::from_iter(crashes.iter().map(|it| it.attempt.serial)), [1, 2]);
+    }
+
+    #[test]
+    fn the_first_of_very_many_kills_is_remembered() {
+        let (mut history, last) = (AttemptHistory::default(), 2 * CAPACITY as u32);
+        let at = |serial: u32| Duration::from_millis(serial.into());
+        for serial in 0..=last {
+            history.handle_start(serial, Attempt::new(0, Work::Commit, <_>::default()));
+            let node = NodeId { host: HostId(0), serial };
+            history.handle_exit(node, Exit::Killed("was killed"), (Epoch(3), ""), at(serial));
+        }
+        assert_eq!(history.replay(at(last))[0].age, at(last));
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod effects;
 mod files;
+pub mod killer;
 pub mod schedule;
 pub mod stream;
 

@@ -54,6 +54,9 @@ const FIRST_WITHOUT_MOUNTS: u64 = 1_000_000_000_000;
 /// From this seed on, it is most of the hosts.
 const FIRST_WITH_MOST_BLIND: u64 = 2 * FIRST_WITHOUT_MOUNTS;
 
+/// In these seeds, a [killer](fault::killer) never lets some work end.
+const KILLERS: Range<u64> = 300_000_000_000..400_000_000_000;
+
 /// These seeds have a long job, and a [stream](fault::stream) of faults that lasts as long.
 const STREAMS: Range<u64> = 400_000_000_000..500_000_000_000;
 
@@ -79,6 +82,8 @@ pub fn seed(seed: u64) -> ! {
         fault::leave_out_mounts()
     } else if STREAMS.contains(&seed) {
         fault::stream::begin()
+    } else if KILLERS.contains(&seed) {
+        fault::killer::begin()
     } else {
         schedule::draw()
     }
@@ -88,9 +93,10 @@ pub fn seed(seed: u64) -> ! {
         leaving::observe(event);
         excuses::observe(event);
         schedule::observe(event);
+        fault::killer::observe(event);
     });
     see_through(&job);
-    let is_edited = seed % EDITED == EDITED - 1 && (seed < STREAMS.start || job.delivers);
+    let is_edited = seed % EDITED == EDITED - 1 && (seed < KILLERS.start || job.delivers);
     if is_edited && checker(|it| it.is_committed() && !it.output_is_taken) {
         see_through(&edit(job));
     }

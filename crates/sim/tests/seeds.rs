@@ -70,6 +70,11 @@ fn saved_work_keeps_growing_under_a_stream_of_faults() {
 }
 
 #[test]
+fn work_that_always_gets_its_node_killed_fails_the_job_after_half_an_hour_and_no_sooner() {
+    assert!(simulate("seeds 8 --first 300000000000").contains("nodes killed for their work"));
+}
+
+#[test]
 fn chores_on_the_inputs_stop_no_job_and_cost_no_saved_work() {
     assert!(simulate("seeds 150 --faults Chore,KillHost,PowerCut").contains("fault: Chore"));
 }

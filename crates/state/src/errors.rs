@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind::ReadOnlyFilesystem};
 
 use anyhow::{Error, Result};
-use logstep_api::{Damage, FullDisk, Unwritable};
+use logstep_api::{Damage, FullDisk, Killed, Unwritable};
 use logstep_protocol::message::health::Origin;
 use logstep_store::{
     anchor::WrongMount,
@@ -70,6 +70,7 @@ pub struct SeemedToHang;
 pub fn origin_of(error: &Error) -> Origin {
     match system_errors(error).next() {
         _ if wrong_mount_in(error).is_some() => Origin::WrongMount,
+        _ if error.is::<Killed>() => Origin::Killed,
         Some(it) if is_full(it) && is_storage_error(error) => Origin::FullDisk,
         Some(it) if is_io_error(it) || is_cut_off(it) => Origin::Io,
         // A client may turn read-only after an I/O error, and come back.

@@ -62,7 +62,8 @@ pub const HANGING: Duration = seconds(60);
 /// this long, ends the launch.
 pub const ENDLESS: Duration = seconds(900);
 
-/// After this long without another, a fault no longer counts against its host.
+/// After this long without another, a fault no longer counts against its host. Kills from outside count
+/// against nothing until they have gone on for as long, with no work saved meanwhile.
 pub const FORGIVEN: Duration = seconds(1800);
 
 // ---- Ticks ----

@@ -1,23 +1,19 @@
-//! The one rule for faults that come from outside: errors of storage that may pass, and kills.
+//! The one rule for errors of storage that may pass.
 
 use std::{ops::Range, time::Duration};
 
 use crate::OUTAGE;
 
 /// Work that meets so many, and never succeeds between them, is not just unlucky. It may reach a bad
-/// block each time, or have a daemon kill it for its memory.
+/// block each time.
 const MOST_OUTAGES: u32 = 6;
 
-/// An outage fails several attempts, and a kill only one.
-const KILLS_AN_OUTAGE: u32 = 4;
-
-/// The faults from outside that have struck some work since it last got on.
+/// The outages that have struck some work since it last got on.
 ///
 /// Attempts that storage fails follow each other quickly, so their number says nothing: together they are one
-/// outage. So are a few kills. The work is given up once an outage lasts longer than an [`OUTAGE`], or they keep coming.
+/// outage. The work is given up once an outage lasts longer than an [`OUTAGE`], or they keep coming.
 #[derive(Clone, Debug, Default)]
 pub struct Outages {
-    /// Counted in kills.
     count: u32,
     /// From the first failure to the last, in the latest outage of storage.
     latest: Option<Range<Duration>>,
@@ -28,14 +24,9 @@ impl Outages {
     pub fn handle_failure(&mut self, at: Duration) -> bool {
         let going_on = self.latest.take().filter(|latest| at <= latest.end + OUTAGE);
         let is_new = going_on.is_none();
-        self.count += KILLS_AN_OUTAGE * u32::from(is_new);
+        self.count += u32::from(is_new);
         self.latest = Some(going_on.map_or(at..at, |latest| latest.start..at.max(latest.end)));
         is_new
-    }
-
-    /// Takes a kill that the work is not known to have brought on itself.
-    pub fn handle_kill(&mut self) {
-        self.count += 1;
     }
 
     /// For how long storage has failed it, in the latest outage.
@@ -45,7 +36,7 @@ impl Outages {
 
     /// Whether the work is worth another attempt.
     pub fn may_pass(&self) -> bool {
-        self.count < MOST_OUTAGES * KILLS_AN_OUTAGE && self.lasted() < OUTAGE
+        self.count < MOST_OUTAGES && self.lasted() < OUTAGE
     }
 }
 

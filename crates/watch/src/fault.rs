@@ -13,6 +13,14 @@ pub enum Fault {
         /// The signal's number.
         signal: i32,
     },
+    /// It has died of `SIGKILL`, which the kernel may well have sent.
+    #[error("`{program}` was killed by signal 9 (SIGKILL), probably for want of {lack}")]
+    Exhausted {
+        /// Its name.
+        program: String,
+        /// What it has used up.
+        lack: &'static str,
+    },
     /// It has died of a signal that no other process of the task has sent.
     #[error("`{program}` has crashed, {status}")]
     Crashed {
@@ -38,4 +46,12 @@ pub enum Fault {
     /// A look at a path has failed, or the record of a change.
     #[error("{0}")]
     Storage(String),
+}
+
+impl Fault {
+    /// Whether somebody has ended a process as `kill` does, so that nothing need be wrong with its work.
+    pub fn is_kill(&self) -> bool {
+        use libc::{SIGHUP, SIGINT, SIGKILL, SIGTERM};
+        matches!(self, Self::Signalled { signal: SIGKILL | SIGTERM | SIGINT | SIGHUP, .. })
+    }
 }

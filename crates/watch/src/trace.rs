@@ -5,6 +5,7 @@ mod following;
 mod habits;
 mod interpreters;
 mod last_status;
+mod limits;
 mod mounts;
 mod pipelines;
 mod signals;
@@ -28,6 +29,7 @@ use self::{
     calls::{Call, Target},
     following::Following,
     habits::Habits,
+    limits::Limits,
     mounts::Container,
     pipelines::Pipelines,
     signals::Signals,
@@ -62,7 +64,13 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
     let (process, program) = (Tracee(first).process_and_parent().0, Tracee(first).name().into());
     tracer.add(
         first,
-        Thread { process, program, habits: Habits::of(Tracee(first)), ..Thread::default() },
+        Thread {
+            process,
+            program,
+            habits: Habits::of(Tracee(first)),
+            limits: Limits::of(Tracee(first)),
+            ..Thread::default()
+        },
     );
     tracer.note_open_files(Tracee(first));
     tracer.pipelines.ignore_pipes_of(Tracee(first));
@@ -92,6 +100,7 @@ struct Thread {
     /// Whether it is the shell whose pipelines are judged, or a fork of that.
     is_shell: bool,
     habits: Habits,
+    limits: Limits,
     /// Whether its last calls are those with which an import comes to list the working folder.
     is_importing: bool,
     nesting: Nesting,
@@ -416,9 +425,10 @@ impl Tracer<'_> {
             None
         });
         let (program, container) = (tracee.name().into(), container.map(Rc::new));
+        let limits = self.threads[&tracee.0].limits.after_exec(tracee);
         self.threads.insert(
             tracee.0,
-            Thread { process: tracee.0, program, container, ..Thread::default() },
+            Thread { process: tracee.0, program, container, limits, ..Thread::default() },
         );
         self.note_program(tracee);
         self.pipelines.handle_exec(tracee);
@@ -517,7 +527,10 @@ impl Tracer<'_> {
             );
             match status.signal().filter(|&signal| self.signals.is_fault(process, signal)) {
                 Some(signal @ libc::SIGKILL) if !self.signals.has_killed_itself(process) => {
-                    self.tree.note_fault(Fault::Signalled { program, signal });
+                    self.tree.note_fault(match self.threads[&process].limits.exceeded() {
+                        Some(lack) => Fault::Exhausted { program, lack },
+                        None => Fault::Signalled { program, signal },
+                    });
                 }
                 Some(_) => self.tree.note_fault(Fault::Crashed { program, status }),
                 None => {}

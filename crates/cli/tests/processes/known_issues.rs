@@ -6,7 +6,6 @@
 mod ending;
 mod hosts;
 mod inputs;
-mod kills;
 mod launching;
 mod links;
 mod memory;

@@ -58,6 +58,19 @@ fn the_giant_key_with_the_limit_enforced_by_a_cgroup_for_each_node() {
 }
 
 #[test]
+fn a_command_that_the_kernel_always_kills_for_its_memory_is_named() {
+    let Some(cgroups) = Cgroups::new() else { return };
+    let job = Job::grouping(b"a\n")
+        .args(["--map", "until [ -e go ]; do sleep 0.2; done; cat"])
+        .args(["--reduce", "head -c 1G /dev/zero | tail -n 1 | wc -c"]);
+    let host = job.start(&format!("--nodes 1 --threads 1 --memory {BUDGET}"));
+    wait_until("the node is live", || job.count("live_nodes") == 1);
+    host.nodes().iter().for_each(|node| cgroups.confine(node.pid));
+    job.write("go", "");
+    host.wait().assert_refused(&["tried", "for want of memory"]);
+}
+
+#[test]
 fn a_job_of_ten_times_the_clusters_memory() {
     let job = Job::grouping(&data::skewed(10 * 2 * BUDGET));
     assert_fits(&job, "--nodes 2");

@@ -99,15 +99,36 @@ fn a_commit_outlasts_a_dozen_kills() {
 }
 
 #[test]
-fn but_one_that_always_gets_its_node_killed_is_named() {
-    for count in [1, 3] {
-        let job = Job::grouping(b"b\na\n");
-        let calls = Calls::all("fsync", "*.manifest");
-        for host in start_faulty(&job, count, &calls, Fault::KillCaller, "--nodes 2") {
-            host.wait().assert_refused(&["a commit failed: tried", "signal 9"]);
+fn a_lone_host_outlasts_fifty_kills_with_no_work_saved_between_them() {
+    let job = Job::grouping(b"b\na\n");
+    let calls = Calls { name: "mkdir", path: "*.staging", numbers: 1..=50 };
+    job.finish(start_faulty(&job, 1, &calls, Fault::KillCaller, "--nodes 1"));
+    assert!(job.matching_calls() > 50);
+}
+
+#[test]
+fn a_task_and_a_reducer_each_outlast_thirty_kills_of_their_commands() {
+    let work = "echo $$ >>began; while [ -e hold ]; do sleep 0.1; done; cat";
+    for (option, signal) in [("--map", "KILL"), ("--reduce", "TERM")] {
+        let job = Job::grouping(b"a\n").args([option, work]);
+        job.sh("touch hold began");
+        let mut host = job.start("--nodes 1 --threads 1");
+        for attempts in 1..=30 {
+            let has_begun = || job.sh("cat began").lines().count() >= attempts;
+            wait_until("it runs", || has_begun() || host.has_exited());
+            if has_begun() {
+                job.sh(&format!("kill -{signal} $(tail -n 1 began)"));
+            }
         }
-        job.finish([job.start("")]);
+        job.sh("rm hold");
+        job.finish([host]);
     }
+}
+
+#[test]
+fn but_a_command_that_the_kernel_kills_for_its_processor_time_is_named() {
+    let job = Job::grouping(b"a\n").args(["--map", "ulimit -t 1; sha1sum /dev/zero"]);
+    job.start("").wait().assert_refused(&["tried 4 times", "processor time"]);
 }
 
 #[test]

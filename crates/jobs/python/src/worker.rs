@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use logstep_api::{Context, CpuWatch, FullDisk, Pairs, Stint, TaskId};
+use logstep_api::{Context, CpuWatch, FullDisk, Killed, Pairs, Stint, TaskId};
 use logstep_io::sync::Mutex;
 use logstep_watch::{Interim, Watcher};
 use rustix::{
@@ -117,25 +117,27 @@ impl Workers {
         };
         let idle = self.idle.lock().pop();
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
-        match worker.call(request, cx, converse) {
-            Ok(retires) => {
-                worker.watcher.as_ref().map_or(Ok(()), |it| self.watch.judge_call(it, cx))?;
-                if !retires {
-                    self.idle.lock().push(worker);
-                }
-            }
+        let judge = |worker: &Worker| {
+            worker.watcher.as_ref().map_or(Ok(()), |it| self.watch.judge_call(it, cx))
+        };
+        let fault = |worker: &Worker| worker.watcher.as_ref().and_then(Watcher::fault);
+        let retires = match worker.call(request, cx, converse) {
+            Ok(retires) => judge(&worker).map(|()| retires),
             Err(error) if error.is::<Died>() && !cx.is_cancelled() => {
                 let inquest = Request::Inquest { pid: worker.pid };
-                self.connect(cx)
-                    .context(Died)?
-                    .call(inquest, cx, |_, it| it.each(|_, _| Ok(())))?;
-                return Err(error);
+                let mut other = self.connect(cx).context(Died)?;
+                other.call(inquest, cx, |_, it| it.each(|_, _| Ok(()))).and(Err(error))
             }
-            Err(error) => {
-                // A program that was killed, or has lost its rights, explains what the function raised.
-                let fault = worker.watcher.as_ref().and_then(Watcher::fault);
-                return Err(fault.into_iter().fold(error, anyhow::Error::context));
+            // A program that was killed, or has lost its rights, explains what the function raised.
+            Err(error) => Err(fault(&worker).into_iter().fold(error, anyhow::Error::context)),
+        };
+        match retires {
+            Ok(true) => {}
+            Ok(false) => self.idle.lock().push(worker),
+            Err(error) if fault(&worker).is_some_and(|it| it.is_kill()) => {
+                return Err(Killed(format!("{error:#}")).into());
             }
+            Err(error) => return Err(error),
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Context, CpuWatch, TaskId};
+use logstep_api::{Context, CpuWatch, Killed, TaskId};
 use logstep_io::process::{has_had_stop_signal, spawn};
 use logstep_watch::{Fault, Interim, Rules, Watcher};
 use rustix::{
@@ -333,7 +333,9 @@ impl Running<'_> {
             self.check_not_cut_short(true)?;
         }
         let code = if let Fault::Stage { status, .. } = fault { status.code() } else { None };
-        self.fail(&fault, code)
+        let failed = self.fail(&fault, code);
+        failed
+            .map_err(|error| if fault.is_kill() { Killed(error.to_string()).into() } else { error })
     }
 
     fn fail(&mut self, how: &dyn Display, code: Option<i32>) -> Result<()> {

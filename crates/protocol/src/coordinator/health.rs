@@ -13,7 +13,13 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashSet, iter::repeat, mem, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeSet, HashSet},
+    iter::repeat,
+    mem,
+    ops::Range,
+    time::Duration,
+};
 
 use failing::FailingHosts;
 use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
@@ -507,17 +513,23 @@ impl Health {
     }
 }
 
-/// Whether some failures, each with its time, are [`Outages`] that may pass.
-fn may_pass<'a>(failures: impl Iterator<Item = (&'a Failure, Duration)>) -> bool {
-    let (mut failures, mut outages) = (Vec::from_iter(failures), Outages::default());
-    failures.sort_by_key(|&(failure, at)| (at, failure.origin == Origin::Killed));
-    // One kill fails every call of its node, and one blow may kill many nodes.
-    failures.dedup_by_key(|(failure, at)| (*at, failure.epoch, failure.origin == Origin::Killed));
-    for (failure, at) in failures {
-        match failure.origin {
-            Origin::Killed => outages.handle_kill(),
-            _ => _ = outages.handle_failure(at),
-        }
-    }
+/// Whether failures at these `times` are [`Outages`] that may pass.
+fn may_pass(times: impl Iterator<Item = Duration>) -> bool {
+    let mut outages = Outages::default();
+    BTreeSet::from_iter(times).into_iter().for_each(|at| _ = outages.handle_failure(at));
     outages.may_pass()
+}
+
+/// Some failures, each with its time, without the kills from outside. A daemon may kill the same work for its memory
+/// each time, though. So once kills have gone on for [`FORGIVEN`] with nothing saved, the later ones stay.
+fn without_kills<'a>(
+    failures: impl DoubleEndedIterator<Item = (&'a Failure, Duration)> + Clone,
+) -> impl DoubleEndedIterator<Item = (&'a Failure, Duration)> + Clone {
+    let kills = failures.clone().filter(|(it, _)| it.origin == Origin::Killed);
+    let kills = kills.map(|(it, at)| (it.attempt.milestone, at));
+    let latest = kills.clone().max_by_key(|&(_, at)| at).map(|(milestone, _)| milestone);
+    let first = kills.filter(|&(milestone, _)| Some(milestone) == latest).map(|(_, at)| at).min();
+    failures.filter(move |&(it, at)| {
+        it.origin != Origin::Killed || first.is_some_and(|first| at > first + FORGIVEN)
+    })
 }

@@ -155,7 +155,7 @@ pub enum Origin {
     Idle,
     /// Access to a file was denied, as it may be to one host alone.
     Denied,
-    /// Its node was killed, and nothing shows that the job has caused that.
+    /// Its node or its command was killed, and nothing shows that the job has caused that.
     Killed,
 }
 
@@ -383,8 +383,8 @@ impl Failure {
         matches!((self.cause, self.origin), (Cause::Error, Origin::Io | Origin::FullDisk))
     }
 
-    /// Whether it is that, or a kill. It then counts only among the [`Outages`](logstep_timing::Outages).
-    pub fn is_from_outside(&self) -> bool {
+    /// Whether it is that, or a kill.
+    fn is_from_outside(&self) -> bool {
         self.may_be_an_outage() || self.origin == Origin::Killed
     }
 

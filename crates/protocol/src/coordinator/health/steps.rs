@@ -15,7 +15,7 @@ use logstep_store::{
 };
 use logstep_timing::{FORGIVEN, OVERDUE, ROUND, STALL};
 
-use super::may_pass;
+use super::{may_pass, without_kills};
 use crate::{
     judge::Fault,
     members::Members,
@@ -372,9 +372,10 @@ impl FailedSteps {
         &self,
         milestone: Milestone,
     ) -> impl DoubleEndedIterator<Item = &Failure> + Clone {
-        let from_outside = self.open(milestone).filter(|it| it.is_from_outside());
-        let may_pass = may_pass(from_outside.map(|it| (it, self.times[&it.epoch])));
-        self.open(milestone).filter(move |it| !(may_pass && it.is_from_outside()))
+        let open = self.open(milestone).map(|it| (it, self.times[&it.epoch]));
+        let outages = open.clone().filter(|(it, _)| it.may_be_an_outage());
+        let may_pass = may_pass(outages.map(|(_, at)| at));
+        without_kills(open).map(|(it, _)| it).filter(move |it| !(may_pass && it.may_be_an_outage()))
     }
 
     /// The failures whose work has not succeeded since.

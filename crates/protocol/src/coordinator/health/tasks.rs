@@ -9,7 +9,7 @@ use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{OUTAGE, RETRY, ROUND};
 
-use super::{Orphans, breaks::Breaks, failing::FailingHosts, may_pass};
+use super::{Orphans, breaks::Breaks, failing::FailingHosts, may_pass, without_kills};
 use crate::message::record::BadTasks;
 use crate::{
     coordinator::scheduler::Scheduler,
@@ -98,9 +98,8 @@ impl FailedTasks {
             let case = self.unsettled.entry(task).or_insert_with(new_case);
             let earlier = case.failures.len() as u32;
             let pause = match failure.cause {
-                _ if failure.cause == Cause::Error
-                    || case.failures.len() > CRASHES && failure.origin != Origin::Killed =>
-                {
+                _ if failure.origin == Origin::Killed && earlier > 0 => ROUND,
+                _ if failure.cause == Cause::Error || case.failures.len() > CRASHES => {
                     RETRY.after(earlier)
                 }
                 // It has crashed twice. Let the other work be saved first.
@@ -315,19 +314,16 @@ impl Case {
         self.failures.iter().filter(|it| it.origin == Origin::Idle).count()
     }
 
-    /// An attempt that seemed to hang may only have been long, so it is not among them.
-    fn errors(&self) -> usize {
-        self.failures.iter().filter(|it| !it.is_crash() && it.origin != Origin::Idle).count()
-    }
-
     fn is_exhausted(&self, do_all_tasks_fail: bool) -> bool {
-        let failures = self.failures.iter().zip(self.times.iter().copied());
+        let failures = without_kills(self.failures.iter().zip(self.times.iter().copied()));
         let is_outage = do_all_tasks_fail || self.failures.iter().any(Failure::may_be_an_outage);
-        let may_pass = may_pass(failures.filter(|(it, _)| is_outage || it.is_from_outside()));
-        let crashes = self.crashes().filter(|it| !(may_pass && it.is_from_outside())).count();
+        let may_pass = is_outage && may_pass(failures.clone().map(|(_, at)| at));
+        let crashes = failures.clone().filter(|(it, _)| it.is_crash()).count();
+        // An attempt that seemed to hang may only have been long.
+        let errors = failures.filter(|(it, _)| !it.is_crash() && it.origin != Origin::Idle).count();
         let has_crashed_alone = self.crashes().any(|it| it.cause == Cause::Crash { alone: true });
         let lost_hosts = self.crashes().filter(|it| it.origin == Origin::LostHost).count();
-        self.errors() >= ERRORS && !(is_outage && may_pass)
+        errors >= ERRORS && !may_pass
             || has_crashed_alone && (crashes >= CRASHES || lost_hosts >= LOST_HOSTS)
     }
 

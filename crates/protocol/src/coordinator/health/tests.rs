@@ -848,15 +848,41 @@ fn a_task_is_not_blamed_for_the_loss_of_hosts_that_have_come_back() {
     }
 }
 
-#[test]
-fn a_task_that_is_always_killed_is_named_in_the_end() {
+/// The kill at which a lone host's job fails, if some work is killed every so many `seconds`, and a phase is saved
+/// after every so many `kills`.
+fn fatal_kill(work: &Work, cause: Cause, seconds: u64, kills: u64) -> Option<u64> {
     let mut bench = Bench::of(1);
-    let kills = (1..100).find(|&epoch| {
-        let crash = bench.failure(0, Work::Map(7.into()), Cause::Crash { alone: true });
-        bench.report(vec![Failure { origin: Origin::Killed, epoch: Epoch(epoch), ..crash }]);
-        bench.health.bad_tasks().contains(7)
-    });
-    assert_eq!(kills, Some(24));
+    (1..400).find(|&kill| {
+        let mut failure = bench.failure(0, work.clone(), cause);
+        let milestone = Milestone { waves: kill / kills, ..Milestone::default() };
+        (failure.attempt.milestone, bench.health.orders.standing.milestone) =
+            (milestone, milestone);
+        bench.members = Members::for_test(kill as u32, [(0, 1)]);
+        bench.now = Duration::from_secs(kill * seconds);
+        bench.report(vec![Failure {
+            origin: Origin::Killed,
+            epoch: Epoch(kill as u32),
+            ..failure
+        }]);
+        let Bench { health, members, .. } = &bench;
+        health.fatal(members, false).or(health.fatal_commit(members)).is_some()
+    })
+}
+
+#[test]
+fn work_that_is_always_killed_is_named_only_once_nothing_has_been_saved_for_half_an_hour() {
+    let (task, reducer) = (Work::Map(7.into()), Work::Reduce(KeyRange::ALL));
+    let crash = Cause::Crash { alone: true };
+    for (work, cause, attempts) in [
+        (&task, crash, 5),
+        (&reducer, crash, 5),
+        (&Work::Commit, crash, 5),
+        (&task, Cause::Error, 4),
+        (&reducer, Cause::Error, 2),
+    ] {
+        assert_eq!(fatal_kill(work, cause, 10, u64::MAX), Some(181 + attempts), "{work}");
+        assert_eq!(fatal_kill(work, cause, 100, 15), None, "{work}");
+    }
 }
 
 #[test]

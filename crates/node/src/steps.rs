@@ -179,7 +179,10 @@ impl Steps {
                 let (survey, outbox) = blocking(survey).await?;
                 (Answer::Surveyed(survey), WaveState::Surveyed(outbox))
             }
-            (Step::Sample(scope, resolution), WaveState::Surveyed(mut outbox)) => {
+            (
+                Step::Sample(scope, resolution),
+                WaveState::Surveyed(mut outbox) | WaveState::Sampled(mut outbox),
+            ) => {
                 outbox.narrow(scope, &runtime);
                 let sample =
                     move || sketch(&mut outbox, Some(resolution), &runtime).map(|it| (it, outbox));

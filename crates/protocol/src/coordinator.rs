@@ -35,6 +35,8 @@ mod startup;
 #[cfg(test)]
 mod tests;
 mod throttle;
+#[cfg(test)]
+mod under_losses;
 mod unread;
 mod wave;
 

@@ -290,11 +290,15 @@ impl Coordinator {
             || self.pacing.is_wave_due(waited, self.levels.fullest, now);
         if let Some((stage, group)) = self.bad_group_in_the_way() {
             self.commits.push(Change::Abandoned { stage, group });
-        } else if let Some((stage, groups)) = self.ripe_groups(is_due) {
+        } else if let Some((stage, mut groups)) = self.ripe_groups(is_due) {
+            let limit = self.pacing.limit(stage, &self.ledger, self.futile_epochs(), now);
+            if let Some(limit) = limit {
+                groups = limit.groups_to_survey(stage, groups, &self.ledger);
+            }
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, map_left, now);
-            let mut wave = wave.sized_by(self.pacing.limit(stage, self.futile_epochs(), now), each);
+            let mut wave = wave.sized_by(limit, each);
             wave.limit_for_saving =
                 self.pacing.limit_for_saving(stage, self.members.threads(), &self.ledger);
             wave.stint = self.pacing.stint(now);

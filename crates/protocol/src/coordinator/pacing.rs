@@ -10,12 +10,16 @@
 //! While there is mapping to do, a small wave is left to as few nodes as can reduce it in good time. So
 //! the files grow with the work, and not with hosts times waves.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use logstep_api::Stage;
+use logstep_store::ranges::RangeSet;
 use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, HICCUP, ROUND, STALL};
 
 use crate::{losses::Gaps, saved::ledger::Ledger};
@@ -43,7 +47,7 @@ const FIRST_SLICE_BYTES: u64 = 4 << 20;
 /// are left.
 const FIRST_SHARE: u64 = 8;
 
-/// That guess is lowered each time that so many more epochs have saved nothing.
+/// A new leader's guess is halved each time that so many more epochs have saved nothing.
 const EPOCHS_A_GUESS: u32 = 4;
 
 /// A wave is planned to take at least this many times its planning. That stands for its fixed costs,
@@ -52,9 +56,6 @@ const PLANNINGS_A_WAVE: u32 = 4;
 
 /// About this many waves should fit in `--save-every`, since each may take longer than was planned.
 const WAVES_A_SAVE: u32 = 4;
-
-/// No wave is limited to less than one in this many of the bytes that are left, which is about one sample of a survey.
-const SMALLEST_SHARE: u64 = 1024;
 
 /// A call of the last reducer, its wait on the node, and its wait at the leader each get a share of `--save-every`,
 /// or of the time between two losses.
@@ -242,24 +243,36 @@ impl Pacing {
         }
     }
 
-    /// The limit of the next wave, if hosts keep being lost. A new leader does not know what waves
+    /// The limit of the next wave, if hosts keep being lost. A new leader goes by the `ledger`. That does not tell what waves
     /// have been cut off, so it takes the less, the more `futile_epochs` have saved nothing.
-    pub fn limit(&self, stage: Stage, futile_epochs: u32, now: Duration) -> Option<Limit> {
+    pub fn limit(
+        &self,
+        stage: Stage,
+        ledger: &Ledger,
+        futile_epochs: u32,
+        now: Duration,
+    ) -> Option<Limit> {
         let (planning, half_a_gap) = (self.times.planning, self.share_of_a_gap(2, now)?);
         // However slow the planning, the rest must be short enough to end before the next loss.
         let worthwhile = (PLANNINGS_A_WAVE * planning).min(planning + half_a_gap);
         let time = self.wave_time(now)?.max(worthwhile);
-        let bytes = self.times.waves.get(&stage).and_then(|it| it.bytes_in(time));
-        let shares = FIRST_SHARE * u64::from(1 + futile_epochs / EPOCHS_A_GUESS);
-        Some(bytes.map_or(Limit::OneIn(shares), Limit::Bytes))
+        // A wave may take as long as its slowest key, however small it is. If that fits, to cut it would only idle threads.
+        let fits = |took: &Duration| *took < half_a_gap * 3 / 2;
+        let or_longer = |took: Option<Duration>| time.max(took.filter(fits).unwrap_or_default());
+        let fixed = self.times.fixed.get(&stage).map(|&fixed| fixed + fixed / 8);
+        let own = self.times.waves.get(&stage).and_then(|it| it.bytes_in(or_longer(fixed)));
+        let caution = 1 << (futile_epochs / EPOCHS_A_GUESS).min(32);
+        let logged = || {
+            let last = Timing::logged(stage, ledger)?;
+            Some(last.bytes_in(or_longer(Some(last.took)))? / caution)
+        };
+        Some(own.or_else(logged).map_or(Limit::OneIn(FIRST_SHARE * caution), Limit::Bytes))
     }
 
     /// The limit that `--save-every` sets to the next wave, among so many `threads`. A new leader goes by the `ledger`.
     pub fn limit_for_saving(&self, stage: Stage, threads: u64, ledger: &Ledger) -> Option<Limit> {
-        let logged = ledger.last_wave().filter(|it| it.0 == stage);
-        let logged = logged.map(|(_, bytes, took)| Timing { bytes, took });
-        let (time, last) =
-            (self.time_between_saves(stage), self.times.waves.get(&stage).copied().or(logged));
+        let time = self.time_between_saves(stage);
+        let last = self.times.waves.get(&stage).copied().or(Timing::logged(stage, ledger));
         // A small wave would make a quick reducer seem slow.
         let is_telling = |it: &Timing| it.took > time / 2 || self.times.slow.contains(&stage);
         let timed = last.filter(is_telling).and_then(|it| it.bytes_in(time));
@@ -324,6 +337,10 @@ impl Pacing {
 }
 
 impl Timing {
+    fn logged(stage: Stage, ledger: &Ledger) -> Option<Self> {
+        ledger.last_wave(stage).map(|(bytes, took)| Self { bytes, took })
+    }
+
     /// Fixed costs make small work seem slow. So work that was both smaller and quicker than the last
     /// counts only if it `was_limited` by [`Self::bytes_in`].
     fn add(&mut self, bytes: u64, took: Duration, was_limited: bool) {
@@ -351,10 +368,28 @@ impl Limit {
     /// leave a small remainder.
     pub fn of(self, left: u64) -> u64 {
         let bytes = match self {
-            Self::Bytes(bytes) => bytes.max(left / SMALLEST_SHARE),
+            Self::Bytes(bytes) => bytes,
             Self::OneIn(parts) => left / parts,
         };
         if bytes >= left - left / 4 { u64::MAX } else { bytes }
+    }
+
+    /// The first of some complete `groups`, as many as are well over this limit by their saved pairs. To survey
+    /// all that are left might take longer than the time between two losses.
+    pub fn groups_to_survey(self, stage: Stage, groups: RangeSet, ledger: &Ledger) -> RangeSet {
+        let units = |groups: &RangeSet| ledger.shape().units_of(stage, groups);
+        let bytes_only_in = |groups: &RangeSet, others: &RangeSet| {
+            let (own, others) = (units(groups), units(others));
+            let manifests = ledger.manifests(stage).iter();
+            let manifests = manifests.filter(|it| it.units.meets(&own) && !it.units.meets(&others));
+            manifests.map(|it| it.bytes).fold(0, u64::saturating_add)
+        };
+        let wanted = self.of(bytes_only_in(&groups, &RangeSet::default())).saturating_mul(2);
+        let (mut first, mut rest) = (RangeSet::default(), groups);
+        while !rest.is_empty() && bytes_only_in(&first, &rest) <= wanted {
+            first.add(&rest.take(first.len().max(2)));
+        }
+        first
     }
 
     /// Whether it is worth cutting a group of so many `bytes` that could be reduced whole. Its tasks
@@ -364,149 +399,5 @@ impl Limit {
             Self::Bytes(limit) => bytes / 3 > limit,
             Self::OneIn(shares) => shares > FIRST_SHARE,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const STAGE: Stage = Stage::FIRST;
-
-    fn seconds(seconds: u64) -> Duration {
-        Duration::from_secs(seconds)
-    }
-
-    fn gap_of(gap: u64) -> Option<Gaps> {
-        Some(Gaps { count: 1, since: seconds(gap) })
-    }
-
-    /// That of an epoch which follows a loss, half a minute after the one before.
-    fn after_two_losses(times: Timings) -> Pacing {
-        Pacing::new(seconds(60).into(), gap_of(30), times)
-    }
-
-    #[test]
-    fn waves_and_saves_are_short_only_while_hosts_are_lost_often() {
-        for (gaps, limit, slice) in [(None, None, 15), (gap_of(30), Some(Limit::OneIn(8)), 3)] {
-            let pacing = Pacing::new(seconds(60).into(), gaps, Timings::default());
-            assert_eq!(pacing.limit(STAGE, 0, Duration::ZERO), limit);
-            assert_eq!(pacing.is_wave_due(Some(seconds(10)), 0, Duration::ZERO), limit.is_some());
-            assert_eq!(pacing.slice_time(Duration::ZERO), seconds(slice));
-        }
-        let mut pacing = after_two_losses(Timings::default());
-        pacing.handle_wave_start(STAGE, seconds(3600 - 14));
-        assert!(!pacing.is_wave_due(None, 0, seconds(3600)));
-    }
-
-    #[test]
-    fn a_wave_that_outlasts_save_every_makes_way_for_smaller_ones() {
-        let limits = SaveLimits { is_chain_quick: false, ..seconds(60).into() };
-        let mut pacing = Pacing::new(limits, None, Timings::default());
-        let plan = logstep_api::Plan { stages: 2, ..logstep_api::Plan::new(1) };
-        let ledger = Ledger::new(1, crate::shape::Shape::of(&plan).unwrap());
-        let load = Load { stage: STAGE, bytes: 1000, is_limited: false, threads: 1 };
-        assert_eq!([59, 75].map(|it| pacing.give_up_if_late(load, seconds(it))), [false, true]);
-        assert_eq!(pacing.limit_for_saving(STAGE, 1, &ledger), Some(Limit::Bytes(100)));
-        assert_eq!(pacing.limit_for_saving(STAGE.next(), 1, &ledger), None);
-    }
-
-    #[test]
-    fn a_new_leader_takes_ever_less_and_then_cuts_groups_while_no_wave_ends() {
-        let pacing = after_two_losses(Timings::default());
-        let limits = [3, 4, 8].map(|futile| pacing.limit(STAGE, futile, Duration::ZERO).unwrap());
-        assert_eq!(limits, [8, 16, 24].map(Limit::OneIn));
-        assert_eq!(limits.map(|it| it.cuts_a_group_of(1000)), [false, true, true]);
-    }
-
-    #[test]
-    fn waves_that_take_as_long_as_their_slowest_key_do_not_shrink_to_one_key() {
-        let mut pacing = Pacing::new(seconds(60).into(), None, Timings::default());
-        let plan = logstep_api::Plan { stages: 2, ..logstep_api::Plan::new(1) };
-        let ledger = Ledger::new(1, crate::shape::Shape::of(&plan).unwrap());
-        let mut bytes = 1000;
-        for took in [1, 30, 30, 30, 30, 30] {
-            let load = Load { stage: STAGE, bytes, is_limited: true, threads: 1 };
-            pacing.handle_wave_end(load, Duration::ZERO, seconds(took));
-            bytes = pacing.limit_for_saving(STAGE, 1, &ledger).unwrap().of(10_000).min(1000);
-        }
-        assert_eq!(bytes, 1000);
-    }
-
-    #[test]
-    fn waves_shrink_to_fit_between_losses_that_come_every_second() {
-        let pacing = Pacing::new(seconds(60).into(), gap_of(1), Timings::default());
-        let time = pacing.wave_time(Duration::ZERO).unwrap();
-        assert!(time < seconds(1), "no wave fits between two losses");
-    }
-
-    #[test]
-    fn slow_planning_does_not_make_a_wave_outlast_the_gap() {
-        let load = Load { stage: STAGE, bytes: 1000, is_limited: false, threads: 1 };
-        let mut pacing = after_two_losses(Timings::default());
-        pacing.handle_wave_end(load, seconds(10), seconds(50));
-        assert_eq!(pacing.limit(STAGE, 0, Duration::ZERO), Some(Limit::Bytes(500)));
-    }
-
-    #[test]
-    fn the_next_epoch_sizes_its_waves_by_those_that_ended_or_were_cut_off() {
-        let load = Load { stage: STAGE, bytes: 1000, is_limited: false, threads: 1 };
-        let mut pacing = after_two_losses(Timings::default());
-        pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
-        let pacing = after_two_losses(pacing.retire(None, seconds(2)));
-        assert_eq!(pacing.limit(STAGE, 0, Duration::ZERO), Some(Limit::Bytes(3750)));
-        let pacing = after_two_losses(pacing.retire(Some(load), seconds(15)));
-        assert_eq!(pacing.limit(STAGE, 0, Duration::ZERO), Some(Limit::Bytes(250)));
-    }
-
-    #[test]
-    fn pairs_are_saved_sooner_the_shorter_the_life_of_a_host() {
-        let first_save = |losses, since_crash: Option<u64>| {
-            let since_crash = since_crash.map(seconds);
-            let limits = SaveLimits {
-                groups: seconds(60),
-                tasks: seconds(1800),
-                since_crash,
-                is_chain_quick: true,
-            };
-            let pacing = Pacing::new(limits, losses, Timings::default());
-            (0..9999).find(|&waited| pacing.is_save_due(Some(seconds(waited)), 16, Duration::ZERO))
-        };
-        assert_eq!(first_save(None, None), Some(1800));
-        let with_gap = |gap| first_save(gap_of(gap), None);
-        assert_eq!([5, 20, 200, 3600].map(with_gap), [40, 60, 400, 1800].map(Some));
-        assert_eq!([0, 600, 9000].map(|it| first_save(None, Some(it))), [60, 300, 1800].map(Some));
-    }
-
-    #[test]
-    fn a_thread_gets_what_it_can_reduce_before_the_next_wave_or_the_end_of_the_map() {
-        let mut pacing = Pacing::new(seconds(60).into(), None, Timings::default());
-        let bytes = |pacing: &Pacing, left| pacing.bytes_a_thread(STAGE, seconds(left), seconds(2));
-        assert_eq!(bytes(&pacing, 100), None);
-        let load = Load { stage: STAGE, bytes: 8000, is_limited: false, threads: 4 };
-        pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
-        assert_eq!([100, 4, 0].map(|left| bytes(&pacing, left)), [7500, 2000, 0].map(Some));
-        assert_eq!(bytes(&after_two_losses(pacing.retire(None, seconds(2))), 100), None);
-    }
-
-    #[test]
-    fn waves_come_sooner_as_a_long_map_ends() {
-        let mut pacing = Pacing::new(seconds(60).into(), None, Timings::default());
-        for (last_wave, is_due) in [(2, false), (30, true)] {
-            pacing.handle_wave_start(STAGE, seconds(last_wave));
-            let with_left = |left| pacing.is_tapering(seconds(left), seconds(last_wave + 5));
-            assert_eq!([6, 4].map(with_left), [false, is_due]);
-        }
-    }
-
-    #[test]
-    fn the_next_epoch_sizes_its_slices_likewise() {
-        let mut pacing = after_two_losses(Timings::default());
-        assert_eq!(pacing.start_slice(false, 20_000, Duration::ZERO), 100);
-        pacing.handle_slice_end(100, true, seconds(1));
-        let mut pacing = after_two_losses(pacing.retire(None, seconds(1)));
-        assert_eq!(pacing.start_slice(false, 20_000, Duration::ZERO), 300);
-        let mut pacing = after_two_losses(pacing.retire(None, seconds(6)));
-        assert_eq!(pacing.start_slice(false, 20_000, Duration::ZERO), 75);
     }
 }

@@ -3,7 +3,8 @@
 //! Every node answers each step before the next begins:
 //!
 //! 1. *Survey*: nodes find their pairs and sketch them coarsely. The leader takes the keys that fit.
-//! 2. *Sample*: they sketch those keys finely. The leader cuts them into ranges.
+//! 2. *Sample*: they sketch those keys finely. The leader cuts them into ranges. If they are still too many
+//!    to reduce between two losses, it takes fewer and has those sampled.
 //! 3. *Shuffle*: each pair goes to the node of its range.
 //! 4. *Reduce*: the job's reducers run, and their parts or pairs are made durable. In the last stage, a long
 //!    reduce has its parts committed as it goes, and a later wave passes over their keys.
@@ -42,6 +43,9 @@ use crate::{
 /// About how many samples the leader's sketch has. With n samples for each range, the ranges are
 /// even to within about 1/sqrt(n).
 const SAMPLES: u64 = 1 << 18;
+
+/// The same for a survey's.
+const SURVEY_SAMPLES: u64 = 1024;
 
 /// A giant key is *parked*: each sender writes its values to storage, and sends only a reference.
 /// That is done only if each sender has about this much to write. A lighter key that overflows its
@@ -97,8 +101,8 @@ pub enum Next {
 
 enum Kind {
     Survey,
-    /// Holds how many bytes the node with the least room can take.
-    Sample(u64),
+    /// Holds how many bytes the node with the least room can take, and the [room](Survey::room) of a thread.
+    Sample(u64, u64),
     Shuffle(Splitters),
     /// Also holds the id that names its files.
     Reduce(Splitters, WriteId),
@@ -220,7 +224,7 @@ impl Wave {
 
     pub fn describe(&self, nodes: u32) -> String {
         let doing = match self.step {
-            Kind::Survey | Kind::Sample(_) => "planning",
+            Kind::Survey | Kind::Sample(..) => "planning",
             Kind::Shuffle(_) => "shuffling",
             Kind::Reduce(..) | Kind::Write(_) => "reducing",
         };
@@ -256,7 +260,13 @@ impl Wave {
                 (self.intake, self.measures.planning) = (survey.tasks.intake(), took);
                 Next::Step(self.narrow(&survey, ledger, members))
             }
-            (Kind::Sample(room), Answer::Sampled(sketch, _)) => {
+            (Kind::Sample(heavy, room), Answer::Sampled(sketch, _))
+                if self.is_far_too_large(&sketch, heavy, ledger) =>
+            {
+                self.measures.planning += took;
+                Next::Step(self.narrow(&Survey { sketch, room, ..<_>::default() }, ledger, members))
+            }
+            (Kind::Sample(room, _), Answer::Sampled(sketch, _)) => {
                 self.measures.planning += took;
                 let weigh = |(most, all): (u64, u64), it| (most.max(it), all.saturating_add(it));
                 let (heaviest, bytes) = sketch.weights().fold((0, 0), weigh);
@@ -386,11 +396,14 @@ impl Wave {
         let fewest_threads = reducers.iter().map(|&(_, threads)| threads).min().unwrap_or(1);
         let [capacity, heavy] =
             [threads, fewest_threads.into()].map(|it| survey.room.saturating_mul(it));
-        self.step = Kind::Sample(heavy);
-        let for_saving = self.bytes_allowed(self.limit_for_saving, survey, ledger);
+        self.step = Kind::Sample(heavy, survey.room);
+        let for_saving = self.bytes_allowed(self.limit_for_saving, &survey.sketch, ledger);
         let least =
-            a_key_for_each(threads, &survey.sketch).max(Limit::Bytes(0).of(survey.sketch.weight()));
-        let limit = self.bytes_allowed(self.limit, survey, ledger).min(for_saving.max(least));
+            a_key_for_each(threads, &survey.sketch).max(survey.sketch.weight() / SURVEY_SAMPLES);
+        let limit =
+            self.bytes_allowed(self.limit, &survey.sketch, ledger).min(for_saving.max(least));
+        // A share is of all that was surveyed.
+        self.limit = self.limit.map(|it| Limit::Bytes(it.of(survey.sketch.weight()).max(limit)));
         if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(capacity), heavy) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
@@ -420,6 +433,12 @@ impl Wave {
         )
     }
 
+    /// Whether the keys that were sampled are well over its limit, and can be cut. One sample of a survey may be.
+    fn is_far_too_large(&self, sketch: &Sketch, heavy: u64, ledger: &Ledger) -> bool {
+        let most = self.bytes_allowed(self.limit, sketch, ledger).saturating_mul(2);
+        most < sketch.weight() && splitters::wave_end(sketch, most, heavy).is_some()
+    }
+
     /// What to cut the keys by, unless that is just their bytes. The reducers have so much memory to `spare`.
     fn costs(&self, sketch: &Sketch, spare: u64, ledger: &Ledger) -> Option<Sketch> {
         let (shape, stage) = (ledger.shape(), self.scope.stage);
@@ -434,11 +453,11 @@ impl Wave {
 
     /// What a `limit` comes to. That cuts a group only if it is begun, is the whole stage, is far too large,
     /// or has taken so long to map that its tasks are being saved.
-    fn bytes_allowed(&self, limit: Option<Limit>, survey: &Survey, ledger: &Ledger) -> u64 {
+    fn bytes_allowed(&self, limit: Option<Limit>, sketch: &Sketch, ledger: &Ledger) -> u64 {
         let Some(limit) = limit else { return u64::MAX };
         let (shape, stage) = (ledger.shape(), self.scope.stage);
         let first = shape.keys_of(stage, &self.scope.groups.clone().take(1));
-        let first = survey.sketch.filter(|key| first.contains(key)).weight();
+        let first = sketch.filter(|key| first.contains(key)).weight();
         let is_stored_stage = self.unsaved.is_empty() && !shape.has_prefix(stage);
         let has_outlasted_losses =
             self.pieces > 0 && stage == Stage::FIRST && self.scope.groups.len() == 1;
@@ -446,7 +465,7 @@ impl Wave {
             || has_outlasted_losses
             || ledger.open(stage).is_some()
             || limit.cuts_a_group_of(first);
-        limit.of(survey.sketch.weight()).max(if may_cut { 0 } else { first })
+        limit.of(sketch.weight()).max(if may_cut { 0 } else { first })
     }
 
     fn measure(&mut self, mut loads: Vec<u64>) {

@@ -47,9 +47,9 @@ pub struct Ledger {
     /// The groups that have been [delivered](logstep_api::Delivery). The user may have taken their folders away.
     #[serde(default)]
     delivered: RangeSet,
-    /// The stage, the bytes and the time of this launch's last wave.
+    /// The bytes and the time of this launch's last wave in each stage.
     #[serde(default)]
-    last_wave: Option<(Stage, u64, Duration)>,
+    last_waves: BTreeMap<Stage, (u64, Duration)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ impl Ledger {
             finished: false,
             phases: 0,
             delivered: RangeSet::default(),
-            last_wave: None,
+            last_waves: BTreeMap::new(),
         }
     }
 
@@ -86,7 +86,7 @@ impl Ledger {
     pub fn resumed_by(mut self, launch: u64, shape: Shape) -> Self {
         self.listings.retain(|&source, _| source < shape.sources());
         match self.has_work() {
-            true => Self { launch, shape, last_wave: None, ..self },
+            true => Self { launch, shape, last_waves: BTreeMap::new(), ..self },
             false => {
                 Self { phases: self.phases, listings: self.listings, ..Self::new(launch, shape) }
             }
@@ -108,9 +108,9 @@ impl Ledger {
         self.launch
     }
 
-    /// The stage, the bytes and the time of this launch's last wave, by which a new leader sizes the next.
-    pub fn last_wave(&self) -> Option<(Stage, u64, Duration)> {
-        self.last_wave
+    /// The bytes and the time of this launch's last wave in a stage, by which a new leader sizes the next.
+    pub fn last_wave(&self, stage: Stage) -> Option<(u64, Duration)> {
+        self.last_waves.get(&stage).copied()
     }
 
     /// The job's numbering.
@@ -290,7 +290,7 @@ impl Ledger {
             Entry::Reduced(wave) => {
                 let WaveMeasures { planning, shuffling, reducing, bytes, .. } = wave.measures;
                 let took = planning.saturating_add(shuffling).saturating_add(reducing);
-                self.last_wave = Some((wave.stage, bytes, took));
+                self.last_waves.insert(wave.stage, (bytes, took));
                 self.advance(*wave)
             }
             Entry::Parts(manifest) => {

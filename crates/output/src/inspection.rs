@@ -221,16 +221,6 @@ fn inspect(
     if !trusted.is_empty() && !is_local(folder.path()) {
         thread::sleep(DATE_LAG.saturating_sub(quiet_since.elapsed()));
     }
-    inspect_at_once(list, folder, trusted, bookmarks)
-}
-
-/// The same for files that have just been read back, however few they are.
-pub fn inspect_at_once(
-    list: &List,
-    folder: &Folder,
-    trusted: &[SystemTime],
-    bookmarks: &Bookmarks,
-) -> Result<()> {
     let (all, began) = (Vec::from_iter(&list.0), Instant::now());
     let mut seen = SeenDates { folder, dates: BTreeMap::new() };
     let mut unread = seen.changes_among(&all)?;

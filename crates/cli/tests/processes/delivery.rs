@@ -521,3 +521,30 @@ fn a_finished_job_whose_reads_are_gone_takes_no_other_jobs_folder_for_its_own() 
     job.run("--nodes 1 --overwrite").assert_success();
     assert_as_fresh(&job);
 }
+
+/// A file server may move the date of a write only a second later.
+#[test]
+fn a_file_that_is_damaged_after_it_was_read_back_is_not_delivered_though_its_date_is_the_same() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
+    run_afresh(&job);
+    job.write("hold", "");
+    let list = Calls::first("open64", "*.outbox/*/checksums.tsv");
+    let host = job.start_faulty(list, Fault::Hold, "--nodes 1");
+    wait_until("the folder is being packed", || job.matching_calls() > 0);
+    job.sh("set -e; cram=$(echo out.state/out/*.outbox/*/P0001.cram); touch -r $cram date
+            printf damage | dd of=$cram bs=1 seek=2000 conv=notrunc status=none
+            touch -r date $cram; rm hold");
+    assert!(host.wait().status.success());
+    assert_as_fresh(&job);
+}
+
+#[test]
+fn a_planner_goes_on_though_another_has_removed_the_hidden_folder_that_both_were_trying() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
+    job.write("hold", "");
+    let probe = Calls::first("open64", "*/.deliver.logstep-*/*.probe");
+    let host = job.start_faulty(probe, Fault::Hold, "--nodes 1");
+    wait_until("it tries the destination", || job.matching_calls() > 0);
+    job.sh("rmdir dir/.deliver.logstep-* && rm hold");
+    host.wait().assert_success();
+}

@@ -13,8 +13,8 @@ use logstep_output::{
     delivery::outbox,
     replaced::SHELF,
 };
-use logstep_state::{JobSpec, files, ownership, warn};
-use logstep_store::storage::patiently;
+use logstep_state::{JobSpec, errors::is_not_found, files, ownership, warn};
+use logstep_store::{retry::Outlast, storage::patiently};
 
 use crate::out_folder::can_rename;
 
@@ -39,14 +39,18 @@ pub fn restore(spec: &JobSpec) -> Result<()> {
 pub fn make_destination(
     spec: &JobSpec,
     out: &Path,
-    check_is_shared: impl FnOnce(&Path) -> Result<()>,
+    mut check_is_shared: impl FnMut(&Path) -> Result<()>,
 ) -> Result<Option<PathBuf>> {
     let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(None) };
     let hidden = files::out_beside(&destination.join("deliver"), &spec.state);
     ownership::claim(&hidden)?;
     // They are named as an old epoch's files, so a sweep deletes them too.
     let probes = [out, &hidden].map(|it| it.join(format!("0-{:016x}.probe", fastrand::u64(..))));
-    let can_link = check_is_shared(&hidden).and_then(|()| can_link(&probes, &destination));
+    // A host that has overtaken this one in planning removes the folder when it is done.
+    let can_link = Outlast::Moment.errors(is_not_found, || {
+        ownership::claim(&hidden)?;
+        check_is_shared(&hidden).and_then(|()| can_link(&probes, &destination))
+    });
     files::delete_all(
         &[files::leftovers(&hidden, |it| it.ends_with(".probe")), probes.into()].concat(),
     );

@@ -403,7 +403,8 @@ impl Conduct {
                 let missed = is_not_found(&error).then(|| format!("{error:#}"));
                 // The other hosts repeat the ending, so it says where the error was met.
                 let error = error.context(format!("on host {machine}"));
-                let stake = if escapes_witnesses(&error) { Local::StepDown } else { Local::Ended };
+                let stake =
+                    if may_come_of_a_mount(&error) { Local::StepDown } else { Local::Ended };
                 self.check_mount(Some(stake(failure(&error))), missed);
             }
         }

@@ -36,6 +36,8 @@ pub struct EpochLog {
     len: u64,
     opened: Option<LoggedEpoch>,
     last: Last,
+    /// The latest epoch whose seal this host has found withdrawn.
+    sealed_in: Option<Epoch>,
 }
 
 /// What to do about a view.
@@ -60,7 +62,7 @@ enum Last {
 impl EpochLog {
     /// Knows nothing yet.
     pub fn new(log: Log) -> Self {
-        Self { log, len: 0, opened: None, last: Last::Open }
+        Self { log, len: 0, opened: None, last: Last::Open, sealed_in: None }
     }
 
     /// Takes in a record that a peer has passed on.
@@ -188,6 +190,12 @@ impl EpochLog {
     /// Notes that the sealed folder has been withdrawn, so that more records may follow the seal.
     pub fn void_seal(&mut self) {
         self.last = Last::Open;
+        self.sealed_in = self.opened.as_ref().map(|opened| opened.as_ref().epoch);
+    }
+
+    /// Whether that has happened in the epoch before `view`'s.
+    pub fn follows_a_seal(&self, view: &View) -> bool {
+        self.sealed_in.map(Epoch::next) == Some(view.epoch)
     }
 
     /// Takes the seal for the end of an earlier launch, whose output this host means to replace.

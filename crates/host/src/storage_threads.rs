@@ -373,7 +373,13 @@ impl LogClient {
     }
 
     fn propose(&mut self, mut view: View) -> Result<Reply<LoggedEpoch, Ending>> {
-        if self.blames_storage(&view) && !self.shows_that_writes_return() {
+        // Its seniors may have been publishing, or waiting for another host to.
+        if self.epoch_log.follows_a_seal(&view) {
+            view.excluded.retain(|it| !self.blames_storage(it));
+        }
+        if view.excluded.iter().any(|it| self.blames_storage(it))
+            && !self.shows_that_writes_return()
+        {
             return Ok(Reply::Looked(Some(self.look()?)));
         }
         let heartbeat = self.heartbeat()?;
@@ -440,11 +446,10 @@ impl LogClient {
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
     }
 
-    /// Whether a view is the first to exclude some host for slow storage.
-    fn blames_storage(&self, view: &View) -> bool {
+    /// Whether an exclusion is new, and for slow storage.
+    fn blames_storage(&self, exclusion: &Exclusion) -> bool {
         let before = self.epoch_log.opened().map_or(&[][..], |it| &it.as_ref().excluded);
-        let is_slow = |it: &&Exclusion| matches!(it.trial, Trial::Write { within: Some(_) });
-        view.excluded.iter().filter(is_slow).any(|it| !before.contains(it))
+        matches!(exclusion.trial, Trial::Write { within: Some(_) }) && !before.contains(exclusion)
     }
 
     /// The server may answer look-ups and hold up the writes of all hosts. A proposal that waits for

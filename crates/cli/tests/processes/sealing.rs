@@ -117,6 +117,23 @@ fn survivors_take_turns_to_publish() {
 }
 
 #[test]
+fn a_survivor_that_is_still_at_the_last_check_is_not_blamed_for_opening_no_epoch() {
+    let (job, roster) = (Job::numbered(6, "", ""), Job::loopback_hosts(3));
+    job.write("hold", "");
+    let checks = Calls { name: "pread64", path: "*.staging/checksums.tsv", numbers: 1..=2 };
+    let options = |index| format!("{roster} --host-index {index} --nodes 1 --start-wait 5m");
+    let [leader, second, third] =
+        [0, 1, 2].map(|index| job.start_faulty(checks.clone(), Fault::Hold, &options(index)));
+    let gate = Gate::reach(&job);
+    damage(&job, "part-00000", "echo damage >>$file");
+    leader.kill();
+    wait_until("an epoch opens without the second", || third.stderr().contains("logstep: epoch "));
+    assert_eq!(job.excluded(), []);
+    gate.open();
+    job.finish([second, third]);
+}
+
+#[test]
 fn so_does_the_next_launch_even_if_the_date_hides_it() {
     let (job, hosts, _gate) = sealed_job();
     hosts.iter().for_each(|host| host.signal_all(Signal::STOP));

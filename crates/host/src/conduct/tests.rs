@@ -87,6 +87,17 @@ fn one_check_of_the_mount_serves_all_trouble_that_comes_meanwhile() {
 }
 
 #[test]
+fn a_shared_file_that_is_missed_during_another_check_does_not_end_the_launch() {
+    let mut conduct = member(3);
+    conduct.handle_trouble(Trouble::Work);
+    let missing = io::Error::from(io::ErrorKind::NotFound).into();
+    conduct.handle_trouble(Trouble::Loading(missing, "n0".into()));
+    conduct.handle_diagnosis(Diagnosis::Unclear);
+    let mut commands = iter::from_fn(|| conduct.poll_command());
+    assert!(!commands.any(|it| matches!(it, Command::Act(Action::End(_)))));
+}
+
+#[test]
 fn a_node_that_cannot_start_ends_only_a_lone_host() {
     for (hosts, expected) in [(1, &["fail"][..]), (2, &[])] {
         let mut conduct = member(hosts);

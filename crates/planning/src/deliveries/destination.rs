@@ -43,17 +43,18 @@ pub fn make_destination(
 ) -> Result<Option<PathBuf>> {
     let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(None) };
     let hidden = files::out_beside(&destination.join("deliver"), &spec.state);
-    ownership::claim(&hidden)?;
-    // They are named as an old epoch's files, so a sweep deletes them too.
-    let probes = [out, &hidden].map(|it| it.join(format!("0-{:016x}.probe", fastrand::u64(..))));
     // A host that has overtaken this one in planning removes the folder when it is done.
     let can_link = Outlast::Moment.errors(is_not_found, || {
         ownership::claim(&hidden)?;
-        check_is_shared(&hidden).and_then(|()| can_link(&probes, &destination))
+        // They are named as an old epoch's files, so a sweep deletes them too.
+        let probes =
+            [out, &hidden].map(|it| it.join(format!("0-{:016x}.probe", fastrand::u64(..))));
+        let can_link = check_is_shared(&hidden).and_then(|()| can_link(&probes, &destination));
+        files::delete_all(
+            &[files::leftovers(&hidden, |it| it.ends_with(".probe")), probes.into()].concat(),
+        );
+        can_link
     });
-    files::delete_all(
-        &[files::leftovers(&hidden, |it| it.ends_with(".probe")), probes.into()].concat(),
-    );
     // After an error the folder stays, since another host may have launched with it meanwhile.
     if !can_link? {
         return Ok(Some(hidden));

@@ -210,7 +210,7 @@ pub fn inspect_sealed(
 ///
 /// The job's last write to any of them was before `quiet_since`. A file server may be slow to show
 /// the date of such a write, so no date is looked at until [`DATE_LAG`] has passed since then.
-fn inspect(
+pub fn inspect(
     list: &List,
     folder: &Folder,
     trusted: &[SystemTime],

@@ -3,7 +3,8 @@
 set -euo pipefail
 reference=$LOGSTEP_SHARED/$1
 {
-  awk '{ print "@SQ\tSN:" $1 "\tLN:" $2 }' "$reference.fai"
+  # The contigs keep the keys' order, or the output would depend on which reducer gets which.
+  cut -f 1,2 "$reference.fai" | LC_ALL=C sort | awk '{ print "@SQ\tSN:" $1 "\tLN:" $2 }'
   cut -f 2-
 } |
   # What does not fit in memory goes to the working folder, since nodes have no disks.

@@ -122,7 +122,9 @@ pub fn outputs_in(folder: &Path) -> Result<Vec<PathBuf>> {
         // One that cannot be read is named as it is verified.
         let may_be_output = has_list(&path).unwrap_or(!is_hidden);
         has_any |= may_be_output;
-        if may_be_output || !is_hidden && is_dir(&path)? {
+        // A link that leads nowhere may have been one too.
+        let may_be_folder = || anyhow::Ok(is_dir(&path)? || !fs::try_exists(&path)?);
+        if may_be_output || !is_hidden && may_be_folder()? {
             found.push(path);
         }
     }

@@ -157,9 +157,12 @@ pub(super) fn survey(
     let undoes =
         earlier_run::at_stake(spec, &history, &planned, drops_work || withdraws.is_some())?;
     let Planned { plan, dependencies, shared, .. } = &planned;
+    // A slip in the inputs must not cost saved work, or an output.
+    let is_harmless = !drops_work && history.old_output.is_none();
+    let keeps_going = spec.options.keep_going && spec.job.delivery().is_some() && is_harmless;
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
-        sources => checks::preview(&*spec.job, sources, saved.as_ref(), state)?,
+        sources => checks::preview(&*spec.job, sources, saved.as_ref(), state, keeps_going)?,
     };
     if history.finished.is_none() {
         check_mounts(spec, &history, &planned)?;

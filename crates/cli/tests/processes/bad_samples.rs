@@ -30,6 +30,21 @@ fn one_verdict_covers_the_rest_of_a_lane_that_is_cut_short() {
 }
 
 #[test]
+fn samples_whose_files_cannot_be_listed_hold_back_nobody() {
+    let job = campaign_of("--patients 60 --genome-size 10k --depth 5");
+    job.sh("set -e; cp -a reads whole; rm reads/P0001/*_R2.fq.gz; rm -r reads/P0030
+            ln -sf nowhere reads/P0031/00000_R1.fq.gz");
+    for host in job.start_hosts(&[1, 1], "--threads 2 --keep-going") {
+        host.wait().assert_refused(&["P0001", "P0030", "P0031"]);
+    }
+    assert_eq!(job.sh("test ! -e out && ls -d dir/P* | wc -l"), "57\n");
+    job.sh("for it in P0001 P0030 P0031; do rm -rf reads/$it; mv whole/$it reads; done");
+    run_afresh(&job);
+    job.run("--threads 4 --keep-going").assert_success();
+    assert_as_fresh(&job);
+}
+
+#[test]
 fn a_sample_that_is_found_bad_in_the_last_of_several_waves_holds_back_nobody() {
     let _turn = machine::take_turn(4);
     let job = campaign_of("--patients 3 --genome-size 2M --depth 20 --task-pairs 20000");

@@ -24,7 +24,7 @@ fn simulate_reads(job: &Job, depth: u32) {
             (0..20_000).map(|_| rng.choice(['A', 'C', 'G', 'T']).unwrap()).collect();
         format!(">{name}\n{bases}\n")
     };
-    job.write("ref.fa", ["chr1", "chr2", "chr3"].map(&mut contig).concat());
+    job.write("ref.fa", ["chr2", "chr9", "chr10"].map(&mut contig).concat());
     job.sh(&format!(
         r"dwgsim -z 1 -C {depth} -1 100 -2 100 -e 0.002 -E 0.002 -r 0.002 -R 0 -y 0 ref.fa sim
         for mate in 1 2; do gzip -dc sim.bwa.read$mate.fastq.gz | paste - - - - >mate$mate; done
@@ -51,7 +51,7 @@ fn bwa_and_bcftools_find_the_planted_variants() {
     simulate_reads(&job, 30);
     job.sh("bwa index ref.fa && samtools faidx ref.fa");
     job.run("--serial").assert_success();
-    job.sh("cat out/part-* >expected");
+    job.sh("cat out/part-* >expected; cut -f 1 expected | LC_ALL=C sort -c");
     job.reset();
     job.finish(job.start_hosts(&[2, 2], ""));
 

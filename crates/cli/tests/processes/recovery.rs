@@ -105,3 +105,11 @@ fn a_delivered_folder_that_has_lost_its_manifest_is_not_passed_over() {
     job.sh("mv dir/A elsewhere");
     call(&job, options);
 }
+
+#[test]
+fn verify_names_a_delivered_folder_that_is_a_link_to_nowhere() {
+    let job = project();
+    call(&job, "--output out --deliver dir");
+    job.sh("mv dir/A archive; ln -s ../archive dir/A; touch dir/notes; logstep verify dir");
+    assert!(job.sh("rm -r archive; ! logstep verify dir 2>&1").contains("dir/A"));
+}

@@ -14,6 +14,7 @@ use logstep_protocol::{
     shape::reserved_for,
 };
 use logstep_state::refusal::differences_in;
+use logstep_state::{errors::is_trouble, refusal::is_of_a_change};
 use logstep_store::ranges::RangeSet;
 
 pub use super::changes::is_of_tasks_alone;
@@ -110,26 +111,38 @@ pub fn new_or_edited(
 /// As [`all`], for about the first `PREVIEW_FILES`. A job may hold all files of a source in memory
 /// before it yields the first. So only as many sources are listed at once as would stay within that
 /// limit if they were like the earlier ones.
+///
+/// A launch that `keeps_going` does without sources that cannot be listed, unless none can.
 pub fn preview(
     job: &dyn Job,
     sources: &[Source],
     saved: Option<&Ledger>,
     state: &Path,
+    keeps_going: bool,
 ) -> Result<Preview> {
     let check = Check::new(job, saved, state, true);
     let (sources, mut done, mut count) = (Vec::from_iter((0..).zip(sources)), 0, 1);
-    while done < sources.len() {
+    let is_its_own = |error: &_| keeps_going && !is_trouble(error) && !is_of_a_change(error);
+    let mut unlisted = Vec::new();
+    while done < sources.len() && unlisted.len() < FEW_FILES as usize {
         let next = &sources[done..sources.len().min(done + count)];
-        match check.list(next, PREVIEW_THREADS).collect::<Result<()>>() {
-            Err(error) if error.is::<TooMany>() => return Ok(Preview::Some(check.size())),
-            listed => listed?,
+        for listed in check.list(next, PREVIEW_THREADS) {
+            match listed {
+                Err(error) if error.is::<TooMany>() => return Ok(Preview::Some(check.size())),
+                Err(error) if is_its_own(&error) => unlisted.push(error),
+                listed => listed?,
+            }
         }
         done += next.len();
         let files = check.files.load(Relaxed);
         let would_fit = PREVIEW_FILES.saturating_sub(files) * done as u64 / files.max(1);
         count = (would_fit as usize).clamp(1, 8 * count);
     }
-    Ok(Preview::All(check.size()))
+    match unlisted.into_iter().next() {
+        None => Ok(Preview::All(check.size())),
+        Some(error) if check.files.load(Relaxed) == 0 => Err(error),
+        Some(_) => Ok(Preview::Some(check.size())),
+    }
 }
 
 impl<'a> Check<'a> {

@@ -306,10 +306,16 @@ impl Coordinator {
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
         } else if is_map_over
-            && let Some(failure) = self.deliveries.failure(self.health.fatal(&self.members, true))
+            && let Some(failure) = self.deliveries.failure(self.failure_of_the_map())
         {
             self.stop(failure, now);
         }
+    }
+
+    /// Why some sources could not be listed, or some tasks be done.
+    fn failure_of_the_map(&self) -> Option<String> {
+        let causes = [self.map.planner.failure(), self.health.fatal(&self.members, true)];
+        causes.into_iter().flatten().reduce(|first, second| first + "\n" + &second)
     }
 
     /// Whether every task is done that can be.

@@ -82,6 +82,8 @@ impl Deliveries {
 impl Coordinator {
     /// Has each of these groups delivered as soon as it is finished.
     pub fn deliver(&mut self, wanted: RangeSet, keep_going: bool) {
+        // Unless the other groups are delivered, an early refusal serves the user better.
+        self.map.planner.keeps_going = keep_going && !wanted.is_empty();
         (self.deliveries.wanted, self.deliveries.keep_going) = (wanted, keep_going);
     }
 

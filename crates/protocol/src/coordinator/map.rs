@@ -23,7 +23,7 @@ use crate::{
 };
 
 pub struct Map {
-    planner: Planner,
+    pub planner: Planner,
     pub scheduler: Scheduler,
     pub throttle: Throttle,
 }
@@ -113,13 +113,18 @@ impl Map {
         self.planner.unfinished(self.scheduler.done())
     }
 
-    /// Whether every task is done, or is `bad`.
+    /// Whether every task is done, or is `bad`, or cannot be listed.
     pub fn is_over(&self, bad: &RangeSet) -> bool {
-        self.is_listed() && self.scheduler.pending().is_empty() && bad.covers(&self.unfinished())
+        self.scheduler.pending().is_empty()
+            && self.planner.unlistable().is_some_and(|it| it.plus(bad).covers(&self.unfinished()))
     }
 
     /// In a few words.
     pub fn describe(&self, members: &Members) -> String {
+        if let Some(failure) = self.planner.failure() {
+            let cause = failure.lines().next().unwrap_or_default();
+            return format!("mapping, without some inputs ({cause})");
+        }
         match self.planner.sources_left() {
             0 if self.throttle.is_below(members.threads()) => {
                 "mapping, as fast as storage reads".into()

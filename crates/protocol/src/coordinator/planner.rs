@@ -34,6 +34,9 @@ const MOST_BATCHES: usize = 256;
 const BATCH_TASKS: u64 = 8192;
 const MOST_SOURCES_A_BATCH: u64 = 256;
 
+/// If so many more sources fail than are listed, the fault is not theirs. A message names as many.
+const MOST_SET_ASIDE: usize = 20;
+
 const SILENT: &str =
     "its storage does not answer as it lists the inputs, while another host's does";
 
@@ -55,6 +58,10 @@ pub struct Planner {
     laggard: Option<SocketAddr>,
     /// Whether a request has failed, so that the listing will never be complete.
     has_failed: bool,
+    /// Whether the other sources are worth their work if one cannot be listed.
+    pub keeps_going: bool,
+    /// Such sources, each with its cause. They stay uncommitted, so their groups never finish.
+    set_aside: BTreeMap<u64, String>,
     found: Vec<Listing>,
     last_commit: Option<Duration>,
     /// The tasks of the sources whose listings are committed.
@@ -107,6 +114,8 @@ impl Planner {
             requests: BTreeMap::new(),
             laggard: None,
             has_failed: false,
+            keeps_going: false,
+            set_aside: BTreeMap::new(),
             found: Vec::new(),
             last_commit: None,
             sequences: ledger.shape().sequences().clone(),
@@ -131,6 +140,23 @@ impl Planner {
         let reviews = self.requests.values().filter(|it| it.is_review()).count();
         let left = self.uncommitted.len() + (self.unseconded.len() + reviews) as u64;
         left.max(self.has_failed.into())
+    }
+
+    /// The task numbers of the sources that have been set aside, once no others are left to list.
+    pub fn unlistable(&self) -> Option<RangeSet> {
+        (self.sources_left() == self.set_aside.len() as u64).then(|| self.unlisted.clone())
+    }
+
+    /// Why sources have been set aside, if any have.
+    pub fn failure(&self) -> Option<String> {
+        let more = self.set_aside.len().saturating_sub(MOST_SET_ASIDE);
+        let more = (more > 0).then(|| format!("and {more} more sources cannot be listed"));
+        self.set_aside
+            .values()
+            .take(MOST_SET_ASIDE)
+            .cloned()
+            .chain(more)
+            .reduce(|all, next| all + "\n" + &next)
     }
 
     /// The task numbers that are not `done`, including those of sources that are still to be
@@ -180,7 +206,13 @@ impl Planner {
             self.attempts.retain(|_, attempt| attempt.request != key);
             let silence = || Fault { reason: SILENT.to_owned(), trial: Trial::Plan };
             let silent = request.silent_host(members).map(|host| (host.id, silence()));
-            let listings = request.conclude().inspect_err(|_| self.has_failed = true)?;
+            let listings = match request.conclude() {
+                Err(cause) if self.may_set_aside(&request) => {
+                    self.set_aside(&request.sources, cause, members);
+                    continue;
+                }
+                listings => listings.inspect_err(|_| self.has_failed = true)?,
+            };
             self.unfound.remove(&sources_of(&listings));
             let Experience { sources, tasks, .. } = &mut self.experience;
             *sources += listings.len() as u64;
@@ -189,6 +221,26 @@ impl Planner {
             faults.extend(silent);
         }
         Ok(faults)
+    }
+
+    /// The tasks of a listing under review have been dealt already.
+    fn may_set_aside(&self, request: &ListingRequest) -> bool {
+        self.keeps_going
+            && !request.is_review()
+            && self.set_aside.len() < MOST_SET_ASIDE + self.experience.sources as usize
+    }
+
+    /// Takes the `cause` for which a batch of `sources` has failed. Several are listed again, one by one.
+    fn set_aside(&mut self, sources: &RangeSet, cause: String, members: &Members) {
+        if let Some(source) = sources.first().filter(|_| sources.len() == 1) {
+            self.unfound.remove(sources);
+            self.set_aside.insert(source, cause);
+            return;
+        }
+        for source in sources.iter() {
+            let host = source as usize % members.hosts().len();
+            self.requests.insert(source, ListingRequest::new(source.into(), host));
+        }
     }
 
     fn handle_result(&mut self, result: BatchResult, now: Duration) {

@@ -73,12 +73,16 @@ pub fn read(path: &Path, samples: &mut [Sample]) -> Result<Vec<String>> {
     Ok(doubts.into_iter().filter(|(_, names)| !names.is_empty()).map(warning).collect())
 }
 
-/// The first four. Between tabs, a name may have spaces.
+/// The first four. Between tabs, a name may have spaces. R puts each in quotes.
 fn columns(line: &str) -> Vec<&str> {
-    match Vec::from_iter(line.split('\t').take(4).map(str::trim)) {
+    let columns = match Vec::from_iter(line.split('\t').take(4).map(str::trim)) {
         columns if columns.len() == 4 && !columns[1].is_empty() => columns,
         _ => line.split_whitespace().take(4).collect(),
-    }
+    };
+    let unquoted = columns
+        .into_iter()
+        .map(|it| it.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(it));
+    unquoted.collect()
 }
 
 #[cfg(test)]
@@ -104,6 +108,10 @@ mod tests {
         std::fs::write(&file, "de Wit\tkid\tdad\tmum\t1\r\nde Wit\tmum\t\t0\t2\r\n").unwrap();
         assert_eq!(read(file.path(), &mut samples).unwrap(), [""; 0]);
         assert_eq!(samples[0].parents, [1, 2]);
+
+        std::fs::write(&file, r#""f" "kid" "0" "mum" 1"#).unwrap();
+        read(file.path(), &mut samples).unwrap();
+        assert_eq!(samples[0].parents, [2]);
 
         std::fs::write(&file, "f kid Dad mum\n").unwrap();
         let warnings = read(file.path(), &mut samples).unwrap();

@@ -1,12 +1,15 @@
-# A sample's list of files lies outside `--memory`
+# A sample's list of files lay outside `--memory`
 
-**Showed.** One sample of 100,000 paired lanes took a node to 181 MiB under `--memory 64MiB`.
+**Showed.** One sample of 100,000 paired lanes took a node to 181 MiB under `--memory 64MiB`. One of 150,000 files took a node of 32 MiB to over 120 MiB.
 
 **Found by** [the measurement along each axis](../memory-axes.md).
 
-**Cause.** The reducer that finishes a sample sorts the receipts of all its files in memory, for its evidence. The node that lists the sample holds all their names.
+**Cause.** Four steps held several hundred bytes for each file of a sample: its listing, the search for twin lanes, the sorting of its receipts for its evidence, and `provenance.json`.
 
-**Open.** Needless copies are gone, which leaves under 1 KB a file, and 109 MiB in that case. But 150,000 files still take a node of 32 MiB to 141 MiB, counting its code. The rest needs an
-external sort in `campaign/finisher`, and a search that does not hold a folder's names. Neither is built.
+**Fix.** The receipts stay encoded, and are decoded 128 files at a time (`archive/contents/stored.rs`). Twin lanes are found by sorting. The listing makes no copies, and the provenance names at most 32,768 files of a sample.
+That leaves under 300 bytes a file in the listing, and 1.1 KB where files are compared with evidence. A sheet for which that would pass `--memory` is refused before the launch, with the memory that it needs.
+A node of 1 GiB takes a sample of three million files, or of 800,000 with `--reuse`.
 
-**Test.** Expected to fail: `known_issues::memory::a_sample_of_very_many_lanes`.
+**Test.** `memory::a_sample_of_very_many_lanes`, which also follows the refusal's advice, and `the_parts_have_the_bytes_of_the_whole`.
+
+**Cost.** A sample's receipts are decoded four times. The estimate is for paths of the usual length, and counts neither samples of up to 32,768 files nor files that the sheet names one by one.

@@ -44,7 +44,13 @@ impl Args {
         let replaces = self.cluster.overwrite.then(|| self.output.clone());
         let state = self.cluster.state.clone().unwrap_or(self.output.with_added_extension("state"));
         let scratch = self.cluster.overwrite.then(|| state.join("scratch"));
-        let options = Options { replaces, scratch, trust: self.cluster.trust(), ..self.options };
+        let options = Options {
+            replaces,
+            scratch,
+            trust: self.cluster.trust(),
+            memory_bytes: self.cluster.memory_for_planning(),
+            ..self.options
+        };
         let job = Campaign::new(self.reference, self.samples, options);
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }

@@ -8,7 +8,6 @@ mod hosts;
 mod inputs;
 mod launching;
 mod links;
-mod memory;
 mod output;
 mod saved;
 mod storage;

@@ -14,13 +14,18 @@ const LIMIT: usize = BUDGET + 48 * MIB;
 /// mapped code and shared files too, so it is a little stricter than the promise.
 #[track_caller]
 pub fn assert_fits(job: &Job, options: &str) {
+    assert_fits_in(BUDGET, job, options);
+}
+
+#[track_caller]
+fn assert_fits_in(budget: usize, job: &Job, options: &str) {
     let _turn = machine::take_turn(4);
     let measured = ["time", "--format=%M", "--output=peak", "setpriv", "--pdeathsig=KILL"];
-    job.finish([job.start_under(&measured, &format!("--memory {BUDGET} {options}"))]);
+    job.finish([job.start_under(&measured, &format!("--memory {budget} {options}"))]);
     let peak = job.sh("cat peak").trim().parse::<usize>().unwrap() << 10;
     let finding = format!("with {options}, a process held {} MiB", peak / MIB);
     println!("{finding}");
-    assert!(peak <= LIMIT, "{finding}");
+    assert!(peak <= LIMIT - BUDGET + budget, "{finding}");
     // Otherwise the nodes were not measured.
     assert!(peak as f64 >= job.reported("peak_node_memory_bytes") * 0.9, "{finding}");
 }
@@ -480,4 +485,22 @@ fn copy_numbers_spill_into_the_state_folder_and_not_into_a_hosts_own() {
         r#"for it in /tmp /dev/shm; do mount -t tmpfs -o size=64k none $it; done; exec "$@""#;
     let cramped = ["unshare", "--mount", "sh", "-c", cramped, "sh"];
     job.start_under(&cramped, "--nodes 1 --threads 4 --memory 32MiB").wait().assert_success();
+}
+
+#[test]
+fn a_sample_of_very_many_lanes() {
+    let data = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let job = Job::call(data.path(), "--patients 1 --genome-size 10k --depth 1");
+    let mut job = job.answered_by("tail -n 1 qc.tsv | cut -f2");
+    job.sh(r"mkdir lanes; echo 150000 >expected
+        seq -f '@r%.0f GATTACA + FFFFFFF' 150000 | tr ' ' '\n' | split -l 4 -a 5 --additional-suffix .fq - lanes/
+        printf 'patient,sample,lane,fastq_1,fastq_2\nP,P,1,lanes/*.fq,\n' >sheet.csv");
+    job.set("--samples", "sheet.csv");
+    assert_fits(&job, "--nodes 1 --threads 2");
+
+    // To compare them with evidence takes more.
+    job.sh("mv out old; rm -r out.state");
+    let options = "--nodes 1 --threads 2 --reuse old";
+    job.run(&format!("{options} --memory {BUDGET}")).assert_refused(&["at least --memory 166MiB"]);
+    assert_fits_in(166 * MIB, &job, options);
 }

@@ -21,7 +21,7 @@ pub use self::{
     catalogue::{Archived, Candidate, Catalogue},
     choice::{Choice, WITHOUT_THEM, choose},
     chunk::Chunk,
-    contents::{Contents, excerpts_vouch_for},
+    contents::{Contents, StoredContents, excerpts_vouch_for},
     extent::Extent,
     maker::Maker,
     manifest::{INDEX_DIGEST, Manifest},

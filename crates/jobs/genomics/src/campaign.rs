@@ -390,7 +390,10 @@ impl Job for Campaign {
         if self.options.may_reuse() {
             sheet.find_named(add)?;
         }
-        sheet.find_matches(self.options.may_reuse(), add)
+        let counts = sheet.find_matches(self.options.may_reuse(), add)?;
+        self.options
+            .memory_bytes
+            .map_or(Ok(()), |it| sheet.check_lists_fit(counts, self.options.may_reuse(), it))
     }
 
     fn use_names(&self, names: Arc<dyn FrozenNames>) {

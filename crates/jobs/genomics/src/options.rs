@@ -135,6 +135,10 @@ pub struct Options {
     /// What the cluster options vouch for, of the files that `--reuse` compares.
     #[arg(skip)]
     pub trust: Trust,
+
+    /// A node's memory, if that is known.
+    #[arg(skip)]
+    pub memory_bytes: Option<u64>,
 }
 
 /// Saved tasks depend on this option, and so does the order of a CRAM file's records, but no evidence.

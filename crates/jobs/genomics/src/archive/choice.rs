@@ -48,7 +48,11 @@ pub fn choose(
     trust: &Trust,
 ) -> Result<Choice> {
     let lanes = sets.iter().map(|set| set.lanes(folders)).collect::<Result<Vec<_>>>();
-    let lanes = lanes.map(|lanes| lanes.concat());
+    let append = |mut all: Vec<_>, more| {
+        all.extend(more);
+        all
+    };
+    let lanes = lanes.map(|lanes| lanes.into_iter().reduce(append).unwrap_or_default());
     let (Some(first), Some(rows)) = (candidates.first(), sets.first()) else {
         return lanes.map(Choice::Reads);
     };

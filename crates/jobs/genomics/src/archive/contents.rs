@@ -1,6 +1,7 @@
 //! What the files of a sample held, so that `--reuse` can tell an edit from a `chmod` or a restore.
 
 mod format_4;
+mod stored;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -9,12 +10,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Result, bail};
 use logstep_api::{Context, FileStamp, Receipt, Settled, Trust, Verdict, parallel};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::format_4::excerpts_vouch_for;
+pub use self::{format_4::excerpts_vouch_for, stored::StoredContents};
 use super::{Archived, pack, provenance::Input};
 use crate::sheet::{Folders, Inventory, LaneFile, RowSet, Version};
 
@@ -83,20 +84,13 @@ impl Contents {
 
     /// That of any number of others' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let (mut words, mut old_hashes) = (bytes.as_chunks().0, Vec::new());
-        let mut records = Vec::<Record>::new();
-        while let Some(&word) = words.split_off_first() {
-            if word != MARK {
-                old_hashes.push(word);
-                continue;
-            }
-            let size = words.split_off_first().map(|&size| u64::from_le_bytes(size) as usize);
-            let bytes = size.and_then(|size| words.split_off(..size));
-            records.push(postcard::from_bytes(
-                bytes.context("a receipt is cut short")?.as_flattened(),
-            )?);
-        }
-        old_hashes.sort_unstable();
+        StoredContents::new(bytes)?.whole()
+    }
+
+    /// That of some `stored` records, each with its path.
+    fn joined(stored: &[(&str, &[u8])], old_hashes: Vec<[u8; 8]>) -> Result<Self> {
+        let records = stored.iter().map(|(_, bytes)| postcard::from_bytes(bytes));
+        let mut records = records.collect::<Result<Vec<Record>, _>>()?;
         records.sort_unstable_by(|a, b| (a.file(), a.version).cmp(&(b.file(), b.version)));
         records.dedup_by(|next, last| {
             let is_same = (next.file(), next.version) == (last.file(), last.version);

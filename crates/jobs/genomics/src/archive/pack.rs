@@ -17,7 +17,7 @@ use logstep_api::{Context, OutputFile};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
-use super::{Contents, FOLDER};
+use super::{Contents, FOLDER, StoredContents};
 use crate::{
     qc::Tally,
     sheet::{Digest, Inventory},
@@ -102,27 +102,32 @@ impl Section {
         mut self,
         tally: &Tally,
         files: &Inventory,
-        contents: &Contents,
+        contents: &StoredContents,
     ) -> Result<Receipt> {
-        let contents = contents.bytes()?;
         self.push(&[])?;
         self.push(&tally.encode()?)?;
         let Self { out, file, checksum } = self;
         let mut out = out.into_inner().map_err(|it| it.into_error())?;
         let (offset, xxh128) = (MAGIC.len() as u64, format!("{:032x}", checksum.digest128()));
+        let (bytes, mut contents_bytes, mut hash) = (out.bytes_written() - offset, 0, Xxh3::new());
+        out.write_all(files.bytes())?;
+        for part in contents.parts() {
+            let part = part?.bytes()?;
+            contents_bytes += part.len() as u64;
+            hash.update(&part);
+            out.write_all(&part)?;
+        }
         let receipt = Receipt {
             file,
             offset,
-            bytes: out.bytes_written() - offset,
+            bytes,
             xxh128,
             reads: tally.files,
             inventory_bytes: files.bytes().len() as u64,
             inventory_xxh64: xxh3_64(files.bytes()),
-            contents_bytes: contents.len() as u64,
-            contents_xxh64: xxh3_64(&contents),
+            contents_bytes,
+            contents_xxh64: hash.digest(),
         };
-        out.write_all(files.bytes())?;
-        out.write_all(&contents)?;
         out.finish().map(|()| receipt)
     }
 }

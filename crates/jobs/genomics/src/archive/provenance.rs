@@ -12,7 +12,7 @@ use logstep_io::fs::{unless_absent, unreadable};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{FOLDER, Maker};
+use super::{FOLDER, Maker, StoredContents};
 use crate::{
     digests::CallerVersion,
     study::{Sample, Study},
@@ -23,6 +23,7 @@ const NAME: &str = "provenance.json";
 /// The samples share so many names of files, since one process collects them. But each may have a few.
 const MOST_NAMED: usize = 1 << 17;
 const LEAST_A_SAMPLE: usize = 8;
+const MOST_A_SAMPLE: usize = 1 << 15;
 
 /// So many names travel in one pair. A pair of over 64 KiB would take a file of its own.
 const NAMES_A_PAIR: usize = 128;
@@ -148,10 +149,19 @@ impl Recorded {
 
 impl Inputs {
     /// Those of one among so many `samples`, in pieces that are small enough for a pair. Each has the totals.
-    pub fn pieces(mut files: Vec<Input>, samples: usize) -> Vec<Self> {
-        let (count, bytes) = (files.len(), files.iter().map(|file| file.bytes).sum());
-        files.truncate((MOST_NAMED / samples).max(LEAST_A_SAMPLE));
-        files.chunks(NAMES_A_PAIR).map(|some| Self { count, bytes, files: some.to_vec() }).collect()
+    pub fn pieces(contents: &StoredContents, samples: usize) -> Result<Vec<Self>> {
+        let most = (MOST_NAMED / samples).clamp(LEAST_A_SAMPLE, MOST_A_SAMPLE);
+        let Self { mut count, mut bytes, mut files } = Self::default();
+        for part in contents.parts() {
+            for file in part?.inputs() {
+                (count, bytes) = (count + 1, bytes + file.bytes);
+                files.extend((count <= most).then_some(file));
+            }
+        }
+        let mut files = files.into_iter();
+        let next =
+            || Some(Vec::from_iter(files.by_ref().take(NAMES_A_PAIR))).filter(|it| !it.is_empty());
+        Ok(std::iter::from_fn(next).map(|files| Self { count, bytes, files }).collect())
     }
 
     /// Adds a piece. They may come in any order.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use logstep_api::{AppendSink, Context, NodeContext};
 use serde_json::{Value, json};
 
-use super::{Chunk, Contents, Manifest, Section, manifest::FORMAT};
+use super::{Chunk, Manifest, Section, StoredContents, manifest::FORMAT};
 use crate::{qc::Tally, sheet::Inventory};
 
 const INVENTORY: &[u8] = b"version place   pattern path    ";
@@ -76,7 +76,7 @@ fn file_of_one_window(window: u32, evidence: &[u8]) -> Result<Vec<u8>> {
     section.finish(
         &Tally::default(),
         &Inventory::from_bytes(INVENTORY),
-        &Contents::from_bytes(CONTENTS)?,
+        &StoredContents::new(CONTENTS)?,
     )?;
     Ok(file.0.lock().unwrap().clone())
 }

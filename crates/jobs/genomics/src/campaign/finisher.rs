@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{Chunk, Contents, Maker, Receipt, Section, provenance::Inputs},
+    archive::{Chunk, Maker, Receipt, Section, StoredContents, provenance::Inputs},
     cram::ArchivedCram,
     crew::Crew,
     grid::{ArtefactKey, EvidenceKey, Kind},
@@ -120,7 +120,9 @@ impl Finisher<'_> {
             |batch: Vec<_>| batch.into_iter().try_for_each(|it| windows.take(it, out)),
         )?;
         let mut profile = windows.finish(out)?;
-        let Rest { counts, archived_cram, inventory, contents: stored } = rest;
+        let Rest { counts, archived_cram, inventory: marks, contents: stored } = rest;
+        let inventory = Inventory::from_bytes(&marks);
+        drop(marks);
         // Releases up to 0.2.0 did not take it in the first stage.
         if let Some(cram) = archived_cram {
             reuse::take_cram(&cram, counts.tally.files, (slot, &sample.name), cx)?;
@@ -128,16 +130,15 @@ impl Finisher<'_> {
         gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
         (profile.tally, profile.twins) = (counts.tally, counts.twins);
-        let contents = Contents::from_bytes(&stored)?;
-        drop(stored);
+        let contents = StoredContents::new(&stored)?;
         shared_lanes::emit(&contents, column, genome.size(), out)?;
-        for inputs in Inputs::pieces(contents.inputs(), study.samples.len()) {
+        for inputs in Inputs::pieces(&contents, study.samples.len())? {
             self.tell(column, &SampleNote::Inputs(inputs), out)?;
         }
         let receipt = match file {
             EvidenceFile::Linked(receipt) => receipt,
             EvidenceFile::Written(section) => {
-                section.finish(&profile.tally, &Inventory::from_bytes(&inventory), &contents)?
+                section.finish(&profile.tally, &inventory, &contents)?
             }
         };
         let name = receipt.name();

@@ -163,7 +163,12 @@ impl Folders {
         let from = names.partition_point(|name| name.as_str() < stem);
         let near = names[from..].iter().take_while(|name| name.starts_with(stem));
         let found = near.filter(|name| pattern.matches_with(name, options()));
-        Ok(Some(found.map(|name| folder.join(name)).collect()))
+        let found = Vec::from_iter(found.map(|name| folder.join(name)));
+        // Few other rows can want so large a listing, and it would stay for as long as the node does.
+        if found.len() > MOST_NAMES {
+            self.listings.lock().retain(|(_, it)| !Arc::ptr_eq(it, &listing));
+        }
+        Ok(Some(found))
     }
 
     /// The place for a folder's listing. Whoever finds it empty fills it.

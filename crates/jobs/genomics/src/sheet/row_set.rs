@@ -90,9 +90,12 @@ impl RowSet {
         let files: Vec<_> = files.map(|(path, cell)| (path.as_path(), &cell.place)).collect();
         let stamps = stamps::of_all(&files, folders.root())?;
         warn_of_aliases(&files, &stamps, folders.root())?;
+        drop(files);
         let mut stamps = stamps.into_iter();
         let lane = |(row, paths): (&Row, Vec<_>)| {
-            let files = Vec::from_iter(paths.into_iter().zip(&mut stamps));
+            // Left to itself, it would have room for four.
+            let mut files = Vec::with_capacity(paths.len());
+            files.extend(paths.into_iter().zip(&mut stamps));
             let (name, source) = (row.lane.clone(), self.source);
             Lane { sample: row.sample, name, format: row.format, files, source, numbering: None }
         };
@@ -274,10 +277,11 @@ fn shared_steps(rows: &[Row], root: &Path) -> usize {
 
 /// One file may have two paths, by way of a link or `..`. That is allowed, but seldom meant.
 fn warn_of_aliases(files: &[(&Path, &Place)], stamps: &[FileStamp], root: &Path) -> Result<()> {
-    let key = |stamp: &FileStamp| *stamp;
-    let (mut counts, mut by_inode) = (HashMap::<_, u32>::new(), HashMap::new());
-    stamps.iter().for_each(|stamp| *counts.entry(key(stamp)).or_default() += 1);
-    let is_in_doubt = |stamp: &FileStamp| stamp.bytes > 0 && counts[&key(stamp)] > 1;
+    let (mut sorted, mut by_inode) = (Vec::from_iter(stamps), HashMap::new());
+    sorted.sort_unstable();
+    let repeated =
+        HashSet::<_>::from_iter(sorted.windows(2).filter(|it| it[0] == it[1]).map(|it| it[0]));
+    let is_in_doubt = |stamp: &FileStamp| stamp.bytes > 0 && repeated.contains(stamp);
     for (&(path, place), _) in files.iter().zip(stamps).filter(|(_, stamp)| is_in_doubt(stamp)) {
         let found = fs::metadata(root.join(path))
             .with_context(|| format!("{place}: cannot read {}", path.display()))?;

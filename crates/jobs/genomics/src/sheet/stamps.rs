@@ -34,6 +34,8 @@ pub fn in_parallel<T: Sync, U: Send>(
 ) -> Result<Vec<U>> {
     const ITEMS_A_THREAD: usize = 32;
     const MOST_THREADS: usize = 8;
+    // The threads' results take thrice the memory until they are put in order.
+    const ITEMS_AT_ONCE: usize = 1 << 14;
     let threads = (items.len() / ITEMS_A_THREAD).min(MOST_THREADS);
-    parallel::map_on(threads, items, work).into_iter().collect()
+    items.chunks(ITEMS_AT_ONCE).flat_map(|some| parallel::map_on(threads, some, &work)).collect()
 }

@@ -2,14 +2,14 @@
 //!
 //! Samples are listed apart, so each sends the checksums of its files to the last stage, where equal ones meet.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{Emit, Values};
+use logstep_api::{Emit, FileStamp, Values};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{archive::Contents, grid::EvidenceKey, study::Sample};
+use crate::{archive::StoredContents, grid::EvidenceKey, study::Sample};
 
 /// A smaller file may be a placeholder without reads.
 const LEAST_BYTES: u64 = 512;
@@ -38,16 +38,42 @@ pub struct SharedLanes {
 }
 
 /// Sends the files of the sample in a `column`.
-pub fn emit(contents: &Contents, column: u32, genome_size: u64, out: &mut dyn Emit) -> Result<()> {
-    let files = contents.whole_files().filter(|(.., stamp)| stamp.bytes >= LEAST_BYTES);
-    let files = BTreeMap::from_iter(files.map(|(crc, path, stamp)| (crc, (path, stamp))));
-    let all_files = xxh3_64(&Vec::from_iter(files.keys().flat_map(|crc| crc.to_le_bytes())));
-    for (crc, (path, stamp)) in files {
+pub fn emit(
+    contents: &StoredContents,
+    column: u32,
+    genome_size: u64,
+    out: &mut dyn Emit,
+) -> Result<()> {
+    let mut crcs = Vec::new();
+    for_each_file(contents, |number, (crc, ..)| {
+        crcs.push((crc, Reverse(number)));
+        Ok(())
+    })?;
+    // Of files with one checksum, the last stands for all.
+    crcs.sort_unstable();
+    crcs.dedup_by_key(|(crc, _)| *crc);
+    let all_files = xxh3_64(&Vec::from_iter(crcs.iter().flat_map(|(crc, _)| crc.to_le_bytes())));
+    for_each_file(contents, |number, (crc, path, stamp)| {
+        if crcs.binary_search(&(crc, Reverse(number))).is_err() {
+            return Ok(());
+        }
         let holder = Holder { column, path, identity: (stamp.inode, stamp.modified_ns), all_files };
         let key = EvidenceKey::of_file(crc, genome_size).encode();
-        out.emit_ordered(&key, column.into(), &postcard::to_stdvec(&holder)?)?;
-    }
-    Ok(())
+        out.emit_ordered(&key, column.into(), &postcard::to_stdvec(&holder)?)
+    })
+}
+
+/// Gives `take` the number of each file that may have reads, with its checksum, its path and its stamp.
+fn for_each_file(
+    contents: &StoredContents,
+    mut take: impl FnMut(usize, (u64, String, FileStamp)) -> Result<()>,
+) -> Result<()> {
+    let mut numbers = 0..;
+    contents.parts().try_for_each(|part| {
+        let part = part?;
+        let files = part.whole_files().filter(|(.., stamp)| stamp.bytes >= LEAST_BYTES);
+        files.zip(&mut numbers).try_for_each(|(file, number)| take(number, file))
+    })
 }
 
 impl SharedLanes {

@@ -31,7 +31,7 @@ With `--memory 64MiB` the limit is 112 MiB, and a few KB more for each sample.
 | Its check, which ended after 25 kills | 63 MiB, where [0.2.0's leader took 630](scale-on-one-machine.md#ten-million-lanes) | 63 MiB |
 | The output | 106 MiB | 34 MiB |
 
-Planning went through all receipts in about 20 s, on one host. It keeps no bookmark, so the loss of that host repeats it.
+Planning went through all receipts in about 20 s, on one host. It has since got [a bookmark](bugs/planning-reviews-receipts-from-zero.md).
 
 ## Wrong guesses
 

@@ -15,6 +15,7 @@ mod format_9;
 mod long_reading;
 mod mixed;
 pub mod review;
+mod selection;
 pub mod store;
 mod trail;
 

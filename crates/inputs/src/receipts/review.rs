@@ -1,7 +1,7 @@
 //! Holding saved work against its inputs, on a host that plans a launch or finds the job finished.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
@@ -10,15 +10,20 @@ use anyhow::Result;
 use logstep_api::{FileStamp, Receipt, Trust, Verdict, parallel, size::format_size};
 use logstep_io::fs;
 use logstep_protocol::saved::intake::{Findings, Intake, Reading, Review};
-use logstep_state::{JobSpec, relocation, warn};
+use logstep_state::{JobSpec, files::SCRATCH, relocation, warn};
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
-use super::{Seen, THREADS, Work, format_9, settle, store, trail::Trail};
+use super::{
+    Seen, THREADS, Work,
+    audit::hash_of,
+    format_9,
+    selection::{Bookmark, MOST_READINGS, Selection},
+    settle, store,
+    trail::Trail,
+};
 use crate::listing::pages;
 
-/// Planning holds at most so many readings against their files, and reads at most so much. That takes
-/// seconds. Any more is left to the nodes, at the end.
-const MOST_READINGS: usize = 1 << 17;
+/// Planning reads at most so much, which takes seconds. Any more is left to the nodes, at the end.
 const MOST_BYTES: u64 = 4 << 30;
 
 /// What planning has found.
@@ -40,23 +45,27 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
     let Some(mut trail) = trail else {
         return Ok(Reviewed { is_complete: true, ..Reviewed::default() });
     };
-    let mut urgent = HashSet::new();
-    if !bad.is_empty() || !trust.assumed.is_empty() {
-        for_each_reading(trail.clone(), |Reading { file, tasks, .. }| {
-            if !urgent.contains(&file) && (tasks.meets(bad) || trust.assumes(&job.path_of(&file))) {
-                urgent.insert(file);
-            }
-        })?;
-    }
-    let (mut readings, mut is_complete) = (Vec::new(), true);
-    while let Some(batch) = trail.next_batch()? {
-        for reading in batch.readings {
-            match readings.len() < MOST_READINGS || urgent.contains(&reading.file) {
-                true => readings.push(reading),
-                false => is_complete = false,
-            }
-        }
-    }
+    let is_urgent = |it: &Reading| it.tasks.meets(bad) || trust.assumes(&job.path_of(&it.file));
+    let is_urgent = (!bad.is_empty() || !trust.assumed.is_empty()).then_some(&is_urgent as _);
+    let Work { records, ledger, planned, .. } = work;
+    let (tasks, inputs) = (
+        ledger.saved_tasks().within(&ledger.known_tasks()),
+        Vec::from_iter(planned.inputs.iter().map(|it| &it.name)),
+    );
+    let key = hash_of(&(
+        &spec.state,
+        ledger.launch(),
+        records,
+        tasks.ranges(),
+        inputs,
+        bad.ranges(),
+        &trust.assumed,
+    ));
+    let scratch = &spec.state.join(SCRATCH);
+    let bookmark = (!spec.options.dry_run).then_some(Bookmark { scratch, key });
+    let Selection { readings, urgent, is_partial, .. } =
+        Selection::of(&mut trail, is_urgent, bookmark)?;
+    let mut is_complete = !is_partial;
     // Later launches will have other stamps in their plans, so these are saved with this one.
     let substitutes = with_sums(spec, by_stamps_alone(spec, work, &trail.unexplained())?);
     let mut renews = BTreeSet::from_iter(substitutes.iter().map(|it| it.file.clone()));
@@ -183,13 +192,6 @@ fn trail_of(spec: &JobSpec, work: Work) -> Result<Option<Trail>> {
     (may_have_some && work.ledger.has_work())
         .then(|| Trail::of(work.commit_log, work.records, work.ledger, &work.planned.inputs))
         .transpose()
-}
-
-fn for_each_reading(mut trail: Trail, mut each: impl FnMut(Reading)) -> Result<()> {
-    while let Some(batch) = trail.next_batch()? {
-        batch.readings.into_iter().for_each(&mut each);
-    }
-    Ok(())
 }
 
 /// How much has to be read to settle each reading. A file that cannot be stamped is left to [`settle`].

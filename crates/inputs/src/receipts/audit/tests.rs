@@ -12,6 +12,7 @@ use logstep_protocol::{
 use logstep_state::files;
 
 use super::*;
+use crate::receipts::selection::{self, MOST_READINGS, Selection};
 
 struct Idle;
 
@@ -171,4 +172,29 @@ fn the_verdict_has_the_changes_of_all_rounds_and_leaders() {
     assert!(
         matches!(second.verdict(), Err(Halt::BadTasks { tasks, .. }) if tasks.all.len() == 10_000)
     );
+}
+
+#[test]
+fn planning_hosts_too_short_lived_for_the_receipts_go_through_them_between_them() {
+    let bench = Bench::new(2_500_000, false);
+    let scratch = &bench.dir.path().join(SCRATCH);
+    fs::create_dir(scratch).unwrap();
+    // Each host is lost once it has looked at so many readings.
+    let plan = |key, most: usize| {
+        let seen = AtomicUsize::new(0);
+        let is_urgent = |it: &Reading| match seen.fetch_add(1, Relaxed) < most {
+            true => it.tasks.first().is_some_and(|task| task % 100_000 == 0),
+            false => std::panic::resume_unwind(Box::new(())),
+        };
+        let trail = &mut Trail::of_tasks(&bench.log, 2..2, (0..bench.tasks).into(), &[]).unwrap();
+        let select =
+            || Selection::of(trail, Some(&is_urgent), Some(selection::Bookmark { scratch, key }));
+        std::panic::catch_unwind(std::panic::AssertUnwindSafe(select)).ok().map(Result::unwrap)
+    };
+    assert!(plan(1, 2_400_000).is_none());
+    assert!(plan(2, 1_000_000).is_none(), "it has gone on from another selection");
+    let chosen = plan(1, 1_000_000).expect("each starts again");
+    let urgent = chosen.readings.iter().filter(|it| chosen.urgent.contains(&it.file)).count();
+    assert!(urgent == 25 && chosen.is_partial && chosen.readings.len() >= MOST_READINGS);
+    assert!(bench.sheets().is_empty());
 }

@@ -12,9 +12,10 @@ names. A leader that was fenced left its last manifest for a sweep that had been
 neither, an empty folder is put in its place, which the last check withdraws, so the work is done again. An output counts only if
 its parent lists it. A fenced leader deletes its manifest.
 
-**Open.** A host that wakes after the end, and is ended before it has tidied up, leaves a manifest or an unfinished file of the output in the state folder. That breaks P18, until a rerun deletes it.
-Nobody else is left to do so. Once the clean-up has removed their folders, those two cannot be made, so the host has to get in ahead of each of its three passes. No test can yet make that happen every time.
-A draft of the report needs no such luck, and is left in the same way. Expected to fail: `known_issues::ending::a_leader_that_wakes_after_the_end_and_is_killed_leaves_nothing`.
+**Limit.** A host that wakes after the end, and is killed before it has tidied up, may leave a draft of the report, a manifest or an unfinished file of the output in the state folder, until a rerun deletes it.
+A process can be paused between its last check and the call that makes a file, and be killed just after that call. All others have exited by then, so only a call that fails would leave nothing.
+The clean-up brings that about for all work, by removing its folders, so the host has to get in ahead of each of its three passes. But the folders of the report and the log must stay, and stay writable for the same account,
+which a rerun needs. A draft without a name takes `O_TMPFILE`, which NFS lacks. Expected to fail: `known_issues::ending::a_leader_that_wakes_after_the_end_and_is_killed_leaves_nothing`.
 
 **Test.** `publishing::the_work_is_done_again_if_the_sealed_output_is_deleted_but_not_if_it_was_published`,
 `sealing::a_sealed_folder_that_is_deleted_is_made_again`, and `state_folder::a_leader_that_wakes_after_the_end_deletes_its_manifest`.

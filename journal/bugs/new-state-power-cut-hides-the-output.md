@@ -6,7 +6,7 @@
 
 **Cause.** Others can see a rename before it is durable.
 
-**Open.** No fix is possible. The rename and the `fsync` are two calls, and the second cannot come first. Go by the exit status, and not by the folder.
+**Limit.** No fix is possible. Some one call makes the output's name, be it a rename, a link or a `mkdir`, and others see the name from then on. Only a later `fsync` promises that it is durable, and the power may fail between the two. Go by the exit status, and not by the folder.
 
 **Test.** Expected to fail: `known_issues::ending::the_output_is_not_seen_while_a_power_cut_could_take_it_back`. It holds up the `fsync` and sees the output; it cuts no power.
 

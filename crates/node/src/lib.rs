@@ -45,6 +45,7 @@ mod subranges;
 mod test_writes;
 mod trial;
 mod uplink;
+mod witness;
 
 use std::{
     future::{Future, pending},

@@ -13,7 +13,7 @@ use logstep_output::{
 };
 use logstep_protocol::{
     message::{
-        answer::{Answer, Answers, Damage, Opinions, Shuffled, Survey},
+        answer::{Answer, Answers, Damage, Shuffled, Survey},
         health::{Origin, Work},
         orders::{AssemblyOp, Parcel, Step, Twins, WriteId},
         record::EpochRecord,
@@ -32,7 +32,6 @@ use logstep_state::{
 use logstep_store::{
     log::LogId,
     ranges::RangeSet,
-    retry::Outlast,
     run::{self, KeyRange, Resolution, Sketch},
     storage::is_full,
 };
@@ -48,6 +47,7 @@ use super::{
     outbox::{Outbox, Routes, Sent},
     reducer::{Delivery, Reduction},
     runtime::JobRuntime,
+    witness,
 };
 use logstep_protocol::saved::intake::Reading;
 
@@ -67,6 +67,8 @@ pub struct Steps {
     log: LogId,
     epoch: Epoch,
     keeps_losing_hosts: bool,
+    /// Whether an assembly has been ordered since the last wave.
+    is_assembling: bool,
     /// The context of all calls into the job. It is cancelled when the epoch ends.
     cx: Context,
     wave: WaveState,
@@ -101,6 +103,7 @@ impl Steps {
             log: opening.launch.log,
             epoch: opening.view.epoch,
             keeps_losing_hosts: opening.losses.gaps().is_some(),
+            is_assembling: false,
             wave: WaveState::Idle,
             parked: Vec::new(),
         }
@@ -169,6 +172,7 @@ impl Steps {
         let (answer, next) = match (step, mem::take(&mut self.wave)) {
             (Step::Survey { stage, keys, manifests, scans, parts_ahead, .. }, abandoned) => {
                 drop(abandoned);
+                self.is_assembling = false;
                 let (saved, members) = ((manifests, scans), peers.nodes.clone());
                 let survey = move || {
                     let ahead = Vec::from_iter(parts_ahead.into_iter().map(|(_, it)| it));
@@ -226,6 +230,7 @@ impl Steps {
                 (write(stripes, peers, bytes_per_pair).await?, WaveState::Idle)
             }
             (Step::Assemble { write_id, assembly, is_for_delivery, .. }, _) => {
+                self.is_assembling = true;
                 let (launch, name) =
                     (self.launch, files::staging_name(epoch, write_id, self.launch));
                 let mut depot = if is_for_delivery {
@@ -268,7 +273,11 @@ impl Steps {
                 (Answer::Published, WaveState::Idle)
             }
             (Step::Verify(reported), _) => {
-                (blocking(move || verify(&reported, &runtime)).await?, WaveState::Idle)
+                let is_costly = self.is_assembling;
+                (
+                    blocking(move || witness::verify(&reported, is_costly, &cx, &runtime)).await?,
+                    WaveState::Idle,
+                )
             }
             _ => return Err(anyhow!("the leader's steps came out of order").into()),
         };
@@ -507,29 +516,6 @@ fn audit(
     };
     let readings = Vec::from_iter(readings.into_iter().map(|(_, reading)| reading));
     Ok(Answer::Audited(receipts::audit::check(&node_state.spec, &readings, &progress)?))
-}
-
-/// Gives this host's opinion of files that have been reported as damaged.
-fn verify(reported: &[(Rank, Damage)], runtime: &JobRuntime) -> Result<Answer, Trouble> {
-    let may_come_back =
-        |error: &run::Error| matches!(error, run::Error::Damaged { flaw, .. } if flaw.may_pass());
-    let look = |(_, Damage { file, flaw, .. }): &(_, Damage)| {
-        let look = || {
-            runtime.node_state.monitor.note_progress();
-            runtime.folders.of(file).look_for(file, *flaw).map(|()| file.clone())
-        };
-        Outlast::Outage.errors(may_come_back, look)
-    };
-    let mut opinions = Opinions::default();
-    for found in parallel::map(reported, look) {
-        match found {
-            Ok(file) => opinions.sound.push((runtime.node_state.uplink.id.host, file)),
-            Err(error) => {
-                opinions.damaged.push(damage_in(error.into(), runtime.node_state.uplink.id.host)?)
-            }
-        }
-    }
-    Ok(Answer::Verified(opinions))
 }
 
 /// The damaged file that an error is about, which the leader can repair, or else the error.

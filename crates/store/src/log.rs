@@ -23,7 +23,7 @@ use std::{
 
 pub use envelope::FORMAT;
 use logstep_io::fs;
-pub use protocol::Log;
+pub use protocol::{Log, path_of_first_record};
 use serde::{Deserialize, Serialize};
 
 use crate::{

@@ -114,6 +114,17 @@ fn nor_does_an_outage_of_one_part_that_lasts_as_long_as_a_servers_restart() {
     assert!(job.attempts().is_empty() && !job.path("reducing").exists(), "saved work was lost");
 }
 
+#[test]
+fn nor_a_longer_one_in_a_job_that_has_taken_long() {
+    let job = killed_at("linkat", "*.staging/*");
+    job.sh("rm ran reducing; touch -d yesterday out.state/log/*");
+    let part = one_of(&job, "out/*/*/*.part");
+    let over_a_minute = Calls { numbers: 1..=75, ..Calls::all("pread64", &part) };
+    job.finish([job.start_faulty(over_a_minute, Fault::Error(Errno::IO), OPTIONS)]);
+    assert!(job.attempts().is_empty() && !job.path("reducing").exists(), "saved work was lost");
+    assert!(job.matching_calls() > 75);
+}
+
 /// Nobody has a reason to read the packs, until the part has been given up.
 #[test]
 fn an_outage_whose_files_are_met_one_by_one_discards_nothing() {

@@ -308,6 +308,11 @@ impl LogError {
     }
 }
 
+/// Where the log of a `state` folder begins.
+pub fn path_of_first_record(state: &std::path::Path) -> PathBuf {
+    state.join("log").join(name(0))
+}
+
 fn name(position: u64) -> String {
     format!("{}{position:010}", subfolder(position))
 }

@@ -8,6 +8,6 @@
 
 **Fix.** In any step but a reducer's own call, a full disk counts as an [outage](../outside-faults.md).
 
-**Test.** None in the repository yet.
+**Test.** `outside_faults::a_delivery_outlasts_a_full_disk`.
 
 **Cost.** A destination that stays full is reported after 30 s.

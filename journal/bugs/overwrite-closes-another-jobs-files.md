@@ -8,9 +8,10 @@
 
 **Fix.** A file that is already published elsewhere is spared that rule (`output/access.rs`). If it came from the old output, it is the closed file itself. A renamed sample's delivery [is closed by its own rule](access-renamed-folder-is-open.md).
 
-**Open.** The job's own new delivery passes for such a publication. So if a sample is renamed by the run that first delivers it, its closed CRAM is open again, as in 0.2.0.
-`access::closed_data_stays_closed_under_a_new_name_that_is_delivered_for_the_first_time` is expected to fail.
+A file that would be closed like the one it replaces is copied, and not linked (`output/linked`).
 
-**Test.** `access::a_withdrawn_samples_closed_file_closes_none_of_another_job`.
+The job's own first delivery also passed for such a publication, so a renamed sample's closed CRAM was open again. Each file of such a parcel is now closed like the one that it was in the old output.
 
-**Cost.** None.
+**Test.** `access::a_withdrawn_samples_closed_file_closes_none_of_another_job`, and the two after it.
+
+**Cost.** An output whose files are private copies the open ones that it reuses. Under `--deliver`, planning reads the old output's manifest once more.

@@ -162,7 +162,7 @@ pub trait Job: Send + Sync + 'static {
 
     /// For a job with such [losses](Self::losses), when `--overwrite` discards the saved work of some named groups:
     /// the files, by name, that make an output of those groups' own. It is given the [`Plan::data`] that they
-    /// were made under, and their [notes](Context::note_output), by their places in that plan. If it
+    /// were made under, and their [notes](Context::note_output), by their places in that plan. Both are empty if they are lost. If it
     /// gives none, the work is deleted.
     fn describe_discarded(
         &self,

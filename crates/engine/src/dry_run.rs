@@ -50,6 +50,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     planning::note_own_deliveries(spec)?;
     let commit_log = CommitLog::open(state, "dry-run");
     let mut history = History::read(&commit_log, commit_log.count()?, &spec.output)?;
+    history.adopt_output(spec)?;
     let stands = planning::would_stand(spec, &history)?;
     if !stands {
         history.reopen(spec)?;

@@ -32,7 +32,7 @@ use logstep_inputs::{
     receipts, used,
 };
 use logstep_io::{fs::FileKind, sync::Mutex};
-use logstep_launcher::{options::ClusterOptions, resources::Resources};
+use logstep_launcher::resources::Resources;
 use logstep_node::attempt;
 use logstep_output::{
     self as output,
@@ -56,7 +56,7 @@ use logstep_protocol::saved::intake::Reading;
 
 /// Runs a job in this process, and commits its output.
 pub fn run(spec: &JobSpec) -> Result<()> {
-    let JobSpec { job, output, options, .. } = spec;
+    let JobSpec { job, output, .. } = spec;
     let replaces = has_old_output(spec)?;
     let (frozen, looked) = Frozen::look(&**job);
     let mut plan = panics::catch("plan", || job.plan())?;
@@ -81,7 +81,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     planning::out_folder::inherit_from_output(output, &scratch)?;
 
     let (staging, tag) = (scratch.join("output"), Tag::random());
-    let done = Serial::new(job.as_ref(), plan, &slots, &scratch, options).and_then(|serial| {
+    let done = Serial::new(spec, plan, &slots, &scratch).and_then(|serial| {
         used::Table::of(spec, None).into_iter().for_each(|it| serial.node.set_use_table(it));
         let warnings = serial.write(&staging)?;
         let cx = Context::new(serial.node.clone());
@@ -158,6 +158,7 @@ fn commit(spec: &JobSpec, staging: &Path, trash: &Path) -> Result<()> {
 
 struct Serial<'a> {
     job: &'a dyn Job,
+    output: &'a Path,
     plan: Plan,
     shape: Shape,
     tasks: RangeSet,
@@ -177,12 +178,12 @@ struct Serial<'a> {
 
 impl<'a> Serial<'a> {
     fn new(
-        job: &'a dyn Job,
+        JobSpec { job, output, options, .. }: &'a JobSpec,
         mut plan: Plan,
         slots: &Slots,
         scratch: &Path,
-        options: &ClusterOptions,
     ) -> Result<Self> {
+        let job = job.as_ref();
         let shared = scratch.join("shared");
         fs::create_dir_all(&shared)
             .with_context(|| format!("cannot create {}", shared.display()))?;
@@ -209,6 +210,7 @@ impl<'a> Serial<'a> {
         let tasks = sources::list_all(job, &mut plan, &node)?;
         Ok(Self {
             job,
+            output,
             shape: Shape::of(&plan)?,
             tasks,
             plan,
@@ -236,7 +238,7 @@ impl<'a> Serial<'a> {
             let _ = fs::remove_dir_all(staging);
             fs::create_dir(staging)
                 .with_context(|| format!("cannot create {}", staging.display()))?;
-            let (outputs, list) = named_outputs::below(staging);
+            let (outputs, list) = named_outputs::below(staging, self.output);
             let cx = cx.with_outputs(outputs.clone());
             let mut file = cx.create_output(name)?;
             file.write_all(&header)?;
@@ -277,7 +279,7 @@ impl<'a> Serial<'a> {
             fs::remove_file(staging.join(name))?;
         }
         // These are counted apart, since one may have that file's name.
-        let (outputs, shards) = named_outputs::below(staging);
+        let (outputs, shards) = named_outputs::below(staging, self.output);
         for (shard, stretches) in &finish.shards {
             let mut file = cx.with_outputs(outputs.clone()).create_output(shard)?;
             file.write_all(&header)?;
@@ -360,7 +362,7 @@ impl<'a> Serial<'a> {
         attempt::retry(&cx, || {
             let (mut chained, files) = (Heap::for_group(group), Arc::<Appended>::default());
             let folder = self.workshop.join(format!("{:016x}", fastrand::u64(..)));
-            let (outputs, created) = named_outputs::below(&folder);
+            let (outputs, created) = named_outputs::below(&folder, self.output);
             let cx = match self.shape.may_append(stage) {
                 true => cx.with_append_sink(files.clone()).with_outputs(outputs.clone()),
                 false => cx.clone(),

@@ -6,9 +6,11 @@ use std::{
     net::SocketAddr,
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
-use anyhow::{Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use logstep_api::FileStamp;
 use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, Trial, View},
@@ -104,6 +106,7 @@ pub(super) struct LogClient {
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
     overwritable: Arc<Mutex<Option<u64>>>,
+    began: Instant,
     began_unix_ms: u64,
     planned: hidden_folder::Planned,
     /// Whether this host has started without its [first look](Self::first_look), and still owes it.
@@ -230,6 +233,7 @@ impl LogClient {
             planning_since: Arc::default(),
             entered: Arc::default(),
             overwritable: Arc::default(),
+            began: Instant::now(),
             began_unix_ms: unix_ms(),
             planned: Arc::default(),
             is_blind: false,
@@ -298,10 +302,12 @@ impl LogClient {
     /// Refuses to overwrite a finished `launch` of another command that was given after this one, while this host was
     /// paused or waited for storage.
     fn check_is_older(&self, launch: &Launch) -> Result<()> {
-        // With both bounds, a planner whose clock was ahead seldom makes a launch seem so.
+        // The planner's clock may have been ahead, so the file server's has the last word.
         let is_newer = (self.began_unix_ms..=unix_ms()).contains(&launch.unix_ms);
         ensure!(
-            !is_newer || self.workload.check_command(launch).is_ok(),
+            !is_newer
+                || self.workload.check_command(launch).is_ok()
+                || age_of(launch, self.workload.state())? >= self.began.elapsed(),
             "another command has run in {} since this one was started, so this one leaves it alone. To \
              replace that job, run this command again",
             self.workload.state().display()
@@ -631,6 +637,17 @@ impl LogClient {
             .read(state)
             .map_err(|cause| LogError::Io { path: Heartbeat::path(state), cause })
     }
+}
+
+/// How long ago the plan of a `launch` was written, by the dates of two files in the `state` folder.
+fn age_of(launch: &Launch, state: &Path) -> Result<Duration> {
+    let probe = logstep_state::ownership::draft_in(state);
+    let now = patiently(|| fs::write(&probe, "").and_then(|()| fs::metadata(&probe)));
+    let _ = fs::remove_file(&probe);
+    let now = FileStamp::from(now.with_context(|| format!("cannot write in {}", state.display()))?);
+    let plan = launch.shared.iter().find(|it| it.name == logstep_state::plans::SHARED_NAME);
+    let then = plan.map_or(0, |it| it.stamp.changed_ns);
+    Ok(Duration::from_nanos(now.changed_ns.saturating_sub(then).try_into().unwrap_or(0)))
 }
 
 pub(super) fn may_pass(error: &Error) -> bool {

@@ -492,7 +492,7 @@ fn deliver(
     let (depot, node_state) = (&runtime.depot(), &runtime.node_state);
     let delivery = runtime.job().delivery().context("this host was not given --deliver")?;
     let (staging, outbox) = (depot.folder.path().join(staging), depot.folder.child(&outbox));
-    let overwrite = node_state.spec.options.overwrite;
+    let overwrite = node_state.spec.options.overwrite.then_some(&*node_state.spec.output);
     let former_names = &runtime.plan.former_names;
     let courier = Courier { delivery, cx, depot, staging, outbox, batch, overwrite, former_names };
     let deliver = |(_, parcel): &(_, Parcel)| {

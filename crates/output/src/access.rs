@@ -51,7 +51,7 @@ pub fn take_over_access(place: &Path, new: &Path, links: Links) -> Result<()> {
     Destination::open(place)?.admit(new, links)
 }
 
-/// Takes from the folder `new`, and from all in it, the rights that are denied in an `old` one with the same data.
+/// Takes from the file or folder `new`, and from all in it, the rights that are denied in an `old` one with the same data.
 pub fn close_as(old: &Path, new: &Path) -> Result<()> {
     fn close(old: &Path, new: &Path, orphans: &[Access]) -> io::Result<()> {
         let Some(present) = access_of(new)? else { return Ok(()) };
@@ -180,7 +180,7 @@ impl Entry<'_> {
 
 /// Adds each different access that anything has in an `old` folder, if the `new` one lacks its name.
 fn find_orphans(old: &Path, new: &Path, orphans: &mut Vec<Access>) -> io::Result<()> {
-    if access_of(old)?.is_none() {
+    if !access_of(old)?.is_some_and(|it| it.is_folder()) {
         return Ok(());
     }
     let kept = BTreeSet::from_iter(entries_in(new)?.iter().map(DirEntry::file_name));

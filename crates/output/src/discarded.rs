@@ -76,6 +76,18 @@ pub fn keep_files(
     keep((&files, &unnamed), more, folders, kept).map(|()| true)
 }
 
+/// Keeps the files that an earlier job has left in the hidden folder, for a job that has saved none yet.
+pub fn keep_leftovers(job: &dyn Job, folders: &Folders, kept: &Path) -> Result<()> {
+    let unnamed = Vec::from_iter(unnamed::written_in(folders.out.path(), |_| true)?);
+    if unnamed.is_empty() {
+        return Ok(());
+    }
+    match panics::catch("describe_discarded", || job.describe_discarded(&[], &[]))? {
+        more if more.is_empty() => Ok(()),
+        more => keep((&[], &unnamed), more, folders, kept),
+    }
+}
+
 /// Makes the folder `kept`, of some `saved` files, some [`unnamed`] ones, and `more`. Like the state folder, it is its owner's alone.
 fn keep(
     (saved, unnamed): (&[AppendedFile], &[String]),

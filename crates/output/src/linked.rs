@@ -22,8 +22,11 @@ use super::checksums::{LIST, List};
 type DatedList = Arc<(List, SystemTime)>;
 
 /// Links files of earlier outputs, and reads the list of each output once.
-#[derive(Default)]
-pub struct Linker(Mutex<BTreeMap<PathBuf, DatedList>>);
+pub struct Linker {
+    /// Where the job's own is to lie.
+    output: PathBuf,
+    lists: Mutex<BTreeMap<PathBuf, DatedList>>,
+}
 
 /// A file that has been linked.
 pub struct Linked {
@@ -33,6 +36,10 @@ pub struct Linked {
 }
 
 impl Linker {
+    pub fn new(output: &Path) -> Self {
+        Self { output: output.to_owned(), lists: Mutex::default() }
+    }
+
     /// Puts the file `name` of an `earlier` output in the place of the empty `file` that has just been
     /// made in `folder`. Whatever stands in the way, it gives nothing and leaves the caller to delete
     /// `file`. The copy that the job then makes will say what is wrong, if anything is.
@@ -46,6 +53,10 @@ impl Linker {
         let name = if list.0.contains_key(name) { name } else { name.rsplit('/').next()? };
         let (original, path) = (fs::resolve(earlier.join(name)).ok()?, folder.path_of(file));
         fs::have_same_access(&original, &path).ok().filter(|&is_same| is_same)?;
+        // It will be closed like any file that it replaces, and the original must not be.
+        if let Some(old) = fs::unless_absent(fs::access(self.output.join(name))).ok()?.flatten() {
+            fs::access(&path).ok()?.filter(|own| own.narrowed_to(&old).grants_as(own))?;
+        }
         fs::remove_file(&path).and_then(|()| fs::hard_link(&original, &path)).ok()?;
         // The user may have just copied the earlier output into place.
         fs::File::open(&path).and_then(|it| it.sync_all()).ok()?;
@@ -64,7 +75,7 @@ impl Linker {
     }
 
     fn list_of(&self, output: &Path) -> Option<DatedList> {
-        let mut lists = self.0.lock();
+        let mut lists = self.lists.lock();
         if !lists.contains_key(output) {
             let (list, _) = List::read(&Folder::new(output, Arc::default())).ok()?;
             let date = fs::metadata(output.join(LIST)).ok()?.modified;

@@ -26,6 +26,7 @@ use logstep_state::{
     errors::is_trouble,
     files::{self, Folders},
     pinned::Pinned,
+    relocation::first_spelling,
     warn,
 };
 use logstep_store::{
@@ -172,7 +173,9 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
     // List the parts first, and then make sure that the folder is still there. Once it is withdrawn
     // new parts are written, and those must not be deleted. Nor must those of a later job.
-    let parts = cleanup::parts_in(parent(staging), cleanup::epoch_of_seal(sealed));
+    let mut parts = cleanup::parts_in(parent(staging), cleanup::epoch_of_seal(sealed));
+    let for_undo = cleanup::files_for_undo(sealed, folders, commit_log)?;
+    parts.retain(|it| !for_undo.contains(it));
     patiently(|| fs::read_dir(staging)).with_context(|| unreadable(staging))?;
     commit_log.check_id(1)?;
     // Delete the parts' original names, so that nothing can write to the output through them after
@@ -363,8 +366,11 @@ pub fn check_is_no_copy(commit_log: &CommitLog, sealed: &Sealed, output: &Path) 
 /// may then be another job's.
 fn own_out_folder(commit_log: &CommitLog, sealed: &Sealed) -> PathBuf {
     let state = commit_log.anchor().home();
-    let hidden = files::out_beside(&sealed.output, state);
-    if parent(&sealed.staging) == hidden { hidden } else { state.join("out") }
+    let (named, within) = (parent(&sealed.staging), state.join("out"));
+    let is_named_after = |state: &Path| named == files::out_beside(&sealed.output, state);
+    let is_hidden = named != within
+        && (is_named_after(state) || first_spelling(state).is_ok_and(|it| is_named_after(&it)));
+    if is_hidden { named.to_owned() } else { within }
 }
 
 /// Makes the output's name durable. Its receipt shows that some process has done so, and the output is

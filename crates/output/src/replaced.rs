@@ -144,7 +144,8 @@ pub fn check_plan_against_kept(
         return Ok(());
     }
     let describe = |path: PathBuf| {
-        let is_later = match old {
+        // One that was adopted has no epoch.
+        let is_later = match old.filter(|it| it.epoch != Epoch::default()) {
             Some(OldOutput { log, epoch, .. }) => {
                 let name = name_of(&path);
                 let tag = name.strip_prefix(&prefix_of(output)).unwrap_or_default();

@@ -45,7 +45,7 @@ pub fn admit(
     let is_as_before = earlier.as_ref().is_some_and(|it| it.destination == destination);
     let found = Inventory::take(spec, delivery, slots, (delivered, is_as_before))?;
     let remade = found.check_can_replace(spec, &plan.sources)?;
-    *former_names = found.former_names(delivery)?;
+    *former_names = found.former_names(delivery, &spec.output)?;
 
     let taken_away = match is_as_before && !may_overwrite {
         true => delivered.within(&found.vacant),
@@ -71,7 +71,7 @@ pub fn admit_serial(spec: &JobSpec, slots: &Slots, sources: &[Source]) -> Result
     let found = Inventory::take(spec, delivery, slots, (&RangeSet::default(), false))?;
     found.check_can_replace(spec, sources)?;
     warn(&found.warnings(delivery.destination(), slots, &RangeSet::default()));
-    found.former_names(delivery)
+    found.former_names(delivery, &spec.output)
 }
 
 /// Refuses to call the job that `launch` has finished this command's, unless it has delivered what this one

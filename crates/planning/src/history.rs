@@ -2,8 +2,14 @@
 
 use std::path::Path;
 
-use anyhow::Result;
-use logstep_output::{self as output, Whereabouts::Staged};
+use anyhow::{Context, Result};
+use logstep_api::EVIDENCE_MANIFEST;
+use logstep_io::fs;
+use logstep_output::{
+    self as output,
+    Whereabouts::Staged,
+    checksums::{LIST, List},
+};
 use logstep_protocol::message::record::{EpochRecord, FolderMark, OldOutput, Record, Sealed};
 use logstep_state::{
     JobSpec,
@@ -11,6 +17,7 @@ use logstep_state::{
     plans::{self, Dependencies},
     relocation,
 };
+use logstep_store::{log::LogId, storage::patiently, sum::Sum};
 
 /// A job's log, as it was at one moment.
 pub struct History<'a> {
@@ -60,6 +67,23 @@ impl<'a> History<'a> {
             }
         }
         Ok(history)
+    }
+
+    /// Lets `--overwrite` replace an output of samples whose state folder has been deleted from beside it, as after a
+    /// withdrawal. What that has of each sample is [kept](logstep_api::Job::losses) unless the new one has it too.
+    pub fn adopt_output(&mut self, JobSpec { job, output, options, .. }: &JobSpec) -> Result<()> {
+        if self.records > 0 || !options.overwrite || options.state.is_some() {
+            return Ok(());
+        }
+        let path = output.join(LIST);
+        let text = fs::unless_absent(patiently(|| fs::read(&path)))
+            .with_context(|| fs::unreadable(&path))?;
+        let is_of_samples = |it: List| it.0.contains_key(EVIDENCE_MANIFEST) && job.recognises(&it);
+        if let Some(text) = text.filter(|it| List::decode(it).is_some_and(is_of_samples)) {
+            let list = Sum::of(&text);
+            self.old_output = Some(OldOutput { log: LogId(list.crc), epoch: <_>::default(), list });
+        }
+        Ok(())
     }
 
     /// Takes a job whose output still waits for its rename for one that is only stopped, and gives the seal

@@ -147,6 +147,9 @@ pub fn prepare(
     if logstep_launcher::host_number(&spec.options).is_none() {
         logstep_inputs::names::tables::Table::own().leave(anchor, &spec.options);
     }
+    if planned.dependencies.shape.has_named_groups() {
+        lost_inputs::keep_inherited(spec, &folders, outset.records)?;
+    }
     if let Some(discard) = &discard {
         // Only now can the job see into that work.
         if sealed.is_none()

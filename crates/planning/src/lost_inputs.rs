@@ -21,7 +21,7 @@ use logstep_output::{
     replaced::{self, Tag},
 };
 use logstep_protocol::{
-    message::record::OldOutput,
+    message::record::{OldOutput, Record},
     saved::{ledger::Ledger, listing::Listing},
 };
 use logstep_state::{
@@ -54,8 +54,12 @@ pub fn check(
     discarded: &RangeSet,
     holder: Holder,
 ) -> Result<()> {
+    if discarded.is_empty() {
+        return Ok(());
+    }
+    let saved = &upgraded(saved.clone(), state)?;
     // Other jobs' files are taken off their folders on purpose.
-    if !saved.shape().has_named_groups() || discarded.is_empty() {
+    if !saved.shape().has_named_groups() {
         return Ok(());
     }
     let (job, saved_tasks, sources) = (&**job, saved.saved_tasks(), &planned.plan.sources);
@@ -188,5 +192,32 @@ pub fn keep_discarded(
         return Ok(false);
     };
     let kept = Tag { log: last.launch.log, epoch: last.view.epoch }.beside(&spec.output);
-    discarded::keep_files(&*spec.job, folders, &saved, tasks, &kept)
+    discarded::keep_files(&*spec.job, folders, &upgraded(saved, &spec.state)?, tasks, &kept)
+}
+
+/// Keeps the files that the launch after so many `records` would delete, though it has not discarded them: those of a
+/// job whose state folder is gone, and those that an `--overwrite` of release 0.2.0 has set aside.
+pub fn keep_inherited(spec: &JobSpec, folders: &Folders, records: u64) -> Result<()> {
+    let log = CommitLog::open(&spec.state, "planner");
+    let Some(last) = first_epoch(log.backwards(records))? else {
+        let kept = Tag { log: <_>::default(), epoch: <_>::default() }.beside(&spec.output);
+        return discarded::keep_leftovers(&*spec.job, folders, &kept);
+    };
+    // Those releases did not record it.
+    for &position in last.launch.superseded.iter().filter(|_| last.launch.machine.is_empty()) {
+        if let Record::Epoch(opening) = log.read(position)?
+            && !matches!(log.backwards(position).next().transpose()?, Some(Record::Sealed(_)))
+        {
+            keep_discarded(spec, folders, position, &opening.launch.discards)?;
+        }
+    }
+    Ok(())
+}
+
+/// A campaign of release 0.1.0 has named groups only by its plan.
+fn upgraded(mut saved: Ledger, state: &Path) -> Result<Ledger> {
+    if !saved.shape().has_named_groups() && saved.shape().stages().count() > 1 {
+        saved.upgrade_to(&plans::read_dependencies(state, saved.launch())?.shape);
+    }
+    Ok(saved)
 }

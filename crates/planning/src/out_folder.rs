@@ -6,12 +6,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use logstep_api::shell_word;
 use logstep_io::fs;
 use logstep_output::access::legacy_at;
-use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{
-    files::{Folders, SCRATCH, out_beside, probe_beside},
-    ownership, plans, warn,
+    files::{self, Folders, SCRATCH, out_beside, probe_beside},
+    ownership, plans, relocation, warn,
 };
 use logstep_store::{
     anchor::Anchor,
@@ -19,23 +19,32 @@ use logstep_store::{
     storage::{self, create_dir_durably, is_trouble, patiently},
 };
 
-/// Refuses to make `out` afresh if parts are saved on another file system than the state folder's.
-/// Nothing there tells a host whether their folder was deleted, or its own mount is missing.
-pub(super) fn check_parts_are_in(out: &Path, state: &Path, ledger: &Ledger) -> Result<()> {
-    if ledger.parts().is_empty() || fs::try_exists(out)? {
-        return Ok(());
-    }
-    let saved_in = plans::read_node_plan(state, ledger.launch())?.out;
+/// Refuses to make `out` afresh, for a `launch` that has saved files in another folder, or on another file system than
+/// the state folder's. Nothing there tells a host whether they were deleted, or its own mount is missing.
+pub(super) fn check_saved_files_are_in(out: &Path, state: &Path, launch: u64) -> Result<()> {
+    let saved_in = plans::read_node_plan(state, launch)?.out;
     if out.starts_with(state) && saved_in.file_name() == out.file_name() {
         return Ok(());
     }
-    Err(io::Error::from(io::ErrorKind::NotFound)).with_context(|| {
-        format!(
-            "this host cannot find the output's saved parts in {}. Check its mounts, or, if they \
-             were deleted, make the folder {} to have them written again",
-            saved_in.display(),
-            out.display()
-        )
+    // A finished job leaves its trash folders.
+    let has = |is_trash| {
+        files::list(out, |it| it.ends_with(".replaced") == is_trash).map(|it| !it.is_empty())
+    };
+    let is_left_over = || io::Result::Ok(saved_in != out && has(true)? && !has(false)?);
+    if fs::try_exists(out)? && !is_left_over()? {
+        return Ok(());
+    }
+    let (was, is) = (shell_word(&saved_in), shell_word(out));
+    Err(io::Error::from(io::ErrorKind::NotFound)).context(match saved_in == out {
+        true => format!(
+            "this host cannot find the output's saved parts in {was}. Check its mounts, or, if they \
+             were deleted, make the folder {is} to have them written again"
+        ),
+        false => format!(
+            "this host cannot find the output's saved parts in {is}, since the job has had them in {was}. \
+             Check its mounts, --state and --output, or move that folder's contents there (copy them, if the \
+             state folder is a copy). To have them written again, make the folder {is} anew"
+        ),
     })
 }
 
@@ -125,7 +134,10 @@ pub(super) fn out_folder(output: &Path, anchor: &Anchor) -> Result<PathBuf> {
     }
     // So does one that has come since.
     anchor.find(state)?;
-    Ok(hidden)
+    match fs::try_exists(&hidden).with_context(|| fs::unreadable(&hidden))? {
+        true => Ok(hidden),
+        false => Ok(out_beside(output, &relocation::first_spelling(state)?)),
+    }
 }
 
 /// Tries it with an empty folder. One mount may refuse too, as between project quotas or filesets.

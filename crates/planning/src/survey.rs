@@ -24,7 +24,7 @@ use super::{
     Discard, deliveries, earlier_run,
     history::History,
     lost_inputs, mounts,
-    out_folder::{check_parts_are_in, out_folder},
+    out_folder::{check_saved_files_are_in, out_folder},
     overwrite,
     planned::{Planned, plan},
     rerun::lacks_mount,
@@ -121,6 +121,22 @@ fn check_mounts(
     }
 }
 
+/// The launch whose files for the output are needed: by the `saved` work, or in order to be kept if a launch `discards` them.
+fn launch_with_saved_files(
+    history: &History,
+    saved: Option<&Ledger>,
+    discards: bool,
+) -> Result<Option<u64>> {
+    let has_appended = |it: &Ledger| it.appended().any(|it| it.loose_files > 0);
+    if let Some(saved) = saved.filter(|it| has_appended(it) || !it.parts().is_empty()) {
+        return Ok(Some(saved.launch()));
+    } else if !discards || history.finished.is_some() {
+        return Ok(None);
+    }
+    let logged = history.commit_log.ledger(history.records)?;
+    Ok(logged.filter(|it| has_appended(it) && it.shape().has_named_groups()).map(|it| it.launch()))
+}
+
 /// Plans the job, and checks the plan against the work that the first `records` have saved.
 pub(super) fn survey(
     spec: &JobSpec,
@@ -134,6 +150,7 @@ pub(super) fn survey(
     let commit_log = CommitLog::anchored(anchor, "planner");
     commit_log.check_has_no_gap(records)?;
     let mut history = History::read(&commit_log, records, output)?;
+    history.adopt_output(spec)?;
     let withdraws = if may_overwrite { None } else { history.reopen(spec)? };
     // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
     if let Some((_, sealed)) = &history.finished
@@ -152,7 +169,9 @@ pub(super) fn survey(
     let mut planned = plan(spec)?;
     let (discard, saved) = examine(spec, &history, &mut planned, may_overwrite)?;
     let out = out_folder(output, anchor)?;
-    saved.iter().try_for_each(|ledger| check_parts_are_in(&out, state, ledger))?;
+    if let Some(launch) = launch_with_saved_files(&history, saved.as_ref(), discard.is_some())? {
+        check_saved_files_are_in(&out, state, launch)?;
+    }
     let drops_work = discard.is_some() || planned.drops_parts;
     let undoes =
         earlier_run::at_stake(spec, &history, &planned, drops_work || withdraws.is_some())?;

@@ -28,7 +28,7 @@ use logstep_store::anchor::Anchor;
 
 pub use self::refused::note_failure;
 use self::seal::Resealing;
-use crate::lost_inputs;
+use crate::{lost_inputs, mounts};
 
 /// Takes back the last `--overwrite` in a state folder, and gives how many tasks are saved then.
 pub fn undo(state: &Path) -> Result<u64> {
@@ -60,11 +60,16 @@ fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> 
         .superseded
         .last()
         .with_context(|| format!("no --overwrite has discarded work in {}", state.display()))?;
+    check_sees_folders_of(&launch, commit_log.anchor())?;
     refused::check_none_since(state, &launch)?;
     if let Some(sealed) = &unpublished {
         ensure!(
-            matches!(commit_log.backwards(records).next().transpose()?, Some(Record::Sealed(_))),
-            "the job in {} has sealed its output, and so has given up files of the unfinished job that it \
+            !sealed.superseded.is_empty()
+                || matches!(
+                    commit_log.backwards(records).next().transpose()?,
+                    Some(Record::Sealed(_))
+                ),
+            "an earlier release has sealed the job in {}, and so has given up files of the unfinished job that it \
              replaced. Run its command again to put that output in place",
             state.display()
         );
@@ -80,6 +85,24 @@ fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> 
         ensure!(commit_log.last_seal()?.is_none(), overtaken(state));
     }
     if end > kept_until { keep(end) } else { Ok(()) }
+}
+
+/// Without the mount of the output or of the deliveries, it would seem that a `launch` had left nothing there.
+fn check_sees_folders_of(launch: &Launch, anchor: &Anchor) -> Result<()> {
+    let state = anchor.home();
+    let plan = plans::read_node_plan(state, launch.id)?;
+    for folder in [plan.out].into_iter().chain(plan.copies) {
+        let Some(folder) = present_place(&folder, launch, state)? else { continue };
+        ensure!(
+            folder.starts_with(state)
+                || fs::try_exists(&folder).with_context(|| fs::unreadable(&folder))?
+                || !mounts::is_on_another(&folder, anchor, launch)?,
+            "this machine has another mount than the job had, and does not find {0}. Run `logstep undo` where \
+             that is mounted. If it is gone for good, first run `mkdir -p {0}`",
+            logstep_api::shell_word(&folder)
+        );
+    }
+    Ok(())
 }
 
 /// Gives up an output that has been sealed, but that a kill or an error has kept from its place.
@@ -132,8 +155,7 @@ fn keep_files(job: &dyn Job, commit_log: &CommitLog, records: u64) -> Result<()>
 pub(crate) fn present_place(path: &Path, launch: &Launch, state: &Path) -> Result<Option<PathBuf>> {
     let exists = |path: &Path| fs::try_exists(path).with_context(|| fs::unreadable(path));
     let real = |path: &Path| fs::resolve(path).with_context(|| fs::unreadable(path));
-    let plan = launch.shared.iter().find(|file| file.name == plans::SHARED_NAME);
-    let then = plan.and_then(|it| it.path.ancestors().nth(2)).unwrap_or(state);
+    let then = relocation::state_of(launch).unwrap_or(state);
     if real(then)? == real(state)? {
         return Ok(Some(path.to_owned()));
     }

@@ -9,16 +9,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use anyhow::Result;
 use logstep_api::parallel;
 use logstep_collective::view::{Epoch, View};
 use logstep_io::fs;
 use logstep_protocol::{
     file_names::{WriteId, writer_of},
-    message::record::Sealed,
+    message::record::{Record, Sealed},
     saved::{ledger::Ledger, manifest::Manifest},
 };
 use logstep_store::{
-    run::{Folder, MARKER},
+    run::{Error, Folder, MARKER},
     spare,
 };
 
@@ -28,7 +29,7 @@ use super::{
         CURSORS, Folders, REPORTS, SCRATCH, SWEPT, WITHDRAWN, delete_all, delete_output_files,
         epoch_of, is_host, is_second_name, is_staging_of, leftovers, staging_name, stagings_before,
     },
-    manifests::loose_files,
+    manifests::{SavedOutput, loose_files, saved_output},
     ownership::DRAFT,
     pinned::Pinned,
 };
@@ -159,6 +160,32 @@ pub fn parts_in(out: &Path, last: Epoch) -> Vec<PathBuf> {
         Vec::from_iter(names.into_iter().flat_map(|folder| folder.into_iter().enumerate()));
     names.sort_by_key(|&(turn, _)| turn);
     names.into_iter().map(|(_, name)| name).collect()
+}
+
+/// The files of the unfinished work that a seal has superseded, apart from those that have gone into its output.
+/// An `undo` finds the latter in the withdrawn folder.
+pub fn files_for_undo(
+    sealed: &Sealed,
+    folders: &Folders,
+    commit_log: &CommitLog,
+) -> Result<HashSet<PathBuf>> {
+    let files_after = |records| {
+        let Some(ledger) = commit_log.ledger(records)? else { return Ok(HashSet::new()) };
+        let SavedOutput { parts, appended } = match saved_output(&ledger, folders) {
+            Err(Error::Damaged { .. }) => return Ok(HashSet::new()),
+            saved => saved?,
+        };
+        let appended = appended.iter().map(|it| &it.content.file);
+        let files = parts.iter().flat_map(|it| it.files()).chain(appended);
+        anyhow::Ok(files.map(|it| folders.path_of(it)).collect())
+    };
+    let mut paths = HashSet::new();
+    for &records in &sealed.superseded {
+        if !matches!(commit_log.backwards(records).next().transpose()?, Some(Record::Sealed(_))) {
+            paths.extend(files_after(records)?);
+        }
+    }
+    Ok(if paths.is_empty() { paths } else { &paths - &files_after(commit_log.count()?)? })
 }
 
 /// Deletes one of the [`writers_folders`] of the runs, once the output is in place.

@@ -17,10 +17,11 @@ use std::{
 use anyhow::Result;
 use logstep_api::{Input, Setting};
 use logstep_io::fs;
-use logstep_protocol::message::record::{Launch, Sealed};
+use logstep_protocol::message::record::{Launch, Record, Sealed};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    commit_log::{CommitLog, unless_lost},
     errors::is_trouble,
     plans::{self, Dependencies},
 };
@@ -74,9 +75,7 @@ impl Relocation {
 
     /// Since a `launch` was recorded.
     pub fn since_record(launch: &Launch, state: &Path) -> Self {
-        let plan = launch.shared.iter().find(|file| file.name == plans::SHARED_NAME);
-        let then = plan.and_then(|plan| plan.path.ancestors().nth(2));
-        then.map(|then| Self::between(then, state)).unwrap_or_default()
+        state_of(launch).map(|then| Self::between(then, state)).unwrap_or_default()
     }
 
     /// Where a stored path leads if it has come along, unless that makes no difference.
@@ -108,9 +107,34 @@ impl Relocation {
     fn follow_output(&self, stored: &mut [Setting], new: &[Setting]) {
         let outputs: HashSet<_> =
             new.iter().filter(|it| it.name == OUTPUT).map(|it| &*it.value).collect();
-        let stored = stored.iter_mut().filter(|it| it.name == OUTPUT);
-        stored.for_each(|it| self.follow(&mut it.value, &outputs));
+        for Setting { value, .. } in stored.iter_mut().filter(|it| it.name == OUTPUT) {
+            self.follow(value, &outputs);
+            // A link or a `..` may lead to the same folder.
+            if let Some(new) = outputs.iter().find(|it| are_one(value.as_ref(), it.as_ref())) {
+                *value = new.to_string();
+            }
+        }
     }
+}
+
+/// The path of the state folder, as a `launch` had it.
+pub fn state_of(launch: &Launch) -> Option<&Path> {
+    launch.shared.iter().find(|file| file.name == plans::SHARED_NAME)?.path.ancestors().nth(2)
+}
+
+/// The path of a `state` folder as its first launch had it, if that still leads there. The hidden folder is named after it.
+pub fn first_spelling(state: &Path) -> Result<PathBuf> {
+    let log = CommitLog::open(state, "planner");
+    let first = if log.count()? > 0 { unless_lost(log.read(0))? } else { None };
+    let then = match &first {
+        Some(Record::Epoch(opening)) => state_of(&opening.launch),
+        _ => None,
+    };
+    Ok(then.filter(|then| are_one(then, state)).unwrap_or(state).to_owned())
+}
+
+fn are_one(one: &Path, other: &Path) -> bool {
+    one == other || matches!([one, other].map(fs::resolve), [Ok(one), Ok(other)] if one == other)
 }
 
 /// The settings of a `launch`, to be compared with the `new` ones.

@@ -255,16 +255,29 @@ fn a_withdrawn_samples_closed_file_closes_none_of_another_job() {
     assert_eq!(site.sh("stat -c '%a %h' given/P0001/P0001.cram"), "644 3\n");
 }
 
-/// See `journal/bugs/overwrite-closes-another-jobs-files.md`.
 #[test]
-#[should_panic(expected = "a closed CRAM is open")]
 fn closed_data_stays_closed_under_a_new_name_that_is_delivered_for_the_first_time() {
-    assert!(machine::have_root(), "it takes root to show that a closed CRAM is open");
+    if !machine::have_root() {
+        return;
+    }
     let site = Site::new();
     site.call("022", "--output out");
     site.sh("chmod 600 out/samples/P0001.cram; sed -i 's/^P0001,P0001/P0001,new/' c/samples.csv");
     site.call("022", "--output out --overwrite --deliver given");
-    assert!(site.sh("stat -c %a out/samples/new.cram") == "600\n", "a closed CRAM is open");
+    assert_eq!(site.sh("stat -c %a out/samples/new.cram given/new/new.cram"), "600\n600\n");
+}
+
+#[test]
+fn a_private_output_does_not_close_the_files_that_it_reuses() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.call("022", "--output out --keep-duplicates");
+    site.call("022", "--output batch");
+    site.sh("chmod -R go-rwx out");
+    site.call("022", "--output out --overwrite --reuse batch");
+    assert_eq!(site.sh("stat -c %a out/samples/P0001.cram batch/samples/P0001.cram"), "600\n644\n");
 }
 
 #[test]

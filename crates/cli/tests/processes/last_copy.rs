@@ -332,3 +332,16 @@ fn undo_changes_a_destination_outside_the_project_after_a_move_but_not_in_a_copy
          logstep undo there/out; diff -r old/A dir/A"
     ));
 }
+
+#[test]
+fn a_second_patient_is_withdrawn_in_place_once_the_state_folder_has_been_deleted() {
+    let job = project().args(["--cram"]);
+    job.run("").assert_success();
+    job.sh("cp -r out before; rm -r reads out.state; sh sheet A B");
+    for options in ["", "--overwrite --state elsewhere"] {
+        job.run(options).assert_refused(&["is not this job's output"]);
+    }
+    job.run("--overwrite").assert_success();
+    job.sh("diff -r before out.replaced-* && cmp before/samples/A.cram out/samples/A.cram");
+    assert!(!job.path("out/samples/C.cram").exists());
+}

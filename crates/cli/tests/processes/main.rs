@@ -33,6 +33,7 @@ mod file_sweep;
 mod gateways;
 mod groups;
 mod harness;
+mod hidden_folder;
 mod kept_folders;
 mod known_issues;
 mod large_files;

@@ -253,6 +253,14 @@ fn a_listing_outlasts_a_full_disk() {
 }
 
 #[test]
+fn a_delivery_outlasts_a_full_disk() {
+    let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
+    let renames = Calls { name: "rename", path: "*.evidence", numbers: 1..=6 };
+    job.start_faulty(renames, Fault::Error(Errno::NOSPC), "--threads 1").wait().assert_success();
+    assert!(job.matching_calls() > 6);
+}
+
+#[test]
 fn the_scratch_files_of_a_sliced_bam_outlast_a_full_disk() {
     let data = tempfile::TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut job =

@@ -245,3 +245,26 @@ fn two_new_patients_do_not_pass_for_a_swap_of_names() {
     job.sh("rm -r reads; sh sheet A=B B=A; sed -i s/^[AB]/new-\\&/ sheet.csv");
     job.run("").assert_refused(&["--assume-unchanged reads/"]);
 }
+
+#[test]
+fn a_correction_under_another_name_or_patient_is_not_passed_over() {
+    for edit in ["s/^A,A/A,X/", "s/^A,A/bob,A/", "s/^A,A/bob,X/"] {
+        let job = project().args(["--reuse", "batch", "--reuse", "fix"]);
+        call(&job, "--output batch");
+        job.sh(&format!("{SWAP}; sh sheet A; sed -i {edit} sheet.csv"));
+        call(&job, "--output fix");
+        job.sh("rm -r reads; sh sheet A");
+        job.run("").assert_refused(&["had in fix", "leave that output out of --reuse"]);
+    }
+}
+
+#[test]
+fn a_corrected_patient_reaches_the_delivered_folder() {
+    let job = project().args(["--deliver", "dir", "--overwrite"]);
+    for chore in ["sed -i s/^A,A/typo,A/ sheet.csv", "sh sheet A B C"] {
+        job.sh(chore);
+        job.run("").assert_success();
+    }
+    job.sh("rm -r reads");
+    call(&job, "--output release --reuse dir");
+}

@@ -8,6 +8,7 @@ use crate::{
     },
     last_copy::project,
     publishing::{change, edited_job},
+    superseded::unfinished,
 };
 
 fn kill_at_the_rename(job: &Job, options: &str) {
@@ -91,11 +92,26 @@ fn an_edit_between_those_renames_needs_overwrite_and_leaves_the_way_back() {
 }
 
 #[test]
-fn undo_does_not_give_up_a_sealed_output_for_work_whose_files_are_gone() {
-    let mut job = Job::grouping(b"b\na\n").args(["--map", "sed s/^/old/"]);
+fn an_unfinished_job_gets_its_parts_back_after_the_seal_of_its_overwrite() {
+    let old = "echo >>ran; cat";
+    let mut job = Job::grouping(b"b\na\n").args(["--map", old, "--reduce", old]);
     let _killed = job.start_faulty(Calls::first("mkdir", "*.staging"), Fault::Kill, "").wait();
-    job.set("--map", "cat");
+    job.set("--map", "sed s/^/new/");
     kill_at_the_rename(&job, "--overwrite --suspect-after 1s");
-    assert!(job.sh("! logstep undo out.state 2>&1").contains("Run its command again"));
-    job.finish([job.start("--overwrite")]);
+    job.sh("logstep undo out.state && cp ran before");
+    job.set("--map", old);
+    job.finish([job.start("")]);
+    job.sh("cmp ran before");
+}
+
+#[test]
+fn so_does_a_campaign_whose_reads_are_gone() {
+    let job = unfinished("");
+    job.sh("rm -r reads/A reads/B; sh sheet B C");
+    // The draft of a kept folder is of epoch 0.
+    let rename = Calls::first("rename", "*/out/[1-9]*.staging");
+    let _killed = job.start_faulty(rename, Fault::Kill, "--overwrite").wait();
+    job.sh("logstep undo out.state && sh sheet A B C");
+    job.run("").assert_success();
+    job.sh("diff -r fresh/samples out/samples");
 }

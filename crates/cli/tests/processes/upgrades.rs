@@ -274,3 +274,21 @@ fn a_campaign_that_was_begun_without_deliveries_gets_them_by_reuse() {
     assert_eq!(project.tasks_run("half.state"), 2);
     project.sh(&format!("{call} --reuse half --output new --deliver each && logstep verify each"));
 }
+
+#[test]
+fn an_unfinished_campaigns_last_cram_is_kept() {
+    let Some(project) = Project::restore("call") else { return };
+    project.sh("rm -r reads/P0001 && sed -i /P0001/d samples.csv");
+    project.sh(&format!("{CALL} --cram --gvcf --mix-callers --output half --overwrite"));
+    project.sh("cat $(find half.replaced-*/samples/P0001.cram -type f | sort) | cmp - done/samples/P0001.cram");
+}
+
+#[test]
+fn a_correction_with_other_rows_is_a_rival_of_a_finished_campaigns_evidence() {
+    let Some(project) = Project::restore("call") else { return };
+    project.sh("cp samples.csv was; cp reads/P0002/* reads/P0001; sed -i '/P000[23]/d; s,/00000_,/*_,g' samples.csv");
+    project.sh(&format!("{CALL} --output fix && rm -r reads && mv was samples.csv"));
+    let said =
+        project.sh(&format!("! {CALL} --mix-callers --reuse done --reuse fix --output new 2>&1"));
+    assert!(said.contains("have evidence from different files"), "{said}");
+}

@@ -32,7 +32,8 @@ pub fn deliver<'a>(
         bookmarks: Bookmarks::new(&outbox.path_of("staging")),
         takes_copies: copies.is_some(),
     };
-    let (staging, overwrite) = (outbox.path_of("staging"), spec.options.overwrite);
+    let (staging, overwrite) =
+        (outbox.path_of("staging"), spec.options.overwrite.then_some(&*spec.output));
     let courier =
         Courier { delivery, cx, depot, staging, outbox, batch: 0, overwrite, former_names };
     let delivered = parcels.try_for_each(|parcel| {

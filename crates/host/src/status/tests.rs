@@ -135,6 +135,7 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
             staging: staging.clone(),
             output: output.clone(),
             replaces: None,
+            superseded: Vec::new(),
             list: Sum::of(&list),
             bytes: 0,
             checked: None,

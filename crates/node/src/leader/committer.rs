@@ -386,6 +386,7 @@ impl Committer {
             staging: self.runtime.folders.out.path().join(name),
             output: self.runtime.node_state.spec.output.clone(),
             replaces: self.writer.opening.launch.replaces,
+            superseded: self.writer.opening.launch.superseded.clone(),
             list,
             bytes,
             checked: Some(dates.linked),

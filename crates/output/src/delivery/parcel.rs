@@ -41,7 +41,8 @@ pub struct Courier<'a> {
     pub outbox: Folder,
     /// Tells the batch from others in the same outbox.
     pub batch: u32,
-    pub overwrite: bool,
+    /// Under `--overwrite`, the job's output.
+    pub overwrite: Option<&'a Path>,
     /// See [`Delivery::former_names`].
     pub former_names: &'a [[String; 2]],
 }
@@ -119,9 +120,15 @@ impl Courier<'_> {
         }
         let links = if self.depot.takes_copies { Links::ArePrivate } else { Links::MayBePublished };
         take_over_access(&place, new, links)?;
-        for [_, former] in self.former_names.iter().filter(|[name, _]| *name == parcel.name) {
+        for names @ [_, former] in self.former_names.iter().filter(|[name, _]| *name == parcel.name)
+        {
             // If that has been replaced, its successor has taken over its access.
             close_as(&destination.join(former), new)?;
+            let Some(output) = self.overwrite else { continue };
+            for file in parcel.files.keys() {
+                let old = output.join(self.delivery.former_file(file, names));
+                close_as(&old, &new.join(self.delivery.rename(file)))?;
+            }
         }
         // This replaces an empty folder, and fails on anything else.
         let is_taken = |kind| {
@@ -171,7 +178,7 @@ impl Courier<'_> {
                 }
             }
         };
-        ensure!(self.overwrite, "{problem}. {REMEDY}");
+        ensure!(self.overwrite.is_some(), "{problem}. {REMEDY}");
         check_has_only_its_own(place).map(|()| true)
     }
 

@@ -3,10 +3,11 @@
 //! Nothing tells whose they are, nor tells them from those of failed attempts. So they are all kept, until the
 //! user removes them. They have no checksums, which one host would have to read them for.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, Result};
 use logstep_api::parallel;
+use logstep_collective::view::Epoch;
 use logstep_io::fs;
 use logstep_protocol::{
     file_names::{is_pack, is_part, is_section},
@@ -39,14 +40,8 @@ pub(super) fn find(lost: &[ManifestId], saved: &Ledger, folders: &Folders) -> Re
         let packs = entries_in(&folders.packs_of(id))?;
         names.extend(packs.iter().map(|it| name_of(it)).filter(|it| is_pack(it)));
     }
-    let epochs = BTreeSet::from_iter(lost.iter().map(|it| Some(it.epoch)));
-    let mut theirs = [entries_in(folders.out.path())?, entries_in(folders.runs.path())?].concat();
-    theirs.retain(|it| it.extension().is_none() && epochs.contains(&epoch_of(&name_of(it))));
-    for epoch in theirs {
-        for files in parallel::map(&entries_in(&epoch)?, |writer| entries_in(writer)) {
-            let files = files?.into_iter().map(|it| name_of(&it));
-            names.extend(files.filter(|it| is_part(it) || is_section(it)));
-        }
+    for root in [&folders.out, &folders.runs] {
+        names.extend(written_in(root.path(), |epoch| lost.iter().any(|it| it.epoch == epoch))?);
     }
     let others = saved.all_manifests().filter(|it| !lost.contains(&it.id));
     for named in parallel::map(&Vec::from_iter(others), |it| loose_files(it, folders)) {
@@ -56,6 +51,19 @@ pub(super) fn find(lost: &[ManifestId], saved: &Ledger, folders: &Folders) -> Re
         }
     }
     Ok(names.into_iter().collect())
+}
+
+/// The names of the files for the output that nodes have written below a `root`, in the epochs that are `wanted`.
+pub(super) fn written_in(root: &Path, wanted: impl Fn(Epoch) -> bool) -> Result<BTreeSet<String>> {
+    let (mut epochs, mut names) = (entries_in(root)?, BTreeSet::new());
+    epochs.retain(|it| it.extension().is_none() && epoch_of(&name_of(it)).is_some_and(&wanted));
+    for epoch in epochs {
+        for files in parallel::map(&entries_in(&epoch)?, |writer| entries_in(writer)) {
+            let files = files?.into_iter().map(|it| name_of(&it));
+            names.extend(files.filter(|it| is_part(it) || is_section(it)));
+        }
+    }
+    Ok(names)
 }
 
 /// The name and the bytes of the [`INDEX`], if there are any `names`.

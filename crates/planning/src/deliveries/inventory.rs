@@ -137,11 +137,13 @@ impl Inventory {
         safeguards::check_none_is_read(&places, &*spec.job, sources)
     }
 
-    /// See [`Delivery::former_names`]. An earlier launch may have replaced such a folder already.
-    pub fn former_names(&self, delivery: &dyn Delivery) -> Result<Vec<[String; 2]>> {
+    /// See [`Delivery::former_names`]. An earlier launch may have replaced such a folder already, and one that was
+    /// never delivered is only in the old `output`.
+    pub fn former_names(&self, delivery: &dyn Delivery, output: &Path) -> Result<Vec<[String; 2]>> {
         let destination = delivery.destination();
         let mut folders = Vec::from_iter(self.strays.iter().map(|it| destination.join(it)));
         folders.extend(self.misfits.iter().map(|(_, place, _)| place.clone()));
+        folders.push(output.to_owned());
         // Another account's may be closed, and are then none of this job's.
         let entries_in = |folder: &Path| match files::list(folder, |_| true) {
             Err(error) if is_trouble(&error) => Err(error).with_context(|| unreadable(folder)),

@@ -260,6 +260,9 @@ pub struct Sealed {
     pub output: PathBuf,
     /// What may be there, and is then renamed aside.
     pub replaces: Option<OldOutput>,
+    /// See [`Launch::superseded`]. The files of that work outlast the last check.
+    #[serde(default)]
+    pub superseded: Vec<u64>,
     /// The sum of its list of checksums, which has those of its other files.
     pub list: Sum,
     /// The size of those other files.

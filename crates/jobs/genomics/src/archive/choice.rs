@@ -238,14 +238,20 @@ impl<'c> Compared<'c> {
     /// Whether it has the sample's name and other rows, and a file that the `chosen` evidence lacks though the `sets`
     /// of rows would find it. The files that are there may show that it is outdated.
     fn is_rival_by_other_rows(&self, chosen: &Self, sets: &[RowSet]) -> bool {
-        let (Some(ours), Some(theirs)) = (&self.fingerprints, &chosen.fingerprints) else {
-            return false;
+        let is_found = |path: &String| sets.iter().any(|set| set.may_name(path.as_ref()));
+        // Evidence of release 0.1.0 knows no paths, and is older than any that does.
+        let has_further_file = || match (&self.fingerprints, &chosen.fingerprints) {
+            (Some(ours), Some(theirs)) => {
+                ours.iter().any(|(file, path)| !theirs.contains_key(file) && is_found(path))
+            }
+            (Some(ours), None) => !chosen.includes(self) && ours.values().any(is_found),
+            (None, None) => !chosen.includes(self),
+            (None, Some(_)) => self.includes(chosen) && !chosen.includes(self),
         };
-        let mut further = ours.iter().filter(|(file, _)| !theirs.contains_key(file));
         !(self.candidate.has_same_rows() || self.candidate.is_spelt_alike)
-            && chosen.left.files() < chosen.files.files()
+            && chosen.left.files() < chosen.files.files().max(1)
             && self.files.includes(&self.left)
-            && further.any(|(_, path)| sets.iter().any(|set| set.may_name(path.as_ref())))
+            && has_further_file()
     }
 
     /// Whether each file is in its old library. Files may have changed places under the same rows.
@@ -284,6 +290,11 @@ impl Candidate {
             Some(chosen) => own.is_rival_by_other_rows(&chosen, sets),
             None => self.has_same_rows() && has_more,
         })
+    }
+
+    /// Whether their manifests alone show that it was made from the files of the `other`.
+    pub fn has_digest_of(&self, other: &Self) -> bool {
+        self.archived.receipt.reads.files == other.archived.receipt.reads.files
     }
 
     /// Whether it is fit, and has any CRAM file that is wanted, given whether each read keeps its read group.

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::{Campaign, finished, joint::SampleNote, plan, replaced, reuse::unless_trouble};
 use crate::{
     Options,
-    archive::{self, Candidate, Catalogue, Choice, Chunk, Manifest},
+    archive::{self, Candidate, Catalogue, Choice, Chunk, Manifest, Section},
     cram, digests,
     options::TASK_SIZE,
     qc,
@@ -128,6 +128,14 @@ impl Delivery for Campaign {
         Ok(renamed.map(|(sample, old)| [sample.name.clone(), old.sample]).collect())
     }
 
+    fn former_file(&self, file: &str, [name, former]: &[String; 2]) -> String {
+        let [evidence, former_evidence] = [name, former].map(|it| Section::file_of(it));
+        match file.strip_prefix(&format!("samples/{name}")) {
+            Some(suffix) => format!("samples/{former}{suffix}"),
+            None => file.replace(&evidence, &former_evidence),
+        }
+    }
+
     fn compare(&self, slot: u32, old: &Path, new: &Path, cx: &Context) -> Result<Option<String>> {
         let (study, options) = (self.study(cx)?, &self.options);
         let sample = study.in_slot(slot, cx)?;
@@ -140,6 +148,7 @@ impl Delivery for Campaign {
             old.maker.check("it", options)?;
             // Once its files are gone, a sample is found by its rows.
             ensure!(old.has_same_rows() || options.replaces.is_none(), "its rows are not the same");
+            check_patient(&old, options)?;
             ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
             if options.replaces.is_some() && old.maker.other_version().is_some() {
                 ensure!(gvcf_of(&old)? == gvcf_of(&new)?, "an earlier release wrote its gVCF");
@@ -175,6 +184,7 @@ impl Campaign {
         } else {
             evidence.maker.check("it", options)
         });
+        let fits = fits.and(check_patient(&evidence, options));
         let mut difference =
             unless_trouble(fits)?.err().map(|difference| format!("{difference:#}"));
         let is_to_be_replaced = options.replaces.is_some();
@@ -407,6 +417,15 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
     let names = BTreeSet::from_iter(old.keys().chain(new.keys()));
     let differences = Vec::from_iter(names.into_iter().filter_map(difference));
     ensure!(differences.is_empty(), differences.join("; "));
+    Ok(())
+}
+
+/// `--overwrite` corrects a folder's patient too, or a later job would take its `evidence` for a stranger's.
+fn check_patient(evidence: &Candidate, options: &Options) -> Result<()> {
+    ensure!(
+        !evidence.has_other_patient || options.replaces.is_none(),
+        "its patient is not the same"
+    );
     Ok(())
 }
 

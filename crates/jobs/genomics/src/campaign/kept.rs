@@ -128,9 +128,7 @@ impl Intent<'_> {
                 );
                 true
             }
-            Trace::Evidence(own) => self.chosen.is_some_and(|it| {
-                it.archived.receipt.reads.files == own.archived.receipt.reads.files
-            }),
+            Trace::Evidence(own) => self.chosen.is_some_and(|it| own.has_digest_of(it)),
             Trace::Unknown => false,
         };
         ensure!(

@@ -9,12 +9,15 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use logstep_api::{Source, Trust, shell_word};
+use logstep_api::{EVIDENCE_MANIFEST, FileStamp, Source, Trust, shell_word};
 use serde::{Deserialize, Serialize};
 
-use super::{reuse::Candidates, work::Rows};
+use super::{
+    reuse::{Candidates, unless_trouble},
+    work::Rows,
+};
 use crate::{
-    archive::Candidate,
+    archive::{Candidate, Choice},
     sheet::{Folders, RowSet},
     study::{Sample, Study},
 };
@@ -25,6 +28,8 @@ pub struct Strangers {
     sample: String,
     /// Each by its output, and the name that it has there.
     names: Vec<(PathBuf, String)>,
+    /// Those of them that have neither its name nor its patient.
+    unrelated: Vec<(PathBuf, String)>,
 }
 
 impl Strangers {
@@ -45,10 +50,24 @@ impl Strangers {
                 false => !(is_swapped[&sample.name] && is_swapped.get(&old.sample) == Some(&true)),
             };
             let strangers = candidates.all().filter(|it| it.has_same_rows()).filter(is_stranger);
-            let names = strangers.map(|it| (it.archived.output.clone(), it.sample.clone()));
-            candidates.strangers = Self { sample: sample.name.clone(), names: names.collect() };
+            let strangers = Vec::from_iter(strangers);
+            let is_unrelated = |it: &&Candidate| it.has_other_patient && it.sample != sample.name;
+            candidates.strangers = Self {
+                sample: sample.name.clone(),
+                names: strangers.iter().copied().map(name_of).collect(),
+                unrelated: strangers.into_iter().filter(is_unrelated).map(name_of).collect(),
+            };
         }
     }
+}
+
+fn name_of(candidate: &Candidate) -> (PathBuf, String) {
+    (candidate.archived.output.clone(), candidate.sample.clone())
+}
+
+/// When its output was made.
+fn date_of(candidate: &Candidate) -> Result<i128> {
+    Ok(FileStamp::of(&candidate.archived.output.join(EVIDENCE_MANIFEST))?.modified_ns.into())
 }
 
 fn other_names<'a>(
@@ -58,30 +77,51 @@ fn other_names<'a>(
     candidates.all().filter(|it| it.has_same_rows() && it.sample != sample.name)
 }
 
-/// Takes the strangers out of the `candidates` of a sample with these `sets` of rows, unless a file is left to compare
-/// or the user vouches for them. It refuses if no other evidence has those rows.
-pub fn drop_strangers(
+/// Chooses among the `candidates` of a sample with these `sets` of rows. Strangers are taken out, unless a file is
+/// left to compare or the user vouches for them. It refuses if that makes a difference.
+pub fn choose(
     candidates: &mut Candidates,
     sets: &[RowSet],
     folders: &Folders,
     trust: &Trust,
-) -> Result<()> {
-    let Strangers { sample, names } = std::mem::take(&mut candidates.strangers);
-    let is_stranger =
-        |it: &Candidate| names.contains(&(it.archived.output.clone(), it.sample.clone()));
-    let Some(stranger) = candidates.all().find(|it| is_stranger(it)) else { return Ok(()) };
-    let Some(folder) = folder_in_doubt(sets, folders, trust)? else { return Ok(()) };
-    let old = if stranger.sample == sample { "another patient's sample" } else { &stranger.sample };
-    ensure!(
-        candidates.all().any(|it| it.has_same_rows() && !is_stranger(it)),
-        "the files of sample {sample} are gone or have not come, and its rows are those that {old} had in {}. \
-         If it is {old} under a new name, say so with --assume-unchanged {}",
-        stranger.archived.output.display(),
-        shell_word(folder),
-    );
-    candidates.named.retain(|it| !is_stranger(it));
-    candidates.own.candidates.retain(|it| !is_stranger(it));
-    Ok(())
+) -> Result<Choice> {
+    let Strangers { sample, names, unrelated } = std::mem::take(&mut candidates.strangers);
+    let doubt = if names.is_empty() { None } else { folder_in_doubt(sets, folders, trust)? };
+    let Some(folder) = doubt else { return candidates.choose(sets, folders, trust) };
+    let is_stranger = |it: &mut Candidate| names.contains(&name_of(it));
+    let mut strangers = Vec::from_iter(candidates.own.candidates.extract_if(.., is_stranger));
+    strangers.extend(candidates.named.extract_if(.., is_stranger));
+    let refusal = |stranger: &Candidate| {
+        let old =
+            if stranger.sample == sample { "another patient's sample" } else { &stranger.sample };
+        format!(
+            "the files of sample {sample} are gone or have not come, and its rows are those that {old} had in {}. \
+             If it is {old} under a new name, say so with --assume-unchanged {}",
+            stranger.archived.output.display(),
+            shell_word(&folder),
+        )
+    };
+    if let Some(stranger) = strangers.first() {
+        ensure!(candidates.all().any(Candidate::has_same_rows), refusal(stranger));
+    }
+    let choice = candidates.choose(sets, folders, trust)?;
+    if let Choice::Evidence(chosen) = &choice {
+        let chosen = candidates.find(chosen)?;
+        for stranger in &strangers {
+            // It was there before the path was used again, so it is no correction.
+            if unrelated.contains(&name_of(stranger)) && date_of(stranger)? < date_of(chosen)? {
+                continue;
+            }
+            let upsets = unless_trouble(stranger.would_upset(Some(chosen), sets, folders, trust))?;
+            ensure!(
+                !upsets.unwrap_or(!stranger.has_digest_of(chosen)),
+                "{}. If it is not, leave that output out of --reuse, or move it elsewhere if this job would \
+                 replace it. If you need its other samples, first reuse them in a new output",
+                refusal(stranger)
+            );
+        }
+    }
+    Ok(choice)
 }
 
 /// Refuses to give a sample that the `saved` work has under one patient to another, on the same terms.

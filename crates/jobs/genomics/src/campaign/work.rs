@@ -60,8 +60,7 @@ impl Rows {
 
     /// What the sample is made from.
     pub fn choose(&mut self, folders: &Folders, trust: &Trust) -> Result<Choice> {
-        renames::drop_strangers(&mut self.candidates, &self.sets, folders, trust)?;
-        self.candidates.choose(&self.sets, folders, trust)
+        renames::choose(&mut self.candidates, &self.sets, folders, trust)
     }
 
     /// Finds the files of the sample in `slot`. An item for the evidence takes their place, if it can.

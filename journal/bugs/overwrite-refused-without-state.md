@@ -1,0 +1,13 @@
+# Without its state folder, a cohort could not be overwritten
+
+**Showed.** Our recipe for a withdrawal deletes the state folder. After that, `--overwrite` said that the output was not this job's, so a workflow's rule was stuck.
+
+**Found by.** An independent test of the operator's tools, at c0dd2313.
+
+**Cause.** Only the log knew the old output.
+
+**Fix.** If the state folder is the usual one beside the output, and is empty, `call --overwrite` adopts any output of `call` (`History::adopt_output`), as `--serial` does. The [guard](../last-copy.md) keeps it unless the new one has all its samples.
+
+**Test.** `last_copy::a_second_patient_is_withdrawn_in_place_once_the_state_folder_has_been_deleted`.
+
+**Cost.** `undo` does not take that run back, though the old output stays until the new one is complete.

@@ -19,7 +19,8 @@ A snapshot may keep both, but it is another mount. So the same holds if the fold
 
 **Tried first.** Requiring a second host whenever one of a list resumes. That refuses a sound host that is the only one left.
 
-**Limit.** No host can tell a snapshot that is mounted from the same source, and keeps both facts, from the folder itself: each of its calls has the same result. Hosts that join stop the job.
+**Limit.** No host can tell a snapshot that is mounted from the same source, and keeps both facts. Take one that is made, block by block, after the job has stopped. It has the original's bytes, inodes and dates, and so any mark that we could leave.
+A host that starts alone then gets the same result from each call on either, and must launch on the original. Only a second host can tell, and one that joins stops the job.
 
 **Test.** `a_host_that_sees_a_copy_of_the_state_folder_does_not_launch_there` and the ten after it in
 `crates/cli/tests/processes/views.rs`.

@@ -8,9 +8,11 @@
 
 **Fix.** A command that an unfinished `--overwrite` has superseded may not discard all that the newer one has saved. The refusal names `undo`, which also brings the earlier work back.
 Nor does a host replace a finished job of another command that was launched after the host had started, while it was paused or waited for storage.
+The file server's dates must agree on that order. By the hosts' clocks alone, one simulated job in 500 was refused for nothing.
 
-**Open.** A command of one host, or of most of a list, that starts only after the newer job was launched, still replaces that once it has finished. No fix is possible. It is the same command, on the same storage, as that of a user who has changed a workflow's rule back. Refusing it would fail that rule.
+**Limit.** A command of one host, or of most of a list, that starts only after the newer job was launched, replaces that once it has finished. Take a user who changes a workflow's rule back at that moment, in the same allocation.
+That process has the same command, variables, start time and storage, and must replace the job. So nothing can tell the two apart.
 
-**Test.** `undoing::a_late_host_with_the_earlier_command_does_not_replace_the_newer_job` and `a_host_that_was_held_up_as_it_started_does_not_replace_a_newer_job_that_has_finished`. Expected to fail: `known_issues::saved::a_late_lone_host_does_not_replace_a_newer_job_that_has_finished`.
+**Test.** In `undoing.rs`: `a_late_host_with_the_earlier_command_does_not_replace_the_newer_job`, `a_rule_that_is_changed_back_replaces_the_finished_job` and the one after it.
 
 **Cost.** Going back to the earlier command takes `undo` first.

@@ -274,6 +274,11 @@ pub fn volume(path: impl AsRef<Path>) -> io::Result<Volume> {
 }
 
 /// See [`FileSystem::mounts`](crate::traits::FileSystem::mounts).
-pub fn mounts() -> Vec<crate::mounts::Mount> {
+pub fn all_mounts() -> Vec<crate::mounts::Mount> {
     machine::current().files.mounts()
+}
+
+/// Those of them in which inputs may lie, in the order of their points. An automounter stands for all of its own.
+pub fn mounts() -> Vec<crate::mounts::Mount> {
+    crate::mounts::that_may_hold_inputs(&all_mounts())
 }

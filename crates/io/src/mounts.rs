@@ -66,6 +66,11 @@ impl Mount {
         mountinfo.split(|&byte| byte == b'\n').filter_map(mount).collect()
     }
 
+    /// Whether other file systems are mounted at or below it as they are used. It has no file of its own.
+    pub fn is_automounter(&self) -> bool {
+        self.kind == "autofs"
+    }
+
     /// The same on all machines that have mounted the same there. Their own disks have names of their own.
     pub fn describe(&self) -> String {
         let source = if self.source.starts_with("/dev/") { "" } else { &self.source };
@@ -73,13 +78,14 @@ impl Mount {
     }
 }
 
-/// See [`FileSystem::mounts`](crate::traits::FileSystem::mounts).
+/// See [`fs::mounts`](crate::fs::mounts).
 pub(crate) fn that_may_hold_inputs(all: &[Mount]) -> Vec<Mount> {
     // An automounter's file systems come as they are used, so it stands for all of them.
-    let automounters = Vec::from_iter(all.iter().filter(|it| it.kind == "autofs"));
-    let counts = |Mount { point, kind, .. }: &&Mount| {
+    let automounters = Vec::from_iter(all.iter().filter(|it| it.is_automounter()));
+    let counts = |mount @ Mount { point, .. }: &&Mount| {
         !SYSTEM.iter().any(|folder| point.starts_with(folder))
-            && (kind == "autofs" || !automounters.iter().any(|top| point.starts_with(&top.point)))
+            && (mount.is_automounter()
+                || !automounters.iter().any(|top| point.starts_with(&top.point)))
     };
     let mut mounts = Vec::from_iter(all.iter().filter(counts).cloned());
     // A later mount covers an earlier one at its point, so those keep their order.

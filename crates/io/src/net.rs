@@ -21,6 +21,11 @@ pub async fn connect(source: IpAddr, target: SocketAddr, patience: Duration) -> 
     machine::current().transport.connect(source, target, patience).await
 }
 
+/// See [`Transport::is_filtered`](traits::Transport::is_filtered).
+pub fn is_filtered(target: SocketAddr, patience: Duration) -> io::Result<bool> {
+    machine::current().transport.is_filtered(target, patience)
+}
+
 impl Listener {
     /// Listens on an address. Port 0 stands for any free one.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {

@@ -25,7 +25,7 @@ use logstep_store::{
     anchor::Anchor,
     log::LogError,
     run::Traffic,
-    storage::{patiently, sync_dir},
+    storage::{is_listed, patiently, sync_dir, until_seen},
 };
 use logstep_timing::OUTAGE;
 
@@ -418,7 +418,7 @@ fn check_is_unchanged(
     commit_log: &CommitLog,
     tick: Tick,
 ) -> Result<()> {
-    if !mounts::are_those_of(launch) {
+    if mounts::may_hide_inputs_of(launch) {
         with_saved_work(spec, launch, |work| {
             mounts::check_hide_no_input(spec, launch, work, tick)
         })?;
@@ -458,15 +458,9 @@ fn may_take_in_an_output(spec: &JobSpec, launch: &Launch) -> bool {
 pub fn check_by_output(spec: &JobSpec, launch: u64, commit_log: &CommitLog) -> Result<bool> {
     let JobSpec { job, output, state, .. } = spec;
     let plan_by = |folder: &Path| panics::catch("plan", || job.plan_by_output(folder));
-    // Until it is published, the output's name is that of the one which it replaces.
-    let staging = commit_log.last_seal()?.map(|sealed| sealed.staging);
-    let plan = match staging.map(|it| (plan_by(&it), it)) {
-        Some((plan, staging))
-            if fs::try_exists(&staging).with_context(|| fs::unreadable(&staging))? =>
-        {
-            plan
-        }
-        _ => plan_by(output),
+    let plan = match commit_log.last_seal()? {
+        Some(sealed) => with_sealed_folder(&sealed, output, plan_by)?,
+        None => plan_by(output),
     };
     let plan = plan.map_err(|error| match error.downcast() {
         Ok(Changed(differences)) => refusal(state, differences),
@@ -475,6 +469,24 @@ pub fn check_by_output(spec: &JobSpec, launch: u64, commit_log: &CommitLog) -> R
     let Some(plan) = plan? else { return Ok(false) };
     resume::check_finished_but_for_tasks(state, launch, &complete(spec, plan)?.dependencies)?;
     Ok(true)
+}
+
+/// Has `look` go through a sealed folder, which may become the `output` meanwhile. For a moment after that, a cache may
+/// still show the first under its old name, and the output that it has replaced under the new.
+fn with_sealed_folder<T>(sealed: &Sealed, output: &Path, look: impl Fn(&Path) -> T) -> Result<T> {
+    let Sealed { staging, replaces, list, .. } = sealed;
+    let found = look(staging);
+    let is_staged = || Ok(fs::try_exists(staging)? && is_listed(staging)?);
+    if patiently(is_staged).with_context(|| fs::unreadable(staging))? {
+        return Ok(found);
+    }
+    if let Some(old) = replaces.filter(|old| old.list != *list) {
+        until_seen(|| {
+            fs::look_up_afresh(output);
+            output::is_output(output, old.list).map(|is_old| (!is_old).then_some(()))
+        })?;
+    }
+    Ok(look(output))
 }
 
 /// Refuses any change to a job that `launch` has finished.

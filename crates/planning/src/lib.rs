@@ -174,6 +174,7 @@ pub fn prepare(
         Preview::All(size) => (size.tasks, size),
         Preview::Some(size) => (0, size),
     };
+    logstep_inputs::receipts::store::make_folders(anchor, named);
     let sentinel = folders.leave_sentinel(sealed, id)?;
     if let Some(sentinel) = &sentinel {
         peers

@@ -15,7 +15,7 @@ use logstep_inputs::{
     names::tables::{self, Table},
     receipts::{Work, review},
 };
-use logstep_io::fs;
+use logstep_io::{fs, mounts::Mount};
 use logstep_protocol::message::record::Launch;
 use logstep_state::JobSpec;
 use logstep_store::anchor::Anchor;
@@ -38,12 +38,17 @@ pub fn is_on_another(folder: &Path, anchor: &Anchor, launch: &Launch) -> Result<
     Ok(!theirs.is_empty() && theirs.iter().all(differs))
 }
 
-/// Fails if an input of some `work` is gone just where this host has another mount than the `launch` had.
+/// Whether this host may lack a mount that a `launch` had. No table shows whether an automount works.
+pub fn may_hide_inputs_of(launch: &Launch) -> bool {
+    !are_those_of(launch) || fs::mounts().iter().any(Mount::is_automounter)
+}
+
+/// Fails if an input of some `work` is gone just where this host has another mount than the `launch` had, or an
+/// automount has failed.
 pub fn check_hide_no_input(spec: &JobSpec, launch: &Launch, work: Work, tick: Tick) -> Result<()> {
-    if are_those_of(launch) {
-        return Ok(());
-    }
-    let (own, theirs) = (Table::own(), tables::recall(work.commit_log.anchor(), &launch.mounts)?);
+    let (own, anchor) = (Table::own(), work.commit_log.anchor());
+    let theirs =
+        if are_those_of(launch) { Vec::new() } else { tables::recall(anchor, &launch.mounts)? };
     let (trust, state) = (spec.options.trust(), real(&spec.state)?);
     let point_unlike = |path: &OsString| {
         // A mount that has the state folder is the right one, whatever it is called here.
@@ -54,19 +59,39 @@ pub fn check_hide_no_input(spec: &JobSpec, launch: &Launch, work: Work, tick: Ti
             .map(|it| own.points_unlike(it, slice::from_ref(path)).into_iter().find(counts));
         Option::<Vec<_>>::from_iter(of_each)?.pop()
     };
-    if point_unlike(&"/".into()).is_none() {
+    let differs = point_unlike(&"/".into()).is_some();
+    if !differs && !fs::mounts().iter().any(Mount::is_automounter) {
         return Ok(());
     }
-    let (gone, may_be_more) = review::gone(spec, work, tick)?;
+    let (gone, may_be_more) = review::gone(spec, work, differs, tick)?;
     let mut paths = gone.iter().map(|it| real(it)).collect::<Result<Vec<_>>>()?;
     paths.extend(launch.roots.iter().filter(|_| may_be_more).cloned());
-    match paths.iter().find_map(|path| Some((path, point_unlike(path)?))) {
+    let all = fs::all_mounts();
+    let unmounted =
+        |path: &OsString| failed_automount(path.as_ref(), &all).filter(|it| !trust.assumes(it));
+    match paths
+        .iter()
+        .find_map(|path| Some((path, point_unlike(path).or_else(|| unmounted(path))?)))
+    {
         Some((path, point)) => {
             let miss = io::Error::new(io::ErrorKind::NotFound, path.display().to_string());
             Err(miss).context(Unchecked::LacksMount(point))
         }
         None => Ok(()),
     }
+}
+
+/// The point of the automounter that a `path` is absent from, if nothing is mounted on its way. These were `all` mounts a moment ago.
+fn failed_automount(path: &Path, all: &[Mount]) -> Option<path::PathBuf> {
+    let in_table = |all: &[Mount]| {
+        let holders = all.iter().filter(|it| path.starts_with(&it.point));
+        let holder = holders.max_by_key(|it| it.point.as_os_str().len())?;
+        holder.is_automounter().then(|| holder.point.clone())
+    };
+    in_table(all)?;
+    // It may only have expired, and this look mounts it again.
+    let is_absent = !matches!(fs::try_exists(path), Ok(true));
+    in_table(&fs::all_mounts()).filter(|_| is_absent)
 }
 
 /// Where a `path` leads, also if it is a link whose file is gone.

@@ -9,9 +9,9 @@ use logstep_state::{
 use logstep_timing::ROUND;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use logstep_io::fs;
-use logstep_protocol::message::record::Sight;
+use logstep_protocol::message::record::{Launch, Sight};
 use logstep_store::{anchor::Anchor, storage::patiently};
 
 use super::{
@@ -78,7 +78,7 @@ pub(super) fn check_all_have_moved(
     )))
 }
 
-/// For a host that is one of several, and that no other has confirmed. A snapshot may keep all by which a folder
+/// For a host that no other has confirmed. A snapshot may keep all by which a folder
 /// is known, but it is another mount.
 pub(super) fn check_are_as_before(
     spec: &JobSpec,
@@ -86,10 +86,16 @@ pub(super) fn check_are_as_before(
     out: &Path,
     records: u64,
 ) -> Result<()> {
-    if logstep_launcher::host_number(&spec.options).is_none() {
+    let is_lone = logstep_launcher::host_number(&spec.options).is_none();
+    if is_lone && out.starts_with(&spec.state) {
         return Ok(());
     }
     let last = first_epoch(CommitLog::anchored(anchor, "planner").backwards(records))?;
+    if is_lone {
+        return last
+            .iter()
+            .try_for_each(|it| check_results_are_as_before(spec, anchor, out, &it.launch));
+    }
     for folder in [anchor.home(), out] {
         if last
             .as_ref()
@@ -102,6 +108,27 @@ pub(super) fn check_are_as_before(
             ));
         }
     }
+    Ok(())
+}
+
+/// A command for one host has nobody to ask but the user, if it finds the `last` launch's hidden folder `out` on another mount.
+/// Where the state's mount differs too, as in a container, it must also be a copy.
+fn check_results_are_as_before(
+    spec: &JobSpec,
+    anchor: &Anchor,
+    out: &Path,
+    last: &Launch,
+) -> Result<()> {
+    let (results, trust) = (out.parent().unwrap_or(out), spec.options.trust());
+    let is_in_doubt = !results.ancestors().any(|it| trust.assumes(it))
+        && mounts::is_on_another(out, anchor, last)?
+        && (copies::is_copy(out)? || !mounts::is_on_another(anchor.home(), anchor, last)?);
+    ensure!(
+        !is_in_doubt,
+        "{0} lies on another mount than the job last had, so it may be a copy. Check the mount. If it is the \
+         right one, give --assume-unchanged {0}",
+        logstep_api::shell_word(results)
+    );
     Ok(())
 }
 

@@ -108,7 +108,7 @@ fn check_mounts(
     planned: &Planned,
 ) -> Result<()> {
     let last = first_epoch(commit_log.backwards(records))?.map(|it| it.launch);
-    let Some(last) = last.filter(|it| !mounts::are_those_of(it)) else { return Ok(()) };
+    let Some(last) = last.filter(mounts::may_hide_inputs_of) else { return Ok(()) };
     let Some(ledger) = &commit_log.ledger(records)?.filter(|it| it.shape().has_named_groups())
     else {
         return Ok(());

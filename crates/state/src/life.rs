@@ -42,7 +42,7 @@ pub struct Door {
 /// What is known of a run, from the least life to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Life {
-    /// Its doors are shut. That is no proof of death: a firewall may have refused the knock, or a loopback
+    /// Its doors are shut. That is no proof of death: a firewall may have reset the knock, or a loopback
     /// address may mean another machine. So whoever discards its work must keep a way back.
     Shut,
     /// Its machines are off, or out of reach. The same holds.
@@ -144,10 +144,9 @@ pub fn knock(doors: &[Door]) -> io::Result<Life> {
 /// looks just like death.
 pub fn is_out_of_reach(opening: &EpochRecord, doors: &[Door]) -> io::Result<bool> {
     let machine = &opening.launch.machine;
-    Ok(match doors.iter().all(|door| door.address.ip().is_loopback()) {
-        true => !machine.is_empty() && *machine != machine_name(),
-        false => answers(doors)? == [Life::Unreachable].into(),
-    })
+    let is_on_loopback = doors.iter().all(|door| door.address.ip().is_loopback());
+    let is_elsewhere = is_on_loopback && !machine.is_empty() && *machine != machine_name();
+    Ok(is_elsewhere || answers(doors)? == [Life::Unreachable].into())
 }
 
 fn answers(doors: &[Door]) -> io::Result<BTreeSet<Life>> {
@@ -173,7 +172,10 @@ async fn knock_at(Door { address, id, secret }: Door) -> io::Result<Life> {
         _ => Life::Unreachable,
     };
     if let Err(error) = net::connect(own_ip, address, GRACE).await {
-        return Ok(after(error));
+        return Ok(match after(error) {
+            Life::Shut if net::is_filtered(address, GRACE).unwrap_or(false) => Life::Unreachable,
+            life => life,
+        });
     }
     Ok(match timeout(GRACE, endpoint.dial(address, Some(id), label, 2 * GRACE)).await {
         Ok(Ok(_)) => Life::Running,

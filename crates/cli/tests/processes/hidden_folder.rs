@@ -3,8 +3,9 @@
 use tempfile::TempDir;
 
 use crate::{
-    harness::{Job, machine},
+    harness::{Job, machine, wait_until},
     last_copy::{CALL, MEND_C, SPOIL_C, SWAP, call, project},
+    views::ON_THE_COPY,
 };
 
 /// A job that has saved A and B, whose reads are gone. Its state is `far/state`, on another file system.
@@ -72,4 +73,25 @@ fn undo_refuses_where_the_deliveries_are_not_mounted() {
         job.sh("! unshare --mount sh -c 'mount -t tmpfs none far && logstep undo out.state' 2>&1");
     assert!(said.contains("another mount"), "{said}");
     job.sh("logstep undo out.state && diff -r before far/dir/A");
+}
+
+#[test]
+fn a_command_for_one_host_publishes_on_a_copy_only_at_the_users_word() {
+    if !machine::have_root() {
+        return;
+    }
+    let mut job = Job::numbered(2, "until [ -e go ]; do sleep 0.1; done", "");
+    job.sh("mkdir results");
+    job.store_in(&job.path("results"));
+    let elsewhere = tempfile::tempdir_in("/dev/shm").unwrap();
+    let options = format!("--state {} --threads 1", elsewhere.path().display());
+    let earlier = job.start(&options);
+    wait_until("the job runs", || !job.attempts().is_empty());
+    earlier.kill();
+    job.sh("cp -a results copy; touch go");
+    job.start_under(&ON_THE_COPY, &options).wait().assert_refused(&["may be a copy"]);
+    assert!(!job.path("copy/out").exists(), "it has published on the copy");
+    let vouching = format!("{options} --assume-unchanged results");
+    job.start_under(&ON_THE_COPY, &vouching).wait().assert_success();
+    job.sh("logstep verify copy/out");
 }

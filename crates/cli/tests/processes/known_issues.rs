@@ -6,8 +6,6 @@
 mod ending;
 mod hosts;
 mod inputs;
-mod launching;
 mod links;
 mod output;
-mod saved;
 mod storage;

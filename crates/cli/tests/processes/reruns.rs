@@ -141,3 +141,38 @@ fn the_rerun_of_a_finished_stream_job_reads_no_input() {
     let rerun = job.start_faulty(Calls::all("open64", "*in0"), Fault::Error(Errno::ACCESS), "");
     assert!(rerun.wait().status.success(), "an unchanged input was read");
 }
+
+/// The kernel need not have an automounter: the host is shown a table of mounts with one.
+#[test]
+fn a_failed_automount_does_not_pass_for_archived_reads() {
+    let Some(job) = finished_campaign() else { return };
+    let run = |kinds: &str, options| {
+        let script = format!(
+            r#"cat /proc/self/mountinfo >table
+               for kind in {kinds}; do echo "1 1 0:1 / $(pwd -P)/reads rw - $kind map rw"; done >>table
+               mount --bind table /proc/$$/mountinfo && exec "$@""#
+        );
+        job.start_under(&["unshare", "--mount", "sh", "-c", &script, "sh"], options).wait()
+    };
+    job.reset();
+    run("autofs nfs", "").assert_success();
+    job.sh("rm -r reads/*");
+    for options in ["", "--overwrite --gvcf"] {
+        run("autofs", options).assert_refused(&["has another mount at", "reads"]);
+    }
+    run("autofs", "--assume-unchanged reads").assert_success();
+    run("autofs nfs", "").assert_success();
+}
+
+#[test]
+fn a_cache_that_still_shows_the_replaced_output_is_waited_out() {
+    let Some(job) = finished_campaign() else { return };
+    job.sh("cp -a out old; sed -i /P0002/d samples.csv; cp reads/P0003/* reads/P0001");
+    job.run("--overwrite").assert_success();
+    job.sh("mv out new; mv old out; touch hold");
+    let second_look = Calls { name: "open64", path: "*/out/checksums.tsv", numbers: 2..=2 };
+    let mut host = job.start_faulty(second_look, Fault::Hold, "");
+    wait_until("it looks again", || job.matching_calls() > 1 || host.has_exited());
+    job.sh("mv out old; mv new out; rm hold");
+    host.wait().assert_success();
+}

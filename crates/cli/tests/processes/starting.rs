@@ -37,3 +37,10 @@ fn a_command_starts_where_the_site_has_made_its_shells_time_limit_read_only() {
     job.write("start", "set -e; readonly TMOUT=900\n");
     job.finish([job.start_under(&["env", "BASH_ENV=./start"], "--threads 1")]);
 }
+
+#[test]
+fn hosts_do_not_race_to_make_the_folder_of_receipts() {
+    let job = Job::numbered(2, "", "");
+    job.finish(job.start_hosts(&[1, 1], "--threads 1"));
+    assert!(job.state().join("receipts").is_dir());
+}

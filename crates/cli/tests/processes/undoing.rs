@@ -99,6 +99,33 @@ fn a_silent_job_that_is_out_of_reach_keeps_its_work_until_the_user_says_that_it_
 }
 
 #[test]
+fn so_does_one_behind_a_firewall_that_rejects_the_knock() {
+    if !machine::have_root() {
+        return;
+    }
+    let (mut job, paused) = half_done(2);
+    paused.iter().for_each(|host| host.signal_all(Signal::STOP));
+    job.set("--map", "cat");
+    let script = r#"ip link set lo up && nft 'add table ip wall;
+        add chain ip wall in { type filter hook input priority 0; }; add rule ip wall in ip protocol tcp reject' && exec "$@""#;
+    let behind_it = ["unshare", "--net", "sh", "-c", script, "sh"];
+    let refused = job.start_under(&behind_it, &format!("--overwrite {SMALL}")).wait();
+    refused.assert_refused(&["may be only paused"]);
+    assert!(job.count("saved_tasks") > 5);
+}
+
+/// So a command of one host that only starts late cannot be refused.
+#[test]
+fn a_rule_that_is_changed_back_replaces_the_finished_job() {
+    let mut job = Job::grouping(b"a\n").args(["--overwrite", "--map", ""]);
+    for word in ["old", "new", "old"] {
+        job.set("--map", &format!("sed s/a/{word}/"));
+        job.run("").assert_success();
+        assert_eq!(job.sh("cat out/part-*").trim(), word);
+    }
+}
+
+#[test]
 fn a_host_that_was_held_up_as_it_started_does_not_replace_a_newer_job_that_has_finished() {
     let mut job = Job::grouping(b"a\n").args(["--overwrite", "--map", "sed s/a/old/"]);
     job.write("hold", "");

@@ -171,3 +171,19 @@ fn a_failed_look_at_the_folder_above_a_new_state_folder_fails_nothing() {
         job.finish([job.start_faulty(look, Fault::Error(Errno::IO), "--state above/state")]);
     }
 }
+
+/// Nothing can tell it how the job has ended.
+#[test]
+fn a_host_that_can_read_nothing_in_the_state_folder_says_so_and_holds_up_no_other() {
+    let job = Job::numbered(2, "until [ -e go ]; do sleep 0.1; done", "");
+    let hosts = Job::loopback_hosts(2);
+    let options = |index| format!("{hosts} --host-index {index} --start-wait 100ms");
+    let sound = job.start(&options(0));
+    wait_until("the job runs", || !job.attempts().is_empty());
+    let reads = Calls::all("open64", "*/out.state*");
+    let sick = job.start_faulty(reads, Fault::Error(Errno::ACCESS), &options(1));
+    wait_until("it has met the error", || job.matching_calls() > 0);
+    job.write("go", "");
+    job.finish([sound]);
+    sick.wait().assert_refused(&["out.state", "Permission denied"]);
+}

@@ -136,7 +136,14 @@ pub fn of_finished(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Resu
 
 /// Of the files that some work was made from, and that this host does not find, one for each folder. Also says
 /// whether any source has read no file, and has taken in earlier work instead. `tick` is called as it gets on.
-pub fn gone(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result<(Vec<PathBuf>, bool)> {
+///
+/// Unless it `is_thorough`, it looks for only one of the consecutive files of a folder.
+pub fn gone(
+    spec: &JobSpec,
+    work: Work,
+    is_thorough: bool,
+    tick: &(dyn Fn() + Sync),
+) -> Result<(Vec<PathBuf>, bool)> {
     let Some(mut trail) = trail_of(spec, work)? else { return Ok((Vec::new(), false)) };
     let (mut readers, mut is_over, mut gone) = (RangeSet::default(), false, BTreeMap::new());
     while !is_over {
@@ -145,7 +152,9 @@ pub fn gone(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Result<(Vec
         let mut readings =
             batch.map_or_else(|| by_stamps_alone(spec, work, &trail.unexplained()), Ok)?;
         readers.add(&readings.iter().map(|it| &it.tasks).collect());
-        readings.dedup_by(|a, b| a.file == b.file);
+        readings.dedup_by(|a, b| {
+            a.file == b.file || !is_thorough && a.file.parent() == b.file.parent()
+        });
         let look = |it: &Reading| fs::try_exists(spec.job.path_of(&it.file)).inspect(|_| tick());
         let folder_of = |it: &Reading| it.file.with_file_name("");
         readings.retain(|it| !gone.contains_key(&folder_of(it)));

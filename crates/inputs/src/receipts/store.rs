@@ -34,6 +34,9 @@ pub const IN_A_RECORD: usize = 1 << 10;
 /// The most readings in one file, which take about half a megabyte of memory.
 pub const IN_A_FILE: usize = 1 << 11;
 
+/// So many hosts seldom begin the same one of 256 folders at once.
+const FEW_HOSTS: usize = 16;
+
 /// Gives an intake whose readings take at most so many bytes. The rest are durable in files.
 pub fn save(intake: Intake, most_bytes: usize, state: &Anchor) -> Result<Intake> {
     let Intake { tasks, readings, mut files } = intake;
@@ -51,6 +54,20 @@ pub fn save(intake: Intake, most_bytes: usize, state: &Anchor) -> Result<Intake>
         true => Intake { tasks, ..content },
         false => Intake { tasks, readings: Vec::new(), files: vec![write(&bytes, state)?] },
     })
+}
+
+/// Makes the folders that so many `hosts` would otherwise make at once. GlusterFS may give such a one two identities,
+/// and then fail every call on it. If this fails, they still try.
+pub fn make_folders(state: &Anchor, hosts: usize) {
+    let folder_of =
+        |first: u64| path_of(Sum { crc: first << 56, bytes: 0 }, state.home()).with_file_name("");
+    let folders = Vec::from_iter((0..256).map(folder_of));
+    if hosts > 1
+        && folders[0].parent().is_some_and(|top| fs::create_dir(top).is_ok())
+        && hosts > FEW_HOSTS
+    {
+        parallel::map(&folders, |it| _ = fs::create_dir(it));
+    }
 }
 
 fn write(content: &[u8], state: &Anchor) -> Result<Sum> {

@@ -27,7 +27,7 @@ use rustix::{
 
 use super::{Linux, access, folders, guard, huge_pages, nfs_names};
 use crate::access::Access;
-use crate::mounts::{self, Mount, Nature};
+use crate::mounts::{Mount, Nature};
 use crate::traits::{
     Advice, FileKind, FileSystem, Filler, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags,
     Place, Striping, Volume, metadata_after_opening,
@@ -137,7 +137,7 @@ impl FileSystem for Linux {
 
     fn mounts(&self) -> Vec<Mount> {
         let table = fs::read("/proc/self/mountinfo").unwrap_or_default();
-        mounts::that_may_hold_inputs(&Mount::all_in(&table))
+        Mount::all_in(&table)
     }
 
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {

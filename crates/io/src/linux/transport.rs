@@ -3,12 +3,16 @@
 use std::{
     io::{self, ErrorKind, IoSlice},
     net::{IpAddr, SocketAddr},
+    os::fd::AsRawFd,
     task::{Context, Poll},
     time::Duration,
 };
 
-use nix::sys::socket::{setsockopt, sockopt::IpBindAddressNoPort};
-use socket2::SockRef;
+use nix::sys::socket::{
+    MsgFlags, recv, setsockopt,
+    sockopt::{IpBindAddressNoPort, Ipv4RecvErr, Ipv6RecvErr},
+};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::{Linux, tcp_info};
@@ -33,6 +37,18 @@ impl Transport for Linux {
         patience: Duration,
     ) -> BoxFuture<io::Result<Box<dyn Connection>>> {
         Box::pin(async move { Ok(Box::new(connect(source, target, patience).await?) as _) })
+    }
+
+    fn is_filtered(&self, target: SocketAddr, patience: Duration) -> io::Result<bool> {
+        let socket = Socket::new(Domain::for_address(target), Type::STREAM, None)?;
+        match target {
+            SocketAddr::V4(_) => setsockopt(&socket, Ipv4RecvErr, &true)?,
+            SocketAddr::V6(_) => setsockopt(&socket, Ipv6RecvErr, &true)?,
+        }
+        // Both give the same error, but only ICMP leaves a message in the queue.
+        let flags = MsgFlags::MSG_ERRQUEUE | MsgFlags::MSG_DONTWAIT;
+        Ok(socket.connect_timeout(&target.into(), patience).is_err()
+            && recv(socket.as_raw_fd(), &mut [0], flags).is_ok())
     }
 }
 

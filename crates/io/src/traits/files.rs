@@ -67,8 +67,8 @@ pub trait FileSystem: Sync {
     /// Describes the mount that a path lies on.
     fn volume(&self, path: &Path) -> io::Result<Volume>;
 
-    /// What this machine has mounted where, as far as inputs may lie there, in
-    /// order. It asks nothing of any file server, and gives nothing if it cannot tell.
+    /// What this machine has mounted where, in the order of mounting. It asks nothing of any file server,
+    /// and gives nothing if it cannot tell.
     fn mounts(&self) -> Vec<crate::mounts::Mount> {
         Vec::new()
     }

@@ -30,6 +30,12 @@ pub trait Transport: Sync {
         target: SocketAddr,
         patience: Duration,
     ) -> BoxFuture<io::Result<Box<dyn Connection>>>;
+
+    /// Whether a connection to `target` is refused by ICMP, as a firewall does and a closed port does not.
+    /// It may block for as long as `patience`.
+    fn is_filtered(&self, _target: SocketAddr, _patience: Duration) -> io::Result<bool> {
+        Ok(false)
+    }
 }
 
 /// An open port, until it is dropped.

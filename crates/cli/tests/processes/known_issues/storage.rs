@@ -2,30 +2,9 @@
 
 use std::{fs, process::Command};
 
-use rustix::io::Errno;
-
-use crate::harness::{
-    Host, Job,
-    file_faults::{Calls, Fault},
-    machine, wait_until,
-};
+use crate::harness::{Host, Job, machine, wait_until};
 
 const GATE: &str = "until [ -e go ]; do sleep 0.1; done";
-
-#[test]
-#[should_panic(expected = "it did not end as the job did")]
-fn a_host_that_can_read_nothing_in_the_state_folder_exits_with_the_others() {
-    let (job, hosts) = (Job::numbered(2, GATE, ""), Job::loopback_hosts(2));
-    let options = |index| format!("{hosts} --host-index {index} --start-wait 100ms");
-    let sound = job.start(&options(0));
-    wait_until("the job runs", || !job.attempts().is_empty());
-    let reads = Calls::all("open64", "*/out.state*");
-    let sick = job.start_faulty(reads, Fault::Error(Errno::ACCESS), &options(1));
-    wait_until("it has met the error", || job.matching_calls() > 0);
-    job.write("go", "");
-    job.finish([sound]);
-    assert!(sick.wait().status.success(), "it did not end as the job did");
-}
 
 /// A thread that waits for a FUSE server cannot be ended. Nor can one whose tracer never collects it.
 #[test]

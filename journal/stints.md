@@ -51,7 +51,8 @@ and later ones what takes half a stint at the last one's pace.
 | The one key takes long too | That may be the start, so all the rest is tried again, with six times that patience |
 | The slow keys come last | No call gets over an eighth of what has overrun, so each overrun closes in on them |
 | One key is slow | Patience grows by the time that was given up, which bounds the waste |
-| The command fails on few keys | It gets all the rest, and is not given up again |
+| It runs a `grep` that must find something | It is never given up |
+| It fails on few keys | It gets all the rest, and is not given up again |
 
 Taking lines back from the pipes between stages was not built. Nothing proves which keys those lines are of, and it does nothing for a program that loads its input by itself.
 

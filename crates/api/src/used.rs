@@ -191,6 +191,9 @@ impl Use {
         let (&Version::File { receipt: was, is_read }, Some(stamp)) = (&*found, now.stamp()) else {
             return Ok(now);
         };
+        if let Some(receipt) = portable::receipt_of(&self.path, stamp)? {
+            return Ok(Version::File { receipt, is_read });
+        }
         let needs_sum = match trust.verdict(path, was.stamp, stamp) {
             Verdict::Stands if was.stamp == stamp || !trust.assumes(path) => {
                 return Ok(found.into_owned());

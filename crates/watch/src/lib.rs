@@ -24,7 +24,10 @@ mod tree;
 use std::{
     ffi::OsString,
     io::{self, Read, Write},
-    os::{fd::OwnedFd, unix::process::CommandExt},
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::process::CommandExt,
+    },
     path::{Path, PathBuf},
     process::{Command, ExitStatus, Stdio},
     sync::{Arc, mpsc},
@@ -153,7 +156,11 @@ impl Watcher {
         let ((mut pids, mut their_pid), (mut their_leave, mut leave)) = (io::pipe()?, io::pipe()?);
         // The library would wait for a child whose exec has failed, and so take its stops from the watcher.
         let mut fork = Command::new(command.get_program());
+        let inherited = leave.as_raw_fd();
         let run_once_watched = move || {
+            // Otherwise it would wait for ever, should this process die.
+            // SAFETY: the fork never uses or drops its copy.
+            unsafe { libc::close(inherited) };
             let mut is_watched = [0];
             their_pid.write_all(&std::process::id().to_le_bytes())?;
             their_leave.read_exact(&mut is_watched)?;
@@ -250,11 +257,11 @@ impl Watcher {
         self.tree.state().fault.clone()
     }
 
-    /// Kills the processes if they can be run again with nothing done twice or by halves, and says whether it has.
-    /// They may have appended to files that are not compared, and made temporary ones, which it removes.
+    /// Kills the processes if they can be run again on parts of their input, with nothing done twice or by halves, and
+    /// says whether it has. They may have appended to files that are not compared, and made temporary ones, which it removes.
     pub fn kill_if_repeatable(&self) -> bool {
         let mut state = self.tree.state();
-        if state.may_have_effects {
+        if state.is_unrepeatable {
             return false;
         }
         state.kill();

@@ -120,6 +120,11 @@ impl Nesting {
         self.commands.last().map_or(Fate::Tested, |it| it.1)
     }
 
+    /// Whether the innermost is known to be allowed a "no".
+    pub fn may_say_no(&self) -> bool {
+        self.commands.last().is_some_and(|it| it.1 != Fate::Dropped && it.0 != Role::EarlyStage)
+    }
+
     /// That of a pipeline without marks. An `if` may test it, or may not.
     pub fn fate_of_unmarked(&self) -> Fate {
         match self.commands.last() {

@@ -224,7 +224,7 @@ impl Tracer<'_> {
             }
             Call::DieWithParent => return self.signals.handle_tie_to_parent(process),
             Call::AwaitSignals => return self.tree.state().may_miss_signals = true,
-            Call::Connect => return self.tree.state().may_have_effects = true,
+            Call::Connect => return self.tree.state().is_unrepeatable = true,
             Call::Trace => return self.tree.state().has_met_tracer = true,
             Call::Hides(how) => return self.give_up_on(tracee, how),
         };
@@ -335,7 +335,7 @@ impl Tracer<'_> {
         };
         let is_of_command = self.tree.mark_sourced.get().is_some();
         if is_of_command && paths.may_last(&named, access, target.makes_temporary) {
-            self.tree.state().may_have_effects = true;
+            self.tree.state().is_unrepeatable = true;
         }
         paths.note(&named, access)?;
         if paths.may_undo_others_writes(&named, access) {
@@ -424,7 +424,11 @@ impl Tracer<'_> {
             }
             None
         });
-        let (program, container) = (tracee.name().into(), container.map(Rc::new));
+        let (program, container) = (Rc::<str>::from(tracee.name()), container.map(Rc::new));
+        // It would fail on a part of the input that has no match.
+        if program.ends_with("grep") && !self.threads[&tracee.0].nesting.may_say_no() {
+            self.tree.state().is_unrepeatable = true;
+        }
         let limits = self.threads[&tracee.0].limits.after_exec(tracee);
         self.threads.insert(
             tracee.0,

@@ -37,7 +37,7 @@ pub struct State {
     pub may_miss_signals: bool,
     pub has_met_tracer: bool,
     /// See [`Watcher::kill_if_repeatable`](crate::Watcher::kill_if_repeatable).
-    pub may_have_effects: bool,
+    pub is_unrepeatable: bool,
     pub is_to_be_cleared: bool,
     is_killed: bool,
 }

@@ -6,19 +6,28 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use anyhow::{Context, Result};
+use logstep_io::fs::{self, unreadable};
+
+use crate::{FileStamp, Receipt, Summer};
+
+/// A file of up to this size may hold the name of its own folder, as a virtual environment's scripts do.
+const MOST_TEXT_BYTES: u64 = 1 << 20;
+
 const FOLDERS: [&str; 2] = ["TMPDIR", "SLURM_TMPDIR"];
 /// Users name folders after these.
 const NUMBERS: [&str; 4] = ["SLURM_JOB_ID", "PBS_JOBID", "JOB_ID", "LSB_JOBID"];
 
-/// That of a path in a host's own folders, such as `/${TMPDIR}/table`, if it has one.
-pub fn name_of(path: &Path) -> Option<PathBuf> {
+/// That of a file in a host's own folders, such as `/${TMPDIR}/table`, if it has one.
+pub fn name_of(file: &Path) -> Option<PathBuf> {
+    let path = file.parent()?;
     let within =
         |name| Some(Path::new("/").join(blank(name)).join(path.strip_prefix(value(name)?).ok()?));
     let mut portable = FOLDERS.into_iter().find_map(within).unwrap_or_else(|| path.to_owned());
     for (name, number) in NUMBERS.into_iter().filter_map(|it| Some((it, value(it)?))) {
         portable = replace_word(&portable.to_string_lossy(), &number, &blank(name)).into();
     }
-    (portable != path).then_some(portable)
+    (portable != path).then_some(portable.join(file.file_name()?))
 }
 
 /// Where such a name leads for this process. Any other path stays as it is.
@@ -30,6 +39,24 @@ pub fn path_of(name: &Path) -> Cow<'_, Path> {
     };
     let text = FOLDERS.into_iter().chain(NUMBERS).fold(text.to_owned(), fill);
     Cow::Owned(Path::new(&text).components().collect())
+}
+
+/// That of a small file with such a `name` and this `stamp`. Its checksum leaves out the path of the host's folder.
+pub fn receipt_of(name: &Path, stamp: FileStamp) -> Result<Option<Receipt>> {
+    let folder =
+        name.ancestors().find(|it| it.file_name().is_some_and(|it| *path_of(it.as_ref()) != *it));
+    let Some(folder) = folder.filter(|_| stamp.bytes <= MOST_TEXT_BYTES) else { return Ok(None) };
+    let (path, own) = (path_of(name), path_of(folder));
+    let [folder, own] = [folder, &own].map(|it| it.as_os_str().as_encoded_bytes());
+    let bytes = fs::read(&path).with_context(|| unreadable(&path))?;
+    let (mut rest, mut summer) = (&bytes[..], Summer::default());
+    while let Some(at) = rest.windows(own.len()).position(|it| it[0] == own[0] && it == own) {
+        summer.add(&rest[..at]);
+        summer.add(folder);
+        rest = &rest[at + own.len()..];
+    }
+    summer.add(rest);
+    Ok(Some(Receipt { stamp, offset: 0, sum: Some(summer.sum()) }))
 }
 
 fn blank(name: &str) -> String {

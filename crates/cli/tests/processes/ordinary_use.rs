@@ -175,3 +175,19 @@ fn tasks_clear_up_their_temporary_files_by_a_pattern() {
     let uses = format!("f={}/$$; touch $f.a $f.b; sleep 0.2; rm $f.*", folder.path().display());
     assert_races_and_resumes(":", &uses);
 }
+
+#[test]
+fn each_allocation_makes_its_own_environment_and_has_a_number_that_a_file_has_too() {
+    let scratch = tempfile::tempdir_in("/tmp").unwrap();
+    let scratch = scratch.path().display();
+    let launch = |job: u32| {
+        format!(
+            r#"export SLURM_JOB_ID={job} SLURM_TMPDIR={scratch}/{job}; python3 -m venv --without-pip $SLURM_TMPDIR
+            "$@"; status=$?; rm -r $SLURM_TMPDIR; exit $status"#
+        )
+    };
+    let map = format!("cat {scratch}/chr9 >&2; $SLURM_TMPDIR/bin/python -I -c 'print(input())'");
+    let set_up = format!("echo 9 >{scratch}/chr9; echo 10 >{scratch}/chr10");
+    let job = partly_saved(&map, &set_up, &["bash", "-c", &launch(9), "bash"]);
+    assert_resumes(&job, &["bash", "-c", &launch(10), "bash"], "");
+}

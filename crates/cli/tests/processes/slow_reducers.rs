@@ -116,9 +116,13 @@ fn but_not_once_it_has_changed_a_file_or_called_a_server() {
 
 #[test]
 fn one_that_fails_on_so_few_keys_gets_them_all_again() {
-    let job = behind_sort("echo $key", "| grep 25");
-    job.run("").assert_success();
-    assert_eq!(job.sh("cat out/part-*"), "25\n");
+    for (filter, found) in
+        [("| awk '/25/ { print; n++ } END { exit !n }'", "25\n"), ("| grep 10", "10\n")]
+    {
+        let job = behind_sort("echo $key", filter);
+        job.run("").assert_success();
+        assert_eq!(job.sh("cat out/part-*"), found);
+    }
 }
 
 fn assert_a_crash_loses_little(job: Job) {

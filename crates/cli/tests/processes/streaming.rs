@@ -315,3 +315,16 @@ fn a_shared_script_can_be_run_though_tmp_runs_no_programs() {
     let hardened = r#"mount --bind /tmp /tmp && mount -o remount,bind,noexec /tmp && exec "$@""#;
     job.finish([job.start_under(&["unshare", "-m", "sh", "-c", hardened, "sh"], "--threads 1")]);
 }
+
+/// Its trial of the tracer forks within the first milliseconds.
+#[test]
+fn a_command_that_is_killed_as_it_starts_leaves_no_process() {
+    let job = Job::grouping(b"a\n").args(["--map", "cat"]);
+    for _ in 0..20 {
+        let mut host = job.start("");
+        let children = format!("/proc/{0}/task/{0}/children", host.pid());
+        while !host.has_exited() && std::fs::read(&children).is_ok_and(|it| it.is_empty()) {}
+        host.signal(crate::harness::Signal::TERM);
+        let _ = host.wait();
+    }
+}

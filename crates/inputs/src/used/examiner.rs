@@ -115,15 +115,13 @@ impl<'a> Examiner<'a> {
         let now = used.now(&self.comparer.trust)?;
         if let Version::File { receipt: Receipt { sum: Some(sum), .. }, is_read: true } = now
             && now == used.version
+            && portable::path_of(&used.path) == used.path
             && !self.comparer.trust.dates
             && !self.comparer.changes.hold(&used.path)
             && self.reread_bytes.fetch_add(sum.bytes.max(LEAST_BYTES_A_FILE), Relaxed)
                 < REREAD_BYTES
         {
-            return Ok(Version::File {
-                receipt: Receipt::of_file(&portable::path_of(&used.path))?,
-                is_read: true,
-            });
+            return Ok(Version::File { receipt: Receipt::of_file(&used.path)?, is_read: true });
         }
         Ok(now)
     }

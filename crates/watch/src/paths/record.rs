@@ -10,10 +10,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Change, FileStamp, Question, Use, Version, portable};
+use logstep_api::{Aspect, Change, FileStamp, Question, Use, Version};
 use rustix::io::Errno;
 
-use super::{Heed, Paths, entry_at};
+use super::{Heed, Paths, entry_at, sums::portable_use};
 
 impl Paths {
     /// Ends one record, and starts the next with the files that some `threads` still have open.
@@ -248,8 +248,7 @@ impl Paths {
             let is_flag = is_look && !Version::is_of_database_log(&path);
             uses.extend(is_flag.then(|| Use { path: path.clone(), version: answer }));
             if version.is_read() {
-                let name = portable::name_of(&path).filter(|_| version.stamp().is_some());
-                uses.extend(name.map(|path| Use { path, version: version.clone() }));
+                uses.extend(portable_use(&path, &version));
                 uses.push(Use { path, version });
             } else if version == Version::Absent || version.aspect() == Aspect::Listing {
                 uses.push(Use { path, version: version.into_former() });

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{FileStamp, Receipt, Version};
+use logstep_api::{FileStamp, Receipt, Use, Version, portable};
 
 use super::Paths;
 
@@ -44,7 +44,9 @@ impl Paths {
             Some(inputs) => SUMMED_INPUT_BYTES.max(SUMMED_IF_READ_BYTES / inputs),
             None => SUMMED_IF_READ_BYTES,
         };
-        let summed = (stamp.bytes <= limit).then(|| receipt_of(&path, stamp)).flatten();
+        let summed = (stamp.bytes <= limit)
+            .then(|| receipt_of(&path, stamp, || Receipt::of_file(&path).ok()))
+            .flatten();
         if is_read && summed.is_none() {
             // The process meets any error too.
             _ = logstep_io::fs::File::open_input(&path);
@@ -53,15 +55,29 @@ impl Paths {
     }
 }
 
+/// The same use of a file in a host's own folder, under its [`portable`] name, if it has one.
+pub fn portable_use(path: &Path, version: &Version) -> Option<Use> {
+    let (path, &Version::File { receipt, is_read }) = (portable::name_of(path)?, version) else {
+        return None;
+    };
+    let own =
+        receipt_of(&path, receipt.stamp, || portable::receipt_of(&path, receipt.stamp).ok()?);
+    Some(Use { path, version: Version::File { receipt: own.unwrap_or(receipt), is_read } })
+}
+
 /// Sums a file, unless this process has summed that version before. One that cannot be read is known by
 /// its stamp alone, which is the stricter way.
-fn receipt_of(path: &Path, stamp: FileStamp) -> Option<Receipt> {
+fn receipt_of(
+    path: &Path,
+    stamp: FileStamp,
+    sum: impl FnOnce() -> Option<Receipt>,
+) -> Option<Receipt> {
     static SUMMED: LazyLock<Mutex<HashMap<PathBuf, Receipt>>> = LazyLock::new(Mutex::default);
     let summed = || SUMMED.lock().unwrap_or_else(PoisonError::into_inner);
     if let Some(&receipt) = summed().get(path).filter(|it| it.stamp == stamp) {
         return Some(receipt);
     }
-    let receipt = Receipt::of_file(path).ok()?;
+    let receipt = sum()?;
     let mut summed = summed();
     if summed.len() >= KEPT_SUMS {
         summed.clear();

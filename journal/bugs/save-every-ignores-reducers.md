@@ -13,11 +13,12 @@ A wave of an earlier stage that outlasts `--save-every`, and 20 s, is given up f
 
 **Reducers that read ahead.** Only a call that has returned can be saved, and `sort | slow` reads all its input at once. Such a call is now killed a stint after its last reading, and made again
 [with fewer keys](../stints.md#reducers-that-read-far-ahead). A quick one is never divided.
-At first any new file in `/tmp` counted as harmless. An independent test then had the next call take half of a cache for the whole, so only what `mkstemp` or `mkdtemp` has made does now.
+At first new files in `/tmp` counted as harmless, and so did logs under `--host-path`. An independent test had the next call take half of a cache for the whole, by either route.
+Now only the temporary files of `sort`, `tac`, `mktemp` and bash do.
 
 **What no fix can do.** One that has changed a file or called a server is left to run, since a second call would do that twice. Its input cannot be taken back either, so the only bound would be to give it less beforehand.
 But any key may be the first slow one, so that means one process for each key, for every reducer. Nor can a command be divided that fails on a part of its range, as `slow | grep rare` does, and
-`--unwatched` hides whether it has effects. For all these, waves shrink after two losses until they are saved. A log under `--host-path` counts as no effect.
+`--unwatched` hides whether it has effects. For all these, waves shrink after two losses until they are saved.
 
 A key that never ends keeps that call's earlier keys unsaved, which is at most one stint of work.
 A signal that reaches a `stream` command too, as Ctrl-C does, costs its running call. A signal to logstep alone costs nothing.

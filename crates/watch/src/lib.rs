@@ -258,7 +258,7 @@ impl Watcher {
     }
 
     /// Kills the processes if they can be run again on parts of their input, with nothing done twice or by halves, and
-    /// says whether it has. They may have appended to files that are not compared, and made temporary ones, which it removes.
+    /// says whether it has. They may have made temporary files, which it removes.
     pub fn kill_if_repeatable(&self) -> bool {
         let mut state = self.tree.state();
         if state.is_unrepeatable {

@@ -6,15 +6,10 @@ const KEYS: usize = 400;
 
 /// Each key takes its reducer a tenth of a second, until there is a file `hurry`, and is noted in `reduced`.
 fn job() -> Job {
-    job_behind("")
-}
-
-/// The same, with some earlier stages of a `pipeline`.
-fn job_behind(pipeline: &str) -> Job {
     let input: String = (0..KEYS).map(|key| format!("{key:05}\t{key:0300}\n")).collect();
     let reduce =
         r#"while read -r line; do [ -e hurry ] || sleep 0.1; echo "$line"; echo >>reduced; done"#;
-    let job = Job::grouping(input.as_bytes()).args(["--reduce", &format!("{pipeline}{reduce}")]);
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce]);
     job.write("reduced", "");
     job
 }
@@ -61,7 +56,19 @@ fn a_quick_reducer_is_called_once_for_each_range() {
 
 #[test]
 fn a_crash_loses_as_little_if_the_reducer_reads_all_its_input_first() {
-    assert_a_crash_loses_little(job_behind("sort | "));
+    let input: String = (1000..1200).map(|key| format!("{key}\n")).collect();
+    // It leaves no trace until seven eighths are done.
+    let reduce = "sort | while read -r key; do
+        if [ -e hurry ]; then echo >>reduced; else sleep 0.1; fi; echo $key; [ $key != 1174 ] || touch most
+    done";
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce, "--threads", "1"]);
+    let host = job.start("--save-every 8s");
+    wait_until("most keys are reduced", || job.path("most").exists());
+    host.kill();
+    job.sh("touch hurry reduced");
+    job.finish([job.start("")]);
+    let repeated = reduced(&job).saturating_sub(25);
+    assert!(repeated <= 80, "{repeated} keys were reduced again");
 }
 
 /// A job of 30 keys, each of which takes a tenth of a second behind a `sort`, and is then given to a `command`.
@@ -100,11 +107,16 @@ fn but_not_once_it_has_changed_a_file_or_called_a_server() {
     // Another call would take half of such a cache for the whole.
     let tmp = tempfile::tempdir_in("/tmp").unwrap();
     for cache in [tmp.path().join("cache"), "own/cache".into()] {
-        let job = behind_sort(&format!("echo $key | tee {}$key", cache.display()), "");
+        let job = behind_sort(&format!("echo $key | tee -a {}", cache.display()), "");
         job.sh("mkdir own");
         job.finish([job.start("--host-path own")]);
         assert_eq!(job.sh("ls out/part-*").lines().count(), 1);
     }
+
+    let job =
+        behind_sort(&format!("mkdir -pm 700 {}/private; echo $key", tmp.path().display()), "");
+    job.finish([job.start("")]);
+    assert_eq!(job.sh("ls out/part-*").lines().count(), 1);
 
     let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let port = server.local_addr().unwrap().port();

@@ -8,7 +8,7 @@ use crate::folders::{Kind, is_housekeeping};
 
 impl Paths {
     /// For a call that is yet to be noted. Whether its effect may matter beyond the attempt. It `makes_temporary` if
-    /// it is such as `mkstemp` or `mkdtemp` make.
+    /// the name is known to be a random one.
     pub fn may_last(&mut self, named: &Named, access: Access, makes_temporary: bool) -> bool {
         if !matches!(access, Access::Open { .. } | Access::Name { .. } | Access::Unlink) {
             return false;
@@ -24,10 +24,7 @@ impl Paths {
             }
             Kind::Local => true,
             _ if is_below("/proc") || is_below("/dev") && !is_below("/dev/shm") => false,
-            _ => {
-                !is_housekeeping(path)
-                    && !matches!(access, Access::Open { present: Some(Change::Append), .. })
-            }
+            _ => !is_housekeeping(path),
         }
     }
 

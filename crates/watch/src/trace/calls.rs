@@ -81,7 +81,7 @@ pub struct Target {
     pub access: Access,
     pub is_run: bool,
     /// It makes a new name for its owner alone, as `mkstemp` and `mkdtemp` do.
-    pub makes_temporary: bool,
+    pub is_private: bool,
     /// Even a name that starts with `/` starts from the descriptor.
     pub is_rooted: bool,
     /// What the call finds out, besides what is there.
@@ -141,7 +141,7 @@ pub fn filter() -> Vec<sock_filter> {
 pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Call {
     let Some(number) = number else { return Call::Hides("is a 32-bit program") };
     let int = |place: usize| arguments[place] as i32;
-    let makes_temporary = match number {
+    let is_private = match number {
         SYS_open => int(1) & O_EXCL != 0 && int(2) == 0o600,
         SYS_openat => int(2) & O_EXCL != 0 && int(3) == 0o600,
         SYS_mkdir => int(1) == 0o700,
@@ -154,7 +154,7 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
             name,
             access,
             is_run: false,
-            makes_temporary,
+            is_private,
             is_rooted: false,
             questions: Vec::new(),
         })

@@ -6,8 +6,8 @@
 
 **Cause.** Files were known by their paths, and the old path, in a host's own folder, may be gone.
 
-**Fix.** Such a file gets a second entry under a portable name, such as `/${TMPDIR}/table`, which each process reads with its own values (`api/used/portable`).
-That goes for `$TMPDIR`, `$SLURM_TMPDIR`, and a folder with a job's number under Slurm, PBS, SGE and LSF. Other variables are frozen, or vouched for by `--host-var`.
+**Fix.** Such a file, listing or absence gets a second entry under a portable name, such as `/${TMPDIR}/table`, which each process reads with its own values (`api/used/portable`).
+That goes for `$TMPDIR`, `$SLURM_TMPDIR`, and a folder with a job's number under Slurm, PBS, SGE, LSF and Flux. Other variables are frozen, or vouched for by `--host-var`.
 An independent test of the fix had a virtual environment refused, whose files hold their own folder's path. The checksum of a file of up to 1 MiB now leaves that path out.
 
 **Test.** `used_files::a_copy_in_a_folder_that_is_named_after_the_allocation_is_compared`.

@@ -4,6 +4,7 @@ use std::{
     borrow::Cow,
     env,
     path::{Path, PathBuf},
+    sync::LazyLock,
 };
 
 use anyhow::{Context, Result};
@@ -16,18 +17,32 @@ const MOST_TEXT_BYTES: u64 = 1 << 20;
 
 const FOLDERS: [&str; 2] = ["TMPDIR", "SLURM_TMPDIR"];
 /// Users name folders after these.
-const NUMBERS: [&str; 4] = ["SLURM_JOB_ID", "PBS_JOBID", "JOB_ID", "LSB_JOBID"];
+const NUMBERS: [&str; 6] =
+    ["SLURM_ARRAY_JOB_ID", "SLURM_JOB_ID", "FLUX_JOB_ID", "PBS_JOBID", "JOB_ID", "LSB_JOBID"];
 
 /// That of a file in a host's own folders, such as `/${TMPDIR}/table`, if it has one.
 pub fn name_of(file: &Path) -> Option<PathBuf> {
-    let path = file.parent()?;
-    let within =
-        |name| Some(Path::new("/").join(blank(name)).join(path.strip_prefix(value(name)?).ok()?));
-    let mut portable = FOLDERS.into_iter().find_map(within).unwrap_or_else(|| path.to_owned());
+    Some(name_of_folder(file.parent()?)?.join(file.file_name()?))
+}
+
+/// The same for a folder.
+pub fn name_of_folder(path: &Path) -> Option<PathBuf> {
+    static PLACES: LazyLock<Vec<(&str, PathBuf)>> = LazyLock::new(|| {
+        let given =
+            FOLDERS.into_iter().filter_map(|name| Some((name, PathBuf::from(value(name)?))));
+        given
+            .clone()
+            .chain(given.filter_map(|(name, it)| Some((name, fs::resolve(it).ok()?))))
+            .collect()
+    });
+    let within = |(name, place): &(&str, PathBuf)| {
+        Some(Path::new("/").join(blank(name)).join(path.strip_prefix(place).ok()?))
+    };
+    let mut portable = PLACES.iter().find_map(within).unwrap_or_else(|| path.to_owned());
     for (name, number) in NUMBERS.into_iter().filter_map(|it| Some((it, value(it)?))) {
         portable = replace_word(&portable.to_string_lossy(), &number, &blank(name)).into();
     }
-    (portable != path).then_some(portable.join(file.file_name()?))
+    (portable != path).then_some(portable)
 }
 
 /// Where such a name leads for this process. Any other path stays as it is.

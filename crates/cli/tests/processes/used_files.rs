@@ -616,3 +616,38 @@ fn a_copy_in_a_folder_that_is_named_after_the_allocation_is_compared() {
         job.finish([start(903, &remedy)]);
     }
 }
+
+#[test]
+fn so_is_a_name_that_only_the_later_allocation_has_there() {
+    let local = tempfile::tempdir_in("/tmp").unwrap();
+    let allocation = |number, set_up| {
+        format!(
+            r#"export TMPDIR={0}/link/{number}; ln -sfn . {0}/link; mkdir -p $TMPDIR/d; (cd $TMPDIR/d; {set_up})
+            "$@"; status=$?; rm -r $TMPDIR; exit $status"#,
+            local.path().display()
+        )
+    };
+    for (uses, named) in [
+        ("ls $TMPDIR/d", "entry b"),
+        ("cat $TMPDIR/d/b || :", "d/b was"),
+        ("(cd $TMPDIR; cat d/a)", "d/a was"),
+    ] {
+        let job = partly_saved(
+            &format!("{uses}; cat"),
+            ":",
+            &["sh", "-c", &allocation(1, "touch a"), "sh"],
+        );
+        let host = job.start_under(&["sh", "-c", &allocation(2, "echo | tee a b"), "sh"], "");
+        host.wait().assert_refused(&[named]);
+    }
+}
+
+#[test]
+fn a_file_in_a_folder_that_its_task_has_renamed_must_still_be_there() {
+    let job =
+        partly_saved("mkdir d/t$$; echo a >d/t$$/f; mv d/t$$ d/$LOGSTEP_TASK; cat", "mkdir d", &[]);
+    job.sh("mv d/0/f kept");
+    job.run("").assert_refused(&["d/0/f was"]);
+    job.sh("mv kept d/0/f");
+    assert_resumes(&job, &[], "");
+}

@@ -101,7 +101,7 @@ impl Comparer {
             _ if reads == 2 || !self.changes.hold(path) => false,
             // A task may make a file where none was, but not take one away from the others.
             _ if reads == 1 && is_missed => {
-                Version::of(&self.working.join(path))?.stamp().is_some()
+                Version::of(&self.working.join(portable::path_of(path)))?.stamp().is_some()
             }
             _ => true,
         })

@@ -1,7 +1,7 @@
 //! Turns what has been noted of an attempt's calls into the versions that it has used.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     fs,
     io::ErrorKind,
     mem,
@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Change, FileStamp, Question, Use, Version};
+use logstep_api::{Aspect, Change, FileStamp, Question, Use, Version, portable};
 use rustix::io::Errno;
 
 use super::{Heed, Paths, entry_at, sums::portable_use};
@@ -31,12 +31,14 @@ impl Paths {
             uses.extend(versions.into_iter().map(|version| Use { path: path.clone(), version }));
         }
         uses.extend(self.end_changes(&held)?);
-        let changed = mem::take(&mut self.changed);
+        let changed = with_new_names(mem::take(&mut self.changed))?;
         for (real, &change) in &changed {
             let Some(left) = entry_at(real)? else { continue };
             // Other attempts may come upon it. Temporary files are gone by now, and cost shared storage nothing.
             if self.is_local(real) {
-                self.job.iter().try_for_each(|job| job.note_change(real, Change::Append))?;
+                for name in portable::name_of(real).iter().chain([real]) {
+                    self.job.iter().try_for_each(|job| job.note_change(name, Change::Append))?;
+                }
             } else if left.is_file() {
                 let is_whole = change >= Change::Write && !held.contains(real);
                 let content =
@@ -238,6 +240,7 @@ impl Paths {
         };
         // Tasks wait for a file that one of them makes for the host, or for a lock to go.
         let awaited = &paths_where(true) & &paths_where(false);
+        let shared = uses.len();
         for Use { path, version } in local {
             if awaited.contains(&path) && !version.is_read() {
                 continue;
@@ -248,14 +251,32 @@ impl Paths {
             let is_flag = is_look && !Version::is_of_database_log(&path);
             uses.extend(is_flag.then(|| Use { path: path.clone(), version: answer }));
             if version.is_read() {
-                uses.extend(portable_use(&path, &version));
                 uses.push(Use { path, version });
             } else if version == Version::Absent || version.aspect() == Aspect::Listing {
                 uses.push(Use { path, version: version.into_former() });
             }
         }
+        uses.extend(Vec::from_iter(uses[shared..].iter().filter_map(portable_use)));
         uses
     }
+}
+
+/// Adds where files may lie now that were `changed` in a folder which has then been renamed.
+fn with_new_names(mut changed: HashMap<PathBuf, Change>) -> Result<HashMap<PathBuf, Change>> {
+    let mut moved = Vec::new();
+    for (path, &change) in changed.iter().filter(|it| *it.1 != Change::Remove) {
+        let folders = path.ancestors().filter(|it| changed.get(*it) == Some(&Change::Remove));
+        moved
+            .extend(folders.flat_map(|it| path.strip_prefix(it)).map(|it| (it.to_owned(), change)));
+    }
+    let mut new = Vec::new();
+    for (folder, _) in changed.iter().filter(|it| *it.1 == Change::Write && !moved.is_empty()) {
+        if entry_at(folder)?.is_some_and(|it| it.is_dir()) {
+            new.extend(moved.iter().map(|(within, change)| (folder.join(within), *change)));
+        }
+    }
+    new.into_iter().for_each(|(path, change)| _ = changed.entry(path).or_insert(change));
+    Ok(changed)
 }
 
 /// The real paths of what some threads have open.

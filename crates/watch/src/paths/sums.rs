@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{FileStamp, Receipt, Use, Version, portable};
+use logstep_api::{Aspect, FileStamp, Receipt, Use, Version, portable};
 
 use super::Paths;
 
@@ -55,10 +55,14 @@ impl Paths {
     }
 }
 
-/// The same use of a file in a host's own folder, under its [`portable`] name, if it has one.
-pub fn portable_use(path: &Path, version: &Version) -> Option<Use> {
-    let (path, &Version::File { receipt, is_read }) = (portable::name_of(path)?, version) else {
-        return None;
+/// The same use of a path in a host's own folder, under its [`portable`] name, if it has one.
+pub fn portable_use(Use { path, version }: &Use) -> Option<Use> {
+    let path = match version.aspect() {
+        Aspect::Listing => portable::name_of_folder(path)?,
+        _ => portable::name_of(path)?,
+    };
+    let &Version::File { receipt, is_read } = version else {
+        return Some(Use { path, version: version.clone() }).filter(|_| !version.is_read());
     };
     let own =
         receipt_of(&path, receipt.stamp, || portable::receipt_of(&path, receipt.stamp).ok()?);

@@ -130,12 +130,7 @@ impl Watcher {
         let (theirs, (report, outcome)) = (Arc::clone(&tree), mpsc::channel());
         thread::Builder::new()
             .name("watcher".into())
-            .spawn(move || {
-                trace::run(pid.cast_signed(), &theirs, &report);
-                if theirs.state().is_to_be_cleared {
-                    theirs.paths().remove_temporary();
-                }
-            })
+            .spawn(move || trace::run(pid.cast_signed(), &theirs, &report))
             .context("cannot start a thread")?;
         outcome.recv().context("the watcher has died")??;
         Ok(Self { pid, tree })
@@ -258,15 +253,9 @@ impl Watcher {
     }
 
     /// Kills the processes if they can be run again on parts of their input, with nothing done twice or by halves, and
-    /// says whether it has. They may have made temporary files, which it removes.
+    /// says whether it has.
     pub fn kill_if_repeatable(&self) -> bool {
-        let mut state = self.tree.state();
-        if state.is_unrepeatable {
-            return false;
-        }
-        state.kill();
-        state.is_to_be_cleared = true;
-        true
+        self.tree.state().kill_if_repeatable()
     }
 
     /// Whether a process takes its signals in a way that the watcher cannot see, as by `sigwait`.

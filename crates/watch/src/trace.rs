@@ -333,10 +333,9 @@ impl Tracer<'_> {
             }
             access => access,
         };
-        // Any other program may have chosen the name, for others to find.
+        // These remove their own. Any other may have chosen the name, for others to find.
         let program = &*self.threads[&tracee.0].program;
-        let makes_temporary =
-            target.is_private && ["mktemp", "sort", "tac", "bash"].contains(&program);
+        let makes_temporary = target.is_private && ["sort", "tac", "bash"].contains(&program);
         let is_of_command = self.tree.mark_sourced.get().is_some();
         if is_of_command && paths.may_last(&named, access, makes_temporary) {
             self.tree.state().is_unrepeatable = true;

@@ -38,7 +38,6 @@ pub struct State {
     pub has_met_tracer: bool,
     /// See [`Watcher::kill_if_repeatable`](crate::Watcher::kill_if_repeatable).
     pub is_unrepeatable: bool,
-    pub is_to_be_cleared: bool,
     is_killed: bool,
 }
 
@@ -124,6 +123,23 @@ impl Tree {
 }
 
 impl State {
+    pub fn kill_if_repeatable(&mut self) -> bool {
+        if self.is_unrepeatable {
+            return false;
+        }
+        self.is_killed = true;
+        let is_sort =
+            |it: &i32| std::fs::read(format!("/proc/{it}/comm")).is_ok_and(|it| it == b"sort\n");
+        let (sorts, others): (Vec<_>, Vec<_>) = self.threads.iter().copied().partition(is_sort);
+        // It then removes its temporary files.
+        sorts
+            .into_iter()
+            .filter_map(Pid::from_raw)
+            .for_each(|it| _ = kill_process(it, Signal::TERM));
+        others.into_iter().for_each(kill);
+        true
+    }
+
     pub fn kill(&mut self) {
         self.is_killed = true;
         self.threads.iter().copied().for_each(kill);

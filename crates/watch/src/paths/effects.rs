@@ -1,6 +1,5 @@
 //! What a call does to others than its own attempt.
 
-use logstep_api::Change;
 use logstep_io::{fs, mounts::Nature};
 
 use super::{Access, Named, Paths, entry_at};
@@ -17,7 +16,7 @@ impl Paths {
         let is_below = |folder| path.starts_with(folder);
         match kind {
             Kind::Shared => true,
-            _ if path.ancestors().any(|it| self.temporary.contains(it)) => false,
+            _ if self.temporary.contains(path) => false,
             Kind::Local if makes_temporary && matches!(entry_at(path), Ok(None)) => {
                 self.temporary.insert(path.clone());
                 false
@@ -25,13 +24,6 @@ impl Paths {
             Kind::Local => true,
             _ if is_below("/proc") || is_below("/dev") && !is_below("/dev/shm") => false,
             _ => !is_housekeeping(path),
-        }
-    }
-
-    /// Removes what killed processes have left of those.
-    pub fn remove_temporary(&mut self) {
-        for path in self.temporary.drain() {
-            _ = fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path));
         }
     }
 

@@ -80,7 +80,7 @@ pub struct Target {
     pub name: Option<u64>,
     pub access: Access,
     pub is_run: bool,
-    /// It makes a new name for its owner alone, as `mkstemp` and `mkdtemp` do.
+    /// It makes a new file for its owner alone, as `mkstemp` does.
     pub is_private: bool,
     /// Even a name that starts with `/` starts from the descriptor.
     pub is_rooted: bool,
@@ -144,8 +144,6 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
     let is_private = match number {
         SYS_open => int(1) & O_EXCL != 0 && int(2) == 0o600,
         SYS_openat => int(2) & O_EXCL != 0 && int(3) == 0o600,
-        SYS_mkdir => int(1) == 0o700,
-        SYS_mkdirat => int(2) == 0o700,
         _ => false,
     };
     let target = |folder, name, access| {

@@ -16,6 +16,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail};
 use logstep_api::{Overrun, Pairs, Stint};
+use logstep_timing::ROUND;
 use logstep_watch::{Fault, Watcher};
 use rustix::{
     fs::{Mode, OFlags, open},
@@ -161,8 +162,10 @@ impl Running<'_> {
             && pause
                 > stint.ration.lock().patience(stint.time()).max(PAUSES_OF_PATIENCE * longest_pause)
             && !stint.is_job_stopping()
-            && self.child.watcher().is_some_and(Watcher::kill_if_repeatable)
+            && let Some(watcher) = self.child.watcher()
+            && watcher.kill_if_repeatable()
         {
+            watcher.await_end(ROUND);
             bail!(Overrun);
         }
         Ok(())

@@ -14,7 +14,7 @@ A wave of an earlier stage that outlasts `--save-every`, and 20 s, is given up f
 **Reducers that read ahead.** Only a call that has returned can be saved, and `sort | slow` reads all its input at once. Such a call is now killed a stint after its last reading, and made again
 [with fewer keys](../stints.md#reducers-that-read-far-ahead). A quick one is never divided.
 At first new files in `/tmp` counted as harmless, and so did logs under `--host-path`. An independent test had the next call take half of a cache for the whole, by either route.
-Now only the temporary files of `sort`, `tac`, `mktemp` and bash do.
+Now only the temporary files of `sort`, `tac` and bash do, which remove their own. logstep once removed a private folder there, with other programs' files in it, and now deletes nothing.
 
 **What no fix can do.** One that has changed a file or called a server is left to run, since a second call would do that twice. Its input cannot be taken back either, so the only bound would be to give it less beforehand.
 But any key may be the first slow one, so that means one process for each key, for every reducer. Nor can a command be divided that fails on a part of its range, as `slow | grep rare` does, and

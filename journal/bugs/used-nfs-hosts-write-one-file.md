@@ -6,10 +6,11 @@
 
 **Cause.** Linux's client widens a write to the whole page that it has cached, with old bytes for the other parts. And the protocol has no append: each client writes where it last saw the end.
 
-**Fix.** The tracer adds `O_DSYNC` where a task opens an existing file on NFS to write in place. The client then sends just the bytes that were written.
+**Fix.** The tracer adds `O_DSYNC` where a task opens a file on NFS to write in place. The client then sends just the bytes that were written.
+That made SQLite twenty times slower, which takes locks anyway. So its files are left alone, and so is a new or empty file that is opened for reading too, since it may become one.
 
 **Open.** Lines that several hosts append without a lock are still lost, as they are under any tool. The tracer would have to stop every `write` and hold a lock across it, and a host that paused just then would hold up all others.
-The job's output is not affected. Tasks that `--host-path` lets fill one memory map lose parts likewise, since the kernel knows only which pages they have changed.
+The job's output is not affected. A task that opens a new or empty file for both reading and writing may still undo others' parts. Tasks that `--host-path` lets fill one memory map lose parts likewise, since the kernel knows only which pages they have changed.
 
 **Test.** `tasks_write_one_file` in `rig/file-systems/nfs.sh`, which also expects the appended byte to be lost.
 

@@ -39,14 +39,16 @@ edits_are_seen() {
 tasks_write_one_file() {
   local code='$n = $ENV{LOGSTEP_TASK}; ($shared, $signals) = @ARGV;
     sub meet { open SIGN, ">", "$signals/@_.$n"; sleep 1 until -e "$signals/@_." . (1 - $n) }
-    meet "ready";
+    meet "ready"; sleep 3 if $n;
     open PARTS, "+<", "$shared/parts"; sysseek PARTS, $n, 0; syswrite PARTS, "x" or die;
+    use Fcntl; sysopen NEW, "$shared/new", O_WRONLY | O_CREAT; sysseek NEW, 1 - $n, 0; syswrite NEW, "x" or die;
     open LINES, ">>", "$shared/lines"; syswrite LINES, "x" or die;
-    meet "written"'
+    meet "written"; sleep 3 unless $n'
   local map="perl -e '$code' $shared $signals"
   "$logstep" stream --input "$shared/two.txt" --task-lines 1 --output "$shared/written" --map "$map" --host-path "$signals" \
     --hosts "$hosts" --host-index "$1" --nodes 1 --threads 1 --memory 128MiB --start-wait 5m --quiet || return
-  [[ $(dd if=$shared/parts iflag=direct status=none) == xx ]] && say "the file of two hosts is right" || return
+  [[ $(for it in parts new; do dd if=$shared/$it iflag=direct status=none; done) == xxxx ]] &&
+    say "the file of two hosts is right" || return
   # Expected to fail: see journal/bugs/used-nfs-hosts-write-one-file.md.
   [[ $(dd if=$shared/lines iflag=direct status=none) != xx ]]
 }

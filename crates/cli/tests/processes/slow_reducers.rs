@@ -89,9 +89,14 @@ fn behind_sort(command: &str, rest: &str) -> Job {
 fn such_a_reducer_is_started_again_with_fewer_keys() {
     let tmp = tempfile::tempdir_in("/tmp").unwrap();
     let folder = tmp.path().display();
-    let job = behind_sort(
-        &format!("t=$(mktemp -dp {folder}); echo $key >$t/key; sleep 0.1; cat $t/key; rm -r $t"),
-        "",
+    let mut job = behind_sort(":", "");
+    let spilling = format!("sed 'p;p;p;p;p;p;p;p;p' | sort -S 1K -T {folder}");
+    let padding = r#"awk '{ printf "%s %999s\n", $0, "" }'"#;
+    job.set(
+        "--reduce",
+        &format!(
+            "{padding} | {spilling} | while read -r key; do sleep 0.01; echo $key; done | uniq"
+        ),
     );
     job.finish([job.start("")]);
     assert!(job.sh("ls out/part-*").lines().count() > 1);

@@ -24,10 +24,9 @@ pub fn believable(mut found: Metadata, device: u64, blocks: u64) -> Metadata {
     let modified = found.modified.duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
     let has_own_change_time = i128::from(found.identity.1) > modified.as_nanos().cast_signed();
     let has_no_blocks = found.is_offline && blocks == 0;
-    if found.is_file() {
-        found.mount = nature_of(device);
-    }
-    if (has_no_blocks || !has_own_change_time) && found.mount == Nature::Gateway {
+    found.mount = nature_of(device);
+    if found.is_file() && (has_no_blocks || !has_own_change_time) && found.mount == Nature::Gateway
+    {
         found.is_offline &= !has_no_blocks;
         found.identity.1 *= i64::from(has_own_change_time);
     }

@@ -301,7 +301,7 @@ pub struct Metadata {
     pub owner: (u32, u32),
     /// Whether none of its bytes are on disk, as when they have been moved to tape.
     pub is_offline: bool,
-    /// That of its mount, if it is a regular file.
+    /// That of its mount.
     pub mount: crate::mounts::Nature,
 }
 

@@ -3,7 +3,7 @@
 use logstep_io::{fs, mounts::Nature};
 
 use super::{Access, Named, Paths, entry_at};
-use crate::folders::{Kind, is_housekeeping};
+use crate::folders::{Kind, is_database, is_housekeeping};
 
 impl Paths {
     /// For a call that is yet to be noted. Whether its effect may matter beyond the attempt. It `makes_temporary` if
@@ -30,11 +30,16 @@ impl Paths {
     /// Whether it opens a file on NFS, in which other hosts' tasks may write other parts. The client would send whole
     /// pages from its cache, with old bytes in those parts, unless the writes are synchronous.
     pub fn may_undo_others_writes(&self, named: &Named, access: Access) -> bool {
-        let is_in_place =
-            matches!(access, Access::Open { present: Some(change), .. } if !change.is_sure());
-        is_in_place && !self.is_script && {
-            let nearest = named.absolute.ancestors().take(2).find_map(|it| fs::metadata(it).ok());
-            nearest.is_some_and(|it| it.mount == Nature::Nfs)
+        let Access::Open { present: Some(change), may_read, .. } = access else { return false };
+        if change.is_sure() || self.is_script {
+            return false;
         }
+        let path = &named.absolute;
+        let nearest = path.ancestors().take(2).find_map(|it| fs::metadata(it).ok());
+        let Some(found) = nearest.filter(|it| it.mount == Nature::Nfs) else { return false };
+        // SQLite takes locks, and its small writes would be twenty times slower.
+        let is_log =
+            ["-journal", "-wal", "-shm"].iter().any(|it| path.to_string_lossy().ends_with(it));
+        !may_read || found.is_file() && found.bytes > 0 && !is_log && !is_database(path)
     }
 }

@@ -80,6 +80,8 @@ struct Call {
     receipts: Mutex<Vec<(PathBuf, Receipt)>>,
     has_progressed: AtomicBool,
     has_restarted_timeout: AtomicBool,
+    is_trial: AtomicBool,
+    is_untried: AtomicBool,
     idle_time: Mutex<Duration>,
     /// See [`Context::await_storage`].
     waiting_since: Mutex<Option<Instant>>,
@@ -308,7 +310,34 @@ impl Context {
     /// other calls see of its name and its size, but never what they read in it. [`Change::Update`] is said
     /// afterwards instead, of a call that has succeeded and left an existing file with other content.
     pub fn note_change(&self, path: &Path, change: Change) -> anyhow::Result<()> {
+        self.check_may_have_effects()?;
         self.node.uses.get().map_or(Ok(()), |table| table.note_change(path, change))
+    }
+
+    /// Makes this call a test of its host, by a task that has succeeded elsewhere. It must leave that task's files alone.
+    #[doc(hidden)]
+    pub fn begin_trial(&self) {
+        self.call.is_trial.store(true, Ordering::Relaxed);
+    }
+
+    /// See [`Self::begin_trial`].
+    #[doc(hidden)]
+    pub fn is_trial(&self) -> bool {
+        self.call.is_trial.load(Ordering::Relaxed)
+    }
+
+    /// Fails in a trial, which is then [untried](Self::is_untried).
+    #[doc(hidden)]
+    pub fn check_may_have_effects(&self) -> anyhow::Result<()> {
+        self.call.is_untried.store(self.is_trial(), Ordering::Relaxed);
+        ensure!(!self.is_trial(), "a test of a host may change no file");
+        Ok(())
+    }
+
+    /// Whether this is a trial that had to be given up, and so says nothing of its host.
+    #[doc(hidden)]
+    pub fn is_untried(&self) -> bool {
+        self.call.is_untried.load(Ordering::Relaxed)
     }
 
     /// Says that such a process is about to set a shared path's mode, or an extended attribute.

@@ -130,7 +130,9 @@ impl<'a> Worker<'a> {
             is_watched: batch.is_watched,
         };
         let watched = runtime.node_state.monitor.watch_call(Work::Map(batch.tasks.clone()), call);
-        let result = self.run_batch(&batch.tasks, cx);
+        let begun =
+            if batch.mode == Mode::Trial { crate::trial::begin(runtime.job(), cx) } else { Ok(()) };
+        let result = begun.and_then(|()| self.run_batch(&batch.tasks, cx));
         let is_hung =
             result.is_err() && runtime.node_state.mapper.state.lock().task_queue.is_hung(batch.id);
         match if is_hung { Err(SeemedToHang.into()) } else { result } {

@@ -470,10 +470,15 @@ impl Watched {
 
     fn fail_as(self, amend: impl FnOnce(&mut Attempt), origin: Origin, message: String) {
         let (monitor, state) = (&self.monitor, &mut *self.monitor.state.lock());
-        if let Some(Entry { mut attempt, has_timed_out, .. }) = state.running.remove(&self.serial) {
+        if let Some(Entry { mut attempt, has_timed_out, cx, .. }) =
+            state.running.remove(&self.serial)
+        {
             amend(&mut attempt);
             let (cause, origin, message) = match has_timed_out {
                 true => (Cause::Timeout, Origin::Unknown, monitor.timeout_message()),
+                false if cx.is_some_and(|it| it.is_untried()) => {
+                    (Cause::Error, Origin::Untried, message)
+                }
                 false => (Cause::Error, origin, message),
             };
             monitor.record(state, attempt, cause, origin, message);

@@ -1,9 +1,11 @@
 //! A node's part in the trial of its excluded host: real map tasks, whose pairs are dropped.
+//!
+//! They have succeeded elsewhere, so they may change no shared file. Where they would, the host is tried by real work.
 
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
-use logstep_api::{Emit, TaskId, parallel};
+use logstep_api::{Context, Emit, Job, TaskId, parallel};
 use logstep_io::time::Instant;
 use logstep_protocol::message::evidence::Timed;
 use logstep_state::{commit_log::CommitLog, panics};
@@ -25,7 +27,12 @@ pub fn run(runtime: &JobRuntime, tasks: Range<u64>, is_timed: bool) -> Result<Du
         let (cx, began, mut amount) = (runtime.context(), Instant::now(), 0);
         while amount == 0 || is_timed && began.elapsed() < ROUND {
             let task = TaskId(fastrand::u64(tasks.clone()));
-            panics::catch("map", || runtime.job().map(task, &mut Discard, &cx))?;
+            let map = |()| panics::catch("map", || runtime.job().map(task, &mut Discard, &cx));
+            let mapped = begin(runtime.job(), &cx).and_then(map);
+            if cx.is_untried() {
+                return Ok(Timed { amount: 1, took: Duration::ZERO });
+            }
+            mapped?;
             amount += 1;
         }
         anyhow::Ok(Timed { amount, took: began.elapsed() })
@@ -37,6 +44,13 @@ pub fn run(runtime: &JobRuntime, tasks: Range<u64>, is_timed: bool) -> Result<Du
         all.add(timed?);
     }
     Ok(Duration::from_secs_f64(all.pace()))
+}
+
+/// Makes a call a trial. Fails if nothing would keep its task from changing files.
+pub fn begin(job: &dyn Job, cx: &Context) -> Result<()> {
+    cx.begin_trial();
+    let is_harmless = !job.has_side_effects() || job.watching().is_some_and(|it| it.is_watched);
+    if is_harmless { Ok(()) } else { cx.check_may_have_effects() }
 }
 
 struct Discard;

@@ -162,6 +162,13 @@ impl Paths {
         self.folders = self.folders.clone().ignoring(path);
     }
 
+    /// Whether a [trial](Context::begin_trial) is about to open a shared file only to add to it. It can do without that.
+    pub fn is_log_of_a_trial(&self, named: &Named, access: Access) -> bool {
+        matches!(access, Access::Open { present: Some(Change::Append), may_read: false, .. })
+            && self.job.as_ref().is_some_and(Context::is_trial)
+            && self.classify(named, access).0 == Kind::Shared
+    }
+
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
         let path = match (self.classify(named, access), access) {

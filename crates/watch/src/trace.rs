@@ -340,6 +340,11 @@ impl Tracer<'_> {
         if is_of_command && paths.may_last(&named, access, makes_temporary) {
             self.tree.state().is_unrepeatable = true;
         }
+        if paths.is_log_of_a_trial(&named, access)
+            && tracee.open_instead("/dev/null", libc::O_WRONLY).is_ok()
+        {
+            return Ok(());
+        }
         paths.note(&named, access)?;
         if paths.may_undo_others_writes(&named, access) {
             tracee.open_with(libc::O_DSYNC);

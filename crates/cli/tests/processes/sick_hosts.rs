@@ -122,6 +122,23 @@ fn an_excluded_host_stays_out_while_its_tasks_fail_and_returns_once_they_succeed
 }
 
 #[test]
+fn no_trial_changes_the_files_of_a_task_that_has_succeeded() {
+    for (write, options) in [(">", ""), (">>", ""), (">", "--unwatched")] {
+        // Host 1 leaves its mark only in the file of a task that has been done elsewhere.
+        let sick = on_host(1, &format!("[ -e $own ] && echo spoilt {write}$own; exit 1"));
+        let map = format!("own=res/$LOGSTEP_TASK; {sick}; echo sound {write}$own; sleep 1");
+        let job = Job::numbered(600, &map, "").comparing();
+        job.sh("mkdir res");
+        let hosts = job.start_numbered(3, &format!("--threads 1 {options}"));
+        let is_spoilt = || !job.sh("grep -rl spoilt res || true").is_empty();
+        let is_back = || hosts[1].stderr().contains("will rejoin");
+        wait_until("it has been excluded and tried", || is_back() || is_spoilt());
+        assert!(!is_spoilt(), "a trial has written to a finished task's file");
+        hosts.into_iter().for_each(Host::kill);
+    }
+}
+
+#[test]
 fn an_excluded_host_whose_trial_hangs_takes_over_when_the_last_member_dies() {
     let hang = "touch on-trial; until [ -e go ]; do sleep 0.1; done";
     let sick = format!("[ -e excluded ] || {{ touch failed-$LOGSTEP_TASK; exit 1; }}; {hang}");

@@ -115,7 +115,8 @@ impl Workers {
             Request::Reduce { first_key } => *it.reduced < *first_key,
             Request::Inquest { .. } => true,
         };
-        let idle = self.idle.lock().pop();
+        // A worker's watcher goes by the call that it was started for.
+        let idle = self.idle.lock().pop_if(|_| !cx.is_trial());
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
         let judge = |worker: &Worker| {
             worker.watcher.as_ref().map_or(Ok(()), |it| self.watch.judge_call(it, cx))
@@ -132,8 +133,8 @@ impl Workers {
             Err(error) => Err(fault(&worker).into_iter().fold(error, anyhow::Error::context)),
         };
         match retires {
-            Ok(true) => {}
-            Ok(false) => self.idle.lock().push(worker),
+            Ok(retires) if retires || cx.is_trial() => {}
+            Ok(_) => self.idle.lock().push(worker),
             Err(error) if fault(&worker).is_some_and(|it| it.is_kill()) => {
                 return Err(Killed(format!("{error:#}")).into());
             }

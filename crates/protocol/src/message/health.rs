@@ -157,6 +157,8 @@ pub enum Origin {
     Denied,
     /// Its node or its command was killed, and nothing shows that the job has caused that.
     Killed,
+    /// It is a trial that was given up, since it would have changed a file.
+    Untried,
 }
 
 /// Fingerprints of the saved work. As long as they are the same as when a wave or save failed, that

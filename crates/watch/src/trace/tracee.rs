@@ -217,16 +217,16 @@ impl Tracee {
         _ = self.registers().and_then(skip);
     }
 
-    /// For a thread that is about to open a file for reading. Has it open the one at an absolute `path`.
+    /// For a thread that is about to open a file. Has it open the one at an absolute `path`, with these `flags`.
     /// The C library's `open` has no further use for the registers that this changes.
-    pub fn open_instead(self, path: &str) -> io::Result<()> {
+    pub fn open_instead(self, path: &str, flags: c_int) -> io::Result<()> {
         let own = self.registers()?;
         let mut name = path.as_bytes().to_vec();
         name.resize((name.len() + 1).next_multiple_of(8), 0);
         let address = own.rsp - RED_ZONE_BYTES - name.len() as u64;
         let words = name.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         self.write(address, &Vec::from_iter(words))?;
-        let (orig_rax, rdx) = (libc::SYS_openat.cast_unsigned(), libc::O_RDONLY as u64);
+        let (orig_rax, rdx) = (libc::SYS_openat.cast_unsigned(), flags as u64);
         self.set_registers(&user_regs_struct { orig_rax, rsi: address, rdx, ..own })
     }
 

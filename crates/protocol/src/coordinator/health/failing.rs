@@ -77,6 +77,15 @@ impl FailingHosts {
         let streak = self.streaks.entry(failure.node.host).or_default();
         streak.last_failure = now;
         streak.trials_due = streak.trials_due.saturating_sub(failure.attempt.is_trial.into());
+        // Where a task cannot be tried again, its real failure there has to do.
+        let real = streak.failures.iter().rfind(|it| it.attempt.work == failure.attempt.work);
+        let failure = &match (failure.origin, real) {
+            (Origin::Untried, Some(real)) => {
+                Failure { attempt: failure.attempt.clone(), ..real.clone() }
+            }
+            (Origin::Untried, None) => return,
+            _ => failure.clone(),
+        };
         let same_crash = |known: &Failure| known.is_crash() && known.node == failure.node;
         match streak.failures.iter_mut().find(|known| failure.is_crash() && same_crash(known)) {
             Some(known) if failure.attempt.is_trial => *known = failure.clone(),

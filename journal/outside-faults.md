@@ -35,6 +35,7 @@ Any other kill counts against nothing, whether it strikes a task, a reducer, a c
 ## What failed
 
 - Each try at a commit at first took a new epoch: 39 for three leaders, and 20 with longer pauses. It now takes five, as in 0.2.0.
+- A step that met an outage opened an epoch each second. The pause is now as long as the outage has been, up to 10 s, so 30 s of it take at most eight.
 - A proposal that waited for room on a full disk got its host excluded for slow storage (seed 113). A full disk now counts among the errors that excuse that.
 - An excluded host's trial reads its file back, to catch one that spoils its writes. When an error of that reading failed the trial, 6 of 600 seeds with errors of storage excluded a sound host. Only wrong bytes count now.
 

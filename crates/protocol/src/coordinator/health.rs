@@ -24,7 +24,7 @@ use std::{
 use failing::FailingHosts;
 use logstep_collective::view::{Exclusion, HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{ENDLESS, FORGIVEN, OUTAGE, OVERDUE, Outages, ROUND};
+use logstep_timing::{ENDLESS, FORGIVEN, OUTAGE, OVERDUE, Outages, ROUND, SILENCE};
 pub use orphans::Orphans;
 use steps::FailedSteps;
 use tasks::FailedTasks;
@@ -460,8 +460,9 @@ impl Health {
         }
         if failure.epoch == members.epoch() && !failure.is_crash() {
             // Wait a moment before ending the epoch. If other hosts fail too, this host is not the
-            // cause.
-            self.renew(now + ROUND, Cause::Failure);
+            // cause. An outage is likely to last as long again.
+            let pause = self.steps.outages_at(self.milestone()).lasted().clamp(ROUND, SILENCE);
+            self.renew(now + pause, Cause::Failure);
         }
     }
 
@@ -513,11 +514,11 @@ impl Health {
     }
 }
 
-/// Whether failures at these `times` are [`Outages`] that may pass.
-fn may_pass(times: impl Iterator<Item = Duration>) -> bool {
+/// The outages that failures at these `times` come to.
+fn outages(times: impl Iterator<Item = Duration>) -> Outages {
     let mut outages = Outages::default();
     BTreeSet::from_iter(times).into_iter().for_each(|at| _ = outages.handle_failure(at));
-    outages.may_pass()
+    outages
 }
 
 /// Some failures, each with its time, without the kills from outside. A daemon may kill the same work for its memory

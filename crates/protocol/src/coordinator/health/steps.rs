@@ -13,9 +13,9 @@ use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, MAX_UNREADABLE},
 };
-use logstep_timing::{FORGIVEN, OVERDUE, ROUND, STALL};
+use logstep_timing::{FORGIVEN, OVERDUE, Outages, ROUND, STALL};
 
-use super::{may_pass, without_kills};
+use super::{outages, without_kills};
 use crate::{
     judge::Fault,
     members::Members,
@@ -217,6 +217,10 @@ impl FailedSteps {
                 0 if running.work == Work::Commit => {
                     epochs_of(earlier.iter().copied()).saturating_sub(hosts_of(others).len())
                 }
+                // One stall of other keys says nothing of these. Several show that any key may be long.
+                0 if earlier.iter().all(|it| are_apart(&it.attempt.work, &running.work)) => {
+                    epochs_of(earlier).saturating_sub(1)
+                }
                 0 => epochs_of(earlier),
                 // Long work would only outlast the same wait again, whatever has stalled elsewhere.
                 1 => 0,
@@ -367,14 +371,19 @@ impl FailedSteps {
         })
     }
 
+    /// The outages of storage since work last succeeded.
+    pub fn outages_at(&self, milestone: Milestone) -> Outages {
+        let failures = self.open(milestone).filter(|it| it.may_be_an_outage());
+        outages(failures.map(|it| self.times[&it.epoch]))
+    }
+
     /// The open failures, without those from outside for as long as they may pass.
     fn held_against_work(
         &self,
         milestone: Milestone,
     ) -> impl DoubleEndedIterator<Item = &Failure> + Clone {
         let open = self.open(milestone).map(|it| (it, self.times[&it.epoch]));
-        let outages = open.clone().filter(|(it, _)| it.may_be_an_outage());
-        let may_pass = may_pass(outages.map(|(_, at)| at));
+        let may_pass = self.outages_at(milestone).may_pass();
         without_kills(open).map(|(it, _)| it).filter(move |it| !(may_pass && it.may_be_an_outage()))
     }
 
@@ -433,6 +442,13 @@ fn are_alike(one: &Work, other: &Work) -> bool {
     let shuffles = |work: &Work| matches!(work, Work::Send | Work::Shuffle | Work::Spill);
     let reduces = |work: &Work| matches!(work, Work::Reduce(_) | Work::Store);
     one == other || shuffles(one) && shuffles(other) || reduces(one) && reduces(other)
+}
+
+/// Whether they are reducers with no key in common, even if their ranges are cut short.
+fn are_apart(one: &Work, other: &Work) -> bool {
+    let (Work::Reduce(one), Work::Reduce(other)) = (one, other) else { return false };
+    let precedes = |a: &KeyRange, b: &KeyRange| a.to.as_ref().is_some_and(|end| *end < b.from);
+    precedes(one, other) || precedes(other, one)
 }
 
 /// Whether these ranks, which hold the others up, are few.

@@ -9,7 +9,7 @@ use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{OUTAGE, RETRY, ROUND};
 
-use super::{Orphans, breaks::Breaks, failing::FailingHosts, may_pass, without_kills};
+use super::{Orphans, breaks::Breaks, failing::FailingHosts, outages, without_kills};
 use crate::message::record::BadTasks;
 use crate::{
     coordinator::scheduler::Scheduler,
@@ -317,7 +317,7 @@ impl Case {
     fn is_exhausted(&self, do_all_tasks_fail: bool) -> bool {
         let failures = without_kills(self.failures.iter().zip(self.times.iter().copied()));
         let is_outage = do_all_tasks_fail || self.failures.iter().any(Failure::may_be_an_outage);
-        let may_pass = is_outage && may_pass(failures.clone().map(|(_, at)| at));
+        let may_pass = is_outage && outages(failures.clone().map(|(_, at)| at)).may_pass();
         let crashes = failures.clone().filter(|(it, _)| it.is_crash()).count();
         // An attempt that seemed to hang may only have been long.
         let errors = failures.filter(|(it, _)| !it.is_crash() && it.origin != Origin::Idle).count();

@@ -799,14 +799,38 @@ fn a_reducers_stall_does_not_lengthen_the_wait_for_planning_or_a_shuffle() {
     }
 }
 
-/// One of the README's known issues.
 #[test]
-#[should_panic(expected = "it is waited for four times as long")]
 fn a_stall_does_not_lengthen_the_wait_for_an_unrelated_one() {
-    assert!(Bench::new().gives_up(21));
-    let mut bench = Bench::new();
-    bench.replay(Work::Reduce(KeyRange::ALL), Cause::Stall, &[(8, 2)]);
-    assert!(bench.gives_up(21), "it is waited for four times as long");
+    let reducer = |key: &[u8]| Work::Reduce(KeyRange::only(key));
+    for (key, is_unrelated) in [(b"a", false), (b"b", true)] {
+        let mut bench = Bench::new();
+        bench.replay(reducer(b"a"), Cause::Stall, &[(8, 2)]);
+        assert_eq!(bench.gives_up_on(delay(1, reducer(key), 21)), is_unrelated);
+    }
+}
+
+#[test]
+fn an_outage_under_a_step_costs_only_a_few_epochs() {
+    let (mut failed_at, mut clock) = (Vec::new(), Duration::ZERO);
+    while clock < OUTAGE {
+        failed_at.push(clock);
+        let mut bench = Bench::of(1);
+        bench.members = Members::for_test(failed_at.len() as u32, [(0, 1)]);
+        let failure = |(epoch, &at): (u32, &Duration)| Failure {
+            epoch: Epoch(epoch),
+            origin: Origin::Io,
+            age: clock - at,
+            ..bench.failure(0, Work::Store, Cause::Error)
+        };
+        let (failures, began) = ((1..).zip(&failed_at).map(failure).collect(), bench.now);
+        bench.report(failures);
+        let Bench { health, scheduler, members, .. } = &mut bench;
+        let mut pauses = (0..60).map(Duration::from_secs);
+        let is_due =
+            |&pause: &Duration| health.poll_renewal(scheduler, members, began + pause).is_some();
+        clock += pauses.find(is_due).unwrap();
+    }
+    assert!(failed_at.len() <= 8, "{failed_at:?}");
 }
 
 #[test]

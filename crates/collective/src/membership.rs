@@ -39,7 +39,7 @@ mod verdict;
 
 use std::{collections::VecDeque, time::Duration};
 
-use logstep_timing::{FORGIVEN, OVERDUE};
+use logstep_timing::{ENDLESS, FORGIVEN, OVERDUE};
 
 pub use config::{Config, Roster, Seat};
 pub use interface::{Action, Admission, Ending, LinkEvent, Local, LogStatus, Reply, Waiting};
@@ -336,11 +336,11 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             self.next_beat = now + self.host_state.timing.beat;
         }
         self.play_role(beat);
-        let HostState { config, probe, roll, timing, now, .. } = &self.host_state;
+        let HostState { config, probe, roll, now, .. } = &self.host_state;
         if roll.able_applicants().any(|(seat, _)| seat != config.seat) {
             self.hearsay = None;
         }
-        let hearsay = self.hearsay.take_if(|_| probe.is_stalled(*now, timing.brief));
+        let hearsay = self.hearsay.take_if(|_| probe.is_stalled(*now, ENDLESS));
         match self.refusal.take_if(|_| self.host_state.has_no_launcher()).or(hearsay) {
             Some(ending) if !self.is_member() => self.give_up(ending),
             _ => self.talk(),

@@ -188,7 +188,13 @@ fn is_another_command(spec: &JobSpec, planned: &Planned, launch: &Launch) -> Res
     let was_shared = |new: &SharedFile| {
         let mut namesakes = launch.shared.iter().filter(|old| old.name == new.name);
         namesakes.any(|old| {
-            old.checksum == new.checksum && (new.checksum.is_some() || old.stamp.is_like(new.stamp))
+            // A restore moves the date. Whether saved work fits the file is settled by its content.
+            old.stamp.bytes == new.stamp.bytes
+                && old
+                    .checksum
+                    .as_ref()
+                    .zip(new.checksum.as_ref())
+                    .is_none_or(|(old, new)| old == new)
         })
     };
     // A plan that cannot be read may have had any.

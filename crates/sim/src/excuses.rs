@@ -41,8 +41,6 @@ pub enum Excuse {
     Failure(Vec<String>),
     /// The same, but only on the machine that the fault has struck.
     OwnFailure(String),
-    /// A command that cannot try for itself passes on such a failure of another's, but not before this time.
-    Hearsay(Duration),
     /// A host answers that the inputs are missing.
     BlindLook,
     /// A command saves and stops.
@@ -96,8 +94,6 @@ thread_local! {
     static GRANTS: RefCell<Vec<Grant>> = RefCell::default();
     /// The causes that have been excused since all processes were last gone.
     static CAUSES: RefCell<BTreeSet<String>> = RefCell::default();
-    /// The same for those that were excused only on their own machines.
-    static OWN_CAUSES: RefCell<BTreeSet<String>> = RefCell::default();
     /// When a machine has begun to plan the job, since then.
     static PLANS: RefCell<Vec<(Duration, MachineId)>> = RefCell::default();
     /// For how long each command was last paused, and when it woke.
@@ -218,7 +214,6 @@ pub fn forget_the_past() {
     };
     GRANTS.with_borrow_mut(|grants| grants.retain(goes_on));
     CAUSES.take();
-    OWN_CAUSES.take();
     PLANS.take();
 }
 
@@ -246,16 +241,6 @@ pub fn allow_failure(command: Pid, cause: &str) -> bool {
             && grant.held_within(AFTERMATH + slept)
     };
     if needed("a command failed for its own mount", any(is_own)) {
-        OWN_CAUSES.with_borrow_mut(|causes| causes.insert(cause.to_owned()));
-        return true;
-    }
-    let is_cut_off = |it: &Grant| {
-        matches!(it.excuse, Excuse::Hearsay(earliest) if executor::now() > earliest)
-            && it.is_for(machine)
-            && it.held_within(Duration::ZERO)
-    };
-    let is_hearsay = OWN_CAUSES.with_borrow(|causes| causes.contains(cause)) && any(is_cut_off);
-    if needed("a host without storage passed on another's failure", is_hearsay) {
         return true;
     }
     // The guide says that what most hosts find counts, and that none of them is blamed.

@@ -22,7 +22,8 @@ fn on_three_hosts(job: &Job, flags: &str) -> Host {
         job.path("here").display()
     );
     let mpirun = Vec::from_iter(MPIRUN.into_iter().chain(flags.split_whitespace()));
-    // On a crowded machine, mpirun itself now and then hangs before it has started anything.
+    // On a crowded machine, mpirun itself now and then hangs before it has started anything. With `echo`
+    // as its program, it did so once in 300 starts.
     let start = |_| {
         let (mpirun, began) = (job.start_under(&mpirun, "--threads 1"), Instant::now());
         let has_task = || (0..3).any(|rank| job.path(&format!("pid{rank}")).exists());

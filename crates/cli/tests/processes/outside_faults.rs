@@ -285,3 +285,19 @@ fn a_part_is_linked_though_a_cache_says_for_a_moment_that_it_has_no_name() {
     job.finish([job.start_faulty(links, Fault::Error(Errno::NOENT), "--threads 1")]);
     assert_eq!(job.matching_calls(), 4);
 }
+
+#[test]
+fn the_same_command_takes_a_paused_job_over_though_a_shared_file_has_been_restored() {
+    let job = Job::paced(&data::skewed(MIB), 8).unbatched().args(["--share", "table"]);
+    job.write("table", "text");
+    job.allow(4);
+    let options = "--nodes 1 --threads 1 --save-every 1ms --suspect-after 2s";
+    let paused = job.start(options);
+    job.await_saved_over(0);
+    paused.signal_all(Signal::STOP);
+    job.sh("touch -d yesterday table");
+    job.allow_all();
+    job.start(options).wait().assert_success();
+    job.assert_answer();
+    paused.kill();
+}

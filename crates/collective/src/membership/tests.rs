@@ -411,7 +411,7 @@ fn a_host_that_cannot_launch_ends_no_other() {
 
 #[test]
 fn a_failure_that_one_host_has_met_alone_ends_another_only_if_storage_never_lets_it_try() {
-    for (storage_returns, outcome) in [(20, "it tries"), (600, "it ends")] {
+    for (storage_returns, outcome) in [(20, "it tries"), (600, "it tries"), (1000, "it ends")] {
         let empty = || LogStatus { opening: None, ending: None, heartbeat: 0 };
         let config_of_first = Config { start_wait: Some(Duration::ZERO), ..config(Seat(0)) };
         let mut host = Membership::<Opening, Failed>::new(config_of_first, NOW, empty());
@@ -419,7 +419,7 @@ fn a_failure_that_one_host_has_met_alone_ends_another_only_if_storage_never_lets
         host.handle_local(NOW, Local::Nodes { nodes, settling: false });
         let header = config(Seat(1)).header(Epoch(0));
         let [stall, news, recovery] = [0, 15, storage_returns].map(Duration::from_secs);
-        let mut times = (0..1200).map(|tick| stall + Duration::from_millis(100) * tick);
+        let mut times = (0..12_000).map(|tick| stall + Duration::from_millis(100) * tick);
         let found = times.find_map(|now| {
             if now == news {
                 host.handle_message(now, Message { header, body: Body::GaveUp(Failed) });

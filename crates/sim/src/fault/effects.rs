@@ -28,11 +28,7 @@ impl Fault {
         let here = |excuse: Excuse| excuse.grant(Whom::Only(vec![machine]), term);
         let everywhere = |excuse: Excuse, term| excuse.grant(Whom::Everyone, term);
         match self {
-            Self::PauseProcess | Self::PauseHost => here(Excuse::StaleName),
-            Self::StorageCut => {
-                here(Excuse::StaleName);
-                here(Excuse::Hearsay(executor::now() + 3 * site(|site| site.suspect_after)));
-            }
+            Self::PauseProcess | Self::PauseHost | Self::StorageCut => here(Excuse::StaleName),
             Self::StorageStall | Self::StorageErrors | Self::LastingErrors => {
                 everywhere(Excuse::StaleName, term)
             }

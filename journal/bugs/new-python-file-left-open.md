@@ -15,6 +15,8 @@ So a call now fails if it leaves a file open in a package's object that has a `c
 A wrapper that a later call put around a file which was open already was not found, and to search for one after every call took 17 s for 1. But a wrapper refers to the layer below it, or opens its descriptor.
 So the search is now made when a known file's count of references has changed.
 
+An HDF5 file passed if Python had opened that name before, as `mkstemp` does. A descriptor now counts as Python's only if it also closes on `exec`.
+
 **Test.** `test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote`, in `python/tests/test_everyday.py`, and the four after it.
 
 **Cost.** A function that flushes a kept HDF5 file by itself now fails too. A listing of the worker's descriptors after each call, and a search of its youngest objects when those have changed, or of all for a file that C has opened.

@@ -14,11 +14,14 @@ After that, any host but the first stands by, and exits as the first does. The f
 
 Whoever finds a step's part damaged or missing leaves a sign. In the next launch each host reads that place again, and if two confirm it, the engine does the step again.
 
-**Open.** The launch that finds the damage still fails. It could start its script again, but the other hosts' scripts have gone on, and two must ask for a repair.
+A resume's lead now looks first. It reads each saved step that the script has gone through before, and the last one if that has up to 4 GiB, so the same launch repairs them.
+Other steps are left alone, since nobody may need them, and a repair fails if the step gives other pairs.
+
+**Open.** A launch still fails once if it finds damage later than that. It could start its script again, but the other hosts' scripts have gone on, and two must ask for a repair.
 A step whose index is damaged must be removed by hand, or be done again by `overwrite=True`: the index has the content that a repair is held to.
 A script whose state folder turns into a private copy between two steps may run the next alone there, and fail on a missing file.
 
-**Test.** In `python/tests/test_faults.py`, from `test_a_host_whose_storage_fails_between_steps_exits_with_the_others` to `test_a_damaged_step_is_done_again`, which is expected to fail.
+**Test.** In `python/tests/test_faults.py`, from `test_a_host_whose_storage_fails_between_steps_exits_with_the_others` to `test_and_one_that_is_damaged_once_the_script_has_gone_past_it`, which is expected to fail.
 
 **Cost.** An error of storage that lasts is reported four seconds later. Damage that is only found as the output is
 published has each host read that step again.

@@ -8,8 +8,8 @@
 
 **Fix.** The padding is left out. Such a file counts by its name, options and content.
 
-**Open.** So it is with any object that holds something of its launch, as a fitted `GridSearchCV` holds its timings. Nothing shows which attributes a function's answer depends on,
-and hosts must agree before any waiver could be given. Fit it in a step, or pass only what is needed.
+**No fix is possible** for any other object that holds something of its launch, as a fitted `GridSearchCV` holds its timings. A timing and a coefficient are both numbers that differ, and compiled code may read either unseen.
+One must resume, and the other must not. Hosts also must agree before any waiver could be given. Fit it in a step, or pass only what is needed.
 
 **Test.** The last three in `python/tests/test_reruns.py`, of which `test_nor_does_the_time_that_a_model_took_to_fit` is expected to fail. The real xarray was tried by hand.
 

@@ -10,9 +10,10 @@ was `overwrite=True`. And a variable was missed, so that versions mixed, if othe
 **Cause.** [Variables, patterns](jobs-03-python-resume-misses-unseen-inputs.md) and
 [the script's files](new-python-resume-mixes-what-the-script-makes.md) had come to be compared, whatever became of them.
 
-**Open.** Version 0.1.0 left out a variable that the source showed to go only into a message, and a file that just one task of a later step names. Those guesses
+**Fix.** Version 0.1.0 left out a variable that the source showed to go only into a message, and a file that just one task of a later step names. Those guesses
 [have gone](../python-scripts.md). A variable that no code names is frozen, and so refuses nothing. For anything else, `host_var`, `host_path` or `assume_unchanged` keeps the saved work.
-The refusal itself remains, and a script that always passes `overwrite=True` does the step again instead. A function that hands `$K` to a tool looks the same whether that is
+
+**No fix is possible** for the refusal itself, in place of which a script that always passes `overwrite=True` does the step again. A function that hands `$K` to a tool looks the same whether that is
 a token or a parameter, and so does a script that hands a package what it has read. Only one of each may resume. Nor does anything show whether a later step needs a file that tasks have made.
 
 **Test.** `test_a_variable_that_the_code_names_may_differ_only_if_the_user_says_so` and the three tests after it in `python/tests/test_resumes.py`. Expected to fail:

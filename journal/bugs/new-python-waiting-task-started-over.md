@@ -8,7 +8,7 @@ was right, but what they appended to a file was there twice. So it is with a `st
 **Cause.** A task that uses no processor for a minute and for ten times the usual time is [taken for
 hung](jobs-05-second-attempt-truncates-file.md).
 
-**Open.** No fix is possible. Whatever the limit, take two runs in which a task reads from a server, which has not
+**No fix is possible.** Whatever the limit, take two runs in which a task reads from a server, which has not
 answered by then. In one the answer comes a second later, and the task must be left to run once. In the other it never
 comes on that connection, and the task must be tried again, or the job never ends. Up to the limit they are the same in
 every respect. Nor is a task that sleeps any different, since it may be polling for that answer.

@@ -16,11 +16,16 @@ If two tasks have drawn from kept generators of one seed, the step fails, unless
 
 The C library's `rand`, `random` and `drand48` are watched by the same rule (`_c_generators`), until a call seeds them. To seed them afresh in each worker would have made a library's fixed tables differ.
 
-**Open.** A generator among a compiled library's own variables, as OpenCV's, cannot be seen: its bytes change in a call just as those of a cache or a counter do. Nor can `rand` once a worker has seeded it, if it does so only on first use.
-The seed of a twister is not recognised if the workers' first calls draw hundreds of numbers, and not equally many. A worker compares only its first four seeds.
+A library may also seed them on first use, in each worker alike. So a worker marks the state after the call that has seeded it, in a way that only seeding undoes: it turns `rand`'s ring by one place. A later call that goes on from the mark fails the step, if another worker had that seed.
+A twister does not keep its seed, so it is known by the least of its next 4,096 sets of words. And a package's generator is renewed only if its source makes it without arguments, since a given seed may have 128 bits too.
 
-**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`, the four after it, and `test_a_packages_generator_that_workers_would_repeat_is_refused`. Expected to fail: the last case of `test_nor_one_that_each_worker_makes_on_first_use`, and `test_one_with_a_seed_of_128_bits_is_left_as_it_is`.
+**No fix is possible** for these, which `multiprocessing` shares:
 
-**Cost.** A worker that keeps a generator writes up to sixteen small files. Each step looks through all of the script's objects.
+- A generator among a compiled library's own variables, as OpenCV's. Its bytes change in a call just as those of a cache or a counter do.
+- `rand` that is seeded on first use, if no worker makes a second call. That is the very same as seeding it in each task.
+- Generators that keep no seed, once their workers' first calls differ by millions of draws, or by 65,536 for `drand48`. All seeds lie on one cycle, so far apart they are as good as different.
+
+**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`, the four after it, and `test_a_packages_generator_that_workers_would_repeat_is_refused`. The last case of `test_nor_one_that_each_worker_makes_on_first_use` is expected to fail.
+
+**Cost.** A worker that keeps or seeds a generator writes up to forty small files, and usually one or two. Each step looks through all of the script's objects.
 A step with one task for each worker fails needlessly if each keeps the generator by which it has made a table.
-A package that makes a table on first use from a global generator whose seed has over 100 bits now makes another in each worker.

@@ -11,8 +11,14 @@ To check all steps before publishing would have failed a job for an edit after a
 
 A file counts both by its name and by its path without links, so a link that is pointed elsewhere is found too.
 
-**Open.** Some things are still compared only within a step: listings, absences, files that end in `.py`, and files that the job has itself written. A script may write to the last through a descriptor, unseen, and Python reads its sources again for any warning.
+At first only the content of inputs counted. Now so do absences, sizes, the names in a folder, programs that end in `.py`, and the job's own files.
+A version is forgotten when the job changes that path, and not kept while the script has its own file open.
 
-**Test.** The first four of `python/tests/test_whole_job.py`. The last of them is expected to fail.
+**No fix is possible** where a sound job makes the same calls:
 
-**Cost.** Two hosts read each step's table once more, and hold an entry for each input.
+- Python lists its import folders and the working folder for any import, and reads a loaded module again for any warning. So those listings, and those sources, are left out. So are hidden names, which editors and NFS put into any folder.
+- A step that both reads and rewrites a file may find what a lost attempt has left there, which nobody has seen. And `write` is not traced, so the script may have changed a file that it keeps open.
+
+**Test.** `python/tests/test_whole_job.py`, up to `test_but_the_job_may_change_its_own_and_others_may_do_chores`.
+
+**Cost.** Two hosts read each step's table once more, and hold an entry for each path that tasks have used. Steps that wait for another program's file to appear need it in `assume_unchanged`.

@@ -9,7 +9,8 @@
 **Fix.** The history has each name that the script has made, and whether it has closed that file (`python_script/made`). When a resume finds one, a signal asks the script whose code is looking. Its own counts, and a shell's. The resume is stopped before it:
 
 - makes a name like that of one which it has asked for or listed, where the earlier launch made none;
-- writes anything, having asked for a file that only a later part of the script has filled.
+- writes anything, having asked for a file that only a later part of the script has filled;
+- changes anything, having *kept* the answer as a value. The source shows that (`_questions`): the answer goes into a loop's condition, an argument or a container, or chooses between constants.
 
 It also fails, at its next step or its exit, if any code has looked at a file that was cut short, and the script has not written that again.
 So it does if a small file for which it has asked comes out otherwise before a saved step. That file is put back. Questions about the entries of a folder that it has listed do not count.
@@ -21,10 +22,11 @@ So it does if a small file for which it has asked comes out otherwise before a s
 | Refuse to write anew any file that was asked for | Refused scripts that only say that they overwrite it, or that sort a listing by `isfile`. |
 | Compare all that each launch writes | Not built. A PDF or a table of timings differs in each. |
 
-**Open.** The answer may still get into another file's content, or choose a name after the last saved step. Plain Python, stopped and run again, does the same.
-No rule on calls can end that: a script that loads its cache and then writes a timing makes the same calls as one that writes down whether it had the cache. A loop that skips finished samples makes the same as one that looks for a free number.
-A file passes for whole if its host was lost within 40 ms of making it, with nothing written, or if an exception closed it that soon.
+**No fix is possible** for an `if` whose branches compute different things. Take `x = load() if exists(cache) else train()`, where `train` writes the cache and `x` goes into a later file.
+If both give the same `x`, this is a cache, which the guide allows, and the job must resume. If not, it must be refused. Only to run `train` again would tell, and that writes over what saved steps have used. Plain Python, stopped and run again, takes the same branch.
 
-**Test.** `test_a_script_does_nothing_else_for_finding_its_own_file` and the three after it, in `python/tests/test_script_files.py`. The last of them is expected to fail.
+Nor can a marker be told from a file whose host was lost within 40 ms of making it, before anything was written. Both are empty, and neither was seen open.
 
-**Cost.** Two more lines of history for each file that the script makes. An unedited script that asks, at its start, for a result that it writes later is refused, until `assume_unchanged` names that.
+**Test.** `test_a_script_does_nothing_else_for_finding_its_own_file` and the tests after it, in `python/tests/test_script_files.py`. `test_what_a_script_learns_of_its_own_file_gets_into_no_other` is expected to fail.
+
+**Cost.** Two more lines of history for each file that the script makes. An unedited script is refused, until `assume_unchanged` names the file, if it asks at its start for a result that it writes later, or keeps an answer that does not matter.

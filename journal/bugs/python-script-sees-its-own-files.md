@@ -18,12 +18,22 @@ Besides, a resume parted a file from its hard link, and refused `gzip -f`. Anoth
 
 Case 5 [has a page of its own](python-script-asks-for-its-own-file.md).
 
-**Open.** Clearing above the block is not prevented, since the job's state folder is not known there. The resume is refused, or with `overwrite=True` the step is done again.
-A launch was made to leave a digest of its command in the state folder, by which the same command was stopped before it cleared. That was taken out again: it refused scripts that go on to remove the state folder too, or to choose `overwrite=True`, and nothing shows that in time.
+Above the block, the job is not known yet, and nothing shows whether clearing does harm. So the call goes through, but the watcher first gives the file a second name in the state folder (`python_script/cleared`).
+If the job then refuses the script, the file is put back, and its step still holds. If the launch is killed first, the next does that.
 
-A SQLite database that the script has made is refused on a rerun even if the script drops its tables first. The system calls do not tell that from adding rows. Removing the file helps.
-So it is with a table that the script has begun by appending. To empty such a file for the script was considered, but the jobs of an array often share one, and their rows would be lost.
+| To know the job above its block | Outcome |
+| --- | --- |
+| Stop the same command before it clears | Taken out. It refused scripts that go on to remove the state folder too, or to choose `overwrite=True`. |
+| A list of jobs in the home folder | Taken out. logstep promises to write only to the output and the state folder, and a check of that failed. |
+| **Search for state folders with a note of this script** | Chosen (`python_script/known`). It looks near the cleared path, the working folder, and each word of the code and the command. A wrong guess costs only a link. |
 
-**Test.** `python/tests/test_script_files.py`, from `test_a_guarded_result_is_written_though_the_first_host_is_lost_in_it` on. The last is expected to fail.
+**No fix is possible** for two things.
 
-**Cost.** Such hosts exit only when the first does.
+- A script may compute its output's path from anything, after it has cleared. If no word leads near that path, only running it on would find the job, and by then the file is gone. The resume is then refused, as it is on storage without hard links.
+- A script that drops a table in its SQLite database and makes it again is refused on a rerun. Up to its first write, it has made the same calls as one that adds its rows a second time, and a refusal must come before that write. To remove the file first works.
+  To empty it for the script would lose the rows of other jobs, since those of an array often share one.
+
+**Test.** `python/tests/test_early_clearing.py`, and `test_script_files.py` from `test_a_guarded_result_is_written_though_the_first_host_is_lost_in_it` on. The last of those is expected to fail.
+
+**Cost.** Hosts that have left work to the first exit only when that does. A script that clears a file above its block lists up to 200 folders, and makes a link for each of a job's files. Their room is freed only at the block.
+A file that is put back has a new change time, so a large one that tasks have read needs `trust_dates`.

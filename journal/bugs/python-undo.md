@@ -8,11 +8,14 @@
 
 **Fix.** It acts on the latest step. Replaced environments are kept, and after an `undo` a launch takes the one that is most like its own.
 
-A finished step is kept by hard links before it is done again (`_superseded`). After an `undo`, the earlier command finds it by its settings, and puts it back.
+Before a finished step is done again, it is kept with all later ones, with the watcher's records, and with the files that their tasks have left (`_superseded`). So are a finished job's steps when that is run again.
+After an `undo`, the earlier command knows them by their settings, and puts all back. A file that only the undone run has written must be moved away first, since nothing shows whether it was there before.
 
-**Open.** That holds only if neither the tasks nor the script have changed a shared file. Otherwise the old step would be reused over files that the new run has written, and to keep those too would take a copy of each.
-Nor are a finished job's steps kept when it is run again, though its output stays until the new one is whole.
+At first each step was kept by itself, as its turn came. By then an earlier step had written over its files, so that served only jobs that change none.
 
-**Test.** The last three of `python/tests/test_overwrite.py`. One case is expected to fail.
+**No fix is possible** without room for all of a job's files twice: bytes that a task writes over are gone. The smallest 1,000 files are copied, up to 1 GiB. Up to 10,000 get a hard link, which serves if tasks rename theirs into place.
+If another has changed, or the script has cleared it, the earlier command is refused, and `overwrite=True` does the step again.
 
-**Cost.** Replaced variables and steps stay in the state folder, for the owner alone, until the output is there.
+**Test.** `python/tests/test_undo.py`, and the last three of `test_overwrite.py`.
+
+**Cost.** All hosts wait for those copies. They stay in the state folder with the replaced variables and steps, for the owner alone, until the output is there.

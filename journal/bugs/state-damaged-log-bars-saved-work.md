@@ -14,4 +14,4 @@ A position that has a spare counts as taken.
 **Test.** `spares.rs` among the process tests.
 
 **Cost.** A second file for each record, plan, listing, table and manifest of samples, and one more look-up at each look at the log's end. Each append to a table is written twice and read once.
-If both copies are lost, or an earlier release wrote the file, the job is refused as before. So is a script whose record is gone, or is changed and still valid JSON.
+If both copies are lost, or an earlier release wrote the file, the job is refused as before. A script's records and its history have checksums and spares too, so each line of that is written twice.

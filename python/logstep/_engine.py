@@ -54,7 +54,7 @@ class Series:
         self._options = {**options, "series": f"/proc/{os.getpid()}/fd/{self._file}"}
         self._has_begun, self._is_open = False, True
         if kept:
-            self._options.setdefault("start_wait", _LATER_START_WAIT)
+            self.wait_no_longer()
 
     def keep(self) -> int | None:
         """As the script starts again."""
@@ -66,6 +66,10 @@ class Series:
     def go_on_alone(self) -> None:
         """The other hosts stand by."""
         self._options.update(hosts=None, host_index=None, port=None, series=None, alone=True)
+
+    def wait_no_longer(self) -> None:
+        """For hosts that have not come by now."""
+        self._options.setdefault("start_wait", _LATER_START_WAIT)
 
     def patience(self, place: Place, is_saved: bool) -> float:
         """The seconds for which the next step would wait for another host."""
@@ -92,7 +96,7 @@ class Series:
             options = {**self._options, "overwrite": True} if overwrites else self._options
             arguments = [*arguments, *flags(options)]
             self._has_begun = True
-            self._options.setdefault("start_wait", _LATER_START_WAIT)
+            self.wait_no_longer()
             _run_engine(arguments)
 
     def close(self) -> None:

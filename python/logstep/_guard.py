@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import os
+import re
 import signal
 import sys
 import threading
@@ -20,6 +21,8 @@ from ._watcher import WATCHER, ask
 _SIGNAL = signal.SIGRTMAX - 3
 _LOGGERS = "logging", "loguru"
 _IMPORTERS = "importlib", "_frozen_importlib", "pkgutil", "pkg_resources"
+# Each with the name of its pattern.
+_SEARCHERS = {"_iglob": "pathname", "glob": "pattern", "rglob": "pattern"}
 _RESUME = "a resume runs the script's own code again, but skips the saved steps"
 _HINDRANCES = {
     "spent": (
@@ -150,5 +153,19 @@ def _hear(event: str, arguments: tuple[Any, ...]) -> None:
                 ask("expect", intent={"log": path})
         elif event == "shutil.rmtree":
             ask("expect", intent={"clear": path})
-        elif path == _Guarded.working and not caller.startswith(_IMPORTERS):
-            ask("expect", intent="list")
+        else:
+            if path == _Guarded.working and not caller.startswith(_IMPORTERS):
+                ask("expect", intent="list")
+            if ending := _ending_sought(sys._getframe(1)):
+                ask("expect", intent={"search": [path, ending]})
+
+
+def _ending_sought(frame: FrameType | None) -> str:
+    """If `glob` or `pathlib` lists a folder for a pattern, what follows its last wildcard."""
+    pattern = None
+    while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in ("glob", "pathlib"):
+        if variable := _SEARCHERS.get(frame.f_code.co_name):
+            pattern = frame.f_locals.get(variable, pattern)
+        frame = frame.f_back
+    ending = re.split(r"[]*?/]", pattern)[-1] if isinstance(pattern, str) else ""
+    return "" if ending == "." else ending

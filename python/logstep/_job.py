@@ -343,6 +343,8 @@ class Job:
         if _lead.is_alone():
             self._place = self._place.alone()
             self._series.go_on_alone()
+        elif _lead.has_waited_in_vain():
+            self._series.wait_no_longer()
         is_new = not is_saved and not verdict.is_damaged
         patiently(lambda: self._files.begin(number, is_new=is_new))
         if self._series.must_run(is_saved):

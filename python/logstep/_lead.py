@@ -41,6 +41,7 @@ class _Script:
         self.has_left_work_to_another = False
         self.has_taken_over: bool = _restart.PASSED_ON.get("has_taken_over", False)
         self.jobs: list[Lead] = []
+        self.has_waited_in_vain = False
         # The job in which all other scripts stand by.
         self.alone_since: Lead | None = None
         # Of each job before the restart: the watcher's number for it, its run, and its series.
@@ -68,6 +69,16 @@ def answer_is_first(place: Callable[[], _engine.Place]) -> bool:
 
 def is_alone() -> bool:
     return _SCRIPT.alone_since is not None
+
+
+def has_waited_in_vain() -> bool:
+    """Whether no other script has answered within `start_wait`, nor since."""
+    return _SCRIPT.has_waited_in_vain
+
+
+def _alone_for(company: Any) -> str | None:
+    """The path of a `Company::Alone`, as in lead.rs."""
+    return company["Alone"] if isinstance(company, dict) else None
 
 
 def guard_script() -> None:
@@ -214,8 +225,11 @@ class Lead:
         """After a note. If the other scripts have stopped at a change, the lead goes on alone."""
         job = self.outermost()
         if not is_alone():
-            path = ask_of(job.number, "company", stopped_at=None, patience=patience)
-            if path is None:
+            patience = min(patience, _WAIT_SECONDS) if has_waited_in_vain() else patience
+            company = ask_of(job.number, "company", stopped_at=None, patience=patience)
+            _SCRIPT.has_waited_in_vain |= patience >= self._place.start_wait
+            _SCRIPT.has_waited_in_vain &= company == "Unheard"
+            if not (path := _alone_for(company)):
                 return
             _SCRIPT.alone_since = job
             job._has_ended = False
@@ -243,7 +257,8 @@ class Lead:
                 if not has_missed_work:
                     self._publish()
                 continue
-            if stopped_at and ask_of(self.number, "company", stopped_at=stopped_at, patience=0):
+            company = partial(ask_of, self.number, "company", stopped_at=stopped_at, patience=0)
+            if stopped_at and _alone_for(company()):
                 _SCRIPT.alone_since = self
             if not is_alone() and reached == "next_job":
                 raise JobFailed(f"{self._place.name} has left the job, since {cause}")

@@ -106,7 +106,10 @@ class LeftOpen:
         """Apart from libraries' scratch files, and SQLite's, which are whole after each commit."""
         path, status = _path_of(descriptor), os.fstat(descriptor)
         is_scratch = path.startswith(_TEMPORARY) and not path.startswith(os.getcwd() + "/")
-        if is_scratch or not status.st_nlink or os.path.basename(path) in self._opened_by_python:
+        # Compiled code may have opened the same file again. Python's own descriptors close on `exec`.
+        may_be_pythons = descriptor <= 2 or not os.get_inheritable(descriptor)
+        is_pythons = may_be_pythons and os.path.basename(path) in self._opened_by_python
+        if is_scratch or not status.st_nlink or is_pythons:
             return False
         with suppress(OSError):
             if path.endswith(("-wal", "-shm")) or os.pread(descriptor, 6, 0) == b"SQLite":

@@ -30,6 +30,8 @@ def asker(frame: FrameType | None) -> str | dict[str, Any]:
     called = None
     while frame and not is_own(frame.f_globals.get("__name__")):
         called, frame = frame.f_code.co_name, frame.f_back
+    if called == "resolve":
+        return "resolved"
     if not frame or called and not _QUESTIONS.fullmatch(called):
         return "not_asked"
     return {

@@ -77,6 +77,10 @@ class ScriptInputs:
         self._host_paths = tuple(os.path.join(os.path.abspath(it), "") for it in host_paths)
         self._streams_counted: set[str] = set()
         self._warned_of: set[str] = set()
+        # What only the first launch, and only this one, has read so far. A thread may read a file
+        # before one step in the first, and before a later one now.
+        self._unmatched: list[dict[str, str]] = [{}, {}]
+        self._next_unmatched = self._unmatched
 
     def changed_arguments(self, records: Path) -> dict[str, str]:
         """As a setting, which of the lists of arguments that the step has met is this host's."""
@@ -139,7 +143,11 @@ class ScriptInputs:
             return version.partition(_CHANGE_TIME)[0] if trusts_dates else version
 
         first = keep(record, now) if now or is_recorded(record) else {}
+        first, now = {**first, **self._unmatched[0]}, {**now, **self._unmatched[1]}
         both = now.keys() & first.keys()
+        self._next_unmatched = [
+            {it: each[it] for it in each.keys() - both} for each in (first, now)
+        ]
         return {it: (it, now[it]) for it in both if compared(now[it]) != compared(first[it])}
 
     def _answers(self, seen: list[Seen]) -> _Answers:
@@ -182,6 +190,7 @@ class ScriptInputs:
 
     def pass_step(self) -> None:
         """What has counted for one step need not count for those that follow it."""
+        self._unmatched = self._next_unmatched
         self._streams_counted.update([EARLY_READS, CELLS, *_descriptors.versions_read()])
 
     def arguments(self) -> list[str]:

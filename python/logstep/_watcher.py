@@ -112,12 +112,13 @@ def hand_over(process: int) -> None:
 
 @contextmanager
 def paused() -> Iterator[None]:
-    """While logstep is at work, nothing is the script's own doing."""
-    WATCHER.seen += map(Seen._make, ask("pause"))
+    """While logstep is at work, nothing that this thread does is the script's own doing."""
+    thread = threading.get_native_id()
+    WATCHER.seen += map(Seen._make, ask("pause", thread=thread))
     try:
         yield
     finally:
-        ask("resume")
+        ask("resume", thread=thread)
 
 
 def ask(request: str, **fields: Any) -> Any:

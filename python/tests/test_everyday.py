@@ -497,6 +497,7 @@ def test_a_file_that_a_later_call_wraps_anew_is_flushed(run, mode, buffer):
         "__import__('lzma').open",
         "(lambda name, _: __import__('zipfile').ZipFile(name, 'w'))",
         "(lambda name, _: __import__('h5py').File(name, 'w'))",
+        "(lambda name, _: open(name, 'w').close() or __import__('h5py').File(name, 'w'))",
     ],
 )
 def test_one_that_takes_closing_fails_its_call(run, opener):

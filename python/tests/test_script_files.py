@@ -153,6 +153,41 @@ def test_but_not_only_look_for_it_even_if_the_steps_are_done_again(run, halted):
         assert "d/rows" in run(*arguments, status=1) and Path("d/rows").read_text() == "row"
 
 
+INDEXES = """
+    import glob
+    from pathlib import Path
+    def make(name): yield name, open(name, "w").write("x")
+    {above}
+    with logstep.Job("out", threads=1) as job:
+        job.run(["d/a.bam"], map=make)
+        open("found", "w").write(str({between}))
+        job.run(["d/a.bam.bai"], map=make)
+"""
+
+
+@pytest.mark.parametrize(
+    "above, between, status",
+    [
+        ("Path('d/a.bam').resolve()", "0", 0),
+        ("os.path.islink('d/a.bam') or os.path.exists('d/a.bam')", "0", 1),
+        ("Path('d/a.bam').resolve().exists()", "0", 1),
+        ("", "glob.glob('d/*.bam')", 0),
+        ("", "[*Path('d').glob('*.bam')]", 0),
+        ("", "[*Path('d').rglob('a.?am')]", 0),
+        ("", "glob.glob('d/*.ba?')", 1),
+        ("", "glob.glob('d/*.bai') + glob.glob('d/*.bam')", 1),
+        ("", "glob.glob('d/*.bam') + os.listdir('d')", 1),
+        ("", "(glob.glob('d/*.bam'), os.popen('ls d').read())", 1),
+    ],
+)
+def test_only_what_the_script_can_learn_of_a_later_steps_files_counts(run, above, between, status):
+    os.mkdir("d"), run(script := INDEXES.format(above=above, between=between))
+    found = Path("found").read_text()
+    for _ in range(2):
+        assert ("the script has used d/a.bam" in run(script, status=status)) == status
+    assert Path("found").read_text() == found
+
+
 def test_tasks_that_are_listed_lazily_count_as_the_scripts_listing(run):
     script = """
         def use_up(path):

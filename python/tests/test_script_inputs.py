@@ -233,6 +233,31 @@ def test_so_does_a_notebooks_resume():
     assert shell("JOB").stdout == OLD
 
 
+@pytest.mark.parametrize("first_waits", [False, True])
+@pytest.mark.parametrize("read", ["open('v')", "os.popen('cat v')"])
+def test_what_a_thread_reads_counts_whether_or_not_a_step_is_running(run, first_waits, read):
+    text = f"""
+        import json, threading
+        def until(sign):
+            while not os.path.exists(sign): time.sleep(0.01)
+        def load():
+            until("signs")
+            json.V = {read}.read()
+            open("ran", "w").close()
+        def meet(n): return [(n, open("signs", "w").close() or until("ran"))]
+        with logstep.Job("out", threads=1) as job:
+            (thread := threading.Thread(target=load)).start()
+            os.path.exists("signs") and thread.join()
+            job.run([0], map=meet)
+            meet(0), thread.join()
+            job.run([0], map=lambda n: [(n, json.V)])
+    """
+    write("v", "old"), first_waits or write("signs", ""), run(text)
+    os.remove("signs"), write("v", "new")
+    assert refuses(run(text, status=1), "v")
+    write("v", "old"), run(text)
+
+
 def test_a_comment_does_not_put_off_the_watch():
     script("'old'", before="# It need not be unwatched.\n"), stop()
     assert shell("JOB").stdout == OLD

@@ -55,6 +55,21 @@ def test_but_the_same_command_goes_on_with_them(start, run):
     assert ran() == ["1", "2", "3", "2"]
 
 
+def test_a_later_job_waits_only_once_for_a_lost_host(launch):  # noqa: F811
+    script = """
+    def send(request, real=logstep._watcher.send, **fields):
+        waits = fields.get("patience", 0) > 2 or "engine" in request and "=2s" not in str(fields)
+        waits and print("waits", file=sys.stderr)
+        return real(request, **{{**fields, "patience": 0}} if "patience" in fields else fields)
+    with logstep.Job("one", **options) as job: job.run([(0, 0)])
+    host and os.kill(os.getpid(), 9), write("new")
+    logstep._watcher.send = send
+    with logstep.Job("out", **options) as job: job.run([0], map=use)
+    """
+    statuses, said = ends_of(launch("", hosts=2, script=script))
+    assert statuses == [0, -9] and said.split().count("waits") == 1, said
+
+
 def test_a_job_is_stopped_if_a_script_that_joins_it_has_cleared_its_files(launch):  # noqa: F811
     script = """
     if host == 0: os.system("rm -f chunk")

@@ -220,10 +220,11 @@ impl Watcher {
         paths::files_held_by(&threads)
     }
 
-    /// While it is paused, it takes no notice of paths.
-    pub fn pause(&self, is_paused: bool) {
+    /// From now on, it takes no notice of these threads' paths, nor of those of what they start. While there
+    /// are any, it notices only what the others read.
+    pub fn pause(&self, threads: &[u32]) {
         self.tree.paths().refreshed.clear();
-        self.tree.is_paused.store(is_paused, std::sync::atomic::Ordering::Relaxed);
+        *self.tree.paused() = threads.to_owned();
     }
 
     /// From now on, it takes no notice of these files, or of these folders and all below them.

@@ -20,7 +20,7 @@ use std::{
     path::{Path, PathBuf},
     process::ExitStatus,
     rc::Rc,
-    sync::{atomic::Ordering, mpsc},
+    sync::mpsc,
 };
 
 use logstep_api::{Change, Question};
@@ -99,6 +99,8 @@ struct Thread {
     program: Rc<str>,
     /// Whether it is the shell whose pipelines are judged, or a fork of that.
     is_shell: bool,
+    /// Whether a paused thread has started it.
+    is_of_a_pause: bool,
     habits: Habits,
     limits: Limits,
     /// Whether its last calls are those with which an import comes to list the working folder.
@@ -165,8 +167,9 @@ impl Tracer<'_> {
     }
 
     fn add_child(&mut self, id: i32, parent: i32, process: i32) {
+        let is_of_a_pause = self.is_paused(Tracee(parent));
         let thread = match self.threads.get(&parent) {
-            Some(parent) => Thread { process, ..parent.clone() },
+            Some(parent) => Thread { process, is_of_a_pause, ..parent.clone() },
             None => Thread { process, program: "a process".into(), ..Thread::default() },
         };
         self.signals.handle_start(id, self.threads.get(&parent).map(|it| it.process));
@@ -281,7 +284,8 @@ impl Tracer<'_> {
             return Ok(());
         }
         self.tell_observer(tracee, &target, OsStr::from_bytes(&name).as_ref())?;
-        if self.tree.is_paused.load(Ordering::Relaxed) {
+        if self.is_paused(tracee) || target.access != Access::Read && !self.tree.paused().is_empty()
+        {
             return Ok(());
         }
         if name == SHELL.as_bytes() {
@@ -383,6 +387,12 @@ impl Tracer<'_> {
         Ok(())
     }
 
+    fn is_paused(&self, Tracee(id): Tracee) -> bool {
+        let paused = self.tree.paused();
+        paused.contains(&id.cast_unsigned())
+            || !paused.is_empty() && self.threads.get(&id).is_some_and(|it| it.is_of_a_pause)
+    }
+
     fn tell_observer(&self, tracee: Tracee, target: &Target, name: &Path) -> Result<(), Trouble> {
         let Some(observer) = self.tree.observer.get() else { return Ok(()) };
         let Some(named) = self.locate(tracee, target.folder, name) else { return Ok(()) };
@@ -390,7 +400,7 @@ impl Tracer<'_> {
         let (path, act, fails_with) = match found {
             Ok(Some(found)) => found,
             // Whoever has asked for the pause meets that error too, and may outlast it.
-            Err(_) if self.tree.is_paused.load(Ordering::Relaxed) => return Ok(()),
+            Err(_) if self.is_paused(tracee) => return Ok(()),
             Err(error) => return Err(Trouble::Refused(io::Error::other(format!("{error:#}")))),
             Ok(None) => return Ok(()),
         };
@@ -423,6 +433,7 @@ impl Tracer<'_> {
 
     /// The thread that has run a program takes the id of its process.
     fn handle_exec(&mut self, tracee: Tracee, by: i32) {
+        let is_of_a_pause = self.threads.get(&by).is_some_and(|it| it.is_of_a_pause);
         if by != tracee.0 {
             self.forget(by);
         }
@@ -440,7 +451,14 @@ impl Tracer<'_> {
         let limits = self.threads[&tracee.0].limits.after_exec(tracee);
         self.threads.insert(
             tracee.0,
-            Thread { process: tracee.0, program, container, limits, ..Thread::default() },
+            Thread {
+                process: tracee.0,
+                program,
+                container,
+                limits,
+                is_of_a_pause,
+                ..Thread::default()
+            },
         );
         self.note_program(tracee);
         self.pipelines.handle_exec(tracee);
@@ -450,7 +468,7 @@ impl Tracer<'_> {
     /// The kernel opens the interpreter of a script by itself.
     fn note_program(&mut self, tracee: Tracee) {
         self.threads.entry(tracee.0).and_modify(|it| it.habits = Habits::of(tracee));
-        let program = tracee.program().filter(|_| !self.tree.is_paused.load(Ordering::Relaxed));
+        let program = tracee.program().filter(|_| !self.is_paused(tracee));
         let program = program.and_then(|it| self.host_path(tracee, it));
         program
             .into_iter()

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeSet, HashSet},
     ffi::OsString,
     process::ExitStatus,
-    sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError, atomic::AtomicBool},
+    sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError},
     time::Duration,
 };
 
@@ -21,7 +21,8 @@ pub struct Tree {
     paths: Mutex<Paths>,
     /// With the name of the file that the first shell reads as it starts.
     pub mark_sourced: OnceLock<(Marker, Option<OsString>)>,
-    pub is_paused: AtomicBool,
+    /// See [`Watcher::pause`](crate::Watcher::pause).
+    paused: Mutex<Vec<u32>>,
     pub observer: OnceLock<Observer>,
     pub at_brink: OnceLock<Box<dyn Fn(Brink) + Send + Sync>>,
 }
@@ -55,7 +56,7 @@ impl Tree {
             changed: Condvar::new(),
             paths: Mutex::new(paths),
             mark_sourced: OnceLock::new(),
-            is_paused: false.into(),
+            paused: Mutex::default(),
             observer: OnceLock::new(),
             at_brink: OnceLock::new(),
         }
@@ -89,6 +90,10 @@ impl Tree {
         if !state.is_killed {
             state.fault.get_or_insert(fault);
         }
+    }
+
+    pub fn paused(&self) -> MutexGuard<'_, Vec<u32>> {
+        self.paused.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn add_thread(&self, thread: i32) {

@@ -45,6 +45,8 @@ pub enum Brink {
 pub enum Act {
     /// It finds out what is there, or that nothing is.
     Look,
+    /// It asks whether a name is a link, and nothing is there. Whoever resolves a path does that.
+    Resolve,
     /// It asks for the names in a folder.
     List,
     /// It reads or runs a file.
@@ -68,7 +70,7 @@ pub enum Act {
 impl Act {
     /// Whether it may leave anything other than it was.
     pub fn is_change(self) -> bool {
-        !matches!(self, Self::Look | Self::List | Self::Read)
+        !matches!(self, Self::Look | Self::Resolve | Self::List | Self::Read)
     }
 }
 
@@ -99,8 +101,7 @@ impl Paths {
         let kind = super::entry_at(&real)?.map(|it| it.file_type());
         let is_file = kind.is_some_and(|it| it.is_file());
         let act = match access {
-            // Whoever resolves a path asks this about each part, whether or not it is there.
-            Access::LookAtLink if kind.is_none() => return Ok(None),
+            Access::LookAtLink if kind.is_none() => Act::Resolve,
             Access::Ask => return Ok(None),
             Access::List => Act::List,
             Access::Read if is_file => Act::Read,

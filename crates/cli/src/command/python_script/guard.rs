@@ -21,7 +21,7 @@ use rustix::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    history::{Deed, Hindrance, Need},
+    history::{Deed, Hindrance, Need, Pattern, names_in},
     job::{Job, OwnFolders, real},
     pass::{clears, need_of},
     script::Script,
@@ -79,6 +79,8 @@ pub enum Intent {
     Clear(PathBuf),
     /// It lists its working folder, and not for an import.
     List,
+    /// It lists a folder only to find what fits a pattern.
+    Search(PathBuf, Pattern),
     /// It opens a log, to which every host and every launch may add.
     Log(PathBuf),
     /// The user's own code has made the calls that it was asked about, or only those that list.
@@ -90,6 +92,8 @@ pub enum Intent {
         keeps_answer: bool,
     },
     NotAsked,
+    /// They were those of `Path.resolve`.
+    Resolved,
     /// Whether logstep itself is putting files back, for `undo`.
     Restore(bool),
     /// It leaves what it was doing, for an error.
@@ -109,6 +113,12 @@ struct State {
     refused_update: Option<Bar>,
     clearing: Option<PathBuf>,
     lists: bool,
+    /// With whether the listing has begun.
+    search: Option<(PathBuf, Pattern, bool)>,
+    /// The path of the latest call, if that was an [`Act::Resolve`].
+    resolved: Option<PathBuf>,
+    /// A look that has followed such a call, until the script has said if it was `Path.resolve`'s.
+    doubted_look: Option<PathBuf>,
     /// The calls for which it has been interrupted, to say whose they are.
     questions: Vec<(PathBuf, Act)>,
     logs: BTreeSet<PathBuf>,
@@ -190,13 +200,20 @@ impl Guard {
     }
 
     pub fn expect(&self, intent: Intent, script: &Script) -> Result<()> {
+        let doubted = self.0.lock().doubted_look.take();
+        if let Some(path) = doubted.filter(|_| !matches!(intent, Intent::Resolved)) {
+            self.judge(&path, Act::Look, script)?;
+        }
         match intent {
-            Intent::Clear(_) | Intent::List if script.is_paused() => {}
+            Intent::Clear(_) | Intent::List | Intent::Search(..) if script.is_paused() => {}
             Intent::Log(file) => _ = self.0.lock().logs.insert(real(&file)),
             Intent::Clear(folder) => {
                 let folder = real(&folder);
                 note_clearing(&folder, script);
                 self.0.lock().clearing = Some(folder);
+            }
+            Intent::Search(folder, pattern) => {
+                self.0.lock().search = Some((real(&folder), pattern, false))
             }
             Intent::List => self.0.lock().lists = true,
             Intent::Asked { may_look, for_a_folder, keeps_answer } => {
@@ -207,7 +224,7 @@ impl Guard {
                     }
                 }
             }
-            Intent::NotAsked => self.0.lock().questions.clear(),
+            Intent::NotAsked | Intent::Resolved => self.0.lock().questions.clear(),
             Intent::Restore(is_restoring) => self.0.lock().is_restoring = is_restoring,
             Intent::Break => script.break_off(),
             Intent::Stop => {
@@ -230,6 +247,9 @@ impl Guard {
         {
             return Err(io::Error::from_raw_os_error(errno));
         }
+        if self.may_be_resolving(touch, &ward) {
+            return Ok(());
+        }
         if !self.counts(touch, &ward) {
             if touch.program == "rm" && touch.fails_with.is_some() {
                 note_clearing(&touch.path, script);
@@ -237,7 +257,7 @@ impl Guard {
             return Ok(());
         }
         if self.bar().is_none() {
-            let Some(bar) = self.judge(touch, script).map_err(as_errno)? else {
+            let Some(bar) = self.judge(&touch.path, touch.act, script).map_err(as_errno)? else {
                 return self.find_asker(touch, &ward, script).map_err(as_errno);
             };
             if touch.act == Act::Update {
@@ -256,6 +276,22 @@ impl Guard {
             return Err(Errno::ROFS.into());
         }
         Ok(())
+    }
+
+    /// The script is then asked whose call it is.
+    fn may_be_resolving(&self, touch @ Touch { path, act, .. }: &Touch, ward: &Ward) -> bool {
+        let (mut state, resolves) = (self.0.lock(), *act == Act::Resolve);
+        let before = std::mem::replace(&mut state.resolved, resolves.then(|| path.clone()));
+        let is_doubted = *act == Act::Look
+            && before.as_ref() == Some(path)
+            && state.doubted_look.is_none()
+            && touch.process == ward.process
+            && ward.takes_signal();
+        if is_doubted {
+            state.doubted_look = before;
+            interrupt(ward.process, ward.signal);
+        }
+        resolves || is_doubted
     }
 
     /// If a call finds what an earlier launch has made. Only the script knows which code it is in.
@@ -296,6 +332,13 @@ impl Guard {
         if !is_clearing || state.clearing.as_ref() == Some(path) && is_gone() {
             state.clearing = None;
         }
+        // A listing takes a look, and then several calls for names.
+        state.search = state.search.take().and_then(|(folder, pattern, has_begun)| {
+            let goes_on = folder == *path
+                && touch.process == ward.process
+                && (*act == Act::List || !has_begun);
+            goes_on.then_some((folder, pattern, *act == Act::List))
+        });
         let is_python = touch.process == ward.process || touch.program.starts_with("python");
         match act {
             Act::Look | Act::List if is_clearing || touch.program == "rm" => false,
@@ -304,12 +347,12 @@ impl Guard {
         }
     }
 
-    fn judge(&self, Touch { path, act, .. }: &Touch, script: &Script) -> Result<Option<Bar>> {
+    fn judge(&self, path: &Path, act: Act, script: &Script) -> Result<Option<Bar>> {
         if let Some(job) = script.led_job().filter(|_| act.is_change()) {
             match job.leads_now() {
                 Ok(true) => {}
                 Ok(false) => {
-                    if *act == Act::MakeName {
+                    if act == Act::MakeName {
                         leave_to_lead(path, &job, script)?;
                     }
                     return Ok(Some(Bar::NotFirst { path: job.name_of(path) }));
@@ -321,20 +364,26 @@ impl Guard {
         if act.is_change() {
             // Even a new folder: a later host may find that there, and go on to clear it.
             script.doubt_company();
-            if script.led_job().is_none() && *act != Act::MakeName {
+            if script.led_job().is_none() && act != Act::MakeName {
                 // Whoever opens a database makes its log.
-                match *act == Act::Update || Version::is_of_database_log(path) {
-                    true => self.0.lock().opened_early.insert(path.clone()),
-                    false => self.0.lock().changed_early.insert(path.clone()),
+                match act == Act::Update || Version::is_of_database_log(path) {
+                    true => self.0.lock().opened_early.insert(path.to_owned()),
+                    false => self.0.lock().changed_early.insert(path.to_owned()),
                 };
             }
         }
+        let search = self.0.lock().search.clone().filter(|_| act == Act::List).map(|it| it.1);
         if !script.is_in_block() {
-            self.add_to_prelude(path, *act)?;
+            self.add_to_prelude(path, act, search.as_ref())?;
         }
-        let keeps_work = self.0.lock().is_stopping && clears(*act);
+        let keeps_work = self.0.lock().is_stopping && clears(act);
         for job in script.recorded_jobs() {
-            if clears(*act) {
+            if let Some(pattern) = &search {
+                job.in_pass(|pass, stretch| pass.note_search(stretch, path, pattern))
+                    .transpose()?;
+                continue;
+            }
+            if clears(act) {
                 job.heed_running_step(path)?;
             }
             let holds_work = job.in_pass(|pass, _| {
@@ -343,25 +392,31 @@ impl Guard {
             if holds_work == Some(true) {
                 return Ok(Some(Bar::Stopping { path: job.name_of(path) }));
             }
-            let obstacle = job.in_pass(|pass, stretch| pass.admit(stretch, path, *act));
+            let obstacle = job.in_pass(|pass, stretch| pass.admit(stretch, path, act));
             if let Some(it) = obstacle.transpose()?.flatten() {
                 return Ok(Some(Bar::Hindered { path: job.name_of(&it.path), kind: it.kind }));
             }
         }
-        if clears(*act) {
+        if clears(act) {
             script
                 .cleared
-                .keep(path, *act, script.is_in_block(), || script.note_change(path, Change::Write));
+                .keep(path, act, script.is_in_block(), || script.note_change(path, Change::Write));
         }
         Ok(None)
     }
 
-    fn add_to_prelude(&self, path: &Path, act: Act) -> Result<()> {
+    fn add_to_prelude(&self, path: &Path, act: Act, search: Option<&Pattern>) -> Result<()> {
         let key = (path.to_owned(), act);
-        if !self.0.lock().prelude.contains_key(&key) {
-            let need = need_of(path, act)?;
-            self.0.lock().prelude.extend(need.map(|need| (key, need)));
-        }
+        let earlier = self.0.lock().prelude.remove(&key);
+        let need = match (earlier, search) {
+            (Some(Need::Matches(pattern, names)), _) if Some(&pattern) != search => {
+                Some(Need::Names(names))
+            }
+            (None, Some(pattern)) => Some(Need::Matches(pattern.clone(), names_in(path)?)),
+            (None, None) => need_of(path, act)?,
+            (earlier, _) => earlier,
+        };
+        self.0.lock().prelude.extend(need.map(|need| (key, need)));
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ffi::OsString,
+    mem::discriminant,
     ops::{Bound, RangeInclusive},
     path::{Path, PathBuf},
 };
@@ -27,7 +28,12 @@ pub enum Need {
     Names(BTreeSet<OsString>),
     /// It has removed a task's file as it failed, and a script that goes on would still have that.
     Presence,
+    /// The names in a folder, of which it has learnt only those that fit a pattern, and those of folders.
+    Matches(Pattern, BTreeSet<OsString>),
 }
+
+/// How all names end that a search can find.
+pub type Pattern = String;
 
 /// One line of the record. A path is in bytes, since JSON has only text.
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,8 +121,12 @@ impl History {
     fn add(&mut self, stretch: u64, path: PathBuf, deed: Deed) {
         match deed {
             Deed::Needs(need) => {
-                let (needs, kind) = (self.needs.entry(path).or_default(), std::mem::discriminant);
-                needs.retain(|(at, it)| (*at, kind(it)) != (stretch, kind(&need)));
+                let is_alike = |it: &Need| match (it, &need) {
+                    (Need::Matches(one, _), Need::Matches(other, _)) => one == other,
+                    _ => discriminant(it) == discriminant(&need),
+                };
+                let needs = self.needs.entry(path).or_default();
+                needs.retain(|(at, it)| *at != stretch || !is_alike(it));
                 needs.push((stretch, need));
             }
             Deed::NeedsNoContent => {
@@ -249,6 +259,14 @@ impl History {
     ) -> Result<Option<PathBuf>> {
         let is_unmet = match need {
             Need::Names(names) => return self.unmet_name(path, stretch, names, counts),
+            Need::Matches(ending, names) => {
+                let fits =
+                    |it: &Path| it.as_os_str().as_encoded_bytes().ends_with(ending.as_bytes());
+                let is_no_folder =
+                    |it: &Path| Version::of(it).is_ok_and(|it| it != Version::Folder);
+                let counts = |it: &Path| counts(it) && (fits(it) || !is_no_folder(it));
+                return self.unmet_name(path, stretch, names, counts);
+            }
             _ if !self.has_job_changed(path, stretch) => false,
             Need::Content(was) => !has_content(path, was, trust)?,
             // A script may well look whether it has made a file before.

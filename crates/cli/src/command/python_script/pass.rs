@@ -16,13 +16,16 @@ use logstep_watch::Act;
 use serde::Deserialize;
 
 use super::{
-    history::{Deed, Event, Hindrance, History, Need, Obstacle, names_in},
+    history::{Deed, Event, Hindrance, History, Need, Obstacle, Pattern, names_in},
     made::{Leftovers, Unclosed, Writing, is_there},
     records::TermLines,
 };
 
 /// A file of up to this size counts by its content, since it may be rewritten within one tick of a clock.
 const SUMMED_BYTES: u64 = 64 << 10;
+
+/// Each is recorded with all the names in its folder, so further ones count as a whole listing.
+const PATTERNS_A_FOLDER: usize = 8;
 
 /// What the script says as it sets out on a pass.
 #[derive(Default, Deserialize)]
@@ -62,6 +65,7 @@ pub struct Pass {
     cleared: HashMap<PathBuf, u64>,
     /// What it has done in this stretch.
     done: HashSet<(PathBuf, Act)>,
+    searched: HashMap<PathBuf, HashSet<Pattern>>,
     needs_content_of: HashSet<PathBuf>,
     /// The file that the latest call has opened for an update, as it was then.
     just_opened: Option<(PathBuf, Need)>,
@@ -85,7 +89,7 @@ pub fn need_of(path: &Path, act: Act) -> Result<Option<Need>> {
                 receipt.map_or(version, |receipt| Version::File { receipt, is_read: true }),
             )
         }
-        Act::MakeName | Act::Retouch | Act::Begin | Act::Remove => return Ok(None),
+        Act::Resolve | Act::MakeName | Act::Retouch | Act::Begin | Act::Remove => return Ok(None),
     }))
 }
 
@@ -120,6 +124,7 @@ impl Pass {
             owed: HashSet::new(),
             cleared: HashMap::new(),
             done: HashSet::new(),
+            searched: HashMap::new(),
             needs_content_of: HashSet::new(),
             just_opened: None,
             has_synced: false,
@@ -153,6 +158,7 @@ impl Pass {
     /// As the script reaches a step, which `is_new` unless its saved result is to stay. Step 0 voids all.
     pub fn reach(&mut self, step: u64, is_new: bool) -> io::Result<()> {
         self.done.clear();
+        self.searched.clear();
         self.is_failing = false;
         if is_new {
             self.outset.last_saved = step;
@@ -211,6 +217,21 @@ impl Pass {
         }
         self.done.insert((path.to_owned(), act));
         Ok(None)
+    }
+
+    /// Records a listing from which the script gets only the names that fit a pattern.
+    pub fn note_search(&mut self, stretch: u64, folder: &Path, pattern: &Pattern) -> Result<()> {
+        let patterns = self.searched.entry(folder.to_owned()).or_default();
+        if patterns.len() == PATTERNS_A_FOLDER {
+            self.admit(stretch, folder, Act::List)?;
+        } else if patterns.insert(pattern.clone()) {
+            self.note(
+                stretch,
+                folder,
+                Deed::Needs(Need::Matches(pattern.clone(), names_in(folder)?)),
+            );
+        }
+        Ok(())
     }
 
     fn obstacle_to(&mut self, stretch: u64, path: &Path, act: Act) -> Result<Option<Obstacle>> {

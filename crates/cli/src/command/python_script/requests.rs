@@ -55,8 +55,12 @@ enum Request {
     LeaveStatusIn {
         folder: PathBuf,
     },
-    Pause,
-    Resume,
+    Pause {
+        thread: u32,
+    },
+    Resume {
+        thread: u32,
+    },
     Restart {
         takes_over: bool,
     },
@@ -212,8 +216,8 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::RefusedUpdate => json!(script.guard.refused_update()),
         Request::EndPrograms => json!(script.end_programs()),
         Request::LeaveStatusIn { folder } => json!(script.leave_status_in(folder)),
-        Request::Pause => json!(script.pause()?),
-        Request::Resume => json!(script.resume()),
+        Request::Pause { thread } => json!(script.pause(thread)?),
+        Request::Resume { thread } => json!(script.resume(thread)),
         Request::Restart { takes_over } => json!(script.restart(takes_over)),
         Request::SharedVariables { once_unfrozen, variables, host_vars, words } => {
             let all = variables.into_iter().map(|(name, value)| (name.into(), value.into()));

@@ -47,13 +47,15 @@ pub struct Script {
     has_ended: AtomicBool,
     /// Held during a look at its open files.
     looking: Mutex<()>,
+    /// Held while the watcher is told of a pause.
+    pausing: Mutex<()>,
 }
 
 #[derive(Default)]
 struct State {
     jobs: Vec<Arc<Job>>,
-    /// How many of its threads are in logstep's own code.
-    pauses: usize,
+    /// Its threads that are in logstep's own code, each as often as it has entered that.
+    paused: Vec<u32>,
     /// Whether it has begun a step, and has not returned to its own code.
     is_in_step: bool,
     has_engine_ended: bool,
@@ -95,8 +97,8 @@ impl Script {
             Brink::Signal => script.note_open_files(true),
             Brink::Exit(status) => script.handle_exit(status),
         });
-        watcher.pause(self.state.lock().pauses > 0);
         _ = self.watcher.set((watcher, working.to_owned()));
+        self.change_pauses(|_| {});
         Ok(())
     }
 
@@ -122,11 +124,10 @@ impl Script {
     }
 
     /// As the script enters logstep's own code. Returns what it has seen since it last did.
-    pub fn pause(&self) -> Result<Vec<Seen>> {
-        self.state.lock().pauses += 1;
+    pub fn pause(&self, thread: u32) -> Result<Vec<Seen>> {
+        self.change_pauses(|paused| paused.push(thread));
         let Some((watcher, working)) = self.watcher.get() else { return Ok(Vec::new()) };
-        watcher.pause(true);
-        let uses = watcher.take_uses().inspect_err(|_| self.resume())?;
+        let uses = watcher.take_uses().inspect_err(|_| self.resume(thread))?;
         self.settle();
         let uses = uses.into_iter().map(|it| Use { path: working.join(it.path), ..it });
         let reads =
@@ -192,13 +193,21 @@ impl Script {
         self.state.lock().has_engine_ended = true;
     }
 
-    pub fn resume(&self) {
+    pub fn resume(&self, thread: u32) {
+        self.change_pauses(|paused| {
+            _ = paused.iter().position(|&it| it == thread).map(|at| paused.remove(at))
+        });
+    }
+
+    fn change_pauses(&self, change: impl FnOnce(&mut Vec<u32>)) {
+        // The tracer takes the state's lock while it holds its own.
+        let _turn = self.pausing.lock();
         let mut state = self.state.lock();
-        state.pauses = state.pauses.saturating_sub(1);
-        let is_paused = state.pauses > 0;
-        state.is_in_step &= is_paused;
+        change(&mut state.paused);
+        let paused = state.paused.clone();
+        state.is_in_step &= !paused.is_empty();
         drop(state);
-        self.watcher.get().inspect(|(watcher, _)| watcher.pause(is_paused));
+        self.watcher.get().inspect(|(watcher, _)| watcher.pause(&paused));
     }
 
     /// As the script starts again from its first line.
@@ -209,9 +218,8 @@ impl Script {
         }
         self.guard.take_on(None);
         self.state.lock().jobs.iter().for_each(|job| *job.progress() = Progress::default());
-        self.state.lock().pauses = 0;
         self.state.lock().changed.clear();
-        self.resume();
+        self.change_pauses(Vec::clear);
     }
 
     /// For a script that will not return to its own code, which has started them.
@@ -247,14 +255,14 @@ impl Script {
         Ok(note.reached)
     }
 
-    /// After a note. Returns the path for which the lead goes on alone, if it does. A script that has
+    /// After a note. Returns who goes on from there, if the note asks that. A script that has
     /// `stopped_at` one asks for that, and the lead waits for an answer for up to its `patience`.
     pub fn company(
         &self,
         job: &Job,
         stopped_at: Option<String>,
         patience: Duration,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<Company>> {
         let Progress { note, is_asked, .. } = *job.progress();
         let Some(lead) = job.lead.as_ref().filter(|it| is_asked && it.has_others()) else {
             return Ok(None);
@@ -263,16 +271,14 @@ impl Script {
             true => (Company::Unheard, patience),
             false => (stopped_at.map_or(Company::Together, Company::Alone), Duration::ZERO),
         };
-        match lead.company(note, answer, patience)? {
-            Company::Alone(path) => {
-                // The others follow this job's notes to the script's end.
-                job.progress().has_ended = false;
-                return Ok(Some(path));
-            }
+        let company = lead.company(note, answer, patience)?;
+        match company {
+            // The others follow this job's notes to the script's end.
+            Company::Alone(_) => job.progress().has_ended = false,
             Company::Together => self.state.lock().may_be_alone = false,
             Company::Unheard => {}
         }
-        Ok(None)
+        Ok(Some(company))
     }
 
     /// Goes on without waiting for the lead.
@@ -353,7 +359,7 @@ impl Script {
     }
 
     pub fn is_paused(&self) -> bool {
-        self.state.lock().pauses > 0
+        !self.state.lock().paused.is_empty()
     }
 
     pub fn has_ended(&self) -> bool {

@@ -21,6 +21,10 @@ Case 5 [has a page of its own](python-script-asks-for-its-own-file.md).
 Above the block, the job is not known yet, and nothing shows whether clearing does harm. So the call goes through, but the watcher first gives the file a second name in the state folder (`python_script/cleared`).
 If the job then refuses the script, the file is put back, and its step still holds. If the launch is killed first, the next does that.
 
+At first it was put back in any case. An independent test then lost a new file that the script had moved in, and a backup that came back as a hard link.
+So a file goes back only where nothing is, only if it has no other name, and not into a folder that was moved in. Otherwise the refusal says where it is.
+A file that is emptied is copied, if it has up to 1 GiB. To give it a new inode instead let two launches hold one `flock`.
+
 | To know the job above its block | Outcome |
 | --- | --- |
 | Stop the same command before it clears | Taken out. It refused scripts that go on to remove the state folder too, or to choose `overwrite=True`. |

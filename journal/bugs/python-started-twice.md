@@ -6,8 +6,8 @@
 
 **Cause.** A lone script leaves no notes that another could follow. And only the engine asked whether a silent job could be reached, for the step that was running.
 
-**Fix.** The same command now waits until the other has ended, and then goes on as a resume. A launch that takes over from one out of reach leaves `lead/unheard`. No finished step is discarded until the user removes that, or a step has run.
+**Fix.** The same command now waits until the other has ended, and then goes on as a resume. One that has written a file above its block is still refused, since the other would add to that. A launch that takes over from one out of reach leaves `lead/unheard`. No finished step is discarded until the user removes that, or a step has run.
 
-**Test.** The first three of `python/tests/test_second_launch.py`.
+**Test.** `python/tests/test_second_launch.py`.
 
 **Cost.** It waits for a suspended script too, and says so. A job that was killed outright, and is then edited and run on another machine, takes that `rm` once.

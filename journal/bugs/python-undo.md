@@ -9,7 +9,7 @@
 **Fix.** It acts on the latest step. Replaced environments are kept, and after an `undo` a launch takes the one that is most like its own.
 
 Before a finished step is done again, it is kept with all later ones, with the watcher's records, and with the files that their tasks have left (`_superseded`). So are a finished job's steps when that is run again.
-After an `undo`, the earlier command knows them by their settings, and puts all back. A file that only the undone run has written must be moved away first, since nothing shows whether it was there before.
+After an `undo`, the earlier command knows them by their settings, and puts all back. A file that only the undone run has written must be moved away first, since nothing shows whether it was there before. Those that it replaces go to `STATE/undone-*`, since the user may have edited them.
 
 At first each step was kept by itself, as its turn came. By then an earlier step had written over its files, so that served only jobs that change none.
 

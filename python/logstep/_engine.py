@@ -125,11 +125,12 @@ def place(options: dict[str, Any]) -> Place:
 
 
 def has_saved_tasks(state: str) -> bool:
-    """Of a step. In doubt, it has."""
+    """Of a step. In doubt, it has, and so has one that may save some at any moment."""
     try:
-        return bool(json.loads(_ask("status", "--json", state))["saved_tasks"])
+        status = json.loads(_ask("status", "--json", state))
     except JobFailed:
         return True
+    return bool(status["saved_tasks"]) or status["state"] == "running"
 
 
 def verify(folder: Path) -> None:

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Iterator
 
 from . import _outline, _restart
-from ._errors import JobFailed
+from ._errors import JobFailed, warn
 from ._storage import digest
 from ._watcher import WATCHER, ask, paused
 
@@ -50,8 +50,8 @@ def putting_back_if_refused() -> Iterator[None]:
     try:
         yield
     except BaseException:
-        if _Launch.notes:
-            ask("put_back")
+        for path, place in ask("put_back") if _Launch.notes else ():
+            warn(f"the script has replaced {path}. Until the job goes on, the old one is {place}")
         raise
 
 

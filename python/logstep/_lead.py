@@ -149,11 +149,11 @@ class Lead:
             may_lead = not _SCRIPT.has_left_work_to_another or self._place.launch is None
             fields: dict[str, Any] = {"run": run, "process": os.getpid(), "may_lead": may_lead}
             fields.update(paths, place=None if self._outer else place, working=os.getcwd())
-            if (number := ask("enter", **fields)) is None:
+            if (number := ask("enter", has_waited=False, **fields)) is None:
                 warn(f"the same command is still running in {paths['state']}, so this one waits")
             while number is None:
                 time.sleep(_WAIT_SECONDS)
-                number = ask("enter", **fields)
+                number = ask("enter", has_waited=True, **fields)
             self.number = number
         self._is_open, self._run, self._series = True, run, series
         if not _SCRIPT.jobs:

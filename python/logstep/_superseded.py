@@ -14,12 +14,13 @@ from __future__ import annotations
 import os
 import shutil
 import stat
+import tempfile
 from contextlib import suppress
 from itertools import count, takewhile
 from pathlib import Path
 from typing import List, Optional
 
-from ._errors import JobFailed
+from ._errors import JobFailed, warn
 from ._result import LIST
 from ._storage import exists, names_in, recall, revise, sync
 
@@ -30,6 +31,7 @@ _RECORDS = "history", "changes"
 _COPIED_BYTES, _COPIED_FILES, _KEPT_FILES = 1 << 30, 1000, 10_000
 # A file's kind, size and date. None if it is absent.
 _Version = Optional[List[int]]
+_NO_FILE = None, [stat.S_IFDIR]
 
 
 class Superseded:
@@ -78,7 +80,7 @@ class Superseded:
         """A file of the kept steps that has changed, and of which there is no copy."""
         for number, (path, version) in enumerate(recall(self._kept / "list")[1]):
             places = path, self._kept / "files" / str(number)
-            if version and version[0] != stat.S_IFDIR and version not in map(_version_of, places):
+            if version not in _NO_FILE and version not in map(_version_of, places):
                 return str(path)
         return None
 
@@ -93,6 +95,7 @@ class Superseded:
             )
         for name in _steps_in(self._state, first):
             _remove(self._state / name)
+        self._set_aside([path for _, path, _ in due if _version_of(path) not in _NO_FILE])
         for number, path, version in reversed(due):
             _put_back(self._kept / "files" / str(number), Path(path), version)
         for name in _RECORDS:
@@ -111,6 +114,15 @@ class Superseded:
     def forget(self) -> None:
         for folder in self._kept, self._kept.with_suffix(".draft"):
             _remove(folder)
+
+    def _set_aside(self, files: list[str]) -> None:
+        """The user may have edited them."""
+        if files:
+            folder = tempfile.mkdtemp(prefix="undone-", dir=self._state)
+            warn(f"{files[0]} and any other files that `undo` replaces are kept in {folder}")
+            for file in files:
+                os.makedirs(os.path.dirname(folder + file), exist_ok=True)
+                shutil.move(file, folder + file)
 
     def _bring_back_records(self, folder: str) -> None:
         """Each lead has a file `RUN-TERM` and its spare. Those of the latest are this script's."""
@@ -143,13 +155,11 @@ def _is_plain(path: str) -> bool:
 def _put_back(kept: Path, path: Path, version: _Version) -> None:
     if version is None:
         with suppress(FileNotFoundError):
-            path.rmdir() if _version_of(path) == [stat.S_IFDIR] else path.unlink()
+            path.rmdir()
     elif version[0] == stat.S_IFDIR:
         path.mkdir(parents=True, exist_ok=True)
     else:
         path.parent.mkdir(parents=True, exist_ok=True)
-        if path.is_symlink() or kept.is_symlink():
-            path.unlink(missing_ok=True)
         if _is_plain(shutil.copy2(kept, str(path), follow_symlinks=False)):
             sync(path)
 

@@ -1,6 +1,7 @@
 """What a script clears above its `with` block is put back if the job then refuses it."""
 
 import os
+import re
 import stat
 import tempfile
 from pathlib import Path
@@ -21,8 +22,6 @@ def spares():
         CLEARS,
         "os.system('rm -f chunks/*')",
         "os.system('mv chunks trash; rm -rf trash')",
-        "os.system('mkdir -p chunks; echo head >chunks/0')",
-        "os.system('mkdir -p chunks; echo head >new; mv new chunks/0')",
     ],
 )
 def test_a_saved_steps_files_are_back_and_the_step_still_holds(run, halted, clear):  # noqa: F811
@@ -37,13 +36,46 @@ def test_a_saved_steps_files_are_back_and_the_step_still_holds(run, halted, clea
     assert "step 1 is reused" in (said := run(script)) and said.startswith("[(0, 2)]")
 
 
-def test_so_is_a_file_of_the_scripts_that_it_could_not_make_again(run, halted):  # noqa: F811
+def kept_in(said, path):
+    return Path(re.search(f"has replaced {path}. .* the old one is (.*)", said)[1])
+
+
+@pytest.mark.parametrize(
+    "replace",
+    [
+        "cp new/0 chunks/0; rm new/0",
+        "mv new/0 chunks/0",
+        "rm chunks/0; mv new/0 chunks/0",
+        "rm -r chunks; mv new chunks",
+    ],
+)
+def test_nothing_is_put_back_over_what_has_taken_its_place(run, halted, replace):  # noqa: F811
+    script = halted(above=f"os.path.exists('stop') and os.system('{replace}')")
+    Path("stop").touch(), os.mkdir("new"), Path("new/0").write_text("only copy")
+    said = run(script, status=1)
+    assert Path("chunks/0").read_text() == "only copy"
+    assert os.path.exists("chunks/1") == ("rm -r" not in replace)
+    os.remove("stop"), run(script, status=1)
+    for path in ["chunks/0"] + ["chunks/1"] * ("rm -r" in replace):
+        kept_in(said, path).rename(path)
+    assert "step 1 is reused" in run(script)
+
+
+def test_nor_what_has_only_been_moved(run, halted):  # noqa: F811
+    script = halted(above="os.path.exists('stop') and os.rename('chunks', 'backup')")
+    Path("stop").touch(), run(script, status=1), os.remove("stop")
+    run(script.replace("str(n)", "'new'"), "--overwrite")
+    assert Path("backup/0").read_text() == "0" and os.stat("backup/0").st_nlink == 1
+
+
+def test_a_file_of_the_scripts_is_kept_too(run, halted):  # noqa: F811
     script = halted(above="open('merged', 'w').close()", between="merge()")
-    assert "the script has used chunks/0" in run(script, status=1)
-    assert Path("merged").read_text() == "01"
+    inode = os.stat("merged").st_ino
+    assert "the script has used chunks/0" in (said := run(script, status=1))
+    assert kept_in(said, "merged").read_text() == "01" and os.stat("merged").st_ino == inode
 
 
-def test_and_what_a_launch_has_cleared_that_was_killed_above_the_block(run, halted):  # noqa: F811
+def test_so_is_what_a_launch_has_cleared_that_was_killed_above_the_block(run, halted):  # noqa: F811
     script = halted(above=f"{CLEARS}; os.path.exists('stop') and os.kill(os.getpid(), 9)")
     files = files_here()
     Path("stop").touch(), run(script, status=-9), os.remove("stop"), run(script, status=1)

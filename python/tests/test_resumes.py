@@ -393,7 +393,7 @@ def test_no_script_publishes_once_another_has_removed_them(start, run):
     first = start(script)
     await_true(lambda: os.path.exists("paused"))
     write("signs", "")
-    assert WOULD_CLEAR + "work/0," in run(script, status=1)
+    assert "so both stop" in run(script, status=1) and os.path.exists("work/0")
     os.remove("hold")
     assert "has taken over" in first.communicate(timeout=120)[1] and not os.path.exists("out")
 

@@ -29,6 +29,38 @@ def test_the_same_command_waits_for_a_lone_script_and_repeats_nothing(start, fir
     assert ran() == ["1", "2"] and list(logstep.read("out")) == [(2, None)]
 
 
+@pytest.mark.parametrize(
+    "above, task, between",
+    [
+        ("os.system('rm -f chunk')", "open('chunk', 'w').write('x') and wait()", "pass"),
+        ("open('table', 'w').write('head')", "0", "open('table', 'a').write('row'), wait()"),
+    ],
+)
+def test_both_stop_if_it_has_cleared_the_first_ones_files(start, run, above, task, between):
+    script = f"""
+        def wait():
+            open("paused", "w").close()
+            while not os.path.exists("go"): time.sleep(0.01)
+        {above}
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=lambda n: [(n, {task})])
+            {between}
+    """
+    first = start(script)
+    await_true(Path("paused").exists)
+    assert "so both stop" in run(script, status=1)
+    Path("go").touch()
+    assert ends_of([first])[0] == [1] and not os.path.exists("out")
+
+
+def test_one_that_has_begun_a_file_does_not_wait(start, run):
+    first = start(script := "    open('table', 'w').write('head')" + WAITS)
+    await_true(Path("paused").exists)
+    assert "wait for it, or stop it first" in run(script, status=1)
+    Path("go").touch()
+    assert ends_of([first])[0] == [0]
+
+
 def put_out_of_reach(start):
     """As if it were paused on another machine."""
     first = start(WAITS)

@@ -58,6 +58,13 @@ def test_a_file_that_only_the_undone_run_has_made_must_go_first(run):
     assert "step 2 is reused" in run(ROUNDS)
 
 
+def test_an_edit_by_hand_is_not_written_over(run):
+    steer("1"), run(ROUNDS, status=3), run(ROUNDS.replace("old{", "new{"), "--overwrite", status=3)
+    undo(), Path("cell").write_text("my notes")
+    assert "`undo` replaces are kept in" in run(ROUNDS)
+    assert [it.read_text() for it in Path("out.state").glob("undone-*/**/cell")] == ["my notes"]
+
+
 def test_a_step_is_not_reused_over_a_file_that_was_too_large_to_copy(run):
     script = "    logstep._superseded._COPIED_BYTES = 1" + ROUNDS
     steer("1"), run(script, status=3), run(script.replace("old{", "new{"), "--overwrite", status=3)

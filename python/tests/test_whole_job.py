@@ -125,6 +125,7 @@ def test_nor_a_file_that_the_script_reads_and_then_rewrites(start):
     [
         (":", READS, "put('d/a')", "put('d/a', 'next')"),
         (":", READS, "", f"put('d/a', {READS} + '+')"),
+        (":", READS, "os.link('d/a', 'b')", "put('b')"),
         (":", READS, "", "in_a_task(lambda: put('d/a'))"),
         (":", READS, "held = open('d/a', 'w', 1); print(1, file=held)", "print(2, file=held)"),
         (":", READS, "held = open('d/a', 'w')", "print(2, file=held), held.close()"),

@@ -3,12 +3,13 @@
 //! Nothing shows there whether that does harm: the script may go on to pass `overwrite=True`, to remove
 //! the state folder too, or to run another job. So the call is let through, but the file first gets a
 //! second name in `STATE/cleared`. If the job then refuses the script, the file is put back.
+//! That never replaces anything, and never gives a file a second name.
 //!
 //! Files of another file system are kept in a hidden folder on that, to which `cleared/at-*` leads.
 
 use std::{
     collections::{BTreeSet, HashMap},
-    ffi::OsString,
+    ffi::{OsStr, OsString},
     fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind},
     ops::Bound,
@@ -25,13 +26,21 @@ use logstep_watch::Act;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
-    job::Job,
+    job::{Job, real},
     known::{Known, Search, is_the_users},
     made::is_there,
 };
 
+const FOLDER: &str = "cleared";
+
+/// With this file in that, nothing is put back.
+const SUPPLANTED: &str = "supplanted";
+
 /// Starts the name of a link to a folder on another file system.
 const ELSEWHERE: &str = "at-";
+
+/// A file that is emptied is copied, up to this size. It must keep its inode, which may be locked.
+const COPIED_BYTES: u64 = 1 << 30;
 
 /// So many jobs are expected at once.
 const JOBS: usize = 16;
@@ -66,25 +75,25 @@ impl Cleared {
         self.0.lock().search.get_or_insert(search);
     }
 
-    /// Before a call clears a path. `before_emptying` is called if this does that in its place.
-    pub fn keep(&self, path: &Path, act: Act, is_in_block: bool, before_emptying: impl FnOnce()) {
-        let Ok(found) = fs::symlink_metadata(path) else { return };
-        if act == Act::Begin && found.len() == 0 {
+    /// Before a call clears a path.
+    pub fn keep(&self, path: &Path, act: Act, is_in_block: bool) {
+        let Ok(found) = fs::symlink_metadata(path) else {
+            // Then it is a rename to that path.
+            if act == Act::Remove {
+                self.0.lock().expected.iter().for_each(|it| it.note_arrival(path));
+            }
+            return;
+        };
+        if act == Act::Begin && !(1..=COPIED_BYTES).contains(&found.len()) {
             return;
         }
-        // A file that is emptied must part from its second name, but not from its owner or other names.
-        let copies = act == Act::Begin && (found.nlink() > 1 || !is_the_users(path));
-        let (mut state, mut is_kept) = (self.0.lock(), false);
+        let mut state = self.0.lock();
         if !is_in_block && state.is_like != Some(None) {
             state.expect_jobs_near(path);
         }
         for expected in &mut state.expected {
             // To fail the call would leave stale files to a script that ignores errors as it clears.
-            is_kept |= expected.keep(path, act, copies).unwrap_or(false);
-        }
-        if is_kept && act == Act::Begin && !copies {
-            before_emptying();
-            _ = replace_by_an_empty_file(path);
+            _ = expected.keep(path, act);
         }
     }
 
@@ -103,14 +112,19 @@ impl Cleared {
         self.0.lock().expected.retain(|it| it.job.own_folders()[0] != job.own_folders()[0]);
     }
 
-    /// Once a job has refused the script.
-    pub fn put_back(&self) -> Result<()> {
-        for Expected { job, kept, shelf, .. } in &mut self.0.lock().expected {
-            if shelf.take().is_some() {
-                Shelf::of(job)?.put_back(std::mem::take(kept).iter())?;
-            }
+    /// Once a job has refused the script. Returns the files that it has to leave, each with where it is.
+    pub fn put_back(&self) -> Result<Vec<[String; 2]>> {
+        let (expected, mut left) = (&mut self.0.lock().expected, Vec::new());
+        for Expected { job, kept, shelf, .. } in expected.iter_mut().filter(|it| it.shelf.is_some())
+        {
+            let (kept, shelf) = (std::mem::take(kept), shelf.insert(Shelf::of(job)?));
+            shelf.put_back(kept.iter())?;
+            let place =
+                |it: &PathBuf| Some([job.name_of(it), job.name_of(&shelf.only_copy_of(it)?)]);
+            left.extend(kept.iter().filter_map(place));
         }
-        Ok(())
+        expected.clear();
+        Ok(left)
     }
 
     /// As the script ends well, and so has meant what it did.
@@ -138,13 +152,12 @@ impl State {
 }
 
 impl Expected {
-    /// Says whether `top` itself is newly kept.
-    fn keep(&mut self, top: &Path, act: Act, copies: bool) -> Result<bool> {
+    fn keep(&mut self, top: &Path, act: Act) -> Result<()> {
         let paths = self.paths.get_or_insert_with(|| self.job.changed_paths().unwrap_or_default());
         let rest = paths.range::<Path, _>((Bound::Included(top), Bound::Unbounded));
         let mut within = rest.take_while(|it| it.starts_with(top)).map(PathBuf::as_path).peekable();
         if within.peek().is_none() || self.kept.contains(top) {
-            return Ok(false);
+            return Ok(());
         }
         let shelf = match &mut self.shelf {
             Some(shelf) => shelf,
@@ -153,11 +166,19 @@ impl Expected {
         // Any other call on a folder fails unless that is empty.
         for path in [top].into_iter().chain(within.take_while(|_| act == Act::Move)) {
             if is_there(path) {
-                shelf.keep(path, copies)?;
+                shelf.keep(path, act == Act::Begin)?;
                 self.kept.insert(path.to_owned());
             }
         }
-        Ok(true)
+        Ok(())
+    }
+
+    /// Old files must not get among those of a folder that is moved to where they were.
+    fn note_arrival(&self, top: &Path) {
+        let mut rest = self.kept.range::<Path, _>((Bound::Excluded(top), Bound::Unbounded));
+        if rest.next().is_some_and(|it| it.starts_with(top)) {
+            _ = File::create(self.job.in_state(FOLDER).join(SUPPLANTED));
+        }
     }
 
     fn give_up(self) {
@@ -176,7 +197,7 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn of(job: &Job) -> io::Result<Self> {
-        let (mut folders, mut files) = (vec![job.in_state("cleared")], HashMap::new());
+        let (mut folders, mut files) = (vec![job.in_state(FOLDER)], HashMap::new());
         let mut unread = folders.clone();
         while let Some(folder) = unread.pop() {
             for entry in if_present(fs::read_dir(&folder))?.into_iter().flatten() {
@@ -204,25 +225,29 @@ impl Shelf {
         })
     }
 
-    /// Those that it has of some paths, which come in order.
+    /// Those that it has of some paths, which come in order. A file stays here if its place is taken, or if it
+    /// has another name, as it has if the script has only moved it.
     pub fn put_back<'a>(&mut self, paths: impl Iterator<Item = &'a PathBuf>) -> io::Result<()> {
-        for path in paths {
-            let Some(kept) = self.files.remove(&self.name_of(path)) else { continue };
-            path.parent().map(fs::create_dir_all).transpose()?;
-            let is_made_again = path.symlink_metadata().is_ok_and(|it| it.is_dir());
+        let is_supplanted = self.files.contains_key(OsStr::new(SUPPLANTED));
+        for path in paths.filter(|_| !is_supplanted) {
+            let name = self.name_of(path);
             // Another host may be at this too.
-            if_present(if is_made_again {
-                fs::remove_dir(&kept)
-            } else {
-                fs::rename(&kept, path)
-            })?;
-            // A rename does nothing if both names are of one file.
-            if_present(fs::remove_file(kept))?;
+            if let Some(kept) = self.files.get(&name)
+                && if_present(move_back(kept, path))?.unwrap_or(true)
+            {
+                self.files.remove(&name);
+            }
         }
         if self.is_empty() {
             self.remove_if_empty();
         }
         Ok(())
+    }
+
+    /// Where it has the only name of what was at a path.
+    fn only_copy_of(&self, path: &Path) -> Option<PathBuf> {
+        let kept = self.files.get(&self.name_of(path))?;
+        kept.symlink_metadata().is_ok_and(|it| it.is_file() && it.nlink() == 1).then(|| real(kept))
     }
 
     /// With all that it has. What is left over can only get a later launch refused.
@@ -313,12 +338,27 @@ fn duplicate(path: &Path, kept: &Path, copies: bool) -> io::Result<()> {
     made.or_else(|it| if it.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(it) })
 }
 
-fn replace_by_an_empty_file(path: &Path) -> io::Result<()> {
-    // Only what the script's own call could do.
-    File::options().write(true).open(path)?;
-    let empty = tempfile::NamedTempFile::new_in(path.with_file_name(""))?;
-    copy_access(path, empty.path())?;
-    Ok(empty.into_temp_path().persist(path)?)
+/// Says whether it has.
+fn move_back(kept: &Path, path: &Path) -> io::Result<bool> {
+    let found = kept.symlink_metadata()?;
+    if found.is_dir() && is_there(path) {
+        return fs::remove_dir(kept).map(|()| true);
+    }
+    if !found.is_dir() && found.nlink() > 1 {
+        return Ok(false);
+    }
+    let moved =
+        path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| match found.is_dir() {
+            true => fs::rename(kept, path),
+            // Unlike a rename, this replaces nothing.
+            false => fs::hard_link(kept, path).and_then(|()| fs::remove_file(kept)),
+        });
+    match moved {
+        Err(it) if matches!(it.kind(), ErrorKind::AlreadyExists | ErrorKind::NotADirectory) => {
+            Ok(false)
+        }
+        moved => moved.map(|()| true),
+    }
 }
 
 fn copy_access(from: &Path, to: &Path) -> io::Result<()> {

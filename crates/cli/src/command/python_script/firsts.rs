@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeSet, HashMap, HashSet},
     ffi::OsStr,
     fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -75,6 +76,8 @@ struct Found {
     by_tasks: bool,
     /// What else its name was, as each link on the way was followed.
     aliases: Vec<PathBuf>,
+    /// Whether it is a file with several hard links.
+    has_other_names: bool,
     /// Those in a folder, if it was listed.
     names: Option<BTreeSet<String>>,
     /// Those that the job has changed there since.
@@ -199,6 +202,14 @@ impl Firsts {
         for versions in [&mut self.targets, &mut self.listings] {
             self.is_stored &= versions.extract_if(|path, it| it.is_in(path, changed)).count() == 0;
         }
+        if self.targets.values().any(|it| it.has_other_names) {
+            let inode = |path: &PathBuf| path.metadata().ok().map(|it| it.ino());
+            let inodes = HashSet::<u64>::from_iter(changed.iter().filter_map(inode));
+            let is_changed = |path: &PathBuf, it: &mut Found| {
+                it.has_other_names && inode(path).is_some_and(|it| inodes.contains(&it))
+            };
+            self.is_stored &= self.targets.extract_if(is_changed).count() == 0;
+        }
         let mut by_folder = HashMap::<_, Vec<_>>::new();
         for path in changed.iter().filter(|_| !self.listings.is_empty()) {
             by_folder.entry(path.parent()).or_default().extend(path.file_name());
@@ -251,8 +262,11 @@ impl Scope {
             folders.shares(path) && path.to_str().is_some() && self.counts(path, version, working)
         };
         uses.retain(|it| counts(&it.path, &it.version));
-        let (aliases, mut all) = (parallel::map(&uses, |it| aliases_of(&it.path)), Vec::new());
-        for (Use { path, version }, aliases) in uses.into_iter().zip(aliases) {
+        let (aliases, mut all) = (
+            parallel::map(&uses, |it| (aliases_of(&it.path), has_other_names(&it.path))),
+            Vec::new(),
+        );
+        for (Use { path, version }, (aliases, has_other_names)) in uses.into_iter().zip(aliases) {
             if aliases.iter().all(|it| counts(it, &version)) {
                 let (version, names) = match version {
                     Version::Listing(entries) => (
@@ -261,7 +275,14 @@ impl Scope {
                     ),
                     version => (version, None),
                 };
-                let found = Found { version, by_tasks, aliases, names, own_names: BTreeSet::new() };
+                let found = Found {
+                    version,
+                    by_tasks,
+                    aliases,
+                    has_other_names,
+                    names,
+                    own_names: BTreeSet::new(),
+                };
                 all.extend(found.aliases.last().map(|real| (real.clone(), found.clone())));
                 all.push((path, found));
             }
@@ -311,6 +332,10 @@ impl Scope {
         let is_a_readers = ["__pycache__", "-wal", "-shm"].iter().any(|it| name.ends_with(it));
         !(is_hidden(name.as_ref()) || is_a_readers || self.excused.contains(&folder.join(name)))
     }
+}
+
+fn has_other_names(path: &Path) -> bool {
+    path.metadata().is_ok_and(|it| it.is_file() && it.nlink() > 1)
 }
 
 fn is_hidden(name: &OsStr) -> bool {

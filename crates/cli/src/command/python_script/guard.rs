@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Change, Version};
+use logstep_api::Version;
 use logstep_io::sync::Mutex;
 use logstep_watch::{Act, Touch, interrupt, is_database};
 use rustix::{
@@ -398,9 +398,7 @@ impl Guard {
             }
         }
         if clears(act) {
-            script
-                .cleared
-                .keep(path, act, script.is_in_block(), || script.note_change(path, Change::Write));
+            script.cleared.keep(path, act, script.is_in_block());
         }
         Ok(None)
     }

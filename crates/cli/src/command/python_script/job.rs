@@ -319,7 +319,11 @@ impl Job {
 
     /// In any launch, by a lead's script or by tasks.
     pub fn changed_paths(&self) -> Result<BTreeSet<PathBuf>> {
-        let mut paths = self.changed_from(1)?;
+        Ok(&self.changed_from(1)? | &self.changed_by_scripts()?)
+    }
+
+    fn changed_by_scripts(&self) -> Result<BTreeSet<PathBuf>> {
+        let mut paths = BTreeSet::new();
         for event in self.history.read()?.into_iter().flat_map(|(_, events)| events) {
             if let Event::At(_, path, Deed::Changes | Deed::Clears) = event {
                 paths.insert(self.working.join(path));
@@ -464,18 +468,24 @@ impl Job {
         Ok(undone.map(|it| it.strip_prefix(&self.working).unwrap_or(&it).to_owned()))
     }
 
-    /// As [`Self::undone`], for any step.
+    /// As [`Self::undone`], for any step, and for the files of another script that leads.
     pub fn any_undone(
         &self,
         trust: &Trust,
         scripts_own: &HashMap<PathBuf, Changed>,
     ) -> Result<Option<PathBuf>> {
-        let steps =
-            if scripts_own.values().all(|it| it.how < Change::Write) { 0 } else { self.steps()? };
-        let undone = (1..=steps).find_map(|it| self.undone(it, trust, scripts_own).transpose());
+        let cleared = scripts_own.iter().filter(|(_, it)| it.had_data && it.how >= Change::Write);
+        let mut cleared = cleared.map(|it| it.0).filter(|it| self.shares(it)).peekable();
+        if cleared.peek().is_none() {
+            return Ok(None);
+        }
+        let undone =
+            (1..=self.steps()?).find_map(|it| self.undone(it, trust, scripts_own).transpose());
         // Another script is adding to it.
         self.ledger.lock().unload();
-        undone.transpose()
+        let its_own = self.changed_by_scripts()?;
+        let of_script = cleared.find(|it| its_own.contains(*it) && !trust.assumes(it));
+        Ok(undone.transpose()?.or(of_script.map(|it| self.name_of(it).into())))
     }
 
     /// How many have a state folder.

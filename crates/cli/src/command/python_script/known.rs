@@ -57,7 +57,7 @@ impl Search {
         }
         let above = path.ancestors().skip(1).take_while(|it| !self.listed.contains(*it));
         let named = words.iter().flat_map(|it| it.ancestors().take(2));
-        let starts = [self.working.as_path()].into_iter().chain(above).chain(named);
+        let starts = [self.working.as_path()].into_iter().chain(named).chain(above);
         let mut unlisted = VecDeque::from_iter(starts.map(|it| (it.to_owned(), true)));
         while self.listed.len() < FOLDERS_LISTED
             && let Some((folder, goes_deeper)) = unlisted.pop_front()

@@ -71,6 +71,9 @@ pub struct Place {
 pub struct Past<'a> {
     /// It must not if it has left work to a first host, and that host never comes.
     pub may_lead: bool,
+    /// It must not wait for another script if it has begun files, since that one would go on with them.
+    pub may_wait: bool,
+    pub has_waited: bool,
     /// Whether it has removed files that the job's tasks have made. A script that is running must then be
     /// kept from going on without them.
     pub has_undone_work: &'a dyn Fn() -> Result<bool>,
@@ -224,6 +227,9 @@ impl Lead {
                 let is_over = has_left.is_some() || term.launch.is_none() && self.is_gone(role)?;
                 let signs = self.signs_of_life(*number)?;
                 let has_moved = last_signs.replace(signs.clone()).is_some_and(|last| last != signs);
+                if past.has_waited && is_over && !is_ours && self.goes_on_below_block(*number)? {
+                    return Ok(None);
+                }
                 let life = match (is_over, has_moved) {
                     (false, true) => Life::Running,
                     (false, false)
@@ -242,13 +248,24 @@ impl Lead {
                     }
                     if !(past.has_undone_work)()? {
                         ensure!(
-                            (&term.command, term.run) == (&self.place.command, run),
+                            past.may_wait
+                                && (&term.command, term.run) == (&self.place.command, run),
                             "the job in {} {account}: wait for it, or stop it first",
                             self.state.display()
                         );
                         return Ok(None);
                     }
-                    waited.total = Duration::MAX / 2;
+                    // A new series stops its scripts. Its step may still save more, so this one does no work.
+                    let number = number + 1;
+                    if !self.claim(number, &Term { run, series: number, ..Term::default() })? {
+                        knocked_at = None;
+                        continue;
+                    }
+                    bail!(
+                        "the job in {} {account}, but this script has cleared some of its files above \
+                         the `with` block, so both stop. Run the script again once the other has ended",
+                        self.state.display()
+                    );
                 }
                 patience = match (self.place.is_first, is_over) {
                     (true, false) => LOOK_FOR_LIFE,
@@ -466,6 +483,12 @@ impl Lead {
     fn signs_of_life(&self, term: u64) -> Result<(Option<Beat>, Option<SystemTime>)> {
         let heartbeat = logstep_python::latest_step(&self.state).join("heartbeat");
         Ok((read(&self.file(term, "beat"))?, date_of(&heartbeat)))
+    }
+
+    fn goes_on_below_block(&self, term: u64) -> Result<bool> {
+        let date = || date_of(&self.file(term, "beat"));
+        let first = date();
+        Ok(life::watch(&[], LOOK_FOR_LIFE, || Ok(date() != first))? == Life::Running)
     }
 
     fn is_gone(&self, role: &Role) -> Result<bool> {

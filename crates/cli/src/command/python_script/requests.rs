@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Environment, Trust, VariableNames};
+use logstep_api::{Change, Environment, Trust, VariableNames};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -89,6 +89,7 @@ enum Request {
         process: u32,
         place: Option<Place>,
         may_lead: bool,
+        has_waited: bool,
         ignored: Vec<PathBuf>,
     },
     OfJob {
@@ -231,10 +232,22 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::NewlyWritten => json!(script.newly_written()),
         Request::OwnAmong { paths, folders } => json!(script.own_among(paths, &folders)),
         Request::RunEngine(_) => Value::Null,
-        Request::Enter { state, output, working, run, process, place, may_lead, ignored } => {
+        Request::Enter {
+            state,
+            output,
+            working,
+            run,
+            process,
+            place,
+            may_lead,
+            has_waited,
+            ignored,
+        } => {
             let mut job = Job::new(state.clone(), &output, working, run, process, &ignored)?;
             let undone = || Ok(job.any_undone(&Trust::default(), &script.changed())?.is_some());
-            let past = Past { may_lead, has_undone_work: &undone };
+            let may_wait =
+                !script.changed().iter().any(|it| it.1.how >= Change::Write && job.shares(it.0));
+            let past = Past { may_lead, may_wait, has_waited, has_undone_work: &undone };
             match place.map(|place| Lead::enter(&state, place, run, &past)).transpose()? {
                 Some(None) => return Ok(Value::Null),
                 lead => job.lead = lead.flatten(),

@@ -310,7 +310,7 @@ impl Script {
     }
 
     /// Before a change that the guard has admitted.
-    pub fn note_change(&self, path: &Path, change: Change) {
+    fn note_change(&self, path: &Path, change: Change) {
         let before = path.symlink_metadata();
         let had_data = match &before {
             Ok(found) => found.is_dir() || found.len() > 0,
@@ -399,7 +399,8 @@ impl Script {
             for (job, lead) in jobs.iter().filter_map(|job| Some((job, job.lead.as_ref()?))) {
                 let progress = *job.progress();
                 match progress {
-                    Progress { has_ended: true, .. } => {}
+                    // The same command may be waiting at the first job.
+                    Progress { has_ended: true, .. } if !Arc::ptr_eq(job, &jobs[0]) => {}
                     Progress { has_left: true, .. } => lead.beat_in_place(),
                     Progress { note, .. } => lead.beat(&Beat {
                         count,

@@ -72,8 +72,11 @@ def watch() -> None:
         installed = [program(), os.path.dirname(__file__), *_parts_of_python()]
         installed += filter(_holds_packages, sys.path)
         installed += filter(None, [os.environ.get("LOGSTEP_EXITS")])
+        fields = {"thread": threading.get_native_id(), "working": os.getcwd(), "ignored": installed}
+        # Between two watchers, it could not connect.
+        connection = _connect()
         hand_over(process) if _is_started_by_a_script() else allow_tracing_by(process)
-        ask("watch", thread=threading.get_native_id(), working=os.getcwd(), ignored=installed)
+        _answer_on(_send_on(connection, "watch", fields))
         WATCHER.is_watching = True
 
 
@@ -123,7 +126,11 @@ def paused() -> Iterator[None]:
 
 def ask(request: str, **fields: Any) -> Any:
     """Raises OSError for an error of storage, and JobFailed for any other."""
-    with send(request, **fields) as connection, connection.makefile("rb") as lines:
+    return _answer_on(send(request, **fields))
+
+
+def _answer_on(connection: socket.socket) -> Any:
+    with connection, connection.makefile("rb") as lines:
         return answer_in(lines.readline())
 
 
@@ -145,6 +152,19 @@ def answer_in(line: bytes) -> Any:
 
 def send(request: str, **fields: Any) -> socket.socket:
     """Starts the watcher if need be, and returns the connection on which it answers."""
+    return _send_on(_connect(), request, fields)
+
+
+def _send_on(connection: socket.socket, request: str, fields: dict[str, Any]) -> socket.socket:
+    try:
+        connection.sendall(json.dumps({"request": request, **fields}).encode() + b"\n")
+    except ConnectionError:
+        connection.close()
+        answer_in(b"")
+    return connection
+
+
+def _connect() -> socket.socket:
     WATCHER.address = WATCHER.address or _start()
     connection = socket.socket(socket.AF_UNIX)
     connection.settimeout(None)
@@ -153,7 +173,6 @@ def send(request: str, **fields: Any) -> socket.socket:
         # Once the watcher has died, anyone can take its address.
         if peer_of(connection)[1] != os.geteuid():
             raise ConnectionRefusedError
-        connection.sendall(json.dumps({"request": request, **fields}).encode() + b"\n")
     except ConnectionError:
         connection.close()
         answer_in(b"")

@@ -83,6 +83,12 @@ pub(super) fn close_work(state: &Path, Folders { runs, .. }: &Folders) -> Result
 
 /// Fails if an old output could not be renamed into `out`, which would show only after all the work.
 pub(super) fn check_can_be_set_aside(output: &Path, out: &Path) -> Result<()> {
+    let found = files::describe(output).with_context(|| fs::unreadable(output))?;
+    ensure!(
+        found.is_none_or(|it| it.mode & 0o222 != 0) || fs::user() == 0,
+        "{0} is write-protected, and cannot be replaced: run `chmod -R u+w {0}`, or choose another --output",
+        shell_word(output)
+    );
     let is_shut_out = patiently(|| fs::is_shut_out_by_project(output, out));
     ensure!(
         fs::unless_absent(is_shut_out).with_context(|| fs::unreadable(output))? != Some(true),

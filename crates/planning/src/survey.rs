@@ -163,6 +163,7 @@ pub(super) fn survey(
     // A wrong mount that hides the log would have this job's output taken for another's.
     overwrite::check_output(spec, history.old_output).or_else(|refusal| {
         anchor.find(&state.join("log"))?;
+        super::undo::check_none_was_cut_short(&commit_log)?;
         Err(refusal)
     })?;
     deliveries::restore(spec)?;

@@ -52,6 +52,16 @@ pub fn undo_keeping(state: &Path, keeper: Option<&dyn Job>) -> Result<u64> {
     Ok(commit_log.last_progress()?.saved_tasks)
 }
 
+/// Fails if an `undo` has been killed before it had made the job finished again.
+pub(crate) fn check_none_was_cut_short(commit_log: &CommitLog) -> Result<()> {
+    ensure!(
+        Resealing::find(commit_log)?.is_none(),
+        "an undo was cut short: first run `logstep undo {}` again",
+        logstep_api::shell_word(commit_log.anchor().home())
+    );
+    Ok(())
+}
+
 fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> Result<()> {
     let mut end = commit_log.count()?;
     let unpublished = commit_log.last_seal()?;

@@ -5,10 +5,13 @@ use std::collections::BTreeSet;
 use fastrand::Rng;
 use tempfile::TempDir;
 
-use crate::harness::{
-    Job,
-    file_faults::{Calls, Fault},
-    machine,
+use crate::{
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+        machine,
+    },
+    last_copy::{SPOIL_C, SWAP, project},
 };
 
 const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
@@ -278,6 +281,32 @@ fn a_private_output_does_not_close_the_files_that_it_reuses() {
     site.sh("chmod -R go-rwx out");
     site.call("022", "--output out --overwrite --reuse batch");
     assert_eq!(site.sh("stat -c %a out/samples/P0001.cram batch/samples/P0001.cram"), "600\n644\n");
+}
+
+#[test]
+fn a_folder_that_was_closed_during_an_overwrite_stays_closed_after_its_undo() {
+    let job = project().args(["--deliver", "dir", "--overwrite", "--keep-going"]);
+    job.run("").assert_success();
+    job.sh(&format!("{SWAP}; {SPOIL_C}; chmod 755 dir/A"));
+    job.run("").assert_refused(&["truncated"]);
+    assert_eq!(
+        job.sh("chmod 700 dir/A && logstep undo out.state >&2 && stat -c %a dir/A"),
+        "700\n"
+    );
+}
+
+#[test]
+fn a_write_protected_output_is_refused_before_the_work() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    let run = format!(
+        "{ANALYST} ./logstep stream --input c/samples.csv --map cat --output out --overwrite"
+    );
+    let said = site.sh(&format!("{run}; chmod -R a-w out; ! {run} 2>&1"));
+    assert!(said.contains("write-protected") && !said.contains("epoch"), "{said}");
+    site.sh(&format!("chmod -R u+w out; {run}"));
 }
 
 #[test]

@@ -216,3 +216,17 @@ fn a_late_host_with_the_earlier_command_does_not_replace_the_newer_job() {
     job.sh("logstep undo out");
     assert_resumes(&job, 6);
 }
+
+#[test]
+fn a_command_that_follows_half_an_undo_says_how_to_finish_that() {
+    let mut job = Job::grouping(b"a\n").args(["--overwrite", "--map", "cat"]);
+    job.run("").assert_success();
+    job.set("--map", "false");
+    job.run("").assert_code(1);
+    job.sh("logstep undo out && rm $(ls out.state/log/[0-9]* | tail -n 1)");
+    job.remove_spares();
+    job.run("").assert_refused(&["an undo was cut short"]);
+    job.sh("logstep undo out");
+    job.set("--map", "cat");
+    job.finish([job.start("")]);
+}

@@ -1,6 +1,7 @@
 //! Where deliveries go, and whether by links or by copies.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::{self, Path, PathBuf},
 };
@@ -13,7 +14,7 @@ use logstep_output::{
     delivery::outbox,
     replaced::SHELF,
 };
-use logstep_state::{JobSpec, errors::is_not_found, files, ownership, warn};
+use logstep_state::{JobSpec, errors::is_not_found, files, ownership, relocation, warn};
 use logstep_store::{retry::Outlast, storage::patiently};
 
 use crate::out_folder::can_rename;
@@ -27,7 +28,8 @@ pub fn restore(spec: &JobSpec) -> Result<()> {
     outbox::settle_trash_folders(&spec.state.join("out"), &destination);
     let beside =
         [&spec.output, &destination.join("deliver")].map(|it| files::out_beside(it, &spec.state));
-    for depot in beside {
+    let first = files::out_beside(&spec.output, &relocation::first_spelling(&spec.state)?);
+    for depot in BTreeSet::from_iter(beside.into_iter().chain([first])) {
         ownership::check(&depot)?;
         outbox::settle_trash_folders(&depot, &destination);
     }

@@ -8,6 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_io::fs;
 use logstep_output::{
+    access::close_as,
     delivery::{outbox, parcel::mark_of},
     replaced::{self, Tag, UNDONE},
     sync_rename,
@@ -102,11 +103,12 @@ fn undo_epoch(
     Ok(())
 }
 
-/// Moves an `old` folder to its `place`, and any that is there to the shelf `undone`.
+/// Moves an `old` folder to its `place`, and any that is there to the shelf `undone`. The user may have closed that one.
 fn put_back(old: &Path, place: &Path, undone: &Path) -> Result<()> {
     let swap = || {
         // In this order, or the folder in the place could be the old one.
         if is_there(place)? && is_there(old)? {
+            close_as(place, old)?;
             replaced::shelve(place, undone)?;
         }
         files::rename(old, place)

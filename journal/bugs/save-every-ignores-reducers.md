@@ -16,7 +16,7 @@ A wave of an earlier stage that outlasts `--save-every`, and 20 s, is given up f
 At first new files in `/tmp` counted as harmless, and so did logs under `--host-path`. An independent test had the next call take half of a cache for the whole, by either route.
 Now only the temporary files of `sort`, `tac` and bash do, which remove their own. logstep once removed a private folder there, with other programs' files in it, and now deletes nothing.
 
-**What no fix can do.** One that has changed a file or called a server is left to run, since a second call would do that twice. Its input cannot be taken back either, so the only bound would be to give it less beforehand.
+**Open.** One that has changed a file or called a server is left to run, since a second call would do that twice. Its input cannot be taken back either, so the only bound would be to give it less beforehand.
 But any key may be the first slow one, so that means one process for each key, for every reducer. Nor can a command be divided that fails on a part of its range, as `slow | grep rare` does, and
 `--unwatched` hides whether it has effects. For all these, waves shrink after two losses until they are saved.
 
@@ -25,6 +25,7 @@ A signal that reaches a `stream` command too, as Ctrl-C does, costs its running 
 
 **Test.** `slow_reducers.rs`, `test_reducers_that_turn_slow_are_saved_as_they_go` in `python/tests/test_workers.py`, `named_outputs::so_they_are_if_calls_are_ended_early`,
 and `appending::a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_same_files`.
+Expected to fail: `slow_reducers::and_as_little_if_such_a_reducer_keeps_a_log`.
 
 **Cost.** A job whose last wave reduces for over a stint writes its map output to storage, and has a part for each thread and stint.
 A reducer whose start, or slowest key, outlasts a stint runs for twice that before it is saved. A stop waits for up to 8 s for reducers to end.

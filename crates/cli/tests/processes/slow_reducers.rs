@@ -6,10 +6,15 @@ const KEYS: usize = 400;
 
 /// Each key takes its reducer a tenth of a second, until there is a file `hurry`, and is noted in `reduced`.
 fn job() -> Job {
+    job_behind("")
+}
+
+/// The same, with some earlier stages of a `pipeline`.
+fn job_behind(pipeline: &str) -> Job {
     let input: String = (0..KEYS).map(|key| format!("{key:05}\t{key:0300}\n")).collect();
     let reduce =
         r#"while read -r line; do [ -e hurry ] || sleep 0.1; echo "$line"; echo >>reduced; done"#;
-    let job = Job::grouping(input.as_bytes()).args(["--reduce", reduce]);
+    let job = Job::grouping(input.as_bytes()).args(["--reduce", &format!("{pipeline}{reduce}")]);
     job.write("reduced", "");
     job
 }
@@ -69,6 +74,13 @@ fn a_crash_loses_as_little_if_the_reducer_reads_all_its_input_first() {
     job.finish([job.start("")]);
     let repeated = reduced(&job).saturating_sub(25);
     assert!(repeated <= 80, "{repeated} keys were reduced again");
+}
+
+/// One of the README's known issues.
+#[test]
+#[should_panic(expected = "keys were reduced again")]
+fn and_as_little_if_such_a_reducer_keeps_a_log() {
+    assert_a_crash_loses_little(job_behind("sort | "));
 }
 
 /// A job of 30 keys, each of which takes a tenth of a second behind a `sort`, and is then given to a `command`.

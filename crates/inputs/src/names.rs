@@ -180,6 +180,21 @@ pub fn compare(job: &dyn Job, digest: u64, frozen: Option<&Reader>) -> (Comparis
     (comparison, looked)
 }
 
+/// For each pattern that has lost some of its `frozen` names, the path of the first.
+pub fn first_lost(job: &dyn Job, frozen: &Reader) -> Result<BTreeSet<PathBuf>> {
+    let lost = Mutex::new(BTreeSet::new());
+    let add = |found: Found| {
+        if frozen.digest_of(&found.pattern).is_some_and(|it| it != digest_of(&found)) {
+            let left = HashSet::<_>::from_iter(&found.files);
+            let mut all = frozen.files_of(&found.pattern)?.into_iter().flatten();
+            lost.lock().extend(all.find(|it| !left.contains(it)).map(|it| found.path_of(&it)));
+        }
+        Ok(())
+    };
+    panics::catch("find_inputs", || job.find_inputs(&add))?;
+    Ok(std::mem::take(&mut *lost.lock()))
+}
+
 /// Those `names` that this host does not find. If they `may_be_new`, it waits a little for them to show.
 pub fn absent(mut names: Vec<Name>, may_be_new: bool) -> io::Result<Vec<Name>> {
     let mut pauses = UNSEEN.pauses().filter(|_| may_be_new);

@@ -178,11 +178,15 @@ pub(super) fn survey(
         earlier_run::at_stake(spec, &history, &planned, drops_work || withdraws.is_some())?;
     let Planned { plan, dependencies, shared, .. } = &planned;
     // A slip in the inputs must not cost saved work, or an output.
-    let is_harmless = !drops_work && history.old_output.is_none();
-    let keeps_going = spec.options.keep_going && spec.job.delivery().is_some() && is_harmless;
+    let may_do_without = |source: &logstep_api::Source| {
+        let tasks = dependencies.shape.tasks_of(source.group..source.group + 1).into();
+        let is_harmless =
+            history.old_output.is_none() && !discard.iter().any(|it| it.tasks.meets(&tasks));
+        spec.options.keep_going && spec.job.delivery().is_some() && is_harmless
+    };
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),
-        sources => checks::preview(&*spec.job, sources, saved.as_ref(), state, keeps_going)?,
+        sources => checks::preview(&*spec.job, sources, saved.as_ref(), state, &may_do_without)?,
     };
     if history.finished.is_none() {
         check_mounts(spec, &history, &planned)?;

@@ -8,7 +8,10 @@ use std::{collections::HashSet, io::ErrorKind};
 
 use anyhow::{Context, Result};
 use logstep_api::parallel;
-use logstep_inputs::names::{self, file::Reader};
+use logstep_inputs::{
+    listing::pages,
+    names::{self, file::Reader},
+};
 use logstep_io::fs;
 use logstep_protocol::{message::record::Launch, saved::ledger::Ledger};
 use logstep_state::{JobSpec, commit_log::first_epoch, errors::system_errors, relocation};
@@ -47,17 +50,27 @@ pub fn find(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Vec<
 
 /// If the `last` launch has ended before every source had a listing, only its names say what there was.
 fn among_the_unlisted(spec: &JobSpec, history: &History, last: &Launch) -> Result<Vec<String>> {
-    let is_listed = |it: Ledger| it.listings().count() >= it.shape().sources() as usize;
-    if last.roots.is_empty() || history.commit_log.ledger(history.records)?.is_some_and(is_listed) {
+    let ledger = history.commit_log.ledger(history.records)?;
+    let is_listed = |it: &Ledger| it.listings().count() >= it.shape().sources() as usize;
+    if last.roots.is_empty() || ledger.as_ref().is_some_and(is_listed) {
         return Ok(Vec::new());
     }
     let lacking = Reader::open(history.commit_log.anchor(), last.id).and_then(|frozen| {
-        let (found, looked) = names::compare(&*spec.job, last.names, frozen.as_ref());
-        looked.map(|()| found.less)
+        let lost = frozen.map(|it| names::first_lost(&*spec.job, &it));
+        let mut lost = lost.transpose()?.unwrap_or_default();
+        // A source that has a listing is held against that, and its files may have been archived.
+        let listings = ledger.iter().flat_map(Ledger::listings);
+        let mut items = listings.flat_map(|it| pages::items(it, &spec.state).map_while(Result::ok));
+        while !lost.is_empty()
+            && let Some((_, item)) = items.next()
+        {
+            item.files.iter().for_each(|(name, _)| _ = lost.remove(&spec.job.path_of(name)));
+        }
+        Ok(lost)
     });
     match lacking {
         Ok(lacking) => Ok(lacking
-            .paths()
+            .iter()
             .map(|it| format!("{} was an input, and has vanished", it.display()))
             .collect()),
         // Names that are damaged say nothing, and must not bar the way.

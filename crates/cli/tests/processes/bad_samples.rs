@@ -3,6 +3,7 @@
 use crate::{
     delivery::{assert_as_fresh, campaign_of, run_afresh},
     harness::{Job, machine},
+    last_copy::project,
 };
 
 fn failed_attempts(job: &Job) -> usize {
@@ -42,6 +43,40 @@ fn samples_whose_files_cannot_be_listed_hold_back_nobody() {
     run_afresh(&job);
     job.run("--threads 4 --keep-going").assert_success();
     assert_as_fresh(&job);
+}
+
+const DELIVERING: [&str; 3] = ["--keep-going", "--deliver", "dir"];
+
+#[test]
+fn neither_of_two_samples_that_name_one_file_is_delivered() {
+    let job = project().args(DELIVERING);
+    job.sh("sh sheet A B; echo C,C,1,reads/B/00000_R1.fq.gz,reads/B/00000_R2.fq.gz >>sheet.csv");
+    job.run("").assert_refused(&["listed twice"]);
+    assert_eq!(job.sh("ls dir"), "A\n");
+}
+
+#[test]
+fn samples_may_be_dropped_and_archived_while_anothers_files_are_late() {
+    let job = project().args(DELIVERING);
+    job.sh("mv reads/B late; mv reads/C later; sh sheet A B C D");
+    job.run("").assert_refused(&["no file matches"]);
+    job.sh("rm -r reads/A; mv late reads/B");
+    job.run("").assert_refused(&["no file matches"]);
+    job.sh("mv later reads/C; sh sheet A C D");
+    job.run("--overwrite").assert_refused(&["no file matches"]);
+    assert_eq!(job.sh("ls dir"), "A\nB\nC\n");
+}
+
+/// See `journal/bugs/keep-going-stops-at-missing-files.md`.
+#[test]
+#[should_panic(expected = "a sound sample is held back")]
+fn a_late_sample_holds_back_no_other_that_is_added_to_a_finished_output() {
+    let job = project().args(DELIVERING);
+    job.sh("sh sheet A");
+    job.run("").assert_success();
+    job.sh("sh sheet A B D");
+    job.run("--overwrite").assert_refused(&["no file matches"]);
+    assert!(job.path("dir/B").exists(), "a sound sample is held back");
 }
 
 #[test]

@@ -112,24 +112,24 @@ pub fn new_or_edited(
 /// before it yields the first. So only as many sources are listed at once as would stay within that
 /// limit if they were like the earlier ones.
 ///
-/// A launch that `keeps_going` does without sources that cannot be listed, unless none can.
+/// It passes over sources that cannot be listed and that the launch `may_do_without`, unless none can be.
 pub fn preview(
     job: &dyn Job,
     sources: &[Source],
     saved: Option<&Ledger>,
     state: &Path,
-    keeps_going: bool,
+    may_do_without: &dyn Fn(&Source) -> bool,
 ) -> Result<Preview> {
     let check = Check::new(job, saved, state, true);
     let (sources, mut done, mut count) = (Vec::from_iter((0..).zip(sources)), 0, 1);
-    let is_its_own = |error: &_| keeps_going && !is_trouble(error) && !is_of_a_change(error);
+    let is_its_own = |error: &_| !is_trouble(error) && !is_of_a_change(error);
     let mut unlisted = Vec::new();
     while done < sources.len() && unlisted.len() < FEW_FILES as usize {
         let next = &sources[done..sources.len().min(done + count)];
-        for listed in check.list(next, PREVIEW_THREADS) {
+        for ((_, source), listed) in next.iter().zip(check.list(next, PREVIEW_THREADS)) {
             match listed {
                 Err(error) if error.is::<TooMany>() => return Ok(Preview::Some(check.size())),
-                Err(error) if is_its_own(&error) => unlisted.push(error),
+                Err(error) if is_its_own(&error) && may_do_without(source) => unlisted.push(error),
                 listed => listed?,
             }
         }

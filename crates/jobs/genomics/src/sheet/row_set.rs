@@ -36,11 +36,13 @@ impl RowSet {
         let cells = Vec::from_iter(cells);
         let resolved = Root::new(root);
         let globs = Vec::from_iter(cells.iter().map(|(_, cell)| Glob::new(&resolved, &cell.text)));
-        let mut rivals = HashMap::<_, Vec<Cell>>::new();
+        let mut rivals = HashMap::<_, Vec<&Cell>>::new();
         for pair in overlap::rivals(&globs) {
-            let [(row, _), (other, cell)] = pair.map(|place| cells[place]);
+            // Both must fail, since a launch that keeps going delivers whichever does not.
+            let [(row, own), (other, cell)] = pair.map(|place| cells[place]);
             if !std::ptr::eq(row, other) {
-                rivals.entry(row.first_path().to_owned()).or_default().push(cell.clone());
+                rivals.entry(row.first_path().to_owned()).or_default().push(cell);
+                rivals.entry(other.first_path().to_owned()).or_default().push(own);
             }
         }
         // The leader keeps a record for each source, so a row for each lane must not make one each.
@@ -51,7 +53,9 @@ impl RowSet {
         let set = |rows: &[Row]| {
             let own_steps = rows[0].own_steps(shared[&rows[0].sample], root);
             let source = Source { own_steps, pattern: rows[0].pattern() };
-            let rivals = rivals.remove(rows[0].first_path()).unwrap_or_default();
+            let rivals = rows.iter().filter_map(|row| rivals.remove(row.first_path())).flatten();
+            let mut seen = HashSet::new();
+            let rivals = rivals.filter(|it| seen.insert(&it.text)).cloned().collect();
             Self { rows: rows.to_vec(), rivals, source }
         };
         rows.chunk_by(go_together).map(set).collect()

@@ -20,8 +20,7 @@ use crate::{dry_run, serial};
 /// The process starts its nodes by running its own command line again, so call this early, and do
 /// nothing before it that must happen only once.
 pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
-    let _ = Outlast::Outage.errors(|_| true, process::regain_working_folder);
-    let status = JobSpec::new(Arc::new(job), output, options).and_then(|spec| {
+    let status = spec_of(&(Arc::new(job) as _), output, options).and_then(|spec| {
         if options.dry_run {
             return dry_run::run(&spec).map(|()| ExitCode::SUCCESS);
         }
@@ -35,6 +34,12 @@ pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
         process::print_line(&format!("logstep: {error:#}"));
         ExitCode::FAILURE
     })
+}
+
+/// A node may be started while its working folder is cut off. If its paths need that, it waits.
+fn spec_of(job: &Arc<dyn Job>, output: &Path, options: &ClusterOptions) -> anyhow::Result<JobSpec> {
+    let make = || (process::regain_working_folder(), JobSpec::new(job.clone(), output, options));
+    Outlast::Outage.repeat(make, |(folder, spec)| folder.is_err() && spec.is_err()).1
 }
 
 /// A serial run would take the name of such a run's output. It touches no saved work, so a state folder that

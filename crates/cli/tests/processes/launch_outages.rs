@@ -76,6 +76,17 @@ fn relative_paths_work_again_once_their_file_system_is_mounted_again() {
 }
 
 #[test]
+fn a_command_with_absolute_paths_does_not_wait_for_a_working_folder_that_is_gone() {
+    let job = project();
+    // So a node is started, whose host has noted that folder.
+    job.sh(r#"top=$PWD; mkdir gone; cd gone; rmdir ../gone
+        LOGSTEP_WORKING_FOLDER=1:$top/gone strace -o $top/calls -e trace=%%stat logstep call --dry-run \
+            --reference $top/ref.fa --samples $top/sheet.csv --output $top/out"#);
+    let looks = job.sh("cat calls").lines().filter(|it| it.contains("/gone\"")).count();
+    assert!((1..15).contains(&looks), "{looks}");
+}
+
+#[test]
 fn a_touch_of_the_plan_as_it_loads_does_no_harm() {
     let job = project();
     job.write("hold", "");

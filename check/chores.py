@@ -260,8 +260,9 @@ class Consortium:
             visible += [(state, it, age) for it, age in saved.items()]
             shipped = self.shipped.pop(command.output, {})
             visible += [(state, it, age) for it, age in shipped.items()]
-            # After an undo, the job stands as it was.
-            visible = [it for it in visible if self.has_worked or ".undone" not in it[0].name]
+            # What an undo has brought back stands, be it an output or saved work.
+            if command.output in self.saved or not self.has_worked:
+                visible = [it for it in visible if ".undone" not in it[0].name]
             self.judge_samples(command, visible)
             self.judge_what_is_kept(command, said)
             self.saved.pop(command.output, None)
@@ -311,6 +312,7 @@ class Consortium:
             )
 
         is_free = command.overwrite and command.output not in {*self.saved, *self.shipped}
+        is_free &= all((self.root / it).exists() for it in command.reuse)
         return is_free and all(is_clear(*row) for row in self.rows.items())
 
     def judge_samples(self, command: Command, visible: list[tuple[Path, Held, int]]) -> None:

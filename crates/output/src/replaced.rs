@@ -23,7 +23,6 @@ use anyhow::{Context, Result, ensure};
 use logstep_api::{Job, Kept, Plan, parallel};
 use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, File, FileKind, unreadable};
-use logstep_protocol::message::record::OldOutput;
 use logstep_state::{files, panics, warn};
 use logstep_store::{
     log::LogId,
@@ -133,24 +132,22 @@ fn beside(output: &Path, prefixes: &[&str]) -> Result<Vec<PathBuf>> {
 }
 
 /// Has the job hold the groups of a `plan` that are `due` to be made against the folders that are kept beside the
-/// `output`. That is the `old` one of its log, if it is known.
+/// `output`. It may be known which epoch has `made` that.
 pub fn check_plan_against_kept(
     (job, plan): (&dyn Job, &Plan),
     due: &(dyn Fn(u64) -> bool + Sync),
     output: &Path,
-    old: Option<OldOutput>,
+    made: Option<Tag>,
 ) -> Result<()> {
     if plan.group_names.is_empty() {
         return Ok(());
     }
     let describe = |path: PathBuf| {
-        // One that was adopted has no epoch.
-        let is_later = match old.filter(|it| it.epoch != Epoch::default()) {
-            Some(OldOutput { log, epoch, .. }) => {
+        let is_later = match made {
+            Some(Tag { log, epoch }) => {
                 let name = name_of(&path);
                 let tag = name.strip_prefix(&prefix_of(output)).unwrap_or_default();
-                // An `undo` gives the old output a new epoch.
-                Tag::parse(tag, log).is_some_and(|(own, rest)| own > epoch || rest.contains(UNDONE))
+                Tag::parse(tag, log).is_some_and(|(own, _)| own > epoch)
             }
             None => !matches!(is_there(&path.join(README.0)), Ok(false)),
         };

@@ -155,7 +155,7 @@ pub fn prepare(
         if sealed.is_none()
             && lost_inputs::keep_discarded(spec, &folders, outset.records, &discard.tasks)?
         {
-            lost_inputs::check_against_kept(spec, &planned, saved.as_ref(), replaces)?;
+            lost_inputs::check_against_kept(spec, &planned, saved.as_ref(), outset.records)?;
         }
         let way_back = match superseded.last() == Some(&outset.records) {
             true => ". Until the new output is in place, `logstep undo` takes that back",

@@ -17,15 +17,15 @@ use logstep_inputs::listing::{
 use logstep_io::fs;
 use logstep_output::{
     checksums::LIST,
-    discarded,
+    discarded, has_receipt,
     replaced::{self, Tag},
 };
 use logstep_protocol::{
-    message::record::{OldOutput, Record},
+    message::record::Record,
     saved::{ledger::Ledger, listing::Listing},
 };
 use logstep_state::{
-    JobSpec,
+    JobSpec, cleanup,
     commit_log::{CommitLog, first_epoch},
     files::Folders,
     plans,
@@ -162,16 +162,33 @@ fn vouches_for(trust: &Trust, earlier: &Path, gone: &Path) -> Result<bool> {
     Ok(earlier.ancestors().any(|it| trust.assumes(it) && !gone.starts_with(it)))
 }
 
-/// Refuses to make a group from less than a folder has that is kept beside the `old` output, unless its work is `saved`.
+/// Refuses to make a group from less than a folder has that is kept beside the output, unless the first `records` have `saved` it.
 pub fn check_against_kept(
     spec: &JobSpec,
     planned: &Planned,
     saved: Option<&Ledger>,
-    old: Option<OldOutput>,
+    records: u64,
 ) -> Result<()> {
+    if planned.plan.group_names.is_empty() || replaced::kept_beside(&spec.output)?.is_empty() {
+        return Ok(());
+    }
+    let made = last_sealing(&CommitLog::open(&spec.state, "planner"), records)?;
     let reduced = saved.map(|it| it.reduced(Stage::FIRST)).unwrap_or_default();
     let due = &|group| !reduced.contains(group);
-    replaced::check_plan_against_kept((&*spec.job, &planned.plan), due, &spec.output, old)
+    replaced::check_plan_against_kept((&*spec.job, &planned.plan), due, &spec.output, made)
+}
+
+/// The epoch that has made the output of the first `records`, if any has. An `undo` gives that output a later one.
+fn last_sealing(log: &CommitLog, records: u64) -> Result<Option<Tag>> {
+    let Some(last) = first_epoch(log.backwards(records))? else { return Ok(None) };
+    for end in [records].into_iter().chain(last.launch.superseded.first().copied()) {
+        if let Some(Record::Sealed(sealed)) = log.backwards(end).next().transpose()?
+            && has_receipt(log.anchor(), &sealed)?
+        {
+            return Ok(Some(Tag { log: last.launch.log, epoch: cleanup::epoch_of_seal(&sealed) }));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether the launch with these `settings` was of this `job`'s kind, as far as the digests of its code tell.

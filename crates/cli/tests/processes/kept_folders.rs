@@ -73,6 +73,20 @@ fn what_a_correction_has_replaced_bars_no_later_run() {
 }
 
 #[test]
+fn an_undone_correction_counts_until_an_output_is_made_after_it() {
+    let job = project().args(["--keep-going", "--overwrite"]);
+    job.run("").assert_success();
+    job.sh(&format!("{SWAP}; {SPOIL_C}"));
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("logstep undo out.state && {SWAP} && mv reads away && sh sheet A B"));
+    job.run("").assert_refused(&[HAS_OTHER_EVIDENCE]);
+    for chore in ["mv away reads", "rm -r reads; sh sheet A"] {
+        job.sh(chore);
+        job.run("").assert_success();
+    }
+}
+
+#[test]
 fn a_kept_folder_that_cannot_be_read_bars_only_evidence_whose_reads_are_gone() {
     let job = unfinished("");
     job.sh("mv reads/A away; sh sheet B");

@@ -171,6 +171,7 @@ fn changes_pass_the_gate_first_and_are_no_uses() {
     assert!(shell.counts());
     let uses = [
         "log: written by a task, with 2 bytes",
+        "moved/f: written by a task, with 2 bytes",
         "none: absent",
         "read db 2",
         "read kept 2",

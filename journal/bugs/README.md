@@ -13,7 +13,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
   at ab3fdbc5, one small run moved 1.07x, and one of `bench/large-files` was served 1.06x. Without a cache it would be about 2x.
 - **The real counts.** At cc93bea0, `bench/rehearsal --only runs` finished ten million lanes in 370 s on a crowded machine, with 42 million requests where it had made 0.8 million. With 10,000 patients, its slowest tick missed the goal of 50 ms, at 80.
 - **Formats.** State folders, indexes and `evidence/` from before are refused. Run `logstep index` again. Hosts of earlier versions cannot join a job.
-- **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [took about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.. **Open.**
+- **Planning and listing** read two or three times as much, since hosts vote on them. Listing ten million pairs of files [took about 240 million requests](storage-16-swapped-inputs-unnoticed.md) on three hosts.
 - **Mounts.** One host whose mounts show more inputs than the others' stops the job, and the output may wait 30 s for it.
 - **Resumes** of `stream` and Python compare more, and so refuse some harmless changes, with a way out.
 - **`--overwrite`** runs a finished job of the user's own code again. After a `kill -9` it first waits for twice `--suspect-after`.
@@ -23,14 +23,14 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 ## The state folder and the output
 
 - known 3: [An error makes `--overwrite` discard a finished job](known-03-error-discards-finished-job.md).
-- known 11: [Damage after a byte's last reading is published](known-11-damage-after-the-last-reading.md). **Open.**
-- large-outputs 1: [Damage that the file system reports as an error blocked the job for good](large-outputs-01-unreadable-file-blocks-job.md). **Open.**
+- known 11: [Damage after a byte's last reading is published](known-11-damage-after-the-last-reading.md)
+- large-outputs 1: [Damage that the file system reports as an error blocked the job for good](large-outputs-01-unreadable-file-blocks-job.md)
 - large-outputs 2: [Assembling the output started from nothing after each failure](large-outputs-02-assembly-restarts-from-zero.md)
 - large-outputs 3: [After the seal, a failure left the last check to hosts that kept no progress](large-outputs-03-last-check-restarts-from-zero.md).
 - large-outputs 4: [`status` said "stopped" while a new launch made the last check](large-outputs-04-status-stopped-while-publishing.md).
-- large-outputs 5: [A file that stays locked after a stall of storage holds up its node's commands](large-outputs-05-locked-file-holds-up-commands.md). **Open.**
+- large-outputs 5: [A file that stays locked after a stall of storage holds up its node's commands](large-outputs-05-locked-file-holds-up-commands.md)
 - mounts 11: [A host whose log was hidden exited instead of being excluded](mounts-11-hidden-log-ends-a-host.md).
-- mounts 11: [A sealed folder that is deleted loses the job](mounts-11-sealed-folder-deleted.md). **Open.**
+- mounts 11: [A sealed folder that is deleted loses the job](mounts-11-sealed-folder-deleted.md)
 - new: [The rounds of a join met damaged sections one by one](new-output-damaged-sections-met-one-by-one.md).
 - new: [If the leader dies in the last check, every host makes that check at once](new-output-every-host-publishes.md).
 - new: [Files that were joined from discarded work took up space until the next assembly](new-output-joined-files-outlive-overwrite.md).
@@ -64,14 +64,14 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A state folder that was moved between the seal and the rename had the mounts blamed](new-state-moved-after-its-seal.md).
 - new: [`status` called a moved Python project failed](new-state-moved-project-shows-as-failed.md).
 - new: [A disk that is full as the job ends leaves it without `report.json`](new-state-no-report-on-a-full-disk.md).
-- new: [A host with an old copy of the output's file system published there](new-state-old-copy-of-the-hidden-folder.md). **Open.**
+- new: [A host with an old copy of the output's file system published there](new-state-old-copy-of-the-hidden-folder.md)
 - new: [Before Linux 5.8, work was saved in a private folder of the same file system](new-state-old-kernel-confuses-mounts.md).
 - new: [`chmod g+rx` on the state folder lets the group write in it](new-state-opened-folder-is-writable.md).
 - new: [A new output had the group and ACL of the folder around `--state`](new-state-output-takes-access-from-the-state.md).
 - new: [A clean-up that is paused deletes the next job's work](new-state-paused-clean-up.md).
 - new: [`--overwrite` discards the work of a job that is paused on another machine](new-state-paused-job-overwritten.md).
 - new: [A paused `--overwrite` deleted another job's output](new-state-paused-run-buries-another-output.md).
-- new: [A power cut can hide an output that has been seen](new-state-power-cut-hides-the-output.md). **Open.**
+- new: [A power cut can hide an output that has been seen](new-state-power-cut-hides-the-output.md)
 - new: [A job failed, or could never be finished, once a purge had taken a marker](new-state-purged-marker-blocks-the-output.md)
 - new: [Two errors gave a remedy that did not work](new-state-remedies-that-fail.md).
 - new: [One mishap was taken for storage that keeps damaging files](new-state-repairs-are-given-up.md).
@@ -101,7 +101,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - storage 13: [`--overwrite` takes away files that the user keeps in the output](storage-13-overwrite-takes-users-file.md).
 - storage 14: [A user's folder is accepted as `--state`, and their `scratch/` is deleted](storage-14-users-folder-as-state.md).
 - storage 15: [An old grave blocks `--overwrite` for good](storage-15-stale-grave-blocks-overwrite.md).
-- storage 16: [Inputs of one size and date could change places unnoticed](storage-16-swapped-inputs-unnoticed.md). **Open.**
+- storage 16: [Inputs of one size and date could change places unnoticed](storage-16-swapped-inputs-unnoticed.md)
 - storage 17: [Folders that the job makes above its output are not synced](storage-17-output-parents-not-synced.md).
 
 ## Launching, planning and mounts
@@ -133,7 +133,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [In the shell of `srun -n 2 --pty bash`, a command waited five minutes and failed](new-launch-interactive-srun-shell.md).
 - new: [The last member's own fault ended the launch for hosts that were outside it](new-launch-last-member-fails-for-all.md).
 - new: [A late host exited 1 from a complete job, if it could not read the plans just then](new-launch-late-host-fails-at-the-end.md).
-- new: [Each host writes a folder of links in its own `/tmp`](new-launch-links-in-tmp.md). **Open.**
+- new: [Each host writes a folder of links in its own `/tmp`](new-launch-links-in-tmp.md)
 - new: [A host that missed its mount for a second is never heard](new-launch-mended-host-is-never-heard.md).
 - new: [A host checked a finished job's inputs again, while another was doing so](new-launch-needless-third-opinion.md).
 - new: [A host that saw a copy of the state folder resumed the job there](new-launch-on-a-copy-of-the-state.md)
@@ -158,7 +158,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [`--overwrite` gave the earlier output, if a launcher's hosts had one name and one had been lost](new-launcher-hosts-of-one-name-seem-absent.md).
 - new: [A late host's call wiped out the list of the hosts that had met](new-launcher-late-host-replaces-list.md).
 - new: [A task that waited for its host's first could not be stopped](new-launcher-waiting-task-ignores-stop.md).
-- new: [A `touch` between two hosts' listings stops the launch](new-launch-touch-between-two-listings.md). **Open.**
+- new: [A `touch` between two hosts' listings stops the launch](new-launch-touch-between-two-listings.md)
 
 ## The control plane
 
@@ -233,7 +233,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A member that was still planning an old launch could not propose an epoch](new-control-overtaken-planner-cannot-propose.md).
 - new: [`--overwrite` exited 1 on a finished job in which nothing had changed](new-control-overwrite-fails-an-unchanged-job.md).
 - new: [A member that had slept through a stall of all storage blamed another for it](new-control-paused-member-misses-a-stall.md).
-- new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md). **Open.**
+- new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md)
 - new: [A mount that was mended as its host checked the plan ended the launch](new-control-plan-found-late-ends-the-launch.md).
 - new: [A burst of errors on all hosts got the planning host excluded](new-control-planner-excluded-for-errors-of-all.md).
 - new: [A power cut under `--overwrite` could leave a marker in the old output](new-control-power-cut-leaves-a-marker.md).
@@ -259,7 +259,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A running host's wrong mount failed the job for all](new-control-wrong-mount-recorded-for-all.md).
 - new: [Wrong mounts on both members ended an excluded host too](new-control-wrong-mounts-on-all-members.md).
 - new: [A script that catches its last member's failure exits 1 if another host takes the step over](new-errors-caught-failure-is-taken-over.md)
-- new: [A host that cannot use the state folder as it starts exits 1, though the others finish](new-errors-first-look-fails.md). **Open.**
+- new: [A host that cannot use the state folder as it starts exits 1, though the others finish](new-errors-first-look-fails.md)
 - new: [A host that cannot write as it starts exits 1, though the others finish](new-errors-host-fails-as-it-starts.md).
 - new: [A leader that alone cannot use one folder fails the job on all hosts](new-errors-leader-cannot-use-one-folder.md).
 - new: [Two listers with a wrong mount failed the job on the sound third](new-errors-listers-with-a-wrong-mount.md).
@@ -411,7 +411,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A Python resume missed an edit to an input in `/tmp`](new-python-inputs-in-tmp.md).
 - new: [A resumed Python script read the notes of every host](new-python-resume-reads-all-notes.md).
 - new: [`overwrite=True` discarded the earlier steps of a script that was running](new-python-running-script-overwritten.md).
-- new: [A script whose functions used long doubles or an open xarray file could never resume](new-python-same-value-other-digest.md). **Open.**
+- new: [A script whose functions used long doubles or an open xarray file could never resume](new-python-same-value-other-digest.md)
 - new: [A script that begins by clearing its folders resumed without its tasks' files](new-python-script-clears-its-tasks-files.md).
 - new: [A script that begins its result file anew resumed without what tasks had put there](new-python-script-empties-its-tasks-file.md).
 - new: [A `seed` on one generator hid that tasks shared another](new-python-seed-excuses-other-generators.md).
@@ -424,16 +424,16 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A script that was stopped between steps died by the signal](new-python-stop-between-steps.md).
 - new: [A Python step failed if a task's program removed the task's file](new-python-task-uses-up-its-file.md).
 - new: [A scheduler's signal cut tasks' programs short, and the tasks were saved](new-python-time-limit-saves-cut-tasks.md).
-- new: [An unchanged Python job was refused, and could only go on by losing its work](new-python-unchanged-job-refused.md). **Open.**
+- new: [An unchanged Python job was refused, and could only go on by losing its work](new-python-unchanged-job-refused.md)
 - new: [Sound Python scripts failed, or did not resume](new-python-unchanged-script-refused.md).
 - new: [An edit that was undone revived a step whose files it had written over](new-python-undone-edit-revives-a-step.md).
 - new: [A script's later steps were done by another build](new-python-upgrade-between-steps.md).
 - new: [A Python resume mixed versions of things that the guide says are compared](new-python-uses-that-were-not-noted.md).
 - new: [The hosts of a Python job can work with different values of a variable](new-python-variable-differs-by-host.md).
-- new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md). **Open.**
+- new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md)
 - new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md).
 - new: [A step hung if the script had computed with dask, Numba or LightGBM](new-python-worker-waits-for-lost-threads.md).
-- new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md). **Open.**
+- new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md)
 - new: [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md).
 - new: [A `$BASH_ENV` that redirected stderr hid failed stages, and hung `eval`](new-stream-bash-env-redirects-stderr.md).
 - new: [Under `ssh`, what `~/.bashrc` printed went into the output of `stream`](new-stream-bashrc-under-ssh.md).
@@ -514,10 +514,10 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [An output with its own project quota failed `--overwrite` after all the work](output-with-own-project.md).
 - [`--overwrite` deletes the CRAMs that the sheet names](overwrite-deletes-a-reused-samples-input.md).
 - [`--overwrite` deletes the only CRAM](overwrite-deletes-the-only-cram.md).
-- [A late host with the earlier command replaced the newer job](overwrite-late-host-replaces-newer-job.md). **Open.**
+- [A late host with the earlier command replaced the newer job](overwrite-late-host-replaces-newer-job.md)
 - [Lost evidence hides that lanes are gone](overwrite-lost-evidence-hides-lost-lanes.md).
 - [`--overwrite` replaces another kind of job's output](overwrite-takes-another-kind-of-output.md).
-- [`--overwrite` discarded a suspended job's work](overwrite-takes-paused-job-for-dead.md).. **Open.**
+- [`--overwrite` discarded a suspended job's work](overwrite-takes-paused-job-for-dead.md).
 - [A resume missed a constant that only a query named](python-constant-in-a-query.md).
 - [A failed script left status 0 in `LOGSTEP_EXITS`](python-failure-leaves-exit-0.md).
 - [Hosts' scripts could differ in a pipe, and a notebook in its settings](python-hosts-differ-unseen.md).
@@ -525,11 +525,11 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A reducer that was done again found its own earlier change](python-reducer-adds-twice.md).
 - [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md).
 - [On NFS, a script missed the files that other hosts' tasks had made](python-script-misses-files-on-nfs.md).
-- [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md). **Open.**
-- [Workers each went through what the script had opened](python-scripts-open-objects.md). **Open.**
+- [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md)
+- [Workers each went through what the script had opened](python-scripts-open-objects.md)
 - [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md).
-- [`undo` did not bring back a Python job's work](python-undo.md). **Open.**
-- [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md). **Open.**
+- [`undo` did not bring back a Python job's work](python-undo.md)
+- [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md).
 - [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md)
 - [A finished job whose lanes are gone fails its rerun](rerun-fails-with-lanes-gone.md).
@@ -546,15 +546,15 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`--reuse OLD --overwrite` puts back superseded evidence](reuse-puts-back-superseded-evidence.md).
 - [A resume gives up a saved sample for older evidence, or for some of its lanes](reuse-resume-reverts-saved-sample.md).
 - [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md). **Open.**
-- [After a kill between the seal and the rename, an edit takes `--overwrite`](seal-unpublished-takes-overwrite.md). **Open.**
+- [After a kill between the seal and the rename, an edit takes `--overwrite`](seal-unpublished-takes-overwrite.md)
 - [A short outage, a passing ENOSPC or five kills at a commit failed every host](short-outage-fails-all-hosts.md).
 - [A Slurm task waited for others that had been told to stop](signalled-tasks-are-awaited.md).
 - [One bad sample ended a campaign at its first time limit](slurm-bad-sample-ends-the-campaign.md).
 - [Faults that were seen while others were mended](small-open-faults.md). **Open.**
 - [A damaged record or plan bars all saved work](state-damaged-log-bars-saved-work.md)
 - [What could not be read was taken to be absent](storage-errors-taken-for-absence.md).
-- [`--assume-unchanged` is ignored for a compressed input of `stream`](stream-assume-unchanged-ignored-for-gzip.md). **Open.**
-- [A failed last stage counted, and a sound command failed](stream-failed-stage-counts.md). **Open.**
+- [`--assume-unchanged` is ignored for a compressed input of `stream`](stream-assume-unchanged-ignored-for-gzip.md)
+- [A failed last stage counted, and a sound command failed](stream-failed-stage-counts.md)
 - [`stream` read every input at every launch](stream-inputs-recalled-from-tape.md).
 - [`stream` read every input at each launch, and so recalled it from tape](stream-recalls-inputs-from-tape.md).
 - [A damaged copy of a shared file, or a swept link, changed the answer](stream-shared-file-unchecked.md).
@@ -580,25 +580,25 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A renamed sample's delivered folder was open, though its old one was closed](access-renamed-folder-is-open.md)
 - [After an edit of many inputs, the advised rerun was refused](audit-stops-at-the-first-change.md)
 - [Lasting errors in the log, and a commit that hangs, were awaited for ever](awaited-for-ever.md)
-- [Parts of a replaced stretch fail `StrandBias` in an amplicon](call-amplicon-replacement-half-filtered.md). **Open.**
+- [Parts of a replaced stretch fail `StrandBias` in an amplicon](call-amplicon-replacement-half-filtered.md)
 - [A planner that failed removed the hidden folder of another's launch](delivery-planner-removes-the-depot.md)
 - [A disk that is full for some seconds failed a job that writes scratch files](full-disk-fails-scratch-files.md)
-- [A host whose reads give wrong bytes changes the answer](inputs-one-host-misreads.md)
+- [A host whose reads give wrong bytes changes the answer](inputs-one-host-misreads.md). **Open.**
 - [With `--deliver`, a link failed for a file that opened, and ended the job](link-fails-for-a-file-that-opens.md)
 - [A short outage under a lone host's reducers failed the job](lone-host-reducers-meet-an-outage.md)
 - [Planning `stream` over gzip files took memory without bound](memory-planning-gzip-inputs.md)
-- [A sample's list of files lies outside `--memory`](memory-sample-of-very-many-files.md). **Open.**
+- [A sample's list of files lies outside `--memory`](memory-sample-of-very-many-files.md)
 - [Timed waves started reducers again and again, and shrank to one key](new-timed-waves.md)
 - [Many threads' merges could open more files than `ulimit -n` allows](open-files-of-many-merges.md)
-- [`--overwrite` closed files of another output](overwrite-closes-another-jobs-files.md). **Open.**
-- [`--overwrite` put superseded evidence in the place of a corrected sample](overwrite-gives-up-saved-sample.md). **Open.**
-- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md). **Open.**
+- [`--overwrite` closed files of another output](overwrite-closes-another-jobs-files.md)
+- [`--overwrite` put superseded evidence in the place of a corrected sample](overwrite-gives-up-saved-sample.md)
+- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md)
 - [Every host wrote to a file that was opened for an update above the `with` block](python-every-host-writes-an-early-file.md)
 - [The guards on a script's files missed those in `$TMPDIR`, and after a `chdir`](python-guards-miss-other-folders.md)
 - [A host that stood by took the sound first host's place in any step of over 30 s](python-idle-host-deposes-the-first.md)
 - [Hosts that stood by exited 0 after the first host's `raise SystemExit(3)`](python-idle-hosts-miss-the-status.md)
 - [Under MPICH, a `print` in one rank failed the next rank of that host](python-mpich-leaks-pipes.md)
-- [A script that asked for its own file decided otherwise in a resume](python-script-asks-for-its-own-file.md). **Open.**
+- [A script that asked for its own file decided otherwise in a resume](python-script-asks-for-its-own-file.md)
 - [On GlusterFS, a script read a stale copy of what other hosts' tasks had written](python-script-reads-stale-file.md)
 - [A Python job stood still while one host's script was suspended](python-suspended-script-holds-up-all.md)
 - [A task that woke from a pause put an old round's file over a newer one](python-woken-task-writes-an-old-round.md)
@@ -621,7 +621,34 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`verify` passed two delivered folders whose names were swapped](verify-passes-swapped-folders.md)
 - [Sound work was done again behind a cached listing](withdrawn-folder-behind-a-cached-listing.md)
 - [A disk that was full for seconds failed a delivery](deliver-short-full-disk.md)
-- [Without `STATE/manifests`, an archived sample's only CRAM is deleted](lost-manifests-cost-the-only-cram.md). **Open.**
+- [Without `STATE/manifests`, an archived sample's only CRAM is deleted](lost-manifests-cost-the-only-cram.md)
 - [Each new leader read every opening since the last phase](new-leader-reads-all-openings.md)
-- [Each epoch links all files of the output again](output-is-linked-again-in-each-epoch.md). **Open.**
-- [A sample that was left out of one run comes back with superseded evidence](reuse-ignores-kept-folders.md). **Open.**
+- [Each epoch links all files of the output again](output-is-linked-again-in-each-epoch.md)
+- [A sample that was left out of one run comes back with superseded evidence](reuse-ignores-kept-folders.md)
+- [The end of an amplicon's insertion passed as SNPs](call-guessed-insertion-passes-as-snps.md)
+- [A file that was written to just before its delivery is delivered](deliver-date-that-moves-late.md)
+- [On GlusterFS, `STATE/receipts` got two ids](gluster-receipts-get-two-ids.md)
+- [A sample with a missing file held back everybody under `--keep-going`](keep-going-stops-at-missing-files.md). **Open.**
+- [A short outage at a launch, or a new mount, ended the job](outage-at-launch-fails-the-job.md)
+- [Without its state folder, a cohort could not be overwritten](overwrite-refused-without-state.md)
+- [Each planning host went through the receipts from the start](planning-reviews-receipts-from-zero.md)
+- [A script that joined a running job cleared its files](python-joining-script-clears-results.md)
+- [With a host lost, each later job of a script waited 95 s](python-later-job-waits-thrice.md)
+- [What a script read while logstep was at work did not count](python-reads-during-a-step.md)
+- [The guard on a script's files refused three everyday scripts](python-sound-scripts-never-resumed.md)
+- [A script that was started twice was refused, and one out of reach lost its steps](python-started-twice.md)
+- [With its reads archived, a campaign could not go on from the copy that was left](recovery-from-a-copy-refused.md)
+- [A host that restarted as an `--overwrite` ended was told that the job had changed](rerun-judges-the-replaced-output.md)
+- [A correction under another name was passed over](reuse-drops-a-stranger-in-silence.md)
+- [`--reuse DIR` passed over a delivered folder that had lost its manifest](reuse-skips-folder-without-manifest.md)
+- [A stopped `--serial` run left patients' CRAMs in a hidden folder](serial-leaves-hidden-crams.md)
+- [CRAMs that no launch of this build had discarded were deleted](state-inherited-crams-deleted.md)
+- [Finished samples were given up when their folder was out of sight](state-saved-files-in-another-folder.md)
+- [An early signal left a process of `stream` behind](stream-early-signal-leaves-a-fork.md)
+- [An example's order, quoted pedigrees, and a dead link under `verify`](three-small-faults-of-inputs.md)
+- [A sick host's trial empties the file of a finished task](trial-spoils-a-finished-tasks-file.md)
+- [Three small faults around `--overwrite` and `undo`](undo-small-faults.md)
+- [A resume did not miss a file that a saved task had made in a folder, and renamed with it](used-file-in-a-renamed-folder.md)
+- [A resume took another job's files for those of its saved tasks](used-made-file-rewritten.md)
+- [On NFS, hosts that wrote one file lost each other's bytes](used-nfs-hosts-write-one-file.md). **Open.**
+- [A file in a folder that is named after the allocation was never compared](used-table-in-each-jobs-tmpdir.md)

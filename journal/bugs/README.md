@@ -550,7 +550,6 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A short outage, a passing ENOSPC or five kills at a commit failed every host](short-outage-fails-all-hosts.md).
 - [A Slurm task waited for others that had been told to stop](signalled-tasks-are-awaited.md).
 - [One bad sample ended a campaign at its first time limit](slurm-bad-sample-ends-the-campaign.md).
-- [Faults that were seen while others were mended](small-open-faults.md). **Open.**
 - [A damaged record or plan bars all saved work](state-damaged-log-bars-saved-work.md)
 - [What could not be read was taken to be absent](storage-errors-taken-for-absence.md).
 - [`--assume-unchanged` is ignored for a compressed input of `stream`](stream-assume-unchanged-ignored-for-gzip.md)

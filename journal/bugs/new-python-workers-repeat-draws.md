@@ -17,6 +17,7 @@ If two tasks have drawn from kept generators of one seed, the step fails, unless
 The C library's `rand`, `random` and `drand48` are watched by the same rule (`_c_generators`), until a call seeds them. To seed them afresh in each worker would have made a library's fixed tables differ.
 
 A library may also seed them on first use, in each worker alike. So a worker marks the state after the call that has seeded it, in a way that only seeding undoes: it turns `rand`'s ring by one place. A later call that goes on from the mark fails the step, if another worker had that seed.
+So it is with `random` and `numpy.random`, if a function calls `seed` (`_global_generators`).
 A twister does not keep its seed, so it is known by the least of its next 4,096 sets of words. And a package's generator is renewed only if its source makes it without arguments, since a given seed may have 128 bits too.
 
 **No fix is possible** for these, which `multiprocessing` shares:

@@ -11,7 +11,7 @@ To check all steps before publishing would have failed a job for an edit after a
 
 A file counts both by its name and by its path without links, so a link that is pointed elsewhere is found too.
 
-At first only the content of inputs counted. Now so do absences, sizes, the names in a folder, programs that end in `.py`, and the job's own files.
+At first only the content of inputs counted. Now so do absences, sizes, the names in a folder, programs that end in `.py`, and the job's own files. The script's latest listing of a folder counts as a step's does.
 A version is forgotten when the job changes that path, and not kept while the script has its own file open.
 
 **No fix is possible** where a sound job makes the same calls:

@@ -170,7 +170,7 @@ class _Seeded:
         else:
             bits = generator._bit_generator
             self._state = lambda: pickle.dumps(bits.state, 4)
-            generator._bit_generator = _watched_bits(bits, self._seed)
+            generator._bit_generator = watched_bits(bits, self._seed)
         # As the call found it, until the call seeds it.
         self._before: Any = self._state()
         self._has_drawn = False
@@ -196,12 +196,14 @@ class _Seeded:
         return method(*arguments, **options)
 
 
-def _watched_bits(bits: Any, seed: Callable[..., Any]) -> Any:
+def watched_bits(bits: Any, seed: Callable[..., Any]) -> Any:
     """A `RandomState` has no room for our methods, but it is seeded by way of its bit generator."""
 
     class Watched(sys.modules["numpy.random"].MT19937):  # type: ignore[misc]
         _legacy_seeding = staticmethod(partial(seed, bits._legacy_seeding))
         state = property(lambda _: bits.state, lambda _, it: seed(setattr, bits, "state", it))
+        capsule, lock, ctypes = bits.capsule, bits.lock, property(lambda _: bits.ctypes)
+        random_raw, jumped = staticmethod(bits.random_raw), staticmethod(bits.jumped)
 
         def __reduce_ex__(self, protocol: Any) -> Any:
             return bits.__reduce_ex__(protocol)
@@ -233,7 +235,7 @@ class Watch:
         self._sought: list[Sought] = []
         self._writable: list[tuple[str, Any, bytes]] = []
         self._renewed = {**_globals(), **of_packages}
-        self._calls_seed = calls_seed
+        self.calls_seed = calls_seed
         self._calls = 0
         # Each is a warning, what to look at after a call, and how that looked before the first.
         self._doubts: list[tuple[str, Callable[[], Any], Any]] = []
@@ -268,7 +270,7 @@ class Watch:
         looks = []
         for name, generator in self._renewed.items():
             _renew(generator)
-            if not self._calls_seed:
+            if not self.calls_seed:
                 looks.append((_UNSEEDED.format(name), partial(state, generator)))
         for name, read in self._variables:
             if isinstance(read(), (int, float, list, dict, set)):

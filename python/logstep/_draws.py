@@ -24,6 +24,7 @@ from . import _c_generators
 from ._c_generators import CGenerator
 from ._common import SHARED, few_items, global_name, in_cache, is_generator, state
 from ._errors import JobFailed
+from ._global_generators import GlobalGenerator, followed
 from ._objects import is_a
 from ._storage import digest, names_in, recall, refresh_name, remember
 
@@ -57,14 +58,18 @@ class Draws:
         self._looks = 0
         self._claims = 0
         # Each with the name of the seed that this worker has first given it, once it has.
-        self._of_c: dict[CGenerator, str | None] = {}
+        self._seedable: dict[CGenerator | GlobalGenerator, str | None] = {}
 
     def prepare(self, watched_elsewhere: list[Any]) -> None:
         """In the script. A worker's search finds only what was made after its fork."""
         self._known = {id(it): it for it in (*watched_elsewhere, *self._in_variables())}
-        self._of_c = dict.fromkeys(_c_generators.inherited())
-        generators = *self._new_generators(everywhere=True), *self._of_c
+        self._seedable = dict.fromkeys(_c_generators.inherited())
+        generators = *self._new_generators(everywhere=True), *self._seedable
         self._watched = [_Watched(it, state(it)) for it in generators]
+
+    def follow_globals(self) -> None:
+        """In a new worker, if a function seeds one of those. Otherwise `Watch` warns of any draw."""
+        self._seedable.update(dict.fromkeys(followed(_seed_of)))
 
     def look(self, task: int | None) -> None:
         """After a call. A reducer has no task."""
@@ -74,7 +79,7 @@ class Draws:
                 self._note(it.seed, it.generator, "rested" if it.state == before else "drawn")
             elif it.state != before:
                 self._claim(it, task)
-        for generator in [it for it in self._of_c if it.is_seeded]:
+        for generator in [it for it, seed in self._seedable.items() if seed or it.is_seeded]:
             self._follow_seeded(generator, task)
         self._looks += 1
         # A search of all objects may cost more than a call, and so is made ever less often.
@@ -122,15 +127,15 @@ class Draws:
             if is_second:
                 self._note(watched.seed, generator, "drawn")
 
-    def _follow_seeded(self, generator: CGenerator, task: int | None) -> None:
+    def _follow_seeded(self, generator: CGenerator | GlobalGenerator, task: int | None) -> None:
         """Only a later call shows whether each seeds it, or only a worker's first."""
-        if not (seed := self._of_c[generator]):
+        if not (seed := self._seedable[generator]):
             seed = self._compare_seed(generator, (generator.name, generator.seed()), task)
-            self._of_c[generator] = seed
+            self._seedable[generator] = seed
             self._note(seed, generator, "rested")
             generator.mark()
         elif (has_gone_on := generator.has_gone_on()) is not None:
-            del self._of_c[generator]
+            del self._seedable[generator]
             if has_gone_on:
                 self._note(seed, generator, "drawn")
 
@@ -150,7 +155,7 @@ class Draws:
             remember(self._folder / name, self._name_of(generator))
 
     def _name_of(self, generator: Any) -> str:
-        if isinstance(generator, CGenerator):
+        if isinstance(generator, (CGenerator, GlobalGenerator)):
             return generator.name
         for variable, read in self._variables:
             value = read()

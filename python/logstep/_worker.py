@@ -96,6 +96,8 @@ def serve(
     faulthandler.enable(2)
     sys.stderr = stderr = _Stderr(sys.stderr)
     watch.start()
+    if watch.calls_seed:
+        draws.follow_globals()
     _stops.forget_signals()
     worker = os.getpid()
     # A child of a function's `os.fork()` must not speak for the worker.

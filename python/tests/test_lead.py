@@ -232,7 +232,9 @@ def test_no_host_goes_on_once_the_first_hosts_own_code_has_failed(launch):
 
 
 def test_an_error_that_may_be_the_hosts_is_tried_on_just_one_other(launch):
-    between = "if turn and job.is_first_host: open('ran', 'a').write('x'), open('missing')" + THEN
+    # A script that comes after the failure takes itself for the next launch.
+    between = "open(f'signs/{host}', 'w'), [until(f'signs/{it}', 600) for it in range(4)]" + THEN
+    between += "if turn and job.is_first_host: open('ran', 'a').write('x'), open('missing')" + THEN
     said = assert_ends(launch(between + "replace('0')", hosts=4), [1] * 4, None)
     assert Path("ran").read_text() == "xx" and said.count("failed: FileNotFoundError") == 2
 

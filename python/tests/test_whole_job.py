@@ -8,9 +8,11 @@ import sys
 import venv
 from functools import partial
 from pathlib import Path
+from textwrap import dedent
 
 import logstep
 import pytest
+from conftest import FIRST_LINES
 from test_faults import await_true
 from test_lead import ROUNDS, assert_ends, ends_of, launch  # noqa: F401
 
@@ -115,6 +117,24 @@ def test_nor_is_anything_else_changed_that_two_steps_use(start, run, parts):
     run(script, status=1), run(script, "--overwrite")
 
 
+LISTS = "os.listdir('d')"
+
+
+@pytest.mark.parametrize("by_tasks", [(0, 1), (1, 0)])
+def test_nor_a_folder_that_both_the_script_and_tasks_list(start, by_tasks):
+    uses = [f"in_a_task(lambda: {LISTS})" if it else LISTS for it in by_tasks]
+    _, statuses, said = change_midway(start, "touch d/b", "0", *uses)
+    assert statuses == [1] and "now has the entry b" in said
+
+
+def test_but_all_may_list_the_folder_of_the_scripts_log():
+    os.mkdir("d"), Path("go").touch()
+    script = USES_TWICE.format(before=LISTS, use=LISTS, between=LISTS)
+    Path("job.py").write_text(FIRST_LINES + dedent(script))
+    for _ in range(2):
+        assert not os.system(f"{sys.executable} job.py >d/said 2>&1"), Path("d/said").read_text()
+
+
 def test_nor_a_file_that_the_script_reads_and_then_rewrites(start):
     _, statuses, said = change_midway(start, "echo new >d/a", READS, "", f"put('d/a', {READS})")
     assert statuses == [1] and "has read two versions" in said
@@ -133,6 +153,8 @@ def test_nor_a_file_that_the_script_reads_and_then_rewrites(start):
         (":", "(os.path.exists('d/b'), os.listdir('d'))", "", "put('d/b')"),
         (":", "os.listdir('d')", "", "in_a_task(lambda: os.rename('d/a', 'd/b'))"),
         (":", "os.listdir('d')", "", "with logstep.Job('d/inner') as it: it.run([(0, 0)])"),
+        ("touch d/b", "0", LISTS, f"{LISTS}, in_a_task(lambda: {LISTS})"),
+        (":", LISTS, f"{LISTS}, __import__('logging').basicConfig(filename='d/said')", LISTS),
         ("touch d/a", "os.path.getsize('d/a')"),
         ("touch d/.a.swp", "len(os.listdir('d')) > 0"),
         ("touch slurm-2.out", "os.popen(sys.executable + ' tool.py').read()"),

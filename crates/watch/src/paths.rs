@@ -120,6 +120,8 @@ pub struct Paths {
     presumed: HashSet<PathBuf>,
     /// What the processes have made in the host's own folders, for this record or an earlier one.
     scratch: HashSet<PathBuf>,
+    /// See [`ignore_log`](Self::ignore_log).
+    logs: HashSet<PathBuf>,
     /// Those of them that no other attempt can know of.
     temporary: HashSet<PathBuf>,
     /// See [`note_code`](Self::note_code).
@@ -148,6 +150,7 @@ impl Paths {
             updatable: HashSet::new(),
             presumed: HashSet::new(),
             scratch: HashSet::new(),
+            logs: HashSet::new(),
             temporary: HashSet::new(),
             uncompared_code: HashSet::new(),
             refreshed: HashSet::new(),
@@ -156,6 +159,14 @@ impl Paths {
 
     pub fn share(&mut self, folder: &Path) {
         self.folders = self.folders.clone().for_script(folder).sharing(folder);
+    }
+
+    /// A worker's listings still have its name, as has the engine's own when that is held against them.
+    pub fn ignore_log(&mut self, real: &Path) {
+        if !self.is_script && self.folders.shares(real) {
+            self.logs.insert(real.to_owned());
+        }
+        self.ignore(real);
     }
 
     pub fn ignore(&mut self, path: &Path) {
@@ -542,7 +553,11 @@ impl Paths {
             let folder = self.folders.working().join(&path);
             if let Version::Listing(mut names) = Version::of_listing(&folder)? {
                 let place = self.folders.place_of(&folder);
-                names.retain(|name, _| self.folders.place_of(&folder.join(name)) == place);
+                let real = (!self.logs.is_empty()).then(|| self.real_path(&folder, true));
+                names.retain(|name, _| {
+                    self.folders.place_of(&folder.join(name)) == place
+                        || real.as_ref().is_some_and(|it| self.logs.contains(&it.join(name)))
+                });
                 self.uses.push(Use { path, version: Version::Listing(names) });
             }
         }

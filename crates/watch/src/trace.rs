@@ -507,7 +507,7 @@ impl Tracer<'_> {
             if name == "1" || name == "2" || tracee.appends_to(&name) {
                 // A log grows by no call that is seen.
                 let log = fs::read_link(link.path()).ok().filter(|it| it.is_absolute());
-                log.inspect(|log| self.tree.paths().ignore(log));
+                log.inspect(|log| self.tree.paths().ignore_log(log));
                 continue;
             }
             let access = match link.metadata().map(|it| it.mode() & 0o600) {

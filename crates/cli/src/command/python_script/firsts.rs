@@ -94,7 +94,12 @@ impl Stretch {
     pub fn add(&mut self, reads: Vec<Use>) {
         self.before_changes.get_or_insert_with(|| {
             let mut earlier = HashMap::new();
-            reads.iter().filter_map(|it| earlier.insert(&it.path, it)).cloned().collect()
+            reads
+                .iter()
+                .filter(|it| it.version.is_read())
+                .filter_map(|it| earlier.insert(&it.path, it))
+                .cloned()
+                .collect()
         });
         self.reads.extend(reads);
     }
@@ -154,10 +159,14 @@ impl Firsts {
             }
             match self.first(&path, &found).map(|it| it.by_tasks) {
                 Some(true) => self.check(&path, &found)?,
-                Some(false) => {}
-                None => self.insert(path, found),
+                // It may have been waiting for a name to appear.
+                Some(false) if !found.is_listing() => {}
+                _ => self.insert(path, found),
             }
         }
+        // Its new listings may be of before those changes.
+        self.forget(&stretch.unseen);
+        self.forget(&stretch.changed);
         Ok(())
     }
 

@@ -130,8 +130,8 @@ impl Script {
         let uses = watcher.take_uses().inspect_err(|_| self.resume(thread))?;
         self.settle();
         let uses = uses.into_iter().map(|it| Use { path: working.join(it.path), ..it });
-        let reads =
-            uses.clone().filter(|it| it.version.is_read() && !self.guard.is_cache(&it.path));
+        let is_read = |it: &Use| it.version.is_read() || matches!(it.version, Version::Listing(_));
+        let reads = uses.clone().filter(|it| is_read(it) && !self.guard.is_cache(&it.path));
         let reads = Vec::from_iter(reads);
         let mut state = self.state.lock();
         state.stretch.add(reads);
@@ -152,6 +152,9 @@ impl Script {
             let all = state.changed.keys().chain(&state.updatable).chain(&state.changed_by_jobs);
             stretch.unseen.extend(all.cloned());
         }
+        // Its own listings leave out its logs.
+        let logs = [1, 2].map(|it| fs::read_link(format!("/proc/{}/fd/{it}", job.process)));
+        stretch.unseen.extend(logs.into_iter().flatten());
         held.retain(|it| state.changed.contains_key(it) || state.updatable.contains(it));
         drop(state);
         job.add_stretch(stretch, imports)?;

@@ -6,7 +6,7 @@
 
 **Cause.** `Job.run` paused the watcher for all of the script's processes, and only then went through `tasks`.
 
-**Fix.** The list is made before the pause, and that holds only for the calling thread and what it starts. Other threads' reads count for the next step.
+**Fix.** The list is made before the pause, and that holds only for the calling thread and what it starts. Other threads' reads count for the next step, but not those of files that the job is changing: at first a thread that showed progress failed the job.
 A thread may read before a step in one launch, and during it in the next. So a read that only one launch has made is held over to later steps.
 
 **Test.** `test_what_a_thread_reads_counts_whether_or_not_a_step_is_running` in `python/tests/test_script_inputs.py`, and `test_tasks_that_are_listed_lazily_count_as_the_scripts_listing` in `test_script_files.py`.

@@ -22,7 +22,7 @@ Above the block, the job is not known yet, and nothing shows whether clearing do
 If the job then refuses the script, the file is put back, and its step still holds. If the launch is killed first, the next does that.
 
 At first it was put back in any case. An independent test then lost a new file that the script had moved in, and a backup that came back as a hard link.
-So a file goes back only where nothing is, only if it has no other name, and not into a folder that was moved in. Otherwise the refusal says where it is.
+So a file goes back only where nothing is, only if it has no other name, and only if the script has made, moved or replaced no file there or elsewhere, since a later test got two deliveries mixed. Otherwise the refusal says where it is.
 A file that is emptied is copied, if it has up to 1 GiB. To give it a new inode instead let two launches hold one `flock`.
 
 | To know the job above its block | Outcome |

@@ -7,6 +7,7 @@ itself has changed since, in a later step or in the script.
 from __future__ import annotations
 
 import os
+import sys
 from collections import Counter
 from itertools import islice
 from pathlib import PurePath
@@ -43,6 +44,7 @@ class Files:
 
     def __init__(self, job: int, trusts_dates: bool, assumed: list[str]) -> None:
         self._job, self._trust = job, {"trusts_dates": trusts_dates, "assumed": assumed}
+        self._assumed = assumed
         # The `input_places` and `named_inputs` of the step that the script is at.
         self.places: list[str] = []
         self.inputs: list[str] = []
@@ -57,7 +59,8 @@ class Files:
 
     def undone(self, step: int | None) -> str | None:
         """A path that its tasks, or any, have changed, and the script has then cleared."""
-        path: str | None = ask_of(self._job, "undone", step=step, assumed=self._trust["assumed"])
+        assumed = self._assumed + ([] if step else open_logs())
+        path: str | None = ask_of(self._job, "undone", step=step, assumed=assumed)
         return path
 
     def moved_on(self, step: int) -> str | None:
@@ -85,6 +88,12 @@ class Files:
     def settle(self, step: int) -> None:
         """In the lead, once the engine has left a step."""
         ask_of(self._job, "settle_step", step=step)
+
+
+def open_logs() -> list[str]:
+    """The files of `logging`'s handlers."""
+    handlers = [it() for it in getattr(sys.modules.get("logging"), "_handlerList", ())]
+    return [it.baseFilename for it in handlers if hasattr(it, "baseFilename")]
 
 
 def input_places(tasks: Iterable[Any], ignored: list[str]) -> list[str]:

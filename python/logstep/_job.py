@@ -13,7 +13,7 @@ from ._calls import Step
 from ._causes import Causes
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
-from ._files import Files, input_places, named_inputs
+from ._files import Files, input_places, named_inputs, open_logs
 from ._identity import EARLIER, RESTARTS, RUN, Identity
 from ._inherited import refuse_lost_pools
 from ._keys import Key
@@ -120,6 +120,7 @@ class Job:
                 self._as_given, assumed, self._listed("host_path"), bool(self._place.launch)
             )
             command = digest([_code_digest(), self._script_inputs.arguments()])
+            paths["assumed"] = assumed + open_logs()
             insist(lambda: self._lead.enter(self._run, self._series, command, **paths))
             self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
             patiently(self._set_out)

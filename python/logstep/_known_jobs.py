@@ -51,7 +51,7 @@ def putting_back_if_refused() -> Iterator[None]:
         yield
     except BaseException:
         for path, place in ask("put_back") if _Launch.notes else ():
-            warn(f"the script has replaced {path}. Until the job goes on, the old one is {place}")
+            warn(f"the script has cleared {path}. Until the job goes on, the old one is {place}")
         raise
 
 

@@ -21,7 +21,6 @@ def spares():
     [
         CLEARS,
         "os.system('rm -f chunks/*')",
-        "os.system('mv chunks trash; rm -rf trash')",
     ],
 )
 def test_a_saved_steps_files_are_back_and_the_step_still_holds(run, halted, clear):  # noqa: F811
@@ -37,7 +36,7 @@ def test_a_saved_steps_files_are_back_and_the_step_still_holds(run, halted, clea
 
 
 def kept_in(said, path):
-    return Path(re.search(f"has replaced {path}. .* the old one is (.*)", said)[1])
+    return Path(re.search(f"has cleared {path}. .* the old one is (.*)", said)[1])
 
 
 @pytest.mark.parametrize(
@@ -59,6 +58,14 @@ def test_nothing_is_put_back_over_what_has_taken_its_place(run, halted, replace)
     for path in ["chunks/0"] + ["chunks/1"] * ("rm -r" in replace):
         kept_in(said, path).rename(path)
     assert "step 1 is reused" in run(script)
+
+
+@pytest.mark.parametrize("add", ["mv new chunks", "cp new chunks; rm new", "mkdir chunks/new"])
+def test_nor_beside_it(run, halted, add):  # noqa: F811
+    script = halted(above=f"os.path.exists('stop') and os.system('rm chunks/*; {add}')")
+    Path("stop").touch(), Path("new").touch()
+    assert kept_in(run(script, status=1), "chunks/1").read_text() == "1"
+    assert os.listdir("chunks") == ["new"]
 
 
 def test_nor_what_has_only_been_moved(run, halted):  # noqa: F811

@@ -258,6 +258,22 @@ def test_what_a_thread_reads_counts_whether_or_not_a_step_is_running(run, first_
     write("v", "old"), run(text)
 
 
+def test_but_not_its_looks_at_a_file_that_a_task_is_writing(run):
+    run("""
+        import threading
+        def until(sign):
+            while not os.path.exists(sign): time.sleep(0.01)
+        def show_progress(): until("signs"), open("rows").read(), open("ran", "w").close()
+        def work(n):
+            with open("rows", "w", 1) as rows:
+                print(1, file=rows), open("signs", "w").close(), until("ran"), print(2, file=rows)
+            yield n, n
+        with logstep.Job("out", threads=1) as job:
+            threading.Thread(target=show_progress).start()
+            job.run(job.run([0], map=work))
+    """)
+
+
 def test_a_comment_does_not_put_off_the_watch():
     script("'old'", before="# It need not be unwatched.\n"), stop()
     assert shell("JOB").stdout == OLD

@@ -53,8 +53,12 @@ def test_both_stop_if_it_has_cleared_the_first_ones_files(start, run, above, tas
     assert ends_of([first])[0] == [1] and not os.path.exists("out")
 
 
-def test_one_that_has_begun_a_file_does_not_wait(start, run):
-    first = start(script := "    open('table', 'w').write('head')" + WAITS)
+@pytest.mark.parametrize(
+    "begin",
+    ["open('table', 'w').write('head')", "logging.basicConfig(filename='log', filemode='w')"],
+)
+def test_one_that_has_begun_a_file_does_not_wait(start, run, begin):
+    first = start(script := f"    import logging; {begin}; logging.error('here')" + WAITS)
     await_true(Path("paused").exists)
     assert "wait for it, or stop it first" in run(script, status=1)
     Path("go").touch()

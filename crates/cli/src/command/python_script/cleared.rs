@@ -3,7 +3,7 @@
 //! Nothing shows there whether that does harm: the script may go on to pass `overwrite=True`, to remove
 //! the state folder too, or to run another job. So the call is let through, but the file first gets a
 //! second name in `STATE/cleared`. If the job then refuses the script, the file is put back.
-//! That never replaces anything, and never gives a file a second name.
+//! That is done only if the script has added nothing. It never replaces a file, or gives one a second name.
 //!
 //! Files of another file system are kept in a hidden folder on that, to which `cleared/at-*` leads.
 
@@ -29,6 +29,7 @@ use super::{
     job::{Job, real},
     known::{Known, Search, is_the_users},
     made::is_there,
+    pass::clears,
 };
 
 const FOLDER: &str = "cleared";
@@ -53,6 +54,8 @@ struct State {
     search: Option<Search>,
     /// The jobs that the script may yet come to.
     expected: Vec<Expected>,
+    /// Whether it has made, moved or replaced a file. Old ones must then not get among the new.
+    has_added: bool,
     /// Once it has come to one, the earlier launch that did so too, if any did.
     is_like: Option<Option<String>>,
 }
@@ -75,26 +78,34 @@ impl Cleared {
         self.0.lock().search.get_or_insert(search);
     }
 
-    /// Before a call clears a path.
+    /// Before a call changes a path.
     pub fn keep(&self, path: &Path, act: Act, is_in_block: bool) {
-        let Ok(found) = fs::symlink_metadata(path) else {
-            // Then it is a rename to that path.
-            if act == Act::Remove {
-                self.0.lock().expected.iter().for_each(|it| it.note_arrival(path));
-            }
-            return;
-        };
-        if act == Act::Begin && !(1..=COPIED_BYTES).contains(&found.len()) {
-            return;
-        }
         let mut state = self.0.lock();
-        if !is_in_block && state.is_like != Some(None) {
-            state.expect_jobs_near(path);
+        let may_search = !is_in_block && state.is_like != Some(None);
+        if !may_search && state.expected.is_empty() {
+            return;
         }
-        for expected in &mut state.expected {
-            // To fail the call would leave stale files to a script that ignores errors as it clears.
-            _ = expected.keep(path, act);
+        let found = fs::symlink_metadata(path).ok();
+        let fits = |it: &fs::Metadata| act != Act::Begin || (1..=COPIED_BYTES).contains(&it.len());
+        if clears(act) && found.as_ref().is_some_and(fits) {
+            if may_search {
+                state.expect_jobs_near(path);
+            }
+            for expected in &mut state.expected {
+                // To fail the call would leave stale files to a script that ignores errors as it clears.
+                _ = expected.keep(path, act);
+            }
         }
+        let is_kept = state.expected.iter().any(|it| it.kept.contains(path));
+        state.has_added |= match act {
+            Act::Move => true,
+            Act::MakeName => !is_kept,
+            Act::Remove => found.is_none(),
+            _ => found.is_none() || is_kept,
+        };
+        let has_added = state.has_added;
+        let shelves = state.expected.iter_mut().flat_map(|it| &mut it.shelf);
+        shelves.filter(|_| has_added).for_each(Shelf::supplant);
     }
 
     /// As the script comes to a job. The jobs of launches that did not are no longer expected.
@@ -173,14 +184,6 @@ impl Expected {
         Ok(())
     }
 
-    /// Old files must not get among those of a folder that is moved to where they were.
-    fn note_arrival(&self, top: &Path) {
-        let mut rest = self.kept.range::<Path, _>((Bound::Excluded(top), Bound::Unbounded));
-        if rest.next().is_some_and(|it| it.starts_with(top)) {
-            _ = File::create(self.job.in_state(FOLDER).join(SUPPLANTED));
-        }
-    }
-
     fn give_up(self) {
         self.shelf.inspect(Shelf::remove);
     }
@@ -242,6 +245,13 @@ impl Shelf {
             self.remove_if_empty();
         }
         Ok(())
+    }
+
+    fn supplant(&mut self) {
+        let sign = self.folders[0].join(SUPPLANTED);
+        if self.files.insert(SUPPLANTED.into(), sign.clone()).is_none() {
+            _ = File::create(sign);
+        }
     }
 
     /// Where it has the only name of what was at a path.

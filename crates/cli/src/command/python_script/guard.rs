@@ -397,7 +397,7 @@ impl Guard {
                 return Ok(Some(Bar::Hindered { path: job.name_of(&it.path), kind: it.kind }));
             }
         }
-        if clears(act) {
+        if act.is_change() {
             script.cleared.keep(path, act, script.is_in_block());
         }
         Ok(None)

@@ -90,6 +90,8 @@ enum Request {
         place: Option<Place>,
         may_lead: bool,
         has_waited: bool,
+        /// What it may have cleared without harm to a running job.
+        assumed: Vec<PathBuf>,
         ignored: Vec<PathBuf>,
     },
     OfJob {
@@ -218,7 +220,11 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::EndPrograms => json!(script.end_programs()),
         Request::LeaveStatusIn { folder } => json!(script.leave_status_in(folder)),
         Request::Pause { thread } => json!(script.pause(thread)?),
-        Request::Resume { thread } => json!(script.resume(thread)),
+        Request::Resume { thread } => {
+            let sorted = script.sort_reads_in_pause();
+            script.resume(thread);
+            json!(sorted?)
+        }
         Request::Restart { takes_over } => json!(script.restart(takes_over)),
         Request::SharedVariables { once_unfrozen, variables, host_vars, words } => {
             let all = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
@@ -241,10 +247,12 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
             place,
             may_lead,
             has_waited,
+            assumed,
             ignored,
         } => {
             let mut job = Job::new(state.clone(), &output, working, run, process, &ignored)?;
-            let undone = || Ok(job.any_undone(&Trust::default(), &script.changed())?.is_some());
+            let trust = Trust { dates: false, assumed };
+            let undone = || Ok(job.any_undone(&trust, &script.changed())?.is_some());
             let may_wait =
                 !script.changed().iter().any(|it| it.1.how >= Change::Write && job.shares(it.0));
             let past = Past { may_lead, may_wait, has_waited, has_undone_work: &undone };

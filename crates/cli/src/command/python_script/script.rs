@@ -70,6 +70,9 @@ struct State {
     updatable: HashSet<PathBuf>,
     /// What it has done since it last came to a step.
     stretch: Stretch,
+    /// The paths in its latest record, and what its other threads have read in the pause after that.
+    last_used: HashSet<PathBuf>,
+    read_in_pause: Vec<Use>,
     stopped_for: Duration,
     /// The folder in which to leave its exit status.
     exits: Option<PathBuf>,
@@ -127,7 +130,9 @@ impl Script {
     pub fn pause(&self, thread: u32) -> Result<Vec<Seen>> {
         self.change_pauses(|paused| paused.push(thread));
         let Some((watcher, working)) = self.watcher.get() else { return Ok(Vec::new()) };
-        let uses = watcher.take_uses().inspect_err(|_| self.resume(thread))?;
+        let taken = watcher.take_uses().inspect_err(|_| self.resume(thread))?;
+        let uses = [std::mem::take(&mut self.state.lock().read_in_pause), taken].concat();
+        self.state.lock().last_used = uses.iter().map(|it| it.path.clone()).collect();
         self.settle();
         let uses = uses.into_iter().map(|it| Use { path: working.join(it.path), ..it });
         let is_read = |it: &Use| it.version.is_read() || matches!(it.version, Version::Listing(_));
@@ -194,6 +199,24 @@ impl Script {
 
     pub fn note_engines_end(&self) {
         self.state.lock().has_engine_ended = true;
+    }
+
+    /// Before a pause ends. A thread that shows progress reads the job's own files while they grow, so those are
+    /// left out.
+    pub fn sort_reads_in_pause(&self) -> Result<()> {
+        let Some((watcher, working)) = self.watcher.get() else { return Ok(()) };
+        let mut reads = watcher.take_uses()?;
+        let state = self.state.lock();
+        reads.retain(|it| it.version.is_read() && !state.last_used.contains(&it.path));
+        let Some(job) = state.jobs.last().filter(|_| !reads.is_empty()).cloned() else {
+            return Ok(());
+        };
+        drop(state);
+        let mut own = job.changed_from(job.progress().step.max(1))?;
+        own.extend(self.changed().into_keys());
+        reads.retain(|it| !own.contains(&real(&working.join(&it.path))));
+        self.state.lock().read_in_pause.extend(reads);
+        Ok(())
     }
 
     pub fn resume(&self, thread: u32) {

@@ -31,13 +31,13 @@ A file that is emptied is copied, if it has up to 1 GiB. To give it a new inode 
 | A list of jobs in the home folder | Taken out. logstep promises to write only to the output and the state folder, and a check of that failed. |
 | **Search for state folders with a note of this script** | Chosen (`python_script/known`). It looks near the cleared path, the working folder, and each word of the code and the command. A wrong guess costs only a link. |
 
-**No fix is possible** for two things.
+**Open.** A cleared file is still lost if no word of the script leads near its state folder, if it is emptied and had over 1 GiB, or if storage has no hard links. The resume is then refused.
+Nor is one of the script's own put back if the refusal comes only at a step, though the earlier command makes that again.
 
-- A script may compute its output's path from anything, after it has cleared. If no word leads near that path, only running it on would find the job, and by then the file is gone. The resume is then refused, as it is on storage without hard links.
-- A script that drops a table in its SQLite database and makes it again is refused on a rerun. Up to its first write, it has made the same calls as one that adds its rows a second time, and a refusal must come before that write. To remove the file first works.
+**No fix is possible** for a script that drops a table in its SQLite database and makes it again, which is refused on a rerun. Up to its first write, it has made the same calls as one that adds its rows a second time, and a refusal must come before that write. To remove the file first works.
   To empty it for the script would lose the rows of other jobs, since those of an array often share one.
 
-**Test.** `python/tests/test_early_clearing.py`, and `test_script_files.py` from `test_a_guarded_result_is_written_though_the_first_host_is_lost_in_it` on. The last of those is expected to fail.
+**Test.** `python/tests/test_early_clearing.py`, and `test_script_files.py` from `test_a_guarded_result_is_written_though_the_first_host_is_lost_in_it` on. The last of each is expected to fail.
 
 **Cost.** Hosts that have left work to the first exit only when that does. A script that clears a file above its block lists up to 200 folders, and makes a link for each of a job's files. Their room is freed only at the block.
 A file that is put back has a new change time, so a large one that tasks have read needs `trust_dates`.

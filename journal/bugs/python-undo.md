@@ -13,9 +13,9 @@ After an `undo`, the earlier command knows them by their settings, and puts all 
 
 At first each step was kept by itself, as its turn came. By then an earlier step had written over its files, so that served only jobs that change none.
 
-**No fix is possible** without room for all of a job's files twice: bytes that a task writes over are gone. The smallest 1,000 files are copied, up to 1 GiB. Up to 10,000 get a hard link, which serves if tasks rename theirs into place.
+**Open.** Bytes that a task writes over are gone, and to keep all would take room for a job's files twice. So only the smallest 1,000 files are copied, up to 1 GiB. Up to 10,000 get a hard link, which serves if tasks rename theirs into place.
 If another has changed, or the script has cleared it, the earlier command is refused, and `overwrite=True` does the step again.
 
-**Test.** `python/tests/test_undo.py`, and the last three of `test_overwrite.py`.
+**Test.** `python/tests/test_undo.py`, and the last three of `test_overwrite.py`. `test_undo_brings_back_files_of_any_size` is expected to fail.
 
 **Cost.** All hosts wait for those copies. They stay in the state folder with the replaced variables and steps, for the owner alone, until the output is there.

@@ -17,13 +17,13 @@ from ._objects import is_a
 class GlobalGenerator:
     def __init__(self, name: str, generator: Any, seed_of: Callable[[Any], Any]) -> None:
         self.name, self._generator, self._seed_of = name, generator, seed_of
-        self._has_heard_seeding = False
+        self._twister, self._has_heard_seeding = generator, False
         if isinstance(generator, random.Random):
             # Seeding sets this attribute, which a mark removes. Its default has the same effect.
             random.Random.gauss_next = None  # type: ignore[attr-defined]
         else:
-            self._generator = generator._bit_generator
-            generator._bit_generator = watched_bits(self._generator, self._hear)
+            self._twister = generator._bit_generator
+            generator._bit_generator = watched_bits(self._twister, self._hear)
         self.mark()
 
     @property
@@ -32,7 +32,7 @@ class GlobalGenerator:
         return self._has_heard_seeding or "gauss_next" in getattr(self._generator, "__dict__", ())
 
     def seed(self) -> Any:
-        return self._seed_of(self._generator)
+        return self._seed_of(self._twister)
 
     def mark(self) -> None:
         self._marked, self._has_heard_seeding = state(self._generator), False

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from test_script_files import chunks, files_here, halted  # noqa: F401
+from test_script_files import Spoilt, chunks, files_here, halted  # noqa: F401
 
 CLEARS = "shutil.rmtree('chunks', ignore_errors=True)"
 
@@ -141,3 +141,11 @@ def test_a_step_no_longer_holds_if_nothing_leads_to_its_job(run, clear):
     os.remove("stop")
     assert "the script then removed or emptied it" in run(script, status=1)
     assert run(script, "--overwrite").startswith("[(0, 2)]")
+
+
+@pytest.mark.xfail(strict=True, raises=Spoilt, reason="the job is not found")
+def test_and_its_files_are_back(run):
+    script = chunks(above=CLEARS).replace('"out"', '"tuo/c/b/a"[::-1]')
+    os.makedirs("a/b/c"), run(script, status=1), run(script, status=1)
+    if not os.path.exists("chunks/0"):
+        raise Spoilt

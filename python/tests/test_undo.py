@@ -8,6 +8,7 @@ from pathlib import Path
 import logstep
 import pytest
 from test_faults import ran
+from test_resumes import Refused
 
 # Each round's task rewrites the file that the one before has made, and the script keeps a table.
 ROUNDS = """
@@ -72,6 +73,15 @@ def test_a_step_is_not_reused_over_a_file_that_was_too_large_to_copy(run):
     assert "cannot be brought back" in run(script, status=1)
     run(script, "--overwrite")
     assert list(logstep.read("out")) == [(0, "old0old1head row row")]
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="only so much is copied")
+def test_undo_brings_back_files_of_any_size(start, run):
+    script = "    logstep._superseded._COPIED_BYTES = 1" + ROUNDS
+    steer("1"), run(script, status=3), run(script.replace("old{", "new{"), "--overwrite", status=3)
+    undo()
+    if "cannot be brought back" in start(script).communicate(timeout=120)[1]:
+        raise Refused
 
 
 def test_a_job_is_complete_again_once_its_overwrite_has_been_given_up(run):

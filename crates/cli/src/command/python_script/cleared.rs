@@ -110,7 +110,7 @@ impl Cleared {
 
     /// As the script comes to a job. The jobs of launches that did not are no longer expected.
     pub fn come_to(&self, folder: &Path) {
-        let State { search, expected, is_like } = &mut *self.0.lock();
+        let State { search, expected, is_like, .. } = &mut *self.0.lock();
         let launch = search.as_mut().and_then(|it| it.come_to(folder)).map(|it| it.first);
         expected
             .extract_if(.., |it| Some(&it.launch) != launch.as_ref())

@@ -165,8 +165,8 @@ impl Firsts {
             }
         }
         // Its new listings may be of before those changes.
-        self.forget(&stretch.unseen);
-        self.forget(&stretch.changed);
+        self.excuse_names(&stretch.unseen);
+        self.excuse_names(&stretch.changed);
         Ok(())
     }
 
@@ -219,6 +219,10 @@ impl Firsts {
             };
             self.is_stored &= self.targets.extract_if(is_changed).count() == 0;
         }
+        self.excuse_names(changed);
+    }
+
+    fn excuse_names(&mut self, changed: &HashSet<PathBuf>) {
         let mut by_folder = HashMap::<_, Vec<_>>::new();
         for path in changed.iter().filter(|_| !self.listings.is_empty()) {
             by_folder.entry(path.parent()).or_default().extend(path.file_name());

@@ -221,9 +221,9 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::LeaveStatusIn { folder } => json!(script.leave_status_in(folder)),
         Request::Pause { thread } => json!(script.pause(thread)?),
         Request::Resume { thread } => {
-            let sorted = script.sort_reads_in_pause();
-            script.resume(thread);
-            json!(sorted?)
+            // An error of storage must not hide why the script has left its step.
+            _ = script.sort_reads_in_pause();
+            json!(script.resume(thread))
         }
         Request::Restart { takes_over } => json!(script.restart(takes_over)),
         Request::SharedVariables { once_unfrozen, variables, host_vars, words } => {

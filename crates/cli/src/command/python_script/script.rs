@@ -132,7 +132,8 @@ impl Script {
         let Some((watcher, working)) = self.watcher.get() else { return Ok(Vec::new()) };
         let taken = watcher.take_uses().inspect_err(|_| self.resume(thread))?;
         let uses = [std::mem::take(&mut self.state.lock().read_in_pause), taken].concat();
-        self.state.lock().last_used = uses.iter().map(|it| it.path.clone()).collect();
+        self.state.lock().last_used =
+            uses.iter().filter(|it| it.version.is_read()).map(|it| it.path.clone()).collect();
         self.settle();
         let uses = uses.into_iter().map(|it| Use { path: working.join(it.path), ..it });
         let is_read = |it: &Use| it.version.is_read() || matches!(it.version, Version::Listing(_));
@@ -212,7 +213,7 @@ impl Script {
             return Ok(());
         };
         drop(state);
-        let mut own = job.changed_from(job.progress().step.max(1))?;
+        let mut own = job.changed_from(job.progress().step.max(1)).unwrap_or_default();
         own.extend(self.changed().into_keys());
         reads.retain(|it| !own.contains(&real(&working.join(&it.path))));
         self.state.lock().read_in_pause.extend(reads);

@@ -10,6 +10,9 @@
 | After a remount, a job with relative paths exited "with other inputs" | Its working folder was the old mount's, and had no path any more | Each process enters it again by its path, if that leads to the same inode (`linux/working_folder.rs`) |
 | A `touch` of the state folder during a launch failed all hosts | The job's own plan was judged by its date | Its checksum is enough |
 
-**Test.** `launch_outages`.
+**Open.** Planning maps the reference's letters, so an error in reading those kills the host by `SIGBUS`. To read them would cost each planner 750 MB, where it needs a few pages.
+And storage that is read-only for a moment, on all hosts, may still fail the job. That is far more often a wrong `--output`, which should be refused at once.
+
+**Test.** `launch_outages`, whose last two are expected to fail.
 
 **Cost.** A disk that stays full, or an index that stays unreadable, fails a launch after 30 s instead of at once. Each call of a job's code takes one `getcwd`.

@@ -95,3 +95,26 @@ fn a_touch_of_the_plan_as_it_loads_does_no_harm() {
     job.sh("touch -d tomorrow out.state/plans/*; rm hold");
     host.wait().assert_success();
 }
+
+/// See `journal/bugs/outage-at-launch-fails-the-job.md`. To a map, a cut is the same as an error.
+#[test]
+#[should_panic(expected = "it has died of a signal")]
+fn an_index_that_fails_to_be_read_in_planning_kills_no_host() {
+    let job = project();
+    job.write("hold", "");
+    job.write("ref.fa.alt", "");
+    let host = job.start_faulty(Calls::first("open64", "*ref.fa.alt"), Fault::Hold, "");
+    wait_until("it plans", || job.matching_calls() > 0);
+    job.sh(": >ref.fa.l2b; rm hold");
+    assert!(host.wait().status.code().is_some(), "it has died of a signal");
+}
+
+/// See the same page.
+#[test]
+#[should_panic(expected = "it has not waited")]
+fn a_launch_outlasts_a_moment_in_which_storage_is_read_only() {
+    let job = project();
+    let host =
+        job.start_faulty(Calls::first("mkdir", "*/out.state"), Fault::Error(Errno::ROFS), "");
+    assert!(host.wait().status.success(), "it has not waited");
+}

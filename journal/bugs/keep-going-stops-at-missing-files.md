@@ -14,7 +14,8 @@ An independent test of that fix found two faults in it. Of two samples that name
 And a delivered sample's lanes could not be archived, since all names were held to the last launch's while any source lacked a listing. Now only those of such sources are.
 
 **Open.** Where a finished output would be replaced, planning still refuses the launch. Its listing errors include rival evidence, which should not cost the finished job its seal, and they are not told apart.
+And while a sample is late, the lanes of one that was reused cannot be archived, since its listing names only its evidence.
 
-**Test.** `bad_samples::samples_whose_files_cannot_be_listed_hold_back_nobody` and the next two. The one after them is expected to fail.
+**Test.** `bad_samples::samples_whose_files_cannot_be_listed_hold_back_nobody` and the next two. The one after them, and the last, are expected to fail.
 
 **Cost.** Each epoch lists such a source again. Up to 255 others of its batch are listed twice.

@@ -3,7 +3,7 @@
 use crate::{
     delivery::{assert_as_fresh, campaign_of, run_afresh},
     harness::{Job, machine},
-    last_copy::project,
+    last_copy::{CALL, project},
 };
 
 fn failed_attempts(job: &Job) -> usize {
@@ -94,4 +94,15 @@ fn a_sample_that_is_found_bad_in_the_last_of_several_waves_holds_back_nobody() {
     run_afresh(&job);
     job.run("--threads 4 --overwrite").assert_success();
     assert_as_fresh(&job);
+}
+
+/// See `journal/bugs/keep-going-stops-at-missing-files.md`.
+#[test]
+#[should_panic(expected = "has vanished")]
+fn a_reused_sample_may_be_archived_while_anothers_files_are_late() {
+    let job = project().args(DELIVERING).args(["--reuse", "batch"]);
+    job.sh(&format!("sh sheet A; {CALL} --output batch; sh sheet A B; mv reads/B late"));
+    job.run("").assert_refused(&["no file matches"]);
+    job.sh("rm -r reads/A; mv late reads/B");
+    job.run("").assert_success();
 }

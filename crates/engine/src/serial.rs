@@ -38,6 +38,7 @@ use logstep_output::{
     self as output,
     access::{Links, take_over_access},
     checksums::LIST,
+    linked::Linker,
     replaced::{self, Tag},
 };
 use logstep_planning::{self as planning, safeguards};
@@ -81,7 +82,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     planning::out_folder::inherit_from_output(output, &scratch)?;
 
     let (staging, tag) = (scratch.join("output"), Tag::random());
-    let done = Serial::new(spec, plan, &slots, &scratch).and_then(|serial| {
+    let done = Serial::new(spec, &former_names, plan, &slots, &scratch).and_then(|serial| {
         used::Table::of(spec, None).into_iter().for_each(|it| serial.node.set_use_table(it));
         let warnings = serial.write(&staging)?;
         let cx = Context::new(serial.node.clone());
@@ -158,7 +159,7 @@ fn commit(spec: &JobSpec, staging: &Path, trash: &Path) -> Result<()> {
 
 struct Serial<'a> {
     job: &'a dyn Job,
-    output: &'a Path,
+    linker: Arc<Linker>,
     plan: Plan,
     shape: Shape,
     tasks: RangeSet,
@@ -179,6 +180,7 @@ struct Serial<'a> {
 impl<'a> Serial<'a> {
     fn new(
         JobSpec { job, output, options, .. }: &'a JobSpec,
+        former_names: &[[String; 2]],
         mut plan: Plan,
         slots: &Slots,
         scratch: &Path,
@@ -210,7 +212,7 @@ impl<'a> Serial<'a> {
         let tasks = sources::list_all(job, &mut plan, &node)?;
         Ok(Self {
             job,
-            output,
+            linker: Arc::new(Linker::new(output, former_names)),
             shape: Shape::of(&plan)?,
             tasks,
             plan,
@@ -238,7 +240,7 @@ impl<'a> Serial<'a> {
             let _ = fs::remove_dir_all(staging);
             fs::create_dir(staging)
                 .with_context(|| format!("cannot create {}", staging.display()))?;
-            let (outputs, list) = named_outputs::below(staging, self.output);
+            let (outputs, list) = named_outputs::below(staging, &self.linker);
             let cx = cx.with_outputs(outputs.clone());
             let mut file = cx.create_output(name)?;
             file.write_all(&header)?;
@@ -279,7 +281,7 @@ impl<'a> Serial<'a> {
             fs::remove_file(staging.join(name))?;
         }
         // These are counted apart, since one may have that file's name.
-        let (outputs, shards) = named_outputs::below(staging, self.output);
+        let (outputs, shards) = named_outputs::below(staging, &self.linker);
         for (shard, stretches) in &finish.shards {
             let mut file = cx.with_outputs(outputs.clone()).create_output(shard)?;
             file.write_all(&header)?;
@@ -362,7 +364,7 @@ impl<'a> Serial<'a> {
         attempt::retry(&cx, || {
             let (mut chained, files) = (Heap::for_group(group), Arc::<Appended>::default());
             let folder = self.workshop.join(format!("{:016x}", fastrand::u64(..)));
-            let (outputs, created) = named_outputs::below(&folder, self.output);
+            let (outputs, created) = named_outputs::below(&folder, &self.linker);
             let cx = match self.shape.may_append(stage) {
                 true => cx.with_append_sink(files.clone()).with_outputs(outputs.clone()),
                 false => cx.clone(),

@@ -184,7 +184,7 @@ impl JobRuntime {
             ),
             folders,
             is_storage_local: is_local(&node_state.spec.state),
-            linker: Linker::new(&node_state.spec.output),
+            linker: Linker::new(&node_state.spec.output, &plan.former_names),
             plan,
             sources,
             receipt_book: ReceiptBook::default(),

@@ -77,14 +77,15 @@ pub fn keep_files(
 }
 
 /// Keeps the files that an earlier job has left in the hidden folder, for a job that has saved none yet.
-pub fn keep_leftovers(job: &dyn Job, folders: &Folders, kept: &Path) -> Result<()> {
+/// Says whether there were any.
+pub fn keep_leftovers(job: &dyn Job, folders: &Folders, kept: &Path) -> Result<bool> {
     let unnamed = Vec::from_iter(unnamed::written_in(folders.out.path(), |_| true)?);
     if unnamed.is_empty() {
-        return Ok(());
+        return Ok(false);
     }
     match panics::catch("describe_discarded", || job.describe_discarded(&[], &[]))? {
-        more if more.is_empty() => Ok(()),
-        more => keep((&[], &unnamed), more, folders, kept),
+        more if more.is_empty() => Ok(false),
+        more => keep((&[], &unnamed), more, folders, kept).map(|()| true),
     }
 }
 

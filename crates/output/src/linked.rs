@@ -25,6 +25,8 @@ type DatedList = Arc<(List, SystemTime)>;
 pub struct Linker {
     /// Where the job's own is to lie.
     output: PathBuf,
+    /// See [`Delivery::former_names`](logstep_api::Delivery::former_names). They are in order.
+    former_names: Vec<[String; 2]>,
     lists: Mutex<BTreeMap<PathBuf, DatedList>>,
 }
 
@@ -36,8 +38,22 @@ pub struct Linked {
 }
 
 impl Linker {
-    pub fn new(output: &Path) -> Self {
-        Self { output: output.to_owned(), lists: Mutex::default() }
+    pub fn new(output: &Path, former_names: &[[String; 2]]) -> Self {
+        let mut former_names = former_names.to_vec();
+        former_names.sort();
+        Self { output: output.to_owned(), former_names, lists: Mutex::default() }
+    }
+
+    /// The files of the old output that the one of this `name` may replace. It may be named after a group.
+    fn predecessors(&self, name: &str) -> Vec<PathBuf> {
+        let (path, file) = (self.output.join(name), name.rsplit('/').next().unwrap_or(name));
+        let mut paths = vec![path.clone()];
+        for (group, suffix) in file.match_indices('.').map(|(at, _)| file.split_at(at)) {
+            let first = self.former_names.partition_point(|[it, _]| it.as_str() < group);
+            let own = self.former_names[first..].iter().take_while(|[it, _]| it == group);
+            paths.extend(own.map(|[_, former]| path.with_file_name(format!("{former}{suffix}"))));
+        }
+        paths
     }
 
     /// Puts the file `name` of an `earlier` output in the place of the empty `file` that has just been
@@ -50,11 +66,13 @@ impl Linker {
         cx: &Context,
     ) -> Option<Linked> {
         let (list, listed) = &*self.list_of(earlier)?;
+        let predecessors = self.predecessors(name);
         let name = if list.0.contains_key(name) { name } else { name.rsplit('/').next()? };
         let (original, path) = (fs::resolve(earlier.join(name)).ok()?, folder.path_of(file));
         fs::have_same_access(&original, &path).ok().filter(|&is_same| is_same)?;
         // It will be closed like any file that it replaces, and the original must not be.
-        if let Some(old) = fs::unless_absent(fs::access(self.output.join(name))).ok()?.flatten() {
+        for old in predecessors {
+            let Some(old) = fs::unless_absent(fs::access(old)).ok()?.flatten() else { continue };
             fs::access(&path).ok()?.filter(|own| own.narrowed_to(&old).grants_as(own))?;
         }
         fs::remove_file(&path).and_then(|()| fs::hard_link(&original, &path)).ok()?;

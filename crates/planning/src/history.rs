@@ -75,6 +75,14 @@ impl<'a> History<'a> {
         if self.records > 0 || !options.overwrite || options.state.is_some() {
             return Ok(());
         }
+        // Without that, nothing would tell what its samples were made from.
+        let manifest = output.join(EVIDENCE_MANIFEST);
+        if fs::unless_absent(patiently(|| fs::metadata(&manifest)))
+            .with_context(|| fs::unreadable(&manifest))?
+            .is_none()
+        {
+            return Ok(());
+        }
         let path = output.join(LIST);
         let text = fs::unless_absent(patiently(|| fs::read(&path)))
             .with_context(|| fs::unreadable(&path))?;

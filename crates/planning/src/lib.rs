@@ -147,16 +147,16 @@ pub fn prepare(
     if logstep_launcher::host_number(&spec.options).is_none() {
         logstep_inputs::names::tables::Table::own().leave(anchor, &spec.options);
     }
-    if planned.dependencies.shape.has_named_groups() {
-        lost_inputs::keep_inherited(spec, &folders, outset.records)?;
+    let mut has_kept = planned.dependencies.shape.has_named_groups()
+        && lost_inputs::keep_inherited(spec, &folders, outset.records)?;
+    if let Some(discard) = discard.as_ref().filter(|_| sealed.is_none()) {
+        has_kept |= lost_inputs::keep_discarded(spec, &folders, outset.records, &discard.tasks)?;
+    }
+    // Only now can the job see into that work.
+    if has_kept {
+        lost_inputs::check_against_kept(spec, &planned, saved.as_ref(), outset.records)?;
     }
     if let Some(discard) = &discard {
-        // Only now can the job see into that work.
-        if sealed.is_none()
-            && lost_inputs::keep_discarded(spec, &folders, outset.records, &discard.tasks)?
-        {
-            lost_inputs::check_against_kept(spec, &planned, saved.as_ref(), outset.records)?;
-        }
         let way_back = match superseded.last() == Some(&outset.records) {
             true => ". Until the new output is in place, `logstep undo` takes that back",
             false => "",

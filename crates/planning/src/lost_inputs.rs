@@ -213,22 +213,23 @@ pub fn keep_discarded(
 }
 
 /// Keeps the files that the launch after so many `records` would delete, though it has not discarded them: those of a
-/// job whose state folder is gone, and those that an `--overwrite` of release 0.2.0 has set aside.
-pub fn keep_inherited(spec: &JobSpec, folders: &Folders, records: u64) -> Result<()> {
+/// job whose state folder is gone, and those that an `--overwrite` of release 0.2.0 has set aside. Says whether there were any.
+pub fn keep_inherited(spec: &JobSpec, folders: &Folders, records: u64) -> Result<bool> {
     let log = CommitLog::open(&spec.state, "planner");
     let Some(last) = first_epoch(log.backwards(records))? else {
         let kept = Tag { log: <_>::default(), epoch: <_>::default() }.beside(&spec.output);
         return discarded::keep_leftovers(&*spec.job, folders, &kept);
     };
+    let mut has_kept = false;
     // Those releases did not record it.
     for &position in last.launch.superseded.iter().filter(|_| last.launch.machine.is_empty()) {
         if let Record::Epoch(opening) = log.read(position)?
             && !matches!(log.backwards(position).next().transpose()?, Some(Record::Sealed(_)))
         {
-            keep_discarded(spec, folders, position, &opening.launch.discards)?;
+            has_kept |= keep_discarded(spec, folders, position, &opening.launch.discards)?;
         }
     }
-    Ok(())
+    Ok(has_kept)
 }
 
 /// A campaign of release 0.1.0 has named groups only by its plan.

@@ -277,9 +277,13 @@ fn a_private_output_does_not_close_the_files_that_it_reuses() {
     }
     let site = Site::new();
     site.call("022", "--output out --keep-duplicates");
-    site.call("022", "--output batch");
+    site.call("022", "--output batch --deliver given");
     site.sh("chmod -R go-rwx out");
-    site.call("022", "--output out --overwrite --reuse batch");
+    site.call("022", "--output out --overwrite --reuse given");
+    site.sh("sed -i 's/^P0001,P0001/P0001,old/' c/samples.csv");
+    site.call("022", "--output renamed");
+    site.sh("chmod 600 renamed/samples/old.cram; sed -i 's/^P0001,old/P0001,P0001/' c/samples.csv");
+    site.call("022", "--output renamed --overwrite --reuse batch --deliver more");
     assert_eq!(site.sh("stat -c %a out/samples/P0001.cram batch/samples/P0001.cram"), "600\n644\n");
 }
 

@@ -238,7 +238,9 @@ fn a_new_patient_does_not_inherit_the_evidence_of_one_whose_folder_is_used_again
     job.sh("cp -r reads/C reads/A");
     call(&job, "--output later");
     job.sh("rm -r reads");
-    job.run("--reuse later").assert_success();
+    // A might as well be D's correction under other names.
+    job.run("--reuse later").assert_refused(&["that A had", "leave that output out of --reuse"]);
+    call(&job, "--output out --reuse later");
     job.sh("cmp later/qc.tsv out/qc.tsv");
 }
 

@@ -52,7 +52,12 @@ fn a_launch_that_does_not_find_them_gives_up_nothing() {
 #[test]
 fn they_outlive_a_purge_of_the_state_folder() {
     let (job, _far) = unfinished();
-    job.sh("rm -r far/state; sh sheet C");
+    job.sh("rm -r far/state");
+    assert!(
+        refusal(&job, "results/out", "far/state --reuse fresh")
+            .contains("may have a later version")
+    );
+    job.sh("sh sheet C");
     let said = call(&job, "--cram --output results/out --state far/state");
     assert!(said.contains("files whose names are lost"), "{said}");
     job.sh("for it in results/out.replaced-*/unnamed/*; do cmp -s $it fresh/samples/A.cram && exit; done");

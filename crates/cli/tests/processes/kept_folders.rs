@@ -32,6 +32,17 @@ fn a_sample_that_was_left_out_of_one_run_is_held_against_its_kept_folder() {
 }
 
 #[test]
+fn so_is_one_that_had_another_name_there() {
+    let job = corrected().args(["--reuse", "batch", "--overwrite"]);
+    for chore in ["sh sheet X=A", "rm -r reads/A; sh sheet B"] {
+        job.sh(chore);
+        job.run("").assert_success();
+    }
+    job.sh("sh sheet A");
+    job.run("").assert_refused(&[HAS_OTHER_EVIDENCE]);
+}
+
+#[test]
 fn so_is_the_old_output_if_an_unfinished_run_has_corrected_it() {
     let job = project().args(["--cram", "--keep-going", "--overwrite"]);
     job.run("").assert_success();

@@ -341,6 +341,9 @@ fn a_second_patient_is_withdrawn_in_place_once_the_state_folder_has_been_deleted
     for options in ["", "--overwrite --state elsewhere"] {
         job.run(options).assert_refused(&["is not this job's output"]);
     }
+    job.sh("mv out/evidence .");
+    job.run("--overwrite").assert_refused(&["is not this job's output"]);
+    job.sh("mv evidence out");
     job.run("--overwrite").assert_success();
     job.sh("diff -r before out.replaced-* && cmp before/samples/A.cram out/samples/A.cram");
     assert!(!job.path("out/samples/C.cram").exists());

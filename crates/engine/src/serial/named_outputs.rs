@@ -34,7 +34,7 @@ struct Sink {
 }
 
 /// Outputs that go below `staging`, and the list of those that are finished.
-pub fn below(staging: &Path, output: &Path) -> (Arc<NamedOutputs>, Arc<Mutex<List>>) {
+pub fn below(staging: &Path, linker: &Arc<Linker>) -> (Arc<NamedOutputs>, Arc<Mutex<List>>) {
     let (staging, list) =
         (Arc::new(Folder::new(staging, Arc::default())), Arc::<Mutex<List>>::default());
     let open = {
@@ -43,7 +43,7 @@ pub fn below(staging: &Path, output: &Path) -> (Arc<NamedOutputs>, Arc<Mutex<Lis
             Ok(Box::new(Sink::create(staging.path(), name, &list)?) as Box<dyn FileSink>)
         }
     };
-    let (linker, finished) = (Linker::new(output), list.clone());
+    let (linker, finished) = (linker.clone(), list.clone());
     let link = move |name: &str, earlier: &Path, cx: &logstep_api::Context| {
         let Sink { path, folders, .. } = Sink::create(staging.path(), name, &finished)?;
         let Some(Linked { sum, .. }) = linker.link((earlier, name), (&staging, name), cx) else {

@@ -8,7 +8,7 @@ use std::slice;
 use anyhow::{Result, ensure};
 use logstep_api::{Kept, Plan, Source, Trust, parallel, shell_word};
 
-use super::{plan, renames::folder_in_doubt, reuse::unless_trouble, work::Rows};
+use super::{plan, reuse::unless_trouble, work::Rows};
 use crate::{
     archive::{Candidate, Catalogue, Choice},
     cram,
@@ -117,7 +117,6 @@ impl Intent<'_> {
             it.archived.output.display().to_string()
         });
         let is_known = match trace {
-            Trace::Evidence(own) if !self.may_be_its_own(own)? => true,
             Trace::Evidence(own) if own.archived.contents().is_ok() => {
                 ensure!(
                     !own.would_upset(self.chosen, self.sets, self.folders, self.trust)?,
@@ -138,14 +137,6 @@ impl Intent<'_> {
              right, move {kept} elsewhere"
         );
         Ok(())
-    }
-
-    /// Evidence of another name or patient may only have had the same path, as in [`renames`](super::renames).
-    fn may_be_its_own(&self, kept: &Candidate) -> Result<bool> {
-        let whose = |it: &Candidate| (it.sample.clone(), it.has_other_patient);
-        Ok(whose(kept) == (self.sample.name.clone(), false)
-            || self.chosen.is_some_and(|it| whose(it) == whose(kept))
-            || folder_in_doubt(self.sets, self.folders, self.trust)?.is_none())
     }
 
     fn rests_on_files_that_are_gone(&self) -> Result<bool> {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use logstep_api::{EVIDENCE_MANIFEST, FileStamp, Source, Trust, shell_word};
+use logstep_api::{Source, Trust, shell_word};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -28,8 +28,6 @@ pub struct Strangers {
     sample: String,
     /// Each by its output, and the name that it has there.
     names: Vec<(PathBuf, String)>,
-    /// Those of them that have neither its name nor its patient.
-    unrelated: Vec<(PathBuf, String)>,
 }
 
 impl Strangers {
@@ -50,24 +48,14 @@ impl Strangers {
                 false => !(is_swapped[&sample.name] && is_swapped.get(&old.sample) == Some(&true)),
             };
             let strangers = candidates.all().filter(|it| it.has_same_rows()).filter(is_stranger);
-            let strangers = Vec::from_iter(strangers);
-            let is_unrelated = |it: &&Candidate| it.has_other_patient && it.sample != sample.name;
-            candidates.strangers = Self {
-                sample: sample.name.clone(),
-                names: strangers.iter().copied().map(name_of).collect(),
-                unrelated: strangers.into_iter().filter(is_unrelated).map(name_of).collect(),
-            };
+            candidates.strangers =
+                Self { sample: sample.name.clone(), names: strangers.map(name_of).collect() };
         }
     }
 }
 
 fn name_of(candidate: &Candidate) -> (PathBuf, String) {
     (candidate.archived.output.clone(), candidate.sample.clone())
-}
-
-/// When its output was made.
-fn date_of(candidate: &Candidate) -> Result<i128> {
-    Ok(FileStamp::of(&candidate.archived.output.join(EVIDENCE_MANIFEST))?.modified_ns.into())
 }
 
 fn other_names<'a>(
@@ -85,7 +73,7 @@ pub fn choose(
     folders: &Folders,
     trust: &Trust,
 ) -> Result<Choice> {
-    let Strangers { sample, names, unrelated } = std::mem::take(&mut candidates.strangers);
+    let Strangers { sample, names } = std::mem::take(&mut candidates.strangers);
     let doubt = if names.is_empty() { None } else { folder_in_doubt(sets, folders, trust)? };
     let Some(folder) = doubt else { return candidates.choose(sets, folders, trust) };
     let is_stranger = |it: &mut Candidate| names.contains(&name_of(it));
@@ -108,10 +96,6 @@ pub fn choose(
     if let Choice::Evidence(chosen) = &choice {
         let chosen = candidates.find(chosen)?;
         for stranger in &strangers {
-            // It was there before the path was used again, so it is no correction.
-            if unrelated.contains(&name_of(stranger)) && date_of(stranger)? < date_of(chosen)? {
-                continue;
-            }
             let upsets = unless_trouble(stranger.would_upset(Some(chosen), sets, folders, trust))?;
             ensure!(
                 !upsets.unwrap_or(!stranger.has_digest_of(chosen)),
@@ -155,11 +139,7 @@ pub fn check_patients(
 }
 
 /// The folder of some `sets` of rows, unless a file is left to compare or the user vouches for it.
-pub fn folder_in_doubt(
-    sets: &[RowSet],
-    folders: &Folders,
-    trust: &Trust,
-) -> Result<Option<PathBuf>> {
+fn folder_in_doubt(sets: &[RowSet], folders: &Folders, trust: &Trust) -> Result<Option<PathBuf>> {
     let folder = folders.root().join(RowSet::common_folder(sets));
     let folder = if folder.as_os_str().is_empty() { Path::new(".") } else { &folder };
     let is_clear = std::path::absolute(folder)?.ancestors().any(|it| trust.assumes(it))

@@ -45,9 +45,13 @@ Each lane has twice the reads of the one before, so `samtools view -c` and `qc.t
 | df53810f | 200 from 110,000 | 2,105 | 1,190 | 0 | 0 | 0 |
 | b87ec053, with deleted deliveries and lost saved work | 500 from 120,000 | 5,279 | 2,887 | 0 | 0 | 0 |
 | Shortly before 432d7ec4 | 400 from 130,000 | 4,215 | 2,400 | 0 | 0 | 0 |
+| 68c06f88, with kept folders, shipped outputs, and lost manifests and listings | 1,000 from 210,000 | 10,537 | 5,849 | 0 | 2 | 1 |
 
 The last three columns count seeds. The second and third rows had 789 kills, 1,024 undos, and 14,270 calls that had to succeed.
 In the three failures, a delivered folder that was about to be replaced was not weighed. Twice it had another name, after a swap. Once an earlier, killed run had claimed it. Both causes are mended, with tests in `choice_of_evidence`.
+
+In the last row, the refusal came of an undone run's folder that counted for ever, and is mended. The two wrong samples were saved work that an `undo` had brought back, while the undone run had read newer lanes.
+That is what `undo` promises, so the model now allows it. Five more seeds failed only as the model demanded the reuse of an output that it had shipped.
 
 Earlier runs served to mend the model, and are not counted. It had demanded success of a rerun between true rivals, which may add to 0.2.0's refusals, and had not looked again after an undo. With the two new chores, 6 of 200 seeds failed, as it demanded a deleted delivery, or success with one lane under two patients. One run ended when the machine had no processes left.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the log knew the old output.
 
-**Fix.** If the state folder is the usual one beside the output, and is empty, `call --overwrite` adopts any output of `call` (`History::adopt_output`), as `--serial` does. The [guard](../last-copy.md) keeps it unless the new one has all its samples.
+**Fix.** If the state folder is the usual one beside the output, and is empty, `call --overwrite` adopts any output of `call` (`History::adopt_output`), as `--serial` does. It must have its manifest, and no unfinished job's hidden folder beside it. The [guard](../last-copy.md) keeps it unless the new one has all its samples.
 
 **Test.** `last_copy::a_second_patient_is_withdrawn_in_place_once_the_state_folder_has_been_deleted`.
 

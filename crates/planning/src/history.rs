@@ -14,10 +14,11 @@ use logstep_protocol::message::record::{EpochRecord, FolderMark, OldOutput, Reco
 use logstep_state::{
     JobSpec,
     commit_log::{CommitLog, first_epoch},
+    files,
     plans::{self, Dependencies},
     relocation,
 };
-use logstep_store::{log::LogId, storage::patiently, sum::Sum};
+use logstep_store::{log::LogId, run::MARKER, storage::patiently, sum::Sum};
 
 /// A job's log, as it was at one moment.
 pub struct History<'a> {
@@ -82,6 +83,13 @@ impl<'a> History<'a> {
             .is_none()
         {
             return Ok(());
+        }
+        // A job whose state lies elsewhere may be replacing it.
+        let hidden = format!(".{}.logstep-", output.file_name().unwrap_or_default().display());
+        for folder in files::leftovers(&output.with_file_name("."), |it| it.starts_with(&hidden)) {
+            if !matches!(fs::try_exists(folder.join(MARKER)), Ok(false)) {
+                return Ok(());
+            }
         }
         let path = output.join(LIST);
         let text = fs::unless_absent(patiently(|| fs::read(&path)))

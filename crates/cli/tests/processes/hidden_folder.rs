@@ -64,6 +64,16 @@ fn they_outlive_a_purge_of_the_state_folder() {
 }
 
 #[test]
+fn a_command_that_forgets_the_state_does_not_take_the_output_of_an_unfinished_overwrite() {
+    let (job, _far) = unfinished();
+    assert_resumes(&job, "results/out", "far/state");
+    job.sh(SPOIL_C);
+    assert!(refusal(&job, "results/out", "far/state --overwrite").contains("truncated"));
+    let said = job.sh(&format!("{MEND_C}; ! {CALL} --cram --output results/out --overwrite 2>&1"));
+    assert!(said.contains("is not this job's output"), "{said}");
+}
+
+#[test]
 fn undo_refuses_where_the_deliveries_are_not_mounted() {
     if !machine::have_root() {
         return;

@@ -21,3 +21,4 @@ On NFS, hosts that map one file also [write back each other's pages](used-nfs-ho
 **Test.** `two_versions`, `ordinary_use`, and `used_files::an_edit_of_what_a_killed_attempt_was_changing_is_refused`.
 
 **Cost.** Counters, and databases that several tasks write, need `--host-path`. So does unfinished work of 0.2.0 whose tasks each wrote and read one scratch file. A followed thread stops at up to 10,000 calls.
+So does a cache in `/tmp` that tasks build again with other bytes, such as a gzip file with its date: nothing shows that the two are as good as each other.

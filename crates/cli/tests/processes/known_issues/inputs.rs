@@ -31,3 +31,20 @@ fn a_plain_input_that_is_misread_once_changes_no_answer() {
         "the misread byte is in the output"
     );
 }
+
+#[test]
+#[should_panic(expected = "half a copy was taken for the whole")]
+fn a_copy_that_a_stalled_attempt_has_left_in_tmp_is_not_used() {
+    let folder = tempfile::tempdir_in("/tmp").unwrap();
+    let copy = folder.path().join("copy");
+    let reduce = format!(
+        "cat >/dev/null; c={}; [ -e $c ] || {{ echo a; mkdir once && sleep 600; echo b; }} >$c; cat $c",
+        copy.display()
+    );
+    let job = Job::grouping(b"key\n").args(["--reduce", &reduce]);
+    let has_failed = !job.run("--threads 1").status.success();
+    assert!(
+        has_failed || job.sh("cat out/part-*") == "a\nb\n",
+        "half a copy was taken for the whole"
+    );
+}

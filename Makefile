@@ -43,6 +43,7 @@ test:
 	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync \
 		test-processes test-longest test-crates lint test-promises
 	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync test-file-systems
+	scripts/old-bugs.py --together
 
 # Tests start in the order of their names. These wait for minutes, and would end long after the rest.
 LONGEST_TESTS := overwrite::a_run_that_is_paused_at_any_step sick_hosts::leaders_whose_commits_hang \

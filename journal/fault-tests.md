@@ -90,16 +90,12 @@ the engine was mended (0596988). The first versions of new tests were never comm
 - The aligner's test of foreign reads let 100 in 1,000 reach minibwa, from 4cb748c on. The limit is 10 again.
 - Four bugs that the first simulator planted had no successor in `scripts/old-bugs.py`: a dropped block, a task accepted twice, pairs
   sent twice, and a sweep of live spills. They are back, and seeds 2, 2, 2 and 37 catch them at 4f4da8a.
+- `make test` had stopped planting bugs. It now plants the first simulator's eight, and two more, in one build (`scripts/old-bugs.py --together`).
+- Two tests that a node's peers, messages and control state grow no faster than log n went with the first simulator. They are back, on the production
+  router (`eight_times_the_nodes_need_at_most_three_times_the_peers_and_messages`) and control tree (`crates/sim/tests/log_n.rs`).
+- The first simulator checked each record: that all its files were durable, and that none was deleted while the log named it. So does `sim/durability` now.
 
-*Weaker without good cause, and not mended.*
-
-- `make test` used to plant eight bugs in a simulated job, besides two about leases, and demand that each be caught. Now only
-  `scripts/old-bugs.py` plants any there. It needs a build for each, so `make test` checks only that each still fits the code.
-- Two tests that a node's peers, messages and control state grow no faster than log n went with the first simulator. What is left
-  is a bound on sockets and peers in `scale.rs`, and unit tests of the splitters and of the router's links on up to 65,536 nodes.
-- The first simulator checked each record as it became durable: that every saved pair was on disk, and that no file was deleted while the
-  log named it. The new one sees such a bug only if the file is then needed, or the power is cut. It also counts the saved tasks that
-  are dealt again, where the old one knew which they were.
+*Weaker without good cause, and not mended.* The simulator counts the saved tasks that are dealt again, where the old one knew which they were.
 
 *Not tried by the simulator.* It holds back [three kinds of fault](simulator.md), and gives jobs with a giant key more memory. So
 no seed tries a second stall, or a giant key on the smallest nodes. `memory.rs` tries the latter on real processes.

@@ -54,6 +54,8 @@ the job and delete the evidence of that, and the host then exits with a failure 
 
 The third can no longer be planted in one place. Since b47792a no late writer makes `out` again, and the checker finds the bug only if that is undone too.
 
+A record's spare is taken to appear with the record, and each write of one is held against that. A spare that comes later gives no reader another answer.
+
 In a further scenario, the rival has an edited mapper and `--overwrite`. It must use none of the old work, and the output must be the old one until
 the new one is sealed, and the new one for good once it is there. That holds. The first leader dies there once it has tried its rename, since it would
 otherwise have over 500,000 histories. A search that let it go on found [a false failure](bugs/new-state-late-clean-up-fails-overwrite.md), which is mended.

@@ -32,8 +32,7 @@ Their bodies, and those of the tests that had changed, were compared by reading.
 
 - **Fault tests of `stream`** give their own folder as `--host-path`, since they steer commands by files in it. So the many kills and pauses meet a table of used paths that is nearly empty.
   `used_under_faults.rs` has kills and a pause with a full table, and the simulator has no table.
-- **A dry run's advice on `--memory`** is now tried on one node, and not on two. If one of several nodes maps far more than its share, it may still spill.
-- **The bytes moved at 6x** are held to 1.25 times the need with the reads of one thread. Four nodes may read half the input again, in second attempts.
+- **The bytes moved at 6x** are held to 1.25 times the need on four nodes, but for lanes that second attempts have opened again. Those may be half the input.
 - **Older tests of insertions** accept `Imprecise` in place of `PASS`. New tests pin the border between the two.
 
 ## The reviews' scripts

@@ -2,40 +2,42 @@
 """Puts the bugs of crates/sim/old-bugs.toml back, one at a time, and prints what catches each.
 
 That is a seed of the simulator, a violation that the model checker finds, or a test.
-It works on a copy of the committed tree, in target/old-bugs, where a seed can then be replayed.
+It works on a copy of the sources, in target/old-bugs, where a seed can then be replayed.
 """
 
 import argparse
-import io
+import os
 import re
 import shutil
 import subprocess
 import sys
-import tarfile
 import tomllib
 from pathlib import Path
+from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 COPY = ROOT / "target/old-bugs"
 SOUND = COPY / "sound-simulator"
 
+Bug = dict[str, Any]
+
 
 def copy_tree():
     """Writes only the files that differ, and dates them now, since Cargo goes by dates."""
-    archive = subprocess.run(["git", "archive", "HEAD"], cwd=ROOT, check=True, capture_output=True)
-    with tarfile.open(fileobj=io.BytesIO(archive.stdout)) as tree:
-        for member in filter(tarfile.TarInfo.isfile, tree):
-            path, content = COPY / member.name, tree.extractfile(member).read()
+    for folder, subfolders, names in os.walk(ROOT):
+        subfolders[:] = [it for it in subfolders if it != "target" and (it == ".cargo" or not it.startswith("."))]
+        for source in filter(Path.is_file, (Path(folder, name) for name in names)):
+            path, content = COPY / source.relative_to(ROOT), source.read_bytes()
             if not path.exists() or path.read_bytes() != content:
                 path.parent.mkdir(parents=True, exist_ok=True)
                 path.write_bytes(content)
 
 
-def planted(source, bug):
+def planted(source: str, bug: Bug, condition: str = "true") -> str:
     for old, new in [(bug["from"], bug["to"]), *bug.get("also", [])]:
         if source.count(old) != 1:
             raise ValueError(f"{bug['file']} no longer has exactly one {old!r}")
-        source = source.replace(old, new)
+        source = source.replace(old, new.replace("PLANTED", condition))
     return source
 
 
@@ -57,7 +59,8 @@ def first_failure(bug, seeds):
         if not failures:
             return None
         seed = min(failures)
-        passes = subprocess.run([SOUND, "replay", str(seed), *focus], capture_output=True).returncode == 0
+        replay = ["env", "OLD_BUG=", SOUND, "replay", str(seed), *focus]
+        passes = subprocess.run(replay, capture_output=True).returncode == 0
         if passes and re.search(bug["symptom"], failures[seed]):
             return failures[seed]
         first = seed + 1
@@ -91,11 +94,26 @@ def failing_test(bug):
     return found and f"the test {found[1]} fails"
 
 
-def is_caught(name, bug, seeds):
+def is_caught_alone(name: str, bug: Bug, seeds: int) -> bool:
     path = COPY / bug["file"]
     sound = path.read_text()
     try:
         path.write_text(planted(sound, bug))
+        return is_caught(name, bug, seeds)
+    finally:
+        path.write_text(sound)
+
+
+def plant_together(bugs: dict[str, Bug]) -> None:
+    """Each bug then strikes only while the variable OLD_BUG has its name."""
+    for name, bug in bugs.items():
+        path = COPY / bug["file"]
+        path.write_text(planted(path.read_text(), bug, f'std::env::var("OLD_BUG").is_ok_and(|it| it == "{name}")'))
+
+
+def is_caught(name: str, bug: Bug, seeds: int) -> bool:
+    os.environ["OLD_BUG"] = name
+    try:
         if "scenario" in bug:
             failure, check = first_violation(bug), "the model checker"
         elif "test" in bug:
@@ -107,8 +125,6 @@ def is_caught(name, bug, seeds):
     except ValueError as error:
         print(f"{name}: CANNOT BE PLANTED: {error}", flush=True)
         return False
-    finally:
-        path.write_text(sound)
 
 
 def fits(name, bug):
@@ -129,14 +145,22 @@ def main():
     # Gains a build for each bug; that was not timed. Off, because it shows no bug being caught.
     # `make test` turns it on. See journal/fault-tests.md.
     parser.add_argument("--dry-run", action="store_true", help="only check that each still fits the code")
+    # Gains a build for each bug but the first. Off, because it leaves out most bugs. `make test` turns it on.
+    parser.add_argument("--together", action="store_true", help="plant only the bugs that can share one build")
     options = parser.parse_args()
     names = options.names or bugs
-    if options.dry_run:
-        return 0 if all([fits(name, bugs[name]) for name in names]) else 1
+    all_fit = all([fits(name, bugs[name]) for name in names])
+    if options.dry_run or not all_fit:
+        return 0 if all_fit else 1
     copy_tree()
+    os.environ["CARGO_TARGET_DIR"] = str(COPY / "target")
+    if options.together:
+        names = [name for name in names if "PLANTED" in bugs[name]["to"]]
+        plant_together({name: bugs[name] for name in names})
     if any(bugs[name].keys().isdisjoint(["scenario", "test"]) for name in names):
         shutil.copy(build(), SOUND)
-    caught = [is_caught(name, bugs[name], options.seeds) for name in names]
+    check = is_caught if options.together else is_caught_alone
+    caught = [check(name, bugs[name], options.seeds) for name in names]
     print(f"{sum(caught)} of {len(caught)} caught")
     return 0 if all(caught) else 1
 

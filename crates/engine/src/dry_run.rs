@@ -98,7 +98,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let groups = dependencies.shape.groups(Stage::FIRST).len();
     let (stages, proportions) = (plan.stages, estimated.unwrap_or(AS_LARGE_AS_THE_INPUT));
     let workload = Workload { input, shared: shared_bytes, tasks, groups, stages, proportions };
-    let cluster = Cluster { nodes, threads, memory };
+    let cluster = Cluster { starved: 0, nodes, threads, memory };
     let waves = workload.pairs().div_ceil(cluster.wave()).max(1) + u64::from(stages) - 1;
     let peers = (topology.max_peers() as u64 + u64::from(FAN_OUT) + 1).min(nodes - 1);
     let a_host = u64::from(nodes_a_host) * (memory + PROGRAM_BYTES) + shared_bytes;

@@ -171,7 +171,9 @@ pub fn stage(
     let Staging { job, cx, layout, folders, name, nodes, launch } = staging;
     let (folder, notes) = (folders.out.child(name), Bookmarks::new(folders.runs.anchor().home()));
     let key = xxh3_128(&postcard::to_stdvec(&(&parts, &appended))?);
-    if let Some((account, list, lacking)) = takeover::take(&folders.out, name, key, &notes)? {
+    if let Some((account, list, lacking)) =
+        takeover::take(&folders.out, (name, launch), key, &notes)?
+    {
         let (bodies, mut makings) = layout::of_saved(parts, appended);
         if matches!(layout, Layout::Parts) {
             makings.extend(layout::part_files(&bodies, layout::MOST_PART_FILES));

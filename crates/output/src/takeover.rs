@@ -29,9 +29,17 @@ type Offer = (Account, List, BTreeSet<String>);
 
 /// Gives the latest earlier folder in `out` this `name`, if it has been offered for the work that `key` stands for.
 /// It deletes the launch's other folders.
-pub fn take(out: &Folder, name: &str, key: u128, notes: &Bookmarks) -> Result<Option<Offer>> {
+pub fn take(
+    out: &Folder,
+    (name, launch): (&str, u64),
+    key: u128,
+    notes: &Bookmarks,
+) -> Result<Option<Offer>> {
     refresh(out.path());
-    let (own, mut earlier) = (out.child(name), files::stagings_before(out.path(), name));
+    let epoch = |name: &str| files::turn_of_staging(name.as_ref(), launch).map(|(epoch, _)| epoch);
+    let is_earlier = |other: &str| epoch(other).is_some() && epoch(other) < epoch(name);
+    let (own, mut earlier) = (out.child(name), files::leftovers(out.path(), is_earlier));
+    earlier.sort_by_key(|it| files::turn_of_staging(it, launch));
     let latest = earlier.last().and_then(|it| it.file_name()?.to_str());
     let offer = latest.and_then(|latest| find(&out.child(latest), key, notes));
     let taken = earlier.pop_if(|_| offer.is_some());

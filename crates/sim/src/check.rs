@@ -166,6 +166,7 @@ impl Checker {
 
     fn stored(&mut self, call: Call, path: &Path) {
         self.deliveries.observe(call, path);
+        self.saved_work.durability.observe(call, path);
         if call == Call::Create {
             let kind = path.extension().and_then(|it| it.to_str());
             match kind {
@@ -184,6 +185,10 @@ impl Checker {
         let is_joined = path.extension().is_some_and(|it| it == "joined" || it == "begun");
         if call == Call::Link && (is_joined || path.ancestors().any(fault::is_staging)) {
             self.saved_work.note_link(server(|server| server.hard_links(path, STATE.as_ref())));
+        }
+        if call == Call::Rename && fault::is_staging(path) {
+            trace::count("staging folders taken over", 1);
+            self.saved_work.note_takeover(path);
         }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "withdrawn") {
             trace::count("seals withdrawn", 1);

@@ -14,6 +14,7 @@ mod chance;
 mod check;
 mod cluster;
 mod deliveries;
+mod durability;
 mod excuses;
 mod executor;
 mod fake;

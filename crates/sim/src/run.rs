@@ -274,6 +274,8 @@ fn check_records() -> anyhow::Result<()> {
     let records = log.count()?;
     for position in checker(|checker| mem::replace(&mut checker.records_judged, records))..records {
         let Record::Phase(SavedPhase { entry, .. }) = log.read(position)? else { continue };
+        let before = log.ledger(position)?;
+        checker(|it| it.saved_work.check_files(position, before.as_ref(), entry.manifest()));
         if let Some(manifest) = entry.manifest() {
             checker(|checker| checker.saved_work.check_save(manifest));
         }

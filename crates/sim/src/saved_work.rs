@@ -11,7 +11,7 @@ use std::{
 
 use logstep_protocol::saved::{
     entry::Loss,
-    files::{AppendedFile, SavedPart, SavedPiece},
+    files::{AppendedFile, Body, InPack, SavedPart, SavedPiece},
     ledger::Ledger,
     manifest::{Directory, Manifest},
 };
@@ -19,11 +19,13 @@ use logstep_protocol::stored;
 use logstep_store::{ranges::RangeSet, run::Extent};
 
 use crate::{
+    durability::Durability,
     excuses, executor,
     fake::{
         machines::{self, MachineId},
         processes,
     },
+    fault::is_staging,
     job::attempts::{self, Attempt},
     trace,
     verdict::violation,
@@ -32,6 +34,7 @@ use crate::{
 /// What has been announced, and what has happened to the files since.
 #[derive(Default)]
 pub struct SavedWork {
+    pub durability: Durability,
     /// When each phase was first announced, and the tasks that were saved with it.
     phases: BTreeMap<u64, (Duration, u64)>,
     /// Every name of each file that a fault has damaged.
@@ -84,6 +87,22 @@ impl SavedWork {
             self.damaged.extend(names.iter().cloned());
         }
         self.links.push(names);
+    }
+
+    /// Takes the new name of a staging folder. Its files had theirs in the last that any was linked into.
+    pub fn note_takeover(&mut self, staging: &Path) {
+        let mut names = self.links.iter().rev().flatten();
+        let Some(old) =
+            names.find_map(|it| it.ancestors().find(|it| is_staging(it))).map(Path::to_owned)
+        else {
+            return;
+        };
+        for names in self.links.iter_mut().chain([&mut self.damaged]) {
+            let moved = Vec::from_iter(
+                names.iter().filter_map(|it| Some(staging.join(it.strip_prefix(&old).ok()?))),
+            );
+            names.splice(..0, moved);
+        }
     }
 
     pub fn note_lost_writes(&mut self, spills: impl Iterator<Item = PathBuf>) {
@@ -181,6 +200,37 @@ impl SavedWork {
         }
     }
 
+    /// Holds the record at a `position` against storage, given the ledger `before` it, and any manifest that it adds.
+    pub fn check_files(&self, position: u64, before: Option<&Ledger>, added: Option<&Manifest>) {
+        let sound_files = |manifest: &Manifest| {
+            let mut files =
+                Vec::from_iter(self.files_in(manifest).into_iter().map(|(file, _)| file));
+            let lost = || self.damaged.iter().chain(&self.withdrawn);
+            files.retain(|file| {
+                !self.given_up.contains(file) && !lost().any(|it| it.ends_with(file))
+            });
+            files.push(manifest.file());
+            files
+        };
+        if let Some(manifest) = added {
+            // A pack of parts may still be growing. A part's table is written after its bytes.
+            let tables = tables_of_parts(manifest, &self.manifests).unwrap_or_default();
+            for file in sound_files(manifest) {
+                let extents = tables.iter().filter(|it| it.pack == file).map(|it| it.extent);
+                let mut needed = Vec::from_iter(
+                    extents.map(|it| it.offset as usize..(it.offset + it.bytes) as usize),
+                );
+                needed.extend(needed.is_empty().then_some(0..usize::MAX));
+                needed
+                    .into_iter()
+                    .for_each(|it| self.durability.check_was_durable(position, &file, it));
+            }
+        }
+        for file in before.into_iter().flat_map(Ledger::all_manifests).flat_map(sound_files) {
+            self.durability.check_was_kept(position, &file);
+        }
+    }
+
     /// Each file that a manifest named when it was synced, with the units that have pairs in it.
     fn files_in(&self, manifest: &Manifest) -> Vec<(String, RangeSet)> {
         let files = self.manifests.get(&manifest.file()).and_then(|it| list_files(manifest, it));
@@ -241,6 +291,22 @@ fn list_files(manifest: &Manifest, bytes: &[u8]) -> Option<Vec<(String, RangeSet
     let of_parts = parts.iter().flat_map(SavedPart::files);
     files.extend(of_parts.map(|file| (file.clone(), RangeSet::default())));
     Some(files)
+}
+
+/// The tables of a manifest's packed parts, and their notes.
+fn tables_of_parts(manifest: &Manifest, all: &BTreeMap<String, Vec<u8>>) -> Option<Vec<InPack>> {
+    let at = |it: Extent| {
+        all.get(&manifest.file())?.get(it.offset as usize..(it.offset + it.bytes) as usize)
+    };
+    let directory: Directory = stored::decode(at(manifest.directory)?).ok()?;
+    let parts: Vec<SavedPart> = stored::decode(at(directory.parts)?).ok()?;
+    let table = |body| if let Body::Packed { table, .. } = body { Some(table) } else { None };
+    Some(
+        parts
+            .into_iter()
+            .flat_map(|it| it.bodies.into_iter().filter_map(table).chain(it.note))
+            .collect(),
+    )
 }
 
 fn count_tasks<'a>(attempts: impl Iterator<Item = &'a Attempt>) -> u64 {

@@ -16,6 +16,7 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
     let printed = simulate("seeds 600");
     for corner in [
         "phases announced",
+        "files held against a record",
         "epochs",
         "spill files",
         "large files",

@@ -14,7 +14,7 @@ use logstep_api::parallel;
 use logstep_collective::view::{Epoch, View};
 use logstep_io::fs;
 use logstep_protocol::{
-    file_names::{WriteId, writer_of},
+    file_names::writer_of,
     message::record::{Record, Sealed},
     saved::{ledger::Ledger, manifest::Manifest},
 };
@@ -27,7 +27,7 @@ use super::{
     commit_log::CommitLog,
     files::{
         CURSORS, Folders, REPORTS, SCRATCH, SWEPT, WITHDRAWN, delete_all, delete_output_files,
-        epoch_of, is_host, is_second_name, is_staging_of, leftovers, staging_name, stagings_before,
+        epoch_of, is_host, is_second_name, leftovers, turn_of_staging,
     },
     manifests::{SavedOutput, loose_files, saved_output},
     ownership::DRAFT,
@@ -79,15 +79,12 @@ pub fn sweep(
     // While any part is saved, only the assembly can tell which joined files are of use.
     let keeps_joined =
         ledgers.last().is_some_and(|it| !it.parts().is_empty() || it.appended().next().is_some());
-    let own_staging = staging_name(view.epoch, WriteId(0), launch);
-    let mut stagings = stagings_before(folders.out.path(), &own_staging);
-    let (mut phases, mut hosts) = (Vec::new(), Vec::new());
+    let (mut phases, mut hosts, mut stagings) = (Vec::new(), Vec::new(), Vec::new());
     for root in folders.roots() {
-        let loose = leftovers(root, |name| {
+        let mut loose = leftovers(root, |name| {
             is_old(name)
                 && name.contains('.')
                 && !name.ends_with(WITHDRAWN)
-                && !is_staging_of(name, launch)
                 && !(keeps_joined && is_second_name(name))
         });
         for epoch in leftovers(root, |name| is_old(name) && !name.contains('.')) {
@@ -97,8 +94,10 @@ pub fn sweep(
         if !pinned.owns_entries_of(root) {
             return;
         }
+        stagings.extend(loose.extract_if(.., |it| turn_of_staging(it, launch).is_some()));
         delete_all(&loose);
     }
+    stagings.sort_by_key(|it| turn_of_staging(it, launch));
     stagings.pop();
     remove_stagings(&stagings);
     let paths_of = |it: &Manifest| [folders.packs_of(it.id), folders.path_of(&it.file())];

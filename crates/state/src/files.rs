@@ -349,25 +349,11 @@ pub fn staging_name(epoch: Epoch, write_id: WriteId, launch: u64) -> String {
     format!("{epoch}-{write_id}-{launch:016x}.staging")
 }
 
-/// Whether a name is that of one of a launch's staging folders.
-pub(super) fn is_staging_of(name: &str, launch: u64) -> bool {
-    name.ends_with(&format!("-{launch:016x}.staging"))
-}
-
-/// The staging folders in `out` that are of the same launch as `name`, and of earlier epochs. The latest comes last.
-pub fn stagings_before(out: &Path, name: &str) -> Vec<PathBuf> {
-    fn fields(name: &str) -> Option<(Epoch, u32, &str)> {
-        let (write_id, launch) = name.split_once('-')?.1.split_once('-')?;
-        Some((epoch_of(name)?, write_id.parse().ok()?, launch))
-    }
-    let is_earlier = |other: &str| {
-        fields(other)
-            .zip(fields(name))
-            .is_some_and(|(other, own)| other.0 < own.0 && other.2 == own.2)
-    };
-    let mut found = leftovers(out, is_earlier);
-    found.sort_by_key(|it| fields(it.file_name()?.to_str()?).map(|it| (it.0, it.1)));
-    found
+/// The epoch and the phase that made a folder, if it is one of this `launch`'s staging folders.
+pub fn turn_of_staging(folder: &Path, launch: u64) -> Option<(Epoch, u32)> {
+    let name = folder.file_name()?.to_str()?.strip_suffix(&format!("-{launch:016x}.staging"))?;
+    let (epoch, write_id) = name.split_once('-')?;
+    Some((Epoch(epoch.parse().ok()?), write_id.parse().ok()?))
 }
 
 /// The file with the name of the folder that was withdrawn last. A client's cached listing may not show that.

@@ -18,6 +18,9 @@ struct FilePerKey {
     /// Also write this many copies of each key, and join the parts into one file
     #[arg(long)]
     joined: Option<usize>,
+    /// How long each value takes
+    #[arg(long, default_value_t = 20)]
+    milliseconds: u64,
     #[arg(long)]
     forget_to_finish: bool,
     #[command(flatten)]
@@ -47,7 +50,7 @@ impl Job for FilePerKey {
             let mut file = cx.create_output(&self.name.replace("KEY", &key.to_string()))?;
             while let Some(value) = values.next_value()? {
                 file.write_all(value)?;
-                thread::sleep(Duration::from_millis(20));
+                thread::sleep(Duration::from_millis(self.milliseconds));
             }
             if let Some((_, earlier)) = open.replace((key, file)) {
                 earlier.finish()?;

@@ -215,16 +215,27 @@ fn samples_that_lose_most_of_their_reads_are_named_in_warnings() {
 #[test]
 fn storage_moves_little_more_than_the_input_even_at_6x() {
     let (job, data) = campaign("--patients 4 --genome-size 1M --depth 6");
-    // A lone thread reads no input twice. An idle one would repeat any task that is slow by chance.
-    job.finish([job.start("--nodes 1 --threads 1")]);
-    let read = job.reported("storage_read_bytes");
-    job.reset();
-    job.finish([job.start("--nodes 4 --threads 1")]);
+    let lanes = format!("{}/reads/*/*.gz", data.path().display());
+    let [(alone, opened_alone), (read, opened)] = [1, 4].map(|nodes| {
+        job.reset();
+        // No call meets the fault, and all are counted.
+        let opens = Calls { name: "open64", path: &lanes, numbers: 0..=0 };
+        job.finish([job.start_faulty(opens, Fault::Kill, &format!("--nodes {nodes} --threads 1"))]);
+        (job.reported("storage_read_bytes"), job.matching_calls())
+    });
+    assert!(opened_alone > 0);
+    // An idle thread repeats any task that is slow by chance. Only a lane that was opened again excuses its bytes.
+    let largest: f64 =
+        job.sh(&format!("stat -c %s {lanes} | sort -n | tail -n 1")).trim().parse().unwrap();
+    let repeated = opened.saturating_sub(opened_alone) as f64 * largest;
     let files = format!("out/* '{0}'/reads/*/* '{0}'/ref.fa.[cklms]*", data.path().display());
     let needed: f64 = job.sh(&format!("cat {files} | wc -c")).trim().parse().unwrap();
-    let moved = read + job.reported("storage_written_bytes");
-    assert!(moved <= 1.25 * needed, "{moved} bytes moved for {needed}");
-    let read_again = job.reported("storage_read_bytes") - read;
+    let (moved, read_again) = (read + job.reported("storage_written_bytes"), read - alone);
+    let excused = repeated.min(read_again).max(0.0);
+    assert!(
+        moved - excused <= 1.25 * needed,
+        "{moved} bytes moved for {needed}, {excused} of them again"
+    );
     assert!(read_again < job.reported("input_bytes") / 2.0, "{read_again} bytes were read again");
 }
 

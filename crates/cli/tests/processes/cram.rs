@@ -176,24 +176,19 @@ pub fn bash(job: &Job, script: &str) {
 #[test]
 fn a_dry_run_foretells_the_traffic_and_what_avoids_a_spill() {
     let _turn = machine::take_turn(2);
-    let call = "logstep call --reference ref.fa --samples samples.csv --threads 1";
+    let call = "logstep call --reference ref.fa --samples samples.csv --nodes 2 --threads 1";
     let job = Job::new().args(call.split(' '));
     job.sh("logstep simulate --output . --patients 1 --genome-size 1M --depth 100");
     job.sh("logstep index ref.fa");
     let foretell = |options: &str, row: &str| {
         job.sh(&format!("{call} --output out {options} --dry-run | sed -n 's/^{row}  *//p'"))
     };
-    let [alone, one_of_two] = [1, 2].map(|nodes| {
-        let advice = foretell(&format!("--nodes {nodes} --cram --memory 16MiB"), "spills");
-        let mebibytes = advice.split("--memory ").nth(1).and_then(|it| it.split("MiB").next());
-        mebibytes.unwrap().parse::<u32>().unwrap()
-    });
-    assert!((alone / 2..alone).contains(&one_of_two), "{alone} and {one_of_two} MiB");
+    let advice = foretell("--cram --memory 16MiB", "spills");
+    let memory = advice.split("--memory ").nth(1).and_then(|it| it.split(',').next()).unwrap();
     for (options, spills) in [
-        ("--nodes 2 --memory 1GiB".to_owned(), false),
-        ("--nodes 2 --cram --memory 16MiB".to_owned(), true),
-        // Of two nodes, one may get far more of a busy machine, and map more than its share.
-        (format!("--nodes 1 --cram --memory {alone}MiB"), false),
+        ("--memory 1GiB".to_owned(), false),
+        ("--cram --memory 16MiB".to_owned(), true),
+        (format!("--cram --memory {}", memory.trim()), false),
     ] {
         let traffic = foretell(&options, "traffic");
         let mebibytes = traffic.strip_prefix("about ").and_then(|it| it.split_once(" MiB:"));

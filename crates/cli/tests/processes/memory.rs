@@ -467,6 +467,12 @@ fn a_deep_spot_whose_reads_come_in_very_many_lanes() {
     job.sh(&format!(
         "{call} --serial --output serial && cmp serial/samples/s.cram out/samples/s.cram"
     ));
+
+    // The same reads, as one sorted BAM file.
+    job.sh("samtools view -T ref.fa -o in.bam out/samples/s.cram");
+    job.write("sheet.csv", "patient,sample,lane,bam\np,s,1,in.bam\n");
+    job.reset();
+    assert_fits(&job, "--nodes 1 --threads 2");
 }
 
 #[test]

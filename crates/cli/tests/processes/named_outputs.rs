@@ -22,10 +22,10 @@ fn they_are_those_of_the_serial_run() {
 #[test]
 fn so_they_are_if_calls_are_ended_early() {
     let job = Job::new().args(["file_per_key"]);
-    job.run("--nodes 1 --threads 1 --save-every 1s").assert_success();
+    job.run("--nodes 2 --threads 1 --save-every 1s --milliseconds 100").assert_success();
     check(&job);
     job.sh("logstep verify out");
-    assert!(job.sh("ls out/part-*").lines().count() > 1, "there was only one call");
+    assert!(job.sh("ls out/part-*").lines().count() > 2, "no call was ended early");
 }
 
 #[test]

@@ -50,12 +50,12 @@ fn verify_refuses_a_list_that_is_damaged_or_missing() {
 #[test]
 fn verify_finds_a_late_write_through_a_descriptor_of_a_saved_part() {
     let reduce = "cat; while [ -e hold ]; do sleep 0.1; done";
-    // With one key there is one wave.
-    let job = Job::grouping(&data::keyed(4 * MIB, |_, _| "key".into())).args(["--reduce", reduce]);
+    let job = Job::grouping(&data::skewed(4 * MIB)).args(["--reduce", reduce]);
     job.write("hold", "");
     let host = job.start("--nodes 1 --threads 1");
     let saved = || job.sh("find $PWD/out.state -name '*.part' -size +1k || true");
     wait_until("a part is being written", || !saved().is_empty());
+    // The first call has yet to end, so there is no other.
     let part = fs::OpenOptions::new().write(true).open(saved().trim()).unwrap();
     job.sh("rm hold");
     job.finish([host]);

@@ -222,3 +222,21 @@ fn the_audit_tells_where_a_block_went() {
     assert_ne!(audit(1, 2) + audit(3, 4), audit(1, 4) + audit(3, 2));
     assert_ne!((audit(1, 2) + audit(1, 2)).checksum, 0);
 }
+
+/// The most messages that a node sends, and the most peers that it has, if each has a few bytes for all others.
+fn cost_of_a_small_exchange(hosts: usize) -> [u64; 2] {
+    let topology = Topology::new(&vec![8; hosts], &"auto".parse().unwrap(), 64 << 20).unwrap();
+    let block = |rank| Block { peer: Rank(rank), bytes: vec![7; 16] };
+    let mut cluster = Cluster::new(topology, &[16], || (0..8 * hosts as u32).map(block).collect());
+    cluster.run(&mut Rng::with_seed(1));
+    let tallies = cluster.nodes.iter().map(|node| node.tallies[0]);
+    tallies.fold([0; 2], |[messages, peers], it| {
+        [messages.max(it.messages), peers.max(it.peers.into())]
+    })
+}
+
+#[test]
+fn eight_times_the_nodes_need_at_most_three_times_the_peers_and_messages() {
+    let [small, large] = [8, 64].map(cost_of_a_small_exchange);
+    assert!(large[0] <= 3 * small[0] && large[1] <= 3 * small[1], "{small:?}, then {large:?}");
+}

@@ -90,6 +90,17 @@ fn auto_takes_three_rounds_at_full_size() {
 }
 
 #[test]
+fn auto_takes_at_most_log_n_rounds() {
+    for (doublings, nodes) in (1..=13).flat_map(|it| [(it, 1), (it, 8)]) {
+        let topology = topology(&vec![nodes; 1 << doublings], "auto");
+        for bytes_a_pair in [16, 16 << 10, 16 << 20] {
+            let (rounds, nodes) = (topology.plan_for(bytes_a_pair).rounds(), topology.node_count());
+            assert!(1 << rounds <= nodes, "{rounds} rounds for {nodes} nodes");
+        }
+    }
+}
+
+#[test]
 fn large_hosts_cross_the_network_once() {
     // Even after losses.
     for hosts in [vec![32; 250], [&[31; 3][..], &[32; 230]].concat()] {

@@ -19,6 +19,8 @@ pub struct Workload {
 #[derive(Clone, Copy)]
 pub struct Cluster {
     pub nodes: u64,
+    /// How many of them are too slow to map anything.
+    pub starved: u64,
     pub threads: u16,
     pub memory: u64,
 }
@@ -90,11 +92,13 @@ impl Workload {
         if self.spills(cluster) == 0 {
             return None;
         }
-        // Each is the least that would do, and a fifth more, since sizes are uneven.
+        // Each is the least that would do, and a fifth more, since sizes are uneven. So are speeds, and
+        // of a few nodes one may get hardly any tasks.
         let enough = |from: u64, with: &dyn Fn(u64) -> Cluster| {
             let growing = std::iter::successors(Some(from), |it| it.checked_add(it / 32 + 1));
             let mut growing = growing.take_while(|&it| it / from.max(1) < 1 << 20);
-            growing.find(|&it| self.spills(with(it)) == 0).map(|it| it + it / 5)
+            let uneven = |it: Cluster| Cluster { starved: u64::from(it.nodes > 1), ..it };
+            growing.find(|&it| self.spills(uneven(with(it))) == 0).map(|it| it + it / 5)
         };
         let memory = enough(cluster.memory, &|memory| Cluster { memory, ..cluster });
         let nodes = enough(cluster.nodes, &|nodes| Cluster { nodes, ..cluster });
@@ -114,7 +118,7 @@ impl Workload {
     }
 
     fn spills(&self, cluster: Cluster) -> u64 {
-        let overflows = self.running(cluster) > cluster.map_output() / cluster.nodes.max(1)
+        let overflows = self.running(cluster) > cluster.map_output() / cluster.mappers()
             || self.group() > cluster.map_output();
         // A group of several waves is saved first, and the files that it appends to are vetted and joined.
         let (saves, joins) = match self.group_fits(cluster) {
@@ -152,14 +156,21 @@ impl Cluster {
         let arriving = Budget::room_for(1 << 20, in_place) as f64 / f64::from(1 << 20);
         match self.nodes {
             1 => budget.wave_bytes(budget.pairs, in_place),
-            nodes => (nodes as f64 * budget.pairs as f64 / (1.0 + arriving)) as u64,
+            nodes => {
+                (budget.pairs as f64 / (1.0 / self.mappers() as f64 + arriving / nodes as f64))
+                    as u64
+            }
         }
     }
 
     fn map_output(self) -> u64 {
         let budget = self.budget();
         let limit = budget.pairs - budget.kept_free(self.nodes == 1);
-        self.nodes.saturating_mul((limit - Budget::spill_margin(limit)) as u64)
+        self.mappers().saturating_mul((limit - Budget::spill_margin(limit)) as u64)
+    }
+
+    fn mappers(self) -> u64 {
+        (self.nodes - self.starved).max(1)
     }
 
     fn budget(self) -> Budget {
@@ -178,8 +189,8 @@ mod tests {
         let proportions = Proportions { mapped: 0.7, chained: 0.0, appended: 0.2, reduced: 0.0 };
         let (input, tasks) = (5000 * GB, 40_000);
         let workload = Workload { input, shared: 0, tasks, groups: 10, stages: 2, proportions };
-        let small = Cluster { nodes: 10, threads: 32, memory: 32 * GB };
-        assert_eq!(workload.traffic(small).total(), (5000 + 2 * 3500 + 4 * 1000) * GB);
+        let small = Cluster { nodes: 10, starved: 0, threads: 32, memory: 32 * GB };
+        assert_eq!(workload.traffic(small).total(), (5000 + 2 * 3500 + 5 * 1000) * GB);
 
         let advice = workload.advice(small).unwrap();
         let numbers = advice.split(|it: char| !it.is_ascii_digit()).flat_map(str::parse::<u64>);

@@ -188,6 +188,9 @@ impl Explorer {
         let (before, call) = (&self.storages[from], &self.calls[id]);
         match *call {
             Call::Claim(claim) => self.logged[from as usize].check_claim(claim, before)?,
+            Call::Spare(ref record, ref bytes) => {
+                ensure!(before.file(record) == Some(bytes), "a spare is not a copy of its record");
+            }
             Call::CleanUp(_) => self.logged[from as usize].check_was_published(Epoch(1), before)?,
             _ => {}
         }

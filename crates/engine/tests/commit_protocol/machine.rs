@@ -15,6 +15,7 @@ use std::{
 };
 
 use logstep_io::{Machine, traits::*};
+use logstep_store::spare::ENDING;
 
 use crate::{
     invariants::Claim,
@@ -127,6 +128,12 @@ fn change(path: &Path, request: impl FnOnce() -> Call) -> io::Result<()> {
     if is_modelled(path) && !is_draft(path) { call(request()).map(drop) } else { Ok(()) }
 }
 
+/// The record that a path is the spare of.
+fn record_of_spare(path: &Path) -> Option<PathBuf> {
+    let name = path.file_name()?.to_str()?.strip_prefix('.')?.strip_suffix(ENDING)?;
+    is_draft(path).then(|| path.with_file_name(name))
+}
+
 fn call(call: Call) -> io::Result<Reply> {
     match SERVER.with_borrow_mut(|server| server.as_mut()?(call)) {
         Some(Reply::Failed(kind)) => Err(kind.into()),
@@ -139,8 +146,11 @@ impl FileSystem for Model {
     fn open(&self, path: &Path, flags: OpenFlags) -> io::Result<Box<dyn OpenFile>> {
         let (is_folder, bytes) = match flags.create || flags.create_new {
             true => change(path, || Call::Create(path.into())).map(|()| (false, Vec::new()))?,
-            // No record is damaged here, so none needs its spare.
-            false if path.to_string_lossy().ends_with(logstep_store::spare::ENDING) => {
+            // A spare is taken to appear with its record. It is looked for only just after that was found absent,
+            // so one that comes later gives what a reader gets that is quicker.
+            false if let Some(record) = record_of_spare(path) => return self.open(&record, flags),
+            // No other file with a spare is damaged here.
+            false if path.to_string_lossy().ends_with(ENDING) => {
                 return Err(ErrorKind::NotFound.into());
             }
             false if is_draft(path) => (false, HOST.with_borrow(|host| host.draft.to_vec())),
@@ -219,7 +229,9 @@ impl OpenFile for Handle {
     fn write(&self, more: &[u8], _: Option<u64>) -> io::Result<usize> {
         let (bytes, _) = &mut *self.bytes.lock().unwrap();
         bytes.extend(more);
-        if is_draft(&self.path) {
+        if let Some(record) = record_of_spare(&self.path) {
+            call(Call::Spare(record, bytes[..].into()))?;
+        } else if is_draft(&self.path) {
             HOST.with_borrow_mut(|host| host.draft = bytes[..].into());
         }
         change(&self.path, || Call::Write(self.path.clone(), bytes[..].into())).map(|()| more.len())

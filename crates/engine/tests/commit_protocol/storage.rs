@@ -65,6 +65,8 @@ pub enum Call {
     Append(PathBuf, Bytes),
 
     Claim(Claim),
+    /// The spare of this record gets these bytes. They must be the record's, so storage need not hold them.
+    Spare(PathBuf, Bytes),
     /// See [`machine::checkpoint`](crate::machine::checkpoint).
     Checkpoint(String),
     /// The calls from here to [`Call::Forget`] are those of a thread that hands nothing back.
@@ -131,6 +133,7 @@ impl Storage {
             }
             Call::CreateFolder(path) => !is_work(path) && self.has(path),
             Call::Claim(_)
+            | Call::Spare(..)
             | Call::Checkpoint(_)
             | Call::Clearing(_)
             | Call::Detach
@@ -179,6 +182,7 @@ impl Storage {
                 Reply::Failed(ErrorKind::AlreadyExists)
             }
             Call::Claim(_)
+            | Call::Spare(..)
             | Call::Checkpoint(_)
             | Call::Clearing(_)
             | Call::Detach
@@ -239,6 +243,7 @@ impl fmt::Display for Call {
         match self {
             Self::Write(path, _) => write!(f, "Write({path:?})"),
             Self::Append(path, _) => write!(f, "Append({path:?})"),
+            Self::Spare(path, _) => write!(f, "Spare({path:?})"),
             Self::Checkpoint(state) => write!(f, "Checkpoint({state:.80})"),
             call => write!(f, "{call:?}"),
         }

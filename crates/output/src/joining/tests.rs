@@ -183,7 +183,8 @@ fn a_node_that_wakes_late_writes_to_no_small_file_of_a_later_epoch() {
     held.append(&[[0; MIB as usize / 2], [1; MIB as usize / 2]].concat()).unwrap();
     let later = bench.epoch(1, 1).finish();
     held.append(b"late").unwrap();
-    assert!(later.is_vouched_for());
+    let joined = fs::read(later.site.staging.path_of("0")).unwrap();
+    assert_eq!(Sum::of(&joined), later.joins.contents[0].sum);
 }
 
 #[test]

@@ -32,7 +32,7 @@ use logstep_collective::{
     view::{Epoch, Host, HostId, Node, Rank, View},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tree::Subtree;
+use tree::{Load, Subtree};
 
 const LAUNCH: u64 = 1;
 const TICK: Duration = logstep_timing::LONGEST_TICK;
@@ -51,6 +51,9 @@ struct Options {
     /// Default: 10,000 with lanes, and otherwise 1,000
     #[arg(long)]
     samples: Option<u32>,
+    /// How many lanes each sample has
+    #[arg(long, default_value_t = 1000)]
+    lanes: u64,
     /// Be the leader of this epoch
     #[arg(long, hide = true)]
     epoch: Option<u32>,
@@ -59,7 +62,7 @@ struct Options {
 /// What each sample's reads come in.
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 enum Input {
-    /// A thousand lanes of 100 MB
+    /// Lanes of 100 MB
     Lanes,
     /// One pair of 500 GB files, which any number of threads can read
     Pairs,
@@ -73,7 +76,7 @@ impl Options {
     }
 
     fn tasks_a_sample(&self) -> u64 {
-        if self.shape == Input::Lanes { 1000 } else { 7451 }
+        if self.shape == Input::Lanes { self.lanes } else { 7451 }
     }
 
     fn width(&self) -> Option<Width> {
@@ -127,13 +130,22 @@ fn run(options: &Options) -> Result<()> {
     }
     let tasks = u64::from(options.samples()) * options.tasks_a_sample();
     ensure!(worst.saved_tasks == Some(tasks), "{:?} of {tasks} tasks are saved", worst.saved_tasks);
-    let largest_message = branches.iter().map(Subtree::largest_message).max().unwrap_or(0);
+    let loads = Vec::from_iter(branches.iter().flat_map(Subtree::loads));
+    let most = |figure: fn(&Load) -> usize| loads.iter().map(figure).max().unwrap_or(0);
+    let median = |figure: fn(&Load) -> usize| {
+        *Vec::from_iter(loads.iter().map(figure)).select_nth_unstable(loads.len() / 2).1
+    };
+    // Orders only shrink on their way down, so this counts the reports.
+    let largest_message = most(|it| it.report_bytes);
     let records = sizes_in(&options.state.join("log"))?;
     let milliseconds = |time: Duration| time.as_micros() as f64 / 1000.0;
     let figures = serde_json::json!({
         "tasks": tasks,
         "epochs": epochs,
         "largest_message_mib": (largest_message.max(worst.largest_orders_bytes) >> 10) as f64 / 1024.0,
+        "most_messages_a_tick": most(|it| it.messages).max(2 * (branches.len() - 1)),
+        "median_task_set_bytes": median(|it| it.task_bytes),
+        "median_splitter_bytes": median(|it| it.splitter_bytes),
         "slowest_tick_ms": milliseconds(worst.slowest_tick),
         "mean_tick_ms": milliseconds(worst.all_ticks.div_f64(now.div_duration_f64(TICK))),
         "leader_mib": worst.peak_memory_bytes >> 20,

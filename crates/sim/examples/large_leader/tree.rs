@@ -3,11 +3,15 @@
 use std::{ops::Range, time::Duration};
 
 use anyhow::Result;
+use logstep_api::Stage;
 use logstep_collective::{
     tree::Place,
     view::{Epoch, Rank},
 };
-use logstep_protocol::{aggregator::Aggregator, message::orders::ToChild};
+use logstep_protocol::{
+    aggregator::Aggregator,
+    message::orders::{Command, Orders, Step, ToChild},
+};
 
 use crate::{Options, SUSPECT_AFTER, worker::Worker};
 
@@ -17,7 +21,42 @@ pub struct Subtree {
     worker: Worker,
     aggregator: Aggregator,
     children: Vec<Subtree>,
-    largest_report: usize,
+    load: Load,
+}
+
+/// The most that one node has had to handle in a tick.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    /// Those that it sends and gets.
+    pub messages: usize,
+    pub report_bytes: usize,
+    /// The task sets in its orders.
+    pub task_bytes: usize,
+    /// The splitters of the first stage.
+    pub splitter_bytes: usize,
+    is_in_first_stage: bool,
+}
+
+impl Load {
+    fn count(&mut self, orders: &Orders) -> Result<()> {
+        let mut task_bytes = postcard::to_stdvec(&orders.assignment)?.len();
+        for command in &orders.commands {
+            match command {
+                Command::Settle { .. } => task_bytes += postcard::to_stdvec(command)?.len(),
+                Command::Step(Step::Survey { stage, unsaved, .. }) => {
+                    self.is_in_first_stage = *stage == Stage::FIRST;
+                    task_bytes += postcard::to_stdvec(unsaved)?.len();
+                }
+                Command::Step(Step::Shuffle { splitters, .. }) if self.is_in_first_stage => {
+                    self.splitter_bytes =
+                        self.splitter_bytes.max(postcard::to_stdvec(splitters)?.len());
+                }
+                _ => {}
+            }
+        }
+        self.task_bytes = self.task_bytes.max(task_bytes);
+        Ok(())
+    }
 }
 
 impl Subtree {
@@ -29,15 +68,15 @@ impl Subtree {
         Self {
             worker: Worker::new(me, options),
             aggregator: Aggregator::new(me, &below, SUSPECT_AFTER),
+            load: Load { messages: 2 * (below.len() + 1), ..Load::default() },
             children: below.into_iter().map(|ranks| Self::new(ranks, options)).collect(),
             ranks,
-            largest_report: 0,
         }
     }
 
-    /// Orders only shrink on their way down, so this counts the reports.
-    pub fn largest_message(&self) -> usize {
-        self.children.iter().map(Self::largest_message).fold(self.largest_report, usize::max)
+    /// That of each of its nodes.
+    pub fn loads(&self) -> Vec<Load> {
+        self.children.iter().flat_map(Self::loads).chain([self.load]).collect()
     }
 
     pub fn handle_epoch(&mut self, epoch: Epoch) {
@@ -52,12 +91,16 @@ impl Subtree {
             self.aggregator.handle_report(index, postcard::from_bytes(&child.report(now)?)?);
         }
         let sum = postcard::to_stdvec(&self.aggregator.combine(self.worker.report(now), now))?;
-        self.largest_report = self.largest_report.max(sum.len());
+        self.load.report_bytes = self.load.report_bytes.max(sum.len());
         Ok(sum)
     }
 
     pub fn obey(&mut self, orders: &[u8], now: Duration) -> Result<()> {
-        let mut shares = self.aggregator.split(postcard::from_bytes(orders)?, now).into_iter();
+        let orders = postcard::from_bytes(orders)?;
+        if let ToChild::Orders(orders) = &orders {
+            self.load.count(orders)?;
+        }
+        let mut shares = self.aggregator.split(orders, now).into_iter();
         if let Some(ToChild::Orders(own)) = shares.next().flatten() {
             self.worker.obey(own, now);
         }

@@ -155,7 +155,11 @@ impl Worker {
             let first = reserved_for(source).start;
             let sequence = self.options.width().map(|width| (first..first + tasks, width));
             let sequences = Sequences::summary(sequence.as_slice(), SEQUENCE_RANGES);
-            let totals = Totals { tasks, bytes: 1 << 40, digest: fastrand::u64(..) };
+            let totals = Totals {
+                tasks,
+                bytes: 1 << 40,
+                digest: fastrand::Rng::with_seed(source.into()).u64(..),
+            };
             let (launch, batch, directory) = (LAUNCH, batch.id, extent());
             Listing {
                 source,

@@ -102,6 +102,14 @@ impl Server {
         self.tree.files(path).into_iter().map(|(path, _)| path).collect()
     }
 
+    /// Those of them that a power cut would leave, each with the bytes that it could take.
+    pub fn durable_files(&self, path: &Path) -> Vec<(Vec<std::ops::Range<usize>>, PathBuf)> {
+        self.files(path)
+            .into_iter()
+            .filter_map(|it| Some((self.tree.bytes_at_risk(&it)?, it)))
+            .collect()
+    }
+
     /// Every name that a file has under a folder.
     pub fn hard_links(&self, file: &Path, folder: &Path) -> Vec<PathBuf> {
         let inode = self.tree.find(file);

@@ -170,6 +170,17 @@ impl Tree {
         self.unsynced_names.retain(|call| call.iter().all(|change| change.entry.0 != inode));
     }
 
+    /// The bytes of a file that have not been synced, unless a name on the way to it has not.
+    pub fn bytes_at_risk(&self, path: &Path) -> Option<Vec<Range<usize>>> {
+        let step = |folder, name: &OsStr| {
+            let mut changes = self.unsynced_names.iter().flatten();
+            self.get(folder, name)
+                .filter(|_| changes.all(|it| it.entry.0 != folder || it.entry.1 != name))
+        };
+        let file = &self.nodes[path.iter().skip(1).try_fold(ROOT, step)?];
+        Some(file.unsynced.iter().map(|(_, bytes)| bytes.clone()).collect())
+    }
+
     /// Loses most of the bytes that were not synced.
     pub fn lose_unsynced_bytes(&mut self) {
         for node in &mut self.nodes {

@@ -93,6 +93,19 @@ impl<'l> SeenDates<'l> {
         }
         Ok(changes)
     }
+
+    /// Tools distrust an index, such as `a.cram.crai`, that is older than its data, as it is if an earlier epoch has
+    /// dated it. A date with a fraction is none of ours, and may be that of a user's copy which the output links.
+    fn renew_indexes(&self) {
+        let stale = self.dates.iter().filter_map(|(&name, &date)| {
+            let of_data = *self.dates.get(name.rsplit_once('.')?.0)?;
+            let is_ours = date.duration_since(UNIX_EPOCH).is_ok_and(|it| it.subsec_nanos() == 0);
+            (is_ours && date < of_data).then_some((name, of_data))
+        });
+        parallel::map(&Vec::from_iter(stale), |&(name, date)| {
+            self.folder.open(name).map(|it| it.set_date(date))
+        });
+    }
 }
 
 impl Dates {
@@ -279,7 +292,10 @@ pub fn inspect(
     if let Some(path) = extra.first() {
         bail!("{} is no part of the output: remove it", path.display());
     }
-    let Some(name) = missing.first() else { return Ok(()) };
+    let Some(name) = missing.first() else {
+        seen.renew_indexes();
+        return Ok(());
+    };
     // This fails if the listing was of a wrong mount.
     folder.open(name)?;
     Err(folder.damaged(name, Flaw::Missing).into())
@@ -481,6 +497,18 @@ mod tests {
         folder.open("0").unwrap().set_date(date);
         assert!(inspect(&list, &folder, &[date], &bookmarks, Instant::now()).is_err());
         assert!(bookmarks.read_back(&reading, &|| Ok(())).is_err());
+    }
+
+    #[test]
+    fn an_index_that_an_earlier_epoch_has_dated_is_left_no_older_than_its_data() {
+        let (dir, folder, mut list, dates) = with_a_joined_file(0);
+        let index = dir.path().join("0.crai");
+        fs::write(&index, "index").unwrap();
+        folder.open("0.crai").unwrap().set_date(dates.joined - Duration::from_secs(60));
+        list.0.insert("0.crai".into(), Sum::of(b"index"));
+        fs::write(dir.path().join(LIST), list.encode()).unwrap();
+        inspect(&list, &folder, &[], &Bookmarks::new(dir.path()), Instant::now()).unwrap();
+        assert_eq!(fs::metadata(index).unwrap().modified, dates.joined);
     }
 
     /// Whether the last check of a large output, sealed so long ago, finds a bit that has flipped since it was read.

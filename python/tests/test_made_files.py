@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from test_resumes import HALF, refuses, stop_edit_and_resume
+from test_resumes import HALF, Refused, refuses, stop_edit_and_resume
 from test_whole_job import change_midway
 
 MAKES = [
@@ -63,3 +63,23 @@ def test_nor_if_another_task_has_gone_on_with_it(run, write):
             job.run([0], map=lambda n: [(n, open("table").read())])
     """
     assert "step 2 is reused" in (run(script), run(script))[1]
+
+
+@pytest.mark.xfail(strict=True, raises=Refused, reason="its log is taken for lost")
+def test_nor_if_a_later_step_has_folded_a_databases_log_into_it(start, run):
+    script = """
+        import sqlite3
+        kept = functools.lru_cache(lambda: sqlite3.connect("db"))
+        def fill(n):
+            kept().executescript("pragma journal_mode=wal; create table t as select 1")
+            yield n, n
+        def read(n):
+            it = sqlite3.connect("db")
+            yield n, it.execute("select * from t").fetchall()
+            it.close()
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=fill), job.run([0], map=read)
+    """
+    run(script)
+    if "db-wal" in start(script).communicate(timeout=120)[1]:
+        raise Refused

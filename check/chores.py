@@ -259,6 +259,8 @@ class Consortium:
             state = self.root / f"{command.output}.state"
             visible += [(state, it, age) for it, age in saved.items()]
             shipped = self.shipped.pop(command.output, {})
+            # Moving an output away is the advised way to call a sample from what is left.
+            shipped = {it: age for it, age in shipped.items() if not self.present[it.folder]}
             visible += [(state, it, age) for it, age in shipped.items()]
             # What an undo has brought back stands, be it an output or saved work.
             if command.output in self.saved or not self.has_worked:
@@ -274,6 +276,9 @@ class Consortium:
             read = [
                 Held(name, it, self.present[it], command.cram) for name, it in self.rows.items()
             ]
+            # A sample that is refused holds back no other, and has not been read.
+            refusals = "".join(it for it in said.splitlines() if "sheet.csv: " in it)
+            read = [it for it in read if f"reads/{it.folder}/" not in refusals]
             self.saved[command.output] = {
                 **{it: age for it, age in kept.items() if not self.present[it.folder]},
                 **{it: self.clock for it in read if it.lanes},

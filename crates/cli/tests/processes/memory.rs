@@ -507,6 +507,6 @@ fn a_sample_of_very_many_lanes() {
     // To compare them with evidence takes more.
     job.sh("mv out old; rm -r out.state");
     let options = "--nodes 1 --threads 2 --reuse old";
-    job.run(&format!("{options} --memory {BUDGET}")).assert_refused(&["at least --memory 166MiB"]);
-    assert_fits_in(166 * MIB, &job, options);
+    job.run(&format!("{options} --memory {BUDGET}")).assert_refused(&["at least --memory 238MiB"]);
+    assert_fits_in(238 * MIB, &job, options);
 }

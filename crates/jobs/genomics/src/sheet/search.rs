@@ -19,7 +19,7 @@ const THREADS: usize = 8;
 
 /// What a process holds for each file of a sample as it lists that, and as it also compares it with evidence.
 const BYTES_A_FILE: u64 = 360;
-const BYTES_A_COMPARED_FILE: u64 = 1300;
+const BYTES_A_COMPARED_FILE: u64 = 1800;
 
 /// A node lists at most so many samples at once.
 const LISTED_AT_ONCE: usize = 4;

@@ -525,10 +525,10 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A reducer that was done again found its own earlier change](python-reducer-adds-twice.md).
 - [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md).
 - [On NFS, a script missed the files that other hosts' tasks had made](python-script-misses-files-on-nfs.md).
-- [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md)
+- [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md). **Open.**
 - [Workers each went through what the script had opened](python-scripts-open-objects.md)
 - [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md).
-- [`undo` did not bring back a Python job's work](python-undo.md)
+- [`undo` did not bring back a Python job's work](python-undo.md). **Open.**
 - [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md).
 - [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md)
@@ -628,7 +628,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A file that was written to just before its delivery is delivered](deliver-date-that-moves-late.md)
 - [On GlusterFS, `STATE/receipts` got two ids](gluster-receipts-get-two-ids.md)
 - [A sample with a missing file held back everybody under `--keep-going`](keep-going-stops-at-missing-files.md). **Open.**
-- [A short outage at a launch, or a new mount, ended the job](outage-at-launch-fails-the-job.md)
+- [A short outage at a launch, or a new mount, ended the job](outage-at-launch-fails-the-job.md). **Open.**
 - [Without its state folder, a cohort could not be overwritten](overwrite-refused-without-state.md)
 - [Each planning host went through the receipts from the start](planning-reviews-receipts-from-zero.md)
 - [A script that joined a running job cleared its files](python-joining-script-clears-results.md)
@@ -651,3 +651,13 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A resume took another job's files for those of its saved tasks](used-made-file-rewritten.md)
 - [On NFS, hosts that wrote one file lost each other's bytes](used-nfs-hosts-write-one-file.md). **Open.**
 - [A file in a folder that is named after the allocation was never compared](used-table-in-each-jobs-tmpdir.md)
+- [A dry run's advice did not always end a spill](dry-run-advice-assumes-even-nodes.md)
+- [Three steps still start from zero at each loss](leaders-last-steps-need-one-epoch.md). **Open.**
+- [BAM input with deep spots passed the memory limit](memory-deep-spots-in-bam.md)
+- [An index was published with an older date than its data](output-index-older-than-its-data.md)
+- [A rerun is refused once a later step has folded SQLite's log into its database](python-database-log-bars-rerun.md). **Open.**
+- [A step failed if a task listed the folder of the script's log](python-listing-misses-the-log.md)
+- [A Python job fails if its working folder's file system is mounted again](python-remount-fails-job.md). **Open.**
+- [`status` may say "stopped" while a launch starts on very slow storage](status-stopped-while-a-launch-starts.md). **Open.**
+- [Two needless refusals of a campaign that 0.1.0 began](upgrade-two-refusals-of-old-campaigns.md). **Open.**
+- [An attempt that is killed as stalled leaves half a file, which the next one uses](used-killed-attempt-leaves-half-a-file.md). **Open.**

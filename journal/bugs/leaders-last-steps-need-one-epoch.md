@@ -1,0 +1,7 @@
+# Three steps still start from zero at each loss
+
+**Showed.** The leader's merging of the parts' notes, and `Job::finish`, must fit in one epoch. The files of one delivery, of at most 4,096 samples, are linked anew in each.
+
+**Found by.** A review of [another fix](output-is-linked-again-in-each-epoch.md). No run has failed to end for this.
+
+**Open.** No fix has been tried, and there is no test yet.

@@ -1,0 +1,9 @@
+# Two needless refusals of a campaign that 0.1.0 began
+
+**Showed.** Its state refuses `--deliver` even after a later build has finished it. And it cannot resume once all lanes of a saved sample are archived.
+
+**Found by.** An independent test of the operator's tools.
+
+**Cause.** That release gave its groups no names, and both features go by those.
+
+**Open.** No fix has been tried, and neither has a test yet. Deliver from a new `--output` with `--reuse`, and restore the lanes.

@@ -18,6 +18,7 @@ use logstep_store::ranges::RangeSet;
 use super::{
     Coordinator, Effect, OutputOutcome, audit_failed,
     damage::{self, Findings},
+    pacing::caution,
     wave::{Next, Wave},
 };
 use crate::{
@@ -302,6 +303,10 @@ impl Coordinator {
             wave.limit_for_saving =
                 self.pacing.limit_for_saving(stage, self.members.threads(), &self.ledger);
             wave.stint = self.pacing.stint(now);
+            if self.ledger.shape().is_last(stage) {
+                // Their parts are saved one by one. If nothing is, the keys may be too large to shuffle.
+                wave.least_keys = self.members.threads() / caution(self.futile_epochs());
+            }
             wave.group_overhead = self.group_overhead;
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));

@@ -290,7 +290,14 @@ impl Health {
         // Failed work has only a few tries. They must not be spent on a host that is about to resign.
         let awaits_check =
             self.is_checking_mount && matches!(cause, Cause::Failure | Cause::LastSave);
-        let due = if awaits_check { at + OUTAGE } else { at };
+        let due = match cause {
+            _ if awaits_check => at + OUTAGE,
+            // An outage is likely to last as long again.
+            Cause::Failure if !self.has_a_verdict(members) => {
+                at + self.steps.outages_at(self.milestone()).lasted().min(SILENCE)
+            }
+            _ => at,
+        };
         (now >= due).then(|| self.end_epoch(members, &scheduler.some_done()))
     }
 
@@ -460,9 +467,8 @@ impl Health {
         }
         if failure.epoch == members.epoch() && !failure.is_crash() {
             // Wait a moment before ending the epoch. If other hosts fail too, this host is not the
-            // cause. An outage is likely to last as long again.
-            let pause = self.steps.outages_at(self.milestone()).lasted().clamp(ROUND, SILENCE);
-            self.renew(now + pause, Cause::Failure);
+            // cause.
+            self.renew(now + ROUND, Cause::Failure);
         }
     }
 

@@ -261,7 +261,7 @@ impl Pacing {
         let or_longer = |took: Option<Duration>| time.max(took.filter(fits).unwrap_or_default());
         let fixed = self.times.fixed.get(&stage).map(|&fixed| fixed + fixed / 8);
         let own = self.times.waves.get(&stage).and_then(|it| it.bytes_in(or_longer(fixed)));
-        let caution = 1 << (futile_epochs / EPOCHS_A_GUESS).min(32);
+        let caution = caution(futile_epochs);
         let logged = || {
             let last = Timing::logged(stage, ledger)?;
             Some(last.bytes_in(or_longer(Some(last.took)))? / caution)
@@ -334,6 +334,11 @@ impl Pacing {
         let Gaps { count, since } = self.gaps?;
         Some((since.saturating_add(now) / count / parts).clamp(HICCUP, FOR_EVER))
     }
+}
+
+/// By what to divide a guess of a wave's size, after so many epochs that have saved nothing.
+pub fn caution(futile_epochs: u32) -> u64 {
+    1 << (futile_epochs / EPOCHS_A_GUESS).min(32)
 }
 
 impl Timing {

@@ -64,6 +64,8 @@ pub struct Wave {
     pub limit_for_saving: Option<Limit>,
     /// If it is: how long a call may go on, and how long finished parts wait for their commit.
     pub stint: Duration,
+    /// Whatever its limit, it takes so many keys. A smaller one would end no sooner.
+    pub least_keys: u64,
     /// When it last had some of its parts committed.
     last_early_commit: Option<Duration>,
     /// Whether a far smaller wave would still keep all threads busy.
@@ -160,6 +162,7 @@ impl Wave {
                 group_overhead: 0,
                 limit_for_saving: None,
                 stint: FOR_EVER,
+                least_keys: 0,
                 last_early_commit: None,
                 is_divisible: false,
                 step: Kind::Survey,
@@ -402,8 +405,9 @@ impl Wave {
             a_key_for_each(threads, &survey.sketch).max(survey.sketch.weight() / SURVEY_SAMPLES);
         let limit =
             self.bytes_allowed(self.limit, &survey.sketch, ledger).min(for_saving.max(least));
-        // A share is of all that was surveyed.
-        self.limit = self.limit.map(|it| Limit::Bytes(it.of(survey.sketch.weight()).max(limit)));
+        // A share is of all that was surveyed, and a group that is kept whole stays so.
+        let kept = if self.least_keys == 0 { limit } else { 0 };
+        self.limit = self.limit.map(|it| Limit::Bytes(it.of(survey.sketch.weight()).max(kept)));
         if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(capacity), heavy) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
@@ -465,7 +469,8 @@ impl Wave {
             || has_outlasted_losses
             || ledger.open(stage).is_some()
             || limit.cuts_a_group_of(first);
-        limit.of(sketch.weight()).max(if may_cut { 0 } else { first })
+        let least = sketch.weights().take(self.least_keys as usize).fold(0, u64::saturating_add);
+        limit.of(sketch.weight()).max(if may_cut { least } else { first })
     }
 
     fn measure(&mut self, mut loads: Vec<u64>) {

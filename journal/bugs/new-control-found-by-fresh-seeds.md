@@ -85,19 +85,28 @@ From 52e3c77f on, these were mended, with no new excuse:
 - A host whose first write hung started 10 s late, and `--overwrite` was refused for want of it (2515 and 22007). It now waits for 2 s.
 - A task was blamed for hosts that had only been paused (400000000120). The loss of a host that has come back no longer counts.
 
+At c0dd2313, 60 of 126,000 seeds failed: those of `make simulate`, and 5,000 that deliver. These causes were mended, with no new excuse and one fewer:
+
+- [A damaged file was delivered](deliver-date-that-moves-late.md) (700000000867). A large output had a like gap, since its wait for dates began before its last check did (5511, at 6ac0e018).
+- With skewed clocks, an `--overwrite` took the job that it was to replace for a newer one (49 seeds, such as 4519).
+- [A host whose writes hung exited with the failure of the only other](new-launch-one-wrong-mount-ends-paused-hosts.md) (90292, and 29036 before 027574d0). Seed 35299 of that build took the same way out.
+- A host that waited for another's last check was excluded for opening no epoch (18293). Test: `sealing::a_survivor_that_is_still_at_the_last_check_is_not_blamed_for_opening_no_epoch`.
+- A shared file that one host missed during another check of its mount ended the launch (47826). Test: `conduct::tests::a_shared_file_that_is_missed_during_another_check_does_not_end_the_launch`.
+- Of two planners, one removed the folder in which the other tried the destination (700000001879). Test: `delivery::a_planner_goes_on_though_another_has_removed_the_hidden_folder_that_both_were_trying`.
+- A restored shared file made the same command a changed one (61764 and 65389). Test: `outside_faults::the_same_command_takes_a_paused_job_over_though_a_shared_file_has_been_restored`.
+- The simulator put a slow commit's stall down to a hung read, and then had no cause for that read's own (6839).
+
 What is left:
 
-- A parcel's file is written to just after it was read back, and its date moves only after the rename (700000000867, before db01f369). That is [the limit of any last check](../last-check.md), but the simulator does not spare parcels that moment.
-- A host whose writes are choked for good exits with the failure of the only other (29036, before 027574d0).
-- A host that another has told of a refusal may plan on for a moment, and print that `--overwrite` discards the job, before it exits (35299, on that build).
-- After one stall, an unrelated one in the same step of a wave is waited for four times as long. Its reports are those of work that is long wherever it runs, which must be given that time.
+- A host that could not plan during an outage may exit with that error a minute later, if no other launches (57543 and 500000012270, at c0dd2313). Planning now outlasts outages, which may have mended it.
+- The inputs are restored after one host has listed them alone, and that host never comes back (43003). The others see the same if they have an old copy, so they refuse.
+- A host that another has told of a refusal may plan on for a moment, and print that `--overwrite` discards the job, before it exits.
 - With `--faults 'BadMount(Empty'`, 7 seeds of 3,000 failed. In one, the error named the wrong folder, which is mended. In the others, most hosts or all members had a wrong mount at once, and a host that had none, or none any more, exited
   with the job's error. In four of those, the hosts that listed a source [lacked it for a second](new-control-input-hidden-for-a-moment.md).
 - A long task may be blamed for taking down hosts, if by chance it was on four machines as they were lost, soon after a leader was.
-- An outsider whose reads hang exits with the failure of the only member. That is by design, but the simulator allows it only of a host that is wholly cut off from storage.
 - Under a pause every 8 s, four hosts with nodes of 256 KB ended no wave for two minutes: its planning and shuffle alone filled the gap.
 - The simulator forgets which exclusions it has judged whenever any host joins. So it still fails a restarted command that repeats an old one.
 
-**Test.** Expected to fail, in that order: `health::tests::a_stall_does_not_lengthen_the_wait_for_an_unrelated_one`, and that page's. The last four have none. At 5d5d6d5f, seed 93496 shows the long task.
+**Test.** Those that are left have none. At 5d5d6d5f, seed 93496 shows the long task.
 
 **Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

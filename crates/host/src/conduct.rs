@@ -182,7 +182,8 @@ impl Conduct {
             }
             (Trouble::Loading(..), _) if self.is_on_probation() => {}
             (Trouble::Loading(error, _), _)
-                if escapes_witnesses(&error) && self.membership.reaches_a_member() =>
+                if (escapes_witnesses(&error) || wrong_mount_in(&error).is_some())
+                    && self.membership.reaches_a_member() =>
             {
                 self.warn(format!("warning: this host only stands by: {error:#}"));
             }

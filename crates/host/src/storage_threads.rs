@@ -646,8 +646,8 @@ fn age_of(launch: &Launch, state: &Path) -> Result<Duration> {
     let _ = fs::remove_file(&probe);
     let now = FileStamp::from(now.with_context(|| format!("cannot write in {}", state.display()))?);
     let plan = launch.shared.iter().find(|it| it.name == logstep_state::plans::SHARED_NAME);
-    let then = plan.map_or(0, |it| it.stamp.changed_ns);
-    Ok(Duration::from_nanos(now.changed_ns.saturating_sub(then).try_into().unwrap_or(0)))
+    let then = plan.map_or(0, |it| it.stamp.modified_ns);
+    Ok(Duration::from_nanos(now.modified_ns.saturating_sub(then).try_into().unwrap_or(0)))
 }
 
 pub(super) fn may_pass(error: &Error) -> bool {

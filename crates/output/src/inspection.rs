@@ -204,37 +204,30 @@ pub fn inspect_sealed(
     (list, folder): (&List, &Folder),
     (checked, age): (Option<SystemTime>, Duration),
     bookmarks: Bookmarks,
-    quiet_since: Instant,
 ) -> Result<()> {
     let reading_time = Duration::from_secs(list.bytes() / BYTES_A_SECOND);
     match checked.filter(|_| age > reading_time.max(READING_LIFE)) {
         // No file bears this date. It still lets one check go on from another.
-        Some(date) => inspect(
-            list,
-            folder,
-            &[date + Duration::from_nanos(1)],
-            &bookmarks.doubted(),
-            quiet_since,
-        ),
-        None => inspect(list, folder, checked.as_slice(), &bookmarks, quiet_since),
+        Some(date) => {
+            inspect(list, folder, &[date + Duration::from_nanos(1)], &bookmarks.doubted())
+        }
+        None => inspect(list, folder, checked.as_slice(), &bookmarks),
     }
 }
 
 /// Makes sure that a folder holds `list` and its files, and no others. A large output
 /// is not read again where a file bears one of the `trusted` dates, or that of its last bookmark.
 ///
-/// The job's last write to any of them was before `quiet_since`. A file server may be slow to show
-/// the date of such a write, so no date is looked at until [`DATE_LAG`] has passed since then.
+/// A file server may be slow to show the date of a write, so no date is trusted until [`DATE_LAG`] has passed.
 pub fn inspect(
     list: &List,
     folder: &Folder,
     trusted: &[SystemTime],
     bookmarks: &Bookmarks,
-    quiet_since: Instant,
 ) -> Result<()> {
     let trusted = if is_small(list.0.len(), list.bytes()) { &[] } else { trusted };
     if !trusted.is_empty() && !is_local(folder.path()) {
-        thread::sleep(DATE_LAG.saturating_sub(quiet_since.elapsed()));
+        thread::sleep(DATE_LAG);
     }
     let (all, began) = (Vec::from_iter(&list.0), Instant::now());
     let mut seen = SeenDates { folder, dates: BTreeMap::new() };
@@ -445,7 +438,7 @@ mod tests {
         }
         fs::write(dir.path().join(LIST), list.encode()).unwrap();
         let bookmarks = Bookmarks::new(dir.path());
-        let is_sound = || inspect(&list, &folder, &[date], &bookmarks, Instant::now()).is_ok();
+        let is_sound = || inspect(&list, &folder, &[date], &bookmarks).is_ok();
         let inspect = || (is_sound(), traffic.read.load(Relaxed));
 
         assert_eq!(inspect(), (true, 0));
@@ -478,8 +471,7 @@ mod tests {
         let (_dir, folder, list, dates) = with_a_joined_file(FEW_FILES);
         let state = tempfile::tempdir().unwrap();
         let bookmarks = Bookmarks::new(state.path());
-        let is_sound =
-            || inspect(&list, &folder, &[dates.linked], &bookmarks, Instant::now()).is_ok();
+        let is_sound = || inspect(&list, &folder, &[dates.linked], &bookmarks).is_ok();
         let inspect = || (is_sound(), folder.traffic().read.load(Relaxed) >> 20);
         assert_eq!([inspect(), inspect()], [(true, 2); 2]);
         folder.write_from("0".into(), 5).unwrap().append(b"damage").unwrap();
@@ -495,7 +487,7 @@ mod tests {
         bookmarks.read_back(&reading, &|| Ok(())).unwrap();
         folder.write_from("0".into(), 5).unwrap().append(b"damage").unwrap();
         folder.open("0").unwrap().set_date(date);
-        assert!(inspect(&list, &folder, &[date], &bookmarks, Instant::now()).is_err());
+        assert!(inspect(&list, &folder, &[date], &bookmarks).is_err());
         assert!(bookmarks.read_back(&reading, &|| Ok(())).is_err());
     }
 
@@ -520,7 +512,7 @@ mod tests {
         bookmarks.read_back(&reading, &|| Ok(())).unwrap();
         folder.write_from("0".into(), 5).unwrap().append(&[6]).unwrap();
         folder.open("0").unwrap().set_date(date);
-        inspect_sealed((&list, &folder), (Some(date), age), bookmarks, Instant::now()).is_err()
+        inspect_sealed((&list, &folder), (Some(date), age), bookmarks).is_err()
     }
 
     #[test]

@@ -181,7 +181,6 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     // Delete the parts' original names, so that nothing can write to the output through them after
     // the check.
     files::delete_output_files(&parts);
-    let quiet_since = Instant::now();
     tracing::info!("the parts have lost their first names");
     report::write(commit_log, sealed);
     tracing::info!("the report is written");
@@ -197,12 +196,7 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
         error => Err(error),
     })?;
     let age = time::age(UNIX_EPOCH + Duration::from_millis(sealed.unix_ms));
-    inspection::inspect_sealed(
-        (&list, &folder),
-        (sealed.checked, age),
-        Bookmarks::new(state),
-        quiet_since,
-    )?;
+    inspection::inspect_sealed((&list, &folder), (sealed.checked, age), Bookmarks::new(state))?;
     tracing::info!("the last check is passed");
     replacement::take_over_access(sealed)?;
     replacement::make_room(folder.anchor(), sealed)?;

@@ -9,10 +9,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, Delivery};
-use logstep_io::{
-    fs::{self, unreadable},
-    time::Instant,
-};
+use logstep_io::fs::{self, unreadable};
 use logstep_protocol::message::{answer::Arrival, orders::Parcel};
 use logstep_state::{errors::is_trouble, files, panics};
 use logstep_store::{
@@ -91,14 +88,13 @@ impl Courier<'_> {
             list.0.insert(own.to_owned(), sum);
             aliases.insert(own.to_owned(), name.clone());
         }
-        let moved = Instant::now();
         for (name, bytes) in more {
             list.0.insert(name.clone(), write_file(folder, name, &bytes)?.sum);
         }
         write_list(folder, &list)?;
         // No file bears this date, so only a bookmark spares one its reading.
         let bookmarks = self.depot.bookmarks.clone().with_aliases(aliases);
-        inspection::inspect(&list, folder, &[dates.written], &bookmarks, moved)
+        inspection::inspect(&list, folder, &[dates.written], &bookmarks)
     }
 
     /// Has the next delivery join the parcel's files afresh.

@@ -14,12 +14,12 @@ pub enum Fault {
         signal: i32,
     },
     /// It has died of `SIGKILL`, which the kernel may well have sent.
-    #[error("`{program}` was killed by signal 9 (SIGKILL), probably for want of {lack}")]
-    Exhausted {
+    #[error("`{program}` was killed by signal 9 (SIGKILL), probably {reason}")]
+    KilledByKernel {
         /// Its name.
         program: String,
-        /// What it has used up.
-        lack: &'static str,
+        /// Why it would have.
+        reason: &'static str,
     },
     /// It has died of a signal that no other process of the task has sent.
     #[error("`{program}` has crashed, {status}")]
@@ -51,7 +51,7 @@ pub enum Fault {
 impl Fault {
     /// Whether somebody has ended a process as `kill` does, so that nothing need be wrong with its work.
     pub fn is_kill(&self) -> bool {
-        use libc::{SIGHUP, SIGINT, SIGKILL, SIGTERM};
-        matches!(self, Self::Signalled { signal: SIGKILL | SIGTERM | SIGINT | SIGHUP, .. })
+        use libc::{SIGKILL, SIGTERM};
+        matches!(self, Self::Signalled { signal: SIGKILL | SIGTERM, .. })
     }
 }

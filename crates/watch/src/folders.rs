@@ -37,6 +37,8 @@ const TEMPORARY: &[&str] = &[
 /// Sorts paths by the innermost of some folders that holds them.
 #[derive(Clone, Debug)]
 pub struct Folders {
+    /// By their real paths.
+    pub(crate) host_paths: Vec<PathBuf>,
     working: PathBuf,
     /// Of two with one path, the later counts.
     known: Vec<(PathBuf, Kind)>,
@@ -64,6 +66,7 @@ impl Folders {
     /// folder is shared even if it lies in one of those.
     pub fn new(host_paths: &[PathBuf]) -> io::Result<Self> {
         let mut folders = Self {
+            host_paths: host_paths.iter().flat_map(fs::canonicalize).collect(),
             working: env::current_dir()?,
             known: Vec::new(),
             skipped: None,

@@ -173,15 +173,47 @@ impl Paths {
         self.folders = self.folders.clone().ignoring(path);
     }
 
-    /// Whether a [trial](Context::begin_trial) is about to open a shared file only to add to it. It can do without that.
+    /// Whether a [trial](Context::begin_trial) is about to open a file only to add to it. It can do without that.
     pub fn is_log_of_a_trial(&self, named: &Named, access: Access) -> bool {
         matches!(access, Access::Open { present: Some(Change::Append), may_read: false, .. })
             && self.job.as_ref().is_some_and(Context::is_trial)
-            && self.classify(named, access).0 == Kind::Shared
+            && match self.classify(named, access) {
+                (Kind::Local, path) => self.was_there_before(&self.real_path(&path, true)),
+                (kind, _) => kind == Kind::Shared || self.is_file_in_host_path(named),
+            }
+    }
+
+    /// Hosts may share a folder that `--host-path` names.
+    fn is_file_in_host_path(&self, named: &Named) -> bool {
+        let real = self.real_path(&named.absolute, true);
+        self.folders.host_paths.iter().any(|it| real.starts_with(it))
+            && entry_at(&real).map_or(true, |entry| entry.is_some_and(|it| it.is_file()))
+    }
+
+    /// Refuses a [trial](Context::begin_trial) the `change` of what `is_anothers`. Writes through a memory map are not
+    /// seen, so it may not open that for updates either.
+    fn check_trial(&self, change: Change, is_anothers: impl Fn() -> bool) -> Result<(), Trouble> {
+        match &self.job {
+            Some(job) if job.is_trial() && change != Change::WriteInPlace && is_anothers() => {
+                job.check_may_have_effects().map_err(|it| Trouble::Refused(io::Error::other(it)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether something may be at a real path that these processes have not put there.
+    fn was_there_before(&self, real: &Path) -> bool {
+        !real.ancestors().any(|it| self.changed.contains_key(it) || self.scratch.contains(it))
+            && !matches!(entry_at(real), Ok(None))
     }
 
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
+        let change = match access {
+            Access::Open { present, .. } | Access::Name { present, .. } => present,
+            _ => (access == Access::Unlink).then_some(Change::Remove),
+        };
+        change.map_or(Ok(()), |it| self.check_trial(it, || self.is_file_in_host_path(named)))?;
         let path = match (self.classify(named, access), access) {
             ((Kind::Local, _), Access::SetAttributes) => return Ok(()),
             ((Kind::Local, path), Access::List) if self.folders.is_common(&path) => return Ok(()),
@@ -439,6 +471,7 @@ impl Paths {
         if self.changed.get(real).is_some_and(|&earlier| earlier >= change || !change.is_sure()) {
             return Ok(self.changing.get_mut(real));
         }
+        self.check_trial(change, || self.was_there_before(real))?;
         if !self.is_local(real) {
             self.gate
                 .as_mut()

@@ -24,12 +24,12 @@ use std::{
 };
 
 use logstep_api::{Change, Question};
+use logstep_io::process::Exit;
 
 use self::{
     calls::{Call, Target},
     following::Following,
     habits::Habits,
-    limits::Limits,
     mounts::Container,
     pipelines::Pipelines,
     signals::Signals,
@@ -58,19 +58,15 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
         threads: HashMap::new(),
         early: HashSet::new(),
         has_begun: false,
+        oom_kills: logstep_io::process::oom_kills(),
+        kernels_reason: None,
         signals: Signals::default(),
         pipelines: Pipelines::default(),
     };
     let (process, program) = (Tracee(first).process_and_parent().0, Tracee(first).name().into());
     tracer.add(
         first,
-        Thread {
-            process,
-            program,
-            habits: Habits::of(Tracee(first)),
-            limits: Limits::of(Tracee(first)),
-            ..Thread::default()
-        },
+        Thread { process, program, habits: Habits::of(Tracee(first)), ..Thread::default() },
     );
     tracer.note_open_files(Tracee(first));
     tracer.pipelines.ignore_pipes_of(Tracee(first));
@@ -88,6 +84,10 @@ struct Tracer<'a> {
     early: HashSet<i32>,
     /// Whether a shell has [begun](SHELL) the command's own text.
     has_begun: bool,
+    /// As of when the watching began.
+    oom_kills: Option<u64>,
+    /// Why the kernel may have killed the thread that has stopped last.
+    kernels_reason: Option<&'static str>,
     signals: Signals,
     pipelines: Pipelines,
 }
@@ -102,7 +102,6 @@ struct Thread {
     /// Whether a paused thread has started it.
     is_of_a_pause: bool,
     habits: Habits,
-    limits: Limits,
     /// Whether its last calls are those with which an import comes to list the working folder.
     is_importing: bool,
     nesting: Nesting,
@@ -115,10 +114,17 @@ struct Thread {
 
 impl Tracer<'_> {
     /// The thread to wait for.
-    fn next(&self) -> Tracee {
-        let Some(at_brink) = self.tree.at_brink.get() else { return Tracee::ANY };
-        let (next, status) = Tracee::peek();
-        status.filter(|_| next.0 == self.first).inspect(|&it| at_brink(Brink::Exit(it)));
+    fn next(&mut self) -> Tracee {
+        let (next, end) = Tracee::peek();
+        match (end, self.tree.at_brink.get()) {
+            (Some(Exit::KILLED), _) => {
+                self.kernels_reason = limits::kernels_reason(next, self.oom_kills)
+            }
+            (Some(Exit::Status(status)), Some(at_brink)) if next.0 == self.first => {
+                at_brink(Brink::Exit(status))
+            }
+            _ => {}
+        }
         next
     }
 
@@ -344,9 +350,7 @@ impl Tracer<'_> {
         if is_of_command && paths.may_last(&named, access, makes_temporary) {
             self.tree.state().is_unrepeatable = true;
         }
-        if paths.is_log_of_a_trial(&named, access)
-            && tracee.open_instead("/dev/null", libc::O_WRONLY).is_ok()
-        {
+        if paths.is_log_of_a_trial(&named, access) && tracee.open_scratch_instead().is_ok() {
             return Ok(());
         }
         paths.note(&named, access)?;
@@ -448,17 +452,9 @@ impl Tracer<'_> {
         if program.ends_with("grep") && !self.threads[&tracee.0].nesting.may_say_no() {
             self.tree.state().is_unrepeatable = true;
         }
-        let limits = self.threads[&tracee.0].limits.after_exec(tracee);
         self.threads.insert(
             tracee.0,
-            Thread {
-                process: tracee.0,
-                program,
-                container,
-                limits,
-                is_of_a_pause,
-                ..Thread::default()
-            },
+            Thread { process: tracee.0, program, container, is_of_a_pause, ..Thread::default() },
         );
         self.note_program(tracee);
         self.pipelines.handle_exec(tracee);
@@ -557,8 +553,8 @@ impl Tracer<'_> {
             );
             match status.signal().filter(|&signal| self.signals.is_fault(process, signal)) {
                 Some(signal @ libc::SIGKILL) if !self.signals.has_killed_itself(process) => {
-                    self.tree.note_fault(match self.threads[&process].limits.exceeded() {
-                        Some(lack) => Fault::Exhausted { program, lack },
+                    self.tree.note_fault(match self.kernels_reason {
+                        Some(reason) => Fault::KilledByKernel { program, reason },
                         None => Fault::Signalled { program, signal },
                     });
                 }

@@ -62,17 +62,21 @@ fn the_giant_key_with_the_limit_enforced_by_a_cgroup_for_each_node() {
     assert_eq!(nodes.iter().map(|node| cgroups.kills(node.pid)).sum::<u64>(), 0);
 }
 
+/// It is killed only once, since every test on this machine sees the kernel's count.
 #[test]
-fn a_command_that_the_kernel_always_kills_for_its_memory_is_named() {
+fn a_command_that_the_kernel_kills_for_its_memory_is_not_taken_for_an_outsiders_victim() {
     let Some(cgroups) = Cgroups::new() else { return };
-    let job = Job::grouping(b"a\n")
-        .args(["--map", "until [ -e go ]; do sleep 0.2; done; cat"])
-        .args(["--reduce", "head -c 1G /dev/zero | tail -n 1 | wc -c"]);
+    // The first attempt starts outside the cgroup.
+    let map = "until [ -e go ]; do sleep 0.2; done; if mkdir first; then exit 1; fi
+        if mkdir once; then head -c 1G /dev/zero | tail -n 1 | wc -c; fi; cat";
+    let job = Job::grouping(b"a\n").args(["--map", map]);
     let host = job.start(&format!("--nodes 1 --threads 1 --memory {BUDGET}"));
     wait_until("the node is live", || job.count("live_nodes") == 1);
     host.nodes().iter().for_each(|node| cgroups.confine(node.pid));
     job.write("go", "");
-    host.wait().assert_refused(&["tried", "for want of memory"]);
+    let exit = host.wait();
+    assert!(exit.status.success() && !exit.stderr.contains("was killed: "), "{}", exit.stderr);
+    job.sh("grep -r 'for want of memory' out.state/logs");
 }
 
 #[test]

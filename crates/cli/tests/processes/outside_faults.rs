@@ -108,7 +108,7 @@ fn a_lone_host_outlasts_fifty_kills_with_no_work_saved_between_them() {
 
 #[test]
 fn a_task_and_a_reducer_each_outlast_thirty_kills_of_their_commands() {
-    let work = "echo $$ >>began; while [ -e hold ]; do sleep 0.1; done; cat";
+    let work = "ulimit -t 86400; echo $$ >>began; while [ -e hold ]; do sleep 0.1; done; cat";
     for (option, signal) in [("--map", "KILL"), ("--reduce", "TERM")] {
         let job = Job::grouping(b"a\n").args([option, work]);
         job.sh("touch hold began");
@@ -127,8 +127,19 @@ fn a_task_and_a_reducer_each_outlast_thirty_kills_of_their_commands() {
 
 #[test]
 fn but_a_command_that_the_kernel_kills_for_its_processor_time_is_named() {
-    let job = Job::grouping(b"a\n").args(["--map", "ulimit -t 1; sha1sum /dev/zero"]);
-    job.start("").wait().assert_refused(&["tried 4 times", "processor time"]);
+    for map in ["ulimit -t 1; sha1sum /dev/zero", "ulimit -t 1; while :; do :; done"] {
+        let job = Job::grouping(b"a\n").args(["--map", map]);
+        job.start("").wait().assert_refused(&["tried 4 times", "processor time"]);
+    }
+}
+
+#[test]
+fn and_so_is_one_that_it_kills_as_a_container_ends() {
+    if crate::harness::machine::have_root() {
+        let map = "unshare -pf sh -c 'sleep 600 >/dev/null 2>&1 & cat'";
+        let job = Job::grouping(b"a\n").args(["--map", map]);
+        job.start("").wait().assert_refused(&["tried 4 times", "its container has ended"]);
+    }
 }
 
 #[test]

@@ -123,7 +123,14 @@ fn an_excluded_host_stays_out_while_its_tasks_fail_and_returns_once_they_succeed
 
 #[test]
 fn no_trial_changes_the_files_of_a_task_that_has_succeeded() {
-    for (write, options) in [(">", ""), (">>", ""), (">", "--unwatched")] {
+    // A task that only appends can be tried, so its host stays out.
+    let (back, out) = ("will rejoin", "until it is mended");
+    for (write, options, end) in [
+        (">", "", back),
+        (">>", "", out),
+        (">", "--unwatched", back),
+        (">", "--host-path res", back),
+    ] {
         // Host 1 leaves its mark only in the file of a task that has been done elsewhere.
         let sick = on_host(1, &format!("[ -e $own ] && echo spoilt {write}$own; exit 1"));
         let map = format!("own=res/$LOGSTEP_TASK; {sick}; echo sound {write}$own; sleep 1");
@@ -131,11 +138,23 @@ fn no_trial_changes_the_files_of_a_task_that_has_succeeded() {
         job.sh("mkdir res");
         let hosts = job.start_numbered(3, &format!("--threads 1 {options}"));
         let is_spoilt = || !job.sh("grep -rl spoilt res || true").is_empty();
-        let is_back = || hosts[1].stderr().contains("will rejoin");
-        wait_until("it has been excluded and tried", || is_back() || is_spoilt());
+        wait_until("it has been tried", || hosts[1].stderr().contains(end) || is_spoilt());
         assert!(!is_spoilt(), "a trial has written to a finished task's file");
         hosts.into_iter().for_each(Host::kill);
     }
+}
+
+#[test]
+fn a_trial_may_sync_the_log_that_it_appends_to() {
+    let map = "[ $HOST != 1 ] || [ -e own/mended ] || exit 1
+        echo line | dd of=log oflag=append conv=notrunc,fsync status=none || exit 1; sleep 1";
+    let job = Job::numbered(600, map, "").comparing();
+    job.sh("mkdir own");
+    let hosts = job.start_numbered(3, "--threads 1 --host-path own");
+    wait_until("it is excluded", || hosts[1].stderr().contains("until it is mended"));
+    job.write("own/mended", "");
+    wait_until("it has passed", || hosts[1].stderr().contains("will rejoin"));
+    hosts.into_iter().for_each(Host::kill);
 }
 
 #[test]

@@ -118,6 +118,7 @@ impl Workers {
         // A worker's watcher goes by the call that it was started for.
         let idle = self.idle.lock().pop_if(|_| !cx.is_trial());
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
+        ensure!(!cx.is_untried(), "the script has a file open for writing");
         let judge = |worker: &Worker| {
             worker.watcher.as_ref().map_or(Ok(()), |it| self.watch.judge_call(it, cx))
         };

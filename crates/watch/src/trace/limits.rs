@@ -1,4 +1,4 @@
-//! Tells the kernel's `SIGKILL`, which a process brings on itself, from anybody else's. The signal names no sender.
+//! Tells the kernel's `SIGKILL`, which a task brings on itself, from anybody else's. The signal names no sender.
 
 use std::ptr;
 
@@ -6,37 +6,32 @@ use logstep_io::process::oom_kills;
 
 use super::tracee::Tracee;
 
-/// For what the kernel might kill a process.
-#[derive(Clone, Copy, Default)]
-pub struct Limits {
-    /// How many processes it had killed for their memory when the watching began.
-    oom_kills: Option<u64>,
-    has_cpu_limit: bool,
-}
-
-impl Limits {
-    pub fn of(first: Tracee) -> Self {
-        Self { oom_kills: oom_kills(), has_cpu_limit: has_cpu_limit(first) }
-    }
-
-    /// A shell sets limits before it runs a program.
-    pub fn after_exec(self, tracee: Tracee) -> Self {
-        Self { has_cpu_limit: has_cpu_limit(tracee), ..self }
-    }
-
-    /// What a process that has just been killed may have run out of.
-    pub fn exceeded(self) -> Option<&'static str> {
-        let memory = self.oom_kills.filter(|&before| oom_kills() > Some(before)).map(|_| "memory");
-        memory.or(self.has_cpu_limit.then_some("processor time, which `ulimit -t` limits"))
+/// Why the kernel may have killed a process that is yet to be reaped, given its [`oom_kills`] as the watching began.
+pub fn kernels_reason(dead: Tracee, earlier_oom_kills: Option<u64>) -> Option<&'static str> {
+    if cpu_seconds(dead).is_some_and(|used| used > 0.9 * cpu_limit(dead) as f64) {
+        Some("for want of processor time, which `ulimit -t` limits")
+    } else if dead.has_own("pid").unwrap_or(false) {
+        Some("for want of memory, or because its container has ended")
+    } else {
+        (oom_kills() > earlier_oom_kills).then_some("for want of memory")
     }
 }
 
-fn has_cpu_limit(tracee: Tracee) -> bool {
+/// By the clock that the kernel holds against the limit. On a busy machine, `/proc` gives far less.
+fn cpu_seconds(tracee: Tracee) -> Option<f64> {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it writes only to `time`.
+    #[allow(unsafe_code)]
+    let status = unsafe { libc::clock_gettime(!tracee.0 << 3, &mut time) };
+    (status == 0).then_some(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)
+}
+
+fn cpu_limit(tracee: Tracee) -> u64 {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: libc::RLIM_INFINITY };
     // SAFETY: it writes only to `limit`.
     #[allow(unsafe_code)]
     unsafe {
         libc::prlimit(tracee.0, libc::RLIMIT_CPU, ptr::null(), &mut limit)
     };
-    limit.rlim_max != libc::RLIM_INFINITY
+    limit.rlim_max
 }

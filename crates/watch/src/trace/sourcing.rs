@@ -66,9 +66,6 @@ fn give(shell: Tracee, text: &[u8]) -> Result<Option<File>> {
     let mut copy = File::from(memfd_create("sourced", MemfdFlags::CLOEXEC)?);
     copy.write_all(text)?;
     // If this fails, the shell has been killed.
-    _ = shell.open_instead(
-        &format!("/proc/{}/fd/{}", std::process::id(), copy.as_raw_fd()),
-        libc::O_RDONLY,
-    );
+    _ = shell.open_instead(&format!("/proc/{}/fd/{}", std::process::id(), copy.as_raw_fd()));
     Ok(Some(copy))
 }

@@ -14,6 +14,7 @@ use std::{
 };
 
 use libc::{c_int, c_uint, sock_filter, user_regs_struct};
+use logstep_io::process::Exit;
 
 /// Stands for a descriptor of a process's root folder.
 pub const ROOT: i32 = i32::MIN;
@@ -75,7 +76,7 @@ impl Tracee {
 
     /// Waits for the thread that stops next, and leaves that stop to be taken. If it has exited, this
     /// also gives its status, of which its parent cannot have learnt yet.
-    pub fn peek() -> (Self, Option<i32>) {
+    pub fn peek() -> (Self, Option<Exit>) {
         let flags = libc::WEXITED | libc::WNOWAIT | libc::__WALL | libc::__WNOTHREAD;
         // SAFETY: `siginfo_t` holds only numbers, and the call writes only to it.
         unsafe {
@@ -84,7 +85,11 @@ impl Tracee {
                 .is_err_and(|it| it.kind() == io::ErrorKind::Interrupted)
             {}
             let next = Some(info.si_pid()).filter(|&it| it > 0).map_or(Self::ANY, Self);
-            (next, (info.si_code == libc::CLD_EXITED).then(|| info.si_status()))
+            match info.si_code {
+                libc::CLD_EXITED => (next, Some(Exit::Status(info.si_status()))),
+                libc::CLD_KILLED => (next, Some(Exit::Signal(info.si_status()))),
+                _ => (next, None),
+            }
         }
     }
 
@@ -217,17 +222,26 @@ impl Tracee {
         _ = self.registers().and_then(skip);
     }
 
-    /// For a thread that is about to open a file. Has it open the one at an absolute `path`, with these `flags`.
+    /// For a thread that is about to open a file for reading. Has it open the one at an absolute `path`.
     /// The C library's `open` has no further use for the registers that this changes.
-    pub fn open_instead(self, path: &str, flags: c_int) -> io::Result<()> {
+    pub fn open_instead(self, path: &str) -> io::Result<()> {
         let own = self.registers()?;
         let mut name = path.as_bytes().to_vec();
         name.resize((name.len() + 1).next_multiple_of(8), 0);
         let address = own.rsp - RED_ZONE_BYTES - name.len() as u64;
         let words = name.as_chunks().0.iter().copied().map(u64::from_le_bytes);
         self.write(address, &Vec::from_iter(words))?;
-        let (orig_rax, rdx) = (libc::SYS_openat.cast_unsigned(), flags as u64);
+        let (orig_rax, rdx) = (libc::SYS_openat.cast_unsigned(), libc::O_RDONLY as u64);
         self.set_registers(&user_regs_struct { orig_rax, rsi: address, rdx, ..own })
+    }
+
+    /// The same for any opening. It gets a new file in memory instead, which has no name.
+    pub fn open_scratch_instead(self) -> io::Result<()> {
+        let own = self.registers()?;
+        let (orig_rax, rdi) =
+            (libc::SYS_memfd_create.cast_unsigned(), own.rsp - RED_ZONE_BYTES - 8);
+        self.write(rdi, &[0])?;
+        self.set_registers(&user_regs_struct { orig_rax, rdi, rsi: 0, ..own })
     }
 
     /// For a thread that is about to open a file. Has it add a `flag`, unless its flags are in memory.

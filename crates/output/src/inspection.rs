@@ -499,7 +499,7 @@ mod tests {
         folder.open("0.crai").unwrap().set_date(dates.joined - Duration::from_secs(60));
         list.0.insert("0.crai".into(), Sum::of(b"index"));
         fs::write(dir.path().join(LIST), list.encode()).unwrap();
-        inspect(&list, &folder, &[], &Bookmarks::new(dir.path()), Instant::now()).unwrap();
+        inspect(&list, &folder, &[], &Bookmarks::new(dir.path())).unwrap();
         assert_eq!(fs::metadata(index).unwrap().modified, dates.joined);
     }
 

@@ -202,10 +202,13 @@ pub(super) fn empty_trash_folders(job: &dyn Job, sealed: &Sealed) {
     let Some(old) = sealed.replaces else { return };
     let suffix = trash_suffix(old);
     let epoch_of = |trash: &Path| {
-        let epoch = trash.file_name()?.to_str()?.strip_suffix(&suffix)?.parse().ok()?;
+        let name = trash.file_name()?.to_str()?;
+        // An output whose log was deleted has the epoch 0, and an id of its own.
+        let epoch =
+            if name.starts_with("0-") { 0 } else { name.strip_suffix(&suffix)?.parse().ok()? };
         Some(Epoch(epoch)).filter(|&epoch| epoch <= old.epoch)
     };
-    for trash in files::leftovers(parent(&sealed.staging), |name| name.ends_with(&suffix)) {
+    for trash in files::leftovers(parent(&sealed.staging), |name| name.ends_with(".replaced")) {
         if let (Some(epoch), Ok(Some(_))) = (epoch_of(&trash), describe(&trash.join(MARKER))) {
             let kept = Tag { log: old.log, epoch }.beside(&sealed.output);
             replaced::empty_trash(job, &trash, &kept, &sealed.output);

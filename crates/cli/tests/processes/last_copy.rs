@@ -348,3 +348,14 @@ fn a_second_patient_is_withdrawn_in_place_once_the_state_folder_has_been_deleted
     job.sh("diff -r before out.replaced-* && cmp before/samples/A.cram out/samples/A.cram");
     assert!(!job.path("out/samples/C.cram").exists());
 }
+
+#[test]
+fn such_an_output_comes_into_view_though_its_replacement_is_killed_and_replaced() {
+    let job = project().args(["--cram", "--overwrite"]);
+    job.run("").assert_success();
+    job.sh("cp -r out before; rm -r reads out.state; sh sheet A B");
+    let first_move = Calls::first("rename", "*.replaced/*");
+    assert!(!job.start_faulty(first_move, Fault::Kill, "").wait().status.success());
+    assert_says(&call(&job, "--cram --gvcf --overwrite --output out"), &["the CRAM file of C"]);
+    job.sh("diff -r before out.replaced-*");
+}

@@ -200,17 +200,17 @@ fn put_back_if_another(trash: &Path, old: OldOutput, output: &Path) -> Result<()
 /// since a run can be killed before it gets here and then be replaced itself.
 pub(super) fn empty_trash_folders(job: &dyn Job, sealed: &Sealed) {
     let Some(old) = sealed.replaces else { return };
-    let suffix = trash_suffix(old);
-    let epoch_of = |trash: &Path| {
-        let name = trash.file_name()?.to_str()?;
+    let tag_of = |trash: &Path| {
+        let name = trash.file_name()?.to_str()?.strip_suffix(".replaced")?;
+        let (epoch, log) = name.split_once('-')?;
+        let log = logstep_store::log::LogId(u64::from_str_radix(log, 16).ok()?);
+        let epoch = Epoch(epoch.parse().ok()?);
         // An output whose log was deleted has the epoch 0, and an id of its own.
-        let epoch =
-            if name.starts_with("0-") { 0 } else { name.strip_suffix(&suffix)?.parse().ok()? };
-        Some(Epoch(epoch)).filter(|&epoch| epoch <= old.epoch)
+        (epoch == Epoch(0) || log == old.log && epoch <= old.epoch).then_some(Tag { log, epoch })
     };
     for trash in files::leftovers(parent(&sealed.staging), |name| name.ends_with(".replaced")) {
-        if let (Some(epoch), Ok(Some(_))) = (epoch_of(&trash), describe(&trash.join(MARKER))) {
-            let kept = Tag { log: old.log, epoch }.beside(&sealed.output);
+        if let (Some(tag), Ok(Some(_))) = (tag_of(&trash), describe(&trash.join(MARKER))) {
+            let kept = tag.beside(&sealed.output);
             replaced::empty_trash(job, &trash, &kept, &sealed.output);
         }
     }

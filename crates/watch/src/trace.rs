@@ -132,7 +132,9 @@ impl Tracer<'_> {
         if !self.threads.contains_key(&tracee.0) {
             self.early.insert(tracee.0);
             let (process, parent) = tracee.process_and_parent();
-            self.add_child(tracee.0, if process == tracee.0 { parent } else { process }, process);
+            let parent =
+                if process == tracee.0 { self.starter_of(tracee, parent) } else { process };
+            self.add_child(tracee.0, parent, process);
         }
         match stop {
             Stop::Ended(status) => return self.handle_end(tracee, status),
@@ -170,6 +172,20 @@ impl Tracer<'_> {
             }
             is_read.is_none()
         });
+    }
+
+    /// The thread of a `parent` process that has started a `child`, where a pause makes that matter.
+    fn starter_of(&self, Tracee(child): Tracee, parent: i32) -> i32 {
+        if self.tree.paused().is_empty() {
+            return parent;
+        }
+        let has_it = |thread: &i32| {
+            let children =
+                std::fs::read_to_string(format!("/proc/{parent}/task/{thread}/children"));
+            children.is_ok_and(|all| all.split(' ').any(|it| it.parse() == Ok(child)))
+        };
+        let own = self.threads.iter().filter(|(_, it)| it.process == parent);
+        own.map(|(&id, _)| id).find(has_it).unwrap_or(parent)
     }
 
     fn add_child(&mut self, id: i32, parent: i32, process: i32) {

@@ -46,3 +46,5 @@ Six of the 148 scripts that reproduce [the old bugs](bugs/README.md) rely on som
 | `alt-list-missed` | Nodes no longer open that file, so a node's open of each file of the index is struck in turn | Still fails |
 | `slow-host-held-against-itself` | `--save-every 3s` brings about the save that it waits for | Still fails. With 200 ms it passed there too |
 | `python-stranger-takes-worker-socket` | It finds the engine by its arguments, kills every holder of the socket, and checks that the stranger has got that | Still fails |
+
+`script-read-error-discards-work` no longer meets its fault, since planning now outlasts the error. The run then finishes, and `--overwrite` redoes it for the script's own new variables. The adapted copy keeps the fault and the verdict, excuses those variables, and does not run a finished job again. It fails at bc4a6a6.

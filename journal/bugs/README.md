@@ -503,7 +503,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A file with no blocks was never checked, and Lustre's files on tape were recalled](inputs-file-without-blocks-unchecked.md).
 - [A bad sample of several waves held back all later ones under `--keep-going`](large-bad-sample-blocks-all.md).
 - [Each epoch begins the last check of the inputs again](last-check-of-inputs-restarts.md)
-- [The loss of one host discards the whole wave](loss-discards-a-whole-wave.md)
+- [The loss of one host discards the whole wave](loss-discards-a-whole-wave.md). **Open.**
 - [With `--cram`, a deep spot in a sample of many lanes overflowed a node](memory-deep-spot-in-many-lanes.md).
 - [Under `memory.high`, a job stalled and did not spill](memory-high-is-ignored.md).
 - [Repeated keys of 10 to 40 KB overflow a node](memory-long-repeated-keys.md)
@@ -645,7 +645,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Finished samples were given up when their folder was out of sight](state-saved-files-in-another-folder.md)
 - [An early signal left a process of `stream` behind](stream-early-signal-leaves-a-fork.md)
 - [An example's order, quoted pedigrees, and a dead link under `verify`](three-small-faults-of-inputs.md)
-- [A sick host's trial empties the file of a finished task](trial-spoils-a-finished-tasks-file.md)
+- [A sick host's trial empties the file of a finished task](trial-spoils-a-finished-tasks-file.md). **Open.**
 - [Three small faults around `--overwrite` and `undo`](undo-small-faults.md)
 - [A resume did not miss a file that a saved task had made in a folder, and renamed with it](used-file-in-a-renamed-folder.md)
 - [A resume took another job's files for those of its saved tasks](used-made-file-rewritten.md)
@@ -661,3 +661,4 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`status` may say "stopped" while a launch starts on very slow storage](status-stopped-while-a-launch-starts.md). **Open.**
 - [Two needless refusals of a campaign that 0.1.0 began](upgrade-two-refusals-of-old-campaigns.md). **Open.**
 - [An attempt that is killed as stalled leaves half a file, which the next one uses](used-killed-attempt-leaves-half-a-file.md). **Open.**
+- [Better evidence in a folder that the command does not name is overlooked](reuse-sees-only-the-folders-that-it-is-given.md). **Open.**

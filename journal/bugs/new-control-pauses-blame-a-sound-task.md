@@ -13,6 +13,8 @@ A kill does count at once if the job's own code has sent it, or the kernel may h
 **Limit.** There must be some such time. A daemon that always kills a task for its memory sends the same signal as a user who will soon stop, and up to any moment the two runs are alike. The first job must end, so the second does too.
 The same goes for a debugger or a frozen cgroup that holds one node thirteen times. No saved work is lost. Under `--unwatched` nothing tells who has killed a command, so that is an error.
 
+At first each task waited its own half hour, so a job of many did not end (seed 300000000001). The time now runs from the first kill of any task.
+
 **Test.** `bad_tasks::any_number_of_pauses_counts_against_no_task`, the tests of kills in `outside_faults.rs`, `memory::a_command_that_the_kernel_kills_for_its_memory_is_not_taken_for_an_outsiders_victim`, and `test_a_task_outlasts_kills_of_its_worker`.
 The half hour is tested in `health::tests`, and by the simulator's seeds from 300,000,000,000.
 

@@ -44,6 +44,8 @@ const TOLD_IN_FULL: usize = 64;
 /// The tasks that have failed in this launch, and are not done.
 #[derive(Default)]
 pub struct FailedTasks {
+    /// The first kill of any task since work was last saved, and its time. Each task would otherwise wait its own half hour.
+    first_kill: Option<(Failure, Duration)>,
     unsettled: BTreeMap<u64, Case>,
     /// Those that have failed for good, each with its name and its error.
     verdicts: BTreeMap<u64, (String, String)>,
@@ -90,6 +92,16 @@ impl FailedTasks {
         let Some(task) = failure.attempt.work.task().filter(|_| !failure.attempt.is_trial) else {
             return;
         };
+        let at = failure.time(now);
+        let replaces = |(first, then): &(Failure, Duration)| match first.attempt.milestone
+            == failure.attempt.milestone
+        {
+            true => at < *then,
+            false => at > *then,
+        };
+        if failure.origin == Origin::Killed && self.first_kill.as_ref().is_none_or(replaces) {
+            self.first_kill = Some((failure.clone(), at));
+        }
         if !self.bad.contains(task) {
             self.breaks.handle_failure(task, &failure);
             let is_one_of_many = self.unsettled.range(..task).nth(TOLD_IN_FULL).is_some();
@@ -153,7 +165,7 @@ impl FailedTasks {
         };
         let is_hopeless = |_: &u64, case: &mut Case| {
             std::mem::take(&mut case.has_news)
-                && case.is_exhausted(is_outage(case))
+                && case.is_exhausted(is_outage(case), self.first_kill.as_ref())
                 && case.is_at_fault(failing, members)
         };
         for (task, case) in self.unsettled.extract_if(.., is_hopeless) {
@@ -314,8 +326,13 @@ impl Case {
         self.failures.iter().filter(|it| it.origin == Origin::Idle).count()
     }
 
-    fn is_exhausted(&self, do_all_tasks_fail: bool) -> bool {
-        let failures = without_kills(self.failures.iter().zip(self.times.iter().copied()));
+    fn is_exhausted(
+        &self,
+        do_all_tasks_fail: bool,
+        first_kill: Option<&(Failure, Duration)>,
+    ) -> bool {
+        let own = self.failures.iter().zip(self.times.iter().copied());
+        let failures = without_kills(own.chain(first_kill.map(|(kill, at)| (kill, *at))));
         let is_outage = do_all_tasks_fail || self.failures.iter().any(Failure::may_be_an_outage);
         let may_pass = is_outage && outages(failures.clone().map(|(_, at)| at)).may_pass();
         let crashes = failures.clone().filter(|(it, _)| it.is_crash()).count();

@@ -212,7 +212,7 @@ def _kill_children() -> None:
         while True:
             if os.waitpid(-1, os.WNOHANG)[0]:
                 continue
-            for stat in Path("/proc").glob("[0-9]*/stat"):
+            for stat in (it / "stat" for it in Path("/proc").glob("[0-9]*")):
                 with suppress(OSError, IndexError):
                     if int(stat.read_bytes().rpartition(b")")[2].split()[1]) == os.getpid():
                         os.kill(int(stat.parent.name), signal.SIGKILL)

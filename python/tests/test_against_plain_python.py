@@ -155,7 +155,7 @@ class Launch:
 
     def processes(self, host):
         found = []
-        for stat in Path("/proc").glob("[0-9]*/stat"):
+        for stat in (it / "stat" for it in Path("/proc").glob("[0-9]*")):
             with suppress(OSError):
                 state, _, _, session = stat.read_text().rpartition(")")[2].split()[:4]
                 if int(session) == self.scripts[host].pid and state != "Z":

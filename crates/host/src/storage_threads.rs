@@ -639,15 +639,16 @@ impl LogClient {
     }
 }
 
-/// How long ago the plan of a `launch` was written, by the dates of two files in the `state` folder.
+/// How long ago the plan of a `launch` was written, by the change times of two files in the `state` folder.
+/// Its date may have been put back.
 fn age_of(launch: &Launch, state: &Path) -> Result<Duration> {
     let probe = logstep_state::ownership::draft_in(state);
     let now = patiently(|| fs::write(&probe, "").and_then(|()| fs::metadata(&probe)));
     let _ = fs::remove_file(&probe);
     let now = FileStamp::from(now.with_context(|| format!("cannot write in {}", state.display()))?);
     let plan = launch.shared.iter().find(|it| it.name == logstep_state::plans::SHARED_NAME);
-    let then = plan.map_or(0, |it| it.stamp.modified_ns);
-    Ok(Duration::from_nanos(now.modified_ns.saturating_sub(then).try_into().unwrap_or(0)))
+    let then = plan.map_or(0, |it| it.stamp.changed_ns);
+    Ok(Duration::from_nanos(now.changed_ns.saturating_sub(then).try_into().unwrap_or(0)))
 }
 
 pub(super) fn may_pass(error: &Error) -> bool {

@@ -194,7 +194,7 @@ fn each_mistake_is_refused_with_its_line_and_column() {
         ),
         (
             "p,S,1,c*,\nq,T,1,?_2,",
-            "line 3, column 4 (fastq_1): c_2 is listed twice, here and on line 2",
+            "line 2, column 4 (fastq_1): c_2 is listed twice, here and on line 3",
         ),
         ("p,S,1,a_?,a*", "line 2, column 5 (fastq_2): a_1 is listed twice"),
         ("p,S,1,z*,", "line 2, column 4 (fastq_1): no file matches"),

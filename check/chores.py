@@ -3,7 +3,7 @@
 
 1. No lane loses its last copy, as reads or as evidence.
 2. An output with status 0 has the newest version of each sample that its command could see.
-   It sees the folders that are kept beside its output, and remembers an output that was shipped.
+   It sees the folders kept beside or in those that it names, and remembers a shipped one.
 3. Whatever is kept of a replaced folder is named, and nothing stays hidden.
 4. A command is not refused if nothing is in doubt, nor is any step of docs/consortium.md.
 
@@ -15,6 +15,7 @@ from __future__ import annotations
 import argparse
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -42,6 +43,7 @@ from holdings import (
 PATIENCE_SECONDS = 600
 OUTPUTS = ["out1", "out2", "out3", "serial"]
 DESTINATION = "delivered"
+SHELVED = "_replaced/*/*"
 BAD_ROW = "bad,bad,1,bad.fq.gz,\n"
 
 
@@ -54,8 +56,12 @@ def require(holds: object, breach: str) -> None:
         raise Breach(breach)
 
 
-def is_earlier_output(folder: Path) -> bool:
-    return ".replaced-" in folder.name and (folder / "qc.tsv").exists()
+def is_earlier(output: str, folder: Path) -> bool:
+    return folder.name.startswith(f"{output}.replaced-") and (folder / "qc.tsv").exists()
+
+
+def is_superseded(folder: Path) -> bool:
+    return folder.match(SHELVED) and ".undone" not in folder.parent.name
 
 
 class Command(NamedTuple):
@@ -221,13 +227,15 @@ class Consortium:
     def visible_to(self, command: Command) -> list[tuple[Path, Held, int]]:
         """Each sample in the folders that a command names, with its age."""
         named = [self.root / it for it in (command.output, *command.reuse)]
-        named += self.root.glob(f"{command.output}.replaced-*")
+        named += [kept for it in named for kept in self.root.glob(f"{it.name}.replaced-*")]
         named += [parcel for it in command.reuse for parcel in (self.root / it).glob("[A-Z]*")]
+        named += [kept for it in command.reuse for kept in (self.root / it).glob(SHELVED)]
         named += [self.root / command.deliver / name for name in self.rows if command.deliver]
         return [(path, it, age) for (path, it), age in self.ages.items() if path in named]
 
     def take_stock(self) -> None:
         folders = [*self.root.iterdir(), *self.root.glob(f"{DESTINATION}*/*")]
+        folders += self.root.glob(f"{DESTINATION}*/{SHELVED}")
         self.ages = {
             (path, it): self.ages.get((path, it), self.last_present.get((it.folder, it.lanes), 0))
             for path in folders
@@ -254,18 +262,21 @@ class Consortium:
         self.take_stock()
 
         must_succeed &= not ("two patients" in said and self.has_lane_twice(visible))
+        must_succeed &= not self.names_uncounted_evidence(command, said)
         require(status == 0 or not must_succeed, "a needless refusal")
         if status == 0:
             state = self.root / f"{command.output}.state"
             visible += [(state, it, age) for it, age in saved.items()]
             shipped = self.shipped.pop(command.output, {})
-            # Moving an output away is the advised way to call a sample from what is left.
-            shipped = {it: age for it, age in shipped.items() if not self.present[it.folder]}
             visible += [(state, it, age) for it, age in shipped.items()]
-            # What an undo has brought back stands, be it an output or saved work.
+            # An output or saved work stands, whatever is undone, or kept beside another output.
             if command.output in self.saved or not self.has_worked:
+                others = tuple(f"{it}.replaced-" for it in command.reuse if it != command.output)
                 visible = [it for it in visible if ".undone" not in it[0].name]
+                visible = [it for it in visible if not it[0].match(SHELVED)]
+                visible = [it for it in visible if not it[0].name.startswith(others)]
             self.judge_samples(command, visible)
+            self.judge_top_ups(command, list(shipped))
             self.judge_what_is_kept(command, said)
             self.saved.pop(command.output, None)
             self.killed.discard(command.output)
@@ -288,6 +299,15 @@ class Consortium:
         self.tally["calls that had to succeed"] += must_succeed
         return status == 0
 
+    def names_uncounted_evidence(self, command: Command, said: str) -> bool:
+        """Whether a refusal is over work beside a reused output, whose lanes nothing shows."""
+        found = re.search(r"sample (\S+) would be .* (\S+)(\.replaced-\S+) (has|may)", said)
+        if not found or Path(found[2]).name not in set(command.reuse) - {command.output}:
+            return False
+        kept = self.root / (found[2] + found[3])
+        counted = [it.folder for it in self.holdings.samples(kept)]
+        return not (kept / "qc.tsv").exists() and self.rows[found[1]] not in counted
+
     def has_lane_twice(self, visible: list[tuple[Path, Held, int]]) -> bool:
         """Whether a mix-up has left one sample's evidence with a lane that another has too."""
         held = [(it.folder, it.lanes) for _, it, _ in visible if not self.present[it.folder]]
@@ -300,8 +320,10 @@ class Consortium:
     def is_beyond_doubt(self, command: Command, visible: list[tuple[Path, Held, int]]) -> bool:
         def is_clear(name: str, folder: str) -> bool:
             same = [(path, it) for path, it, _ in visible if it.folder == folder]
-            if any(path.name == command.output for path, _ in same):
-                same = [(path, it) for path, it in same if not is_earlier_output(path)]
+            for output in {path.name for path, _ in same} & {command.output, *command.reuse}:
+                same = [(path, it) for path, it in same if not is_earlier(output, path)]
+            if any(path.parent.name in command.reuse for path, _ in same):
+                same = [(path, it) for path, it in same if not is_superseded(path)]
             if self.present[folder]:
                 names = {file_name(lane, "") for lane in self.present[folder]}
                 return all(file_name(lane, "") in names for _, it in same for lane in it.lanes)
@@ -309,7 +331,8 @@ class Consortium:
             if any(path == parcel and it.folder not in folders for path, it, _ in visible):
                 return False
             named = (command.output, *command.reuse)
-            usable = [it for path, it in same if path.relative_to(self.root).parts[0] in named]
+            inputs = [(path, it) for path, it in same if not path.match(SHELVED)]
+            usable = [it for path, it in inputs if path.relative_to(self.root).parts[0] in named]
             return len({it.lanes for _, it in same}) == 1 and (
                 any(it.has_cram and it.name == name for it in usable)
                 if command.cram
@@ -346,13 +369,20 @@ class Consortium:
             for cram in crams * command.cram:
                 require(self.holdings.in_cram(cram) == lanes, f"{wrong}, unlike {cram}")
 
+    def judge_top_ups(self, command: Command, shipped: list[Held]) -> None:
+        """No new lane makes up for one that a shipped output had."""
+        for new in self.holdings.samples(self.root / command.output):
+            for old in shipped:
+                is_same = old.folder == new.folder and old.lanes & new.lanes
+                require(not is_same or old.lanes <= new.lanes, f"a lost lane: {new} had been {old}")
+
     def judge_what_is_kept(self, command: Command, said: str) -> None:
         state = f"{command.output}.state"
         hidden = [path for path in self.holdings.copies() if path.parts[0] == state]
         require(not hidden, f"unmentioned: {hidden}")
         outputs = [it.lanes for it in self.holdings.samples(self.root / command.output)]
         kept = list(self.root.glob(f"{command.output}.replaced-*"))
-        kept += self.root.glob(f"{command.deliver}/_replaced/*/*") if command.deliver else []
+        kept += self.root.glob(f"{command.deliver}/{SHELVED}") if command.deliver else []
         for folder in kept:
             tag = folder.name if folder.parent == self.root else folder.parent.name
             words = " ".join(it for it in said.splitlines() if tag in it and "rm -r" in it)

@@ -154,10 +154,13 @@ def gzip_member(rng: random.Random, text: bytes, is_bgzf: bool) -> bytes:
     return header + struct.pack("<H", zlib.crc32(header) & 0xFFFF) + body
 
 
-def compress(rng: random.Random, text: bytes) -> bytes:
+def compress(rng: random.Random, text: bytes, has_mates: bool) -> bytes:
     is_bgzf = rng.random() < 0.25
     most = 50_000 if is_bgzf else rng.choice([3000, 300_000, 10**9, 10**9])
     members = [gzip_member(rng, part, is_bgzf) for part in pieces(rng, text, most)]
+    if is_bgzf and not has_mates:
+        # Nothing else shows that such a file is whole.
+        members.append(bytes.fromhex("1f8b08040000000000ff0600424302001b0003000000000000000000"))
     return b"".join(members) + bytes(0 if is_bgzf else rng.choice([0, 0, 0, 1, 512]))
 
 
@@ -222,7 +225,7 @@ class Case:
                     text = fastq(reads, kind == "odd", random.Random(style))
                     is_packed = kind == "odd" and (number == 0 or rng.random() < 0.7)
                     path = self.folder / kind / f"{number}_{mate}.fq"
-                    path.write_bytes(compress(rng, text) if is_packed else text)
+                    path.write_bytes(compress(rng, text, len(files) > 1) if is_packed else text)
             (self.folder / kind / "sheet.csv").write_text("\n".join(rows))
 
     def faults_of_cram(self, output: str) -> Iterator[str]:

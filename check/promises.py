@@ -12,10 +12,12 @@ AT_ONCE_SECONDS = 10
 DROPS_UNNAMED = 3
 # A mapper logs its start some time after it was dealt its task.
 START_LAG_SECONDS = 1
+# Besides the report, a rerun needs the listings, the tables of mounts, and the earlier rounds.
 KEPT_FILES = re.compile(
     r"heartbeat|waiting|warnings|secret|report\.(html|json)|provenance\.json|logstep_mqc\.json"
-    r"|(log|plans|receipts|used)/.+|listings/.+\.listing|(listings|out)/\.logstep/\d+"
-    r"|logs/\w+\.jsonl|reruns/(\w+/\d+/)+(host-\d+|envoy-\d|verdict.*)|reruns/overwrite-\w+/\w+"
+    r"|(log|plans|receipts|used)/.+|listings/.+\.listing(-spare)?|(listings|out)/\.logstep/\d+"
+    r"|logs/\w+\.jsonl|reruns/(\w+/\d+/)+(host-\d+|envoy-\d|claimed|verdict.*)"
+    r"|mounts/(table-\w+|host-\d+-of-\d+|heard-\w+-\w+)|reruns/overwrite-\w+/\w+"
     r"|reruns/again-\w+/(host-\d+|new-run|resumed)|reruns/(\w+/)*(progress|placed)"
 )
 REPORT_FIELDS = """wall_seconds shared_load_seconds shuffle_seconds total_tasks tasks_run phases

@@ -49,7 +49,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [The way out for one harmless edit hid all later ones](new-state-excuse-hides-later-edits.md).
 - new: [One failed look at a folder ended an `--overwrite`](new-state-failed-look-taken-for-a-file.md).
 - new: [The way out of a finished job's refusal worked only for the first host](new-state-first-host-deletes-the-excuse.md).
-- new: [Work is saved in a folder that another account has put in the job's place](new-state-folder-swapped.md)
+- new: [Work was saved in a folder that another account had put in the job's place](new-state-folder-swapped.md). **Open.**
 - new: [A full disk under stderr failed the job](new-state-full-disk-under-stderr.md).
 - new: [A launch wrote its epoch into a gap in the log](new-state-gap-in-log-is-filled.md).
 - new: [On GlusterFS, a file that had just been given its name was taken for a damaged one](new-state-glusterfs-stub-taken-for-damage.md).
@@ -113,7 +113,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - mounts 4: [Commands missed their shared files while a mount was gone](mounts-04-shared-files-lost-with-the-mount.md).
 - mounts 7: [One or two hosts with a wrong view ended the launch for all](mounts-07-few-bad-hosts-end-the-launch.md).
 - mounts 9: [A host without the state's mount ran a job of its own](mounts-09-private-state-runs-its-own-job.md).
-- new: [Inputs were left out if most of the hosts that were asked lacked their mount](new-launch-all-who-are-asked-lack-a-mount.md).
+- new: [Inputs were left out if most of the hosts that were asked lacked their mount](new-launch-all-who-are-asked-lack-a-mount.md). **Open.**
 - new: [`campaign.sbatch` was not requeued if its own host crashed](new-launch-batch-host-crash.md).
 - new: [`campaign.sbatch` fails if one host has, though the others finish](new-launch-batch-job-fails-for-one-host.md).
 - new: [`campaign.sbatch` exited 0 with the earlier command's output](new-launch-batch-script-takes-an-earlier-seal.md).
@@ -152,7 +152,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A host with new mounts passed for heard if a listing was slow](new-launch-slow-listing-hides-new-mounts.md).
 - new: [More ways in which the only host with a mount is not heard](new-launch-sound-host-is-not-heard.md).
 - new: [A host takes the pass of a rerun that it had no part in](new-launch-stale-pass.md).
-- new: [Another account can stop a minority of the hosts as they start](new-launch-stranger-stops-a-minority.md). **Open.**
+- new: [Another account can stop a minority of the hosts as they start](new-launch-stranger-stops-a-minority.md)
 - new: [A task that is killed as it starts keeps its host's other tasks waiting](new-launch-task-killed-at-its-start.md).
 - new: [The trial of a host that lacked inputs did not tell whether it was mended](new-launch-trial-ignores-lanes.md).
 - new: [`--overwrite` gave the earlier output, if a launcher's hosts had one name and one had been lost](new-launcher-hosts-of-one-name-seem-absent.md).
@@ -233,7 +233,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A member that was still planning an old launch could not propose an epoch](new-control-overtaken-planner-cannot-propose.md).
 - new: [`--overwrite` exited 1 on a finished job in which nothing had changed](new-control-overwrite-fails-an-unchanged-job.md).
 - new: [A member that had slept through a stall of all storage blamed another for it](new-control-paused-member-misses-a-stall.md).
-- new: [Pauses or kills of its node get a sound task blamed](new-control-pauses-blame-a-sound-task.md)
+- new: [Pauses or kills from outside get a sound task blamed](new-control-pauses-blame-a-sound-task.md)
 - new: [A mount that was mended as its host checked the plan ended the launch](new-control-plan-found-late-ends-the-launch.md).
 - new: [A burst of errors on all hosts got the planning host excluded](new-control-planner-excluded-for-errors-of-all.md).
 - new: [A power cut under `--overwrite` could leave a marker in the old output](new-control-power-cut-leaves-a-marker.md).
@@ -291,7 +291,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [An insertion is lost if both mates of an amplicon are clipped at it](new-call-amplicon-insertion-lost.md)
 - new: [Merged mates put an amplicon's alleles on different strands](new-call-amplicon-strands-made-up.md).
 - new: [A CRAM file forgets the libraries of the BAM file that it was made from](new-call-cram-forgets-libraries.md).
-- new: [`--cram` takes about 7 MiB a thread outside `--memory`](new-call-cram-memory-of-each-thread.md).
+- new: [`--cram` took about 7 MiB a thread outside `--memory`](new-call-cram-memory-of-each-thread.md)
 - new: [A sheet was not read as meant: a link that leads nowhere, and a row behind `#`](new-call-dead-link-and-comment-in-a-sheet.md).
 - new: [A deep haploid genotype with mixed reads was decided by the prior](new-call-deep-haploid-genotype-by-prior.md).
 - new: [At 300x, true homozygotes were filtered as `StrandBias`](new-call-deep-homozygotes-fail-strand-bias.md).
@@ -301,11 +301,11 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [A repeat that had grown by about 30 bases was called too short](new-call-grown-repeat-wrong-length.md).
 - new: [The rules against strays lost true heterozygotes](new-call-grown-repeats-lost-in-deep-piles.md).
 - new: [A homozygous duplication with a SNP in one copy is called at twice its length](new-call-homozygous-duplication-doubled.md).
-- new: [A hot spot with stray reads has its true homozygotes masked](new-call-hot-spot-with-strays-masked.md). **Open.**
+- new: [A hot spot with stray reads has its true homozygotes masked](new-call-hot-spot-with-strays-masked.md)
 - new: [An indel at the mitochondrion's origin was missed, or spelt as SNPs](new-call-indel-at-the-origin.md).
 - new: [Joined CRAM files that store no read names are refused](new-call-joined-cram-without-names.md).
 - new: [A long deletion's share of `AD` is too low, and a heteroplasmic one may be lost](new-call-long-deletion-share-too-low.md).
-- new: [Repeats of long units that had grown were lost, or got a wrong length](new-call-long-units-miscounted.md). **Open.**
+- new: [Repeats of long units that had grown were lost, or got a wrong length](new-call-long-units-miscounted.md)
 - new: [A region with many copies that the reference lacks was not masked](new-call-many-copies-not-masked.md).
 - new: [The fixes for amplicons gave false calls](new-call-mates-merged-wrongly.md).
 - new: [A mitochondrial SNP under the commoner molecule's deletion has no record](new-call-minor-allele-under-a-deletion.md).
@@ -322,8 +322,8 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [True heterozygotes were taken for strays, because their reads counted for no allele](new-call-shares-of-clear-reads.md).
 - new: [A SNP within a long duplication may be lost](new-call-snp-within-a-long-duplication.md).
 - new: [In short repeats, a few strays made a deep homozygote heterozygous](new-call-strays-in-short-repeats.md).
-- new: [Reads from elsewhere make false heterozygotes more surely at 300x than at 30x](new-call-strays-pass-at-300x.md). **Open.**
-- new: [Two further copies of a stretch are called as one](new-call-triplication-called-as-duplication.md). **Open.**
+- new: [Reads from elsewhere make false heterozygotes more surely at 300x than at 30x](new-call-strays-pass-at-300x.md)
+- new: [Two further copies of a stretch are called as one](new-call-triplication-called-as-duplication.md)
 - new: [`--keep-duplicates` counts a lane twice if it comes again in another order](new-call-twin-lanes-in-another-order.md).
 - new: [Every human sample has a deletion of the `N` at chrM:3107](new-call-unknown-base-deleted.md).
 - new: [One badly overrated quality made heterozygotes homozygous](new-call-usual-quality-of-a-bad-bin.md).
@@ -407,7 +407,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [Hosts could not read a step that had just been done again](new-python-replaced-step-not-found.md).
 - new: [An output that was restored from a backup could never be replaced](new-python-restored-output-blocks-overwrite.md).
 - new: [A Python resume mixed two versions of a file that it could have compared](new-python-resume-mixes-used-files.md).
-- new: [A Python resume could mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md).
+- new: [A Python resume could mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md). **Open.**
 - new: [A Python resume missed an edit to an input in `/tmp`](new-python-inputs-in-tmp.md).
 - new: [A resumed Python script read the notes of every host](new-python-resume-reads-all-notes.md).
 - new: [`overwrite=True` discarded the earlier steps of a script that was running](new-python-running-script-overwritten.md).
@@ -433,7 +433,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md)
 - new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md).
 - new: [A step hung if the script had computed with dask, Numba or LightGBM](new-python-worker-waits-for-lost-threads.md).
-- new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md)
+- new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md). **Open.**
 - new: [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md).
 - new: [A `$BASH_ENV` that redirected stderr hid failed stages, and hung `eval`](new-stream-bash-env-redirects-stderr.md).
 - new: [Under `ssh`, what `~/.bashrc` printed went into the output of `stream`](new-stream-bashrc-under-ssh.md).
@@ -517,7 +517,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A late host with the earlier command replaced the newer job](overwrite-late-host-replaces-newer-job.md)
 - [Lost evidence hides that lanes are gone](overwrite-lost-evidence-hides-lost-lanes.md).
 - [`--overwrite` replaces another kind of job's output](overwrite-takes-another-kind-of-output.md).
-- [`--overwrite` discarded a suspended job's work](overwrite-takes-paused-job-for-dead.md).
+- [`--overwrite` discarded a suspended job's work](overwrite-takes-paused-job-for-dead.md). **Open.**
 - [A resume missed a constant that only a query named](python-constant-in-a-query.md).
 - [A failed script left status 0 in `LOGSTEP_EXITS`](python-failure-leaves-exit-0.md).
 - [Hosts' scripts could differ in a pipe, and a notebook in its settings](python-hosts-differ-unseen.md).
@@ -526,17 +526,17 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md).
 - [On NFS, a script missed the files that other hosts' tasks had made](python-script-misses-files-on-nfs.md).
 - [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md). **Open.**
-- [Workers each went through what the script had opened](python-scripts-open-objects.md)
+- [Workers each went through what the script had opened](python-scripts-open-objects.md). **Open.**
 - [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md).
 - [`undo` did not bring back a Python job's work](python-undo.md). **Open.**
 - [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md).
-- [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md)
+- [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md). **Open.**
 - [A finished job whose lanes are gone fails its rerun](rerun-fails-with-lanes-gone.md).
 - [A rerun never wrote a `provenance.json` that had had no room](rerun-leaves-provenance-missing.md).
 - [A finished job is called running, on several hosts](rerun-on-several-hosts-called-running.md).
 - [A rerun passes an output with shards of an earlier one](rerun-passes-stale-shards.md).
-- [`--assume-unchanged` has to be given again if its launch saved nothing](resume-assume-unchanged-forgotten.md)
+- [`--assume-unchanged` had to be given again if its launch saved nothing](resume-assume-unchanged-forgotten.md)
 - [A new work folder, or a move with absolute paths, cost a campaign all its work](resume-new-paths-cost-all-work.md).
 - [A repaired lane was refused after a stop or a kill](resume-repaired-lane-refused-after-stop.md).
 - [A finished release ignores a corrected `--reuse`](reuse-corrected-batch-ignored.md).
@@ -546,13 +546,13 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`--reuse OLD --overwrite` puts back superseded evidence](reuse-puts-back-superseded-evidence.md).
 - [A resume gives up a saved sample for older evidence, or for some of its lanes](reuse-resume-reverts-saved-sample.md).
 - [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md). **Open.**
-- [After a kill between the seal and the rename, an edit takes `--overwrite`](seal-unpublished-takes-overwrite.md)
+- [Between the seal and the rename, an edit took `--overwrite`, and `undo` was refused](seal-unpublished-takes-overwrite.md)
 - [A short outage, a passing ENOSPC or five kills at a commit failed every host](short-outage-fails-all-hosts.md).
 - [A Slurm task waited for others that had been told to stop](signalled-tasks-are-awaited.md).
 - [One bad sample ended a campaign at its first time limit](slurm-bad-sample-ends-the-campaign.md).
-- [A damaged record or plan bars all saved work](state-damaged-log-bars-saved-work.md)
+- [A damaged record or plan barred all saved work](state-damaged-log-bars-saved-work.md)
 - [What could not be read was taken to be absent](storage-errors-taken-for-absence.md).
-- [`--assume-unchanged` is ignored for a compressed input of `stream`](stream-assume-unchanged-ignored-for-gzip.md)
+- [`--assume-unchanged` was ignored for a compressed input of `stream`](stream-assume-unchanged-ignored-for-gzip.md)
 - [A failed last stage counted, and a sound command failed](stream-failed-stage-counts.md)
 - [`stream` read every input at every launch](stream-inputs-recalled-from-tape.md).
 - [`stream` read every input at each launch, and so recalled it from tape](stream-recalls-inputs-from-tape.md).
@@ -562,7 +562,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`undo` does not bring back delivered folders](undo-leaves-delivered-folders.md).
 - [`undo` could not take back the `--overwrite` of a finished job, and could take back an older one](undo-of-finished-job-refused.md).
 - [An upgrade discarded a campaign, and `--trust-dates` did not keep it](upgrade-discards-campaign.md).
-- [A file's date changed, and mixed a resume](used-date-mixes-resume.md)
+- [A file's date changed, and mixed a resume](used-date-mixes-resume.md). **Open.**
 - [`$WINDOW` differed between hosts, and Snakemake's variables cost all saved work](used-everyday-variables.md)
 - [A finished job stood under a `PATH` that found another tool](used-finished-job-other-path.md).
 - [A moved project resumed with another tool, or lost its work](used-move-mixes-versions.md).
@@ -572,35 +572,35 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Two contents of a file went into one output if a task might have made the second](used-two-contents-excused.md)
 - [A link in a `#!` line, and six rare calls, hid a file from the tracer](used-untraced-ways-to-a-file.md).
 - [A resume of 0.1.0's work mixed versions that 0.1.0 refused](used-upgrade-mixes-versions.md).
-- [`--assume-unchanged` must be repeated until a launch saves something](used-word-lapses.md)
+- [`--assume-unchanged` had to be repeated until a launch saved something](used-word-lapses.md)
 
 ## Found while those were mended
 
 - [A renamed sample's delivered folder was open, though its old one was closed](access-renamed-folder-is-open.md)
 - [After an edit of many inputs, the advised rerun was refused](audit-stops-at-the-first-change.md)
 - [Lasting errors in the log, and a commit that hangs, were awaited for ever](awaited-for-ever.md)
-- [Parts of a replaced stretch fail `StrandBias` in an amplicon](call-amplicon-replacement-half-filtered.md)
+- [Parts of a replaced stretch failed `StrandBias` in an amplicon](call-amplicon-replacement-half-filtered.md)
 - [A planner that failed removed the hidden folder of another's launch](delivery-planner-removes-the-depot.md)
 - [A disk that is full for some seconds failed a job that writes scratch files](full-disk-fails-scratch-files.md)
 - [A host whose reads give wrong bytes changes the answer](inputs-one-host-misreads.md). **Open.**
 - [With `--deliver`, a link failed for a file that opened, and ended the job](link-fails-for-a-file-that-opens.md)
 - [A short outage under a lone host's reducers failed the job](lone-host-reducers-meet-an-outage.md)
 - [Planning `stream` over gzip files took memory without bound](memory-planning-gzip-inputs.md)
-- [A sample's list of files lies outside `--memory`](memory-sample-of-very-many-files.md)
+- [A sample's list of files lay outside `--memory`](memory-sample-of-very-many-files.md)
 - [Timed waves started reducers again and again, and shrank to one key](new-timed-waves.md)
 - [Many threads' merges could open more files than `ulimit -n` allows](open-files-of-many-merges.md)
 - [`--overwrite` closed files of another output](overwrite-closes-another-jobs-files.md)
 - [`--overwrite` put superseded evidence in the place of a corrected sample](overwrite-gives-up-saved-sample.md)
-- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md)
+- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md). **Open.**
 - [Every host wrote to a file that was opened for an update above the `with` block](python-every-host-writes-an-early-file.md)
 - [The guards on a script's files missed those in `$TMPDIR`, and after a `chdir`](python-guards-miss-other-folders.md)
 - [A host that stood by took the sound first host's place in any step of over 30 s](python-idle-host-deposes-the-first.md)
 - [Hosts that stood by exited 0 after the first host's `raise SystemExit(3)`](python-idle-hosts-miss-the-status.md)
 - [Under MPICH, a `print` in one rank failed the next rank of that host](python-mpich-leaks-pipes.md)
-- [A script that asked for its own file decided otherwise in a resume](python-script-asks-for-its-own-file.md)
-- [On GlusterFS, a script read a stale copy of what other hosts' tasks had written](python-script-reads-stale-file.md)
+- [A script that asked for its own file decided otherwise in a resume](python-script-asks-for-its-own-file.md). **Open.**
+- [On GlusterFS, a script read a stale copy of what other hosts' tasks had written](python-script-reads-stale-file.md). **Open.**
 - [A Python job stood still while one host's script was suspended](python-suspended-script-holds-up-all.md)
-- [A task that woke from a pause put an old round's file over a newer one](python-woken-task-writes-an-old-round.md)
+- [A task that woke from a pause put an old round's file over a newer one](python-woken-task-writes-an-old-round.md). **Open.**
 - [An unfinished job deleted a sample's only CRAM](repair-deletes-the-only-cram.md)
 - [A finished release got different verdicts after a partial purge](rerun-after-partial-purge.md)
 - [After a restore, `--overwrite` renamed its VCF over that of a kept release](restore-spoils-kept-folder.md)
@@ -610,7 +610,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A colleague could not reuse a destination while its job was unfinished](reuse-fails-on-hidden-folder.md)
 - [A correction was ignored if its rows were spelt otherwise](reuse-ignores-other-rows.md)
 - [A sample that was called again lost to its older evidence](reuse-older-caller-wins.md)
-- [Another patient with the same sample name got the first one's genotypes](reuse-other-patient-same-name.md)
+- [Another patient with the same sample name got the first one's genotypes](reuse-other-patient-same-name.md). **Open.**
 - [Reads that were out of sight for a moment gave superseded calls](reuse-reads-out-of-sight.md)
 - [`status` said "complete" while a last copy lay in the state folder](status-complete-over-a-last-copy.md)
 - [A gVCF that was made again did not replace the delivered one](upgrade-delivered-gvcf-stays.md)
@@ -622,7 +622,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A disk that was full for seconds failed a delivery](deliver-short-full-disk.md)
 - [Without `STATE/manifests`, an archived sample's only CRAM is deleted](lost-manifests-cost-the-only-cram.md)
 - [Each new leader read every opening since the last phase](new-leader-reads-all-openings.md)
-- [Each epoch links all files of the output again](output-is-linked-again-in-each-epoch.md)
+- [Each epoch linked all files of the output again](output-is-linked-again-in-each-epoch.md)
 - [A sample that was left out of one run comes back with superseded evidence](reuse-ignores-kept-folders.md)
 - [The end of an amplicon's insertion passed as SNPs](call-guessed-insertion-passes-as-snps.md)
 - [A file that was written to just before its delivery is delivered](deliver-date-that-moves-late.md)
@@ -645,20 +645,50 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Finished samples were given up when their folder was out of sight](state-saved-files-in-another-folder.md)
 - [An early signal left a process of `stream` behind](stream-early-signal-leaves-a-fork.md)
 - [An example's order, quoted pedigrees, and a dead link under `verify`](three-small-faults-of-inputs.md)
-- [A sick host's trial empties the file of a finished task](trial-spoils-a-finished-tasks-file.md). **Open.**
+- [A sick host's trial empties the file of a finished task](trial-spoils-a-finished-tasks-file.md)
 - [Three small faults around `--overwrite` and `undo`](undo-small-faults.md)
 - [A resume did not miss a file that a saved task had made in a folder, and renamed with it](used-file-in-a-renamed-folder.md)
-- [A resume took another job's files for those of its saved tasks](used-made-file-rewritten.md)
+- [A resume took another job's files for those of its saved tasks](used-made-file-rewritten.md). **Open.**
 - [On NFS, hosts that wrote one file lost each other's bytes](used-nfs-hosts-write-one-file.md). **Open.**
 - [A file in a folder that is named after the allocation was never compared](used-table-in-each-jobs-tmpdir.md)
 - [A dry run's advice did not always end a spill](dry-run-advice-assumes-even-nodes.md)
 - [Three steps still start from zero at each loss](leaders-last-steps-need-one-epoch.md). **Open.**
 - [BAM input with deep spots passed the memory limit](memory-deep-spots-in-bam.md)
 - [An index was published with an older date than its data](output-index-older-than-its-data.md)
-- [A rerun is refused once a later step has folded SQLite's log into its database](python-database-log-bars-rerun.md). **Open.**
+- [A rerun is refused once a later step has folded SQLite's log into its database](python-database-log-bars-rerun.md)
 - [A step failed if a task listed the folder of the script's log](python-listing-misses-the-log.md)
 - [A Python job fails if its working folder's file system is mounted again](python-remount-fails-job.md). **Open.**
-- [`status` may say "stopped" while a launch starts on very slow storage](status-stopped-while-a-launch-starts.md). **Open.**
+- [`status` said "stopped" if it could not read the heartbeat](status-stopped-while-a-launch-starts.md)
 - [Two needless refusals of a campaign that 0.1.0 began](upgrade-two-refusals-of-old-campaigns.md). **Open.**
-- [An attempt that is killed as stalled leaves half a file, which the next one uses](used-killed-attempt-leaves-half-a-file.md). **Open.**
-- [Better evidence in a folder that the command does not name is overlooked](reuse-sees-only-the-folders-that-it-is-given.md). **Open.**
+- [An attempt that is killed leaves half a file, which the next one uses](used-killed-attempt-leaves-half-a-file.md). **Open.**
+- [Better evidence in a folder that the command does not name is overlooked](reuse-sees-only-the-folders-that-it-is-given.md)
+- [A hidden folder with CRAMs went unmentioned under another `--state`](hidden-folder-of-another-state-unmentioned.md)
+- [`overwrite=True` is refused for a launch that has exited](python-ended-launch-bars-overwrite.md)
+- [A script that writes a Makefile and runs `make` cannot be resumed](python-make-bars-resume.md). **Open.**
+- [A script that points a link elsewhere between steps fails](python-moved-link-fails-job.md). **Open.**
+- [A resume erases what saved tasks have printed to the script's file](python-resume-erases-what-tasks-printed.md). **Open.**
+- [A resume misses an edit of a file that the first launch has made](python-resume-misses-edit-of-its-own-file.md). **Open.**
+- [After a caught failure, every later step seems to fail](python-steps-after-a-caught-failure.md). **Open.**
+- [A task's thread or program is killed while it still writes](python-task-leaves-work-running.md). **Open.**
+- [A rerun passes an output that was edited](rerun-passes-an-edited-output.md)
+- [A swap of two names opens a file that the user had closed](swap-of-names-opens-a-closed-file.md)
+- [Files that are used through `ssh`, `srun` or `docker` are not compared](used-through-a-server.md). **Open.**
+- [A resume fails if saved samples' reads are archived as it starts](archiving-at-a-launch-fails-a-resume.md). **Open.**
+- [`call` refuses its own CRAM file if two lanes had the same read names](call-refuses-its-own-cram.md). **Open.**
+- [A top-up of a CRAM file counted as another library](call-top-up-of-a-cram-splits-its-library.md). **Open.**
+- [A CRAM without M5 was decoded with the wrong reference](cram-without-m5-gets-other-reference.md). **Open.**
+- [Hosts that had joined late exited minutes after the output](late-hosts-repeat-a-long-check.md)
+- [`--ped` misread a `.psam` file without families](ped-misreads-psam.md)
+- [A withdrawn patient's CRAM stayed in the hidden folder, unmentioned](purged-jobs-epochs-unmentioned.md)
+- [A Python job cannot resume once `STATE/runs` is deleted](python-deleted-runs-bars-resume.md). **Open.**
+- [After the loss of its first host, a Python job read two versions of a file](python-successor-forgets-first-reads.md). **Open.**
+- [A step that used SymPy failed for a shared random generator](python-sympy-fails-step.md)
+- [A finished job is refused over the delivered folder of a former name](rerun-refused-for-a-stray-delivered-folder.md). **Open.**
+- [The restore of an older state folder cost the only CRAMs of later samples](restore-of-older-state-deletes-crams.md)
+- [A sample kept the genotypes of reads that had been moved to another patient](reuse-keeps-reads-that-were-moved.md). **Open.**
+- [An output from an older backup was taken for newer than a kept folder](reuse-restored-output-taken-for-newer.md)
+- [A sealed output was deleted once its state folder was lost](sealed-output-lost-with-its-state.md)
+- [`--serial` called a sample from the lanes that an unfinished job had let go](serial-ignores-an-unfinished-job.md)
+- [`undo` in a copy put back a folder that the original had replaced](undo-takes-another-historys-shelf.md)
+- [A kill between the tracer's look and its wait was put down to an outsider](watch-kill-between-look-and-wait.md)
+- [A host whose reads hung held up a review for seven minutes](review-waits-for-a-hung-host.md)

@@ -11,8 +11,8 @@ commits excluded it, and only its host knew of them.
 and only the first leader is. The next two hosts keep copies of what the leader finds. A node whose last two commits, or
 saves, were both slow is allowed three times that.
 
-**Test.** `health::tests::a_commit_that_stalls_again_gets_ten_times_as_long_and_costs_one_leader_at_most`,
-`stalls_of_different_commits_do_not_add_up`.
+**Test.** `health::tests::a_commit_that_stalls_again_gets_four_times_as_long_and_costs_a_leader_only_at_its_second_stall`,
+`stalls_of_different_commits_do_not_add_up`. The factor has since become four, and a second leader can be excluded too.
 
 **Cost.** A leader whose commits hang, though it can open epochs, goes after 220 s and not 40. A commit of over 200 s
 everywhere costs one sound leader, which returns. A new command, and a new field in reports.

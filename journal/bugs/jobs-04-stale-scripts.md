@@ -15,8 +15,8 @@ exported functions. Data files are [still open](new-stream-resume-mixes-unnamed-
 
 **Test.** `overwrite::a_finished_job_is_kept_under_overwrite_only_if_nothing_is_uncompared`,
 `a_late_host_does_not_start_the_work_again_but_joins_those_that_do`,
-`streaming::a_resume_refuses_another_helper_variable_or_exported_function`, and
-`a_script_is_found_however_its_path_is_put_together`.
+`variables::another_value_of_a_variable_or_a_function_that_the_command_names_is_refused`, and
+`used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used`. The search has given way to [a watcher](../watching-jobs.md).
 
 **Cost.** `--overwrite` on a finished job of commands takes the whole job's time, where it took none. A late host with
 that option waits for `--start-wait` before it exits. Some resumes are refused for a script or a variable that did not

@@ -12,7 +12,7 @@ was not bash's. What could not be parsed was run all the same.
 background job's watcher keeps its input. Constructs that could see the rewriting are refused, with what to write
 instead (`watchers/refusals.rs`).
 
-**Test.** `odd_commands_give_bashs_answer`, `what_could_hide_a_failure_or_change_its_meaning_is_refused_with_a_remedy`,
-and the generated commands.
+**Test.** `odd_commands_give_bashs_answer`, `no_construct_is_refused`,
+and the generated commands. The refusals and their test went when [a watcher](../watching-jobs.md) came.
 
 **Cost.** Those refusals. `$LINENO` may differ within a trap or after a here-document in a substitution.

@@ -11,7 +11,7 @@ step.
 **Fix.** The engine gets each named file or folder as an input of the tasks that name it. A ledger has each file's
 version. A change is the job's if a worker noted it, or if its date is before the job's last sign of life on any host.
 
-**Test.** `test_a_mended_input_costs_only_its_own_tasks` and
+**Test.** `test_a_mended_input_costs_only_its_own_task_and_an_edited_one_the_step` and
 `test_what_tasks_write_does_not_stop_a_resume_after_a_lost_engine` in `python/tests/test_resumes.py`.
 
 **Cost.** A table in the plan. For 10 s after a kill, a change to a file that the job writes, or in a folder that its

@@ -4,4 +4,6 @@
 
 **Found by.** A review of [another fix](output-is-linked-again-in-each-epoch.md). No run has failed to end for this.
 
-**Open.** No fix has been tried, and there is no test yet.
+**Open.** No fix has been tried.
+
+**Test.** `crashes::a_later_leader_does_not_merge_the_notes_again` is expected to fail. It shows only the first of the three steps.

@@ -11,7 +11,7 @@ It is also `known` 2.
 most find is launched, and the others are excluded. A tie refuses the launch with both views. A launch that one host has
 planned alone says so, and the first hosts to join it check it beside the work.
 
-**Test.** `hosts_that_lack_some_or_all_inputs_are_outvoted`, `two_hosts_that_differ_stop_and_name_both_views` and
+**Test.** `hosts_that_lack_some_or_all_inputs_stay_out`, `two_hosts_that_differ_stop_and_name_both_views` and
 `a_plan_that_one_host_has_made_alone_is_checked_by_those_that_join` in `crates/cli/tests/processes/views.rs`. The
 simulator's seeds from 10^12 on.
 

@@ -11,7 +11,7 @@ times, and the vote for `--overwrite` used up one of those.
 **Fix.** A refusal is a vote like a plan (`launch/panel`). A host that is outvoted leaves the launch to the next,
 however many have before it. The same vote confirms what `--overwrite` discards, so its own files of votes are gone.
 
-**Test.** `hosts_that_lack_some_or_all_inputs_are_outvoted` and
+**Test.** `hosts_that_lack_some_or_all_inputs_stay_out` and
 `a_host_that_lacks_the_inputs_does_not_stop_an_overwrite` in `crates/cli/tests/processes/views.rs`.
 
 **Cost.** A real mistake is found by two or three hosts at once, so it is refused no later. If most of the hosts that

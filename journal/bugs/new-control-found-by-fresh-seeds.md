@@ -28,7 +28,7 @@ a lone host's stalled commit while its log is hidden, a late exclusion for reduc
 or [the exit of a host that has no storage](new-launch-one-wrong-mount-ends-paused-hosts.md) with the failure of the only other that it could reach.
 That exit is allowed only after three times `--suspect-after` without storage. At b45064b1, seed 20031791 needs that excuse and 20030999 the one for crashes, and both pass with them.
 
-**Open.** `make simulate` has not been seen to pass. Of the 100,000 seeds from 20,000,000, run on four builds as those last fixes went in, nine failed. None gave a wrong answer or lost work.
+Of the 100,000 seeds from 20,000,000, run on four builds as those last fixes went in, nine failed. None gave a wrong answer or lost work.
 Four were of bugs that are now mended, three of the simulator's expectations above, and one [an outrun planner](new-control-sound-host-is-excluded.md).
 In the ninth, a command that was started again repeated a just exclusion of 70 s before, which the simulator took for a new one.
 Two of the next 7,000 failed too. In one, a host whose writes hung passed on the failure of the only other, as designed.
@@ -94,9 +94,23 @@ At c0dd2313, 60 of 126,000 seeds failed: those of `make simulate`, and 5,000 tha
 - A shared file that one host missed during another check of its mount ended the launch (47826). Test: `conduct::tests::a_shared_file_that_is_missed_during_another_check_does_not_end_the_launch`.
 - Of two planners, one removed the folder in which the other tried the destination (700000001879). Test: `delivery::a_planner_goes_on_though_another_has_removed_the_hidden_folder_that_both_were_trying`.
 - A restored shared file made the same command a changed one (61764 and 65389). Test: `outside_faults::the_same_command_takes_a_paused_job_over_though_a_shared_file_has_been_restored`.
-- The simulator put a slow commit's stall down to a hung read, and then had no cause for that read's own (6839).
 
-What is left:
+The simulator also put a slow commit's stall down to a hung read, and then had no cause for that read's own (6839). Its excuse was widened for that, without a bound, and that has been taken back. So seed 23712 now fails too, beside those below.
+
+**Open.** `make simulate` does not pass. At d638dbd3 all its 121,000 seeds of the engine were run, and 64 failed. None was failed for a wrong answer.
+One is mended: the simulator lost track of damage in a staging folder that was taken over before its first link (2470). No fix has been tried for the others:
+
+| Seeds | What shows | What is known |
+| --- | --- | --- |
+| 52, such as 1647 | `--overwrite` is refused, since "another command has run" | If the last planner's clock was ahead, the plan's change time decides, and the simulator's state folder keeps none. A real mount without them would do the same. The plan's date cannot stand in, since the planner sets it |
+| 29983, 50347, 53704, 58855, 500000008225 | A host is excluded while no fault excuses that | In 50347 its reducer had really failed, about two minutes before. The others have not been traced |
+| 48530 | The job has not ended after five minutes | A hung task on the last host has not been given up by then |
+| 72798 | A record names a pack that is not all durable | Nothing is at risk. The record names the first 168,014 bytes, which are synced. Another node wrote behind them, and was killed. The simulator asks for the whole file |
+| 86549 | An output is withdrawn, and the simulator knows of no damage in it | Nothing is lost. A host announced the rename in a private copy of the state folder, and renamed the true folder just after its mount was mended. The user took that output away. The next launch took the sealed folder for [deleted](mounts-11-sealed-folder-deleted.md), and began to make it again |
+| 500000006788 | A shuffle stalls for 40 s with no known cause | Not traced |
+| 400000000343, 400000000441 | The simulator uses up its 120 s of processor time | The machine was loaded. Not traced |
+
+Earlier builds showed the following. Seeds 6839, 35299, 43003, 57543 and 500000012270 pass at d638dbd3, perhaps only because they take another course.
 
 - A host that could not plan during an outage may exit with that error a minute later, if no other launches (57543 and 500000012270, at c0dd2313). Planning now outlasts outages, which may have mended it.
 - The inputs are restored after one host has listed them alone, and that host never comes back (43003). The others see the same if they have an old copy, so they refuse.
@@ -107,6 +121,6 @@ What is left:
 - Under a pause every 8 s, four hosts with nodes of 256 KB ended no wave for two minutes: its planning and shuffle alone filled the gap.
 - The simulator forgets which exclusions it has judged whenever any host joins. So it still fails a restarted command that repeats an old one.
 
-**Test.** Those that are left have none. At 5d5d6d5f, seed 93496 shows the long task.
+**Test.** `seeds::the_seeds_that_have_failed_a_whole_sweep_pass` is expected to fail. It runs only with `--ignored`, since any change may move a seed's course. The last list has no tests. At 5d5d6d5f, seed 93496 shows the long task.
 
 **Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

@@ -13,7 +13,7 @@ goes by the plan's inputs that it can find, since no missing mount adds or edits
 lanes](new-launch-excluded-host-skips-the-lanes.md).
 
 **Test.** `but_not_if_it_sees_that_an_input_was_edited` and
-`a_host_whose_check_of_a_lone_plan_outlasts_the_job_still_finishes_it` in `crates/cli/tests/processes/views.rs`.
+`a_lone_plan_with_a_marker_gives_no_output_if_its_check_outlasts_the_job` in `crates/cli/tests/processes/views.rs`. In the second, the job now stops before it has an output.
 
 **Cost.** After a lone plan one host looks at every input again at the end. An excluded host that came late plans once
 more, and waits for that for 30 s at most.

@@ -8,6 +8,6 @@
 
 **Fix.** Once it has met a loop, it enters each folder only once. A link to any folder that holds it, such as `/`, is a loop at once.
 
-**Test.** `census::a_count_ends_though_folders_link_to_each_other_or_to_the_root`.
+**Test.** `late_looks::a_look_ends_though_folders_link_to_each_other_or_to_the_root`.
 
 **Cost.** After a loop, the path of each folder is kept.

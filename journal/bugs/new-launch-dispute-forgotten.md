@@ -13,7 +13,7 @@ Inputs or the command may have been changed on purpose, so the error names a fil
 At first only the hosts' tables of mounts were kept. Any unrelated mount then erased the dispute, which gave a wrong answer in CI, and files that were copied in did not end it.
 The second fix asked only for no less, under the same options. A tester got past that with new files, another `--share`, an edit of the sheet, and a second dispute. Another found that the user's word on one dispute overruled the next.
 
-The further reads moved seed 111 of the simulator to where one `ESTALE`, as the planner wrote its probe, ended the command. That write is now repeated as others are (`one_error_as_each_planner_writes_its_probe_does_not_end_the_job`).
+The further reads moved seed 111 of the simulator to where one `ESTALE`, as the planner wrote its probe, ended the command. That write is now repeated as others are (`one_error_as_each_planner_writes_the_names_does_not_end_the_job`).
 
 **Test.** `nor_can_they_go_on_without_it_until_they_are_mended_or_the_user_says_so` and the five after it, in `crates/cli/tests/processes/views.rs`.
 

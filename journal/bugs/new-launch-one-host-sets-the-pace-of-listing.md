@@ -11,6 +11,7 @@ times counted towards what is overdue. Voters were taken from the commonest tabl
 **Fix.** An envoy is given up for the epoch once it has taken, in all, eight times as long as the voters, and 40 s more. Another host with
 its mounts then takes its place. If no table is shared by an eighth of the hosts, all hosts vote in turn.
 
-**Test.** `planner::tests::nor_is_one_that_is_always_just_in_time`, and `ballot::tests::all_hosts_take_turns_if_each_has_its_own_mounts`.
+**Test.** None now. Its two went with the voters and envoys of listings, when [names were frozen](../frozen-names.md). No test has a lister that is always slow but never overdue.
+`planner::tests::a_batch_that_stalls_is_listed_elsewhere_and_counts_once` has one that stalls.
 
 **Cost.** That slow host is heard only [beside the work](new-launch-all-who-are-asked-lack-a-mount.md), until the output is made. A sound host with a table of its own still lists every source, at most four batches at a time on each node.

@@ -8,6 +8,6 @@
 
 **Fix.** After five seconds of planning, it also looks in the log each second for an epoch that has opened meanwhile.
 
-**Test.** `views::a_planner_that_awaits_a_silent_voter_notices_that_the_job_has_been_finished_without_it`.
+**Test.** `views::a_planner_that_awaits_a_silent_host_notices_that_the_job_has_been_finished_without_it`.
 
 **Cost.** A few reads a second on one host, while it awaits a slow voter.

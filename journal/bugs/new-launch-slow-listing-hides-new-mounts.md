@@ -10,6 +10,7 @@ of the slow one, and the first of the two answers ended the inquiry. The same he
 
 **Fix.** Both are waited for, as envoys are.
 
-**Test.** `planner::tests::a_host_with_other_mounts_is_heard_though_it_was_asked_in_the_place_of_a_slow_one` and the one after it.
+**Test.** None now. Its tests went with the second listing for a late table of mounts, when [names were frozen](../frozen-names.md).
+`views::a_host_that_joins_with_other_mounts_stops_the_job_only_if_they_give_it_more_lanes` has the late host, but no slow listing.
 
 **Cost.** The output waits for the slower of the two, until it is given up as an envoy would be.

@@ -35,9 +35,9 @@ A resume still mixed two versions, with status 0, if a value reached functions o
 **What cannot be observed is refused.** A module cannot learn what its process did before it was loaded, and to run that code again would repeat its effects. Nor can it learn what came from a terminal,
 or from a pipe whose writer was still running, unless it stands in between, and then it would take input that was meant for the next command. In those cases the first launch warns, and a resume needs `assume_unchanged`.
 
-**What no system can tell,** and [the contract](../../docs/python.md#what-must-stay-the-same) therefore leaves out. Each is a pair of scripts that make the same system calls, of which one must resume and the other must not.
+**Open,** short of refusing sound resumes too. [The contract](../../docs/python.md#what-must-stay-the-same) leaves these out, and `test_known_mixes.py` expects the first to fail. Each is a pair of scripts that make the same system calls, of which one must resume and the other must not.
 
-- `glob("*.fq")` and `json.V = len(os.listdir())` both list the working folder, in which each launch leaves a `slurm-N.out`. Any `import` does the same to the folders on `sys.path`.
+- `glob("*.fq")` and `json.V = len(os.listdir())` both list the working folder, in which each launch leaves a `slurm-N.out`. Any `import` does the same to the folders on `sys.path`. An attempt let that listing count. It noticed a new `b.fq`, but also refused a resume for a new `slurm-2.out`, and was not kept.
 - With `--threads 2`, one script passes the number to `Job`, and another to a library in C as well.
 - A package reads a hidden file in the home folder, which is a renewed token in one case and a parameter in the other.
 - One `stat` gives a date, an owner and a mode, whether or not they are used, [as for commands](new-stream-written-file-not-compared.md).

@@ -11,9 +11,8 @@ stalled writer's file locked.
 **Fix.** A note is written once, and gets its name when it is whole (`_notes`). That name is its digest, so hosts that
 use the same files share one. Where there are more than 32, one host merges them, and the others wait and read that.
 
-**Test.** `test_only_one_script_opens_each_of_many_notes` and
-`test_a_resume_does_not_open_notes_that_a_stalled_host_is_writing` in `python/tests/test_resumes.py`. Neither has been
-repeated on MooseFS, or on many hosts.
+**Test.** None now. Its two went with these notes, when scripts and workers got [a watcher](../watching-jobs.md). They counted the scripts that opened each note, and resumed beside a note that a stalled host was writing.
+Neither was repeated on MooseFS, or on many hosts.
 
 **Cost.** A small file for each call that uses a file for the first time, and for each file that is written in a task's
 folder. On a busy machine, 8,000 tiny tasks with a file each took 3.1 s instead of 1.3 s, in one run. Every

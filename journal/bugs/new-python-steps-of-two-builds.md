@@ -8,6 +8,6 @@
 
 **Fix.** The script compares them too, and refuses. At first `overwrite=True` did the step again, and a tester showed that this strands the job between the two builds.
 
-**Test.** `test_a_step_that_another_build_has_saved_is_not_reused` in `python/tests/test_faults.py`.
+**Test.** None for that refusal, which has been taken back: `test_a_step_that_another_build_has_saved_is_reused` in `python/tests/test_faults.py` demands the reuse.
 
 **Cost.** One call of `logstep --version`. After an upgrade, an unfinished Python job takes the old build.

@@ -20,13 +20,14 @@ A library may also seed them on first use, in each worker alike. So a worker mar
 So it is with `random` and `numpy.random`, if a function calls `seed` (`_global_generators`).
 A twister does not keep its seed, so it is known by the least of its next 4,096 sets of words. And a package's generator is renewed only if its source makes it without arguments, since a given seed may have 128 bits too.
 
-**No fix is possible** for these, which `multiprocessing` shares:
+**Left** are these, which `multiprocessing` shares. The second is **open**.
 
 - A generator among a compiled library's own variables, as OpenCV's. Its bytes change in a call just as those of a cache or a counter do.
 - `rand` that is seeded on first use, if no worker makes a second call. That is the very same as seeding it in each task.
+  To refuse it unless a later call acquits it was built, and not kept. It also refused `pymetis`, which seeds `rand` alike in every call, whenever no worker had a second task. Nothing in the function could mend that, since the library seeds last.
 - Generators that keep no seed, once their workers' first calls differ by millions of draws, or by 65,536 for `drand48`. All seeds lie on one cycle, so far apart they are as good as different.
 
-**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`, the four after it, and `test_a_packages_generator_that_workers_would_repeat_is_refused`. The last case of `test_nor_one_that_each_worker_makes_on_first_use` is expected to fail.
+**Test.** `test_nor_may_they_share_a_quasi_random_one_unless_they_reset_it` in `python/tests/test_everyday.py`, the four after it, and `test_a_packages_generator_that_workers_would_repeat_is_refused`. The last two cases of `test_nor_one_that_each_worker_makes_on_first_use` are expected to fail.
 
 **Cost.** A worker that keeps or seeds a generator writes up to forty small files, and usually one or two. Each step looks through all of the script's objects.
 A step with one task for each worker fails needlessly if each keeps the generator by which it has made a table.

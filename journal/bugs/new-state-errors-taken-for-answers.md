@@ -13,7 +13,7 @@
 
 **Fix.** Each error is now tried again, ends the command with its cause, or counts as an outage. `demo` leaves a mark of its own.
 
-**Test.** `streaming::no_launch_begins_while_it_cannot_forget_what_changed_under_discarded_work`, `call::the_demo_deletes_no_calls_but_its_own`, `call::simulate_overwrites_nothing_that_it_cannot_see`,
-and `test_a_module_that_cannot_be_looked_at_is_not_left_out_of_the_comparison`. The others have none.
+**Test.** `call::the_demo_deletes_no_calls_but_its_own`, `call::simulate_overwrites_nothing_that_it_cannot_see`,
+and `test_a_module_that_cannot_be_looked_at_is_not_left_out_of_the_comparison`. The others have none. The test of the marks that cannot be deleted went when `stream` got [a watcher](../watching-jobs.md).
 
 **Cost.** The folder of an earlier version's demo must be removed by hand.

@@ -8,6 +8,6 @@
 
 **Fix.** A rerun leaves them. They [go just before an output is published](new-state-excuse-hides-later-edits.md).
 
-**Test.** `publishing::an_excuse_for_a_finished_job_holds_until_the_next_output_is_published`.
+**Test.** None now. It went with the excuses, which `--assume-unchanged` has replaced. For that option, see `publishing::the_word_on_which_a_sealed_job_is_published_serves_a_host_that_comes_after_that`.
 
 **Cost.** None.

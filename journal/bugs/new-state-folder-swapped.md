@@ -16,10 +16,11 @@ The hidden folder beside the output may be made again, so each file there is hel
 **Tried first.** A check at each place that wrote data. That missed signs of life, notes and jobs' own files, and has been deleted. One open folder for good would lead nowhere
 once storage had been mounted afresh. To refuse a parent that others can write in would refuse the usual project folder.
 
-**What is left.** Opens, `mkdir` and single removals still give the kernel the plain path, by which tracers and audits know a file. A swap in the instant after the check can divert that one call.
+**Open.** Opens, `mkdir` and single removals still give the kernel the plain path, by which tracers and audits know a file. A swap in the instant after the check can divert that one call.
 It then makes an empty file or folder of the job's naming, or removes one name. No byte is written, and clean-ups go by open folders.
 
 **Test.** In `state_folder`: `no_work_is_saved_in_a_folder_that_has_taken_the_place_of_the_state_folder` and the four after it. Two in `io::linux::guard`, of which one swaps the folders without pause.
+Expected to fail: `known_issues::storage::a_swap_of_the_state_folder_just_after_its_check_diverts_no_call`.
 
 **Cost.** Three to five more system calls for each change in the state folder. They look only at names that the change itself looks up.
 The path of `scratch_dir` holds on one machine, so a job must tell other tasks a file's name in it.

@@ -8,6 +8,6 @@
 
 **Fix.** The error says to move it back, as it was meant to.
 
-**Test.** `state_folder::one_that_is_moved_between_the_seal_and_the_rename_is_asked_back`.
+**Test.** `state_folder::one_that_is_moved_between_the_seal_and_the_rename_publishes_from_there`. The folder no longer has to be moved back.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Both looks are held against the state folder's mount. A host that finds that wrong says so, and has no vote.
 
-**Test.** `publishing::a_wrong_mount_during_the_wait_of_overwrite_hides_no_lock`.
+**Test.** `undoing::a_wrong_mount_that_hides_its_heartbeat_does_not_stand_for_that_word`. There is no lock any more.
 
 **Cost.** One more request for each look.

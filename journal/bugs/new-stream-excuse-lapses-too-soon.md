@@ -8,6 +8,6 @@
 
 **Fix.** A note of each excuse that [is spent](new-state-excuse-hides-later-edits.md) stays beside the launch's plan. It counts for the hosts that were there before the output, and for no rerun.
 
-**Test.** `streaming::a_late_host_whose_start_up_file_is_excused_exits_with_the_others_and_no_rerun_is_excused`.
+**Test.** None now. It went with the excuses. A late host gets the job's variables instead: `variables::a_host_that_joins_late_works_with_the_jobs_variables`.
 
 **Cost.** An empty file for each excuse.

@@ -12,7 +12,7 @@ thread measured its idleness and reported its failure, and that thread was in th
 job, and its command gets no more input, nor the end of it, on which `sort -o` would rewrite the second attempt's file.
 One that opens `$LOGSTEP_INPUT` by itself needs neither, so a thread of the node (`warden.rs`) kills the command of any call that is cancelled. A `Retry` says how many errors its task has had, and each makes it wait ten times as long.
 
-**Test.** `a_hung_task_that_cannot_be_ended_is_started_elsewhere` and `how_long_a_retry_may_hang_depends_on_its_errors_and_not_on_the_age_of_the_job` in `task_queue`, and
+**Test.** `a_hung_task_that_cannot_be_ended_is_started_elsewhere` and `how_long_a_retry_may_hang_depends_on_its_hangs_and_not_on_the_age_of_the_job` in `task_queue`, and
 `a_mapper_whose_input_does_not_come_is_idle` and the two tests before it in `jobs/stream`.
 
 **Cost.** A byte in each retry's order. A stall of storage, or a pause within a read, that lasts a minute and ten times the usual time costs the waiting tasks an attempt.

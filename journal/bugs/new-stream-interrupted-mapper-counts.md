@@ -13,8 +13,8 @@ Slurm signals one process after another, so the node waits a little for its own 
 **Was left open.** A program that is signalled alone, or longer before its node than that wait, and that then exits with 0. No fix is possible. Whatever the wait, a signal can come later, and the job must end.
 Until then, the attempt is the same in its status and its output as one of a program that has done all its work. Even a tracer would not know better: a program may well finish its work in spite of a signal.
 
-**Test.** In `streaming`: `a_task_does_not_count_if_its_shell_is_interrupted_and_a_program_takes_that_calmly` and `a_command_that_ends_calmly_does_not_count_if_its_node_gets_the_signal_too`.
+**Test.** `streaming::a_task_does_not_count_if_a_program_is_interrupted_and_takes_that_calmly` and `a_command_that_ends_calmly_does_not_count_if_its_node_gets_the_signal_too`. They came with the watcher, below.
 
 **Cost.** Each command takes 5% longer: at least 10 ms, and at most 0.2 s. Three system calls for each of its waits. A command's own trap for `INT` does not run while it waits for a program.
 
-**Closed** by [watching the commands' processes](../watching-jobs.md). A tracer sees each signal and its sender before the program does. The tests named above have given way to `streaming::a_task_does_not_count_if_a_program_is_interrupted_and_takes_that_calmly`.
+**Closed** by [watching the commands' processes](../watching-jobs.md). A tracer sees each signal and its sender before the program does.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a function is replaced by one that fails the attempt, as in a file that is sourced.
 
-**Test.** `streaming::a_function_that_cannot_be_checked_is_no_obstacle_unless_a_variable_calls_it`.
+**Test.** `streaming::a_variable_may_name_a_function_or_call_it`. Such a function may now be called too.
 
 **Cost.** A command that does call it by way of a variable fails in its first attempts, and no longer at planning.

@@ -10,7 +10,7 @@
 did not compare the file. Now no variable counts as an empty file too, and so does one of the system's, such as `/etc/profile`. Any difference is refused, between hosts, at a resume and
 once the job has finished, until the user excuses it (`Binding::UnlessExcused`).
 
-**Test.** In `streaming`: `a_start_up_file_that_comes_or_goes_as_the_job_runs_does_not_pass_for_unchanged`, `a_start_up_file_that_comes_or_goes_before_a_resume_does_not_pass_for_unchanged`,
-`a_start_up_file_counts_if_only_one_launch_has_the_variable_and_once_the_job_has_finished` and `a_late_host_whose_start_up_file_is_excused_exits_with_the_others_and_no_rerun_is_excused`.
+**Test.** The rows with the file `start` in `used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used` and `such_a_change_stops_a_running_job`,
+`variables::a_resume_keeps_its_path_and_its_start_up_file` and `a_finished_job_is_refused_if_its_programs_or_modules_would_now_be_found_elsewhere`. The excuses are gone, and so is their test.
 
 **Cost.** A host that lacks the file does no work. If the one that plans lacks it, those that have it do none. A resume from a login that lacks the site's variable takes the `mkdir` that the refusal gives.

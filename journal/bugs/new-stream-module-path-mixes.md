@@ -14,8 +14,8 @@ No text has that name, and [watching what programs open](new-stream-resume-mixes
 We also had every module on `$PYTHONPATH` count if a text has `import_module` or the like. That caught the edit. But any new file there then refused a resume, or cost all work under `--overwrite`,
 and one whose name is not UTF-8 failed every launch. It was taken out again.
 
-**Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_file_that_a_module_names` and `a_module_is_held_to_one_version_however_it_is_loaded_by_name`.
+**Test.** `used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used`. It came with the watcher, below.
 
 **Cost.** Planning scans each such module twice, and looks in its folder.
 
-**Closed** by [watching the commands' processes](../watching-jobs.md). A module counts if it is opened or looked at, whatever its name was made of. The tests named above have given way to `used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used`.
+**Closed** by [watching the commands' processes](../watching-jobs.md). A module counts if it is opened or looked at, whatever its name was made of.

@@ -13,10 +13,9 @@ with or without the ending (`scripts/modules.rs`). A language's folders are sear
 A looser rule, by which each step of a path could be any word of a text, led from a script of four `use` lines to all of a copy of Perl's own library. This one leads to a third of it.
 To take every file in those folders would need no words at all. But each attempt would then open all of a site's Perl library, and planning would walk a home folder.
 
-**Test.** In `streaming`: `a_module_is_held_to_one_version_however_it_is_loaded_by_name`, `a_resume_never_mixes_two_versions_of_a_file_that_a_module_names`,
-`a_resume_never_mixes_two_versions_of_a_file_in_the_folder_above_a_script` and `a_module_that_is_never_loaded_can_be_excused_as_the_job_runs_and_at_its_resume`.
+**Test.** `used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used` and `a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming`. They came with the watcher, below.
 
 **Cost.** An edit of a module that is never loaded, but whose name is some word, stops the job and is refused at the resume. The error gives a `mkdir` that keeps all work.
 Each attempt opens those modules too.
 
-**Closed** by [watching the commands' processes](../watching-jobs.md). A module that is never loaded is never looked at. The tests named above have given way to `used_files::a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming`.
+**Closed** by [watching the commands' processes](../watching-jobs.md). A module that is never loaded is never looked at.

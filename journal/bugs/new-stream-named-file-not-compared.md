@@ -12,9 +12,8 @@ no longer asked. Only the word after a `>` is left out, and not the file, which 
 An input that is named is such a file too, and so is a script that the command may write. `$BASH_ENV` and the modules on `$PYTHONPATH` are scripts, and the search follows defaults and here-documents. At first it [reached too far](new-stream-search-reached-too-far.md).
 A script that it still misses is compared by a resume, as long as it is named.
 
-**Test.** `a_file_is_a_bystander_however_a_text_names_it` and `a_script_is_found_however_its_path_is_put_together` in `jobs/stream`. In `streaming`:
-`a_resume_never_mixes_two_versions_of_an_input_that_every_task_reads`, `a_resume_never_mixes_two_versions_of_a_script_that_the_environment_leads_to`,
-`a_log_that_the_job_has_made_does_not_keep_it_from_resuming_after_a_kill` and `the_jobs_own_messages_do_not_keep_it_from_resuming_though_a_command_has_their_name`.
+**Test.** The search has given way to [a watcher](../watching-jobs.md), and its tests to `used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used`,
+`a_resume_never_mixes_two_versions_of_an_input_that_every_task_reads`, `what_a_killed_attempt_has_written_does_not_keep_a_job_from_resuming` and `a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming`.
 
 **Cost.** More resumes are refused, with the way out: for a file whose name merely is some word of a script, for a mended input that is named, and for a log that the text names and that only killed attempts wrote.
 Planning lists each folder that is reached, and those of the `PATH`, but no more than 32 entries for each word. Each attempt has more files to `stat`.

@@ -9,6 +9,6 @@
 **Fix.** Names in `((...))` count. Only a name's last word can exempt it, and `RANK`, `NODE` and `TEMP` need more, as in `LOCAL_RANK`.
 A bare `HOST` stays exempt, since tcsh and zsh set it to the machine's name.
 
-**Test.** `variables_count_in_arithmetic_and_if_their_names_may_be_those_of_parameters` in `jobs/stream`.
+**Test.** `variables::a_variable_is_frozen_and_compared_whatever_it_is_called`. For sums, `variables::a_variable_in_a_sum_is_compared_though_it_has_no_dollar_sign`.
 
 **Cost.** A command that means `$RANK` or `$TEMP` to differ is refused, and told to write `$(printenv RANK)`.

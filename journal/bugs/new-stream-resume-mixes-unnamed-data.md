@@ -35,11 +35,9 @@ So it could only add to the search of the texts, and it breaks commands that wor
 task reads one of its own. `ptrace` and seccomp see every program, but take away the rights of those that are setuid, such as Singularity's, and sites forbid them. `fanotify` needs root.
 To compare every file near the job would refuse an unchanged one for its scheduler's log.
 
-**Test.** In `streaming`: `a_resume_never_mixes_two_versions_of_a_data_file_or_a_program`, `a_changed_data_file_costs_the_saved_work_only_if_the_user_says_so` and
-`a_log_that_a_program_writes_by_itself_does_not_keep_a_job_from_resuming`. For what the first fix missed: `a_log_that_only_the_reducer_writes_does_not_keep_a_job_from_resuming`,
-`a_resume_never_mixes_an_installed_program_with_the_systems`, `a_large_file_that_is_copied_anew_does_not_keep_a_job_from_resuming`, `a_data_file_that_was_only_touched_as_the_job_ran_is_still_compared` and `a_table_that_changed_under_discarded_work_is_compared_again`.
+**Test.** `used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used` and `such_a_change_stops_a_running_job`. They came with the watcher, below.
 
 **Cost.** One `stat` of each such file for each attempt, and planning reads those of up to 256 MiB, as each node does after a `touch`. A larger one that is copied anew for each launch is taken for changed. Settings have a new field in the saved state. A resume is refused for a named file
 that does not matter, if it changed between the launches, or only in attempts whose nodes were killed. The refusal gives a `mkdir` that keeps all saved work.
 
-**Closed** by [watching the commands' processes](../watching-jobs.md). It sees static programs too, and absences, and tells a task's own writes from edits. The tests named above have given way to `used_files::a_resume_refuses_any_change_to_what_saved_tasks_have_used`, `such_a_change_stops_a_running_job`.
+**Closed** by [watching the commands' processes](../watching-jobs.md). It sees static programs too, and absences, and tells a task's own writes from edits.

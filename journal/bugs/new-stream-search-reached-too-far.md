@@ -19,11 +19,8 @@ A folder is the system's by where it leads. A loop only waits if its condition i
 A resume is refused, with the way out, for a changed file that is named but never read: a log that the job left alone, as in `L=log; tool 2>>$L`, or the input `in/6` if a script has the words `in` and `6`.
 To leave those out needs the understanding of texts whose mistakes gave wrong answers.
 
-**Test.** `a_file_is_a_bystander_however_a_text_names_it` in `jobs/stream`. In `streaming`: `a_job_resumes_with_other_copies_of_what_the_environment_leads_to`,
-`hosts_work_together_with_their_own_copies_of_what_the_environment_leads_to`, `an_attempt_checks_the_module_that_its_own_environment_leads_to`,
-`a_large_package_on_the_pythonpath_is_planned_and_an_installed_one_is_left_out` and
-`a_script_that_the_mapper_writes_for_itself_does_not_keep_a_job_from_resuming`.
+**Test.** `used_files::such_a_change_stops_a_running_job` and `a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming`. They came with the watcher, below.
 
 **Cost.** Each attempt looks for each such module along its variable, and reads it if the host's copy is not the planner's. A host whose `$BASH_ENV` differs in any other line does no work.
 
-**Closed** by [watching the commands' processes](../watching-jobs.md). The search is gone. The tests named above have given way to `used_files::such_a_change_stops_a_running_job`, `a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming`.
+**Closed** by [watching the commands' processes](../watching-jobs.md). The search is gone.

@@ -9,8 +9,8 @@
 **Fix.** A script that is found only in that way is no change if it is new, since no saved task can have run it (`Binding::UnlessNew`). One that a pattern such as `*.sh` takes still is.
 **Was left open:** an edit to one that was there at the last launch refuses the resume, since nothing short of running the command tells which it takes. Undo the edit, and the job resumes with all its work.
 
-**Test.** `streaming::a_new_script_keeps_a_job_from_resuming_only_if_a_pattern_takes_it`.
+**Test.** `used_files::a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming`. It came with the watcher, below.
 
 **Cost.** Such a command is searched twice. A loop over names that it gets from `ls`, and to which it adds `.sh` itself, no longer notices a new script.
 
-**Closed** by [watching the commands' processes](../watching-jobs.md). Only a script that is run counts. The tests named above have given way to `used_files::a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming`.
+**Closed** by [watching the commands' processes](../watching-jobs.md). Only a script that is run counts.

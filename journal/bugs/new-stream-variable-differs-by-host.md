@@ -19,13 +19,11 @@ Nor is whether a host has the locale installed, which is part of its system.
 We tried a digest of the whole environment, less what is bound to differ. An unchanged job was then refused from another terminal, for `$TMUX`, and logins and schedulers set dozens like it, under names that no list has.
 No fix is possible short of running every task again: a program reads a variable from its own memory, so nothing outside it tells a launch that must be refused from one that must resume.
 
-**Test.** In `streaming`: `a_host_with_another_value_of_a_named_variable_is_refused_and_does_no_task`, `a_resume_never_mixes_two_values_of_a_variable_that_a_script_reads`,
-`a_host_with_another_variable_of_a_script_does_no_task_until_it_is_excused`, `a_resume_never_mixes_two_values_of_a_variable_that_another_one_names`,
-`a_resume_never_mixes_two_time_zones_or_locales`, `all_hosts_work_with_the_planners_time_zone_and_locale` and
-`a_variable_that_only_a_script_names_does_not_keep_a_job_from_resuming`.
+**Test.** `variables::a_resume_goes_on_with_the_variables_that_the_job_began_with_and_says_which_differ`,
+`all_hosts_work_with_the_planners_variables` and `it_does_no_task_with_another_value_of_a_variable_that_the_command_names`. They came with the watcher, below.
 
 **Cost.** A command that means a variable to differ by host must write `$(printenv K)`, unless its name shows that, as `$GPU` or `$MY_HOST` does.
 A script that passes a label of the launch on to a program is refused at its first resume, and one that passes a label of the host fails on other hosts, until the user runs the `mkdir` that the refusal gives.
 A resume is refused in that way for another locale or `$TZ`, even if the command has no use for them, and [even if only the hosts differ](new-stream-hosts-locales-block-resume.md).
 
-**Closed** by [watching the commands' processes](../watching-jobs.md). The whole environment is frozen, so it does not matter who reads a variable. The tests named above have given way to `variables::a_resume_goes_on_with_the_variables_that_the_job_began_with_and_says_which_differ`.
+**Closed** by [watching the commands' processes](../watching-jobs.md). The whole environment is frozen, so it does not matter who reads a variable.

@@ -12,11 +12,14 @@ A job of one host listens only on its own machine, so its launch records that ma
 
 A firewall that rejects gives the same error as a closed port. But it does so by ICMP, which shows in the socket's queue of errors, so that job counts as out of reach too.
 
-**Limit.** A firewall that forges TCP resets sends the very packet that a killed job's machine would. Another machine with a one-host job's name is just like that one after a restart. A killed job must not bar a changed command, so both count as death.
+**Limit.** A firewall that forges TCP resets sends the very packet that a killed job's machine would. A killed job must not bar a changed command, so that counts as death.
 The work is then kept for `undo` until the new output is in place.
+
+**Open.** So does another machine with a one-host job's name, such as a container. The launch could record its boot and its network namespace, but a restart of the machine would then take the `rm` too. That has not been built.
 
 **Tried first.** We did not go back to locks on the file server, for the reasons on that page. To keep the work past the new output would leave a killed campaign's petabyte for good.
 
 **Test.** `undoing::a_paused_job_is_left_alone_by_any_other_command`, `a_silent_job_that_is_out_of_reach_keeps_its_work_until_the_user_says_that_it_is_dead` and the one after it.
+Expected to fail: `known_issues::hosts::a_paused_job_of_one_host_is_left_alone_by_another_machine_of_its_name`.
 
 **Cost.** Up to four more seconds before a changed command takes over. A silent stranger on a dead job's port stops it. A job that was killed outright, and is then changed and run out of reach of its machines, takes that `rm` once.

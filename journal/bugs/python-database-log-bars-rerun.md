@@ -4,10 +4,10 @@
 
 **Found by.** An independent test of the fixes.
 
-**Cause.** Not traced.
+**Cause.** No log's removal is noted, since mere readers remove one too. So nothing explained why step 1's had gone.
 
-**Open.** No fix has been tried. No answer is wrong.
+**Fix.** A log may be gone if the job has written its database after that step, and the database is as the job has left it.
 
-**Test.** The last of `python/tests/test_made_files.py`, which is expected to fail.
+**Test.** The last of `python/tests/test_made_files.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Open.** No fix has been tried. A new worker could enter the folder again by its name, but the script and its watcher also hold the old mount. Run the script again.
 
-**Test.** None yet.
+**Test.** The last of `python/tests/test_around_steps.py`, which is expected to fail. It detaches a bind mount, and mounts it again.
 
 **Cost.** None.

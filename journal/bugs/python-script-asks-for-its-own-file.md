@@ -18,11 +18,12 @@ So it does if a small file for which it has asked comes out otherwise before a s
 | Tried | Result |
 | --- | --- |
 | Hide or remove the script's files, so that it gets the first answer | Not built. `if exists(model): load, else: train` would train another model, overwrite the first, and void the steps that used it. |
-| Refuse every such question | Not built. It refuses each cache, and `if not exists(folder): mkdir`. |
+| Refuse every such question | Not built. It refuses each cache, and `if not exists(folder): mkdir`. And a cache that is then named in `assume_unchanged` is no longer checked for an edit or a cut. |
 | Refuse to write anew any file that was asked for | Refused scripts that only say that they overwrite it, or that sort a listing by `isfile`. |
+| Once it has asked for its own file and read that, compare the small files that it writes again before a saved step | Built, and not kept. It refused the test's script, but also a sound cache beside a file of timings, or beside one from `gzip.open`, which holds the time. And it missed the wrong answer if the first launch had stopped before it wrote that file. |
 | Compare all that each launch writes | Not built. A PDF or a table of timings differs in each. |
 
-**No fix is possible** for an `if` whose branches compute different things. Take `x = load() if exists(cache) else train()`, where `train` writes the cache and `x` goes into a later file.
+**Open,** short of refusing every cache, for an `if` whose branches compute different things. Take `x = load() if exists(cache) else train()`, where `train` writes the cache and `x` goes into a later file.
 If both give the same `x`, this is a cache, which the guide allows, and the job must resume. If not, it must be refused. Only to run `train` again would tell, and that writes over what saved steps have used. Plain Python, stopped and run again, takes the same branch.
 
 Nor can a marker be told from a file whose host was lost within 40 ms of making it, before anything was written. Both are empty, and neither was seen open.

@@ -15,6 +15,7 @@ At first each step was kept by itself, as its turn came. By then an earlier step
 
 **Open.** Bytes that a task writes over are gone, and to keep all would take room for a job's files twice. So only the smallest 1,000 files are copied, up to 1 GiB. Up to 10,000 get a hard link, which serves if tasks rename theirs into place.
 If another has changed, or the script has cleared it, the earlier command is refused, and `overwrite=True` does the step again.
+Files that the script itself has made are not brought back. If it has read one, such as a cache, and the undone run has left another, the earlier command is refused until that is removed.
 
 **Test.** `python/tests/test_undo.py`, and the last three of `test_overwrite.py`. `test_undo_brings_back_files_of_any_size` is expected to fail.
 

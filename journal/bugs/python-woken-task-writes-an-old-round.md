@@ -6,8 +6,10 @@
 
 **Cause.** A worker runs on until its node has learnt that the job went on without it.
 
-**Fix.** Before a task changes a file, its node looks whether the step has been finished, unless it has just looked (`jobs/python/fence`). A write to a file that the task has open already is not seen, so tasks should still write under another name first.
+**Fix.** Before a task changes a file, its node looks whether the step has been finished, unless it has just looked (`jobs/python/fence`).
 
-**Test.** `test_a_task_that_wakes_after_its_step_changes_no_file` in `python/tests/test_whole_job.py`.
+**Open.** A write to a file that the task has open already is not traced, so it still lands on the newer version, with status 0. Tasks avoid that by writing under another name first. No fix was tried. It would take a stop in the tracer for each write, and that would still miss a mapped file.
+
+**Test.** `test_a_task_that_wakes_after_its_step_changes_no_file` in `python/tests/test_whole_job.py`. That in `python/tests/test_woken_task.py` is expected to fail.
 
 **Cost.** Up to four calls to storage a second, for each node whose tasks change files.

@@ -18,4 +18,10 @@ A failed automount shows in no such table. But an automounter has no files of it
 **Cost.** With other mounts than the job's, the host that checks looks at each input once more. A host without the mount exits 1 if it is started by hand after all others have ended. After a file system is retired, reruns take `--assume-unchanged`.
 On a machine with an automounter, it reads the receipts once more, and looks for about one file of each folder.
 
-**Limit.** A job that 0.2.0 finished has only digests of whole tables. One that differs does not say where, and differs on any login node, so an empty mount point there is just like a folder that was archived. Such a host warns and exits 0, while one that sees a change refuses.
+**Open** for jobs that an earlier release has finished, as a review found. 0.2.0 left only digests of whole tables, which do not say where they differ, and 0.1.0 left none. So a host without the mount still takes their reads for archived, and exits 0.
+
+One fix was built and taken back (e2b84c54). Unless its digest was on record, a host refused over any input that was gone, and asked for `--assume-unchanged` with the folder.
+That refused a sound job whenever an unrelated mount differed. The same option also vouches for renamed samples, so a user who followed the advice could give one patient another's evidence.
+And it failed `views::most_hosts_cannot_overwrite_a_job_that_one_with_other_mounts_finds_unchanged`.
+
+`from_0_2_0::a_host_without_the_mount_of_the_reads_passes_no_stale_output` is expected to fail.

@@ -10,6 +10,6 @@ did every rerun.
 **Fix.** A grave's name has the log's id too. The looks at the old output return errors, so none puts the marker in an empty
 grave.
 
-**Test.** `publishing::a_grave_of_an_earlier_job_is_in_nobodys_way`.
+**Test.** `publishing::a_trash_of_an_earlier_job_is_in_nobodys_way`.
 
 **Cost.** Part of format 8.

@@ -6,11 +6,9 @@
 
 **Cause.** To tell a bad host from a bad task, the host runs a task that has succeeded elsewhere, both before its exclusion and until it is mended. That dropped the task's pairs, but not its other effects. 0.2.0 has it too.
 
-**Fix.** A trial changes no shared file, and no existing one under `--host-path`. What it appends is dropped, and the watcher refuses any other change, which ends the trial. A task that has side effects and no watcher is not run at all.
+**Fix.** A trial changes no shared file, and no existing one under `--host-path`. What it appends is dropped, as is what it writes in place, as `dd conv=notrunc` does, and the watcher refuses any other change, which ends the trial. A task that has side effects and no watcher is not run at all.
 The host's real failures then count in the trial's place, and it returns once it has served its time.
 
-**Open.** Under `--host-path`, a trial may still write to a file that it opens only for writing and does not empty, as `dd conv=notrunc` does. That has no test.
-
-**Test.** `sick_hosts::no_trial_changes_the_files_of_a_task_that_has_succeeded`.
+**Test.** `sick_hosts::no_trial_changes_the_files_of_a_task_that_has_succeeded` and `no_trial_writes_in_place`.
 
 **Cost.** In such a job, two or three failures in a row exclude a host. One that is still sick returns after 10 s, then after 40 s, and so on, and costs two epochs each time.

@@ -6,4 +6,6 @@
 
 **Cause.** That release gave its groups no names, and both features go by those.
 
-**Open.** No fix has been tried, and neither has a test yet. Deliver from a new `--output` with `--reuse`, and restore the lanes.
+**Open.** No fix has been tried. Deliver from a new `--output` with `--reuse`, and restore the lanes.
+
+**Test.** `upgrades::an_old_campaign_delivers_once_it_is_finished` and the one after it are expected to fail.

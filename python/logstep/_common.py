@@ -17,7 +17,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from types import ModuleType
-from typing import Any, Callable, Iterable
+from typing import Any, Callable, Iterable, Iterator
 
 from ._c_generators import CGenerator
 from ._errors import JobFailed, warn
@@ -38,7 +38,7 @@ _WRITABLE_BYTES = 1 << 20
 _VARIABLES = vars(ModuleType)["__dict__"].__get__
 SHARED = (
     "all tasks share the random generator in `{}`, so each worker would repeat the same draws: "
-    "make one in each task, as in `default_rng([seed, task])`"
+    "make one in each task, as in `default_rng([seed, task])`, or seed it there by the task"
 )
 _SHARED_FILE = (
     "all tasks share the open file `{}`, so each worker would read the same lines: open it inside "
@@ -76,25 +76,34 @@ def in_cache(function: Any) -> list[Any]:
 
 def of_packages() -> dict[str, Any]:
     """The unseeded generators among the globals of installed modules, by one of their names."""
-    if not (numpy := sys.modules.get("numpy.random")):
-        return {}
-    kinds = {numpy.Generator, numpy.RandomState}
+    numpy = sys.modules.get("numpy.random")
+    kinds = {numpy.Generator, numpy.RandomState} if numpy else set()
+    kinds |= {random.Random} if "sympy" in sys.modules else set()
     found, seen = {}, set(map(id, _globals().values()))
+    for module, name, it in in_packages(kinds) if kinds else ():
+        if id(it) not in seen and _is_unseeded(it, module):
+            if _is_made_from_nothing(name, _VARIABLES(sys.modules[module])["__file__"]):
+                seen.add(id(it))
+                found[f"{module}.{name}"] = it
+    return found
+
+
+def in_packages(kinds: set[type]) -> Iterator[tuple[str, str, Any]]:
+    """The module, name and value of each global of those kinds in an installed module."""
     for module_name, module in list(sys.modules.items()):
         # Not by `getattr`, on which a lazy module would be loaded.
         variables = _VARIABLES(module) if issubclass(type(module), ModuleType) else {}
         if is_installed_file(variables.get("__file__")):
             if not kinds.isdisjoint(map(type, list(variables.values()))):
                 for name, it in list(variables.items()):
-                    if type(it) in kinds and id(it) not in seen and _is_unseeded(it):
-                        if _is_made_from_nothing(name, variables["__file__"]):
-                            seen.add(id(it))
-                            found[f"{module_name}.{name}"] = it
-    return found
+                    if type(it) in kinds:
+                        yield module_name, name, it
 
 
-def _is_unseeded(generator: Any) -> bool:
-    """NumPy then takes 128 bits from the system."""
+def _is_unseeded(generator: Any, module: str) -> bool:
+    """NumPy then takes 128 bits from the system. Python's do not show it, but SymPy's are known."""
+    if isinstance(generator, random.Random):
+        return module.startswith("sympy.")
     seeds = getattr(generator._bit_generator, "_seed_seq", None)
     entropy = getattr(seeds, "entropy", None)
     return isinstance(entropy, int) and entropy.bit_length() > 100

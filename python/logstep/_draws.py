@@ -22,7 +22,7 @@ from typing import Any, Callable, Iterable
 
 from . import _c_generators
 from ._c_generators import CGenerator
-from ._common import SHARED, few_items, global_name, in_cache, is_generator, state
+from ._common import SHARED, few_items, global_name, in_cache, in_packages, is_generator, state
 from ._errors import JobFailed
 from ._global_generators import GlobalGenerator, followed
 from ._objects import is_a
@@ -161,6 +161,9 @@ class Draws:
             value = read()
             if any(it is generator for it in (value, *few_items(value), *in_cache(value))):
                 return variable
+        for module, variable, it in in_packages({type(generator)}):
+            if it is generator:
+                return f"{module}.{variable}"
         return f"an object or a package that keeps a {type(generator).__name__}"
 
 

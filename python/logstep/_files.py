@@ -57,6 +57,10 @@ class Files:
         """Those that are not as the job itself has left them since this step began."""
         return list(ask_of(self._job, "unexplained", step=step, working=os.getcwd(), paths=paths))
 
+    def untouched(self, step: int, paths: list[str]) -> list[str]:
+        """In the lead, those that the job has not changed at all since this step began."""
+        return list(ask_of(self._job, "untouched", step=step, working=os.getcwd(), paths=paths))
+
     def undone(self, step: int | None) -> str | None:
         """A path that its tasks, or any, have changed, and the script has then cleared."""
         assumed = self._assumed + ([] if step else open_logs())

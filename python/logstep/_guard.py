@@ -50,8 +50,9 @@ _HINDRANCES = {
     "clears": (
         "the script would remove, empty or make again {path}, which saved tasks have changed, and "
         + _RESUME
-        + ". Pass overwrite=True to do them again, or else remove the state folder. To avoid this, "
-        "do not clear a step's files before the step"
+        + ". Pass overwrite=True to do them again, or else remove the state folder. If it is only "
+        "a log, name it in assume_unchanged=: the saved work is then kept, but what those tasks "
+        "wrote there is lost. To avoid this, do not clear a step's files before the step"
     ),
 }
 

@@ -83,6 +83,8 @@ class Job:
         self._step_of_other_salt: int | None = None
         # The latest step, if it has failed for this one of several hosts.
         self._failed: SavedStep | None = None
+        # The number of the latest step whose tasks have failed in this launch.
+        self._last_to_fail = 0
 
     @property
     def is_first_host(self) -> bool:
@@ -483,6 +485,15 @@ class Job:
             # This host's engine may have woken from a pause to find that the others have finished.
             if verdict.is_damaged or not (self._place.launch and saved.holds()):
                 self._failed = saved if self._place.launch and not verdict.is_damaged else None
+                if "the job has changed" not in str(error):
+                    self._last_to_fail = saved.number
+                elif self._last_to_fail == saved.number:
+                    # The script would catch `JobFailed` again, and blame a step that has not run.
+                    raise SystemExit(
+                        f"logstep: step {saved.number} has failed with some of its tasks saved, so "
+                        "no other step can take its place. Catch the error inside your function, "
+                        f"or pass overwrite=True to discard those tasks.\n{error}"
+                    ) from None
                 raise error from causes.find(str(error))
         # Without it, a resume allows any version of the files that the step has changed.
         with suppress(OSError, JobFailed):

@@ -271,9 +271,12 @@ class Lead:
         if len(_SCRIPT.jobs) >= len(_SCRIPT.replayed):
             _restore_stdout()
         self._end_stretch()
-        job = self.outermost().number
+        job, has_followed = self.outermost().number, _SCRIPT.leads is False
         role = ask_of(job, "await_note", is_past_step=True)
         self.outermost()._heed(role)
+        if has_followed and _SCRIPT.leads:
+            # Only a lead records what the step's reads are held against.
+            self._end_stretch()
         reached = role["reached"] or ask_of(job, "leave_note", reached={"step": decide()})
         if "step" not in _unless_failed(reached):
             raise JobFailed(f"the first host's script has left the job before step {step}")

@@ -105,11 +105,10 @@ class LeftOpen:
     def _is_written_unheard(self, descriptor: int) -> bool:
         """Apart from libraries' scratch files, and SQLite's, which are whole after each commit."""
         path, status = _path_of(descriptor), os.fstat(descriptor)
-        is_scratch = path.startswith(_TEMPORARY) and not path.startswith(os.getcwd() + "/")
         # Compiled code may have opened the same file again. Python's own descriptors close on `exec`.
         may_be_pythons = descriptor <= 2 or not os.get_inheritable(descriptor)
         is_pythons = may_be_pythons and os.path.basename(path) in self._opened_by_python
-        if is_scratch or not status.st_nlink or is_pythons:
+        if is_scratch(path) or not status.st_nlink or is_pythons:
             return False
         with suppress(OSError):
             if path.endswith(("-wal", "-shm")) or os.pread(descriptor, 6, 0) == b"SQLite":
@@ -125,6 +124,10 @@ class LeftOpen:
                     self._objects[it] = descriptor
                     found.update([descriptor] if isinstance(it, io.FileIO) else [])
             descriptors = descriptors - found
+
+
+def is_scratch(path: str) -> bool:
+    return path.startswith(_TEMPORARY) and not path.startswith(os.getcwd() + "/")
 
 
 def _wrapper_of(files: list[Any]) -> str | None:

@@ -46,7 +46,7 @@ class Runs:
         self._whole_output = os.path.realpath(output)
         self._output = os.path.relpath(self._whole_output, os.path.realpath(state))
         names = names_in(state)
-        if "runs" in names and ("step-1.state" in names or "step-1" in names):
+        if {"runs", "witnesses"} & {*names} and ("step-1.state" in names or "step-1" in names):
             # No record is older than the id, so a purge by age takes that first.
             require(self._folder / "id")
             require(Path(state, "inputs"))

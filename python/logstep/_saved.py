@@ -10,7 +10,6 @@ import os
 import shutil
 from contextlib import suppress
 from copy import copy
-from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -19,7 +18,7 @@ from ._errors import JobFailed, warn
 from ._files import FILES, Files, Findings
 from ._identity import RUN, Identity
 from ._result import LIST, Result
-from ._script_inputs import Role, ScriptInputs
+from ._script_inputs import IF_ITS_OWN, Role, ScriptInputs
 from ._storage import OwnFolder, digest, exists, is_recorded, recall, refresh_name, revise, wait_for
 from ._superseded import Superseded
 from ._watcher import WATCHER, Seen, ask
@@ -127,9 +126,8 @@ class SavedStep:
         # Another job's output counts by its pairs.
         outputs = set(self.identity.outputs)
         seen = [it for it in seen if outputs.isdisjoint([it.path, os.path.dirname(it.path)])]
-        unexplained = partial(self._files.without_own_changes, self.number)
         record = self.identity.script_files.with_name(self._inputs_record)
-        return script.changed_inputs(record, seen, unexplained, role, rewrites)
+        return script.changed_inputs(record, seen, self._files, self.number, role, rewrites)
 
     def undone_work(self) -> dict[str, str]:
         """As a setting, how often the script has removed or emptied what tasks had written."""
@@ -155,6 +153,7 @@ class SavedStep:
         """
         record = self.identity.script_files.with_suffix(".accepted")
         accepted = recall(record) if is_recorded(record) else {}
+        names = names | {it + IF_ITS_OWN for it in names}
         vouched = {it: accepted[it] for it in accepted if it.partition(": ")[2] in names}
         now = {**vouched, **self.identity.differences, **settings}
         if now != accepted and (self._overwrites or not self.has_work()):

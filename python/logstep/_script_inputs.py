@@ -16,10 +16,11 @@ from contextlib import suppress
 from enum import Enum, auto
 from itertools import count, zip_longest
 from pathlib import Path
-from typing import Any, Callable, Dict, Iterable, Tuple
+from typing import Any, Dict, Iterable, Tuple
 
 from . import _descriptors, _restart
 from ._errors import JobFailed, warn
+from ._files import Files
 from ._own_code import read_sources
 from ._storage import digest, is_recorded, keep, recall, refresh_name, revise
 from ._watcher import WATCHER, Seen, ask, is_a_session, is_interactive
@@ -28,6 +29,8 @@ from ._watcher import WATCHER, Seen, ask, is_a_session, is_interactive
 ARGUMENTS = "sys.argv"
 EARLY_READS = "reads before import logstep"
 CELLS = "notebook"
+# Follows the name of a file of the script's own. A launch may change it, and end before a step.
+IF_ITS_OWN = " (if only the script changes it, name it in assume_unchanged to keep the work)"
 _READ_A_FILE = "To avoid that, read from a file"
 _REMEDIES = {
     EARLY_READS: "To avoid that, import logstep first",
@@ -40,6 +43,7 @@ _SWITCHES = {"True": ("yes", "true", "on"), "False": ("no", "false", "off")}
 _CHANGE_TIME = ", changed"
 _FILES_NAMED = 5
 _OPTIONS_FILE_BYTES = 1 << 20
+_MADE_FILES_SEARCHED = 16
 # By question and path.
 _Answers = Dict[str, Dict[str, str]]
 # For each path, a name for people and its new version.
@@ -100,7 +104,8 @@ class ScriptInputs:
         self,
         record: Path,
         seen: list[Seen],
-        without_the_jobs_changes: Callable[[list[str]], list[str]],
+        files: Files,
+        step: int,
         role: Role,
         rewrites: Path | None,
     ) -> dict[str, str]:
@@ -120,6 +125,13 @@ class ScriptInputs:
         # Only the lead makes records.
         if role is Role.LEAD or is_recorded(entries):
             changed.update(_changed_entries(entries, answers))
+        if role is Role.LEAD:
+            edited = self._edited_since_made(Path(f"{record}.own"), contents, answers)
+            # Nothing shows any longer whether this launch has found those as the job had left them.
+            if rewritten := sorted(edited.keys() & answers["left"].keys()):
+                for path in {*rewritten} - {*files.untouched(step, rewritten)}:
+                    del edited[path]
+            changed.update(edited)
         if role is Role.LEAD or is_recorded(record):
             changed.update(self._changed(record, {**contents, **self._streams()}))
         if answers["left"] and rewrites:
@@ -131,23 +143,41 @@ class ScriptInputs:
             and not f"{os.path.abspath(path)}/".startswith(self._host_paths)
         ]
         by_name: dict[str, list[list[str]]] = defaultdict(list)
-        for path in without_the_jobs_changes(paths) if paths else []:
+        for path in files.without_own_changes(step, paths) if paths else []:
             name, version = changed[path]
             is_named = name in by_name or len(by_name) < _FILES_NAMED
             by_name[name if is_named else "other files"].append([path, version])
         return {f"map: {name}": digest(versions) for name, versions in by_name.items()}
 
-    def _changed(self, record: Path, now: dict[str, str]) -> _Changes:
-        def compared(version: str) -> str:
-            trusts_dates = self._options.get("trust_dates") == "True"
-            return version.partition(_CHANGE_TIME)[0] if trusts_dates else version
+    def _edited_since_made(self, record: Path, now: dict[str, str], answers: _Answers) -> _Changes:
+        """Of the files that the first launch has made, and that this one reads as it finds them."""
+        # A large one has only its dates, which say nothing of a cache that is copied or made again.
+        whole = {path: it for path, it in answers["made"].items() if it and _CHANGE_TIME not in it}
+        made = {path: it for path, it in {**whole, **answers["left"]}.items() if path not in now}
+        # To leave out a file's options takes reading it, and a script may write any number.
+        few = made if len(made) <= _MADE_FILES_SEARCHED else made.keys() & answers["left"].keys()
+        both = [made, {path: self._version(path, made[path]) for path in few}]
+        refresh_name(record)
+        first, without_options = keep(record, both) if made or is_recorded(record) else both
+        edited = self._differing(first, {path: answers["content"][path] for path in now})
+        edited = self._differing({**first, **without_options}, {path: now[path] for path in edited})
+        return {path: (path + IF_ITS_OWN, version) for path, (_, version) in edited.items()}
 
+    def _changed(self, record: Path, now: dict[str, str]) -> _Changes:
         first = keep(record, now) if now or is_recorded(record) else {}
         first, now = {**first, **self._unmatched[0]}, {**now, **self._unmatched[1]}
         both = now.keys() & first.keys()
         self._next_unmatched = [
             {it: each[it] for it in each.keys() - both} for each in (first, now)
         ]
+        return self._differing(first, now)
+
+    def _differing(self, first: dict[str, str], now: dict[str, str]) -> _Changes:
+        def compared(version: str) -> str:
+            trusts_dates = self._options.get("trust_dates") == "True"
+            return version.partition(_CHANGE_TIME)[0] if trusts_dates else version
+
+        both = now.keys() & first.keys()
         return {it: (it, now[it]) for it in both if compared(now[it]) != compared(first[it])}
 
     def _answers(self, seen: list[Seen]) -> _Answers:
@@ -256,7 +286,7 @@ def _changed_entries(record: Path, answers: _Answers) -> _Changes:
 
     Left out is what either launch had itself changed by now, such as a marker or an earlier output.
     """
-    questions = {"status", "listing", *answers} - {"content", "left"}
+    questions = {"status", "listing", *answers} - {"content", "left", "made"}
     now: dict[str, Any] = {it: answers[it] for it in questions}
     if not any(now.values()):
         return {}

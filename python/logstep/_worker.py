@@ -27,7 +27,7 @@ import sys
 import time
 import traceback
 from functools import partial
-from typing import Any, BinaryIO, TextIO
+from typing import BinaryIO
 
 from . import _stops
 from ._bell import Bell
@@ -38,33 +38,16 @@ from ._dispatcher import Death
 from ._draws import Draws
 from ._errors import JobFailed
 from ._left_open import LeftOpen
+from ._left_running import LeftRunning
+from ._printed import Redirection, Stderr
 from ._trail import Trail
 
 _LENGTHS = struct.Struct("<II")
 _REQUEST = struct.Struct("<cQ")
 _BUFFER_BYTES = 1 << 16
-_STDERR_LETTERS = 16 << 10
 _FLUSH_SECONDS = 0.2
 _LEAK_BYTES = 128 << 20
 _LEAK_SECONDS = 0.02
-
-
-class _Stderr:
-    """Stands in for `sys.stderr`, and keeps the end of what passes for `logstep logs`."""
-
-    def __init__(self, stream: TextIO) -> None:
-        self._stream, self._tail = stream, ""
-
-    def write(self, text: str) -> int:
-        self._tail = (self._tail + text)[-_STDERR_LETTERS:]
-        return self._stream.write(text)
-
-    def take_tail(self) -> bytes:
-        tail, self._tail = self._tail, ""
-        return tail.encode(errors="replace")
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._stream, name)
 
 
 class _Leaks:
@@ -94,7 +77,8 @@ def serve(
     """Answers calls until one fails or the node hangs up."""
     bell = Bell(node)
     faulthandler.enable(2)
-    sys.stderr = stderr = _Stderr(sys.stderr)
+    of_stdout, of_stderr = Redirection(sys.stdout), Redirection(sys.stderr)
+    sys.stderr = stderr = Stderr(sys.stderr)
     watch.start()
     if watch.calls_seed:
         draws.follow_globals()
@@ -103,7 +87,7 @@ def serve(
     # A child of a function's `os.fork()` must not speak for the worker.
     os.register_at_fork(after_in_child=lambda: os.getppid() == worker and _cut_off(node))
     requests, out = node.makefile("rb", _BUFFER_BYTES), node.makefile("wb", _BUFFER_BYTES)
-    problem, leaks, left_open = b"", _Leaks(), LeftOpen()
+    problem, leaks, left_open, left_running = b"", _Leaks(), LeftOpen(), LeftRunning()
     while not problem and (request := requests.read(_REQUEST.size)):
         kind, number = _REQUEST.unpack(request)
         raised, flushed = None, time.monotonic()
@@ -122,7 +106,12 @@ def serve(
                 if task is None and time.monotonic() > flushed + _FLUSH_SECONDS:
                     out.flush()
                     flushed = time.monotonic()
+            left_running.wait()
             watch.check(partial(draws.look, task))
+            of_stdout.own_up(sys.stdout)
+            # The script passes the engine's messages on to that too.
+            if stderr.is_used:
+                of_stderr.own_up(stderr)
             left_open.flush()
         except (Failure, JobFailed) as error:
             problem, raised = str(error).encode(errors="replace"), getattr(error, "error", error)

@@ -68,6 +68,20 @@ def test_nor_beside_it(run, halted, add):  # noqa: F811
     assert os.listdir("chunks") == ["new"]
 
 
+@pytest.mark.parametrize(
+    "clear", ["touch new; rm chunks/*", "rm chunks/*; touch new", "mv chunks trash; rm -rf trash"]
+)
+def test_nor_after_a_new_file_elsewhere_but_all_are_kept(run, halted, clear):  # noqa: F811
+    script = halted(above=f"os.path.exists('stop') and os.system('{clear}')")
+    Path("stop").touch()
+    said = run(script, status=1)
+    assert not [*Path().glob("chunks/*")]
+    os.remove("stop"), run(script, status=1), os.makedirs("chunks", exist_ok=True)
+    for path in "chunks/0", "chunks/1":
+        kept_in(said, path).rename(path)
+    assert "step 1 is reused" in (said := run(script)) and said.startswith("[(0, 2)]")
+
+
 def test_nor_what_has_only_been_moved(run, halted):  # noqa: F811
     script = halted(above="os.path.exists('stop') and os.rename('chunks', 'backup')")
     Path("stop").touch(), run(script, status=1), os.remove("stop")

@@ -283,6 +283,10 @@ DRAWS = """
             *("[each.random() for each in kept(five)][-1]", 2),
         ),
         pytest.param(
+            *(LIBC, "kept(lambda: [c.srand(7)]) and c.rand()", 1),
+            marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="each task may seed it"),
+        ),
+        pytest.param(
             *(LIBC, "c.rand_r(kept(lambda: (ctypes.c_int * 1)()))", 2),
             marks=pytest.mark.xfail(strict=True, raises=Repeated, reason="it is like any variable"),
         ),
@@ -340,6 +344,26 @@ def test_the_generator_of_an_installed_package_is_renewed_in_each_worker(run, ki
     if said.startswith("1\n"):
         raise Repeated
     assert said.startswith("4\n") and "draws from `lab._rng`" in said
+
+
+def test_so_is_sympys(run):
+    Path("site-packages/sympy/core").mkdir(parents=True)
+    Path("site-packages/sympy/__init__.py").touch()
+    Path("site-packages/sympy/core/random.py").write_text(
+        "import random\nrng = random.Random()\ndef draw(): return rng.random()"
+    )
+    setup = "sys.path.insert(0, os.path.abspath('site-packages')); import sympy.core.random as lab"
+    assert run(DRAWS.format(setup=setup, draw="lab.draw()", calls=2)).startswith("4\n")
+
+
+def test_any_other_of_pythons_is_named_and_tasks_may_seed_it(run):
+    Path("site-packages").mkdir()
+    Path("site-packages/lab.py").write_text("import random\nrng = random.Random()")
+    setup = "sys.path.append(os.path.abspath('site-packages')); import lab"
+    script = DRAWS.format(setup=setup, draw="lab.rng.random()", calls=2)
+    assert "generator in `lab.rng`" in run(script, status=1)
+    seeded = script.replace("lab.rng.", "lab.rng.seed(n) or lab.rng.").replace('"out"', '"new"')
+    assert run(seeded).startswith("4\n")
 
 
 def test_one_with_a_seed_of_128_bits_is_left_as_it_is(run):
@@ -569,6 +593,25 @@ def test_what_the_script_has_opened_is_not_gone_through_by_each_worker(start, se
     if printed:
         raise Repeated
     assert refusal in said
+
+
+@pytest.mark.xfail(strict=True, raises=Repeated, reason="it seeks first, as a sound reader does")
+def test_nor_is_a_packages_reader_that_remembers_its_place(start):
+    Path("a").write_text("abcd"), Path("site-packages").mkdir()
+    Path("site-packages/lab.py").write_text(dedent("""
+        class Reader:
+            def __init__(self): self.file, self.place = open("a", "rb"), 0
+            def record(self):
+                self.file.seek(self.place)
+                self.place += 1
+                return self.file.read(1)
+    """))
+    setup = "sys.path.append(os.path.abspath('site-packages')); import lab; f = lab.Reader()"
+    script = DRAWS.format(setup=setup, draw="f.record()", calls=2)
+    printed, said = start(script).communicate(timeout=120)
+    if printed in ("1\n", "2\n"):
+        raise Repeated
+    assert "share the open file `f`" in said
 
 
 @pytest.mark.parametrize(

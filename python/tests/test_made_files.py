@@ -4,7 +4,7 @@ import os
 from pathlib import Path
 
 import pytest
-from test_resumes import HALF, Refused, refuses, stop_edit_and_resume
+from test_resumes import HALF, refuses, stop_edit_and_resume
 from test_whole_job import change_midway
 
 MAKES = [
@@ -65,8 +65,7 @@ def test_nor_if_another_task_has_gone_on_with_it(run, write):
     assert "step 2 is reused" in (run(script), run(script))[1]
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="its log is taken for lost")
-def test_nor_if_a_later_step_has_folded_a_databases_log_into_it(start, run):
+def test_nor_if_a_later_step_has_folded_a_databases_log_into_it(run):
     script = """
         import sqlite3
         kept = functools.lru_cache(lambda: sqlite3.connect("db"))
@@ -81,5 +80,54 @@ def test_nor_if_a_later_step_has_folded_a_databases_log_into_it(start, run):
             job.run([0], map=fill), job.run([0], map=read)
     """
     run(script)
-    if "db-wal" in start(script).communicate(timeout=120)[1]:
-        raise Refused
+    assert "step 2 is reused" in run(script)
+    # Without that step, the log has all the rows.
+    os.system("rm -r db* out*"), run(script := script.replace(", job.run([0], map=read)", ""))
+    os.remove("db-wal")
+    assert "db-wal" in run(script, status=1)
+
+
+TWO_STEPS = """
+    def note(n):
+        with open("rows", "{mode}") as rows:
+            rows.write("old")
+        yield n, n
+    def read(n):
+        assert os.path.exists("go")
+        yield n, {in_task}
+    with logstep.Job("out", threads=1) as job:
+        job.run([0, 1], map=note)
+        print(list(job.run([0], map=read)), {in_script})
+"""
+READ = "open('rows').read()"
+
+
+@pytest.mark.parametrize("mode", "aw")
+@pytest.mark.parametrize("edit", ["sed -i s/old/new/ rows", "echo more >>rows"])
+def test_a_later_step_may_not_read_an_edit_of_what_several_tasks_have_written(run, mode, edit):
+    run(script := TWO_STEPS.format(mode=mode, in_task=READ, in_script=0), status=1)
+    os.system(edit), Path("go").touch()
+    said = run(script, status=1)
+    assert "has read two versions" in said and "rows" in said
+    run(script.replace("threads=1", "threads=1, assume_unchanged=['rows']"))
+
+
+def test_nor_may_the_script(run):
+    run(script := TWO_STEPS.format(mode="a", in_task=0, in_script=READ), status=1)
+    os.system("sed -i s/old/new/ rows"), Path("go").touch()
+    assert "has read two versions" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "use, chore",
+    [
+        (READ, "cp rows copy; mv copy rows"),
+        ("os.path.exists('rows')", "echo note >>rows"),
+        ("os.path.exists('rows')", "rm rows"),
+        ("open('rows', 'a').write('x')", "echo note >>rows"),
+    ],
+)
+def test_but_it_may_be_copied_or_be_a_log(run, use, chore):
+    run(script := TWO_STEPS.format(mode="a", in_task=use, in_script=0), status=1)
+    os.system(chore), Path("go").touch()
+    run(script), run(script)

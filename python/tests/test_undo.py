@@ -59,6 +59,22 @@ def test_a_file_that_only_the_undone_run_has_made_must_go_first(run):
     assert "step 2 is reused" in run(ROUNDS)
 
 
+def test_the_earlier_command_does_not_go_on_with_the_undone_runs_cache(run):
+    script = """
+        if "--overwrite" in sys.argv or not os.path.exists("cache"):
+            with open("cache", "w") as file: file.write("old")
+        os.cached = open("cache").read()
+        with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv) as job:
+            job.run([0], map=lambda n: [(n, n)])
+            if open("hold").read(): sys.exit(3)
+            job.run([0], map=lambda n: [(n, open("cache").read())])
+    """
+    steer("1"), run(script, status=3)
+    run(script.replace('"old"', '"new"'), "--overwrite", status=3)
+    undo(), run(script, status=1), os.remove("cache")
+    assert "step 1 is reused" in run(script) and list(logstep.read("out")) == [(0, "old")]
+
+
 def test_an_edit_by_hand_is_not_written_over(run):
     steer("1"), run(ROUNDS, status=3), run(ROUNDS.replace("old{", "new{"), "--overwrite", status=3)
     undo(), Path("cell").write_text("my notes")
@@ -66,8 +82,9 @@ def test_an_edit_by_hand_is_not_written_over(run):
     assert [it.read_text() for it in Path("out.state").glob("undone-*/**/cell")] == ["my notes"]
 
 
-def test_a_step_is_not_reused_over_a_file_that_was_too_large_to_copy(run):
-    script = "    logstep._superseded._COPIED_BYTES = 1" + ROUNDS
+@pytest.mark.parametrize("limit", ["_COPIED_BYTES = 1", "_COPIED_FILES = 0", "_KEPT_FILES = 0"])
+def test_a_step_is_not_reused_over_a_file_that_was_too_large_to_copy(run, limit):
+    script = f"    logstep._superseded.{limit}" + ROUNDS
     steer("1"), run(script, status=3), run(script.replace("old{", "new{"), "--overwrite", status=3)
     undo()
     assert "cannot be brought back" in run(script, status=1)

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs scenario.sh on GlusterFS, with a FUSE client for each host. It all happens in namespaces of
 # its own, and ends with the script. Needs root, /dev/fuse, and Debian's glusterfs-server and glusterfs-client.
-#   [SCENARIO=steps] gluster.sh WORK_DIR LOGSTEP
+#   [SCENARIO=steps|long-cache] gluster.sh WORK_DIR LOGSTEP
 set -u
 [[ $$ == 1 ]] || exec timeout 600 unshare --net --mount --pid --uts --fork --mount-proc --kill-child "$0" "$@"
 export here=$(dirname "$(realpath "$0")") logstep=$(realpath "$2") work=$(realpath -m "$1")
@@ -21,7 +21,7 @@ be_host() {
   source "$here/${SCENARIO:-scenario}.sh"
   until ip link set eth0 up 2>/dev/null; do sleep 0.1; done
   ip link set lo up; ip addr add "10.9.0.$(($1 + 2))/24" dev eth0
-  glusterfs --volfile-server=10.9.0.1 --volfile-id=shared "$shared"
+  glusterfs --volfile-server=10.9.0.1 --volfile-id=shared ${mount_options-} "$shared"
   if (($1 == 0)); then make_input >"$shared/in.txt"; touch "$signals/input"; fi
   await input
   scenario "$1" gluster && touch "$signals/passed.$1"

@@ -25,6 +25,7 @@ pub use self::loans::{Borrower, Loan};
 use crate::{
     AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, Stint, TaskId,
     Trust, Use, UseTable,
+    begun::Signs,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
 };
@@ -52,6 +53,7 @@ pub struct NodeContext {
     items: OnceLock<Arc<dyn Items>>,
     trust: OnceLock<Trust>,
     uses: OnceLock<Arc<dyn UseTable>>,
+    signs: OnceLock<Arc<dyn Signs>>,
     /// See [`Context::place_of_slot`].
     places: OnceLock<Vec<Option<u32>>>,
     shared_dir: PathBuf,
@@ -314,6 +316,12 @@ impl Context {
         self.node.uses.get().map_or(Ok(()), |table| table.note_change(path, change))
     }
 
+    /// Those of the files that attempts have begun. Neither a serial run nor a trial has any.
+    #[doc(hidden)]
+    pub fn signs(&self) -> Option<Arc<dyn Signs>> {
+        self.node.signs.get().filter(|_| !self.is_trial()).cloned()
+    }
+
     /// Makes this call a test of its host, by a task that has succeeded elsewhere. It must leave that task's files alone.
     #[doc(hidden)]
     pub fn begin_trial(&self) {
@@ -481,6 +489,7 @@ impl NodeContext {
             items: OnceLock::new(),
             trust: OnceLock::new(),
             uses: OnceLock::new(),
+            signs: OnceLock::new(),
             places: OnceLock::new(),
             shared_dir,
             scratch_dir,
@@ -507,6 +516,12 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_use_table(&self, table: Arc<dyn UseTable>) {
         self.uses.get_or_init(|| table);
+    }
+
+    /// Sets what [`Context::signs`] gives. Only the first call counts.
+    #[doc(hidden)]
+    pub fn set_signs(&self, signs: Arc<dyn Signs>) {
+        self.signs.get_or_init(|| signs);
     }
 
     /// Sets what [`Context::trust`] gives. Only the first call counts.

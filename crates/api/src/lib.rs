@@ -79,9 +79,9 @@ pub use stamp::FileStamp;
 pub use stint::{Overrun, Ration, Stint};
 #[doc(hidden)]
 pub use used::UseTable;
-#[doc(hidden)]
-pub use used::portable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
+#[doc(hidden)]
+pub use used::{begun, portable};
 
 /// The file that marks an output with evidence, which may be all that is left of its inputs.
 pub const EVIDENCE_MANIFEST: &str = "evidence/manifest.json";
@@ -172,6 +172,17 @@ pub trait Job: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
+    /// For such a job: the files of a `new` output whose data the `old` one has under another name, each with that
+    /// name. They are then open to nobody who is shut out of that. Another process may have taken either folder away.
+    fn former_files(&self, _old: &Path, _new: &Path) -> Result<Vec<[String; 2]>> {
+        Ok(Vec::new())
+    }
+
+    /// For such a job: the earlier outputs that it takes groups from.
+    fn reused_outputs(&self) -> &[PathBuf] {
+        &[]
+    }
+
     /// For such a job: fails if a group of the `plan` would be made from less than a `kept` folder has of it, or
     /// from what that may have superseded. Only the groups that are `due` count, since the others' work is saved.
     fn check_against_kept(
@@ -179,6 +190,17 @@ pub trait Job: Send + Sync + 'static {
         _plan: &Plan,
         _due: &(dyn Fn(u64) -> bool + Sync),
         _kept: &[Kept],
+    ) -> Result<()> {
+        Ok(())
+    }
+
+    /// Fails if a group that is `due` would be taken from a reused `output` though it was another's there. Outputs of
+    /// release 0.2.0 do not say that, so it is given the [`Plan::data`] that one was made under.
+    fn check_against_reused(
+        &self,
+        _plan: &Plan,
+        _due: &(dyn Fn(u64) -> bool + Sync),
+        (_output, _plan_data): (&Path, &[u8]),
     ) -> Result<()> {
         Ok(())
     }
@@ -195,9 +217,14 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
-    /// Whether such an `item` is earlier work on all that some `old` items were of. If those were earlier work too,
-    /// it is enough that its own inputs are there.
-    fn is_made_from(&self, _item: &Item, _old: &[Item]) -> Result<bool> {
+    /// Whether such an `item` of some `new` sources is earlier work on all that some `old` items were of. If those were earlier work too,
+    /// it is enough that its own inputs are there, and lack none of theirs by name.
+    fn is_made_from(&self, (_item, _new): (&Item, &[Source]), _old: &[Item]) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Whether the `new` sources of a group find some inputs, but not all that such an `old` item was made from.
+    fn lacks_inputs_of(&self, _new: &[Source], _old: &Item) -> Result<bool> {
         Ok(false)
     }
 
@@ -353,12 +380,17 @@ pub trait Job: Send + Sync + 'static {
     }
 }
 
-/// A folder beside the output that is kept for its [losses](Job::losses): an earlier output, or discarded work.
+/// A folder beside an output that is kept for its [losses](Job::losses): an earlier output, or discarded work.
+/// Or else it is a *shelf* in a reused destination, with the delivered folders that one launch has replaced.
 pub struct Kept {
     /// Where it lies.
     pub path: PathBuf,
-    /// Whether its work may have been done after the output that is in place now was made.
+    /// The [reused output](Job::reused_outputs) that it lies beside, unless it is beside the job's own.
+    pub beside: Option<PathBuf>,
+    /// Whether its work may have been done after the output that is in that place now was made.
     pub is_later: bool,
+    /// The folders on it, in order, if it is a shelf.
+    pub shelved: Vec<PathBuf>,
 }
 
 /// Numbers a job's tasks from 0. There are gaps only where nodes list the [`Source`]s.

@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "it looks at the files of real processes")]
 
+pub mod begun;
 pub mod portable;
 mod question;
 

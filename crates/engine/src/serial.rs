@@ -36,7 +36,7 @@ use logstep_launcher::resources::Resources;
 use logstep_node::attempt;
 use logstep_output::{
     self as output,
-    access::{Links, take_over_access},
+    access::{Destination, Links},
     checksums::LIST,
     linked::Linker,
     replaced::{self, Tag},
@@ -74,7 +74,11 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         warn(&[format!("--overwrite replaces {}", output.display())]);
     }
     let slots = Slots::assign(&mut plan, &Slots::default())?;
-    replaced::check_plan_against_kept((&**job, &plan), &|_| true, output, None)?;
+    if !replaces {
+        planning::check_after_moved_output(spec, &plan, &slots)?;
+    }
+    planning::check_beside_unfinished_job(spec, &plan, &slots)?;
+    planning::check_against_kept(spec, &plan, None, 0)?;
     let former_names = planning::deliveries::admit_serial(spec, &slots, &plan.sources)?;
     let name = format!("{}{:016x}", replaced::serial_prefix_of(output), fastrand::u64(..));
     let scratch = output.with_file_name(name);
@@ -101,8 +105,8 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     for own in [staging, scratch.join("shared"), scratch.join("created")] {
         let _ = fs::remove_dir_all(own);
     }
-    let _ = fs::remove_dir(scratch);
-    done.map(|()| replaced::review(&**job, output, tag))
+    let _ = fs::remove_dir(&scratch);
+    done.map(|()| replaced::review(&**job, output, &scratch, tag))
 }
 
 /// With no log to tell its own output from another's, `--overwrite` replaces that of any job of its kind.
@@ -139,7 +143,11 @@ fn last_version(output: &Path) -> Result<PathBuf> {
 /// Renames `staging` to the output, and any old output to `trash`.
 fn commit(spec: &JobSpec, staging: &Path, trash: &Path) -> Result<()> {
     let (output, replaces) = (&spec.output, has_old_output(spec)?);
-    take_over_access(&last_version(output)?, staging, Links::MayBePublished)?;
+    Destination::open(&last_version(output)?)?.admit(
+        staging,
+        Links::MayBePublished,
+        Some(&*spec.job),
+    )?;
     let swap = || {
         sync_dir(staging)?;
         if replaces {

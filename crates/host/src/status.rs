@@ -145,7 +145,7 @@ pub fn read(state: &Path) -> Result<Status> {
             history.describe_work(&mut status);
             status.waiting_for = silence.or(status.waiting_for);
         }
-        (.., Life::Starting { cause }) => {
+        (.., Life::Waiting { cause }) => {
             (status.state, status.waiting_for) = (State::Running, Some(cause));
         }
         (_, Some(Ending::Halted(Halt::Failed(cause) | Halt::BadTasks { cause, .. })), _) => {

@@ -26,12 +26,14 @@
 //! used/work-ID/*.dissent          what hosts have found whose attempts did not count
 //! used/work-ID/*.sum              the checksums of large files
 //! used/work-ID/*.met              one for each path of which attempts have met two versions
+//! used/begun/                     a sign for each file that may be half written
 //! ```
 //!
 //! The folder `work-ID` is named after the launch that began the saved work. No entry passes through the
 //! leader or the log, and no node reads another's unless it meets a second version.
 
 mod accepted;
+mod begun;
 mod census;
 mod changes;
 mod comparer;
@@ -70,6 +72,7 @@ use logstep_store::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    begun::{LatestView, Signs},
     census::Census,
     last_check::check_agreement,
     review::{Review, changes_since_finished},
@@ -192,6 +195,8 @@ pub fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launc
             |&id: &u64| matches!(find_head(state, id), Ok(Some(it)) if it.records < records);
         if let Some(id) = id.filter(|&id| id != launch).filter(is_earlier) {
             files::delete_all(&Vec::from_iter((id != work).then(|| work_folder(state, id))));
+            files::delete_all(&[folder]);
+        } else if folder.ends_with(begun::BEGUN) {
             files::delete_all(&[folder]);
         }
     }

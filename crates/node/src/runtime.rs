@@ -194,7 +194,13 @@ impl JobRuntime {
         runtime.node_context.set_items(node_state.items.clone());
         runtime.node_context.set_trust(node_state.spec.options.trust());
         runtime.node_context.set_places(runtime.plan.places.clone());
-        runtime.use_table.iter().for_each(|it| runtime.node_context.set_use_table(it.clone()));
+        if let Some(table) = &runtime.use_table {
+            let NodeState { spec, uplink, view, .. } = &**node_state;
+            let (anchor, launch) = (files.anchor.clone(), runtime.plan.launch);
+            let signs = used::Signs::new(spec, anchor, launch, uplink.id, view.clone());
+            runtime.node_context.set_use_table(table.clone());
+            runtime.node_context.set_signs(Arc::new(signs));
+        }
         let weak = Arc::downgrade(&runtime);
         runtime.node_context.set_large_pair_hook(move || {
             weak.upgrade().inspect(|runtime| runtime.make_room_for_large_pairs());

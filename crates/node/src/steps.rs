@@ -253,7 +253,7 @@ impl Steps {
             (Step::Deliver { write_id, parcels }, _) => {
                 let names = (
                     files::staging_name(epoch, write_id, self.launch),
-                    outbox::name(self.log, epoch),
+                    outbox::name(self.log, self.launch, epoch),
                 );
                 let deliver = move || deliver(names, write_id, &parcels, &cx, &runtime);
                 (blocking(deliver).await?, WaveState::Idle)

@@ -3,17 +3,18 @@
 //! [`logstep_io::access`] says what that is.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
-use logstep_api::parallel;
+use logstep_api::{Job, parallel};
 use logstep_io::{
     access::{Access, Legacy},
     fs::{self, DirEntry, File, unless_absent},
 };
+use logstep_state::panics;
 use logstep_store::storage::{patiently, sync_dir};
 
 use crate::whereabouts::parent;
@@ -43,12 +44,14 @@ struct Entry<'a> {
     to: &'a Legacy,
     /// Those of the old files and folders whose names are gone. A file of a new name may hold their data.
     orphans: &'a [Access],
+    /// Those of the old files that are known to hold the data of a new one, by that one's path.
+    formers: &'a BTreeMap<PathBuf, Vec<Access>>,
     links: Links,
 }
 
 /// Readies the folder `new` for its rename to `place`.
 pub fn take_over_access(place: &Path, new: &Path, links: Links) -> Result<()> {
-    Destination::open(place)?.admit(new, links)
+    Destination::open(place)?.admit(new, links, None)
 }
 
 /// Takes from the file or folder `new`, and from all in it, the rights that are denied in an `old` one with the same data.
@@ -94,15 +97,20 @@ impl Destination {
         self.old.is_none()
     }
 
-    /// Readies the folder `new` for its rename. Several processes may do so at once, or again.
-    pub fn admit(&self, new: &Path, links: Links) -> Result<()> {
+    /// Readies the folder `new` for its rename. Several processes may do so at once, or again. If it is the
+    /// output of a `job`, that says which files have had other names.
+    pub fn admit(&self, new: &Path, links: Links, job: Option<&dyn Job>) -> Result<()> {
         let old = self.old.as_ref().map(|it| it.lasting_path().unwrap_or(self.path.clone()));
         let old = old.map(|link| link.join("."));
         let settle = || {
             let (from, to) = (&legacy_of(parent(new))?, &legacy_of(parent(&self.path))?);
             let mut orphans = Vec::new();
             old.iter().try_for_each(|old| find_orphans(old, new, &mut orphans))?;
-            Entry { path: new, old, from, to, orphans: &orphans, links }.settle()
+            let formers = old.as_ref().zip(job).map(|(old, job)| find_formers(job, old, new));
+            let formers = &formers.transpose()?.unwrap_or_default();
+            anyhow::Ok(
+                Entry { path: new, old, from, to, orphans: &orphans, formers, links }.settle()?,
+            )
         };
         settle().with_context(|| {
             format!("cannot give {} the permissions of {}", new.display(), self.path.display())
@@ -142,12 +150,17 @@ impl Entry<'_> {
                 self.links == Links::MayBePublished && links()?.is_some_and(|it| it.links > 1),
             )
         };
-        let due = match &old {
+        let formers = self.formers.get(self.path).into_iter().flatten();
+        let orphans = self.orphans.iter().filter(|_| old.is_none() && !present.is_folder());
+        let mut others = formers.chain(orphans).peekable();
+        let mut due = match &old {
             Some(old) => fresh.replacing(old),
-            // A file that is published elsewhere is not this output's to close for an orphan's sake.
-            None if present.is_folder() || self.orphans.is_empty() || is_shared()? => fresh,
-            None => self.orphans.iter().fold(fresh, |due, orphan| due.narrowed_to(orphan)),
+            None => fresh,
         };
+        // A file that is published elsewhere is not this output's to close for another name's sake.
+        if others.peek().is_some() && !is_shared()? {
+            due = others.fold(due, |due, other| due.narrowed_to(other));
+        }
         if present.is_folder() {
             let old = self.old.as_deref().filter(|_| old.is_some_and(|it| it.is_folder()));
             // The folder comes last, since it tells what those in it were made with.
@@ -167,7 +180,8 @@ impl Entry<'_> {
     }
 
     fn settle_contents(&self, old: Option<&Path>, from: &Legacy, to: &Legacy) -> io::Result<()> {
-        if old.is_none() && self.orphans.is_empty() && [from, to] == [&Legacy::default(); 2] {
+        let has_no_model = old.is_none() && self.orphans.is_empty() && self.formers.is_empty();
+        if has_no_model && [from, to] == [&Legacy::default(); 2] {
             return Ok(());
         }
         let settled = parallel::map(&entries_in(self.path)?, |entry| {
@@ -176,6 +190,17 @@ impl Entry<'_> {
         });
         settled.into_iter().collect()
     }
+}
+
+/// See [`Entry::formers`].
+fn find_formers(job: &dyn Job, old: &Path, new: &Path) -> Result<BTreeMap<PathBuf, Vec<Access>>> {
+    let files = panics::catch("former_files", || job.former_files(old, new))?;
+    let found = parallel::map(&files, |[_, former]| access_of(&old.join(former)));
+    let mut formers = BTreeMap::<_, Vec<_>>::new();
+    for ([name, _], access) in files.iter().zip(found) {
+        formers.entry(new.join(name)).or_default().extend(access?);
+    }
+    Ok(formers)
 }
 
 /// Adds each different access that anything has in an `old` folder, if the `new` one lacks its name.

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, io::ErrorKind, path::Path};
 
 use anyhow::{Context, Result};
 use logstep_api::{Job, Stage, parallel};
+use logstep_collective::view::Epoch;
 use logstep_io::fs;
 use logstep_protocol::{
     file_names::is_part,
@@ -73,32 +74,53 @@ pub fn keep_files(
     if more.is_empty() {
         return Ok(false);
     }
-    keep((&files, &unnamed), more, folders, kept).map(|()| true)
+    let whole = find_withdrawn(&files, folders)?;
+    keep((whole, &files, &unnamed), more, folders, kept).map(|()| true)
 }
 
-/// Keeps the files that an earlier job has left in the hidden folder, for a job that has saved none yet.
-/// Says whether there were any.
-pub fn keep_leftovers(job: &dyn Job, folders: &Folders, kept: &Path) -> Result<bool> {
-    let unnamed = Vec::from_iter(unnamed::written_in(folders.out.path(), |_| true)?);
-    if unnamed.is_empty() {
+/// Keeps the files that have been written `since` an epoch began, by launches whose records are lost. It leaves out
+/// those of the work that is still `saved`. Says whether there were any.
+pub fn keep_leftovers(
+    job: &dyn Job,
+    folders: &Folders,
+    (since, saved): (Epoch, Option<&Ledger>),
+    kept: &Path,
+) -> Result<bool> {
+    let unnamed = unnamed::since(since, saved, folders)?;
+    // Once an output is sealed, its files have no other names. Epoch 0 has only the drafts of `keep`.
+    let is_output = |name: &str| name.ends_with(".staging") || name.ends_with(files::WITHDRAWN);
+    let outputs = outputs_in(folders, |name| {
+        is_output(name) && files::epoch_of(name) >= Some(since.max(Epoch(1)))
+    })?;
+    if unnamed.is_empty() && outputs.is_empty() {
         return Ok(false);
     }
-    match panics::catch("describe_discarded", || job.describe_discarded(&[], &[]))? {
-        more if more.is_empty() => Ok(false),
-        more => keep((&[], &unnamed), more, folders, kept).map(|()| true),
+    let more = panics::catch("describe_discarded", || job.describe_discarded(&[], &[]))?;
+    if more.is_empty() {
+        return Ok(false);
     }
+    for output in outputs {
+        keep((output, &[], &[]), Vec::new(), folders, kept)?;
+    }
+    if !unnamed.is_empty() {
+        keep((Whole::new(), &[], &unnamed), more, folders, kept)?;
+    }
+    Ok(true)
 }
 
-/// Makes the folder `kept`, of some `saved` files, some [`unnamed`] ones, and `more`. Like the state folder, it is its owner's alone.
+/// Files by their names in an output, each with a folder that has it under that name.
+type Whole = BTreeMap<String, (Folder, Sum)>;
+
+/// Makes the folder `kept`, of some `whole` files, `saved` ones, [`unnamed`] ones, and `more`. Like the state folder, it is its
+/// owner's alone.
 fn keep(
-    (saved, unnamed): (&[AppendedFile], &[String]),
+    (whole, saved, unnamed): (Whole, &[AppendedFile], &[String]),
     mut more: Vec<(String, Vec<u8>)>,
     folders: &Folders,
     kept: &Path,
 ) -> Result<()> {
     more.push((README.0.into(), README.1.into()));
     more.extend(unnamed::index(unnamed));
-    let whole = find_withdrawn(saved, folders)?;
     let pieces = name_pieces(saved.iter().filter(|it| !whole.contains_key(&it.name)));
     // They are named as an old epoch's folders, so a sweep deletes what a kill leaves.
     let [draft, private] =
@@ -145,31 +167,35 @@ fn keep(
 }
 
 /// The `saved` files that a withdrawn folder has whole. Its last check has deleted their pieces.
-fn find_withdrawn(
-    saved: &[AppendedFile],
-    folders: &Folders,
-) -> Result<BTreeMap<String, (Folder, Sum)>> {
-    let (mut sums, mut found) = (BTreeMap::<_, Sum>::new(), BTreeMap::new());
+fn find_withdrawn(saved: &[AppendedFile], folders: &Folders) -> Result<Whole> {
+    let mut sums = BTreeMap::<_, Sum>::new();
     for AppendedFile { name, content, .. } in saved {
         let sum = sums.entry(name).or_default();
         *sum = sum.followed_by(content.sum);
     }
-    let out = folders.out.path();
-    let withdrawn = files::list(out, |name| name.ends_with(files::WITHDRAWN));
-    for path in withdrawn.with_context(|| fs::unreadable(out))? {
+    let found = outputs_in(folders, |name| name.ends_with(files::WITHDRAWN))?.into_iter().flatten();
+    Ok(found.filter(|(name, (_, sum))| sums.get(name) == Some(sum)).collect())
+}
+
+/// For each unpublished output that is `wanted` and has its list, the listed files that it has.
+fn outputs_in(folders: &Folders, wanted: impl Fn(&str) -> bool) -> Result<Vec<Whole>> {
+    let (out, mut outputs) = (folders.out.path(), Vec::new());
+    for path in files::list(out, wanted).with_context(|| fs::unreadable(out))? {
         let folder = folders.out.child(&path.file_name().unwrap_or_default().to_string_lossy());
         let list = match List::read(&folder) {
             Err(Error::Damaged { .. }) => continue,
             read => read?.0,
         };
-        for (name, sum) in list.0.into_iter().filter(|(name, sum)| sums.get(name) == Some(sum)) {
+        let mut found = Whole::new();
+        for (name, sum) in list.0 {
             let path = folder.path_of(&name);
             if files::describe(&path).with_context(|| fs::unreadable(&path))?.is_some() {
                 found.insert(name, (folder.clone(), sum));
             }
         }
+        outputs.push(found);
     }
-    Ok(found)
+    Ok(outputs)
 }
 
 /// To join a file that several waves have written, one host would have to copy it while all others wait.

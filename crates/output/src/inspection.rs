@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::parallel;
-use logstep_io::{fs, thread, time::Instant};
+use logstep_io::{fs, process, thread, time::Instant};
 use logstep_state::files;
 use logstep_store::{
     run::{Error, Flaw, Folder, MAX_UNREADABLE, Reader},
@@ -116,6 +116,11 @@ impl Dates {
             |seconds| UNIX_EPOCH + Duration::from_secs(made.as_secs().saturating_sub(seconds));
         Ok(Self { joined: back(3), linked: back(2), written: back(1) })
     }
+
+    /// The first whole second after all dates of a folder, given that for `linked` files.
+    pub fn after(linked: SystemTime) -> SystemTime {
+        linked + Duration::from_secs(2)
+    }
 }
 
 /// The subfolders of one that groups have been delivered to, apart from hidden ones without a list. There
@@ -196,6 +201,32 @@ pub fn verify(output: &Path) -> Result<Verification> {
 pub fn check_sizes(output: &Path) -> Result<()> {
     let folder = Folder::new(output, Arc::default());
     Ok(dates(&List::read(&folder)?.0, &folder).into_iter().try_for_each(|it| it.map(drop))?)
+}
+
+/// Fails if a file has the wrong size, or has a date from `since` on and other bytes than its `list` says.
+pub fn check_written_since(
+    list: &List,
+    folder: &Folder,
+    since: Option<SystemTime>,
+) -> Result<(), Error> {
+    let mut files = Vec::new();
+    for (file, date) in list.0.iter().zip(dates(list, folder)) {
+        let date = date?;
+        files.extend(since.is_some_and(|since| date >= since).then_some(file));
+    }
+    let bytes: u64 = files.iter().map(|(_, sum)| sum.bytes).sum();
+    if bytes > 10 * BYTES_A_SECOND {
+        process::print_line(&format!(
+            "logstep: reading {} GB of the output, whose dates are later than its commit. If it is a sound copy, \
+             --assume-unchanged {} skips that",
+            bytes / 1_000_000_000,
+            logstep_api::shell_word(folder.path())
+        ));
+    }
+    for few in files.chunks(MOST_STRETCHES as usize * 4) {
+        read(few, folder, plainly).into_iter().try_for_each(|(_, error)| Err(error))?;
+    }
+    Ok(())
 }
 
 /// The last check of a folder whose seal has this `age`, and says that files of the date `checked` have been read

@@ -65,7 +65,8 @@ pub use rounds::Round;
 use rounds::Rounds;
 use serde::{Deserialize, Serialize};
 pub use whereabouts::{
-    Whereabouts, check_is_whole, has_receipt, is_withdrawn, locate, what_is_lost,
+    Whereabouts, check_is_as_sealed, check_is_whole, has_receipt, is_withdrawn, locate,
+    what_is_lost,
 };
 use writer::Writer;
 use xxhash_rust::xxh3::xxh3_128;

@@ -75,11 +75,16 @@ enum Finding {
 
 /// Does whatever is left to do after a seal: for the leader that has just made it, for a host that
 /// outlives that leader, and for a rerun. If it gives [`Fate::Published`], go on with [`remove_work`].
-pub fn publish(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -> Result<Fate> {
+pub fn publish(
+    job: &dyn Job,
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+    traffic: Arc<Traffic>,
+) -> Result<Fate> {
     let state = commit_log.anchor();
     if locate(state, sealed)? == Whereabouts::InPlace {
         report::write_if_missing(commit_log, sealed);
-    } else if let withdrawn @ Fate::Withdrawn { .. } = settle(commit_log, sealed, traffic)? {
+    } else if let withdrawn @ Fate::Withdrawn { .. } = settle(job, commit_log, sealed, traffic)? {
         return Ok(withdrawn);
     }
     sync_name(state, sealed).map(|()| Fate::Published)
@@ -87,11 +92,16 @@ pub fn publish(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -
 
 /// Writes the report, checks a sealed folder, and puts it in place, or withdraws it if the check
 /// finds damage.
-fn settle(commit_log: &CommitLog, sealed: &Sealed, traffic: Arc<Traffic>) -> Result<Fate> {
+fn settle(
+    job: &dyn Job,
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+    traffic: Arc<Traffic>,
+) -> Result<Fate> {
     let folders = Folders::new(commit_log.anchor(), parent(&sealed.staging), traffic);
     let mut has_restaged = false;
     loop {
-        let error = put_in_place(commit_log, sealed, &folders).err();
+        let error = put_in_place(job, commit_log, sealed, &folders).err();
         let error = error.map(|error| withdraw_if_damaged(commit_log.anchor(), sealed, error));
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
         match (find(commit_log, sealed)?, error) {
@@ -151,7 +161,7 @@ pub fn publish_and_clear_up(
     sealed: &Sealed,
     traffic: Arc<Traffic>,
 ) -> Result<Fate> {
-    let fate = publish(commit_log, sealed, traffic)?;
+    let fate = publish(job, commit_log, sealed, traffic)?;
     if fate == Fate::Published {
         remove_work(job, commit_log, sealed);
     }
@@ -163,11 +173,21 @@ pub fn review_replaced(job: &dyn Job, log: LogId, sealed: &Sealed) {
     if let Some(delivery) = job.delivery() {
         outbox::settle_closed_trash_folders(parent(&sealed.staging), delivery.destination());
     }
-    replaced::review(job, &sealed.output, Tag { log, epoch: cleanup::epoch_of_seal(sealed) });
+    replaced::review(
+        job,
+        &sealed.output,
+        &sealed.staging,
+        Tag { log, epoch: cleanup::epoch_of_seal(sealed) },
+    );
 }
 
 /// Makes the last check of a sealed folder, and renames it.
-fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> Result<()> {
+fn put_in_place(
+    job: &dyn Job,
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+    folders: &Folders,
+) -> Result<()> {
     let Sealed { staging, output, list, .. } = sealed;
     let state = commit_log.anchor().home();
     let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
@@ -198,7 +218,7 @@ fn put_in_place(commit_log: &CommitLog, sealed: &Sealed, folders: &Folders) -> R
     let age = time::age(UNIX_EPOCH + Duration::from_millis(sealed.unix_ms));
     inspection::inspect_sealed((&list, &folder), (sealed.checked, age), Bookmarks::new(state))?;
     tracing::info!("the last check is passed");
-    replacement::take_over_access(sealed)?;
+    replacement::take_over_access(job, sealed)?;
     replacement::make_room(folder.anchor(), sealed)?;
     whereabouts::announce_rename(sealed)?;
     // This replaces an empty folder, and fails on anything else.

@@ -6,7 +6,7 @@
 //!
 //! ```text
 //! OUTPUT.replaced-TAG.CHECKSUM/
-//! DESTINATION/_replaced/TAG/NAME/
+//! DESTINATION/_replaced/TAG-LAUNCH/NAME/
 //! ```
 //!
 //! See `journal/last-copy.md`.
@@ -20,7 +20,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{Job, Kept, Plan, parallel};
+use logstep_api::{EVIDENCE_MANIFEST, FileStamp, Job, Kept, parallel};
 use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, File, FileKind, unreadable};
 use logstep_state::{files, panics, warn};
@@ -46,6 +46,9 @@ pub const SHELF: &str = "_replaced";
 /// The extension of a tag for what an undone launch has made. No later `undo` needs that.
 pub const UNDONE: &str = "undone";
 
+/// The extension of a tag for what was saved by records that a restore or a purge of the state folder has lost.
+pub const FORGOTTEN: &str = "forgotten";
+
 /// The name that a folder's list gets before any of its files is deleted. What a kill leaves of it is
 /// then not judged again.
 const DOOMED_LIST: &str = ".doomed";
@@ -68,9 +71,9 @@ impl Tag {
         output.with_file_name(format!("{}{self}", prefix_of(output)))
     }
 
-    /// Where folders of a `destination` are kept.
-    pub fn shelf_in(self, destination: &Path) -> PathBuf {
-        destination.join(SHELF).join(self.to_string())
+    /// Names the shelf for what a `launch` replaces in this epoch. The tag alone comes again in a copy of the state folder.
+    pub fn shelf_name(self, launch: u64) -> String {
+        format!("{self}-{launch:016x}")
     }
 
     /// Whether some `text` starts with this tag, or with that of an earlier or undone epoch of its log.
@@ -80,7 +83,7 @@ impl Tag {
     }
 
     /// If some `text` starts with a tag of this `log`, its epoch and the rest.
-    fn parse(text: &str, log: LogId) -> Option<(Epoch, &str)> {
+    pub(crate) fn parse(text: &str, log: LogId) -> Option<(Epoch, &str)> {
         let (epoch, rest) = text.split_once(&format!("-{:016x}", log.0))?;
         Some((Epoch(epoch.parse().ok()?), rest))
     }
@@ -104,10 +107,10 @@ pub fn check_is_its_kind(job: &dyn Job, output: &Path) -> Result<()> {
 }
 
 /// Once the `output` is in place, deletes the kept folders that it makes needless, if they are from the epochs
-/// up to the `last`. It tells the user of all that stay.
-pub fn review(job: &dyn Job, output: &Path, last: Tag) {
+/// up to the `last`. It tells the user of all that stay, and of hidden ones other than that with its `staging` folder.
+pub fn review(job: &dyn Job, output: &Path, staging: &Path, last: Tag) {
     let delivered = job.delivery().map(|it| review_shelves(job, output, it.destination(), last));
-    for error in [review_outputs(job, output, last)].into_iter().chain(delivered) {
+    for error in [review_outputs(job, output, staging, last)].into_iter().chain(delivered) {
         warn(error.err().map(|it| format!("replaced folders may be left: {it:#}")).as_slice());
     }
 }
@@ -115,6 +118,23 @@ pub fn review(job: &dyn Job, output: &Path, last: Tag) {
 /// The folders that are kept from earlier versions of an `output`.
 pub fn kept_beside(output: &Path) -> Result<Vec<PathBuf>> {
     beside(output, &[&prefix_of(output)])
+}
+
+/// Refuses a launch while files that are [forgotten](FORGOTTEN) lie beside its `output` without their names. Some of
+/// their inputs may have been archived, and nothing else would show that.
+pub fn check_none_is_forgotten(output: &Path) -> Result<()> {
+    let prefix = prefix_of(output);
+    for folder in kept_beside(output)? {
+        ensure!(
+            !name_of(&folder).strip_prefix(&prefix).is_some_and(|tag| tag.contains(FORGOTTEN))
+                || !is_there(&folder.join(unnamed::INDEX))?,
+            "the state folder does not know of some finished samples, whose files are now in {}. They would be \
+             made again from whatever reads are there. So restore any reads that you have archived, unless \
+             `logstep status` shows their sample as done. Then move that folder elsewhere, or remove it",
+            folder.display()
+        );
+    }
+    Ok(())
 }
 
 /// How the names start of the folders in which reference runs make an `output`.
@@ -131,37 +151,70 @@ fn beside(output: &Path, prefixes: &[&str]) -> Result<Vec<PathBuf>> {
     }
 }
 
-/// Has the job hold the groups of a `plan` that are `due` to be made against the folders that are kept beside the
-/// `output`. It may be known which epoch has `made` that.
-pub fn check_plan_against_kept(
-    (job, plan): (&dyn Job, &Plan),
-    due: &(dyn Fn(u64) -> bool + Sync),
-    output: &Path,
-    made: Option<Tag>,
-) -> Result<()> {
-    if plan.group_names.is_empty() {
-        return Ok(());
-    }
+/// The folders that are kept beside an `output`, which the job may have `reused` by some name. It may be known which epoch has `made` that.
+pub fn describe_kept(output: &Path, reused: Option<&Path>, made: Option<Tag>) -> Result<Vec<Kept>> {
     let describe = |path: PathBuf| {
+        let is_newer = || is_older(&output.join(LIST), &path.join(LIST));
         let is_later = match made {
             Some(Tag { log, epoch }) => {
                 let name = name_of(&path);
                 let tag = name.strip_prefix(&prefix_of(output)).unwrap_or_default();
-                Tag::parse(tag, log).is_some_and(|(own, _)| own > epoch)
+                Tag::parse(tag, log).map_or_else(is_newer, |(own, _)| own > epoch)
             }
-            None => !matches!(is_there(&path.join(README.0)), Ok(false)),
+            None if reused.is_some() && is_older(&path.join(README.0), &output.join(LIST)) => false,
+            None => is_newer() || !matches!(is_there(&path.join(README.0)), Ok(false)),
         };
-        Kept { path, is_later }
+        Kept { path, beside: reused.map(Path::to_owned), is_later, shelved: Vec::new() }
     };
-    match &Vec::from_iter(kept_beside(output)?.into_iter().map(describe))[..] {
-        [] => Ok(()),
-        kept => panics::catch("check_against_kept", || job.check_against_kept(plan, due, kept)),
-    }
+    let may_be_folder = |it: &PathBuf| fs::metadata(it).map_or(true, |it| it.is_dir());
+    let kept = kept_beside(output)?.into_iter().filter(|it| reused.is_none() || may_be_folder(it));
+    Ok(kept.map(describe).collect())
 }
 
-fn review_outputs(job: &dyn Job, output: &Path, last: Tag) -> Result<()> {
+/// The shelves in a `destination` that is reused.
+pub fn describe_shelves(destination: &Path) -> Result<Vec<Kept>> {
+    let (root, mut kept) = (destination.join(SHELF), Vec::new());
+    let is_dir = |path: &Path| fs::try_is_dir(path).with_context(|| unreadable(path));
+    for path in if is_dir(&root)? { entries_in(&root)? } else { Vec::new() } {
+        let shelved = if is_dir(&path)? { entries_in(&path)? } else { Vec::new() };
+        if !shelved.is_empty() {
+            let is_later = name_of(&path).contains(UNDONE);
+            kept.push(Kept { path, beside: Some(destination.to_owned()), is_later, shelved });
+        }
+    }
+    Ok(kept)
+}
+
+fn is_older(file: &Path, other: &Path) -> bool {
+    let date = |it: &Path| fs::metadata(it).map(|it| FileStamp::from(it).modified_ns);
+    matches!((date(file), date(other)), (Ok(own), Ok(other)) if own < other)
+}
+
+fn review_outputs(job: &dyn Job, output: &Path, staging: &Path, last: Tag) -> Result<()> {
     let (prefix, serial) = (prefix_of(output), serial_prefix_of(output));
-    for folder in beside(output, &[&prefix, &serial])? {
+    let hidden = format!(".{}.logstep-", name_of(output));
+    for folder in beside(output, &[&prefix, &serial, &hidden])? {
+        if name_of(&folder).starts_with(&hidden) {
+            let is_own = staging.iter().any(|it| Some(it) == folder.file_name());
+            // The clean-up spares the epochs that this log has not had.
+            let is_later = |it: &PathBuf| files::epoch_of(&name_of(it)) > Some(last.epoch);
+            let job = match is_own {
+                false => "with another --state",
+                true if entries_in(&folder)?.iter().any(is_later) => {
+                    "whose state folder was removed or replaced"
+                }
+                true => continue,
+            };
+            if is_there(&output.join(EVIDENCE_MANIFEST))? {
+                warn(&[format!(
+                    "{} is left of a job {job}, and may have samples' files. Unless you will \
+                     resume that job, remove it: rm -r {}",
+                    folder.display(),
+                    logstep_api::shell_word(&folder)
+                )]);
+            }
+            continue;
+        }
         // Such a run has no log to show whether it has ended, and may have the only files of some inputs.
         if name_of(&folder).starts_with(&serial) {
             warn(&[format!(

@@ -12,6 +12,7 @@ use std::{
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context as _, Result, bail};
@@ -97,7 +98,12 @@ pub fn is_withdrawn(state: &Anchor, sealed: &Sealed) -> Result<bool> {
 
 /// Refuses an output that was put in place, and now has a file missing or of the wrong size.
 pub fn check_is_whole(state: &Anchor, sealed: &Sealed) -> Result<()> {
-    let Some(damage) = find_damage(state, sealed)? else {
+    check_is_as_sealed(state, sealed, false)
+}
+
+/// The same, but it may also read the files that have been written to since, to find `edits`.
+pub fn check_is_as_sealed(state: &Anchor, sealed: &Sealed, edits: bool) -> Result<()> {
+    let Some(damage) = find_damage(state, sealed, edits)? else {
         return check_has_no_impostor(state, sealed);
     };
     // Without the sealed list, `--overwrite` cannot tell the folder from another job's.
@@ -155,12 +161,12 @@ fn check_has_no_impostor(state: &Anchor, sealed: &Sealed) -> Result<()> {
     }
 }
 
-/// What has happened to an output that was put in place, unless it is still whole.
-pub fn what_is_lost(state: &Anchor, sealed: &Sealed) -> Result<Option<String>> {
+/// What has happened to an output that was put in place, unless it [is as sealed](check_is_as_sealed).
+pub fn what_is_lost(state: &Anchor, sealed: &Sealed, edits: bool) -> Result<Option<String>> {
     if locate(state, sealed)? == Whereabouts::Removed {
         return Ok(Some(format!("{} has been removed", sealed.output.display())));
     }
-    Ok(find_damage(state, sealed)?.map(|damage| damage.to_string()))
+    Ok(find_damage(state, sealed, edits)?.map(|damage| damage.to_string()))
 }
 
 /// Says durably that the sealed folder is about to be renamed.
@@ -206,7 +212,15 @@ fn is_there(state: &Anchor, path: &Path) -> Result<bool> {
     Ok(patiently(|| anchor.find(path)).with_context(|| unreadable(path))?.is_some())
 }
 
-fn find_damage(state: &Anchor, sealed: &Sealed) -> Result<Option<Error>> {
+/// A date before which no file of a sealed `folder` can have been edited. The list has one by the file server's clock,
+/// unless it is a copy. The seal has one by that clock, if any, and one by its host's.
+fn commit_date(folder: &Folder, sealed: &Sealed) -> Result<SystemTime, Error> {
+    let by_host = UNIX_EPOCH + Duration::from_millis(sealed.unix_ms);
+    let by_seal = sealed.checked.map_or(by_host, |it| by_host.max(inspection::Dates::after(it)));
+    Ok(by_seal.min(folder.open(LIST)?.size_and_date()?.1))
+}
+
+fn find_damage(state: &Anchor, sealed: &Sealed, edits: bool) -> Result<Option<Error>> {
     let is_at_output = || {
         locate(state, sealed).map(|it| matches!(it, Whereabouts::InPlace | Whereabouts::Altered))
     };
@@ -215,7 +229,8 @@ fn find_damage(state: &Anchor, sealed: &Sealed) -> Result<Option<Error>> {
     }
     let folder = Folder::new(&sealed.output, Arc::default());
     let whole = List::read_sealed(&folder, sealed.list).and_then(|list| {
-        inspection::dates(&list, &folder).into_iter().try_for_each(|it| it.map(drop))
+        let since = edits.then(|| commit_date(&folder, sealed)).transpose()?;
+        inspection::check_written_since(&list, &folder, since)
     });
     match whole {
         // The user is free to move a finished output away, even while a late host is checking it.

@@ -329,7 +329,7 @@ pub fn finish(
             check_can_pass_alone(spec, launch)?;
             warn(&super::deliveries::check_finished(spec, launch.id)?);
         }
-        output::check_is_whole(anchor, sealed)?;
+        output::check_is_as_sealed(anchor, sealed, !has_taken_part && looks_for_edits(spec))?;
         // Publishing would wait for a removed output to show, for up to a minute.
         if spec.options.overwrite && output::locate(anchor, sealed)? == Whereabouts::Removed {
             bail!("{} has been removed", sealed.output.display());
@@ -356,6 +356,12 @@ pub fn finish(
         _ => error,
     });
     Ok(fate? == Fate::Published)
+}
+
+/// Whether a rerun reads the output's files that have later dates. In a copy those are all.
+pub fn looks_for_edits(JobSpec { job, output, options, .. }: &JobSpec) -> bool {
+    let is_always_redone = options.overwrite && job.uncompared().is_some();
+    !is_always_redone && !options.trust().assumes(output)
 }
 
 /// Whether [`finish`] has refused only an edit that has come between the seal and the rename. Until there is an
@@ -387,7 +393,7 @@ pub fn would_stand(spec: &JobSpec, history: &History) -> Result<bool> {
         check_is_same_job(spec, launch)?;
         check_is_unchanged(spec, launch, commit_log, &|| {})?;
         warn(&super::deliveries::check_finished(spec, launch.id)?);
-        output::check_is_whole(commit_log.anchor(), sealed)?;
+        output::check_is_as_sealed(commit_log.anchor(), sealed, looks_for_edits(spec))?;
         let is_gone = matches!(
             output::locate(commit_log.anchor(), sealed)?,
             Whereabouts::Removed | Whereabouts::Lost

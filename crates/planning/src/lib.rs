@@ -56,6 +56,7 @@ pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
     earlier_run::{check_none_is_at_stake, is_still_running},
     finished::{Doubts, Unpublished, check_completion, finish, is_late_edit, would_stand},
+    lost_inputs::{check_after_moved_output, check_against_kept, check_beside_unfinished_job},
     planned::{
         Discard, Planned, complete, name_shared_files, note_own_deliveries, plan, plan_of_job,
     },
@@ -154,7 +155,7 @@ pub fn prepare(
     }
     // Only now can the job see into that work.
     if has_kept {
-        lost_inputs::check_against_kept(spec, &planned, saved.as_ref(), outset.records)?;
+        check_against_kept(spec, &planned.plan, saved.as_ref(), outset.records)?;
     }
     if let Some(discard) = &discard {
         let way_back = match superseded.last() == Some(&outset.records) {

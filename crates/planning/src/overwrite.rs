@@ -22,7 +22,7 @@ use super::{
     Planned,
     command::check_build,
     edits,
-    finished::{check_by_output, check_finished},
+    finished::{check_by_output, check_finished, looks_for_edits},
     lost_inputs::{self, Holder},
     {history::History, planned::Discard},
 };
@@ -56,7 +56,7 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
         reasons = makers::reasons_to_reduce_again(&*spec.job, &old.settings);
     }
     if reasons.is_empty() {
-        reasons.extend(output::what_is_lost(commit_log.anchor(), sealed)?);
+        reasons.extend(output::what_is_lost(commit_log.anchor(), sealed, looks_for_edits(spec))?);
     }
     if reasons.is_empty() {
         reasons = differences_in(super::deliveries::check_finished(spec, *launch))?;
@@ -68,7 +68,8 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
         let is_there = output::is_output(&spec.output, sealed.list)?;
         let holder = if is_there { Holder::Output } else { Holder::Nobody };
         let (saved, all) = (commit_log.ledger(*records)?, (0..u64::MAX).into());
-        saved.iter().try_for_each(|it| lost_inputs::check(spec, planned, it, &all, holder))?;
+        let new = (&planned.plan, &planned.dependencies.slots);
+        saved.iter().try_for_each(|it| lost_inputs::check(spec, new, it, &all, holder))?;
     }
     // A finished job has no saved work left but its output. It is for the job to take in what it can of that.
     let account = format!(
@@ -83,7 +84,7 @@ fn assess_unfinished(
     spec: &JobSpec,
     mut saved: Ledger,
     &History { commit_log, records, .. }: &History,
-    planned @ Planned { plan, dependencies: new, .. }: &Planned,
+    Planned { plan, dependencies: new, .. }: &Planned,
 ) -> Result<Option<Discard>> {
     let (state, bad) = (&spec.state, &bad_tasks::read(commit_log, records)?);
     let old = relocation::dependencies_of(saved.launch(), state, new)?;
@@ -128,7 +129,7 @@ fn assess_unfinished(
     )?;
     tasks.add(&edits.stale);
     reasons.extend(edits.differences);
-    lost_inputs::check(spec, planned, &saved, &tasks, Holder::State)?;
+    lost_inputs::check(spec, (plan, &new.slots), &saved, &tasks, Holder::State)?;
     let count = |ledger: &Ledger| ledger.progress(Progress::default()).saved_tasks;
     let (all, left) = (count(&saved), count(&without(&tasks)?));
     let account = format!(

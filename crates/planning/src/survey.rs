@@ -97,7 +97,7 @@ pub fn examine(
         }
         gone => refuse(&spec.state, gone)?,
     }
-    lost_inputs::check_against_kept(spec, planned, saved.as_ref(), history.records)?;
+    lost_inputs::check_against_kept(spec, &planned.plan, saved.as_ref(), history.records)?;
     Ok((discard, saved))
 }
 

@@ -157,6 +157,13 @@ fn keep_files(job: &dyn Job, commit_log: &CommitLog, records: u64) -> Result<()>
     if output::discarded::keep_files(job, &folders, &saved, &(0..u64::MAX).into(), &kept)? {
         warn(&[format!("what the undone run had saved is now in {}.*", kept.display())]);
     }
+    if lost_inputs::keep_forgotten(job, &output, &folders, commit_log, records)? {
+        warn(&[format!(
+            "files that {} has no record of are now in {}.replaced-*",
+            state.display(),
+            output.display()
+        )]);
+    }
     Ok(())
 }
 

@@ -186,9 +186,8 @@ impl Checker {
         if call == Call::Link && (is_joined || path.ancestors().any(fault::is_staging)) {
             self.saved_work.note_link(server(|server| server.hard_links(path, STATE.as_ref())));
         }
-        if call == Call::Rename && fault::is_staging(path) {
-            trace::count("staging folders taken over", 1);
-            self.saved_work.note_takeover(path);
+        if matches!(call, Call::Create | Call::Rename) && fault::is_staging(path) {
+            self.saved_work.note_staging(path);
         }
         if call == Call::Rename && path.extension().is_some_and(|it| it == "withdrawn") {
             trace::count("seals withdrawn", 1);

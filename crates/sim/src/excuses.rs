@@ -302,11 +302,9 @@ pub fn allow_stall(line: &str) -> bool {
         is_for_this_work && is_there && grant.held_within(silence)
     };
     let is_allowed = any(explains);
-    // If another fault explains it too, the call that never returns may have yet to be noticed.
-    let is_for_one = |it: &Grant| matches!(it.until, End::Noticed);
-    let has_other_cause = any(|it| !is_for_one(it) && explains(it));
     GRANTS.with_borrow_mut(|grants| {
-        let noticed = grants.iter_mut().filter(|it| !has_other_cause && explains(it));
+        let noticed =
+            grants.iter_mut().filter(|it| matches!(it.until, End::Noticed) && explains(it));
         noticed.for_each(|grant| grant.until = End::At(executor::now()));
     });
     needed("work stalled where a fault held it up", is_allowed)

@@ -24,8 +24,8 @@ use crate::{
     fake::{
         machines::{self, MachineId},
         processes,
+        storage::server,
     },
-    fault::is_staging,
     job::attempts::{self, Attempt},
     trace,
     verdict::violation,
@@ -41,6 +41,8 @@ pub struct SavedWork {
     damaged: Vec<PathBuf>,
     /// The names that each file in a staging folder had when it was linked there.
     links: Vec<Vec<PathBuf>>,
+    /// The latest name of each staging folder, by its inode.
+    stagings: BTreeMap<usize, PathBuf>,
     /// The spills that lost bytes in a crash. They were not synced, so no saved work lay in them.
     unsynced: Vec<PathBuf>,
     /// The bytes of each manifest when it was synced, by its file name. The engine deletes them.
@@ -89,14 +91,13 @@ impl SavedWork {
         self.links.push(names);
     }
 
-    /// Takes the new name of a staging folder. Its files had theirs in the last that any was linked into.
-    pub fn note_takeover(&mut self, staging: &Path) {
-        let mut names = self.links.iter().rev().flatten();
-        let Some(old) =
-            names.find_map(|it| it.ancestors().find(|it| is_staging(it))).map(Path::to_owned)
-        else {
+    /// Takes a name that a staging folder has just been given. If it had another, it has been taken over.
+    pub fn note_staging(&mut self, staging: &Path) {
+        let inode = server(|server| server.inode(staging));
+        let Some(old) = inode.and_then(|it| self.stagings.insert(it, staging.into())) else {
             return;
         };
+        trace::count("staging folders taken over", 1);
         for names in self.links.iter_mut().chain([&mut self.damaged]) {
             let moved = Vec::from_iter(
                 names.iter().filter_map(|it| Some(staging.join(it.strip_prefix(&old).ok()?))),

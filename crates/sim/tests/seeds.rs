@@ -1,6 +1,6 @@
 //! A few hundred seeds. `make simulate` runs a hundred thousand.
 
-use std::process::Command;
+use std::{panic::catch_unwind, process::Command};
 
 fn simulate(arguments: &str) -> String {
     let mut simulator = Command::new(env!("CARGO_BIN_EXE_logstep-sim"));
@@ -78,6 +78,22 @@ fn work_that_always_gets_its_node_killed_fails_the_job_after_half_an_hour_and_no
 #[test]
 fn chores_on_the_inputs_stop_no_job_and_cost_no_saved_work() {
     assert!(simulate("seeds 150 --faults Chore,KillHost,PowerCut").contains("fault: Chore"));
+}
+
+#[test]
+fn damage_is_followed_into_a_staging_folder_that_is_taken_over_before_its_first_link() {
+    simulate("replay --quiet 2470");
+}
+
+/// See `journal/bugs/new-control-found-by-fresh-seeds.md`.
+#[test]
+#[ignore = "any change of the engine may give these seeds another course"]
+#[should_panic(expected = "these seeds fail")]
+fn the_seeds_that_have_failed_a_whole_sweep_pass() {
+    let seeds = "1647 29983 48530 50347 53704 58855 72798 86549 500000006788 500000008225";
+    let fails = |seed: &&str| catch_unwind(|| simulate(&format!("replay --quiet {seed}"))).is_err();
+    let failed = Vec::from_iter(seeds.split(' ').filter(fails));
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 
 #[test]

@@ -161,10 +161,15 @@ impl Folders {
         self.all().into_iter().try_for_each(|it| Outlast::Moment.errors(was_removed, || make(it)))
     }
 
+    /// Whether the files of the output lie in a hidden folder beside it, and not in the state folder.
+    pub fn has_hidden_out(&self) -> bool {
+        !self.out.path().starts_with(self.runs.anchor().home())
+    }
+
     /// Makes a file by which the hosts of a `launch` tell the hidden folder from an older copy, if there
     /// is such a folder. It is a lease too, and goes as those do.
     pub fn leave_sentinel(&self, sealed: Option<Epoch>, launch: u64) -> Result<Option<PathBuf>> {
-        if self.out.path().starts_with(self.runs.anchor().home()) {
+        if !self.has_hidden_out() {
             return Ok(None);
         }
         let (marker, name) =

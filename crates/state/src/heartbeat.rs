@@ -76,6 +76,11 @@ impl HeartbeatReader {
         }
         Ok(self.latest.clone())
     }
+
+    /// Whether storage has yet to answer the last read.
+    pub fn is_held_up(&self) -> bool {
+        self.under_way.is_some()
+    }
 }
 
 impl Heartbeat {

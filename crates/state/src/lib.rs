@@ -22,6 +22,7 @@ pub mod last_check;
 pub mod life;
 pub mod makers;
 pub mod manifests;
+pub mod milestones;
 pub mod ownership;
 pub mod panics;
 pub mod pinned;

@@ -14,6 +14,7 @@
 
 mod fault;
 mod folders;
+mod halves;
 mod interim;
 mod mark;
 mod paths;
@@ -36,7 +37,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Change, Context, Use};
+use logstep_api::{Change, Context, TaskId, Use};
 
 pub use crate::{
     fault::Fault,
@@ -45,7 +46,7 @@ pub use crate::{
     mark::{Fate, Mark, Marker, Role},
     paths::observer::{Act, Brink, Observer, Touch, interrupt},
 };
-use crate::{paths::Paths, tree::Tree};
+use crate::{halves::Halves, paths::Paths, tree::Tree};
 
 /// A watched process that looks for this path is let go, so that another watcher can attach to it.
 /// Until one has, each call of the process that the filter stops fails with `ENOSYS`.
@@ -97,6 +98,8 @@ pub struct Rules {
     pub gate: Option<Gate>,
     /// The job that is told of other changes too, if the processes work for its calls.
     pub job: Option<Context>,
+    /// That of the first such call, if it maps.
+    pub task: Option<TaskId>,
 }
 
 /// Watches a process and all that it starts, on a thread of its own.
@@ -116,7 +119,7 @@ impl Rules {
             let noted = if change.is_sure() { cx.note_change(path, change) } else { Ok(()) };
             noted.map_err(|error| io::Error::other(format!("{error:#}")))
         };
-        Self { folders, gate: Some(Box::new(gate)), job }
+        Self { folders, gate: Some(Box::new(gate)), job, task: None }
     }
 }
 
@@ -126,7 +129,9 @@ impl Watcher {
     /// It must descend from this process, or have named it with `PR_SET_PTRACER`. If it is a child, the
     /// watcher reaps it.
     pub fn attach(pid: u32, rules: Rules) -> Result<Self> {
+        let halves = rules.job.as_ref().and_then(|cx| Halves::new(cx, rules.task));
         let tree = Arc::new(Tree::new(Paths::new(rules)));
+        tree.set_halves(halves);
         let (theirs, (report, outcome)) = (Arc::clone(&tree), mpsc::channel());
         thread::Builder::new()
             .name("watcher".into())
@@ -237,9 +242,27 @@ impl Watcher {
         self.tree.paths().share(folder);
     }
 
+    /// Says that the processes now work for another call, of a map `task` or of a reducer.
+    pub fn begin_attempt(&self, cx: &Context, task: Option<TaskId>) {
+        self.tree.set_halves(Halves::new(cx, task));
+    }
+
+    /// To be called several times a second during an attempt. It may wait for storage.
+    pub fn note_closed_files(&self) {
+        self.tree.settle(None);
+    }
+
+    /// Says that an attempt has ended, and does not count unless it has been [taken](Self::take).
+    pub fn end_attempt(&self) {
+        self.tree.abandon();
+    }
+
     /// What an attempt has used, unless it does not count. It may wait for storage.
     pub fn take(&self) -> Result<Vec<Use>> {
-        self.fault().map_or_else(|| self.take_uses(), |fault| Err(fault.into()))
+        self.fault().map_or(Ok(()), Err)?;
+        self.tree.halves().as_mut().map_or(Ok(()), Halves::finish)?;
+        self.tree.set_halves(None);
+        self.take_uses()
     }
 
     /// The versions of all shared paths that have been used since this was last asked, and of the files
@@ -305,7 +328,7 @@ pub fn check() -> Result<()> {
 fn try_watching() -> Result<()> {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", ":"]).env_clear();
-    let rules = Rules { folders: Folders::new(&[])?, gate: None, job: None };
+    let rules = Rules { folders: Folders::new(&[])?, gate: None, job: None, task: None };
     let watcher = Watcher::spawn(command, [None, None, None], rules)?;
     watcher.await_end(Duration::MAX);
     watcher.fault().map_or(Ok(()), |fault| Err(fault.into()))

@@ -24,6 +24,7 @@ pub use self::record::files_held_by;
 use crate::{
     Gate, Rules,
     folders::{Folders, Kind, with_real_folder},
+    halves::Call,
 };
 
 /// What a system call does with a path.
@@ -131,7 +132,7 @@ pub struct Paths {
 }
 
 impl Paths {
-    pub fn new(Rules { folders, gate, job }: Rules) -> Self {
+    pub fn new(Rules { folders, gate, job, .. }: Rules) -> Self {
         Self {
             folders,
             gate,
@@ -173,10 +174,15 @@ impl Paths {
         self.folders = self.folders.clone().ignoring(path);
     }
 
-    /// Whether a [trial](Context::begin_trial) is about to open a file only to add to it. It can do without that.
-    pub fn is_log_of_a_trial(&self, named: &Named, access: Access) -> bool {
-        matches!(access, Access::Open { present: Some(Change::Append), may_read: false, .. })
-            && self.job.as_ref().is_some_and(Context::is_trial)
+    /// Whether a [trial](Context::begin_trial) is about to open a file only to add to it, or to write in place. It
+    /// can do without that.
+    pub fn is_idle_write_of_a_trial(&self, named: &Named, access: Access) -> bool {
+        let Access::Open { present: Some(change), may_read: false, .. } = access else {
+            return false;
+        };
+        let is_anothers = || self.was_there_before(&self.real_path(&named.absolute, true));
+        self.job.as_ref().is_some_and(Context::is_trial)
+            && (change == Change::Append || change == Change::WriteInPlace && is_anothers())
             && match self.classify(named, access) {
                 (Kind::Local, path) => self.was_there_before(&self.real_path(&path, true)),
                 (kind, _) => kind == Kind::Shared || self.is_file_in_host_path(named),
@@ -190,11 +196,11 @@ impl Paths {
             && entry_at(&real).map_or(true, |entry| entry.is_some_and(|it| it.is_file()))
     }
 
-    /// Refuses a [trial](Context::begin_trial) the `change` of what `is_anothers`. Writes through a memory map are not
+    /// Refuses a [trial](Context::begin_trial) a change of what `is_anothers`. Writes through a memory map are not
     /// seen, so it may not open that for updates either.
-    fn check_trial(&self, change: Change, is_anothers: impl Fn() -> bool) -> Result<(), Trouble> {
+    fn check_trial(&self, is_anothers: impl Fn() -> bool) -> Result<(), Trouble> {
         match &self.job {
-            Some(job) if job.is_trial() && change != Change::WriteInPlace && is_anothers() => {
+            Some(job) if job.is_trial() && is_anothers() => {
                 job.check_may_have_effects().map_err(|it| Trouble::Refused(io::Error::other(it)))
             }
             _ => Ok(()),
@@ -207,13 +213,46 @@ impl Paths {
             && !matches!(entry_at(real), Ok(None))
     }
 
+    /// What [`Halves`](crate::halves::Halves) must know of a `thread`'s call that is yet to be noted, if anything. It
+    /// `is_private` as for `mkstemp`.
+    pub fn describe(
+        &self,
+        named: &Named,
+        access: Access,
+        is_private: bool,
+        thread: i32,
+    ) -> Option<Call> {
+        // Whoever resolves a path, or walks a tree, looks at links.
+        let (Access::Look | Access::Read | Access::Open { .. } | Access::Name { .. }) = access
+        else {
+            return None;
+        };
+        let (kind @ (Kind::Shared | Kind::Local), path) =
+            self.job.as_ref().map(|_| self.classify(named, access))?
+        else {
+            return None;
+        };
+        let absolute = self.folders.working().join(&path);
+        let (file, found) = Call::file_at(&absolute, access, kind == Kind::Local)?;
+        let names = [&*path, &absolute, &self.name_of(&absolute)].map(Path::to_owned);
+        // Any import lists the working folder.
+        let is_listed =
+            names.iter().flat_map(|it| it.parent()).any(|it| self.listed.contains_key(it))
+                && (self.has_full_listing || absolute.parent() != Some(self.folders.working()));
+        let is_exclusive = matches!(access, Access::Open { present: None, .. });
+        let was_sought = names.iter().any(|it| self.seen.contains_key(it))
+            || kind == Kind::Shared && !is_private && (is_exclusive || is_listed);
+        let was_sought = was_sought && matches!(access, Access::Open { .. });
+        Some(Call { file, access, found, was_sought, is_listed, is_private, thread })
+    }
+
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
         let change = match access {
             Access::Open { present, .. } | Access::Name { present, .. } => present,
             _ => (access == Access::Unlink).then_some(Change::Remove),
         };
-        change.map_or(Ok(()), |it| self.check_trial(it, || self.is_file_in_host_path(named)))?;
+        change.map_or(Ok(()), |_| self.check_trial(|| self.is_file_in_host_path(named)))?;
         let path = match (self.classify(named, access), access) {
             ((Kind::Local, _), Access::SetAttributes) => return Ok(()),
             ((Kind::Local, path), Access::List) if self.folders.is_common(&path) => return Ok(()),
@@ -471,7 +510,7 @@ impl Paths {
         if self.changed.get(real).is_some_and(|&earlier| earlier >= change || !change.is_sure()) {
             return Ok(self.changing.get_mut(real));
         }
-        self.check_trial(change, || self.was_there_before(real))?;
+        self.check_trial(|| self.was_there_before(real))?;
         if !self.is_local(real) {
             self.gate
                 .as_mut()

@@ -33,7 +33,7 @@ use self::{
     mounts::Container,
     pipelines::Pipelines,
     signals::Signals,
-    tracee::{Stop, Tracee},
+    tracee::{Pending, Stop, Tracee},
 };
 use crate::{
     Brink, EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
@@ -71,7 +71,7 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
     tracer.note_open_files(Tracee(first));
     tracer.pipelines.ignore_pipes_of(Tracee(first));
     _ = report.send(Ok(()));
-    while let Some((tracee, stop)) = tracer.next().next_stop() {
+    while let Some((tracee, stop)) = tracer.next() {
         tracer.handle(tracee, stop);
     }
 }
@@ -113,19 +113,25 @@ struct Thread {
 }
 
 impl Tracer<'_> {
-    /// The thread to wait for.
-    fn next(&mut self) -> Tracee {
-        let (next, end) = Tracee::peek();
-        match (end, self.tree.at_brink.get()) {
-            (Some(Exit::KILLED), _) => {
-                self.kernels_reason = limits::kernels_reason(next, self.oom_kills)
+    /// Waits for the next stop or end. A thread that has ended is looked at before it is reaped.
+    fn next(&mut self) -> Option<(Tracee, Stop)> {
+        loop {
+            let (next, pending) = Tracee::peek();
+            match (pending, self.tree.at_brink.get()) {
+                (Pending::Stop, _) => match next.take_stop() {
+                    Some(stop) => return Some((next, stop)),
+                    None => continue,
+                },
+                (Pending::End(Exit::KILLED), _) => {
+                    self.kernels_reason = limits::kernels_reason(next, self.oom_kills)
+                }
+                (Pending::End(Exit::Status(status)), Some(at_brink)) if next.0 == self.first => {
+                    at_brink(Brink::Exit(status))
+                }
+                _ => {}
             }
-            (Some(Exit::Status(status)), Some(at_brink)) if next.0 == self.first => {
-                at_brink(Brink::Exit(status))
-            }
-            _ => {}
+            return next.next_stop();
         }
-        next
     }
 
     fn handle(&mut self, tracee: Tracee, stop: Stop) {
@@ -136,8 +142,15 @@ impl Tracer<'_> {
                 if process == tracee.0 { self.starter_of(tracee, parent) } else { process };
             self.add_child(tracee.0, parent, process);
         }
+        // A death may have cut a file short, so it is judged first.
+        if !matches!(stop, Stop::Ended(_)) {
+            self.tree.settle(Some(tracee.0));
+        }
         match stop {
-            Stop::Ended(status) => return self.handle_end(tracee, status),
+            Stop::Ended(status) => {
+                self.handle_end(tracee, status);
+                return status.code().iter().for_each(|_| self.tree.settle(Some(tracee.0)));
+            }
             Stop::JobControl => return tracee.stay_stopped(),
             Stop::Signal(signal) => {
                 self.handle_signal(tracee, signal);
@@ -366,8 +379,13 @@ impl Tracer<'_> {
         if is_of_command && paths.may_last(&named, access, makes_temporary) {
             self.tree.state().is_unrepeatable = true;
         }
-        if paths.is_log_of_a_trial(&named, access) && tracee.open_scratch_instead().is_ok() {
+        if paths.is_idle_write_of_a_trial(&named, access) && tracee.open_scratch_instead().is_ok() {
             return Ok(());
+        }
+        if let Some(call) = paths.describe(&named, access, target.is_private, tracee.0)
+            && let Some(halves) = &mut *self.tree.halves()
+        {
+            halves.note(call);
         }
         paths.note(&named, access)?;
         if paths.may_undo_others_writes(&named, access) {

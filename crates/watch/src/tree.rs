@@ -12,13 +12,15 @@ use anyhow::Result;
 use logstep_api::Use;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Brink, Fault, Marker, Observer, paths::Paths};
+use crate::{Brink, Fault, Marker, Observer, halves::Halves, paths::Paths};
 
 pub struct Tree {
     state: Mutex<State>,
     changed: Condvar,
     /// Its holder may be waiting for storage, so nothing that kills or judges needs it.
     paths: Mutex<Paths>,
+    /// So may this one's. It is there during an attempt.
+    halves: Mutex<Option<Halves>>,
     /// With the name of the file that the first shell reads as it starts.
     pub mark_sourced: OnceLock<(Marker, Option<OsString>)>,
     /// See [`Watcher::pause`](crate::Watcher::pause).
@@ -55,6 +57,7 @@ impl Tree {
             state: Mutex::default(),
             changed: Condvar::new(),
             paths: Mutex::new(paths),
+            halves: Mutex::default(),
             mark_sourced: OnceLock::new(),
             paused: Mutex::default(),
             observer: OnceLock::new(),
@@ -68,6 +71,38 @@ impl Tree {
 
     pub fn paths(&self) -> MutexGuard<'_, Paths> {
         self.paths.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn halves(&self) -> MutexGuard<'_, Option<Halves>> {
+        self.halves.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn set_halves(&self, halves: Option<Halves>) {
+        *self.halves() = halves;
+    }
+
+    /// See [`Halves::settle`]. Only the tracer waits for its turn.
+    pub fn settle(&self, stopped: Option<i32>) {
+        let threads = || {
+            let state = self.state();
+            (state.fault.is_none() && !state.is_killed)
+                .then(|| state.threads.iter().copied().collect())
+        };
+        let mut halves =
+            if stopped.is_some() { Some(self.halves()) } else { self.halves.try_lock().ok() };
+        if let Some(halves) = halves.as_deref_mut().and_then(Option::as_mut) {
+            halves.settle(stopped, threads);
+        }
+    }
+
+    /// It does not wait long for a tracer that storage holds up.
+    pub fn abandon(&self) {
+        for _ in 0..1000 {
+            if let Ok(mut halves) = self.halves.try_lock() {
+                return halves.take().iter_mut().for_each(Halves::abandon);
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub fn update(&self, change: impl FnOnce(&mut State)) {

@@ -58,6 +58,10 @@ impl Job for Doomed {
 
     fn finish(&self, _: &WrittenPart, _: &Context) -> Result<Finish> {
         assert!(!is_asked("finish"), "there is no end to it");
+        // The leader dies once, and any later merging of the notes fails.
+        if std::fs::rename("late-death", "merge-notes").is_ok() {
+            std::process::abort();
+        }
         Ok(Finish::default())
     }
 }

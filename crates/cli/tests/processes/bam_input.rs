@@ -117,6 +117,48 @@ fn a_file_that_is_damaged_or_needs_another_reference_is_refused_by_name() {
     job.check("--serial --input-reference other.fa.gz");
 }
 
+/// Makes `in` with this reference and these options, and gives it the header of `all.bam`.
+fn cram_without_m5(job: &Job, reference: &str, options: &str) {
+    job.sh(&format!(
+        "sed '100y/ACGT/CGTA/' ref.fa >other.fa && samtools view -H all.bam >header.sam &&
+         samtools sort all.bam | samtools view -T {reference} -O cram,{options} -o in &&
+         samtools reheader -P -i header.sam in"
+    ));
+}
+
+#[test]
+fn a_cram_without_m5_gets_the_reference_that_its_slices_name_or_is_refused() {
+    let _turn = machine::take_turn(8);
+    let job = campaign();
+    for reference in ["ref.fa", "other.fa"] {
+        cram_without_m5(&job, reference, "multi_seq_per_slice=0");
+        job.check("--serial --input-reference other.fa");
+    }
+    cram_without_m5(&job, "ref.fa", "multi_seq_per_slice=1,seqs_per_slice=1000000");
+    job.check("--serial");
+    job.check("--serial --input-reference ref.fa");
+
+    cram_without_m5(&job, "other.fa", "multi_seq_per_slice=1,seqs_per_slice=1000000");
+    job.run("--serial --input-reference other.fa").assert_refused(&["in", "has no M5"]);
+    job.assert_no_output();
+    job.sh(
+        "samtools dict other.fa >dict.sam && samtools reheader -P dict.sam in >anew && mv anew in",
+    );
+    job.check("--serial --input-reference other.fa");
+}
+
+#[test]
+#[should_panic(expected = "it is decoded with the wrong letters")]
+fn a_cram_without_any_md5_is_not_decoded_with_a_reference_that_merely_has_its_lengths() {
+    let _turn = machine::take_turn(8);
+    let job = campaign();
+    cram_without_m5(&job, "other.fa", "multi_seq_per_slice=1,seqs_per_slice=1000000");
+    _ = job.run("--serial");
+    let verdict = job.sh("cd out 2>/dev/null || exit 0
+        REF=../ref.fa sh ../reads <samples/s.cram | cmp -s - ../expected || echo wrong");
+    assert!(!verdict.contains("wrong"), "it is decoded with the wrong letters");
+}
+
 /// The checksums are in order, so only the decoder can tell.
 #[test]
 fn a_soft_clip_that_is_longer_than_its_read_is_refused() {

@@ -374,3 +374,63 @@ fn a_link_that_mixes_two_patients_reads_is_refused_with_a_way_on() {
         job.sh("diff -r -x evidence -x checksums.tsv fresh out");
     }
 }
+
+/// A batch that has B's reads as A's. They have been moved to B since, and A's own have not come.
+fn with_all_reads_moved() -> Job {
+    let job = project();
+    job.sh("mv reads/A own; mv reads/B reads/A; sh sheet A");
+    call(&job, "--output batch");
+    job.sh("mv reads/A reads/B; sh sheet A B");
+    job
+}
+
+#[test]
+fn a_sample_whose_reads_were_moved_to_another_patient_does_not_keep_their_genotypes() {
+    let job = with_all_reads_moved().args(["--reuse", "batch"]);
+    for options in ["--serial", ""] {
+        job.run(options).assert_refused(&["two patients have reads of one file"]);
+    }
+    job.sh("mv own reads/A");
+    job.run("--overwrite").assert_success();
+    call(&job, "--output fresh");
+    job.sh("cmp fresh/cohort.vcf.gz out/cohort.vcf.gz");
+}
+
+#[test]
+fn a_rehearsal_with_links_may_archive_some_of_them() {
+    for link in ["ln", "ln -s"] {
+        let job = project();
+        job.sh(&format!(
+            "for it in X Y; do mkdir reads/$it; {link} $PWD/reads/A/* reads/$it; done; sh sheet X Y"
+        ));
+        call(&job, "--output batch");
+        job.sh("rm -r reads/X");
+        job.run("--reuse batch").assert_success();
+    }
+}
+
+/// See `journal/bugs/reuse-keeps-reads-that-were-moved.md`.
+#[test]
+#[should_panic(expected = "A has B's genotypes")]
+fn nor_does_a_sample_keep_them_once_the_moved_reads_are_archived() {
+    let job = with_all_reads_moved();
+    job.sh("sh sheet B");
+    call(&job, "--output second");
+    job.sh("rm -r reads/B; sh sheet A B");
+    call(&job, "--output out --reuse batch --reuse second || true");
+    assert!(!job.path("out").exists(), "A has B's genotypes");
+}
+
+/// See `journal/bugs/rerun-refused-for-a-stray-delivered-folder.md`.
+#[test]
+#[should_panic(expected = "have evidence from different files")]
+fn a_finished_job_stands_beside_the_delivered_folder_of_a_name_that_it_has_corrected() {
+    let (job, options) = (project(), "--output out --deliver dir --reuse dir --overwrite");
+    job.sh(&format!("{SPOIL_C}; sh sheet A C"));
+    call(&job, &format!("{options} --keep-going || test -d dir/A"));
+    job.sh(&format!("{SWAP}; sh sheet X=A"));
+    call(&job, options);
+    job.sh("rm -r reads/A");
+    let said = call(&job, &format!("{options} --assume-unchanged reads 2>&1 || true"));
+    assert!(!said.contains("different files"), "{said}");
+}

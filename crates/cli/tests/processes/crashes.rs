@@ -49,6 +49,17 @@ fn an_error_that_is_bound_to_recur_ends_the_launch_with_its_cause_and_keeps_the_
     }
 }
 
+/// See `journal/bugs/leaders-last-steps-need-one-epoch.md`.
+#[test]
+#[should_panic(expected = "the notes were merged again")]
+fn a_later_leader_does_not_merge_the_notes_again() {
+    let job = Job::new().args(["doomed"]);
+    job.write("late-death", "");
+    let exit = job.run("--nodes 2 --threads 2 --memory 2GiB");
+    job.sh("test -e merge-notes");
+    assert!(exit.status.success(), "the notes were merged again");
+}
+
 #[test]
 fn a_job_fits_itself_to_its_address_space_or_says_what_it_needs() {
     let job = Job::grouping(&data::skewed(64 * MIB)).args(["--task-size", "1MiB", "--map", "cat"]);

@@ -3,7 +3,11 @@
 use tempfile::TempDir;
 
 use crate::{
-    harness::{Job, machine, wait_until},
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+        machine, wait_until,
+    },
     last_copy::{CALL, MEND_C, SPOIL_C, SWAP, call, project},
     views::ON_THE_COPY,
 };
@@ -50,17 +54,126 @@ fn a_launch_that_does_not_find_them_gives_up_nothing() {
 }
 
 #[test]
+fn a_job_with_another_state_folder_names_them() {
+    let (job, _far) = unfinished();
+    let hidden = job.sh("sh sheet C; ls -A results");
+    for _run in 0..2 {
+        let said = call(&job, "--cram --output results/out --state far/other");
+        let named = Vec::from_iter(said.lines().filter(|it| it.contains("another --state")));
+        assert!(matches!(named[..], [line] if line.contains(hidden.trim())), "{said}");
+    }
+}
+
+#[test]
 fn they_outlive_a_purge_of_the_state_folder() {
     let (job, _far) = unfinished();
     job.sh("rm -r far/state");
-    assert!(
-        refusal(&job, "results/out", "far/state --reuse fresh")
-            .contains("may have a later version")
-    );
+    assert!(refusal(&job, "results/out", "far/state --reuse fresh").contains("does not know of"));
     job.sh("sh sheet C");
-    let said = call(&job, "--cram --output results/out --state far/state");
-    assert!(said.contains("files whose names are lost"), "{said}");
-    job.sh("for it in results/out.replaced-*/unnamed/*; do cmp -s $it fresh/samples/A.cram && exit; done");
+    assert!(refusal(&job, "results/out", "far/state").contains("does not know of"));
+    job.sh("mv results/out.replaced-* kept");
+    call(&job, "--cram --output results/out --state far/state");
+    job.sh("for it in kept/unnamed/*; do cmp -s $it fresh/samples/A.cram && exit; done");
+}
+
+#[test]
+fn a_serial_run_calls_no_sample_from_less_than_an_unfinished_job_has_saved() {
+    let job = project();
+    job.sh(&format!("{SPOIL_C}; ! {CALL} --output out --keep-going; {MEND_C}; mkdir archive"));
+    job.sh("mv reads/B/00000_* archive");
+    assert!(job.sh(&format!("! {CALL} --output out --serial 2>&1")).contains("are gone"));
+    job.sh("mv archive/* reads/B");
+    call(&job, "--output out --serial");
+}
+
+#[test]
+fn they_outlive_the_restore_of_a_log_from_the_middle_of_their_launch() {
+    let (job, _far) = unfinished();
+    let saved = job.sh("ls results/.out.logstep-*/.logstep/*-saved-* | sed 's/.*-//' | sort -n");
+    let first: u64 = saved.lines().next().unwrap().parse().unwrap();
+    job.sh(&format!(
+        "find far/state/log -type f | grep -F \"$(seq -f %010g {first} 99)\" | xargs rm"
+    ));
+    job.sh("sh sheet C");
+    let said = refusal(&job, "results/out", "far/state --overwrite");
+    assert!(said.contains("does not know of some finished samples"), "{said}");
+    job.sh("mv results/out.replaced-*.forgotten.* kept");
+    call(&job, "--cram --output results/out --state far/state --overwrite");
+    for sample in ["A", "B"] {
+        job.sh(&format!(
+            "for it in kept/unnamed/*; do cmp -s $it fresh/samples/{sample}.cram && exit; done"
+        ));
+    }
+}
+
+#[test]
+fn and_of_one_from_before_their_launch() {
+    let (job, far) = (project(), tempfile::tempdir_in("/dev/shm").unwrap());
+    call(&job, "--cram --output fresh");
+    job.sh(&format!("ln -s {} far; {SPOIL_C}; sh sheet A C", far.path().display()));
+    refusal(&job, "out", "far/state --keep-going");
+    job.sh("cp -a far/state far/backup; sh sheet A B C");
+    refusal(&job, "out", "far/state --keep-going");
+    job.sh(&format!("rm -r reads/B/00000_* far/state; cp -a far/backup far/state; {MEND_C}"));
+    assert!(refusal(&job, "out", "far/state --serial").contains("without --serial"));
+    for _launch in 0..2 {
+        assert!(refusal(&job, "out", "far/state").contains("restore any reads"));
+    }
+    job.sh("mv out.replaced-* kept; sh sheet A C");
+    call(&job, "--cram --output out --state far/state");
+    job.sh("set -- kept/unnamed/*; for it; do cmp -s $it fresh/samples/A.cram && exit 1; done
+            for it; do cmp -s $it fresh/samples/B.cram && exit; done");
+}
+
+#[test]
+fn undo_in_a_restored_state_folder_keeps_them_too() {
+    let (job, far) = (project(), tempfile::tempdir_in("/dev/shm").unwrap());
+    call(&job, "--cram --output fresh");
+    job.sh(&format!("ln -s {} far; {SPOIL_C}; sh sheet A", far.path().display()));
+    call(&job, "--cram --output out --state far/state");
+    job.sh("sh sheet A C");
+    refusal(&job, "out", "far/state --keep-going --overwrite");
+    job.sh("cp -a far/state far/backup; sh sheet A B C");
+    refusal(&job, "out", "far/state --keep-going --overwrite");
+    job.sh("rm -r reads/B far/state; cp -a far/backup far/state; logstep undo far/state");
+    job.sh("for it in out.replaced-*/unnamed/*; do cmp -s $it fresh/samples/B.cram && exit; done");
+}
+
+#[test]
+fn a_sealed_output_outlives_the_loss_of_its_seal() {
+    for loss in [
+        "rm -r far/state",
+        "find far/state/log -type f | grep -F \"$(seq -f %010g $(ls far/state/log | tail -1) 99)\" | xargs rm",
+    ] {
+        let (job, far) = (project(), tempfile::tempdir_in("/dev/shm").unwrap());
+        call(&job, "--cram --output fresh");
+        job.sh(&format!("ln -s {} far", far.path().display()));
+        let job = job.args(["--cram", "--state", "far/state"]);
+        let _ = job.start_faulty(Calls::first("rename", "*.staging"), Fault::Kill, "").wait();
+        job.assert_no_output();
+        job.sh(&format!("rm -r reads/B; {loss}; sh sheet A C"));
+        call(&job, "--cram --output out --state far/state --overwrite");
+        job.sh("for it in out.replaced-*; do cmp $it/samples/B.cram fresh/samples/B.cram && logstep verify $it && exit; done");
+    }
+}
+
+#[test]
+fn what_is_left_of_a_purged_jobs_later_epochs_is_named() {
+    let (job, far) = (project(), tempfile::tempdir_in("/dev/shm").unwrap());
+    job.sh(&format!("ln -s {} far; {SPOIL_C}", far.path().display()));
+    for samples in ["A C", "A B C"] {
+        job.sh(&format!("sh sheet {samples}"));
+        refusal(&job, "out", "far/state --keep-going");
+    }
+    job.sh("rm -r reads/B far/state; sh sheet A");
+    refusal(&job, "out", "far/state");
+    job.sh("rm -r out.replaced-*");
+    let said = call(&job, "--cram --output out --state far/state");
+    for advice in said.lines().filter_map(|it| it.split_once("remove it: ")) {
+        job.sh(advice.1);
+    }
+    assert_eq!(job.sh("grep -rlaP 'SM:B\\b' . || true"), "", "{said}");
+    assert!(!call(&job, "--cram --output out --state far/state").contains("warning"));
 }
 
 #[test]

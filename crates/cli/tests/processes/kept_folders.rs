@@ -177,3 +177,174 @@ fn a_moved_output_counts_for_a_sample_that_it_had_from_its_predecessor() {
     call(&job, "--output out --overwrite --reuse batch --reuse shipped");
     job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz");
 }
+
+#[test]
+fn a_folder_that_is_kept_beside_a_reused_output_counts_too() {
+    let finished = corrected().args(["--reuse", "batch"]);
+    finished.run("").assert_success();
+    for job in [unfinished(""), finished] {
+        job.sh("rm -r reads/A; sh sheet B");
+        job.run("--overwrite").assert_success();
+        job.sh("sh sheet A B; ln -s out latest");
+        for reuse in ["out", "out/ --serial", "latest --dry-run"] {
+            let options = format!("--cram --output new --reuse batch --reuse {reuse} 2>&1 || true");
+            let said = call(&job, &options);
+            assert!(said.contains(HAS_OTHER_EVIDENCE), "{said}");
+        }
+        call(&job, "--cram --output new --reuse out --reuse out.replaced-*");
+        job.sh("cmp fresh/samples/A.cram new/samples/A.cram");
+    }
+}
+
+#[test]
+fn what_a_correction_has_replaced_bars_no_reuse() {
+    for before in ["true", SPOIL_C] {
+        let job = project().args(["--cram", "--keep-going", "--overwrite"]);
+        job.sh(&format!("sh sheet A C; {before}"));
+        let _ = job.run("");
+        job.sh(&format!("{SWAP}; sh sheet A"));
+        job.run("").assert_success();
+        job.sh("test -d out.replaced-*; rm -r reads/A; sh sheet A B");
+        call(&job, "--cram --output new --reuse ./out/");
+        job.sh("cmp out/samples/A.cram new/samples/A.cram");
+        job.sh("rm -r out.state reads/B; touch out.replaced-1.tgz");
+        call(&job, "--cram --output newer --reuse out --reuse new");
+    }
+}
+
+#[test]
+fn a_moved_output_counts_for_a_sample_that_has_lost_some_lanes() {
+    // The output had the sample from its lanes, from its predecessor, or from a batch.
+    for runs in [&["out"][..], &["out", "out --overwrite"], &["batch", "out --reuse batch"]] {
+        let job = project();
+        job.sh("mkdir late; mv reads/A/00002* late; sh sheet A");
+        call(&job, "--output less");
+        job.sh("mv late/* reads/A");
+        for (run, sheet) in runs.iter().zip(["A", "A B"]) {
+            job.sh(&format!("sh sheet {sheet}"));
+            call(&job, &format!("--output {run}"));
+        }
+        job.sh("mv out shipped; rm reads/A/00002*");
+        for reuse in ["", "--reuse less"] {
+            let said = call(&job, &format!("--output out --overwrite {reuse} 2>&1 || true"));
+            assert!(said.contains("files that it has read are gone"), "{runs:?} {reuse}: {said}");
+        }
+        call(&job, "--output out --overwrite --reuse shipped");
+        job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz; mkdir aside; mv out out.state aside");
+        call(&job, "--output out --overwrite");
+    }
+}
+
+#[test]
+fn a_removed_output_is_made_again_from_as_many_lanes_or_more() {
+    let job = project().args(["--overwrite"]);
+    job.sh("mkdir late; mv reads/A/00002* late");
+    for chore in
+        ["sh sheet A", "sh sheet A B", "rm -r out", "sh sheet A", "rm -r out; mv late/* reads/A"]
+    {
+        job.sh(chore);
+        job.run("").assert_success();
+    }
+}
+
+#[test]
+fn a_new_lane_does_not_hide_a_lost_one_of_a_sample_that_a_moved_output_had_reused() {
+    for runs in [["out", "out --overwrite"], ["batch", "out --reuse batch"]] {
+        let job = project();
+        job.sh("mkdir late lost; mv reads/A/00002* late");
+        for (run, sheet) in runs.iter().zip(["A", "A B"]) {
+            job.sh(&format!("sh sheet {sheet}"));
+            call(&job, &format!("--output {run}"));
+        }
+        job.sh("mv out shipped; mv reads/A/00000* lost; mv late/* reads/A");
+        call(&job, "--output other");
+        for options in ["", "--serial", "--reuse other"] {
+            let said = call(&job, &format!("--output out --overwrite {options} 2>&1 || true"));
+            assert!(!job.path("out").exists(), "the lost lane goes unnoticed");
+            assert!(said.contains("files that it has read are gone"), "{said}");
+        }
+        job.sh("cp lost/* reads/A");
+        call(&job, "--output out --overwrite");
+    }
+}
+
+#[test]
+fn a_folder_that_is_kept_in_a_reused_destination_counts_too() {
+    let job = project();
+    job.sh("sh sheet A");
+    call(&job, "--output batch");
+    for chore in [SWAP, "sh sheet A=C"] {
+        job.sh(chore);
+        call(&job, "--output out --deliver dir --overwrite");
+    }
+    job.sh("test -d dir/_replaced/*/A && rm -r reads/A && sh sheet X=A");
+    for how in ["", "--serial"] {
+        let options =
+            format!("--output new --reuse batch --reuse dir/ --assume-unchanged reads {how}");
+        let said = call(&job, &format!("{options} 2>&1 || true"));
+        assert!(!job.path("new").exists(), "the superseded evidence is taken");
+        assert!(said.contains(HAS_OTHER_EVIDENCE) && said.contains("dir/_replaced/"), "{said}");
+    }
+    job.sh("rm dir/_replaced/*/A/evidence/manifest.json; sh sheet A");
+    let said = call(&job, "--output new --reuse batch --reuse dir 2>&1 || true");
+    assert!(said.contains("may have a later version"), "{said}");
+}
+
+#[test]
+fn what_a_correction_has_replaced_in_a_destination_bars_no_reuse() {
+    let (job, own) = (project(), "--output out --deliver dir --reuse dir --overwrite");
+    for chore in ["sh sheet A", SWAP, "test -d dir/_replaced/*/A && rm -r reads/A && sh sheet A B"]
+    {
+        job.sh(chore);
+        call(&job, own);
+    }
+    job.sh("touch dir/_replaced/note; mkdir dir/_replaced/empty; sh sheet A B C");
+    call(&job, own);
+    call(&job, "--output new --reuse dir");
+    job.sh("cmp out/cohort.vcf.gz new/cohort.vcf.gz");
+}
+
+#[test]
+fn a_moved_output_counts_in_a_serial_run_too() {
+    // The output had the sample from its lanes, or from its predecessor.
+    for sheets in [&["A B"][..], &["A", "A B"]] {
+        let job = project();
+        for sheet in sheets {
+            job.sh(&format!("sh sheet {sheet}"));
+            job.run("--overwrite").assert_success();
+        }
+        job.sh("mv out shipped");
+        call(&job, "--output out --serial");
+        job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz && rm -r out reads/A/00000*");
+        for options in ["", "--overwrite"] {
+            let said = call(&job, &format!("--output out --serial {options} 2>&1 || true"));
+            assert!(!job.path("out").exists(), "the lost lane goes unnoticed");
+            assert!(said.contains("add it to --reuse"), "{said}");
+        }
+        call(&job, "--output out --serial --reuse shipped");
+        job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz && rm -r out && mv out.state aside");
+        call(&job, "--output out --serial");
+    }
+}
+
+#[test]
+fn an_output_from_an_older_backup_does_not_speak_for_a_later_one_that_is_kept() {
+    let job = project().args(["--overwrite"]);
+    let correct = format!("cp -a out backup; {SWAP}");
+    for chore in ["sh sheet A C", &correct, "rm -r out.replaced-* reads/A; sh sheet C"] {
+        job.sh(chore);
+        job.run("").assert_success();
+    }
+    job.sh("sh sheet A C");
+    // Without the log, only dates can tell.
+    for (restore, options) in [
+        ("cp -r backup out", "--output new --reuse out"),
+        ("cp -a backup out; rm -r out.state", "--output new --reuse out"),
+        ("cp -a backup out", "--output out --overwrite"),
+    ] {
+        job.sh(&format!("rm -r out; {restore}"));
+        let said = call(&job, &format!("{options} 2>&1 || true"));
+        assert!(said.contains(HAS_OTHER_EVIDENCE), "{restore}: {said}");
+    }
+    call(&job, "--output new --reuse out.replaced-*");
+}

@@ -282,6 +282,21 @@ fn undo_brings_back_the_delivered_folders_and_takes_away_those_of_the_mistake() 
 }
 
 #[test]
+fn undo_in_a_restored_project_brings_back_no_folder_that_another_history_has_replaced() {
+    let job = project().args(["--cram", "--keep-going", "--deliver", "dir"]);
+    job.sh("sh sheet A B");
+    job.run("").assert_success();
+    job.sh("mkdir backup; cp -a out out.state backup; rm -r reads/A; cp -r reads/C reads/A");
+    job.run("--overwrite").assert_success();
+    job.sh(&format!(
+        "set -e; test -d dir/_replaced/*/A; cp -r dir/A corrected
+         rm -r out out.state; cp -a backup/* .; {SPOIL_C}; sh sheet A B C"
+    ));
+    job.run("--overwrite").assert_refused(&["truncated"]);
+    job.sh("logstep undo out.state && cmp corrected/A.cram dir/A/A.cram");
+}
+
+#[test]
 fn undo_keeps_a_sample_that_only_the_undone_run_has_saved() {
     let job = project().args(["--cram", "--keep-going"]);
     job.sh("sh sheet A");
@@ -358,4 +373,29 @@ fn such_an_output_comes_into_view_though_its_replacement_is_killed_and_replaced(
     assert!(!job.start_faulty(first_move, Fault::Kill, "").wait().status.success());
     assert_says(&call(&job, "--cram --gvcf --overwrite --output out"), &["the CRAM file of C"]);
     job.sh("diff -r before out.replaced-*");
+}
+
+#[test]
+fn a_closed_file_stays_closed_when_two_names_are_swapped() {
+    let cases = [
+        ("sh sheet A=B B=A C", "B", ""),
+        ("sh sheet A=B B=A C", "B", "--serial"),
+        ("rm -r reads/B; mv reads/C reads/B; sh sheet A=B B=A", "B", ""),
+        ("sh sheet A=B X=A C", "X", ""),
+        (SWAP, "B", ""),
+        (
+            "mv reads old; mkdir reads; cp -r old/A reads/B; cp -r old/B reads/A; mv old/C reads",
+            "B",
+            "",
+        ),
+    ];
+    for (chore, heir, options) in cases {
+        let job = project();
+        let call = format!("umask 022; {CALL} --cram --gvcf --output out --overwrite {options}");
+        job.sh(&format!("{call} && chmod 600 out/samples/A.*"));
+        job.sh(&format!("{chore}; {call}"));
+        let open = job.sh("find out/samples -type f -perm -o=r");
+        assert!(!open.contains(&format!("/{heir}.")), "the closed file is open: {open}");
+        assert_eq!(open.contains("C.cram"), job.path("out/samples/C.cram").exists());
+    }
 }

@@ -142,6 +142,18 @@ fn and_so_is_one_that_it_kills_as_a_container_ends() {
     }
 }
 
+/// `find` is often at a stop of the tracer's when it is killed.
+#[test]
+fn even_if_that_comes_as_the_tracer_turns_to_it() {
+    if crate::harness::machine::have_root() {
+        let map =
+            "unshare -pf sh -c 'for it in 1 2 3 4; do find /usr >/dev/null 2>&1 & done; exec cat'";
+        let job = Job::grouping(&b"a\n".repeat(32)).args(["--map", map, "--task-lines", "1"]);
+        let said = job.start("--nodes 1 --threads 16 --keep-going").wait().stderr;
+        assert!(said.contains("container has ended") && !said.contains("from outside"), "{said}");
+    }
+}
+
 #[test]
 fn a_task_and_a_reducer_each_outlast_a_dozen_kills_from_outside() {
     let work = "echo >>began; while [ -e hold ]; do sleep 0.1; done; cat";

@@ -145,6 +145,21 @@ fn no_trial_changes_the_files_of_a_task_that_has_succeeded() {
 }
 
 #[test]
+fn no_trial_writes_in_place() {
+    for options in ["", "--host-path res"] {
+        let write = "dd of=$own conv=notrunc status=none";
+        let sick = on_host(1, &format!("[ -e $own ] && echo spoilt | {write}; exit 1"));
+        let map = format!("own=res/$LOGSTEP_TASK; {sick}; echo sound | {write}; sleep 1");
+        let job = Job::numbered(600, &map, "").comparing();
+        job.sh("mkdir res");
+        let hosts = job.start_numbered(3, &format!("--threads 1 {options}"));
+        wait_until("it has been tried", || hosts[1].stderr().contains("until it is mended"));
+        assert_eq!(job.sh("grep -rl spoilt res || true"), "", "{options}");
+        hosts.into_iter().for_each(Host::kill);
+    }
+}
+
+#[test]
 fn a_trial_may_sync_the_log_that_it_appends_to() {
     let map = "[ $HOST != 1 ] || [ -e own/mended ] || exit 1
         echo line | dd of=log oflag=append conv=notrunc,fsync status=none || exit 1; sleep 1";

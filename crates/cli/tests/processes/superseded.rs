@@ -268,3 +268,18 @@ fn a_corrected_patient_reaches_the_delivered_folder() {
     job.sh("rm -r reads");
     call(&job, "--output release --reuse dir");
 }
+
+/// See `journal/bugs/archiving-at-a-launch-fails-a-resume.md`.
+#[test]
+#[should_panic(expected = "the resume has failed")]
+fn the_reads_of_a_saved_sample_may_be_archived_as_a_resume_starts() {
+    let job = project().args(["--keep-going", "--deliver", "dir"]);
+    job.sh(SPOIL_C);
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("test -d dir/A && {MEND_C} && touch hold"));
+    let host = job.start_faulty(Calls::first("linkat", "*/log/*"), Fault::Hold, "");
+    wait_until("it has planned", || job.matching_calls() > 0);
+    job.sh("mv reads/A away; rm hold");
+    let said = host.wait().stderr;
+    assert!(job.path("out").exists() || !said.contains("cannot read"), "the resume has failed");
+}

@@ -9,11 +9,11 @@ use crate::{
     publishing::ON_ANOTHER_MACHINE,
 };
 
-const SMALL: &str = "--threads 1 --save-every 10ms --suspect-after 1s";
+pub const SMALL: &str = "--threads 1 --save-every 10ms --suspect-after 1s";
 const TASKS: usize = 30;
 
 /// Starts a job on so many hosts, which saves some of its tasks and then waits.
-fn half_done(hosts: usize) -> (Job, Vec<Host>) {
+pub fn half_done(hosts: usize) -> (Job, Vec<Host>) {
     let job = Job::paced(&data::skewed(MIB), TASKS).unbatched();
     job.allow(10);
     let hosts = job.start_hosts(&vec![1; hosts], SMALL);
@@ -111,6 +111,24 @@ fn so_does_one_behind_a_firewall_that_rejects_the_knock() {
     let behind_it = ["unshare", "--net", "sh", "-c", script, "sh"];
     let refused = job.start_under(&behind_it, &format!("--overwrite {SMALL}")).wait();
     refused.assert_refused(&["may be only paused"]);
+    assert!(job.count("saved_tasks") > 5);
+}
+
+/// A heartbeat that is gone is the user's word that the job is dead.
+#[test]
+fn a_wrong_mount_that_hides_its_heartbeat_does_not_stand_for_that_word() {
+    if !machine::have_root() {
+        return;
+    }
+    let (mut job, paused) = half_done(1);
+    paused.iter().for_each(|host| host.signal_all(Signal::STOP));
+    job.set("--map", "cat");
+    let script = r#"hostname elsewhere && ip link set lo up && exec "$@""#;
+    let elsewhere = ["unshare", "--net", "--uts", "--mount", "sh", "-c", script, "sh"];
+    let host = job.start_under(&elsewhere, "--overwrite --threads 1 --suspect-after 60s");
+    wait_until("it watches the job", || host.stderr().contains("first watches it"));
+    job.sh(&format!(r#"nsenter -t {} -m mount -t tmpfs none "$PWD/out.state""#, host.pid()));
+    host.wait().assert_refused(&["mounts"]);
     assert!(job.count("saved_tasks") > 5);
 }
 

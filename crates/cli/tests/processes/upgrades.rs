@@ -292,3 +292,24 @@ fn a_correction_with_other_rows_is_a_rival_of_a_finished_campaigns_evidence() {
         project.sh(&format!("! {CALL} --mix-callers --reuse done --reuse fix --output new 2>&1"));
     assert!(said.contains("have evidence from different files"), "{said}");
 }
+
+/// See `journal/bugs/upgrade-two-refusals-of-old-campaigns.md`.
+#[test]
+#[should_panic(expected = "it is refused")]
+fn an_old_campaign_delivers_once_it_is_finished() {
+    let project = Project::restore("call").expect("it is refused, but it takes root to show");
+    let call = format!("{CALL} --cram --gvcf --mix-callers --output half");
+    project.sh(&call);
+    let status = project.sh(&format!("{call} --deliver each --overwrite >&2 || echo failed"));
+    assert!(status.is_empty(), "it is refused");
+}
+
+/// See the same page.
+#[test]
+#[should_panic(expected = "it is refused")]
+fn an_old_campaign_resumes_without_the_lanes_of_a_saved_sample() {
+    let project = Project::restore("call").expect("it is refused, but it takes root to show");
+    let call = format!("{CALL} --cram --gvcf --mix-callers --output half");
+    let status = project.sh(&format!("rm -r reads/P0001; {call} >&2 || echo failed"));
+    assert!(status.is_empty(), "it is refused");
+}

@@ -96,6 +96,12 @@ fn a_variable_is_frozen_and_compared_whatever_it_is_called() {
 }
 
 #[test]
+fn a_variable_in_a_sum_is_compared_though_it_has_no_dollar_sign() {
+    let job = partly_saved("head -n $((N * 4))", ":", &["env", "N=1"]);
+    job.start_under(&["env", "N=2"], "").wait().assert_refused(&["$N has"]);
+}
+
+#[test]
 fn a_variable_that_an_exported_function_names_is_compared() {
     let function = "BASH_FUNC_f%%=() { cat $MORE; }";
     let job = partly_saved("f", ":", &["env", function]);

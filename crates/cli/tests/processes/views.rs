@@ -67,6 +67,16 @@ pub fn finish_without(job: &Job, hosts: Vec<Host>, blind: &[usize]) {
     assert!(named.trim().parse::<usize>().unwrap() >= blind.len());
 }
 
+/// See `journal/bugs/new-launch-all-who-are-asked-lack-a-mount.md`.
+#[test]
+#[should_panic(expected = "the files are skipped")]
+fn a_job_whose_only_host_lacks_a_mount_skips_no_input() {
+    assert!(machine::have_root(), "the files are skipped, but it takes root to show");
+    let job = two_folders("cat");
+    let _ = start_without(&job, "in/b", "--threads 1").wait();
+    assert!(!job.path("results/out").exists(), "the files are skipped");
+}
+
 #[test]
 fn hosts_that_lack_some_or_all_inputs_stay_out() {
     if !machine::have_root() {

@@ -33,8 +33,8 @@ pub(super) enum Life {
     Working {
         silence: Option<String>,
     },
-    /// A command waits for its first epoch.
-    Starting {
+    /// A command waits for its first epoch, or storage does not say whether the latest still runs.
+    Waiting {
         cause: String,
     },
     Dead,
@@ -76,8 +76,13 @@ pub(super) fn find(state: &Path, history: &LogTail) -> Life {
         }
         let is_renewed = |new: &Waiting| note.as_ref().is_some_and(|old| old != new);
         if let Some(Waiting { cause, .. }) = Waiting::read(state).filter(is_renewed) {
-            return Life::Starting { cause };
+            return Life::Waiting { cause };
         }
+    }
+    // A file server may keep readers out for as long as the leader's writes are queued.
+    if answer == Unreachable && heartbeats.is_held_up() {
+        let cause = "the file system to show the job's heartbeat. No host can be reached from here";
+        return Life::Waiting { cause: cause.into() };
     }
     Life::Dead
 }

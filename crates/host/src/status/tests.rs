@@ -115,6 +115,26 @@ async fn a_job_runs_for_as_long_as_one_of_its_hosts_answers() {
 }
 
 #[test]
+fn a_heartbeat_that_cannot_be_read_has_not_stopped() {
+    let dir = state(&[epoch(1, 1)]);
+    let history = LogTail::read(dir.path()).unwrap();
+    // To open a pipe takes as long as to open a file that the server has locked.
+    let heartbeat = Heartbeat::path(dir.path());
+    rustix::fs::mkfifoat(rustix::fs::CWD, &heartbeat, rustix::fs::Mode::RWXU).unwrap();
+    assert!(matches!(liveness::find(dir.path(), &history), Life::Dead), "its door is shut");
+
+    // Without the secret, no host can be reached.
+    fs::remove_file(dir.path().join("secret")).unwrap();
+    fs::create_dir(dir.path().join("secret")).unwrap();
+    let status = read(dir.path()).unwrap();
+    assert_eq!((status.state, status.live_nodes), (State::Running, 0));
+    assert!(status.waiting_for.unwrap().contains("the file system"));
+
+    fs::remove_file(heartbeat).unwrap();
+    assert_eq!(read(dir.path()).unwrap().state, State::Stopped);
+}
+
+#[test]
 fn a_failed_job_gives_its_cause() {
     let dir = state(&[epoch(1, 1), phase(1, 10), Record::Halt(Halt::Failed("no room".into()))]);
     let status = read(dir.path()).unwrap();

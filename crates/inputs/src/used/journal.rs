@@ -146,7 +146,7 @@ pub fn restore(path: &Path, bytes: u64) -> Result<bool> {
 }
 
 /// An error of the engine's own storage, which does not count against the task that meets it.
-fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> run::Error {
+pub fn failed(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> run::Error {
     move |cause| run::Error::Io { action, path: path.to_owned(), cause }
 }
 

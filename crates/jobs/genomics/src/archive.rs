@@ -14,6 +14,7 @@ mod maker;
 mod manifest;
 mod pack;
 pub mod provenance;
+mod renamed;
 #[cfg(test)]
 mod tests;
 
@@ -26,6 +27,7 @@ pub use self::{
     maker::Maker,
     manifest::{INDEX_DIGEST, Manifest},
     pack::{Receipt, Section, read},
+    renamed::former_files,
 };
 
 /// The folder's name within the output.

@@ -27,7 +27,7 @@ use self::{
     templates::{Entry, Kind, Templates},
 };
 pub use self::{
-    read_groups::{Numbering, number as number_read_groups},
+    read_groups::{Numbering, check_libraries, number as number_read_groups},
     reference::{InputReference, Reference},
 };
 use crate::{

@@ -32,6 +32,7 @@ use logstep_api::{
     Proportions, Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
 };
 
+pub(crate) use self::reuse::unless_trouble;
 use self::{
     finisher::Finisher,
     joint::Joint,
@@ -227,7 +228,8 @@ impl Campaign {
 
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
         let (genome, study) = (self.index(cx)?.unmasked_genome(), self.study(cx)?);
-        Ok(Joint { genome, dictionary: self.dictionary(cx)?, study, options: &self.options })
+        let (options, folder) = (&self.options, self.folders.root());
+        Ok(Joint { genome, dictionary: self.dictionary(cx)?, study, options, folder })
     }
 
     fn weigh(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
@@ -318,13 +320,33 @@ impl Job for Campaign {
         Ok(vec![replaced::manifest_of_saved(plan_data, notes).unwrap_or_else(empty)])
     }
 
+    fn former_files(&self, old: &Path, new: &Path) -> Result<Vec<[String; 2]>> {
+        Ok(reuse::unless_trouble(crate::archive::former_files(old, new))?.unwrap_or_default())
+    }
+
+    fn reused_outputs(&self) -> &[PathBuf] {
+        &self.options.reuse
+    }
+
     fn check_against_kept(
         &self,
         plan: &Plan,
         due: &(dyn Fn(u64) -> bool + Sync),
         kept: &[Kept],
     ) -> Result<()> {
-        kept::check(plan, due, kept, &self.folders, &self.options.trust)
+        kept::check(plan, due, kept, &self.folders, &self.options)
+    }
+
+    fn check_against_reused(
+        &self,
+        plan: &Plan,
+        due: &(dyn Fn(u64) -> bool + Sync),
+        (output, plan_data): (&Path, &[u8]),
+    ) -> Result<()> {
+        // That of release 0.1.0 does not decode.
+        let Ok(earlier) = plan::study_in(plan_data) else { return Ok(()) };
+        let own = (&plan::study_in(&plan.data)?, &plan.sources[..]);
+        renames::check_reused((output, &earlier), own, due, &self.folders, &self.options.trust)
     }
 
     fn check_maker(&self, makers: &[Setting]) -> Result<()> {
@@ -339,20 +361,43 @@ impl Job for Campaign {
         Work::checksum_of(item)
     }
 
-    fn is_made_from(&self, item: &Item, old: &[Item]) -> Result<bool> {
+    fn is_made_from(&self, (item, new): (&Item, &[Source]), old: &[Item]) -> Result<bool> {
         let Work::Archived { archived, .. } = Work::of_item(item.clone(), 0)? else {
             return Ok(false);
         };
-        if let [old] = old
-            && let Ok(Work::Archived { archived: old, .. }) = Work::of_item(old.clone(), 0)
+        if let [listed] = old
+            && let Ok(Work::Archived { archived: old, .. }) = Work::of_item(listed.clone(), 0)
         {
             let is_there =
                 |path: &str| matches!(self.folders.root().join(path).try_exists(), Ok(true));
             return Ok(old.receipt.reads.files == archived.receipt.reads.files
-                || archived.contents()?.inputs().iter().all(|it| is_there(&it.path)));
+                || archived.receipt.files() >= old.receipt.files()
+                    && archived.contents()?.inputs().iter().all(|it| is_there(&it.path))
+                    && !self.lacks_inputs_of(new, listed)?);
         }
         let (inventory, mut files) = (archived.inventory()?, old.iter().flat_map(|it| &it.files));
         Ok(files.all(|file| inventory.has(sheet::Version::of(file))))
+    }
+
+    fn lacks_inputs_of(&self, new: &[Source], old: &Item) -> Result<bool> {
+        let (Ok(Work::Archived { archived, .. }), Some(rows)) =
+            (Work::of_item(old.clone(), 0), Rows::joined(new)?)
+        else {
+            return Ok(false);
+        };
+        let files = RowSet::files_left(&rows.sets, &self.folders)?;
+        let versions = Vec::from_iter(files.iter().map(|it| sheet::Version::of(&it.file)));
+        let left = sheet::Inventory::of(&files, &versions);
+        let copies = rows.candidates.all().map(|it| &it.archived).chain([&archived]);
+        let mut copies = copies
+            .filter(|it| it.receipt.reads == archived.receipt.reads && it.receipt.files() > 0);
+        let of_a_copy = || copies.find_map(|it| Some(it.inventory().ok()?.roll()));
+        let has_lost_one = match Work::roll_of(old).or_else(of_a_copy) {
+            Some(roll) => !left.answers(&roll),
+            // Without their names, only the very same files show that none is gone.
+            None => !archived.is_of_just(&rows.sets, &self.folders),
+        };
+        Ok(!files.is_empty() && (files.len() < archived.receipt.files() || has_lost_one))
     }
 
     fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {

@@ -32,7 +32,7 @@ pub use logstep_reads::Library;
 
 pub use self::{
     lane::{Format, Lane},
-    origin::{Digest, Inventory, LaneFile, Paths, Version},
+    origin::{Digest, Inventory, LaneFile, Paths, Roll, Version},
     pattern::{Folders, is_absence},
     phenotype::Sex,
     read_group::{ReadGroup, ReadOrigin},

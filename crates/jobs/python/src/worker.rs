@@ -119,6 +119,8 @@ impl Workers {
         let idle = self.idle.lock().pop_if(|_| !cx.is_trial());
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
         ensure!(!cx.is_untried(), "the script has a file open for writing");
+        let task = if let Request::Map { task } = request { Some(TaskId(task)) } else { None };
+        worker.watcher.as_ref().inspect(|it| it.begin_attempt(cx, task));
         let judge = |worker: &Worker| {
             worker.watcher.as_ref().map_or(Ok(()), |it| self.watch.judge_call(it, cx))
         };
@@ -127,12 +129,14 @@ impl Workers {
             Ok(retires) => judge(&worker).map(|()| retires),
             Err(error) if error.is::<Died>() && !cx.is_cancelled() => {
                 let inquest = Request::Inquest { pid: worker.pid };
+                worker.watcher.as_ref().inspect(|it| it.end_attempt());
                 let mut other = self.connect(cx).context(Died)?;
                 other.call(inquest, cx, |_, it| it.each(|_, _| Ok(()))).and(Err(error))
             }
             // A program that was killed, or has lost its rights, explains what the function raised.
             Err(error) => Err(fault(&worker).into_iter().fold(error, anyhow::Error::context)),
         };
+        worker.watcher.as_ref().inspect(|it| it.end_attempt());
         match retires {
             Ok(retires) if retires || cx.is_trial() => {}
             Ok(_) => self.idle.lock().push(worker),
@@ -303,6 +307,7 @@ impl Read for Patient<'_> {
             if self.cx.stint().is_some_and(Stint::is_over) {
                 rustix::io::write(self.bell, &1u64.to_ne_bytes())?;
             }
+            self.watcher.inspect(|it| it.note_closed_files());
             match self.stream.read(bytes) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock && !self.cx.is_cancelled() => {
                     self.cpu.iter_mut().for_each(|cpu| cpu.poll(self.cx));

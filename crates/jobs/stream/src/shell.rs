@@ -117,7 +117,7 @@ impl<'a> Shell<'a> {
         command.envs(self.input.map(|path| ("LOGSTEP_INPUT", path)));
         // The engine has its own record of the input.
         let folders = self.bash.folders.clone().map(|folders| folders.skipping(self.input));
-        let rules = folders.map(|folders| Rules::for_calls(folders, self.cx));
+        let rules = folders.map(|it| Rules { task: self.task, ..Rules::for_calls(it, self.cx) });
         let streams = [their_stdin.into(), their_stdout.into(), their_stderr.into()];
         let child = self.cx.await_storage(|| spawn(command, streams.map(Some)))?;
         Ok(Running {
@@ -267,6 +267,7 @@ impl Running<'_> {
         self.note_reading()?;
         self.cpu.poll(self.shell.cx);
         self.interim.poll(self.child.watcher(), self.shell.cx);
+        self.child.watcher().inspect(|it| it.note_closed_files());
         if let Some(bytes) = self.memory.poll().filter(|_| !self.exited) {
             self.shell.cx.note_command_memory(bytes);
         }
@@ -368,6 +369,7 @@ impl Drop for Running<'_> {
         }
         if !self.has_succeeded {
             self.child.end();
+            self.child.watcher().inspect(|it| it.end_attempt());
         }
     }
 }

@@ -38,7 +38,9 @@ use logstep_state::{
     cleanup,
     date::unix_ms,
     errors::{may_come_of_a_mount, wrong_mount_in},
-    files, groups, manifests, plans, resume,
+    files, groups, manifests,
+    milestones::Milestone,
+    plans, resume,
 };
 use logstep_store::{anchor::WrongMount, ranges::RangeSet};
 use logstep_timing::Outages;
@@ -214,6 +216,7 @@ impl Committer {
             self.keep_last_copies(loss)?;
         }
         let manifest = entry.manifest().map(Manifest::file);
+        let saves_files = entry.manifest().is_some_and(|it| it.has_appended);
         let receipts = self.save_receipts(change.intake())?;
         let (mut record, mut released) =
             self.phases.record(entry, receipts, progress, mem::take(&mut self.usage), unix_ms());
@@ -227,6 +230,9 @@ impl Committer {
                 cleanup::remove_manifest(&manifest, &folders, &self.writer.log());
             }
         })?;
+        if saves_files {
+            self.leave_milestone();
+        }
         // These links were listed before this record was appended, so none belongs to a later
         // launch.
         let stale_links = mem::take(&mut self.stale_links);
@@ -244,6 +250,15 @@ impl Committer {
         } else {
             Outcome::Unlocated(ledger, damage)
         })
+    }
+
+    /// For the last record. Only named groups' files may be the last copies of their inputs.
+    fn leave_milestone(&self) {
+        if self.runtime.plan.shape.has_named_groups() {
+            let (opening, position) = (&self.writer.opening, self.writer.log_len() - 1);
+            Milestone { epoch: opening.view.epoch, launch: opening.launch.id, position }
+                .leave(&self.runtime.folders);
+        }
     }
 
     fn save_receipts(&mut self, mut intake: Intake) -> Result<Intake> {
@@ -397,6 +412,7 @@ impl Committer {
             unix_ms: unix_ms(),
         };
         self.writer.append(&Record::Sealed(sealed.clone()))?;
+        self.leave_milestone();
         Ok(sealed)
     }
 
@@ -411,8 +427,14 @@ impl Committer {
         sealed.checked.take_if(|_| self.reads_all_last());
         let (folders, view) = (&self.runtime.folders, &self.writer.opening.view);
         // The node's monitor takes traffic for progress.
-        let publish =
-            || output::publish(&self.writer.log(), &sealed, folders.out.traffic().clone());
+        let publish = || {
+            output::publish(
+                self.runtime.job(),
+                &self.writer.log(),
+                &sealed,
+                folders.out.traffic().clone(),
+            )
+        };
         let fate = self.writer.outlast(publish);
         if let Fate::Withdrawn { problem, was_unreadable } =
             fate.map_err(|error| Stop::Sealed(Err(error)))?

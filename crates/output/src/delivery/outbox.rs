@@ -36,9 +36,9 @@ const CLOSED: &str = "closed";
 /// The extension of a folder in an outbox that holds a replaced one, under its own name.
 pub const TRASH: &str = "grave";
 
-/// The name of an epoch's outbox in the depot.
-pub fn name(log: LogId, epoch: Epoch) -> String {
-    format!("{}.{OPEN}", Tag { log, epoch })
+/// The name of an epoch's outbox in the depot. Its stem is that of the epoch's shelf.
+pub fn name(log: LogId, launch: u64, epoch: Epoch) -> String {
+    format!("{}.{OPEN}", Tag { log, epoch }.shelf_name(launch))
 }
 
 /// Makes an outbox.
@@ -56,11 +56,8 @@ pub fn close_before(
     destination: Option<&Path>,
     check_log: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    let own_log = format!("-{:016x}", log.0);
     let is_earlier = |name: &str| match name.rsplit_once('.') {
-        Some((stem, OPEN | CLOSED)) => stem
-            .strip_suffix(&own_log)
-            .is_none_or(|it| it.parse().is_ok_and(|it| Epoch(it) < epoch)),
+        Some((stem, OPEN | CLOSED)) => Tag::parse(stem, log).is_none_or(|(its, _)| its < epoch),
         _ => false,
     };
     refresh(depot);

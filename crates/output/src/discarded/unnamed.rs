@@ -1,4 +1,4 @@
-//! The files that a lost manifest may have named.
+//! The files that a lost manifest or record may have named.
 //!
 //! Nothing tells whose they are, nor tells them from those of failed attempts. So they are all kept, until the
 //! user removes them. They have no checksums, which one host would have to read them for.
@@ -11,7 +11,10 @@ use logstep_collective::view::Epoch;
 use logstep_io::fs;
 use logstep_protocol::{
     file_names::{is_pack, is_part, is_section},
-    saved::{ledger::Ledger, manifest::ManifestId},
+    saved::{
+        ledger::Ledger,
+        manifest::{Manifest, ManifestId},
+    },
 };
 use logstep_state::{
     files::{Folders, epoch_of},
@@ -43,8 +46,28 @@ pub(super) fn find(lost: &[ManifestId], saved: &Ledger, folders: &Folders) -> Re
     for root in [&folders.out, &folders.runs] {
         names.extend(written_in(root.path(), |epoch| lost.iter().any(|it| it.epoch == epoch))?);
     }
-    let others = saved.all_manifests().filter(|it| !lost.contains(&it.id));
-    for named in parallel::map(&Vec::from_iter(others), |it| loose_files(it, folders)) {
+    without_those_of(saved.all_manifests().filter(|it| !lost.contains(&it.id)), names, folders)
+}
+
+/// The names of all that have been written since an `epoch` began, and are not of the work that is `saved`.
+pub(super) fn since(
+    epoch: Epoch,
+    saved: Option<&Ledger>,
+    folders: &Folders,
+) -> Result<Vec<String>> {
+    let mut names = BTreeSet::new();
+    for root in [&folders.out, &folders.runs] {
+        names.extend(written_in(root.path(), |it| it >= epoch)?);
+    }
+    without_those_of(saved.into_iter().flat_map(Ledger::all_manifests), names, folders)
+}
+
+fn without_those_of<'a>(
+    manifests: impl Iterator<Item = &'a Manifest>,
+    mut names: BTreeSet<String>,
+    folders: &Folders,
+) -> Result<Vec<String>> {
+    for named in parallel::map(&Vec::from_iter(manifests), |it| loose_files(it, folders)) {
         match named {
             Err(Error::Damaged { .. }) => {}
             named => named?.iter().for_each(|name| _ = names.remove(name)),
@@ -54,7 +77,7 @@ pub(super) fn find(lost: &[ManifestId], saved: &Ledger, folders: &Folders) -> Re
 }
 
 /// The names of the files for the output that nodes have written below a `root`, in the epochs that are `wanted`.
-pub(super) fn written_in(root: &Path, wanted: impl Fn(Epoch) -> bool) -> Result<BTreeSet<String>> {
+fn written_in(root: &Path, wanted: impl Fn(Epoch) -> bool) -> Result<BTreeSet<String>> {
     let (mut epochs, mut names) = (entries_in(root)?, BTreeSet::new());
     epochs.retain(|it| it.extension().is_none() && epoch_of(&name_of(it)).is_some_and(&wanted));
     for epoch in epochs {

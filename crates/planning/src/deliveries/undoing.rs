@@ -10,7 +10,7 @@ use logstep_io::fs;
 use logstep_output::{
     access::close_as,
     delivery::{outbox, parcel::mark_of},
-    replaced::{self, Tag, UNDONE},
+    replaced::{self, SHELF, Tag, UNDONE},
     sync_rename,
 };
 use logstep_protocol::{
@@ -76,7 +76,7 @@ fn undo_epoch(
         })?;
     }
 
-    let shelf = tag.shelf_in(destination);
+    let shelf = destination.join(SHELF).join(tag.shelf_name(launch.id));
     let (undone, replaced) = (shelf.with_extension(UNDONE), replaced::entries_in(&shelf)?);
     let replaced = HashSet::<PathBuf>::from_iter(replaced);
     for (slot, name) in planned.slots.names() {

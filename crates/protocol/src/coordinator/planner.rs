@@ -347,11 +347,12 @@ impl Planner {
     ) -> Option<(&'m MemberHost, Rank)> {
         let request = self.requests.get(&key)?;
         let mut busy = Vec::from_iter(self.live().filter(|it| it.request == key).map(|it| it.host));
-        if busy.len() >= request.wanted(members) {
-            return None;
-        }
-        busy.extend(self.laggard.filter(|_| request.is_fresh()));
-        let host = request.next_host(members, &busy)?;
+        let host = if busy.len() < request.wanted(members) {
+            busy.extend(self.laggard.filter(|_| request.is_fresh()));
+            request.next_host(members, &busy)?
+        } else {
+            request.pacesetter(members).filter(|_| self.experience.longest.is_none())?
+        };
         let load = |rank: &Rank| self.live().filter(|it| it.rank == *rank).count();
         let rank = host.ranks.clone().map(Rank).min_by_key(load)?;
         (load(&rank) < a_node).then_some((host, rank))

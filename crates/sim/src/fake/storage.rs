@@ -85,6 +85,11 @@ impl Server {
         }
     }
 
+    /// What a path leads to.
+    pub fn inode(&self, path: &Path) -> Option<usize> {
+        self.tree.find(path)
+    }
+
     /// Whether a path leads anywhere.
     pub fn exists(&self, path: &Path) -> bool {
         self.tree.find(path).is_some()

@@ -64,6 +64,14 @@ pub enum Stop {
     Other,
 }
 
+/// What a thread has to report.
+pub enum Pending {
+    Stop,
+    End(Exit),
+    /// It has dumped its core, or there is no thread.
+    Other,
+}
+
 impl Tracee {
     /// Stands for any thread that the calling one traces.
     pub const ANY: Self = Self(-1);
@@ -76,7 +84,7 @@ impl Tracee {
 
     /// Waits for the thread that stops next, and leaves that stop to be taken. If it has exited, this
     /// also gives its status, of which its parent cannot have learnt yet.
-    pub fn peek() -> (Self, Option<Exit>) {
+    pub fn peek() -> (Self, Pending) {
         let flags = libc::WEXITED | libc::WNOWAIT | libc::__WALL | libc::__WNOTHREAD;
         // SAFETY: `siginfo_t` holds only numbers, and the call writes only to it.
         unsafe {
@@ -86,11 +94,25 @@ impl Tracee {
             {}
             let next = Some(info.si_pid()).filter(|&it| it > 0).map_or(Self::ANY, Self);
             match info.si_code {
-                libc::CLD_EXITED => (next, Some(Exit::Status(info.si_status()))),
-                libc::CLD_KILLED => (next, Some(Exit::Signal(info.si_status()))),
-                _ => (next, None),
+                libc::CLD_EXITED => (next, Pending::End(Exit::Status(info.si_status()))),
+                libc::CLD_KILLED => (next, Pending::End(Exit::Signal(info.si_status()))),
+                libc::CLD_TRAPPED | libc::CLD_STOPPED => (next, Pending::Stop),
+                _ => (next, Pending::Other),
             }
         }
+    }
+
+    /// Takes a stop that is [pending](Self::peek). It gives nothing if the thread has been killed since, and leaves
+    /// that to be seen by the next look.
+    pub fn take_stop(self) -> Option<Stop> {
+        let flags = libc::WSTOPPED | libc::WNOHANG | libc::__WALL | libc::__WNOTHREAD;
+        // SAFETY: as above.
+        let (id, code) = unsafe {
+            let mut info = mem::zeroed::<libc::siginfo_t>();
+            libc::waitid(libc::P_PID, self.0 as libc::id_t, &mut info, flags);
+            (info.si_pid(), info.si_status())
+        };
+        (id == self.0).then(|| self.stop_of(libc::W_STOPCODE(code)))
     }
 
     /// Starts to trace a process, and has it install a seccomp filter.

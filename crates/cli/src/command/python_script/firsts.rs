@@ -49,7 +49,7 @@ pub struct Scope {
 }
 
 /// Python looks at these again for any import, warning or traceback, though it has loaded its code.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Imports {
     /// Of the user's modules that the script has loaded.
     sources: BTreeSet<PathBuf>,
@@ -90,6 +90,10 @@ impl Stretch {
         Self { unseen, ..Self::default() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty() && self.changed.is_empty()
+    }
+
     /// Adds one record of the watcher's. A file comes twice in that if it was read and then changed.
     pub fn add(&mut self, reads: Vec<Use>) {
         self.before_changes.get_or_insert_with(|| {
@@ -112,7 +116,8 @@ impl Firsts {
     }
 
     /// Adds the table of a step that has run in a `working` folder. Its leader has checked that.
-    pub fn add_step(&mut self, uses: Vec<Use>, working: &Path) -> Result<()> {
+    pub fn add_step(&mut self, mut uses: Vec<Use>, working: &Path) -> Result<()> {
+        uses.retain(is_anothers_writing);
         for (path, found) in self.scope.comparable(uses, true, working)? {
             let says_as_much =
                 |it: &Found| it.by_tasks && (it.version.is_read() || !found.version.is_read());
@@ -123,13 +128,15 @@ impl Firsts {
         Ok(())
     }
 
-    /// Adds the files that single tasks of the latest step have made.
+    /// Adds the files that tasks of the latest step have made. One that is [read back](Version::ReadBack) may be a
+    /// log, and is only held against reads.
     fn add_made(&mut self, made: Vec<Use>) -> Result<()> {
         let as_read = |Use { path, version }| match version {
             Version::Made { content: Some(receipt), .. } => Some(Use {
                 path,
                 version: Version::File { receipt, is_read: receipt.sum.is_some() },
             }),
+            Version::ReadBack(_) => Some(Use { path, version }),
             _ => None,
         };
         let made = made.into_iter().filter_map(as_read).collect();
@@ -186,7 +193,8 @@ impl Firsts {
             return Ok(());
         };
         let working = std::env::current_dir()?;
-        let uses = finished::uses_so_far(state, &working)?;
+        let mut uses = finished::uses_so_far(state, &working)?;
+        uses.retain(is_anothers_writing);
         let own = HashSet::from_iter(finished::changed_by_tasks(state, &working)?);
         firsts.forget(&own);
         for (path, found) in firsts.scope.comparable(uses, true, &working)? {
@@ -315,7 +323,9 @@ impl Scope {
             Version::File { is_read: true, .. } => {
                 !(is_loaded && path.extension().is_some_and(|it| it == "py"))
             }
-            Version::File { .. } | Version::Absent | Version::Folder => is_of_note,
+            Version::File { .. } | Version::Absent | Version::Folder | Version::ReadBack(_) => {
+                is_of_note
+            }
             Version::Listing(_) => {
                 is_of_note && path != working && !is_among(&self.imports.folders)
             }
@@ -332,6 +342,9 @@ impl Scope {
             let how = if old.contains(name) { "no longer has" } else { "now has" };
             return Some(format!("{how} the entry {name}"));
         }
+        if matches!(first.version, Version::ReadBack(_)) && !now.version.is_read() {
+            return None;
+        }
         let [old, new] = [first, now].map(|it| it.version.stamp().map(|it| it.bytes));
         if old.is_some() && old == new && !(first.version.is_read() && now.version.is_read()) {
             return None;
@@ -345,6 +358,11 @@ impl Scope {
         let is_a_readers = ["__pycache__", "-wal", "-shm"].iter().any(|it| name.ends_with(it));
         !(is_hidden(name.as_ref()) || is_a_readers || self.excused.contains(&folder.join(name)))
     }
+}
+
+/// An attempt that reads its own depends on no other's.
+fn is_anothers_writing(used: &Use) -> bool {
+    !matches!(used.version, Version::ReadBack(_))
 }
 
 fn has_other_names(path: &Path) -> bool {

@@ -1,15 +1,15 @@
 //! One `with logstep.Job(...)` of the script: how far it has come, and whether its saved steps hold.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
-use logstep_api::{Aspect, Change, Place, Trust, Version};
+use logstep_api::{Aspect, Change, Place, Trust, Use, Version};
 use logstep_engine::used::finished;
 use logstep_io::sync::{Mutex, MutexGuard};
-use logstep_watch::{Act, Folders};
+use logstep_watch::{Act, Folders, is_database};
 use serde::Serialize;
 
 use super::{
@@ -44,6 +44,8 @@ pub struct Job {
     history: TermLines,
     /// With the last step whose reads it has.
     firsts: Mutex<(Firsts, u64)>,
+    /// The stretches that the script has gone through without leading, each with the step before it.
+    followed: Mutex<VecDeque<(u64, Stretch)>>,
     /// The ledger and the history lie in it.
     held: HeldFolder,
 }
@@ -149,6 +151,7 @@ impl Job {
             pass: Mutex::default(),
             history: lines("history"),
             firsts: Mutex::default(),
+            followed: Mutex::default(),
             held,
         })
     }
@@ -514,6 +517,13 @@ impl Job {
         Ok(())
     }
 
+    /// Those of some paths that the job has not changed since a step began.
+    pub fn untouched(&self, step: u64, working: &Path, paths: &mut Vec<PathBuf>) -> Result<()> {
+        let ledger = self.loaded_ledger()?;
+        paths.retain(|it| !ledger.has_changed(&real(&working.join(it)), Moment::of_step(step)));
+        Ok(())
+    }
+
     /// Its state folder and its output, without links.
     pub fn own_folders(&self) -> [PathBuf; 2] {
         self.own_folders.0.clone()
@@ -556,9 +566,31 @@ impl Job {
         self.held.join(&format!("step-{step}.working"))
     }
 
-    /// In the lead. Holds the job to one version of each input, up to the end of a stretch of the script's.
-    pub fn add_stretch(&self, mut stretch: Stretch, imports: Imports) -> Result<()> {
-        let added = self.in_pass(|pass, latest| {
+    /// Holds the job to one version of each input, up to the end of a stretch of the script's. A follower
+    /// keeps its stretches until it leads.
+    pub fn add_stretch(&self, stretch: Stretch, imports: Imports) -> Result<()> {
+        let (latest, mut followed) = (self.progress().step, self.followed.lock());
+        if self.pass.lock().is_none() {
+            followed.push_back((latest, stretch));
+            return Ok(());
+        }
+        // A successor ends its stretch twice. To add it again would forget what the step has made.
+        let is_repeated = followed.back().is_some_and(|it| it.0 == latest) && stretch.is_empty();
+        while let Some((step, earlier)) = followed.front().cloned() {
+            self.add_stretch_after(step, earlier, imports.clone())?;
+            followed.pop_front();
+        }
+        if is_repeated { Ok(()) } else { self.add_stretch_after(latest, stretch, imports) }
+    }
+
+    /// As the script starts again from its first line.
+    pub fn restart(&self) {
+        *self.progress() = Progress::default();
+        self.followed.lock().clear();
+    }
+
+    fn add_stretch_after(&self, latest: u64, mut stretch: Stretch, imports: Imports) -> Result<()> {
+        let added = self.in_pass(|pass, _| {
             let (firsts, last) = &mut *self.firsts.lock();
             let excused = [&self.ignored, &pass.outset.assumed, &self.own_folders.0[..]].concat();
             let beside = self.own_folders.0[1].parent().map(PathBuf::from);
@@ -578,10 +610,12 @@ impl Job {
                     &self.state_of(latest),
                     &self.working_of(latest)?,
                 )?;
-                let mut others = HashSet::<&Path>::from_iter(several.iter().map(AsRef::as_ref));
                 let later = pass.history.changed_by_tasks_since(latest + 1);
-                others.extend(later.chain(&stretch.unseen).map(PathBuf::as_path));
+                let others =
+                    HashSet::<&Path>::from_iter(later.chain(&stretch.unseen).map(PathBuf::as_path));
                 made.retain(|it| !it.path.ancestors().any(|it| others.contains(it)));
+                let several = HashSet::<&Path>::from_iter(several.iter().map(AsRef::as_ref));
+                made = self.as_left_by(latest, made, &several)?;
             }
             let since = latest.min(*last + 1);
             stretch.unseen.extend(pass.history.changed_by_tasks_since(since).cloned());
@@ -591,6 +625,23 @@ impl Job {
             Ok(firsts.store(&self.held.join(firsts::FILE))?)
         });
         added.unwrap_or(Ok(()))
+    }
+
+    /// No task has seen the last of a file that was appended to, or that `several` have changed. The ledger has.
+    fn as_left_by(&self, step: u64, made: Vec<Use>, several: &HashSet<&Path>) -> Result<Vec<Use>> {
+        let (mut known, others): (Vec<_>, Vec<_>) = made.into_iter().partition(|it| {
+            matches!(it.version, Version::Made { content: Some(_), .. })
+                && !it.path.ancestors().any(|it| several.contains(it))
+        });
+        if !others.is_empty() {
+            let ledger = self.loaded_ledger()?;
+            for path in BTreeSet::from_iter(others.into_iter().map(|it| it.path)) {
+                // Mere readers fold a database's log into it.
+                let left = ledger.left_by(step, &path).filter(|_| !is_database(&path));
+                known.extend(left.map(|it| Use { path, version: Version::ReadBack(it) }));
+            }
+        }
+        Ok(known)
     }
 
     fn state_of(&self, step: u64) -> PathBuf {

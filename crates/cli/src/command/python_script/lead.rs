@@ -184,7 +184,7 @@ impl Lead {
     }
 
     /// At the doors of a series' scripts, and of the hosts of its latest step.
-    fn knock(&self, term: &Term) -> Result<Life> {
+    fn knock(&self, role @ Role { term, .. }: &Role) -> Result<Life> {
         let (step, mut doors) = (logstep_python::latest_step(&self.state), Vec::new());
         if step != self.state {
             doors = Door::of_last_launch(&step)?;
@@ -200,11 +200,31 @@ impl Lead {
             true => is_elsewhere && !doors.is_empty() && life == Life::Shut,
             false => life == Life::Unreachable,
         };
-        if is_unheard && self.place.is_first {
+        if is_unheard && self.place.is_first && !self.has_ended(role, &step)? {
             // It may be only paused. The same command may go on with its work, but none may discard that.
             first_written(&self.held.join("lead/unheard"), ())?;
         }
         Ok(life)
+    }
+
+    /// Whether a series' scripts have all said that they leave. Each takes its engine with it, so the
+    /// hosts of the latest `step` then have nothing to wake.
+    fn has_ended(&self, role: &Role, step: &Path) -> Result<bool> {
+        let list = |name| if_present(fs::read_dir(self.file(role.term.series, name)));
+        // Version 0.2.0 had no doors.
+        let (Some(mut doors), Some(joined)) = (list("doors")?, list("joined")?) else {
+            return Ok(false);
+        };
+        let ranks = joined.collect::<io::Result<Vec<_>>>()?;
+        let has_door = |it: &fs::DirEntry| {
+            it.file_name().to_string_lossy().parse().is_ok_and(|rank: u64| rank < DOORS)
+        };
+        // The hosts of an earlier series' step say nothing of the scripts that have no door.
+        let dates = date_of(&step.join("log")).zip(date_of(&self.term_file(role.term.series)));
+        let is_step_earlier = dates.is_some_and(|(step, series)| step < series);
+        Ok(self.is_gone(role)?
+            && doors.next().is_none()
+            && (is_step_earlier || ranks.iter().all(has_door)))
     }
 
     fn find_role(&self, run: u64, past: &Past) -> Result<Option<Role>> {
@@ -236,7 +256,7 @@ impl Lead {
                         if waited.total >= LOOK_FOR_LIFE
                             && knocked_at.replace(*number) != Some(*number) =>
                     {
-                        self.knock(term)?
+                        self.knock(role)?
                     }
                     _ => Life::Shut,
                 };

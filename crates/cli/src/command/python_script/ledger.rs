@@ -15,13 +15,16 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::Version;
+use logstep_api::{Receipt, Version, parallel};
 use serde::{Deserialize, Serialize};
 
 use super::records::TermLines;
 
 /// A step that changes more paths than this has none of them looked at, and they may change at will.
 pub const SETTLED_A_STEP: usize = 10_000;
+
+/// The smallest of a step's files get a checksum, up to this size in all.
+const SUMMED_A_STEP: u64 = 64 << 20;
 
 /// A point in a job: one of its steps, or the script after that.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,7 +85,11 @@ impl Ledger {
     pub fn settle_step(&mut self, term: u64, step: u64, changed: Vec<PathBuf>) -> Result<()> {
         if changed.len() <= SETTLED_A_STEP {
             let entry = Entry { by: Moment::of_step(step), left: None, was_removed: false };
-            let lines = changed.into_iter().map(|path| self.settled(path, entry.clone()));
+            let left = with_sums(&changed, parallel::map(&changed, |it| Version::of(it).ok()));
+            let lines = changed
+                .iter()
+                .zip(left)
+                .map(|(path, left)| self.settled(path, entry.clone(), left));
             self.append(term, lines.chain([Line::Settled(step)]).collect())?;
         }
         Ok(())
@@ -104,7 +111,9 @@ impl Ledger {
     pub fn settle_script(&mut self, term: u64) {
         let open = std::mem::take(&mut self.open);
         if !open.is_empty() {
-            let lines = open.into_iter().map(|(path, entry)| self.settled(path, entry)).collect();
+            let settled =
+                |(path, entry): (PathBuf, _)| self.settled(&path, entry, Version::of(&path).ok());
+            let lines = open.into_iter().map(settled).collect();
             _ = self.append(term, lines);
         }
     }
@@ -142,7 +151,24 @@ impl Ledger {
         let Ok(now) = Version::of(path) else { return false };
         let latest = self.entry(path).filter(|it| it.by >= since);
         latest.is_some_and(|it| it.left.as_ref().is_none_or(|left| is_alike(left, &now)))
-            || now == Version::Absent && self.has_removed(path, since)
+            || now == Version::Absent
+                && (self.has_removed(path, since) || self.has_folded(path, since))
+    }
+
+    /// The file that a step's tasks have left at a path, unless the job has changed it since.
+    pub fn left_by(&self, step: u64, path: &Path) -> Option<Receipt> {
+        let is_settled = !self.unsettled_steps.contains(&step);
+        match self.entry(path).filter(|it| is_settled && it.by == Moment::of_step(step))?.left {
+            Some(Version::File { receipt, .. }) => Some(receipt),
+            _ => None,
+        }
+    }
+
+    /// Whether a path is the log of a database that the job has written since. SQLite empties the one into
+    /// the other, and no log's removal is noted, since mere readers do that too.
+    fn has_folded(&self, path: &Path, since: Moment) -> bool {
+        let database = path.to_str().and_then(|it| it.strip_suffix("-wal"));
+        database.is_some_and(|it| self.explains(it.as_ref(), since))
     }
 
     /// Whether its latest change of a path was at this moment or later.
@@ -176,10 +202,9 @@ impl Ledger {
         self.entries.as_ref()?.get(path)
     }
 
-    fn settled(&self, path: PathBuf, entry: Entry) -> Line {
-        let left = Version::of(&path).ok();
+    fn settled(&self, path: &Path, entry: Entry, left: Option<Version>) -> Line {
         let was_removed = entry.was_removed || left == Some(Version::Absent);
-        Line::Changed(self.stored(&path), Entry { left, was_removed, ..entry })
+        Line::Changed(self.stored(path), Entry { left, was_removed, ..entry })
     }
 
     fn stored(&self, path: &Path) -> PathBuf {
@@ -215,6 +240,25 @@ impl Ledger {
         lines.into_iter().for_each(|line| self.apply(line));
         file
     }
+}
+
+/// What is `left` at some paths, with a checksum for each of the smallest files.
+fn with_sums(paths: &[PathBuf], mut left: Vec<Option<Version>>) -> Vec<Option<Version>> {
+    let size = |index: usize| Some((left[index].as_ref()?.stamp()?.bytes, index));
+    let mut room = Some(SUMMED_A_STEP);
+    let sizes = BTreeSet::from_iter((0..left.len()).filter_map(size));
+    let small = Vec::from_iter(sizes.into_iter().map_while(|(bytes, index)| {
+        room = room?.checked_sub(bytes);
+        room.map(|_| index)
+    }));
+    for (&index, receipt) in
+        small.iter().zip(parallel::map(&small, |&it| Receipt::of_file(&paths[it])))
+    {
+        if let Ok(receipt) = receipt {
+            left[index] = Some(Version::File { receipt, is_read: false });
+        }
+    }
+    left
 }
 
 /// As far as all hosts can tell.

@@ -181,6 +181,11 @@ enum Action {
         working: PathBuf,
         paths: Vec<PathBuf>,
     },
+    Untouched {
+        step: u64,
+        working: PathBuf,
+        paths: Vec<PathBuf>,
+    },
 }
 
 pub fn answer(mut connection: &UnixStream, script: &Arc<Script>) {
@@ -357,6 +362,10 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         }
         Action::Unexplained { step, working, mut paths } => {
             job.unexplained(step, &working, &mut paths, script.term_in(job).is_some())?;
+            json!(paths)
+        }
+        Action::Untouched { step, working, mut paths } => {
+            job.untouched(step, &working, &mut paths)?;
             json!(paths)
         }
     })

@@ -91,7 +91,8 @@ impl Script {
             script.note_change(path, change);
             Ok(())
         });
-        let watcher = Watcher::attach(thread, Rules { folders, gate: Some(gate), job: None })?;
+        let watcher =
+            Watcher::attach(thread, Rules { folders, gate: Some(gate), job: None, task: None })?;
         watcher.take_for_script();
         let script = Arc::clone(self);
         watcher.observe(Box::new(move |touch| script.guard.admit(&touch, &script)));
@@ -244,7 +245,8 @@ impl Script {
             self.state.lock().jobs.iter().for_each(|job| job.give_up_pass());
         }
         self.guard.take_on(None);
-        self.state.lock().jobs.iter().for_each(|job| *job.progress() = Progress::default());
+        let jobs = self.state.lock().jobs.clone();
+        jobs.iter().for_each(|job| job.restart());
         self.state.lock().changed.clear();
         self.change_pauses(Vec::clear);
     }

@@ -9,6 +9,7 @@ use serde::Serialize;
 ///
 /// - `content`, of a file that was read;
 /// - `left`, the content that the script has then given that file;
+/// - `made`, the same for any file that it has written, or nothing if that is not whole;
 /// - `status`: whether it is there, what kind of thing it is, and the size of a file;
 /// - `listing`, whose answer has `/` between the entries, and NUL between each name and its kind;
 /// - `link`, and those about rights and attributes.
@@ -35,8 +36,10 @@ pub fn in_uses(uses: impl Iterator<Item = Use>, is_own: impl Fn(&Path) -> bool) 
                 }
                 note("left", content(receipt));
             }
-            Version::Made { .. } | Version::Updated | Version::Former(_) | Version::ReadBack(_) => {
+            Version::Made { content: whole, .. } => {
+                note("made", whole.map(content).unwrap_or_default());
             }
+            Version::Updated | Version::Former(_) | Version::ReadBack(_) => {}
             _ if is_own(&path) => {}
             Version::File { receipt, is_read } => {
                 note("status", format!("{} bytes", receipt.stamp.bytes));

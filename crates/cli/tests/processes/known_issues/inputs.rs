@@ -4,6 +4,7 @@ use crate::{
     harness::{
         Job,
         file_faults::{Calls, Fault},
+        wait_until,
     },
     used_files::{assert_resumes, partly_saved},
 };
@@ -33,18 +34,18 @@ fn a_plain_input_that_is_misread_once_changes_no_answer() {
 }
 
 #[test]
-#[should_panic(expected = "half a copy was taken for the whole")]
-fn a_copy_that_a_stalled_attempt_has_left_in_tmp_is_not_used() {
-    let folder = tempfile::tempdir_in("/tmp").unwrap();
-    let copy = folder.path().join("copy");
-    let reduce = format!(
-        "cat >/dev/null; c={}; [ -e $c ] || {{ echo a; mkdir once && sleep 600; echo b; }} >$c; cat $c",
-        copy.display()
-    );
-    let job = Job::grouping(b"key\n").args(["--reduce", &reduce]);
+#[should_panic(expected = "half a file was taken for the whole")]
+fn a_file_that_a_killed_attempt_has_written_in_two_goes_is_not_used() {
+    let wait = "touch waiting; until [ -e go ]; do sleep 0.1; done";
+    let map = format!("[ -e f ] || {{ echo a >f; {wait}; echo b >>f; }}; cat f");
+    let job = Job::grouping(b"key\n").args(["--map", &map, "--host-path", "go"]).comparing();
+    let host = job.start("--threads 1");
+    wait_until("half is written", || job.path("waiting").exists());
+    host.kill();
+    job.sh("touch go");
     let has_failed = !job.run("--threads 1").status.success();
     assert!(
         has_failed || job.sh("cat out/part-*") == "a\nb\n",
-        "half a copy was taken for the whole"
+        "half a file was taken for the whole"
     );
 }

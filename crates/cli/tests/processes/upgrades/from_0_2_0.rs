@@ -64,6 +64,59 @@ fn a_finished_campaign_is_still_finished_with_its_delivered_folders() {
     ));
 }
 
+const GIVE_TO_BOB: &str = "rm -r reads/P0001; sed -i s/^P0001,/bob,/ samples.csv";
+
+#[test]
+fn another_patients_sample_of_the_same_name_takes_no_evidence() {
+    let Some(project) = restore("call") else { return };
+    let call = format!("{CALL} --mix-callers --reuse done --output new");
+    let said = project.sh(&format!("{GIVE_TO_BOB}; ! {call} 2>&1"));
+    assert!(said.contains("done has it as patient P0001's"), "{said}");
+    project.sh(&format!("{call} --assume-unchanged reads/P0001 && {call}"));
+}
+
+#[test]
+fn nor_does_it_in_a_serial_run_or_during_a_top_up() {
+    let Some(project) = restore("call") else { return };
+    let own = "logstep call --reference ref.fa --samples samples.csv --cram --gvcf --mix-callers \
+               --output done --overwrite";
+    project.sh(&format!(
+        "head -c 5000 reads/P0002/00000_R1.fq.gz >cut.fq.gz && echo Z,Z,1,cut.fq.gz, >>samples.csv &&
+         ! {own} && sed -i /^Z/d samples.csv && {GIVE_TO_BOB}"
+    ));
+    for call in
+        [format!("{own} --serial"), format!("{CALL} --mix-callers --reuse done --output new")]
+    {
+        let said = project.sh(&format!("! {call} 2>&1"));
+        assert!(said.contains("done has it as patient P0001's"), "{said}");
+    }
+}
+
+/// See `journal/bugs/reuse-other-patient-same-name.md`.
+#[test]
+#[should_panic(expected = "the evidence is taken")]
+fn nor_does_it_once_the_state_folder_is_deleted() {
+    let project = restore("call").expect("the evidence is taken, but it takes root to show");
+    let call = format!("{CALL} --mix-callers --reuse done --output new");
+    let status =
+        project.sh(&format!("{GIVE_TO_BOB}; rm -r done.state; {call} >&2 || echo refused"));
+    assert!(!status.is_empty(), "the evidence is taken");
+}
+
+/// See `journal/bugs/rerun-blind-host-passes-stale-output.md`.
+#[test]
+#[should_panic(expected = "the stale output is passed")]
+fn a_host_without_the_mount_of_the_reads_passes_no_stale_output() {
+    let project = restore("call").expect("the stale output is passed, but it takes root to show");
+    let call = format!("{CALL} --cram --gvcf --output done");
+    project.sh(&format!(
+        "mv reads/P0001 x && mv reads/P0002 reads/P0001 && mv x reads/P0002 && ! {call}"
+    ));
+    let blind = format!("mount -t tmpfs none reads; {call} >&2 || echo refused");
+    let status = project.sh(&format!("unshare --mount sh -ec '{blind}'"));
+    assert!(!status.is_empty(), "the stale output is passed");
+}
+
 #[test]
 fn an_unfinished_campaign_keeps_its_finished_samples_under_overwrite_too() {
     let Some(project) = restore("call") else { return };

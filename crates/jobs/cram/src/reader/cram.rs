@@ -149,7 +149,7 @@ impl<'a> Cram<'a> {
         let external = blocks.iter().filter(|block| block.kind == EXTERNAL);
         let external = external.map(|block| (block.id, &*block.bytes));
 
-        let letters = if head.contig >= 0 && head.embedded >= 0 {
+        let mut letters = if head.contig >= 0 && head.embedded >= 0 {
             let (_, letters) =
                 external.clone().find(|&(id, _)| id == head.embedded).context(CORRUPT)?;
             Letters::Embedded { start: head.span.start.saturating_sub(1), letters }
@@ -160,7 +160,7 @@ impl<'a> Cram<'a> {
         };
         if head.contig >= 0 && scheme.needs_reference && head.md5 != [0; 16] {
             let span = head.span.start.saturating_sub(1)..head.span.end.saturating_sub(1);
-            self.genome.check(letters, head.contig, span, head.md5)?;
+            letters = self.genome.check(letters, head.contig, span, head.md5)?;
         }
         let streams = Streams::new(&core.bytes, &scheme.blocks, external);
         let (genome, read_groups) = (&self.genome, &*self.read_groups);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Contents, FOLDER, Maker, Manifest, Receipt, manifest::Entry, pack};
 use crate::{
     cram::{self, Checksums},
-    sheet::{Inventory, Paths},
+    sheet::{Digest, Folders, Inventory, Paths, RowSet, Version},
     study::{Sample, Study},
 };
 
@@ -199,6 +199,18 @@ impl Archived {
             pack::check(&self.path(), &self.receipt)?;
         }
         self.cram.map_or(Ok(()), |sums| cram::check_is_whole(&self.output, sample, sums, most_read))
+    }
+
+    /// Whether it was made from just the files of these `sets`, by their names, sizes and dates.
+    pub fn is_of_just(&self, sets: &[RowSet], folders: &Folders) -> bool {
+        let mut reads = Digest::default();
+        for set in sets {
+            let Ok(lanes) = set.lanes(folders) else { return false };
+            for lane in &lanes {
+                reads += Digest::of(lane, &Vec::from_iter(lane.files.iter().map(Version::of)));
+            }
+        }
+        self.receipt.reads == reads
     }
 
     /// What its sample's files held.

@@ -49,6 +49,11 @@ pub struct Section {
 const MAGIC: &[u8] = b"logstep evidence\n";
 
 impl Receipt {
+    /// How many files of reads it was made from. Evidence of format 1 names none.
+    pub fn files(&self) -> usize {
+        Inventory::files_in(self.inventory_bytes)
+    }
+
     fn check(&self, checksum: &Xxh3, path: &Path) -> Result<()> {
         let is_sound = format!("{:032x}", checksum.digest128()) == self.xxh128;
         ensure!(is_sound, damaged(path, "a checksum is wrong"));

@@ -12,7 +12,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_cram::{Limits, Reader, Reference, StoredGroup};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,7 @@ pub fn number(lanes: &mut [Lane], folder: &Path) -> Result<()> {
     let (files, others): (Vec<_>, Vec<_>) =
         lanes.iter_mut().partition(|lane| lane.format == Format::Bam);
     let mut taken: HashSet<_> = others.iter().map(|lane| lane.name.clone()).collect();
+    let count = |path: &Path| read_header(path, |it| it.read_groups().len() as u32);
     let counts = parallel::map_on(8, &files, |lane| count(&folder.join(&lane.files[0].0)));
     let (mut starts, mut extras_of_sample) = (Vec::new(), 0);
     for (lane, count) in files.iter().zip(counts) {
@@ -66,22 +67,44 @@ pub fn number(lanes: &mut [Lane], folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// How many read groups a file has. If it is damaged, that is left for its tasks to report.
-fn count(path: &Path) -> Result<u32> {
+/// Refuses a `sample` whose FASTQ `lanes` have no library, beside a BAM or CRAM file whose library is named after its sample.
+/// `--cram` gives that name to reads without one, so they may be of the same library or not.
+pub fn check_libraries(sample: &str, lanes: &[Lane], folder: &Path) -> Result<()> {
+    let is_unnamed =
+        |it: &&Lane| it.format == Format::Bam && ReadGroup::parse(&it.name).library.is_empty();
+    for path in lanes.iter().filter(is_unnamed).map(|it| folder.join(&it.files[0].0)) {
+        let (groups, samples) = read_header(&path, |it| {
+            let libraries = it.read_groups().iter().map(|it| it.library.clone());
+            (HashSet::<_>::from_iter(libraries), it.samples().to_vec())
+        })?;
+        if let Some(library) = samples.iter().find(|it| groups.contains(it.as_bytes())) {
+            bail!(
+                "sample {sample} has FASTQ rows without a `library`, and {} has the library {library}, which \
+                 may stand for none. Give those rows the `library` {library} if they are of the same one, \
+                 so that duplicates are found between them, or else another",
+                path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Has `take` look at a file's header. If that is damaged, it is left for the file's tasks to report.
+fn read_header<T: Default>(path: &Path, take: impl FnOnce(&Reader) -> T) -> Result<T> {
     const MOST_BYTES: usize = 256 << 20;
     let limits =
         Limits { usual_bytes: MOST_BYTES, most_bytes: MOST_BYTES, take_turn: &|| Box::new(()) };
-    let count = || {
+    let read = || {
         let file = File::open(path)?;
         let size = file.metadata()?.len();
-        anyhow::Ok(Reader::open(file, size, &NoReference, limits)?.read_groups().len() as u32)
+        anyhow::Ok(take(&Reader::open(file, size, &NoReference, limits)?))
     };
     let is_of_storage = |cause: &io::Error| cause.raw_os_error().is_some();
-    match count() {
+    match read() {
         Err(error) if !error.chain().any(|it| it.downcast_ref().is_some_and(is_of_storage)) => {
-            Ok(0)
+            Ok(T::default())
         }
-        count => count.with_context(|| source::unreadable(path)),
+        found => found.with_context(|| source::unreadable(path)),
     }
 }
 

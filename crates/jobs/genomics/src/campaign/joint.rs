@@ -37,6 +37,8 @@ pub struct Joint<'a> {
     pub dictionary: &'a Dictionary,
     pub study: &'a Study,
     pub options: &'a Options,
+    /// Where the sheet's paths start.
+    pub folder: &'a std::path::Path,
 }
 
 /// What the stage before says of one sample.
@@ -104,7 +106,7 @@ impl Joint<'_> {
                     self.note_sample(column, &mut values, &mut output.note)?
                 }
                 EvidenceKey::File { .. } => {
-                    output.note.shared_lanes.add(&mut values, &self.study.samples)?
+                    output.note.shared_lanes.add(&mut values, &self.study.samples, self.folder)?
                 }
                 EvidenceKey::Tile { tile, .. } => {
                     let found = Kinships::of_tile(tile, &mut values, &self.study.samples)?;
@@ -175,7 +177,7 @@ struct Output<'a, W: Write> {
 impl<W: Write> Output<'_, W> {
     /// Only the samples' artefacts know their makers, so the headers come of a key like the rest.
     fn write_headers(&mut self, values: &mut Values) -> Result<()> {
-        let Joint { genome, dictionary, study, options } = self.joint;
+        let Joint { genome, dictionary, study, options, .. } = self.joint;
         let mut makers = Vec::<Maker>::new();
         while let Some(maker) = values.next_value()? {
             makers.push(postcard::from_bytes(maker)?);

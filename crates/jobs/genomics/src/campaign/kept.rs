@@ -1,15 +1,16 @@
-//! Holding each sample's choice against the folders that are kept beside the output.
+//! Holding each sample's choice against the folders that are kept beside the output, or beside or in one that is reused.
 //!
 //! They are no inputs, since users are told to remove them. But one may have the only record of a correction. An
 //! output that has the sample's rows has been held against the folders from before it, and speaks for those.
 
-use std::slice;
+use std::{path::PathBuf, slice};
 
 use anyhow::{Result, ensure};
 use logstep_api::{Kept, Plan, Source, Trust, parallel, shell_word};
 
-use super::{plan, reuse::unless_trouble, work::Rows};
+use super::{delivery::is_destination, plan, reuse::unless_trouble, work::Rows};
 use crate::{
+    Options,
     archive::{Candidate, Catalogue, Choice},
     cram,
     sheet::{Folders, RowSet},
@@ -22,8 +23,8 @@ const THREADS: usize = 8;
 /// What a kept folder has of a sample.
 enum Trace {
     Evidence(Box<Candidate>),
-    /// Perhaps a file that does not say what it was made from.
-    Unknown,
+    /// Perhaps a file in this folder that does not say what it was made from.
+    Unknown(PathBuf),
 }
 
 /// What a sample would be made from.
@@ -42,20 +43,29 @@ pub fn check(
     due: &(dyn Fn(u64) -> bool + Sync),
     kept: &[Kept],
     folders: &Folders,
-    trust: &Trust,
+    options: &Options,
 ) -> Result<()> {
-    let study = plan::study_in(&plan.data)?;
-    let catalogues =
-        parallel::map(kept, |it| Catalogue::open(slice::from_ref(&it.path), None).ok());
+    let (study, trust) = (plan::study_in(&plan.data)?, &options.trust);
+    let catalogues = parallel::map(kept, catalogue_of);
+    let own_destinations =
+        Vec::from_iter(options.reuse.iter().filter(|it| is_destination(it, options)));
     let check = |sources: &&[Source]| {
-        let Some(mut rows) = joined(sources)? else { return Ok(()) };
+        let Some(mut rows) = Rows::joined(sources)? else { return Ok(()) };
         let sample = &study.samples[rows.sets[0].sample() as usize];
-        let is_in_output = rows.candidates.own.candidates.iter().any(Candidate::has_same_rows);
+        let is_in_own = rows.candidates.own.candidates.iter().any(Candidate::has_same_rows);
+        let is_in_output = |Kept { beside, .. }: &Kept| {
+            let Some(output) = beside else { return is_in_own };
+            let is_of_it =
+                |it: &Candidate| it.archived.output.ancestors().take(2).any(|it| it == output);
+            // The folders that the job has delivered itself are no candidates, since its output has the same.
+            is_in_own && own_destinations.contains(&output)
+                || rows.candidates.named.iter().any(|it| is_of_it(it) && it.has_same_rows())
+        };
         let mut traces = Vec::new();
         for (folder, catalogue) in kept.iter().zip(&catalogues) {
-            if folder.is_later || !is_in_output {
+            if folder.is_later || !is_in_output(folder) {
                 let found = Trace::all_of(sample, folder, catalogue.as_ref()).into_iter();
-                traces.extend(found.filter(|it| !it.is_among(&rows)).map(|it| (folder, it)));
+                traces.extend(found.filter(|it| !it.is_among(&rows)));
             }
         }
         if traces.is_empty() {
@@ -68,34 +78,34 @@ pub fn check(
             Choice::Reads(_) => None,
         };
         let intent = Intent { sample, sets: &rows.sets, chosen, folders, trust };
-        traces.iter().try_for_each(|(folder, trace)| intent.check_against(folder, trace))
+        traces.iter().try_for_each(|trace| intent.check_against(trace))
     };
     let groups = plan.sources.chunk_by(|a, b| a.group == b.group).filter(|it| due(it[0].group));
     parallel::map_on(THREADS, &Vec::from_iter(groups), check).into_iter().collect()
 }
 
-/// All rows of the sample that has these `sources`, unless its slot is vacant.
-fn joined(sources: &[Source]) -> Result<Option<Rows>> {
-    let mut all: Option<Rows> = None;
-    for source in sources.iter().filter(|it| !it.is_vacant()) {
-        let rows: Rows = postcard::from_bytes(&source.data)?;
-        match &mut all {
-            Some(all) => all.sets.extend(rows.sets),
-            None => all = Some(rows),
-        }
+/// That of a shelf leaves out the folders that cannot be read.
+fn catalogue_of(Kept { path, shelved, .. }: &Kept) -> Option<Catalogue> {
+    let open = |folder: &PathBuf| Catalogue::open(slice::from_ref(folder), None).ok();
+    if shelved.is_empty() {
+        return open(path);
     }
-    Ok(all)
+    let readable = parallel::map(shelved, |it| open(it).map(|_| it.clone()));
+    Catalogue::open(&Vec::from_iter(readable.into_iter().flatten()), None).ok()
 }
 
 impl Trace {
     /// A `folder` has no `catalogue` if that cannot be read.
     fn all_of(sample: &Sample, folder: &Kept, catalogue: Option<&Catalogue>) -> Vec<Self> {
         let Some(found) = catalogue.map(|it| it.find(sample, false)) else {
-            return vec![Self::Unknown];
+            return vec![Self::Unknown(folder.path.clone())];
         };
-        let [cram, _] = cram::names(&sample.name);
+        let ([cram, _], own) = (cram::names(&sample.name), folder.path.join(&sample.name));
+        if found.is_empty() && folder.shelved.binary_search(&own).is_ok() {
+            return vec![Self::Unknown(own)];
+        }
         if found.is_empty() && !matches!(folder.path.join(cram).try_exists(), Ok(false)) {
-            return vec![Self::Unknown];
+            return vec![Self::Unknown(folder.path.clone())];
         }
         found.into_iter().map(|it| Self::Evidence(it.into())).collect()
     }
@@ -111,7 +121,11 @@ impl Trace {
 }
 
 impl Intent<'_> {
-    fn check_against(&self, Kept { path, .. }: &Kept, trace: &Trace) -> Result<()> {
+    fn check_against(&self, trace: &Trace) -> Result<()> {
+        let path = match trace {
+            Trace::Evidence(own) => &own.archived.output,
+            Trace::Unknown(folder) => folder,
+        };
         let (name, kept) = (&self.sample.name, path.display());
         let source = self.chosen.map_or("the files that are left".into(), |it| {
             it.archived.output.display().to_string()
@@ -128,7 +142,7 @@ impl Intent<'_> {
                 true
             }
             Trace::Evidence(own) => self.chosen.is_some_and(|it| own.has_digest_of(it)),
-            Trace::Unknown => false,
+            Trace::Unknown(_) => false,
         };
         ensure!(
             is_known || !self.rests_on_files_that_are_gone()?,

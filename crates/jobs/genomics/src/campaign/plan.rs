@@ -7,15 +7,15 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use logstep_align::{AltContigs, Genome};
-use logstep_api::{Input, Layout, Plan, Setting, Source};
+use logstep_api::{Input, Layout, Plan, Setting, Source, parallel};
 use logstep_io::fs::unreadable;
 
 use super::{Caller, Campaign, finished, reuse, work::Rows};
 use crate::{
     Options,
     archive::{Catalogue, provenance::Edition},
-    bcftools, cram, digests, index,
-    sheet::{Folders, Sheet},
+    bam, bcftools, cram, digests, index,
+    sheet::{Folders, Format, RowSet, Sheet},
     study::{self, Provenance, Study, TARGETS},
 };
 
@@ -28,7 +28,12 @@ pub fn make(
     own: &BTreeSet<String>,
     saved: Option<&[u8]>,
 ) -> Result<Plan> {
+    let folders = Folders::new(crate::sheet::folder_of(sheet));
     let (mut plan, sheet, study) = without_sources(reference, sheet, options, warn)?;
+    // A CRAM file would pass the wrong libraries on.
+    if options.cram || !options.keep_duplicates {
+        check_top_ups(&sheet, &folders)?;
+    }
     let (candidates, editions) = match saved {
         Some(saved) => candidates_after(saved, &study, options, own)?,
         None => {
@@ -48,6 +53,24 @@ pub fn make(
         plan.inputs.extend(lane_names(&study, &plan.sources)?);
     }
     Ok(plan)
+}
+
+/// [Checks](bam::check_libraries) each sample that has FASTQ rows beside others. Once files of one are gone, it is too late.
+fn check_top_ups(sheet: &Sheet, folders: &Folders) -> Result<()> {
+    let all = sheet.row_sets();
+    let is_mixed = |sets: &&[RowSet]| {
+        [Format::Bam, Format::Fastq]
+            .into_iter()
+            .all(|format| sets.iter().any(|it| it.lacks_library(format)))
+    };
+    let check = |sets: &&[RowSet]| {
+        let lanes = sets.iter().map(|it| it.lanes(folders)).collect::<Result<Vec<_>>>();
+        let Ok(lanes) = reuse::unless_trouble(lanes)? else { return Ok(()) };
+        let lanes = Vec::from_iter(lanes.into_iter().flatten());
+        bam::check_libraries(&sheet.samples[sets[0].sample() as usize], &lanes, folders.root())
+    };
+    let mixed = Vec::from_iter(all.chunk_by(|a, b| a.sample() == b.sample()).filter(is_mixed));
+    parallel::map_on(8, &mixed, check).into_iter().collect()
 }
 
 /// Takes what the outputs that are gone had for each sample from a `saved` plan. A saved sample is then unchanged.

@@ -138,6 +138,41 @@ pub fn check_patients(
     Ok(())
 }
 
+/// The same for a sample that is `due`, and would be taken from an `output` that an `earlier` study has made.
+pub fn check_reused(
+    (output, earlier): (&Path, &Study),
+    (study, sources): (&Study, &[Source]),
+    due: &dyn Fn(u64) -> bool,
+    folders: &Folders,
+    trust: &Trust,
+) -> Result<()> {
+    let patients =
+        HashMap::<_, _>::from_iter(earlier.samples.iter().map(|it| (&it.name, &it.patient)));
+    let other_patient = |it: &Sample| patients.get(&it.name).filter(|old| ***old != it.patient);
+    if study.samples.iter().all(|it| other_patient(it).is_none()) {
+        return Ok(());
+    }
+    for own in sources.chunk_by(|a, b| a.group == b.group).filter(|it| due(it[0].group)) {
+        let Some(mut rows) = Rows::joined(own)? else { continue };
+        let sample = &study.samples[rows.sets[0].sample() as usize];
+        if let Some(patient) = other_patient(sample)
+            && let Some(folder) = folder_in_doubt(&rows.sets, folders, trust)?
+            && let Ok(Choice::Evidence(chosen)) = unless_trouble(rows.choose(folders, trust))?
+            && logstep_io::fs::resolve(&chosen.output)? == logstep_io::fs::resolve(output)?
+            && rows.candidates.find(&chosen)?.sample == sample.name
+        {
+            bail!(
+                "the files of sample {} are gone or have not come, and {} has it as patient {patient}'s. \
+                 If only that name was wrong, say so with --assume-unchanged {}",
+                sample.name,
+                output.display(),
+                shell_word(folder)
+            );
+        }
+    }
+    Ok(())
+}
+
 /// The folder of some `sets` of rows, unless a file is left to compare or the user vouches for it.
 fn folder_in_doubt(sets: &[RowSet], folders: &Folders, trust: &Trust) -> Result<Option<PathBuf>> {
     let folder = folders.root().join(RowSet::common_folder(sets));

@@ -19,7 +19,7 @@ use crate::{
         provenance::{Edition, Recorded},
     },
     cram::ArchivedCram,
-    sheet::{Digest, Folders, RowSet, Version, is_absence},
+    sheet::{Digest, Folders, RowSet, is_absence},
     study::{Sample, Study},
 };
 
@@ -170,15 +170,8 @@ impl Candidates {
     /// Whether some evidence is gone that was made from just the files of these `sets`, by their names, sizes and
     /// dates. Saved work may then stand for it, and its receipts show any other edit.
     pub fn has_lost_that_of(&self, sets: &[RowSet], folders: &Folders) -> bool {
-        let mut reads = Digest::default();
-        for set in sets {
-            let Ok(lanes) = set.lanes(folders) else { return false };
-            for lane in &lanes {
-                reads += Digest::of(lane, &Vec::from_iter(lane.files.iter().map(Version::of)));
-            }
-        }
         let mut named = self.named.iter().map(|it| &it.archived);
-        named.any(|it| it.receipt.reads == reads && matches!(it.path().try_exists(), Ok(false)))
+        named.any(|it| matches!(it.path().try_exists(), Ok(false)) && it.is_of_just(sets, folders))
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Candidate> {

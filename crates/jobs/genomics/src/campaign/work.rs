@@ -10,7 +10,7 @@ use crate::{
     Options,
     archive::{Archived, Choice},
     bam,
-    sheet::{Folders, Lane, RowSet},
+    sheet::{Folders, Lane, Roll, RowSet},
     slice::Slice,
 };
 
@@ -58,6 +58,19 @@ impl Rows {
         all.into_iter().map(source).collect()
     }
 
+    /// All rows of the sample that has these `sources`, unless its slot is vacant.
+    pub fn joined(sources: &[Source]) -> Result<Option<Self>> {
+        let mut all: Option<Self> = None;
+        for source in sources.iter().filter(|it| !it.is_vacant()) {
+            let rows: Self = postcard::from_bytes(&source.data)?;
+            match &mut all {
+                Some(all) => all.sets.extend(rows.sets),
+                None => all = Some(rows),
+            }
+        }
+        Ok(all)
+    }
+
     /// What the sample is made from.
     pub fn choose(&mut self, folders: &Folders, trust: &Trust) -> Result<Choice> {
         renames::choose(&mut self.candidates, &self.sets, folders, trust)
@@ -74,7 +87,8 @@ impl Rows {
         let mut lanes = match choice.map_err(mark)? {
             Choice::Reads(lanes) => lanes,
             Choice::Evidence(archived) => {
-                let data = postcard::to_stdvec(&(slot, &archived, ARCHIVED))?;
+                let roll = archived.inventory()?.roll();
+                let data = postcard::to_stdvec(&(slot, &archived, roll, ARCHIVED))?;
                 let mut item = Item { data, ..Item::file(archived.path())? };
                 // The task reads only its own sample's section of the file.
                 item.files[0].1.bytes = archived.receipt.bytes;
@@ -106,6 +120,14 @@ impl Work {
         let (_, data) = item.data.split_last().filter(|(kind, _)| **kind == ARCHIVED)?;
         let (slot, Archived { receipt, cram, .. }) = postcard::from_bytes::<(u32, _)>(data).ok()?;
         Some(xxh3_64(&postcard::to_stdvec(&(slot, receipt.checksum(), cram.is_some())).ok()?))
+    }
+
+    /// If an item is a sample's evidence, the files that this was made from. Releases up to 0.2.0 did not list them,
+    /// and evidence of format 1 names none.
+    pub fn roll_of(item: &Item) -> Option<Roll> {
+        let (_, data) = item.data.split_last().filter(|(kind, _)| **kind == ARCHIVED)?;
+        let (_, archived, roll) = postcard::from_bytes::<(u32, Archived, Roll)>(data).ok()?;
+        (archived.receipt.files() > 0).then_some(roll)
     }
 
     /// That of an item's task of this `index`.

@@ -37,6 +37,10 @@ pub struct Digest {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory(Vec<Mark>);
 
+/// Enough of an [`Inventory`] to tell whether one of its files is gone: the version and the place of each.
+#[derive(Serialize, Deserialize)]
+pub struct Roll(Vec<[[u8; 8]; 2]>);
+
 /// A hash of a file's name, size and date, as it was when its reads were aligned. It only names the file:
 /// whether another holds the same is for its receipts to say.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -150,6 +154,11 @@ impl AddAssign for Digest {
 }
 
 impl Inventory {
+    /// How many files one has that takes so many `bytes`.
+    pub fn files_in(bytes: u64) -> usize {
+        bytes as usize / size_of::<Mark>()
+    }
+
     /// That of some files, with their `versions`.
     pub fn of(files: &[LaneFile], versions: &[Version]) -> Self {
         Self::sorted(
@@ -206,6 +215,17 @@ impl Inventory {
         let by_place =
             |files: &Self| Self::sorted(files.0.iter().map(|&[_, place, ..]| [place; 4]).collect());
         by_place(self).includes(&by_place(other))
+    }
+
+    /// What a listing keeps of it.
+    pub fn roll(&self) -> Roll {
+        Roll(self.0.iter().map(|&[version, place, ..]| [version, place]).collect())
+    }
+
+    /// Whether it has each file of a `roll`, though that may have changed or moved.
+    pub fn answers(&self, Roll(roll): &Roll) -> bool {
+        let places: HashSet<_> = self.0.iter().map(|[_, place, ..]| place).collect();
+        roll.iter().all(|[version, place]| self.has(Version(*version)) || places.contains(place))
     }
 
     /// Whether a pattern that both have has lost a file of `old`: it has neither changed nor moved.

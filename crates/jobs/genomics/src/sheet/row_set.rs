@@ -71,6 +71,13 @@ impl RowSet {
         self.rows.iter().any(|row| row.format == Format::Bam)
     }
 
+    /// Whether any of its rows of this `format` names no library.
+    pub fn lacks_library(&self, format: Format) -> bool {
+        self.rows.iter().any(|row| {
+            row.format == format && super::ReadGroup::parse(&row.lane).library.is_empty()
+        })
+    }
+
     /// The pattern, or the first file.
     pub fn name(&self) -> &Path {
         self.rows.first().map_or(Path::new(""), Row::first_path)

@@ -43,6 +43,11 @@ pub fn read(path: &Path, samples: &mut [Sample]) -> Result<Vec<String>> {
         let text = String::from_utf8_lossy(&line);
         ensure!(!text.trim().contains('\r'), "its lines end in a bare CR: save it with LF or CRLF");
         match columns(&text)[..] {
+            // The header of one of PLINK 2's `.psam` files, whose columns lie elsewhere.
+            ["#IID", ..] | ["#FID", "IID", "SID", _] => bail!(
+                "its columns must be a family, a person, a father and a mother: convert it with \
+                 `plink2 --psam FILE --make-just-fam`"
+            ),
             _ if text.trim().is_empty() || text.trim().starts_with('#') => {}
             [_, person, father, mother] => {
                 let known = [father, mother].into_iter().filter(|name| !NOBODY.contains(name));
@@ -112,6 +117,15 @@ mod tests {
         std::fs::write(&file, r#""f" "kid" "0" "mum" 1"#).unwrap();
         read(file.path(), &mut samples).unwrap();
         assert_eq!(samples[0].parents, [2]);
+
+        std::fs::write(&file, "#FID\tIID\tPAT\tMAT\nf\tkid\tdad\tmum\n").unwrap();
+        read(file.path(), &mut samples).unwrap();
+        assert_eq!(samples[0].parents, [1, 2]);
+        for psam in ["#IID PAT MAT SEX\nkid dad mum 1", "#FID IID SID PAT MAT\nf kid a dad mum"] {
+            std::fs::write(&file, psam).unwrap();
+            let refusal = read(file.path(), &mut samples).unwrap_err().to_string();
+            assert!(refusal.contains("--make-just-fam"), "{refusal}");
+        }
 
         std::fs::write(&file, "f kid Dad mum\n").unwrap();
         let warnings = read(file.path(), &mut samples).unwrap();

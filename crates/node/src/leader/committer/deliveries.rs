@@ -113,8 +113,9 @@ impl Committer {
             return Ok(Outcome::Output(OutputOutcome::Joining(ops)));
         }
         if let Some(dispatch) = self.dispatch.as_mut().filter(|it| !it.has_outbox) {
-            let (log, epoch) = (self.writer.opening.launch.log, dispatch.epoch);
-            outbox::open(&dispatch.depot.folder.path().join(outbox::name(log, epoch)))?;
+            let launch = &self.writer.opening.launch;
+            let name = outbox::name(launch.log, launch.id, dispatch.epoch);
+            outbox::open(&dispatch.depot.folder.path().join(name))?;
             dispatch.has_outbox = true;
             // This record shows that no later epoch has begun, which would have missed the outbox.
             self.commit(&Change::Delivered(Vec::new()), Progress::default())?;

@@ -131,6 +131,15 @@ impl ListingRequest {
         free.min_by_key(|host| self.asked.iter().filter(|&&asked| asked == host.address).count())
     }
 
+    /// The host whose listing is under review, if that has stalled. It is asked once more, only to show how long a
+    /// listing takes. Its answer is not used.
+    pub fn pacesetter<'m>(&self, members: &'m Members) -> Option<&'m MemberHost> {
+        let is_due =
+            |it: &SocketAddr| self.stalls > 0 && self.has_listed(*it) && !self.asked.contains(it);
+        let lister = self.lone_lister().filter(is_due)?;
+        members.hosts().iter().find(|it| it.address == lister)
+    }
+
     /// Gives the listings to commit, or a message for the user.
     pub fn conclude(&self) -> Result<Vec<Listing>, String> {
         let (lone_lister, listings) = match (self.seconded(), &self.found[..], self.failures.last())

@@ -325,6 +325,24 @@ fn nor_if_the_other_has_just_met_errors_that_pass() {
 }
 
 #[test]
+fn a_review_that_hangs_is_given_up_though_its_epoch_has_seen_no_listing() {
+    let mut alone = Bench::on(1, Bench::new().ledger);
+    alone.list_all(&[]).unwrap();
+    let (mut bench, mut excluded) = (Bench::on(2, alone.ledger), Vec::new());
+    while excluded.is_empty() {
+        assert!(bench.now < Duration::from_secs(150), "the review is held up");
+        let batches = bench.planner.poll_batches(&bench.ledger, &bench.members, bench.now);
+        for (_, batch) in batches.iter().filter(|(rank, _)| *rank == Rank(0)) {
+            excluded.extend(bench.find(batch, 5).unwrap());
+        }
+        bench.now += Duration::from_secs(1);
+        let faults = bench.planner.handle_results(Vec::new(), &bench.members, bench.now);
+        excluded.extend(faults.unwrap().into_iter().map(|(host, _)| host));
+    }
+    assert!(excluded.iter().all(|&host| host == HostId(1)));
+}
+
+#[test]
 fn one_host_of_two_that_lists_nothing_is_excluded() {
     let mut bench = Bench::on(2, Bench::new().ledger);
     let mut excluded = Vec::new();

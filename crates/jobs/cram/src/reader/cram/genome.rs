@@ -1,8 +1,8 @@
 //! The letters that a CRAM's reads are stored as differences from.
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use md5::{Digest, Md5};
 
 use crate::reader::{CORRUPT, Reference, header};
@@ -18,6 +18,8 @@ struct Contig {
     length: u32,
     /// Its number in the reference, if that has the same name, length and MD5.
     number: Option<u32>,
+    /// That of another, with other letters, which fits as well since the header has no MD5.
+    rival: Option<u32>,
 }
 
 /// Where a slice gets its letters from.
@@ -26,6 +28,8 @@ pub enum Letters<'a> {
     /// Its reads have all their bases.
     None,
     Lent,
+    /// From the reference's contig of this number, which has the slice's MD5.
+    Checked(u32),
     /// It holds them itself, from the offset `start` on.
     Embedded {
         start: u64,
@@ -47,8 +51,7 @@ impl<'a> Genome<'a> {
     pub fn new(header: &[u8], reference: &'a dyn Reference) -> Result<Self> {
         let mut genome = Self { reference, contigs: Vec::new() };
         for contig in header::contigs(header) {
-            let contig = contig?;
-            genome.contigs.push(Contig { length: contig.length, number: genome.number(&contig) });
+            genome.contigs.push(genome.look_up(&contig?));
         }
         genome.contigs.shrink_to_fit();
         Ok(genome)
@@ -62,14 +65,19 @@ impl<'a> Genome<'a> {
         self.reference.find(str::from_utf8(contig.name).ok()?, fit).map(|number| number as u32)
     }
 
-    fn number(&self, contig: &header::Contig) -> Option<u32> {
-        self.find(contig, &|length, md5| {
+    fn look_up(&self, contig: &header::Contig) -> Contig {
+        let taken = Cell::new(None);
+        let fits_anew = |length, md5| {
             let has_md5 = |stated| {
                 let stated = str::from_utf8(stated).map(|digits| u128::from_str_radix(digits, 16));
                 stated == Ok(Ok(u128::from_be_bytes(md5)))
             };
-            length == contig.length.into() && contig.md5.is_none_or(has_md5)
-        })
+            let fits = length == u64::from(contig.length) && contig.md5.is_none_or(has_md5);
+            fits && taken.replace(Some(md5)) != Some(md5)
+        };
+        let number = self.find(contig, &fits_anew);
+        let rival = contig.md5.is_none().then(|| self.find(contig, &fits_anew)).flatten();
+        Contig { length: contig.length, number, rival }
     }
 
     /// Fills `out` with a contig's letters from the offset `start` on. Past its end they are `N`.
@@ -78,7 +86,7 @@ impl<'a> Genome<'a> {
             out.fill(b'=');
             return Ok(());
         }
-        let Contig { length, number } = self.contig(contig)?;
+        let Contig { length, number, rival } = self.contig(contig)?;
         let inside = out.len().min(u64::from(length).saturating_sub(start) as usize);
         let (inside, beyond) = out.split_at_mut(inside);
         beyond.fill(b'N');
@@ -89,29 +97,49 @@ impl<'a> Genome<'a> {
             let held = || letters.get(start.checked_sub(first)? as usize..)?.get(..inside.len());
             let held = held().context(CORRUPT)?;
             inside.copy_from_slice(held);
+        } else if let Letters::Checked(number) = from {
+            self.reference.fetch(number as usize, start, inside);
         } else {
+            ensure!(
+                rival.is_none(),
+                "its header has no M5 to tell --reference from --input-reference. Add to its @SQ \
+                 lines the M5 tags that `samtools dict` gives for its own, with `samtools reheader`"
+            );
             let number = number.ok_or(MissingContig(contig as usize))?;
             self.reference.fetch(number as usize, start, inside);
         }
         Ok(())
     }
 
-    /// Checks the letters under a slice against the MD5 that it has for them.
-    pub fn check(&self, from: Letters, contig: i32, span: Range<u64>, md5: [u8; 16]) -> Result<()> {
-        let mut hasher = Md5::new();
+    /// The letters under a slice that have the MD5 which it has for them.
+    pub fn check<'b>(
+        &self,
+        from: Letters<'b>,
+        contig: i32,
+        span: Range<u64>,
+        md5: [u8; 16],
+    ) -> Result<Letters<'b>> {
         if let Letters::Embedded { letters, .. } = from {
-            hasher.update(letters.get(..(span.end - span.start) as usize).context(CORRUPT)?);
-            ensure!(hasher.finalize()[..] == md5, CORRUPT);
-            return Ok(());
+            let letters = letters.get(..(span.end - span.start) as usize).context(CORRUPT)?;
+            ensure!(Md5::digest(letters)[..] == md5, CORRUPT);
+            return Ok(from);
         }
-        let (end, mut piece) = (span.end.min(self.contig(contig)?.length.into()), [0; 16 << 10]);
-        for start in (span.start..end).step_by(piece.len()) {
-            let bytes = piece.len().min((end - start) as usize);
-            self.fetch(from, contig, start, &mut piece[..bytes])?;
-            hasher.update(&piece[..bytes]);
+        let Contig { length, number, rival } = self.contig(contig)?;
+        let (end, mut piece) = (span.end.min(length.into()), [0; 16 << 10]);
+        for from in
+            [number.map_or(from, Letters::Checked)].into_iter().chain(rival.map(Letters::Checked))
+        {
+            let mut hasher = Md5::new();
+            for start in (span.start..end).step_by(piece.len()) {
+                let bytes = piece.len().min((end - start) as usize);
+                self.fetch(from, contig, start, &mut piece[..bytes])?;
+                hasher.update(&piece[..bytes]);
+            }
+            if hasher.finalize()[..] == md5 {
+                return Ok(from);
+            }
         }
-        ensure!(hasher.finalize()[..] == md5, MissingContig(contig as usize));
-        Ok(())
+        bail!(MissingContig(contig as usize))
     }
 
     fn contig(&self, index: i32) -> Result<Contig> {

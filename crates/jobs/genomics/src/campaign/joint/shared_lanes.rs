@@ -2,14 +2,15 @@
 //!
 //! Samples are listed apart, so each sends the checksums of its files to the last stage, where equal ones meet.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use logstep_api::{Emit, FileStamp, Values};
+use logstep_io::fs::unreadable;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{archive::StoredContents, grid::EvidenceKey, study::Sample};
+use crate::{archive::StoredContents, grid::EvidenceKey, sheet::is_absence, study::Sample};
 
 /// A smaller file may be a placeholder without reads.
 const LEAST_BYTES: u64 = 512;
@@ -31,7 +32,8 @@ struct Holder {
 /// For the first few samples that have a file of an earlier one, those two.
 #[derive(Default, Serialize, Deserialize)]
 pub struct SharedLanes {
-    /// Where the very file is mixed with other reads of another patient, whose genotypes are then nobody's.
+    /// Where the very file is mixed with other reads of another patient, whose genotypes are then nobody's, or has
+    /// been moved to another patient.
     mixtures: BTreeMap<u32, [Holder; 2]>,
     /// The rest may be meant, as in a rehearsal with one genome under many names.
     others: BTreeMap<u32, [Holder; 2]>,
@@ -77,8 +79,8 @@ fn for_each_file(
 }
 
 impl SharedLanes {
-    /// Takes the holders of one checksum.
-    pub fn add(&mut self, values: &mut Values, samples: &[Sample]) -> Result<()> {
+    /// Takes the holders of one checksum. Their paths start from `folder`.
+    pub fn add(&mut self, values: &mut Values, samples: &[Sample], folder: &Path) -> Result<()> {
         let person = |it: &Holder| {
             samples.get(it.column as usize).map(|it| it.person).context("a file has no sample")
         };
@@ -87,7 +89,9 @@ impl SharedLanes {
             let holder: Holder = postcard::from_bytes(value)?;
             let earliest = earliest.get_or_insert_with(|| holder.clone());
             let linked = by_identity.entry(holder.identity).or_insert_with(|| holder.clone());
-            if person(linked)? != person(&holder)? && linked.all_files != holder.all_files {
+            if person(linked)? != person(&holder)?
+                && (linked.all_files != holder.all_files || was_moved([linked, &holder], folder)?)
+            {
                 note(&mut self.mixtures, [linked.clone(), holder]);
             } else if earliest.column != holder.column {
                 note(&mut self.others, [earliest.clone(), holder]);
@@ -117,6 +121,20 @@ impl SharedLanes {
         );
         Ok(self.others.values().map(|it| describe(it, "has the same bytes as")).collect())
     }
+}
+
+/// Whether the file of two `holders` has one's path for its only name, and the other's leads nowhere.
+fn was_moved(holders: [&Holder; 2], folder: &Path) -> Result<bool> {
+    let look = |Holder { path, .. }: &Holder| match fs::symlink_metadata(folder.join(path)) {
+        Err(error) if is_absence(&error) => Ok(None),
+        found => found.map(Some).with_context(|| unreadable(&folder.join(path))),
+    };
+    Ok(match (look(holders[0])?, look(holders[1])?) {
+        (Some(file), None) | (None, Some(file)) => {
+            (file.ino(), file.nlink()) == (holders[0].identity.0, 1)
+        }
+        _ => false,
+    })
 }
 
 /// The result does not depend on the order in which pairs come.

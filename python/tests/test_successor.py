@@ -1,0 +1,71 @@
+"""A script that takes a lost first host's place holds the job to what it has read so far."""
+
+import os
+from pathlib import Path
+
+import logstep
+import pytest
+from test_faults import await_true
+from test_lead import ends_of, launch  # noqa: F401
+from test_resumes import Mixed
+
+# The first host is lost after the first reading, and the test may edit the table before the second.
+SCRIPT = """
+    def read(_=0): return [(0, open("table").read())]
+    def extend(_): return [(0, open("table", "a").write("+"))]
+    with logstep.Job("out", suspect_after="5s", **options) as job:
+        first = list(FIRST)
+        IDLE, die(), IDLE
+        open("paused", "w").close(), until("go", 600)
+        job.run(first + list(SECOND))
+"""
+BY_TASKS = "job.run([0], map=read)"
+READINGS = [(BY_TASKS, BY_TASKS), ("read()", BY_TASKS), (BY_TASKS, "read()")]
+
+
+@pytest.fixture
+def outcome(launch):  # noqa: F811
+    def outcome(first, second, text):
+        Path("table").write_text("old")
+        # The lost host has then not come to record what tasks have read.
+        script = SCRIPT.replace("IDLE", "0" if "job" in first else "job.run([(0, 0)])")
+        script = script.replace("FIRST", first).replace("SECOND", second)
+        scripts = launch("", script=script)
+        await_true(lambda: scripts[0].poll() is not None and os.path.exists("paused"))
+        text and Path("table").write_text(text), Path("go").touch()
+        return ends_of(scripts)
+
+    return outcome
+
+
+@pytest.mark.parametrize("first, second", READINGS)
+def test_an_edit_between_two_readings_stops_the_job(outcome, first, second):
+    statuses, said = outcome(first, second, "new")
+    assert statuses == [-9, 1, 1] and "has read two versions" in said, said
+    assert not os.path.exists("out")
+
+
+@pytest.mark.parametrize("first, second", READINGS)
+def test_but_not_a_change_of_the_jobs_own(outcome, first, second):
+    first = f"[*{first}, *job.run([0], map=extend)][:1]"
+    statuses, said = outcome(first, second, None)
+    assert statuses == [-9, 0, 0], said
+    assert [it[:4] for _, it in logstep.read("out")] == ["old", "old+"]
+
+
+def writes(mode):
+    return f"job.run([0], map=lambda n: [(n, open('table', '{mode}').write('own'))])"
+
+
+@pytest.mark.parametrize("mode", "wa")
+@pytest.mark.parametrize("text, status", [("edited", 1), (None, 0)])
+def test_so_it_is_with_a_file_that_tasks_have_written(outcome, mode, text, status):
+    statuses, said = outcome(writes(mode), BY_TASKS, text)
+    assert (statuses, "has read two versions" in said) == ([-9, status, status], status), said
+
+
+@pytest.mark.xfail(strict=True, raises=Mixed, reason="only the lead records what a step has left")
+def test_and_one_that_they_have_appended_to_as_the_first_host_was_lost(outcome):
+    dies_in_step = "setattr(logstep._files.Files, 'settle', lambda *_: die()) or "
+    if outcome(dies_in_step + writes("a"), BY_TASKS, "edited")[0] == [-9, 0, 0]:
+        raise Mixed

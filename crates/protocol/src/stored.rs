@@ -22,7 +22,7 @@ use logstep_api::Item;
 use logstep_store::{log::FORMAT, ranges::RangeSet};
 use serde::{Serialize, de::DeserializeOwned};
 
-use self::schema::{FORMAT_9, FORMAT_10};
+use self::schema::SCHEMAS;
 use crate::{
     message::record::{BadTasks, Record},
     saved::{
@@ -32,7 +32,10 @@ use crate::{
     },
 };
 
-/// Format 9 has no mark. Each of its values starts with a number, and postcard spells none like this.
+/// The one format whose values have no [`MARK`].
+const UNMARKED_FORMAT: u32 = 9;
+
+/// Each unmarked value starts with a number, and postcard spells none like this.
 const MARK: [u8; 2] = [0x80, 0];
 
 /// A type that is stored by itself.
@@ -81,16 +84,17 @@ pub fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
 
 /// As [`decode`], and also gives the bytes after the value.
 pub fn take<T: Stored>(bytes: &[u8]) -> Result<(T, &[u8])> {
-    let Some(marked) = bytes.strip_prefix(&MARK) else {
-        let taken = FORMAT_9.with(|schema| schema.take(bytes));
-        return taken.with_context(|| format!("it is no {} of format 9", T::NAME));
+    let (format, value) = match bytes.strip_prefix(&MARK) {
+        Some(marked) => postcard::take_from_bytes(marked)?,
+        None => (UNMARKED_FORMAT, bytes),
     };
-    match postcard::take_from_bytes(marked)? {
-        (FORMAT, value) => Ok(postcard::take_from_bytes(value)?),
-        (10, value) => {
-            let taken = FORMAT_10.with(|schema| schema.take(value));
-            taken.with_context(|| format!("it is no {} of format 10", T::NAME))
-        }
-        (other, _) => bail!("it has format {other}, and this build reads those up to {FORMAT}"),
+    if format == FORMAT {
+        return Ok(postcard::take_from_bytes(value)?);
     }
+    SCHEMAS.with(|schemas| {
+        let Some(schema) = schemas.iter().find(|it| it.format == format) else {
+            bail!("it has format {format}, and this build reads those up to {FORMAT}")
+        };
+        schema.take(value).with_context(|| format!("it is no {} of format {format}", T::NAME))
+    })
 }

@@ -4,7 +4,7 @@ use std::{fs, ops::Range, path::Path, sync::Arc};
 
 use logstep_api::Item;
 use logstep_protocol::{
-    message::record::Record,
+    message::record::{BadTasks, Record},
     saved::{
         files::{AppendedFile, SavedPart, SavedPiece},
         manifest::Directory,
@@ -27,6 +27,7 @@ fn format_9() -> Registry {
 #[test]
 fn every_shape_of_a_released_type_is_read() {
     examples::read::<Record>();
+    examples::read::<BadTasks>();
     examples::read::<Directory>();
     examples::read::<SavedPiece>();
     examples::read::<AppendedFile>();

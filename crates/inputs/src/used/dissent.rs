@@ -43,6 +43,11 @@ struct Dissent {
 
 logstep_protocol::stored!(Dissent);
 
+#[test]
+fn what_releases_have_stored_is_read() {
+    logstep_protocol::stored::examples::read::<Dissent>();
+}
+
 /// Notes in the work's `folder` that this host has `found` another version than the `jobs`.
 pub fn note(
     anchor: &Anchor,

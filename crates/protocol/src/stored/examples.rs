@@ -3,18 +3,16 @@
 use serde::Serialize;
 use serde_reflection::{ContainerFormat, Format, Named, Registry, VariantFormat};
 
-use super::{
-    MARK, Stored,
-    schema::{FORMAT_9, FORMAT_10},
-    take,
-};
+use super::{MARK, Stored, UNMARKED_FORMAT, schema::SCHEMAS, take};
 
 /// Panics unless today's type reads whatever the releases that had it could write.
 pub fn read<T: Stored>() {
-    FORMAT_10.with(|schema| read_of::<T>(&schema.types, &[MARK[0], MARK[1], 10]));
-    FORMAT_9.with(|schema| {
-        if schema.types.contains_key(T::NAME) {
-            read_of::<T>(&schema.types, &[]);
+    SCHEMAS.with(|schemas| {
+        let has_it = Vec::from_iter(schemas.iter().filter(|it| it.types.contains_key(T::NAME)));
+        assert!(!has_it.is_empty(), "no release has stored a {}", T::NAME);
+        for schema in has_it {
+            let mark = postcard::to_stdvec(&(MARK, schema.format)).expect("it is plain data");
+            read_of::<T>(&schema.types, if schema.format == UNMARKED_FORMAT { &[] } else { &mark });
         }
     });
 }

@@ -9,22 +9,23 @@ use super::{Stored, upgrade};
 
 /// The types of a released format, as `serde-reflection` has traced them.
 pub(super) struct Schema {
+    pub format: u32,
     pub types: Registry,
-    /// Is given each value of a named type, after those within it.
-    upgrade: fn(&str, &mut Value),
 }
 
+/// The schemas of the released formats, by number: those of 0.1.0, 0.2.0 and d638dbd3. The types of the table
+/// of used paths have `used::` before their names.
+const RELEASED: [(u32, &str); 3] = [
+    (9, include_str!("format-9.json")),
+    (10, include_str!("format-10.json")),
+    (11, include_str!("format-11.json")),
+];
+
 thread_local! {
-    /// That of version 0.1.0.
-    pub(super) static FORMAT_9: Schema = Schema {
-        types: serde_json::from_str(include_str!("format-9.json")).expect("a test reads it"),
-        upgrade: upgrade::from_format_9,
-    };
-    /// That of version 0.2.0. The types of the table of used paths have `used::` before their names.
-    pub(super) static FORMAT_10: Schema = Schema {
-        types: serde_json::from_str(include_str!("format-10.json")).expect("a test reads it"),
-        upgrade: |_, _| {},
-    };
+    pub(super) static SCHEMAS: [Schema; RELEASED.len()] = RELEASED.map(|(format, types)| Schema {
+        format,
+        types: serde_json::from_str(types).expect("a test reads it"),
+    });
 }
 
 impl Schema {
@@ -39,7 +40,7 @@ impl Schema {
         Ok(match format {
             Format::TypeName(name) => {
                 let mut value = self.container(name, input)?;
-                (self.upgrade)(name, &mut value);
+                upgrade::to_today(self.format, name, &mut value);
                 value
             }
             Format::Option(inner) if next(input)? => self.value(inner, input)?,

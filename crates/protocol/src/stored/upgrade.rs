@@ -4,8 +4,15 @@ mod stamps;
 
 use ciborium::Value;
 
-/// Turns a value of the type that had this `name` in format 9 into one of today's.
-pub(super) fn from_format_9(name: &str, value: &mut Value) {
+/// Turns a value of the type that had this `name` in a released `format` into one of today's. It is given each
+/// value after those within it.
+pub(super) fn to_today(format: u32, name: &str, value: &mut Value) {
+    if format <= 9 {
+        from_format_9(name, value);
+    }
+}
+
+fn from_format_9(name: &str, value: &mut Value) {
     if name == "Setting" {
         // These named logstep's own code, and barred every other build from the work.
         let codes = ["evidence", "cram", "joint", "stream", "python", "Python module"];

@@ -10,7 +10,7 @@ const MAGIC: &str = "logstep record ";
 /// The version of the state folder's format: of the records, and of the plans, manifests and runs,
 /// which are reached only through records. Raise it when any of them first changes its layout or
 /// meaning after a release. A record of the new format keeps earlier builds out of the log.
-pub const FORMAT: u32 = 11;
+pub const FORMAT: u32 = 12;
 
 /// The first format that was released.
 const OLDEST_FORMAT: u32 = 9;

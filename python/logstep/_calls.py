@@ -138,8 +138,7 @@ class Step:
             try:
                 encoded = _keys.encode(key)
             except TypeError:
-                key = _keys.plain(key)
-                encoded = _keys.encode(key)
+                encoded = _keys.encode(_keys.plain(key))
             if self._combine is not None:
                 values = [self._call("combine", self._combine, key, values)]
             pickled = _dumps((key, values))

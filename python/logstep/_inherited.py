@@ -35,6 +35,11 @@ _PF_FORKNOEXEC = 0x40
 
 def refuse_lost_pools(packages: set[str]) -> None:
     """In the script, before it forks workers whose functions use these packages."""
+    if "duckdb" in packages and _has_opened_duckdb():
+        raise JobFailed(
+            "the script has opened the default connection of `duckdb`, whose threads a worker would "
+            "lack and wait for: call `duckdb.default_connection().close()` before the step"
+        )
     for package in packages & _POOLS.keys():
         for thread in Path("/proc/self/task").iterdir():
             with suppress(OSError):
@@ -43,6 +48,20 @@ def refuse_lost_pools(packages: set[str]) -> None:
                         f"the script has computed with `{package}`, whose threads a worker would "
                         "lack and wait for: move that work into a step, or after the last one"
                     )
+
+
+def _has_opened_duckdb() -> bool:
+    """Its threads have no names. But if asking for the connection starts some, it was not open."""
+    duckdb = sys.modules.get("duckdb")
+    # Earlier versions open it on import, and go on in a fork without their threads.
+    if not duckdb or getattr(duckdb, "__version__", "0.").startswith(("0.", "1.")):
+        return False
+    threads = set(os.listdir("/proc/self/task"))
+    connection = duckdb.default_connection()
+    if set(os.listdir("/proc/self/task")) <= threads:
+        return True
+    connection.close()
+    return False
 
 
 @lru_cache(maxsize=1)

@@ -271,7 +271,8 @@ class Job:
         Args:
             tasks: A sequence, or an earlier step's result, whose pairs are then the tasks.
             map: `map(task)` yields `(key, value)`. Keys are bytes, strings, integers or tuples of
-                those. Values are anything that pickles, and count as they are when yielded.
+                those, and keep their class, such as `bool` or an `IntEnum`.
+                Values are anything that pickles, and count as they are when yielded.
                 Without it, the tasks are the pairs.
             combine: `combine(key, values)` returns one value in place of several that neighbouring
                 tasks made, before they travel.

@@ -7,6 +7,8 @@ anything that could follow instead; a zero within a string is therefore written 
 from __future__ import annotations
 
 import operator
+from contextlib import suppress
+from enum import Enum
 from typing import Any, Tuple, Union
 
 Key = Union[bytes, str, int, Tuple["Key", ...]]
@@ -30,15 +32,18 @@ def encode(key: Key) -> bytes:
 
 
 def plain(key: Any) -> Key:
-    """Turns NumPy's integers and strings, named tuples and the like into the built-in types."""
+    """What an enum, a NumPy integer, a named tuple or the like sorts as. The user gets the key itself."""
+    found: Any = None
     if isinstance(key, tuple):
-        return tuple(plain(item) for item in key)
-    if isinstance(key, str):
-        return "".join(key)
-    if isinstance(key, bytes):
-        return bytes(key)
-    try:
-        return int(operator.index(key))
-    except TypeError:
-        message = f"a key must be bytes, a string, an integer or a tuple of those, not {key!r}"
-        raise TypeError(message) from None
+        found = tuple(plain(item) for item in key)
+    elif isinstance(key, str):
+        found = "".join(key)
+    elif isinstance(key, bytes):
+        found = bytes(memoryview(key))
+    elif hasattr(type(key), "__index__"):
+        with suppress(TypeError):
+            found = int(operator.index(key))
+    # A class with its own idea of equality would be grouped one way in a task, and another way after.
+    if found is None or hash(found) != hash(key) and not isinstance(key, (Enum, tuple)):
+        raise TypeError(f"a key must be bytes, a string, an integer or a tuple of those, not {key!r}")
+    return found

@@ -10,6 +10,7 @@ That is done for three reasons:
 
 from __future__ import annotations
 
+import ast
 import json
 import os
 import re
@@ -23,8 +24,8 @@ from ._own_code import read_sources, source_of
 from ._watcher import WATCHER
 
 _VARIABLE = "LOGSTEP_RESTART"
-# The word, on a line that is no comment.
-_OPTS_OUT = re.compile(rb"(?m)^(?![ \t]*#).*unwatched")
+# As a key of a dict, or as an argument.
+_OPTION = re.compile(r"-*unwatched(=.*)?")
 # What the script has passed on to itself. It is empty unless it has been started again.
 PASSED_ON: dict[str, Any] = json.loads(os.environ.pop(_VARIABLE, "{}"))
 
@@ -42,7 +43,7 @@ _MAIN_FILE = getattr(sys.modules["__main__"], "__file__", "")
 
 def at_import() -> None:
     """Returns only if there is no need to start again, or if it is too late."""
-    sources = b"".join(map(source_of, read_sources().values()))
+    sources = list(map(source_of, read_sources().values()))
     if PASSED_ON:
         if "program" in PASSED_ON:
             _program.choose(PASSED_ON["program"])
@@ -61,12 +62,32 @@ def at_import() -> None:
         _descriptors.observe()
 
 
-def _wants_watching(sources: bytes) -> bool:
+def _wants_watching(sources: list[bytes]) -> bool:
     """A watch cannot be undone, so it is put off unless the code seems to want one."""
-    may_opt_out = _OPTS_OUT.search(sources) or any("unwatched" in it for it in sys.argv)
+    may_opt_out = any(map(_names_the_option, sources)) or any(map(_OPTION.fullmatch, sys.argv[1:]))
     # `multiprocessing` gives the script a second name, and loads it again in its children.
     is_a_child = getattr(sys.modules.get("__mp_main__"), "__name__", "__main__") != "__main__"
-    return b"Job" in sources and not (may_opt_out or is_a_child or _watcher.is_a_session())
+    has_a_job = any(b"Job" in it for it in sources)
+    return has_a_job and not (may_opt_out or is_a_child or _watcher.is_a_session())
+
+
+def _names_the_option(source: bytes) -> bool:
+    """Whether code may pass `unwatched=True`. The word in a sentence does not count."""
+    if b"unwatched" not in source:
+        return False
+    try:
+        nodes = list(ast.walk(ast.parse(source)))
+    except (SyntaxError, ValueError):
+        return False
+    docstrings = {it.value for it in nodes if isinstance(it, ast.Expr)}
+    for node in nodes:
+        if isinstance(node, ast.keyword) and node.arg == "unwatched":
+            if not isinstance(node.value, ast.Constant) or node.value.value:
+                return True
+        elif isinstance(node, ast.Constant) and node not in docstrings:
+            if isinstance(node.value, str) and _OPTION.fullmatch(node.value):
+                return True
+    return False
 
 
 def is_a_script() -> bool:

@@ -6,6 +6,8 @@ import marshal
 import mmap
 from typing import Any
 
+from . import _keys
+
 _BYTES = 4096
 
 
@@ -23,7 +25,7 @@ class Trail:
         self._note(marshal.dumps((task, index)))
 
     def at_key(self, key: Any) -> None:
-        note = marshal.dumps([key])
+        note = marshal.dumps([key if type(key) in (int, str, bytes) else _keys.plain(key)])
         self._note(note if len(note) <= _BYTES else marshal.dumps([f"{key!r:.200}"]))
 
     def read(self) -> str | tuple[int, int]:

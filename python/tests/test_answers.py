@@ -41,6 +41,47 @@ def test_keys_sort_as_in_python_and_values_keep_the_order_of_their_tasks(kind):
     assert list(logstep.read("out")) == sorted(expected.items())
 
 
+@pytest.mark.parametrize(
+    "key",
+    [
+        "n > 1",
+        "list(Letter)[n % 2]",
+        "Level(n % 2)",
+        "np.uint8(200 + n % 2)",
+        "np.str_('ab'[n % 2])",
+        "Cell(n % 2, Letter.A)",
+        "(n > 1, (Level.LOW,))",
+        "[True, 1, 0, False][n]",
+    ],
+)
+def test_a_key_keeps_its_class(run, key):
+    run(f"""
+        import collections, enum, numpy as np
+        Letter = enum.Enum("Letter", dict(A="a", B="b"), type=str)
+        class Level(enum.IntEnum): LOW, HIGH = 0, 1
+        Cell = collections.namedtuple("Cell", "row letter")
+        def describe(key, values): return repr(key), type(key).__name__, key is Letter.A, values
+        groups = dict()
+        for n in range(4): groups.setdefault({key}, []).append(n)
+        with logstep.Job("out", nodes=2, threads=1) as job:
+            found = job.run(range(4), map=lambda n: [({key}, n)], reduce=describe)
+        plain = [describe(*it) for it in sorted(groups.items())]
+        assert [it for _, it in found] == plain == [describe(key, it[3]) for key, it in found]
+    """)
+
+
+@pytest.mark.parametrize("key", ["enum.Enum('Kind', 'A').A", "Name('A')", "(0, Name('A'))", "1.5"])
+def test_or_is_refused(run, key):
+    script = f"""
+        import enum
+        class Name(str):
+            def __eq__(self, other): return self.lower() == other.lower()
+            def __hash__(self): return hash(self.lower())
+        with logstep.Job("out", threads=1) as job: job.run([0], map=lambda n: [({key}, n)])
+    """
+    assert "a key must be" in run(script, status=1)
+
+
 def test_sums_round_alike_on_any_cluster_through_a_chain_of_combiners():
     def spread(pair):
         for step in (1, 7, 49):

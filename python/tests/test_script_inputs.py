@@ -274,9 +274,19 @@ def test_but_not_its_looks_at_a_file_that_a_task_is_writing(run):
     """)
 
 
-def test_a_comment_does_not_put_off_the_watch():
-    script("'old'", before="# It need not be unwatched.\n"), stop()
-    assert shell("JOB").stdout == OLD
+@pytest.mark.parametrize(
+    "before",
+    [
+        "# It need not be unwatched.",
+        '"""Counts the unwatched films."""',
+        "def count():\n    'unwatched'",
+        "unwatched = 'films, unwatched'",
+        "def later(): return dict(unwatched=False)",
+    ],
+)
+def test_the_word_unwatched_does_not_put_off_the_watch(before):
+    script("open('v').read()", before=before + "\n"), write("v", "old"), stop("JOB unwatched.txt")
+    assert shell("JOB unwatched.txt").stdout == OLD
 
 
 @pytest.mark.parametrize(

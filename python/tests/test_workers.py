@@ -133,6 +133,35 @@ def test_a_script_keeps_what_it_read_from_stdin_before_the_import(monkeypatch, r
     assert os.popen(f"seq 3 | {sys.executable} job.py").read() == "3\n"
 
 
+# Like DuckDB 2, it starts unnamed threads with its default connection, and a query needs them.
+DUCKDB = """
+import concurrent.futures
+__version__, pools = "2.0.1", []
+class Connection:
+    def close(self): pools.pop().shutdown()
+def default_connection():
+    if not pools:
+        pools.append(concurrent.futures.ThreadPoolExecutor(1)), pools[0].submit(int).result()
+    return Connection()
+def sql(query): return default_connection() and pools[0].submit(int, query).result(timeout=5)
+"""
+
+
+@pytest.mark.parametrize(
+    "before, status",
+    [("duckdb.sql(1)", 1), ("duckdb.sql(1), duckdb.default_connection().close()", 0), ("", 0)],
+)
+def test_workers_do_not_wait_for_the_threads_of_the_scripts_duckdb(run, before, status):
+    os.mkdir("site-packages"), Path("site-packages/duckdb.py").write_text(DUCKDB)
+    script = f"""
+        sys.path.append("site-packages")
+        import duckdb
+        {before}
+        with logstep.Job("out", threads=1) as job: job.run([0], map=lambda n: [(n, duckdb.sql(n))])
+    """
+    assert ("default_connection().close()" in run(script, status=status)) == status
+
+
 def test_a_script_without_srun_in_an_allocation_gets_one_warning(run, monkeypatch):
     monkeypatch.setenv("SLURM_JOB_NUM_NODES", "4")
     said = run("""

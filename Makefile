@@ -7,22 +7,22 @@ TEST_PACKAGES := acl bcftools bwa dwgsim freebayes multiqc plink2 python3 samtoo
 	bzip2 xz-utils zip zstd \
 	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
 	python3-cloudpickle python3-h5py python3-joblib python3-numpy python3-pandas python3-scipy \
-	python3-matplotlib python3-numba python3-pytest python3-pytest-xdist python3-venv sqlite3 \
+	python3-matplotlib python3-numba python3-pytest python3-venv sqlite3 \
 	munge openmpi-bin slurm-wlm snakemake util-linux xfsprogs
 
 FILE_SYSTEM_PACKAGES := busybox-static cpio e2fsprogs glusterfs-client glusterfs-server iproute2 kmod \
 	nfs-kernel-server qemu-system-x86
 
 IS_ROOT := $(filter 0,$(shell id -u))
-CARGO_TEST := cargo test --workspace --locked --no-fail-fast
-TEST_FOLDERS := $(wildcard crates/*/tests crates/jobs/*/tests)
-TEST_ROOTS := $(wildcard $(TEST_FOLDERS:=/*.rs) $(TEST_FOLDERS:=/*/main.rs))
-INTEGRATION_TESTS := $(sort $(basename $(notdir $(TEST_ROOTS:/main.rs=))))
+
+# Most tests wait more than they compute. .config/nextest.toml has those that do not.
+SLOTS := $(shell echo $$((2 * $$(nproc))))
+NEXTEST := cargo nextest run --workspace --locked --test-threads $(SLOTS)
 
 # So that a commit passes or fails every time. A plain `cargo test` tries new cases in each run.
 export PROPTEST_RNG_SEED ?= 1
 
-.PHONY: build wheel demo test test-processes test-longest test-crates test-file-systems test-gluster test-nfs test-promises simulate lint
+.PHONY: build wheel demo test test-tools test-crowded test-quiet test-examples test-old-bugs simulate lint
 
 build:
 	@scripts/need-packages.sh $(BUILD_PACKAGES)
@@ -36,52 +36,24 @@ demo:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(DEMO_PACKAGES)
 	cargo run --release --locked --bin logstep -- demo --output scratch/demo
 
-# Most tests wait more than they compute, so the parts run side by side. The emulated NFS hosts need cores of their own.
-test:
+# Its parts run one after another, and all run even if one fails.
+test: test-tools
+	@$(MAKE) --no-print-directory lint
+	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-crowded test-quiet test-examples test-old-bugs
+
+test-tools:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES) $(if $(IS_ROOT),$(FILE_SYSTEM_PACKAGES))
-	$(CARGO_TEST) --no-run
-	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync \
-		test-processes test-longest test-crates lint test-promises
-	@$(MAKE) --no-print-directory --jobs --keep-going --output-sync test-file-systems
+	@cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest
+
+test-crowded test-quiet: test-%:
+	$(NEXTEST) --profile $*
+
+# Those in the crates' documentation.
+test-examples:
+	cargo test --workspace --locked --doc
+
+test-old-bugs:
 	scripts/old-bugs.py --together
-
-# Tests start in the order of their names. These wait for minutes, and would end long after the rest.
-LONGEST_TESTS := overwrite::a_run_that_is_paused_at_any_step sick_hosts::leaders_whose_commits_hang \
-	sick_hosts::an_error_that_every_leader_meets unreadable::a_part_whose_read_hangs
-
-test-processes:
-	$(CARGO_TEST) --test processes -- $(addprefix --skip ,$(LONGEST_TESTS))
-
-test-longest:
-	$(CARGO_TEST) --test processes -- $(LONGEST_TESTS)
-
-test-crates:
-	$(CARGO_TEST) --lib --bins $(addprefix --test ,$(filter-out processes,$(INTEGRATION_TESTS)))
-	$(CARGO_TEST) --doc
-	scripts/old-bugs.py --dry-run
-
-# A job whose leader is killed, on other people's file systems. It runs the program that `test` has built.
-test-file-systems: test-gluster test-nfs
-
-test-gluster test-nfs: test-%:
-ifdef IS_ROOT
-	rig/file-systems/$*.sh target/tmp/$* target/debug/logstep
-else
-	@echo "*** SKIPPED $*: it needs root ***"
-endif
-
-# A few seeds of check/, held to the promises that no timing can excuse. It runs the program that `test` has built.
-test-promises:
-	rm -rf target/tmp/promises
-	check/odd_reads.py target/tmp/promises/reads --binary target/debug/logstep --count 3
-	check/chores.py target/tmp/promises/chores --binary target/debug/logstep --count 64
-ifdef IS_ROOT
-	check/campaigns.py target/tmp/promises/histories --binary target/debug/logstep --count 3 \
-		--promises right_answer outputs_stay_whole saved_stays_saved finishes \
-		deliveries_are_right deliveries_are_final
-else
-	@echo "*** SKIPPED the campaigns' histories: they need root ***"
-endif
 
 # Far more seeds and fuzz cases than `make test` runs. It takes about an hour and a half of one core.
 simulate:
@@ -96,6 +68,7 @@ simulate:
 lint:
 	@scripts/need-packages.sh python3-venv
 	scripts/lint-python.sh
+	scripts/old-bugs.py --dry-run
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --locked

@@ -30,7 +30,6 @@ fn a_few_nodes_equal_the_pipeline() {
 
 #[test]
 fn many_nodes_equal_the_pipeline() {
-    let _turn = machine::take_turn(8);
     for job in [awkward(Pipeline::default()), awkward(COMMANDS)] {
         for nodes in [64, 257] {
             job.check(&format!("--nodes {nodes} --memory 32MiB"));

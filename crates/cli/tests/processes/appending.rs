@@ -5,7 +5,7 @@ use rustix::io::Errno;
 use crate::harness::{
     Job, Signal,
     file_faults::{Calls, Fault},
-    machine, procfs, wait_until,
+    procfs, wait_until,
 };
 
 fn job() -> Job {
@@ -30,7 +30,7 @@ fn start_and_hold(job: &Job) -> Vec<crate::harness::Host> {
 
 #[test]
 fn each_byte_is_written_once_and_read_once() {
-    let (_turn, job) = (machine::take_turn(4), job());
+    let job = job();
     job.finish(job.start_hosts(&[3, 2, 3], "--threads 2 --memory 1GiB"));
     let output = job.reported("output_bytes");
     for traffic in ["storage_written_bytes", "storage_read_bytes"] {
@@ -41,7 +41,7 @@ fn each_byte_is_written_once_and_read_once() {
 
 #[test]
 fn a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_same_files() {
-    let (_turn, job) = (machine::take_turn(2), job().args(["--ponder", "90"]));
+    let job = job().args(["--ponder", "90"]);
     job.finish([job.start("--nodes 2 --threads 1 --memory 1GiB --save-every 1s")]);
     let waves = job.sh(r#"grep -Eo '"stage": ?1' out.state/report.json"#);
     assert!(waves.lines().count() > 2, "there was only one wave");
@@ -49,7 +49,7 @@ fn a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_sam
 
 #[test]
 fn files_and_groups_may_be_larger_than_memory() {
-    let (_turn, job) = (machine::take_turn(2), job());
+    let job = job();
     job.args(["--values", "150"]).check("--nodes 2 --threads 1 --memory 16MiB");
 }
 
@@ -65,7 +65,7 @@ fn what_a_failed_call_has_had_written_ahead_does_not_count() {
 
 #[test]
 fn a_damaged_file_costs_only_its_own_group() {
-    let (_turn, job) = (machine::take_turn(4), job());
+    let job = job();
     let hosts = start_and_hold(&job);
     job.sh("printf x | dd conv=notrunc of=$(find out.state/out -name '*.part' -size 980000c); rm mapped hold");
     job.finish(hosts);
@@ -74,7 +74,7 @@ fn a_damaged_file_costs_only_its_own_group() {
 
 #[test]
 fn so_it_does_after_the_seal_though_a_cached_listing_hides_the_withdrawn_folder() {
-    let (_turn, job) = (machine::take_turn(2), Job::new().args(["./logstep"]));
+    let job = Job::new().args(["./logstep"]);
     job.sh("cp $(command -v appending) logstep");
     let options = "--nodes 1 --threads 2 --memory 1GiB";
     let _killed =
@@ -86,7 +86,7 @@ fn so_it_does_after_the_seal_though_a_cached_listing_hides_the_withdrawn_folder(
 
 #[test]
 fn saved_files_outlive_their_hosts() {
-    let (_turn, job) = (machine::take_turn(4), job());
+    let job = job();
     start_and_hold(&job).into_iter().for_each(|host| host.kill());
     job.sh("rm hold mapped");
     job.check("--nodes 3 --threads 1");
@@ -105,7 +105,7 @@ fn joining_job() -> Job {
 
 #[test]
 fn a_later_launch_does_not_join_a_file_again() {
-    let (_turn, job) = (machine::take_turn(2), joining_job());
+    let job = joining_job();
     let last = Calls::first("pwrite64", "*.staging/checksums.tsv");
     let _killed = job.start_faulty(last, Fault::Kill, TIGHT).wait();
     job.assert_no_output();
@@ -116,7 +116,7 @@ fn a_later_launch_does_not_join_a_file_again() {
 
 #[test]
 fn after_a_failure_past_the_seal_no_joined_file_is_left_to_read() {
-    let (_turn, job) = (machine::take_turn(2), joining_job());
+    let job = joining_job();
     // The second names go between the seal and the last check.
     let _killed = job.start_faulty(Calls::first("unlink", "*.joined"), Fault::Kill, TIGHT).wait();
     job.assert_no_output();
@@ -130,7 +130,7 @@ fn after_a_failure_past_the_seal_no_joined_file_is_left_to_read() {
 
 #[test]
 fn a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_output() {
-    let (_turn, job) = (machine::take_turn(2), Job::new().args(["./logstep"]));
+    let job = Job::new().args(["./logstep"]);
     job.sh("cp $(command -v appending) logstep");
     let options = "--nodes 1 --threads 2 --memory 1GiB";
     let _killed =
@@ -143,7 +143,7 @@ fn a_client_that_keeps_its_listing_does_not_lose_the_sound_files_of_a_withdrawn_
 
 #[test]
 fn a_lone_host_finds_a_bit_of_a_large_output_that_flips_after_the_seal() {
-    let (_turn, job) = (machine::take_turn(2), Job::new().args(["./logstep"]));
+    let job = Job::new().args(["./logstep"]);
     job.sh("cp $(command -v appending) logstep");
     let last_check = Calls::first("pread64", "*.staging/checksums.tsv");
     let host = job.start_faulty(last_check, Fault::Stop, "--nodes 2 --threads 1 --memory 1GiB");

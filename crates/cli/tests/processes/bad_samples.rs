@@ -2,7 +2,7 @@
 
 use crate::{
     delivery::{assert_as_fresh, campaign_of, run_afresh},
-    harness::{Job, machine},
+    harness::Job,
     last_copy::{CALL, project},
 };
 
@@ -12,7 +12,6 @@ fn failed_attempts(job: &Job) -> usize {
 
 #[test]
 fn one_verdict_covers_the_rest_of_a_lane_that_is_cut_short() {
-    let _turn = machine::take_turn(4);
     let job = campaign_of("--patients 3 --genome-size 300k --depth 30 --task-pairs 1000000")
         .args(["--task-size", "32KiB"]);
     let lane = "reads/P0001/00000_R2.fq.gz";
@@ -81,7 +80,6 @@ fn a_late_sample_holds_back_no_other_that_is_added_to_a_finished_output() {
 
 #[test]
 fn a_sample_that_is_found_bad_in_the_last_of_several_waves_holds_back_nobody() {
-    let _turn = machine::take_turn(4);
     let job = campaign_of("--patients 3 --genome-size 2M --depth 20 --task-pairs 20000");
     job.sh("for mate in 1 2; do cp reads/P0001/00000_R$mate.fq.gz copy_R$mate.fq.gz; done
             sed -i '2a P0001,P0001,copy,copy_R1.fq.gz,copy_R2.fq.gz' sheet.csv");

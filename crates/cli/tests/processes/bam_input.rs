@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{Job, machine};
+use crate::harness::Job;
 
 /// Each read with its number in its pair, as `samtools fastq` gives them.
 const READS: &str = "samtools fastq -N --reference $REF - 2>/dev/null | paste - - - - | sort";
@@ -41,7 +41,6 @@ const SHUFFLED: &str = "{ samtools view -H all.bam; samtools view all.bam | shuf
 
 #[test]
 fn every_read_comes_back_with_its_mate_from_any_order_and_format() {
-    let _turn = machine::take_turn(8);
     let mut job = campaign().args(["--task-size", "1GiB"]);
     for make in [
         "cat all.bam".to_owned(),
@@ -65,7 +64,6 @@ fn every_read_comes_back_with_its_mate_from_any_order_and_format() {
 
 #[test]
 fn strays_that_are_lost_or_damaged_are_found_again() {
-    let _turn = machine::take_turn(8);
     let job = campaign().args(["--task-size", "20KiB"]);
     job.sh(&format!("{SHUFFLED} | samtools view -b >in"));
     let host = job.start("--nodes 1 --threads 1 --save-every 1ms");
@@ -78,7 +76,6 @@ fn strays_that_are_lost_or_damaged_are_found_again() {
 
 #[test]
 fn a_file_that_is_damaged_or_needs_another_reference_is_refused_by_name() {
-    let _turn = machine::take_turn(8);
     let job = campaign().args(["--task-size", "500KiB"]);
     job.sh("samtools sort all.bam | samtools view -C -T ref.fa >all.cram
             sed '100y/ACGT/CGTA/' ref.fa >other.fa");
@@ -128,7 +125,6 @@ fn cram_without_m5(job: &Job, reference: &str, options: &str) {
 
 #[test]
 fn a_cram_without_m5_gets_the_reference_that_its_slices_name_or_is_refused() {
-    let _turn = machine::take_turn(8);
     let job = campaign();
     for reference in ["ref.fa", "other.fa"] {
         cram_without_m5(&job, reference, "multi_seq_per_slice=0");
@@ -150,7 +146,6 @@ fn a_cram_without_m5_gets_the_reference_that_its_slices_name_or_is_refused() {
 #[test]
 #[should_panic(expected = "it is decoded with the wrong letters")]
 fn a_cram_without_any_md5_is_not_decoded_with_a_reference_that_merely_has_its_lengths() {
-    let _turn = machine::take_turn(8);
     let job = campaign();
     cram_without_m5(&job, "other.fa", "multi_seq_per_slice=1,seqs_per_slice=1000000");
     _ = job.run("--serial");

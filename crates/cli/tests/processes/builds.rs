@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
-use crate::harness::{Host, Job, MIB, data, machine};
+use crate::harness::{Host, Job, MIB, data};
 
 const SMALL: &str = "--nodes 1 --threads 1 --memory 32MiB --save-every 10ms";
 
@@ -95,7 +95,6 @@ fn assert_serial_records_with(job: &Job, joint_digest: &str) {
 
 #[test]
 fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller() {
-    let _turn = machine::take_turn(2);
     let job = campaign("");
     let [evidence, joint] = ["evidence", "joint"].map(|code| OtherBuild::new(&job, code));
     // A sample that cannot be read keeps the job from finishing.
@@ -120,7 +119,6 @@ fn a_campaign_resumes_with_another_joint_genotyper_but_not_with_another_caller()
 
 #[test]
 fn mix_callers_keeps_finished_samples_and_records_the_version_of_each() {
-    let _turn = machine::take_turn(2);
     let job = campaign("").args(["--gvcf"]);
     let other = OtherBuild::new(&job, "evidence");
     let break_last = "cd sim/reads/P0006 && mv 00000_R1.fq.gz sound && echo junk >00000_R1.fq.gz";

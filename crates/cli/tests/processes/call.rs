@@ -38,14 +38,12 @@ fn assert_one_answer(job: &Job) {
 
 #[test]
 fn any_number_of_nodes_gives_the_serial_vcf_even_across_a_kill() {
-    let _turn = machine::take_turn(8);
     assert_one_answer(&campaign(COHORT).0);
 }
 
 #[test]
 fn so_it_does_with_bcftools_as_the_caller() {
     if have("bcftools", "/usr/bin/bcftools") {
-        let _turn = machine::take_turn(8);
         let (job, _data) = campaign(COHORT);
         let job = job.args(["--caller", "bcftools"]);
         job.run("--serial").assert_success();
@@ -298,7 +296,6 @@ fn simulate_overwrites_nothing_that_it_cannot_see() {
 
 #[test]
 fn the_demo_finds_its_variants_and_may_be_run_again() {
-    let _turn = machine::take_turn(8);
     let job = Job::new();
     for before in ["true", "true", "rm -r logstep-demo/calls.state"] {
         job.sh(before);

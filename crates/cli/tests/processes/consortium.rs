@@ -1,6 +1,6 @@
 //! The commands of `docs/consortium.md`, as they stand there.
 
-use crate::harness::{Job, machine};
+use crate::harness::Job;
 
 fn commands() -> Vec<&'static str> {
     let guide = include_str!("../../../../docs/consortium.md");
@@ -13,7 +13,6 @@ fn withdrawal() -> &'static str {
 
 #[test]
 fn the_guide_leads_through_two_releases_and_a_withdrawal() {
-    let _turn = machine::take_turn(4);
     let job = Job::new();
     job.sh(r#"set -e
         logstep simulate --output . --patients 3 --genome-size 120k --depth 20 >/dev/null

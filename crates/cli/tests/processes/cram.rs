@@ -1,6 +1,6 @@
 //! `--cram`, with samtools as the judge.
 
-use crate::harness::{Job, machine};
+use crate::harness::Job;
 
 /// Sample `a` has two paired lanes, one of which repeats pairs of the other and has some that map
 /// nowhere or by half. `b` has single reads, and `c` none. The reference has IUPAC codes.
@@ -175,7 +175,6 @@ pub fn bash(job: &Job, script: &str) {
 
 #[test]
 fn a_dry_run_foretells_the_traffic_and_what_avoids_a_spill() {
-    let _turn = machine::take_turn(2);
     let call = "logstep call --reference ref.fa --samples samples.csv --nodes 2 --threads 1";
     let job = Job::new().args(call.split(' '));
     job.sh("logstep simulate --output . --patients 1 --genome-size 1M --depth 100");
@@ -203,7 +202,6 @@ fn a_dry_run_foretells_the_traffic_and_what_avoids_a_spill() {
 
 #[test]
 fn every_read_is_kept_and_the_bytes_are_the_same_on_any_cluster() {
-    let _turn = machine::take_turn(4);
     let job =
         Job::new().args("logstep call --reference ref.fa --samples sheet.csv --cram".split(' '));
     bash(&job, SAMPLES);
@@ -228,19 +226,16 @@ fn every_read_is_kept_and_the_bytes_are_the_same_on_any_cluster() {
 
 #[test]
 fn split_reads_have_supplementary_records_as_from_bwa() {
-    let _turn = machine::take_turn(1);
     bash(&Job::new(), SPLIT_READS);
 }
 
 #[test]
 fn libraries_are_kept_apart_and_a_duplicate_is_flagged_in_all_its_records() {
-    let _turn = machine::take_turn(2);
     bash(&Job::new(), LIBRARIES);
 }
 
 #[test]
 fn the_read_groups_of_bam_files_are_kept_so_that_calling_again_finds_the_same_duplicates() {
-    let _turn = machine::take_turn(2);
     bash(&Job::new(), READ_GROUPS);
 }
 

@@ -1,9 +1,6 @@
 //! Reads of every odd kind go into a CRAM file of each version, and samtools gives them back.
 
-use crate::{
-    cram::bash,
-    harness::{Job, machine},
-};
+use crate::{cram::bash, harness::Job};
 
 /// A sample for each kind of names and qualities. The contigs cross a region's edge, and have unknown
 /// and ambiguous letters. `deep` has a pile that takes several batches, and `lone` has no mates.
@@ -154,7 +151,7 @@ diff -r -x '*.sam' 3.0/samples avx2/samples
 
 #[test]
 fn any_read_comes_back_from_either_version_and_the_bytes_are_the_same_on_any_processor() {
-    let (_turn, job) = (machine::take_turn(2), Job::new());
+    let job = Job::new();
     job.write("make.py", MAKE);
     job.write("check.py", CHECK);
     bash(&job, RUN);

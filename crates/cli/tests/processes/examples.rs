@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, HashSet};
 use crate::harness::{
     Job, data,
     file_faults::{Calls, Fault},
-    machine,
 };
 
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
@@ -75,7 +74,6 @@ fn a_rust_job_counts_words() {
 
 #[test]
 fn ten_million_tasks_each_count_once_across_a_kill() {
-    let _turn = machine::take_turn(8);
     let job = Job::new().args(["tiny_tasks"]);
     job.sh(r#"seq 0 1000 9999999 | awk '{ print $1 "\t" $1 + 999 }' >expected"#);
     // So that the job cannot end before the kill.

@@ -14,7 +14,6 @@ use crate::{
     harness::{
         Job,
         file_faults::{Calls, Fault},
-        machine,
     },
     publishing::{change, job},
 };
@@ -105,7 +104,6 @@ fn spoil_a_delivery(job: &mut Job, call: usize) -> bool {
 
 /// Gives the number of calls that it has spoilt.
 fn sweep(make: impl Fn() -> Job + Sync, spoil: impl Fn(&mut Job, usize) -> bool + Sync) -> usize {
-    let _turn = machine::take_turn(THREADS / 2);
     let (next, name) = (AtomicUsize::new(1), thread::current().name().unwrap().to_owned());
     thread::scope(|scope| {
         for _ in 0..THREADS {

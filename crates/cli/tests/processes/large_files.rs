@@ -5,7 +5,7 @@ use std::fs;
 use crate::harness::{
     Job,
     file_faults::{Calls, Fault},
-    machine, wait_until,
+    wait_until,
 };
 
 /// One patient, whose reads `pack` turns into the files `R1` and `R2`, in about 50 tasks.
@@ -27,7 +27,6 @@ pub fn campaign(pack: &str) -> Job {
 
 #[test]
 fn gzip_bgzf_and_plain_files_give_the_serial_vcf_on_any_cluster() {
-    let _turn = machine::take_turn(8);
     for pack in ["gzip -1", "bgzip", "cat"] {
         let job = campaign(pack);
         job.finish(job.start_hosts(&[2, 1, 3], "--threads 1 --memory 32MiB"));
@@ -40,7 +39,6 @@ fn gzip_bgzf_and_plain_files_give_the_serial_vcf_on_any_cluster() {
 
 #[test]
 fn threads_inflate_their_slices_of_one_file_side_by_side() {
-    let _turn = machine::take_turn(8);
     let job = campaign("split -b 9000000 --filter 'gzip -4'");
     job.finish([job.start("--nodes 2 --threads 16 --memory 1GiB")]);
     let text_bytes = 2.0 * job.reported("counters/bases");
@@ -63,7 +61,6 @@ fn threads_inflate_their_slices_of_one_file_side_by_side() {
 
 #[test]
 fn a_job_resumes_from_the_middle_of_a_file() {
-    let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");
     job.write("hold", "");
     let held = ["env", &job.preload("held_reads")];
@@ -89,7 +86,6 @@ fn a_job_resumes_from_the_middle_of_a_file() {
 
 #[test]
 fn a_kill_between_a_save_and_its_cursors_costs_no_saved_task() {
-    let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");
     job.write("hold", "");
     let held = ["env", &job.preload("held_reads")];
@@ -105,7 +101,6 @@ fn a_kill_between_a_save_and_its_cursors_costs_no_saved_task() {
 
 #[test]
 fn evidence_stands_for_all_of_a_lane_that_was_touched_while_half_read() {
-    let _turn = machine::take_turn(8);
     let job = campaign("cat");
     job.write("hold", "");
     let held = ["env", &job.preload("held_reads")];
@@ -127,7 +122,6 @@ fn evidence_stands_for_all_of_a_lane_that_was_touched_while_half_read() {
 
 #[test]
 fn hosts_may_die_while_they_hand_over_cursors() {
-    let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");
     let mut hosts = job.start_hosts(&[1; 4], "--threads 1 --save-every 1ms");
     for saved in [0, 5] {
@@ -139,7 +133,6 @@ fn hosts_may_die_while_they_hand_over_cursors() {
 
 #[test]
 fn damage_anywhere_in_a_large_file_gives_an_error_and_no_output() {
-    let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");
     job.sh("cp R1 R1.whole; cp R2 R2.whole");
     for (spoil, file) in [
@@ -158,7 +151,6 @@ fn damage_anywhere_in_a_large_file_gives_an_error_and_no_output() {
 
 #[test]
 fn a_truncated_file_can_be_repaired_though_some_of_it_is_saved() {
-    let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");
     job.sh("mv R1 R1.whole; head -c 9000000 R1.whole >R1");
     job.run("--nodes 2 --threads 1 --save-every 1ms").assert_refused(&["R1", "truncated"]);
@@ -185,7 +177,6 @@ fn campaign_with_hidden_damage() -> Job {
 
 #[test]
 fn damage_that_is_repaired_before_any_task_has_noticed_it_is_not_committed() {
-    let _turn = machine::take_turn(8);
     let job = campaign_with_hidden_damage();
     job.sh("cp R1.damaged R1; touch -r R1.sound R1");
     job.write("hold", "");
@@ -208,7 +199,6 @@ fn damage_that_is_repaired_before_any_task_has_noticed_it_is_not_committed() {
 
 #[test]
 fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
-    let _turn = machine::take_turn(8);
     let job = campaign_with_hidden_damage();
     // Without its last record, the log is that of a job which was killed before it could fail.
     for loss in [
@@ -228,7 +218,6 @@ fn no_slice_of_a_damaged_file_survives_a_repair_that_keeps_its_size_and_time() {
 
 #[test]
 fn the_slices_of_a_lane_never_mix_two_versions_of_it() {
-    let _turn = machine::take_turn(8);
     let job = campaign("cat");
     job.sh("sed '5002,9002{/^[ACGT]*$/y/ACGT/TGCA/}' R1 >edited; touch -r R1 edited");
     job.write("hold", "");
@@ -244,7 +233,6 @@ fn the_slices_of_a_lane_never_mix_two_versions_of_it() {
 
 #[test]
 fn a_chore_as_a_lane_is_read_stops_nothing() {
-    let _turn = machine::take_turn(8);
     let job = campaign("gzip -1");
     job.write("hold", "");
     let held = ["env", &job.preload("held_reads")];
@@ -257,7 +245,6 @@ fn a_chore_as_a_lane_is_read_stops_nothing() {
 
 #[test]
 fn lanes_that_are_restored_from_tar_cost_no_saved_work_and_hide_no_later_edit() {
-    let _turn = machine::take_turn(8);
     let job = campaign("cat");
     job.write("hold", "");
     let (held, options) =
@@ -279,7 +266,6 @@ fn lanes_that_are_restored_from_tar_cost_no_saved_work_and_hide_no_later_edit() 
 
 #[test]
 fn each_byte_of_a_lane_is_asked_for_once() {
-    let _turn = machine::take_turn(8);
     let mut job = campaign("gzip -1");
     let bytes =
         ["R1", "R2"].map(|file| job.path(file).metadata().unwrap().len()).iter().sum::<u64>()
@@ -295,7 +281,6 @@ fn each_byte_of_a_lane_is_asked_for_once() {
 
 #[test]
 fn a_lane_that_is_touched_before_any_of_it_is_saved_stops_nothing() {
-    let _turn = machine::take_turn(8);
     let job = campaign("cat");
     job.write("hold", "");
     let held = ["env", &job.preload("held_reads")];

@@ -2,7 +2,7 @@
 //!
 //! Those that need root say so and pass without it, except in CI. With root, each has mounts and a
 //! network of its own. A test that fails keeps its folder under `target/tmp`, with every host's
-//! stderr.
+//! stderr. `.config/nextest.toml` says how many cores each module's tests are given.
 
 // A test's helpers are part of the test.
 #![allow(clippy::unwrap_used)]
@@ -32,6 +32,7 @@ mod edits;
 mod examples;
 mod faults;
 mod file_sweep;
+mod file_systems;
 mod gateways;
 mod groups;
 mod half_files;
@@ -60,6 +61,7 @@ mod ordinary_use;
 mod outside_faults;
 mod overwrite;
 mod places;
+mod promises;
 mod publishing;
 mod python;
 mod recovery;

@@ -19,7 +19,6 @@ pub fn assert_fits(job: &Job, options: &str) {
 
 #[track_caller]
 fn assert_fits_in(budget: usize, job: &Job, options: &str) {
-    let _turn = machine::take_turn(4);
     let measured = ["time", "--format=%M", "--output=peak", "setpriv", "--pdeathsig=KILL"];
     job.finish([job.start_under(&measured, &format!("--memory {budget} {options}"))]);
     let peak = job.sh("cat peak").trim().parse::<usize>().unwrap() << 10;
@@ -47,7 +46,6 @@ fn one_key_of_50_times_the_mean_and_three_times_the_memory() {
 #[test]
 fn the_giant_key_with_the_limit_enforced_by_a_cgroup_for_each_node() {
     let Some(cgroups) = Cgroups::new() else { return };
-    let _turn = machine::take_turn(4);
     let job = giant_key().args(["--map", "until [ -e go ]; do sleep 0.2; done; cat"]);
     if job.sh("stat -f -c %T .") == "tmpfs\n" {
         machine::skip("on tmpfs, what a node spills is charged to its cgroup");
@@ -62,7 +60,6 @@ fn the_giant_key_with_the_limit_enforced_by_a_cgroup_for_each_node() {
     assert_eq!(nodes.iter().map(|node| cgroups.kills(node.pid)).sum::<u64>(), 0);
 }
 
-/// It is killed only once, since every test on this machine sees the kernel's count.
 #[test]
 fn a_command_that_the_kernel_kills_for_its_memory_is_not_taken_for_an_outsiders_victim() {
     let Some(cgroups) = Cgroups::new() else { return };
@@ -171,7 +168,6 @@ fn the_plan_of_very_many_tasks_in_gzip_files() {
 
 #[test]
 fn nothing_is_spilled_while_memory_is_free() {
-    let _turn = machine::take_turn(1);
     let job = Job::new().args(["groups", "--one-group", "--bytes", "17000", "--save-every", "1h"]);
     job.run("--nodes 1 --threads 1 --memory 1GiB").assert_success();
     let pairs = job.reported("shuffled_bytes");
@@ -181,7 +177,6 @@ fn nothing_is_spilled_while_memory_is_free() {
 
 #[test]
 fn a_shuffle_on_several_threads_keeps_the_order_of_each_keys_values() {
-    let _turn = machine::take_turn(4);
     Job::grouping(&data::skewed(160 * MIB)).check("--nodes 2 --threads 4 --memory 2GiB");
 }
 
@@ -372,7 +367,7 @@ impl Cgroups {
             Some(v1) => (format!("memory{v1}"), "memory.limit_in_bytes", "memory.oom_control"),
             None => (path("0::").unwrap_or_default().to_owned(), "memory.max", "memory.events"),
         };
-        let dir = PathBuf::from(format!("/sys/fs/cgroup/{dir}/logstep-{}", std::process::id()));
+        let dir = PathBuf::from(format!("/sys/fs/cgroup/{dir}/logstep-{}", fastrand::u64(..)));
         let cgroups = Self { dir, limit_file, events_file };
         let probe = cgroups.dir.join("probe");
         let _ = fs::create_dir(&cgroups.dir);
@@ -484,7 +479,6 @@ fn copy_numbers_spill_into_the_state_folder_and_not_into_a_hosts_own() {
     if !machine::have_root() {
         return;
     }
-    let _turn = machine::take_turn(4);
     let job =
         Job::new().args("logstep call --reference ref.fa --samples samples.csv --cnv".split(' '));
     job.sh(

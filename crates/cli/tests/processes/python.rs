@@ -1,6 +1,6 @@
-//! The Python module's own tests, in `python/tests`, against this build of the program.
+//! Python scripts on several hosts. The module's own tests are in `python/tests`.
 
-use crate::harness::{Host, Job, Signal, machine, wait_until};
+use crate::harness::{Host, Job, Signal, wait_until};
 
 /// Debian's interpreter, since that is the one that finds Debian's packages.
 pub const PYTHON: [&str; 4] = [
@@ -9,16 +9,6 @@ pub const PYTHON: [&str; 4] = [
     "PYTHONDONTWRITEBYTECODE=1",
     "/usr/bin/python3",
 ];
-
-#[test]
-fn the_modules_tests_pass() {
-    // They wait for most of their time, so three share a core.
-    let cores = machine::cores().min(6);
-    let _turn = machine::take_turn(cores);
-    let pytest = format!("{} -m pytest -q -p no:cacheprovider", PYTHON.join(" "));
-    let tests = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/tests");
-    Job::new().sh(&format!("{pytest} --numprocesses {} {tests} >&2", 3 * cores));
-}
 
 #[test]
 fn a_script_that_catches_its_last_members_failure_ends_as_the_host_that_took_over() {

@@ -2,13 +2,12 @@
 
 use std::{thread, time::Duration};
 
-use crate::harness::{Job, machine, wait_until};
+use crate::harness::{Job, wait_until};
 
 /// Each host's reducers need 20 s. One host after another is killed and started again, and each is the leader by then.
 #[test]
 fn a_job_ends_though_a_host_is_lost_every_five_seconds() {
     let (count, gap) = (8, Duration::from_secs(5));
-    let _turn = machine::take_turn(4);
     let input: String = (0..200 * count).map(|key| format!("{key:05}\n")).collect();
     let reduce = "while read -r key; do sleep 0.1; echo $key; done";
     let job = Job::grouping(input.as_bytes()).args(["--task-lines", "100", "--reduce", reduce]);

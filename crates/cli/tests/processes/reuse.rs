@@ -34,7 +34,6 @@ fn run_serially(job: &Job, patients: &str, output: &str, options: &str) {
 
 #[test]
 fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
-    let _turn = machine::take_turn(4);
     let job = cohort();
     run_serially(&job, "1 2", "first", "");
     run_serially(&job, "3", "second", "");
@@ -60,7 +59,6 @@ fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
 
 #[test]
 fn a_missing_paralogue_is_masked_alike_on_any_nodes_and_from_the_evidence() {
-    let _turn = machine::take_turn(4);
     let job = Job::new().args(CALL.split(' ')).args(["--samples", "sim/samples.csv"]);
     // The genome is longer than a sample's usual depth is sent, and is cut into many ranges.
     job.sh(&format!(
@@ -470,7 +468,6 @@ pub fn hidden_edit(line: &str) -> String {
 
 #[test]
 fn an_edit_that_keeps_a_lanes_size_and_date_is_noticed_and_a_copy_is_not() {
-    let _turn = machine::take_turn(2);
     for (options, line) in [("", "202"), ("--task-size 1MiB", "$(($(wc -l <L1.fq) - 202))")] {
         let job = with_one_plain_lane(options);
         for chore in ["cp -p L1.fq new; mv new L1.fq", "tar cf t L1.fq; tar xf t", "touch L1.fq"] {
@@ -493,7 +490,7 @@ fn an_edit_that_keeps_a_lanes_size_and_date_is_noticed_and_a_copy_is_not() {
 
 #[test]
 fn the_rerun_of_a_reuse_notices_an_edit_that_keeps_a_lanes_size_and_date() {
-    let (_turn, job) = (machine::take_turn(2), with_one_plain_lane(""));
+    let job = with_one_plain_lane("");
     job.run("--threads 1").assert_success();
     job.sh(&hidden_edit("202"));
     job.run("--threads 1").assert_refused(&["L1.fq"]);
@@ -513,7 +510,7 @@ fn with_an_edited_large_lane() -> Job {
 
 #[test]
 fn a_large_lane_is_compared_by_the_task_that_loads_its_evidence() {
-    let (_turn, job) = (machine::take_turn(2), with_an_edited_large_lane());
+    let job = with_an_edited_large_lane();
     job.run("--threads 2").assert_refused(&["L1.fq has other content", "`touch` it"]);
     job.sh("touch reads/L1.fq");
     let exit = job.run("--threads 2 --overwrite");
@@ -526,7 +523,7 @@ fn a_host_without_the_mount_of_a_large_lane_does_not_take_it_for_archived() {
     if !machine::have_root() {
         return;
     }
-    let (_turn, job) = (machine::take_turn(2), with_an_edited_large_lane());
+    let job = with_an_edited_large_lane();
     for blind in [0, 1] {
         job.sh("rm -rf out.state");
         let mut hosts = crate::views::start(&job, 3, (&[blind], "reads"), "");
@@ -560,7 +557,7 @@ fn a_rerun_notices_an_edited_lane_on_a_mount_with_nocto() {
 
 #[test]
 fn only_a_lane_that_has_been_touched_is_read_again() {
-    let (_turn, job) = (machine::take_turn(2), with_one_plain_lane(""));
+    let job = with_one_plain_lane("");
     let count_opens = || {
         let host = job.start_faulty(Calls::all("open64", "*L1.fq"), Fault::Hold, "--threads 1");
         host.wait().assert_success();
@@ -574,7 +571,7 @@ fn only_a_lane_that_has_been_touched_is_read_again() {
 
 #[test]
 fn the_evidence_never_vouches_for_a_version_that_came_just_after_its_task_had_read_the_lane() {
-    let (_turn, job) = (machine::take_turn(2), with_one_plain_lane(""));
+    let job = with_one_plain_lane("");
     let call = format!("{CALL} --samples sheet.csv");
     let mut first = Job::new().args(call.split(' '));
     first.set("--reference", &job.path("sim/ref.fa").to_string_lossy());

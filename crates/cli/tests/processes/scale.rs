@@ -32,14 +32,12 @@ fn assert_few_sockets(nodes: usize) {
 
 #[test]
 fn no_process_of_200_has_a_socket_for_each_of_the_others() {
-    let _turn = machine::take_turn(8);
     assert_few_sockets(200);
 }
 
 #[test]
 fn no_process_of_1024_has_a_socket_for_each_of_the_others() {
     if machine::cores() >= 16 || machine::skip("it needs 16 cores") {
-        let _turn = machine::take_turn(machine::cores());
         assert_few_sockets(1024);
     }
 }
@@ -47,7 +45,6 @@ fn no_process_of_1024_has_a_socket_for_each_of_the_others() {
 #[test]
 fn a_budget_too_small_for_the_radix_is_refused_with_the_need_and_the_limit() {
     if machine::cores() >= 16 || machine::skip("it needs 16 cores") {
-        let _turn = machine::take_turn(machine::cores());
         let job = Job::grouping(b"a\n");
         let exit = job.run("--nodes 1024 --memory 16MiB --radix direct --suspect-after 60s");
         exit.assert_refused(&["1023 links", "which need", "raise --memory"]);

@@ -1,12 +1,11 @@
 //! `--shards`
 
-use crate::harness::{Job, machine};
+use crate::harness::Job;
 
 const CALL: &str = "logstep call --reference sim/ref.fa --samples sim/samples.csv --quiet";
 
 #[test]
 fn shards_have_the_single_files_records_on_any_nodes_and_after_a_kill() {
-    let _turn = machine::take_turn(4);
     let job = Job::new().args(CALL.split(' '));
     // So many that some have no record.
     job.sh(&format!(

@@ -5,7 +5,6 @@ use std::{
     env,
     io::{Write, stderr},
     process::Command,
-    sync::{Condvar, Mutex},
     thread,
 };
 
@@ -42,21 +41,6 @@ pub fn move_out_of_reach() {
     assert!(Command::new("/bin/sh").args(["-c", "ip link set lo up"]).status().unwrap().success());
 }
 
-/// The right to load the machine, until dropped.
-pub struct Turn(usize);
-
-/// Cores' worth of tests that are running.
-static LOAD: Mutex<usize> = Mutex::new(0);
-static LOAD_FELL: Condvar = Condvar::new();
-
-/// Waits until the machine has room for a test that keeps `cores` busy, or is idle. Without this,
-/// a machine with many cores would start all the large tests at once.
-pub fn take_turn(cores: usize) -> Turn {
-    let crowded = |load: &mut usize| *load > 0 && *load + cores > self::cores();
-    *LOAD_FELL.wait_while(LOAD.lock().unwrap(), crowded).unwrap() += cores;
-    Turn(cores)
-}
-
 pub fn cores() -> usize {
     thread::available_parallelism().unwrap().get()
 }
@@ -74,13 +58,6 @@ pub fn skip(reason: &str) -> bool {
     let test = thread::current().name().unwrap_or_default().to_owned();
     let _ = writeln!(stderr(), "\n*** SKIPPED {test}: {reason} ***");
     false
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *LOAD.lock().unwrap() -= self.0;
-        LOAD_FELL.notify_all();
-    }
 }
 
 #[test]

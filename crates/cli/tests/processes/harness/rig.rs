@@ -9,10 +9,7 @@ use std::{
 
 use tempfile::TempDir;
 
-use super::{
-    Host, Job,
-    machine::{self, Turn},
-};
+use super::{Host, Job, machine};
 
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../rig/rig.sh");
 
@@ -20,7 +17,6 @@ pub struct Rig {
     dir: String,
     addresses: String,
     _parent: TempDir,
-    _turn: Turn,
 }
 
 impl Rig {
@@ -30,10 +26,9 @@ impl Rig {
             return None;
         }
         machine::set_apart();
-        let _turn = machine::take_turn(1);
         let _parent = TempDir::with_prefix_in("rig.", env!("CARGO_TARGET_TMPDIR")).unwrap();
         let dir = _parent.path().join("rig").to_str().unwrap().to_owned();
-        let mut rig = Self { dir, addresses: String::new(), _parent, _turn };
+        let mut rig = Self { dir, addresses: String::new(), _parent };
         rig.addresses = rig.act(&format!("up {hosts} 400"));
         Some(rig)
     }

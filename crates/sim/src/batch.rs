@@ -85,10 +85,7 @@ impl Totals {
         match outcome {
             Ok(printed) => {
                 self.passed += 1;
-                let counts =
-                    printed.lines().filter_map(|it| it.strip_prefix(COUNT)?.split_once(' '));
-                for (times, what) in counts {
-                    let times = times.parse().unwrap_or(0);
+                for (what, times) in counts_in(&printed) {
                     match what.strip_prefix(NEEDED) {
                         Some(name) => *self.excuses.entry(name.into()).or_default() += times.min(1),
                         None => *self.counts.entry(what.into()).or_default() += times,
@@ -103,22 +100,25 @@ impl Totals {
     }
 }
 
-/// Gives what a seed that passes has printed.
+/// What a seed has counted, by the lines that it `printed`.
+pub fn counts_in(printed: &str) -> impl Iterator<Item = (&str, u64)> {
+    let counts = printed.lines().filter_map(|it| it.strip_prefix(COUNT)?.split_once(' '));
+    counts.map(|(times, what)| (what, times.parse().unwrap_or(0)))
+}
+
 fn judge(seed: u64, options: &Options) -> Result<String> {
-    let printed = run_alone(seed, &options.focus)?;
-    ensure!(
-        !options.twice || run_alone(seed, &options.focus)? == printed,
-        "its replay took another course"
-    );
+    let run = || replay(seed, options.focus.faults.iter().map(|name| format!("--faults={name}")));
+    let printed = run()?;
+    ensure!(!options.twice || run()? == printed, "its replay took another course");
     Ok(printed)
 }
 
-fn run_alone(seed: u64, focus: &Focus) -> Result<String> {
+/// Runs a seed in a process of its own, and gives what it has printed if it passes.
+pub fn replay(seed: u64, options: impl IntoIterator<Item = String>) -> Result<String> {
     let mut command = Command::new(env::current_exe()?);
     // The engine would set up its log, and hash a few more things than in the replay.
     command.env_remove("LOGSTEP_LOG");
-    let faults = focus.faults.iter().map(|name| format!("--faults={name}"));
-    let run = command.args(["replay", "--quiet", &seed.to_string()]).args(faults).output();
+    let run = command.args(["replay", "--quiet", &seed.to_string()]).args(options).output();
     let run = run.context("cannot start the simulator")?;
     let printed = String::from_utf8_lossy(&run.stdout).into_owned();
     match printed.lines().find_map(|line| line.strip_prefix(VIOLATION)) {

@@ -23,7 +23,7 @@ use logstep_store::sum::Sum;
 
 use crate::{
     cluster::{OUTPUT, STATE},
-    deliveries, excuses,
+    cost, deliveries, excuses,
     executor::Pid,
     fake::{
         event::{Call, Event},
@@ -212,6 +212,7 @@ impl Checker {
                 violation("the output was committed twice");
             }
             self.inspect_output();
+            cost::note_output();
         } else if call.changes_anything() && path.starts_with(OUTPUT) {
             violation(format!("{call:?} of {}, which is in the output", path.display()));
         }

@@ -20,7 +20,7 @@ pub const MORE_INPUTS: &str = "/data/more";
 pub const OUTPUT: &str = "/shared/out";
 pub const STATE: &str = "/shared/out.state";
 
-/// The most hosts that a cluster has.
+/// The most hosts that a cluster has, unless its job says how many.
 pub const MAX_HOSTS: usize = 6;
 
 /// Some machines, and the command for each.
@@ -37,14 +37,15 @@ impl Cluster {
     /// A cluster from machine `first` on. Its nodes have little memory, so that small jobs spill.
     pub fn draw(job: &Spec, first: MachineId, suspect_after: Duration) -> Self {
         let least = if job.is_long() && first == 0 { 4 } else { 1 };
-        let machines = first..first + chance::among([1, 2, 2, 3, 3, 3, 4, MAX_HOSTS]).max(least);
+        let hosts = chance::among([1, 2, 2, 3, 3, 3, 4, MAX_HOSTS]).max(least);
+        let machines = first..first + job.hosts.unwrap_or(hosts);
         for machine in machines.clone() {
             let clock_skew = chance::up_to(2 * Health::MAX_SKEW);
             machines::change(machine, |health| health.clock_skew = clock_skew);
         }
         let addresses: Vec<_> =
             machines.clone().map(|it| machines::address(it).to_string()).collect();
-        let options = ClusterOptions {
+        let mut options = ClusterOptions {
             hosts: Some(addresses.join(",")),
             memory: Some(
                 chance::among([256 << 10, 256 << 10, 1 << 20, 16 << 20]).max(job.least_memory()),
@@ -62,7 +63,14 @@ impl Cluster {
             overwrite: job.is_edited,
             ..ClusterOptions::default()
         };
-        let nodes = machines.clone().map(|_| chance::among([1, 1, 2, 2, 3])).collect();
+        let mut nodes = Vec::from_iter(machines.clone().map(|_| chance::among([1, 1, 2, 2, 3])));
+        if job.hosts.is_some() {
+            // As a campaign is run: each host has room for a sample, and the engine decides when to save.
+            nodes.fill(1);
+            (options.memory, options.threads) = (Some(16 << 20), Some(1));
+            (options.save_every, options.radix) =
+                (SaveEvery::Auto, ClusterOptions::default().radix);
+        }
         let ClusterOptions { memory, threads, radix, save_every, .. } = &options;
         note!(
             Events,

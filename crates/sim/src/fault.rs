@@ -4,6 +4,7 @@ mod effects;
 mod files;
 pub mod killer;
 pub mod schedule;
+pub mod storm;
 pub mod stream;
 
 use std::{cell::RefCell, time::Duration};
@@ -294,7 +295,7 @@ impl Fault {
 
 /// Every process dies, and storage loses what was not synced.
 pub fn cut_power() {
-    (0..2 * MAX_HOSTS).for_each(turn_off);
+    site::all_machines().for_each(turn_off);
     server(Server::lose_power);
     checker(|checker| checker.after_power_cut());
 }

@@ -13,6 +13,7 @@ use std::{
     io::{self, Write},
     os::unix::fs::FileExt,
     path::PathBuf,
+    time::Duration,
 };
 
 use anyhow::{Context as _, Result};
@@ -26,7 +27,7 @@ pub use spec::Spec;
 use spec::{HEADER, Item, SHARED_FILE, TRAILER};
 use std::sync::Arc;
 
-use crate::{cluster::MORE_INPUTS, excuses, fake::storage::GONE};
+use crate::{cluster::MORE_INPUTS, excuses, fake::storage::GONE, fault::storm};
 
 impl Job for Spec {
     fn settings(&self) -> Vec<Setting> {
@@ -146,7 +147,11 @@ impl Job for Spec {
         out: &mut dyn Emit,
         cx: &Context,
     ) -> Result<()> {
-        attempts::work(Call::Reduce, self.reduce_time, cx)?;
+        let extra_time = if stage.0 == 1 { self.long_call } else { Duration::ZERO };
+        if !extra_time.is_zero() {
+            storm::note_long_call();
+        }
+        attempts::work(Call::Reduce, self.reduce_time + extra_time, cx)?;
         while let Some((key, items)) = self.next_key(pairs)? {
             self.ponder(&items, cx)?;
             if let Some((name, line)) = self.appended(stage.0, key, &items) {
@@ -160,6 +165,7 @@ impl Job for Spec {
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
+        storm::note_last_stage();
         let mut keys = 0u64;
         while let Some((key, items)) = self.next_key(pairs)? {
             self.ponder(&items, cx)?;

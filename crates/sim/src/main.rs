@@ -13,6 +13,7 @@ mod blame;
 mod chance;
 mod check;
 mod cluster;
+mod cost;
 mod deliveries;
 mod durability;
 mod excuses;
@@ -65,6 +66,9 @@ enum Cli {
         /// Print only the verdict
         #[arg(long, conflicts_with = "calls")]
         quiet: bool,
+        /// Leave out the faults
+        #[arg(long)]
+        calm: bool,
         #[command(flatten)]
         focus: fault::schedule::Focus,
     },
@@ -79,7 +83,7 @@ fn main() -> ExitCode {
                 ExitCode::FAILURE
             }
         },
-        Cli::Replay { seed, calls, log, quiet, focus } => {
+        Cli::Replay { seed, calls, log, quiet, calm, focus } => {
             if let Some(filter) = log {
                 // On a thread of its own, so that what it hashes does not change the seed's course.
                 _ = thread::spawn(|| print_engine_log(filter)).join();
@@ -88,7 +92,7 @@ fn main() -> ExitCode {
             let detail = if calls { Detail::Calls } else { Detail::Events };
             trace::set_detail(if quiet { Detail::Silent } else { detail });
             focus.apply();
-            run::seed(seed)
+            run::seed(seed, calm)
         }
     }
 }

@@ -17,14 +17,15 @@ use logstep_protocol::{
 use crate::{
     blame, chance,
     check::{Checker, checker},
-    cluster::{Cluster, MAX_HOSTS, STATE},
+    cluster::{Cluster, STATE},
+    cost::{self, Cost},
     excuses::{self, Excuse, Whom},
     executor,
     fake::{
         self, event, machines, network, processes,
         storage::{Caching, Server, server},
     },
-    fault::{self, schedule},
+    fault::{self, schedule, storm::Storm},
     job::{Spec, attempts, reference},
     leaving,
     site::{self, Term, site},
@@ -58,17 +59,30 @@ const FIRST_WITH_MOST_BLIND: u64 = 2 * FIRST_WITHOUT_MOUNTS;
 const KILLERS: Range<u64> = 300_000_000_000..400_000_000_000;
 
 /// These seeds have a long job, and a [stream](fault::stream) of faults that lasts as long.
-const STREAMS: Range<u64> = 400_000_000_000..500_000_000_000;
+const STREAMS: Range<u64> = 400_000_000_000..410_000_000_000;
+
+/// These have many hosts, and lose one every second.
+const STORMS: [(Range<u64>, Storm); 3] = [
+    (410_000_000_000..420_000_000_000, Storm::Kills),
+    (420_000_000_000..430_000_000_000, Storm::Bystanders),
+    (430_000_000_000..440_000_000_000, Storm::Silences),
+];
 
 /// These seeds, of those with named groups, deliver each group.
 const DELIVERIES: Range<u64> = 700_000_000_000..800_000_000_000;
 
 /// Runs a seed, and exits with its verdict.
-pub fn seed(seed: u64) -> ! {
+pub fn seed(seed: u64, is_calm: bool) -> ! {
+    let storm = STORMS.into_iter().find(|it| it.0.contains(&seed)).map(|it| it.1);
+    let calm_cost = (storm.is_some() && !is_calm).then(|| Cost::of_calm_run(seed));
     chance::seed(seed);
     fake::install();
     verdict::watch_for_panics();
-    let mut job = if STREAMS.contains(&seed) { Spec::draw_long() } else { Spec::draw() };
+    let mut job = match storm {
+        Some(storm) => storm.draw_job(),
+        None if STREAMS.contains(&seed) => Spec::draw_long(),
+        None => Spec::draw(),
+    };
     if (FIRST_WITH_NAMED_GROUPS..FIRST_WITHOUT_MOUNTS).contains(&seed) {
         (job.names_groups, job.has_sources, job.stages) = (true, true, 3);
     }
@@ -76,7 +90,12 @@ pub fn seed(seed: u64) -> ! {
     job.has_more_inputs = seed >= FIRST_WITHOUT_MOUNTS;
     note!(Events, "{job:?}");
     prepare(&job);
-    if seed >= FIRST_WITH_MOST_BLIND {
+    calm_cost.into_iter().for_each(cost::bound_by);
+    if is_calm {
+        note!(Events, "there will be no faults")
+    } else if let Some(storm) = storm {
+        storm.begin()
+    } else if seed >= FIRST_WITH_MOST_BLIND {
         fault::hide_inputs_from_most()
     } else if job.has_more_inputs {
         fault::leave_out_mounts()
@@ -94,10 +113,11 @@ pub fn seed(seed: u64) -> ! {
         excuses::observe(event);
         schedule::observe(event);
         fault::killer::observe(event);
+        fault::storm::observe(event);
     });
     see_through(&job);
     let is_edited = seed % EDITED == EDITED - 1 && (seed < KILLERS.start || job.delivers);
-    if is_edited && checker(|it| it.is_committed() && !it.output_is_taken) {
+    if is_edited && !is_calm && checker(|it| it.is_committed() && !it.output_is_taken) {
         see_through(&edit(job));
     }
     verdict::pass()
@@ -186,7 +206,7 @@ fn launch() {
     let is_invalid = |machine| site(|site| site.invalids.contains(&machine));
     wait_until("the job has not ended", || {
         let is_gone = |machine| is_invalid(machine) || site::command_on(machine).is_none();
-        !site(|site| site.awaits_a_cure()) && (0..2 * MAX_HOSTS).all(is_gone)
+        !site(|site| site.awaits_a_cure()) && site::all_machines().all(is_gone)
     });
     site::cure_all(Term::UntilRelaunch);
     // To discard anything takes most of the hosts.
@@ -213,7 +233,7 @@ fn was_refused(job: &Spec) -> bool {
 fn finish(job: &Spec) {
     site::cure_all(Term::UntilCommitted);
     site(|site| site.invalids.clear());
-    let has_commands = || (0..2 * MAX_HOSTS).any(|machine| site::command_on(machine).is_some());
+    let has_commands = || site::all_machines().any(|machine| site::command_on(machine).is_some());
     wait_until("a command has not ended", || !has_commands() && !site(|it| it.awaits_a_cure()));
     if !executor::run_until(CLEAN_UP, || site::all_processes().is_empty()) {
         violation("a node has outlived every command");

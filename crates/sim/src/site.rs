@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -98,9 +99,14 @@ pub fn command_on(machine: MachineId) -> Option<Pid> {
     processes::on(machine).into_iter().find(|&pid| processes::is_command(pid))
 }
 
+/// Every machine on which a command may ever run.
+pub fn all_machines() -> Range<MachineId> {
+    0..site(|site| site.job.hosts).unwrap_or(2 * MAX_HOSTS)
+}
+
 /// Every process of every machine.
 pub fn all_processes() -> Vec<Pid> {
-    (0..2 * MAX_HOSTS).flat_map(processes::on).collect()
+    all_machines().flat_map(processes::on).collect()
 }
 
 /// Starts a machine's command, unless it is running or the machine is not the job's any more.

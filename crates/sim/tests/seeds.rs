@@ -70,6 +70,25 @@ fn saved_work_keeps_growing_under_a_stream_of_faults() {
     assert!(simulate("seeds 40 --first 400000000000").contains("faults in streams"));
 }
 
+/// These three are expected to fail while every loss discards the waves of all hosts.
+#[test]
+#[should_panic(expected = "stall: ")]
+fn a_kill_a_second_neither_stalls_a_campaign_nor_doubles_what_it_stores() {
+    assert!(simulate("seeds 1 --first 410000000000").contains("faults in streams"));
+}
+
+#[test]
+#[should_panic(expected = "stall: ")]
+fn nor_does_a_silent_loss_a_second() {
+    assert!(simulate("seeds 1 --first 430000000000").contains("faults in streams"));
+}
+
+#[test]
+#[should_panic(expected = "stall: ")]
+fn one_long_call_outlasts_the_loss_of_bystanders() {
+    assert!(simulate("seeds 2 --first 420000000000").contains("faults in streams"));
+}
+
 #[test]
 fn work_that_always_gets_its_node_killed_fails_the_job_after_half_an_hour_and_no_sooner() {
     assert!(simulate("seeds 8 --first 300000000000").contains("nodes killed for their work"));

@@ -5,7 +5,7 @@
 
 use std::{cell::RefCell, collections::BTreeSet, time::Duration};
 
-use super::{Fault, launch_again, note_struck, terminate};
+use super::{Fault, launch_again, note_struck, terminate, turn_off};
 use crate::{
     chance,
     check::checker,
@@ -44,22 +44,23 @@ fn go_on(kinds: &'static [Fault], period: Duration) {
             if executor::now() > since + LONGEST_GAP {
                 violation(format!("nothing has been saved since phase {phase}, at {since:.0?}"));
             }
-            chance::choose(kinds.iter().copied()).into_iter().for_each(strike);
+            chance::choose(kinds.iter().copied()).into_iter().for_each(|it| strike(it, &[]));
             go_on(kinds, period);
         });
     });
 }
 
-/// Takes any host away for a while, the leader's too, as long as most stay.
-fn strike(fault: Fault) {
+/// Takes any host but the `spared` away for a while, the leader's too, as long as most stay.
+pub(super) fn strike(fault: Fault, spared: &[MachineId]) {
     let (all, away) = (site(|site| site.machines()), AWAY.with_borrow(BTreeSet::clone));
     let present =
         all.iter().copied().filter(|&it| !away.contains(&it) && site::command_on(it).is_some());
     let present: Vec<_> = present.collect();
     let has_room = 2 * present.len().saturating_sub(1) > all.len();
-    let Some(machine) = chance::choose(present).filter(|_| has_room) else { return };
+    let victims = present.into_iter().filter(|it| !spared.contains(it));
+    let Some(machine) = chance::choose(victims).filter(|_| has_room) else { return };
     let absence = match fault {
-        Fault::PauseHost => site(|site| site.suspect_after) * 3 / 2,
+        Fault::PauseHost | Fault::MachineOff => site(|site| site.suspect_after) * 3 / 2,
         _ => Duration::from_secs(3),
     };
     note!(Events, "FAULT {fault:?} of machine {machine}");
@@ -71,6 +72,7 @@ fn strike(fault: Fault) {
     match fault {
         Fault::PauseHost => victims.iter().copied().for_each(processes::pause),
         Fault::Leave => terminate(machine),
+        Fault::MachineOff => turn_off(machine),
         _ => victims.iter().copied().for_each(processes::kill),
     }
     executor::after(absence, move || {

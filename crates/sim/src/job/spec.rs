@@ -45,6 +45,10 @@ pub struct Spec {
     pub reduce_time: Duration,
     /// What each value adds to that.
     pub value_time: Duration,
+    /// What each call of the second stage takes besides.
+    pub long_call: Duration,
+    /// The size of its cluster, if that is not left to chance.
+    pub hosts: Option<usize>,
     /// A task that emits a pair which no node has room for.
     pub oversized_task: Option<u64>,
     has_large_pairs: bool,
@@ -105,6 +109,8 @@ impl Spec {
             task_time: Duration::from_millis(chance::among([2, 50, 300, 1000])),
             reduce_time: Duration::from_millis(chance::among([0, 0, 30, 500])),
             value_time: Duration::ZERO,
+            long_call: Duration::ZERO,
+            hosts: None,
             oversized_task: (tasks > 0 && chance::one_in(200))
                 .then(|| chance::number(0..=tasks - 1)),
             has_large_pairs,
@@ -153,6 +159,40 @@ impl Spec {
             hot_percent: 0,
             value_bytes: 2000,
             ..Self::draw()
+        }
+    }
+
+    /// A campaign of many samples, each of which takes a host about four seconds.
+    pub fn draw_many_samples() -> Self {
+        const TASKS_A_SAMPLE: u64 = 4;
+        let tasks = 128 * TASKS_A_SAMPLE;
+        Self {
+            tasks,
+            groups: (0..tasks).step_by(TASKS_A_SAMPLE as usize).collect(),
+            names_groups: true,
+            has_sources: true,
+            has_sequences: false,
+            stages: 3,
+            combines: false,
+            shared_bytes: 4 << 10,
+            task_time: Duration::from_millis(500),
+            value_time: Duration::from_millis(80),
+            pairs_a_task: 2,
+            hosts: Some(32),
+            ..Self::draw_long()
+        }
+    }
+
+    /// A campaign of one sample, whose second stage has one key, and so is one call.
+    pub fn draw_one_long_call() -> Self {
+        Self {
+            tasks: 16,
+            groups: vec![0],
+            keys: 1,
+            value_time: Duration::ZERO,
+            long_call: Duration::from_secs(20),
+            hosts: Some(12),
+            ..Self::draw_many_samples()
         }
     }
 

@@ -13,7 +13,7 @@ use logstep_io::traits::{Advice, Mapping, Metadata, MountId, OpenFile, Place};
 
 use super::{
     mount::{Lookup, View},
-    server::call,
+    server::{call, server},
     tree::{Inode, Node},
 };
 use crate::{chance, fake::event::Call, trace};
@@ -71,6 +71,7 @@ impl OpenFile for ServerFile {
             node.touch(chance::up_to(view.caching.dates));
             node.write(view.machine, offset.unwrap_or(own) as usize, bytes)
         })?;
+        server(|server| server.received_bytes += bytes.len() as u64);
         Ok(self.advance(bytes.len(), offset))
     }
 

@@ -43,6 +43,8 @@ pub struct Server {
     pub manifest_delay: Duration,
     /// Every call fails on a folder whose path ends like this, and on all in it.
     pub stale_folder: Option<&'static str>,
+    /// All that has been written to it.
+    pub received_bytes: u64,
     pub(super) tree: Tree,
     pub(super) mounts: BTreeMap<MachineId, Mount>,
 }

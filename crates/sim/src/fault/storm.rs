@@ -1,0 +1,97 @@
+//! A loss every second, in a cluster so large that each host still lives far longer than a sample takes.
+//!
+//! A job gets through that only if a loss costs no more than the lost host's own work.
+//! [`cost`](crate::cost) judges it.
+
+use std::{cell::RefCell, time::Duration};
+
+use super::{Fault, stream};
+use crate::{
+    chance,
+    check::checker,
+    cluster::STATE,
+    executor,
+    fake::{
+        event::{Call, Event},
+        machines::{self, MachineId},
+    },
+    job::Spec,
+};
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// Who is lost, and how.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Storm {
+    /// Any host is killed, in a job of many small samples.
+    Kills,
+    /// The same, but its machine falls silent.
+    Silences,
+    /// While one long call runs, hosts are killed that neither make it nor lead.
+    Bystanders,
+}
+
+/// The hosts that are no bystanders.
+#[derive(Default)]
+struct Involved {
+    /// The last to write to the log.
+    leader: Option<MachineId>,
+    /// The last to begin the long call.
+    caller: Option<MachineId>,
+    /// Whether the last stage has begun, and so that call's result is saved.
+    is_over: bool,
+}
+
+thread_local!(static INVOLVED: RefCell<Involved> = RefCell::default());
+
+impl Storm {
+    /// Its job, for the current seed.
+    pub fn draw_job(self) -> Spec {
+        match self {
+            Self::Kills | Self::Silences => Spec::draw_many_samples(),
+            Self::Bystanders => Spec::draw_one_long_call(),
+        }
+    }
+
+    /// Lets the first loss come.
+    pub fn begin(self) {
+        executor::after(PERIOD * 3 / 4 + chance::up_to(PERIOD / 2), move || {
+            if !checker(|checker| checker.is_committed()) {
+                self.strike();
+                self.begin();
+            }
+        });
+    }
+
+    fn strike(self) {
+        match self {
+            Self::Kills => stream::strike(Fault::KillHost, &[]),
+            Self::Silences => stream::strike(Fault::MachineOff, &[]),
+            Self::Bystanders => {
+                let spared =
+                    INVOLVED.with_borrow(|it| it.leader.zip(it.caller).filter(|_| !it.is_over));
+                if let Some((leader, caller)) = spared {
+                    stream::strike(Fault::KillHost, &[leader, caller]);
+                }
+            }
+        }
+    }
+}
+
+/// Takes in that the running thread begins the long call.
+pub fn note_long_call() {
+    INVOLVED.with_borrow_mut(|involved| involved.caller = Some(machines::current()));
+}
+
+/// Takes in that a reducer of the last stage begins.
+pub fn note_last_stage() {
+    INVOLVED.with_borrow_mut(|involved| involved.is_over = true);
+}
+
+pub fn observe(event: Event<'_>) {
+    if let Event::Stored(pid, Call::Link, path) = event
+        && path.strip_prefix(STATE).is_ok_and(|it| it.starts_with("log"))
+    {
+        INVOLVED.with_borrow_mut(|involved| involved.leader = Some(machines::of(pid)));
+    }
+}

@@ -256,6 +256,10 @@ class Consortium:
         line += ["--assume-unchanged=reads"] * self.has_renamed
         start = time.monotonic()
         status, said = self.run(line + command.options(), command.output, ending == "killed")
+        while status == 1 and self.clear_the_way(said):
+            visible = self.visible_to(command)
+            must_succeed &= self.is_beyond_doubt(command, visible)
+            status, said = self.run(line + command.options(), command.output)
         self.has_worked = "saved phase" in said
         if status == 0 and self.has_worked and command.output not in self.killed:
             self.usual_seconds = time.monotonic() - start
@@ -298,6 +302,16 @@ class Consortium:
         self.tally[f"calls {outcomes.get(status, 'killed')}"] += 1
         self.tally["calls that had to succeed"] += must_succeed
         return status == 0
+
+    def clear_the_way(self, said: str) -> bool:
+        """Moves away the delivered folders that a refusal names, and says whether it has."""
+        names = re.findall(rf"^  ({DESTINATION}\w*/\w+) was made from other", said, re.MULTILINE)
+        for name in names:
+            (self.root / name).rename(self.root / f"moved-{Path(name).name}-{self.clock}")
+            self.taken.add(Path(name).name)
+            self.tally["delivered folders moved away"] += 1
+        self.take_stock()
+        return bool(names)
 
     def names_uncounted_evidence(self, command: Command, said: str) -> bool:
         """Whether a refusal is over work beside a reused output, whose lanes nothing shows."""
@@ -387,6 +401,8 @@ class Consortium:
             tag = folder.name if folder.parent == self.root else folder.parent.name
             words = " ".join(it for it in said.splitlines() if tag in it and "rm -r" in it)
             require(words, f"unmentioned: {folder}")
+            if "may have the last copy" in words:  # An earlier output has weighed it.
+                continue
             for name, _, lanes, _ in self.holdings.samples(folder):
                 is_replaced = any(lanes <= it for it in outputs)
                 require(is_replaced or f" {name}" in words, f"unmentioned: {name} in {folder}")

@@ -36,6 +36,22 @@ Sites move finished folders to tape or to a hospital. So one that is gone is not
 
 `--reuse DIR --deliver DIR` is the natural command for a second release, and it could not resume: the first launch's folders became the second's inputs. A launch now notes which samples had no folder, and the job does not reuse those.
 
+## Written once
+Up to d638dbd3, `--overwrite` replaced a folder that differed. That took two renames with a trash folder between them, a shelf, a weighing of the shelf after every later output, an `undo` that swapped folders back in moved and
+copied projects, and a check that the new folder was no step back. That check had to guess whose evidence was the later one, and three of the model test's wrong samples came of it. A clinic could also find other bytes under a name that it had already fetched.
+
+| Option | Outcome |
+| --- | --- |
+| Replace, and keep the old one on a shelf | Removed, for those reasons. |
+| Deliver the new one beside it, as `NAME.2` | Not built. `DIR/*/*.cram` would match both, and nothing would say which is right. |
+| **Refuse, until the user has moved the old one** | Chosen. It costs one `mv` after a top-up. The refusal comes as the job is planned, so a mistaken `--overwrite` now costs nothing, and leaves nothing to undo. |
+
+A sample whose work is saved may have lost its reads, so planning cannot hold a folder against them. It is then compared with the new folder, which is ready at once.
+A folder of an earlier caller version stays under `--mix-callers`, though the output has a new gVCF. Move it to get that one.
+
+The old folder's permissions leave with it. So an empty folder in its place passes its own on, and a linked file is closed as the old output's is, before it appears.
+Planning knows of a new name only by the rows. If the files have changed places instead, the delivered file is closed with the output's, at the end. A copy is then not closed.
+
 ## When to read back
 With storage as the limit, the output's reading took the last 10 s of a job, after 18 s of waves in which the server's sending side was half idle.
 
@@ -68,5 +84,5 @@ Each sample takes about 110 more requests: 5,000 samples of 3 kb took 12.5 s aga
 - A job that 0.1.0 has begun cannot deliver, since its stage 2 is one group.
 
 ## How it was checked
-The simulator's seeds from 700,000,000,000 deliver, and judge each rename into the destination. `file_sweep` fails or kills each call that replaces a folder.
+The simulator's seeds from 700,000,000,000 deliver, and judge each rename into the destination. `file_sweep` fails or kills each call that delivers a folder.
 Eleven campaigns of 24 samples on three hosts got a kill or a pause every 1.5 to 5 s, with links, joins or copies. Each folder passed `verify` as it appeared, kept its inodes and dates, and equalled `--serial`'s.

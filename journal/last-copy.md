@@ -22,6 +22,12 @@ There were two causes. Deletion was guarded from the new sheet, days before it h
 
 The trash folder of an old output fences late publishers, so it stays where it is, and its contents move. A folder's list is renamed before any file is deleted, so that what a kill leaves is not judged again.
 
+### Weighed once
+
+Since d638dbd3 [no delivered folder is replaced](delivery.md#written-once), so the two rows on those are history. And a kept folder is weighed only by the first output after it was made.
+Later outputs had deleted one as soon as they lacked nothing of it, which took reading the end of each of its samples' evidence after every run, and removed a folder that the user had been told was theirs, and might have pinned.
+Never to weigh the files of a discarded job at all was simpler still. But each `--overwrite` of an unfinished campaign would then have left its terabytes behind.
+
 ## One choice
 
 The job's own evidence, that of `--reuse` and that of the delivered folder go through one call of `archive::choose`. The fuller wins, and rivals are refused.

@@ -13,8 +13,8 @@ use crate::{Context, checksums::List};
 /// the files that its reducers have added to the job's output.
 ///
 /// Such a folder is checked and published as the job's output is. Its files are hard links, unless it lies on
-/// another file system. One that is there already stays if it was made from the same inputs and settings.
-/// Any other takes `--overwrite`.
+/// another file system. It is written once. One that is there already will do if it was made from the same inputs
+/// and settings, and any other is refused until the user moves it away.
 pub trait Delivery: Sync {
     /// Where the groups' folders go.
     fn destination(&self) -> &Path;
@@ -35,7 +35,7 @@ pub trait Delivery: Sync {
         Ok(Vec::new())
     }
 
-    /// Whether a job of this kind may have delivered a folder with these files. No other is replaced.
+    /// Whether a job of this kind may have delivered a folder with these files.
     fn could_have_delivered(&self, folder: &List) -> bool {
         !folder.0.contains_key(crate::EVIDENCE_MANIFEST) && !folder.0.contains_key("part-00000")
     }
@@ -72,4 +72,6 @@ pub struct Delivered<'a> {
     pub name: &'a str,
     /// Whether it was made from saved work that still holds, so that its inputs need no comparing.
     pub is_from_saved_work: bool,
+    /// Whether the group's work is saved. Its inputs may then be gone, which leaves it to [`Delivery::compare`].
+    pub is_saved: bool,
 }

@@ -37,7 +37,6 @@ mod stint;
 mod used;
 
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -153,11 +152,10 @@ pub trait Job: Send + Sync + 'static {
         !folder.0.contains_key(EVIDENCE_MANIFEST)
     }
 
-    /// What would be lost with each of some `old` folders, which the output `new` has replaced, in words for
-    /// the user. They are outputs, or were [delivered](Delivery). Those that it names are kept, and all are if it
-    /// fails. The default suits a job that can make any output again.
-    fn losses(&self, _old: &[PathBuf], _new: &Path) -> Result<BTreeMap<PathBuf, String>> {
-        Ok(BTreeMap::new())
+    /// What would be lost with an `old` output, which the `new` one has replaced, in words for the user. It is kept
+    /// unless the answer is nothing. The default suits a job that can make any output again.
+    fn losses(&self, _old: &Path, _new: &Path) -> Result<Option<String>> {
+        Ok(None)
     }
 
     /// For a job with such [losses](Self::losses), when `--overwrite` discards the saved work of some named groups:

@@ -39,7 +39,7 @@ use logstep_output::{
     access::{Destination, Links},
     checksums::LIST,
     linked::Linker,
-    replaced::{self, Tag},
+    replaced::{self, Tag, Term},
 };
 use logstep_planning::{self as planning, safeguards};
 use logstep_protocol::{message::orders::Parcel, shape::Shape};
@@ -79,7 +79,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     }
     planning::check_beside_unfinished_job(spec, &plan, &slots)?;
     planning::check_against_kept(spec, &plan, None, 0)?;
-    let former_names = planning::deliveries::admit_serial(spec, &slots, &plan.sources)?;
+    let former_names = planning::deliveries::admit_serial(spec, &slots)?;
     let name = format!("{}{:016x}", replaced::serial_prefix_of(output), fastrand::u64(..));
     let scratch = output.with_file_name(name);
     ownership::claim(&scratch)?;
@@ -106,7 +106,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         let _ = fs::remove_dir_all(own);
     }
     let _ = fs::remove_dir(&scratch);
-    done.map(|()| replaced::review(&**job, output, &scratch, tag))
+    done.map(|()| replaced::review(&**job, output, &scratch, Term { since: None, last: tag }))
 }
 
 /// With no log to tell its own output from another's, `--overwrite` replaces that of any job of its kind.

@@ -492,9 +492,9 @@ fn deliver(
     let (depot, node_state) = (&runtime.depot(), &runtime.node_state);
     let delivery = runtime.job().delivery().context("this host was not given --deliver")?;
     let (staging, outbox) = (depot.folder.path().join(staging), depot.folder.child(&outbox));
-    let overwrite = node_state.spec.options.overwrite.then_some(&*node_state.spec.output);
+    let old_output = node_state.spec.options.overwrite.then_some(&*node_state.spec.output);
     let former_names = &runtime.plan.former_names;
-    let courier = Courier { delivery, cx, depot, staging, outbox, batch, overwrite, former_names };
+    let courier = Courier { delivery, cx, depot, staging, outbox, batch, old_output, former_names };
     let deliver = |(_, parcel): &(_, Parcel)| {
         cx.check_wanted()?;
         node_state.monitor.note_progress();

@@ -46,6 +46,8 @@ struct Entry<'a> {
     orphans: &'a [Access],
     /// Those of the old files that are known to hold the data of a new one, by that one's path.
     formers: &'a BTreeMap<PathBuf, Vec<Access>>,
+    /// How many names the job itself gives a file: one, and another if it delivers.
+    own_links: u64,
     links: Links,
 }
 
@@ -108,8 +110,10 @@ impl Destination {
             old.iter().try_for_each(|old| find_orphans(old, new, &mut orphans))?;
             let formers = old.as_ref().zip(job).map(|(old, job)| find_formers(job, old, new));
             let formers = &formers.transpose()?.unwrap_or_default();
+            let own_links = 1 + u64::from(job.is_some_and(|it| it.delivery().is_some()));
+            let orphans = &orphans;
             anyhow::Ok(
-                Entry { path: new, old, from, to, orphans: &orphans, formers, links }.settle()?,
+                Entry { path: new, old, from, to, orphans, formers, own_links, links }.settle()?,
             )
         };
         settle().with_context(|| {
@@ -144,22 +148,25 @@ impl Entry<'_> {
         let old = self.old.as_deref().map(access_of).transpose()?.flatten();
         let Some(present) = access_of(self.path)? else { return Ok(()) };
         let fresh = present.as_if_made_under(self.from, self.to);
-        let is_shared = || {
-            let links = || unless_absent(patiently(|| fs::fresh_metadata(self.path)));
+        let has_more_links_than = |count| {
+            let found = || unless_absent(patiently(|| fs::fresh_metadata(self.path)));
             io::Result::Ok(
-                self.links == Links::MayBePublished && links()?.is_some_and(|it| it.links > 1),
+                self.links == Links::MayBePublished && found()?.is_some_and(|it| it.links > count),
             )
         };
-        let formers = self.formers.get(self.path).into_iter().flatten();
-        let orphans = self.orphans.iter().filter(|_| old.is_none() && !present.is_folder());
-        let mut others = formers.chain(orphans).peekable();
+        let is_shared = || has_more_links_than(1);
         let mut due = match &old {
             Some(old) => fresh.replacing(old),
             None => fresh,
         };
         // A file that is published elsewhere is not this output's to close for another name's sake.
-        if others.peek().is_some() && !is_shared()? {
-            due = others.fold(due, |due, other| due.narrowed_to(other));
+        if let Some(formers) = self.formers.get(self.path)
+            && !has_more_links_than(self.own_links)?
+        {
+            due = formers.iter().fold(due, |due, former| due.narrowed_to(former));
+        }
+        if old.is_none() && !present.is_folder() && !self.orphans.is_empty() && !is_shared()? {
+            due = self.orphans.iter().fold(due, |due, orphan| due.narrowed_to(orphan));
         }
         if present.is_folder() {
             let old = self.old.as_deref().filter(|_| old.is_some_and(|it| it.is_folder()));

@@ -41,10 +41,9 @@ use logstep_timing::{CACHE_LIFE, DATE_LAG, FALTERING, OVERDUE, POLL};
 
 use super::{
     checksums::{LIST, List},
-    delivery::outbox,
     inspection,
     read_back::Bookmarks,
-    replaced::{self, Tag},
+    replaced::{self, Tag, Term},
     replacement::{self, check_output_is_free},
     whereabouts::{self, Whereabouts, locate, parent, withdrawn},
 };
@@ -170,15 +169,9 @@ pub fn publish_and_clear_up(
 
 /// [Reviews](replaced::review) what the job of this `log` has replaced. One process does that for all.
 pub fn review_replaced(job: &dyn Job, log: LogId, sealed: &Sealed) {
-    if let Some(delivery) = job.delivery() {
-        outbox::settle_closed_trash_folders(parent(&sealed.staging), delivery.destination());
-    }
-    replaced::review(
-        job,
-        &sealed.output,
-        &sealed.staging,
-        Tag { log, epoch: cleanup::epoch_of_seal(sealed) },
-    );
+    let since = sealed.replaces.map(|old| Tag { log: old.log, epoch: old.epoch });
+    let last = Tag { log, epoch: cleanup::epoch_of_seal(sealed) };
+    replaced::review(job, &sealed.output, &sealed.staging, Term { since, last });
 }
 
 /// Makes the last check of a sealed folder, and renames it.

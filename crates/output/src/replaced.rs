@@ -1,13 +1,8 @@
-//! What becomes of a folder that `--overwrite` has replaced: an output, or one that was delivered.
+//! What becomes of an output that `--overwrite` has replaced, and of the saved work that it has discarded.
 //!
-//! Nothing else deletes such a folder. It goes only once the job's new output is in place, and the job has
-//! found that this [lacks nothing](Job::losses) of it. Until then, or for good, it lies whole where the user
-//! sees it:
-//!
-//! ```text
-//! OUTPUT.replaced-TAG.CHECKSUM/
-//! DESTINATION/_replaced/TAG-LAUNCH/NAME/
-//! ```
+//! Nothing else deletes such a folder. It is weighed once, when the job's new output is in place, and goes if the
+//! job finds that this [lacks nothing](Job::losses) of it. Until then, or else until the user removes it, it lies
+//! whole beside the output, as `OUTPUT.replaced-TAG.CHECKSUM`.
 //!
 //! See `journal/last-copy.md`.
 
@@ -15,7 +10,6 @@ use std::{
     fmt,
     io::ErrorKind,
     path::{Path, PathBuf},
-    slice,
     sync::Arc,
 };
 
@@ -39,8 +33,7 @@ use super::{
     whereabouts::{is_empty, parent},
 };
 
-/// The folder of a destination in which replaced ones lie. They are a level deeper than the delivered
-/// ones, so that no pattern for those finds them.
+/// The folder of a destination in which earlier releases have kept the delivered folders that they replaced.
 pub const SHELF: &str = "_replaced";
 
 /// The extension of a tag for what an undone launch has made. No later `undo` needs that.
@@ -71,17 +64,6 @@ impl Tag {
         output.with_file_name(format!("{}{self}", prefix_of(output)))
     }
 
-    /// Names the shelf for what a `launch` replaces in this epoch. The tag alone comes again in a copy of the state folder.
-    pub fn shelf_name(self, launch: u64) -> String {
-        format!("{self}-{launch:016x}")
-    }
-
-    /// Whether some `text` starts with this tag, or with that of an earlier or undone epoch of its log.
-    fn reaches(self, text: &str) -> bool {
-        Self::parse(text, self.log)
-            .is_some_and(|(epoch, rest)| rest.contains(UNDONE) || epoch <= self.epoch)
-    }
-
     /// If some `text` starts with a tag of this `log`, its epoch and the rest.
     pub(crate) fn parse(text: &str, log: LogId) -> Option<(Epoch, &str)> {
         let (epoch, rest) = text.split_once(&format!("-{:016x}", log.0))?;
@@ -92,6 +74,27 @@ impl Tag {
 impl fmt::Display for Tag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{:016x}", self.epoch, self.log.0)
+    }
+}
+
+/// The epochs whose kept folders one output weighs: those since the output before it was made.
+#[derive(Clone, Copy, Debug)]
+pub struct Term {
+    /// That of the output which it has replaced, if any.
+    pub since: Option<Tag>,
+    /// Its own.
+    pub last: Tag,
+}
+
+impl Term {
+    /// Whether some `text` starts with the tag of such an epoch. An undone one may be later than the output's.
+    fn covers(self, text: &str) -> bool {
+        let Self { since, last } = self;
+        let first = since.filter(|it| it.log == last.log).map_or(Epoch(0), |it| it.epoch);
+        since.is_some_and(|it| text.starts_with(&it.to_string()))
+            || Tag::parse(text, last.log).is_some_and(|(epoch, rest)| {
+                epoch >= first && (epoch <= last.epoch || rest.contains(UNDONE))
+            })
     }
 }
 
@@ -106,12 +109,11 @@ pub fn check_is_its_kind(job: &dyn Job, output: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Once the `output` is in place, deletes the kept folders that it makes needless, if they are from the epochs
-/// up to the `last`. It tells the user of all that stay, and of hidden ones other than that with its `staging` folder.
-pub fn review(job: &dyn Job, output: &Path, staging: &Path, last: Tag) {
-    let delivered = job.delivery().map(|it| review_shelves(job, output, it.destination(), last));
-    for error in [review_outputs(job, output, staging, last)].into_iter().chain(delivered) {
-        warn(error.err().map(|it| format!("replaced folders may be left: {it:#}")).as_slice());
+/// Once the `output` is in place, deletes the folders of its `term` that it makes needless. It tells the user of
+/// all that stay, and of hidden ones other than that with its `staging` folder.
+pub fn review(job: &dyn Job, output: &Path, staging: &Path, term: Term) {
+    if let Err(error) = review_folders(job, output, staging, term) {
+        warn(&[format!("replaced folders may be left: {error:#}")]);
     }
 }
 
@@ -190,14 +192,15 @@ fn is_older(file: &Path, other: &Path) -> bool {
     matches!((date(file), date(other)), (Ok(own), Ok(other)) if own < other)
 }
 
-fn review_outputs(job: &dyn Job, output: &Path, staging: &Path, last: Tag) -> Result<()> {
+fn review_folders(job: &dyn Job, output: &Path, staging: &Path, term: Term) -> Result<()> {
+    const EARLIER: &str = "it may have the last copy of a sample, or one that has been withdrawn";
     let (prefix, serial) = (prefix_of(output), serial_prefix_of(output));
     let hidden = format!(".{}.logstep-", name_of(output));
     for folder in beside(output, &[&prefix, &serial, &hidden])? {
         if name_of(&folder).starts_with(&hidden) {
             let is_own = staging.iter().any(|it| Some(it) == folder.file_name());
             // The clean-up spares the epochs that this log has not had.
-            let is_later = |it: &PathBuf| files::epoch_of(&name_of(it)) > Some(last.epoch);
+            let is_later = |it: &PathBuf| files::epoch_of(&name_of(it)) > Some(term.last.epoch);
             let job = match is_own {
                 false => "with another --state",
                 true if entries_in(&folder)?.iter().any(is_later) => {
@@ -224,31 +227,19 @@ fn review_outputs(job: &dyn Job, output: &Path, staging: &Path, last: Tag) -> Re
             )]);
             continue;
         }
-        let is_own = name_of(&folder).strip_prefix(&prefix).is_some_and(|tag| last.reaches(tag));
-        match reason_to_keep(job, &folder, output) {
-            None if is_own => delete(&folder),
-            None => tell(&folder, &format!("{} lacks nothing of it", output.display())),
-            Some(reason) => tell(&folder, &reason),
+        if name_of(&folder).strip_prefix(&prefix).is_some_and(|tag| term.covers(tag)) {
+            reason_to_keep(job, &folder, output)
+                .map_or_else(|| delete(&folder), |it| tell(&folder, &it));
+        } else {
+            tell(&folder, EARLIER);
         }
+    }
+    if let Some(shelf) = job.delivery().map(|it| it.destination().join(SHELF))
+        && is_there(&shelf)?
+    {
+        tell(&shelf, EARLIER);
     }
     Ok(())
-}
-
-fn review_shelves(job: &dyn Job, output: &Path, destination: &Path, last: Tag) -> Result<()> {
-    let root = destination.join(SHELF);
-    for shelf in entries_in(&root)? {
-        let folders = entries_in(&shelf)?;
-        if last.reaches(&name_of(&shelf)) {
-            for (folder, reason) in folders.iter().zip(reasons_to_keep(job, &folders, output)) {
-                reason.map_or_else(|| delete(folder), |reason| tell(folder, &reason));
-            }
-            remove_if_empty(&shelf)?;
-        } else if !folders.is_empty() {
-            let names = Vec::from_iter(folders.iter().map(|it| name_of(it))).join(", ");
-            tell(&shelf, &format!("another job has replaced the folders of {names}"));
-        }
-    }
-    remove_if_empty(&root)
 }
 
 fn remove_if_empty(folder: &Path) -> Result<()> {
@@ -296,47 +287,27 @@ fn place_for(trash: &Path, kept: &Path) -> Result<PathBuf> {
     Ok(place)
 }
 
-/// Moves a delivered `folder` to a `shelf`, durably.
-pub fn shelve(folder: &Path, shelf: &Path) -> Result<()> {
-    let (place, root) = (shelf.join(name_of(folder)), parent(shelf));
-    // Whoever may deliver may need a shelf.
-    let _ = fs::create_private_dir(root).and_then(|()| access::copy(parent(root), root));
-    patiently(|| {
-        fs::create_dir_all(shelf)
-            .and_then(|()| shelf.ancestors().skip(1).take(2).try_for_each(sync_dir))
-            .and_then(|()| files::rename(folder, &place))
-            .and_then(|()| sync_dir(shelf))
-    })
-    .with_context(|| format!("cannot move {} to {}", folder.display(), place.display()))
-}
-
+/// Why an `old` folder may not be deleted, if it may not. A failure to find out is such a reason.
 fn reason_to_keep(job: &dyn Job, old: &Path, new: &Path) -> Option<String> {
-    reasons_to_keep(job, slice::from_ref(&old.to_owned()), new).remove(0)
-}
-
-/// Why each of the `old` folders may not be deleted, if it may not. A failure to find out is such a reason.
-fn reasons_to_keep(job: &dyn Job, old: &[PathBuf], new: &Path) -> Vec<Option<String>> {
-    let losses = panics::catch("losses", || job.losses(old, new)).map_err(|it| format!("{it:#}"));
-    let reason = |folder: &PathBuf| {
-        if is_there(&folder.join(DOOMED_LIST))? || entries_in(folder)?.is_empty() {
+    let reason = || {
+        if is_there(&old.join(DOOMED_LIST))? || entries_in(old)?.is_empty() {
             return Ok(None);
         }
-        let list = list_of(folder)?;
+        let list = list_of(old)?;
         if list.0.contains_key(unnamed::INDEX) {
             return Ok(Some(format!(
                 "it has saved files whose names are lost: see its {}",
                 unnamed::INDEX
             )));
         }
-        let was_delivered = job.delivery().is_some_and(|it| it.could_have_delivered(&list));
-        ensure!(was_delivered || job.recognises(&list), "another kind of job has made it");
-        let losses = losses.as_ref().map_err(|it| anyhow::Error::msg(it.clone()))?;
-        Ok(losses.get(folder).map(|loss| {
+        ensure!(job.recognises(&list), "another kind of job has made it");
+        Ok(panics::catch("losses", || job.losses(old, new))?.map(|loss| {
             format!("it has {loss}, which nothing in {} is known to replace", new.display())
         }))
     };
-    let unknown = |error| Some(format!("it cannot be compared with {}: {error:#}", new.display()));
-    parallel::map(old, |folder| reason(folder).unwrap_or_else(unknown))
+    reason().unwrap_or_else(|error| {
+        Some(format!("it cannot be compared with {}: {error:#}", new.display()))
+    })
 }
 
 fn tell(kept: &Path, reason: &str) {

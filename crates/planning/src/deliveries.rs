@@ -3,10 +3,9 @@
 
 mod destination;
 mod inventory;
-mod undoing;
 
 use anyhow::{Result, ensure};
-use logstep_api::Source;
+use logstep_api::Stage;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{
     JobSpec,
@@ -17,10 +16,10 @@ use logstep_state::{
 };
 use logstep_store::ranges::RangeSet;
 
-use self::{destination::absolute, inventory::Inventory};
-pub use self::{
-    destination::{make_destination, restore},
-    undoing::bring_back,
+pub use self::destination::make_destination;
+use self::{
+    destination::absolute,
+    inventory::{Inventory, Saved},
 };
 use super::{history::saved_by, planned::Planned};
 
@@ -28,7 +27,7 @@ use super::{history::saved_by, planned::Planned};
 /// `saved` work has delivered stand. Gives warnings for the user.
 pub fn admit(
     spec: &JobSpec,
-    Planned { plan, dependencies, former_names, .. }: &mut Planned,
+    Planned { dependencies, former_names, .. }: &mut Planned,
     saved: Option<&Ledger>,
     may_overwrite: bool,
 ) -> Result<Vec<String>> {
@@ -43,22 +42,17 @@ pub fn admit(
     let delivered = &saved.map(|it| it.delivered().clone()).unwrap_or_default();
     let earlier = saved_by(&spec.state)?.and_then(|it| it.deliveries);
     let is_as_before = earlier.as_ref().is_some_and(|it| it.destination == destination);
-    let found = Inventory::take(spec, delivery, slots, (delivered, is_as_before))?;
-    let remade = found.check_can_replace(spec, &plan.sources)?;
+    let reduced = saved.map(|it| it.reduced(Stage::FIRST)).unwrap_or_default();
+    let saved = Saved { reduced, delivered: delivered.clone(), is_as_before };
+    let found = Inventory::take(spec, delivery, slots, &saved)?;
     *former_names = found.former_names(delivery, &spec.output)?;
 
     let taken_away = match is_as_before && !may_overwrite {
         true => delivered.within(&found.vacant),
         false => RangeSet::default(),
     };
-    let misfits = found.misfits.iter().map(|&(slot, ..)| slot..slot + 1).collect();
-    let standing =
-        delivered.minus(&misfits).minus(&found.unfamiliar).minus(&found.vacant).plus(&taken_away);
-    let own = earlier
-        .map(|it| it.own)
-        .unwrap_or_default()
-        .plus(&found.vacant)
-        .plus(&remade.within(&misfits));
+    let standing = delivered.minus(&found.unfamiliar).minus(&found.vacant).plus(&taken_away);
+    let own = earlier.map(|it| it.own).unwrap_or_default().plus(&found.vacant);
     let warnings = found.warnings(&destination, slots, &taken_away);
     dependencies.deliveries = Some(Deliveries { destination, own, standing, vacant: found.vacant });
     Ok(warnings)
@@ -66,10 +60,9 @@ pub fn admit(
 
 /// The same for the reference run, which has no saved work. It prints its warnings, and gives the groups'
 /// [former names](logstep_api::Delivery::former_names).
-pub fn admit_serial(spec: &JobSpec, slots: &Slots, sources: &[Source]) -> Result<Vec<[String; 2]>> {
+pub fn admit_serial(spec: &JobSpec, slots: &Slots) -> Result<Vec<[String; 2]>> {
     let Some(delivery) = spec.job.delivery() else { return Ok(Vec::new()) };
-    let found = Inventory::take(spec, delivery, slots, (&RangeSet::default(), false))?;
-    found.check_can_replace(spec, sources)?;
+    let found = Inventory::take(spec, delivery, slots, &Saved::default())?;
     warn(&found.warnings(delivery.destination(), slots, &RangeSet::default()));
     found.former_names(delivery, &spec.output)
 }
@@ -81,10 +74,11 @@ pub fn check_finished(spec: &JobSpec, launch: u64) -> Result<Vec<String>> {
     let (planned, destination) =
         (plans::read_dependencies(&spec.state, launch)?, absolute(delivery)?);
     let is_as_before = planned.deliveries.is_some_and(|it| it.destination == destination);
-    let found =
-        Inventory::take(spec, delivery, &planned.slots, (&planned.slots.taken(), is_as_before))?;
+    let all = planned.slots.taken();
+    let saved = Saved { reduced: all.clone(), delivered: all, is_as_before };
+    let found = Inventory::take(spec, delivery, &planned.slots, &saved)?;
 
-    let mut differences = Vec::from_iter(found.misfits.iter().map(|(.., problem)| problem.clone()));
+    let mut differences = Vec::new();
     for (_, name) in
         planned.slots.names().into_iter().filter(|(slot, _)| found.unfamiliar.contains(*slot))
     {

@@ -16,7 +16,7 @@ use logstep_io::fs;
 use logstep_output as output;
 use logstep_protocol::message::record::OldOutput;
 use logstep_state::{JobSpec, files};
-use logstep_store::{ranges::RangeSet, storage::patiently};
+use logstep_store::storage::patiently;
 
 use super::Planned;
 
@@ -74,49 +74,6 @@ pub fn check_none_lies_in(
     parallel::map_on(THREADS, &Vec::from_iter((0..).zip(sources)), check_source)
         .into_iter()
         .collect()
-}
-
-/// Refuses to replace any of the delivered `folders` that holds an input of the job's. What an item
-/// [verifies by itself](Job::checksum_of) is earlier work, and the new folder will have it too.
-/// Gives the groups whose items are of any other kind.
-pub fn check_none_is_read(
-    folders: &[PathBuf],
-    job: &dyn Job,
-    sources: &[Source],
-) -> Result<RangeSet> {
-    let real = |path: &Path| {
-        patiently(|| fs::resolve(path)).with_context(|| format!("cannot read {}", path.display()))
-    };
-    let doomed: HashSet<_> =
-        parallel::map(folders, |it| real(it)).into_iter().collect::<Result<_>>()?;
-    let check = |file: &Path| {
-        ensure!(
-            !real(&job.path_of(file))?.ancestors().any(|it| doomed.contains(it)),
-            "--overwrite would delete the input {} with the folder that it was delivered in: copy it \
-             elsewhere first, or choose another folder for --deliver",
-            file.display()
-        );
-        Ok(())
-    };
-    let check_source = |&source @ (_, &Source { group, .. }): &(u32, &Source)| {
-        let mut readers = RangeSet::default();
-        let listed = listing::list(job, source, |_, item| match job.checksum_of(&item) {
-            Some(_) => Ok(()),
-            None => {
-                readers = group.into();
-                item.files.iter().try_for_each(|(file, _)| check(file))
-            }
-        });
-        match listed {
-            Err(error) if !error.chain().any(|it| it.is::<NoFiles>()) => Err(error),
-            _ => Ok(readers),
-        }
-    };
-    let sources = if doomed.is_empty() { &[] } else { sources };
-    check_found(job, sources, check)?;
-    let sources = Vec::from_iter((0..).zip(sources));
-    let readers = parallel::map_on(THREADS, &sources, check_source);
-    Ok(readers.into_iter().collect::<Result<Vec<_>>>()?.iter().collect())
 }
 
 /// Makes a `check` of each file that the `sources` stand for. A listing lacks those that earlier work replaces.

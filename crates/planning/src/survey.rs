@@ -166,7 +166,6 @@ pub(super) fn survey(
         super::undo::check_none_was_cut_short(&commit_log)?;
         Err(refusal)
     })?;
-    deliveries::restore(spec)?;
     let mut planned = plan(spec)?;
     let (discard, saved) = examine(spec, &history, &mut planned, may_overwrite)?;
     let out = out_folder(output, anchor)?;

@@ -45,9 +45,6 @@ pub fn undo_keeping(state: &Path, keeper: Option<&dyn Job>) -> Result<u64> {
     if Resealing::find(&commit_log)?.is_none() {
         take_back(&commit_log, state, keeper)?;
     }
-    super::deliveries::bring_back(state).context(
-        "the saved work is back, but not every delivered folder. The earlier command will try again",
-    )?;
     Resealing::find(&commit_log)?.map_or(Ok(()), |it| it.complete(&commit_log))?;
     Ok(commit_log.last_progress()?.saved_tasks)
 }
@@ -70,7 +67,7 @@ fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> 
         .superseded
         .last()
         .with_context(|| format!("no --overwrite has discarded work in {}", state.display()))?;
-    check_sees_folders_of(&launch, commit_log.anchor())?;
+    check_sees_folder_of(&launch, commit_log.anchor())?;
     refused::check_none_since(state, &launch)?;
     if let Some(sealed) = &unpublished {
         ensure!(
@@ -97,21 +94,19 @@ fn take_back(commit_log: &CommitLog, state: &Path, keeper: Option<&dyn Job>) -> 
     if end > kept_until { keep(end) } else { Ok(()) }
 }
 
-/// Without the mount of the output or of the deliveries, it would seem that a `launch` had left nothing there.
-fn check_sees_folders_of(launch: &Launch, anchor: &Anchor) -> Result<()> {
+/// Without the mount of the output, it would seem that a `launch` had left nothing there.
+fn check_sees_folder_of(launch: &Launch, anchor: &Anchor) -> Result<()> {
     let state = anchor.home();
-    let plan = plans::read_node_plan(state, launch.id)?;
-    for folder in [plan.out].into_iter().chain(plan.copies) {
-        let Some(folder) = present_place(&folder, launch, state)? else { continue };
-        ensure!(
-            folder.starts_with(state)
-                || fs::try_exists(&folder).with_context(|| fs::unreadable(&folder))?
-                || !mounts::is_on_another(&folder, anchor, launch)?,
-            "this machine has another mount than the job had, and does not find {0}. Run `logstep undo` where \
-             that is mounted. If it is gone for good, first run `mkdir -p {0}`",
-            logstep_api::shell_word(&folder)
-        );
-    }
+    let out = plans::read_node_plan(state, launch.id)?.out;
+    let Some(folder) = present_place(&out, launch, state)? else { return Ok(()) };
+    ensure!(
+        folder.starts_with(state)
+            || fs::try_exists(&folder).with_context(|| fs::unreadable(&folder))?
+            || !mounts::is_on_another(&folder, anchor, launch)?,
+        "this machine has another mount than the job had, and does not find {0}. Run `logstep undo` where \
+         that is mounted. If it is gone for good, first run `mkdir -p {0}`",
+        logstep_api::shell_word(&folder)
+    );
     Ok(())
 }
 
@@ -169,7 +164,7 @@ fn keep_files(job: &dyn Job, commit_log: &CommitLog, records: u64) -> Result<()>
 
 /// Where a `path` of a `launch` leads, if the state folder has been moved or copied since. It is nothing if it has
 /// stayed with the original of a copy.
-pub(crate) fn present_place(path: &Path, launch: &Launch, state: &Path) -> Result<Option<PathBuf>> {
+fn present_place(path: &Path, launch: &Launch, state: &Path) -> Result<Option<PathBuf>> {
     let exists = |path: &Path| fs::try_exists(path).with_context(|| fs::unreadable(path));
     let real = |path: &Path| fs::resolve(path).with_context(|| fs::unreadable(path));
     let then = relocation::state_of(launch).unwrap_or(state);

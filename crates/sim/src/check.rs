@@ -105,6 +105,11 @@ impl Checker {
         }
     }
 
+    /// See [`deliveries::Expected::move_away`].
+    pub fn move_deliveries_away(&self) {
+        self.deliveries.move_away();
+    }
+
     /// For an edited job, which is to replace the output.
     pub fn begin_again(&mut self, job: &Spec) {
         let (old_output, records_judged) = (self.committed.take(), self.records_judged);

@@ -1,5 +1,5 @@
-//! The promises of delivery: a group's folder is whole and right when it appears, never changes unless an
-//! edited job replaces it, and is durable once a command has succeeded.
+//! The promises of delivery: a group's folder is whole and right when it appears, never changes, and is
+//! durable once a command has succeeded.
 
 use std::path::{Path, PathBuf};
 
@@ -28,7 +28,6 @@ const SEED: &str = "seed";
 #[derive(Default)]
 pub struct Expected {
     folders: Vec<(PathBuf, Output)>,
-    is_edited: bool,
 }
 
 impl Delivery for Spec {
@@ -58,30 +57,27 @@ impl Expected {
             (Path::new(DESTINATION).join(format!("group {group}")), files)
         };
         let groups = if job.delivers { job.groups.len() } else { 0 };
-        Self { folders: (0..groups).map(folder).collect(), is_edited: job.is_edited }
+        Self { folders: (0..groups).map(folder).collect() }
     }
 
     /// Judges a call that storage has carried out.
     pub fn observe(&self, call: Call, path: &Path) {
-        let is_trash = |it: &Path| it.extension().is_some_and(|it| it == "grave");
         for (folder, files) in &self.folders {
             if call == Call::Rename && path == folder {
                 trace::count("groups delivered", 1);
-                // An old folder may be put back.
-                if !self.is_edited || read(folder).get(SEED) == files.get(SEED) {
-                    inspect(folder, files);
-                }
+                inspect(folder, files);
             } else if call.changes_anything() && path.starts_with(folder) {
                 violation(format!("{call:?} of {}, which has been delivered", path.display()));
-            } else if call == Call::Rename && path.parent().is_some_and(is_trash) {
-                if read(path) == *files {
-                    violation(format!("{} was replaced, though it was right", folder.display()));
-                }
-                trace::count(
-                    "deliveries replaced",
-                    (path.file_name() == folder.file_name()).into(),
-                );
             }
+        }
+    }
+
+    /// Moves the folders out of an edited job's way, as its user has to.
+    pub fn move_away(&self) {
+        for (folder, _) in &self.folders {
+            trace::count("deliveries moved away", 1);
+            let aside = Path::new("/shared/moved").join(folder.file_name().unwrap_or_default());
+            server(|server| server.rename(folder, &aside));
         }
     }
 

@@ -138,6 +138,7 @@ fn edit(old: Spec) -> Spec {
     trace::count("jobs edited", 1);
     let mut job = old;
     (job.seed, job.is_edited) = (job.seed ^ 2, true);
+    checker(|checker| checker.move_deliveries_away());
     server(|server| {
         reference::inputs(&job).into_iter().for_each(|(path, bytes)| server.put(&path, bytes));
         server.drop_caches();

@@ -47,7 +47,7 @@ fn named_groups_keep_the_promises_too() {
 
 #[test]
 fn delivered_folders_are_whole_right_and_final() {
-    assert!(simulate("seeds 150 --first 700000000000").contains("deliveries replaced"));
+    assert!(simulate("seeds 150 --first 700000000000").contains("deliveries moved away"));
 }
 
 #[test]

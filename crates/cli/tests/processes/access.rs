@@ -6,12 +6,13 @@ use fastrand::Rng;
 use tempfile::TempDir;
 
 use crate::{
+    delivery::clear_the_way,
     harness::{
         Job,
         file_faults::{Calls, Fault},
         machine,
     },
-    last_copy::{SPOIL_C, SWAP, project},
+    last_copy::{SWAP, project},
 };
 
 const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
@@ -150,11 +151,13 @@ fn outputs_and_deliveries_are_as_open_as_files_made_by_hand_and_stay_closed_when
                 }
             }
         }
-        let before = places.each_ref().map(|(folder, ..)| site.rights(folder));
+        let [(output, _, script), (parcel, twin, its_script)] = &places;
+        let before = site.rights(output);
+        // The user clears the way, and leaves the empty folder.
+        site.sh(&format!("find {parcel} -mindepth 1 -delete"));
         site.call(umask, &format!("{options} --overwrite --keep-duplicates"));
-        for ((folder, _, script), due) in places.iter().zip(before) {
-            assert_rights(site.rights(folder), due, script);
-        }
+        assert_rights(site.rights(output), before, script);
+        assert!(site.rights(parcel).is_subset(&site.rights(twin)), "{its_script}");
     }
 }
 
@@ -288,15 +291,28 @@ fn a_private_output_does_not_close_the_files_that_it_reuses() {
 }
 
 #[test]
-fn a_folder_that_was_closed_during_an_overwrite_stays_closed_after_its_undo() {
-    let job = project().args(["--deliver", "dir", "--overwrite", "--keep-going"]);
-    job.run("").assert_success();
-    job.sh(&format!("{SWAP}; {SPOIL_C}; chmod 755 dir/A"));
-    job.run("").assert_refused(&["truncated"]);
-    assert_eq!(
-        job.sh("chmod 700 dir/A && logstep undo out.state >&2 && stat -c %a dir/A"),
-        "700\n"
-    );
+fn a_closed_file_stays_closed_when_its_sample_is_delivered_again_under_any_name() {
+    let cases = [
+        ("mv late/* reads/A", "A", &["A"][..]),
+        ("sh sheet A=B B=A C", "B", &["A", "B"]),
+        (SWAP, "B", &["A", "B"]),
+    ];
+    for ((chore, heir, outdated), how) in
+        cases.into_iter().flat_map(|it| [(it, ""), (it, "--serial")])
+    {
+        let job = project().args(["--cram", "--overwrite", "--deliver", "dir"]);
+        if heir == "A" {
+            job.sh("mkdir late; mv reads/A/00002* late");
+        }
+        job.run(how).assert_success();
+        let open = job.sh("stat -c %a dir/C/C.cram");
+        job.sh(&format!("chmod 600 dir/A/A.cram; {chore}"));
+        clear_the_way(&job, how, outdated);
+        job.run(how).assert_success();
+        let modes = job
+            .sh(&format!("stat -c %a out/samples/{heir}.cram dir/{heir}/{heir}.cram dir/C/C.cram"));
+        assert_eq!(modes, format!("600\n600\n{open}"), "{chore} {how}");
+    }
 }
 
 #[test]
@@ -340,18 +356,16 @@ fn a_kill_between_the_two_renames_of_a_serial_run_opens_nothing() {
 
 #[test]
 fn a_renamed_samples_folder_is_closed_as_its_old_one_was() {
-    for (names, heir) in [("D=A B C", "D"), ("A=B B=A C", "B")] {
-        for how in ["", "--serial"] {
-            let job =
-                crate::last_copy::project().args(["--cram", "--overwrite", "--deliver", "dir"]);
-            job.run(how).assert_success();
-            let open = job.sh("stat -c %a dir/C");
-            job.sh(&format!(
-                "chmod 710 dir/A; chmod 600 dir/A/A.cram; rm -r dir/C; sh sheet {names}"
-            ));
-            job.run(how).assert_success();
-            let modes = job.sh(&format!("stat -c %a dir/{heir} dir/{heir}/{heir}.cram dir/C"));
-            assert_eq!(modes, format!("710\n600\n{open}"), "{names} {how}");
-        }
+    for how in ["", "--serial"] {
+        let job = project().args(["--cram", "--overwrite", "--deliver", "dir"]);
+        job.run(how).assert_success();
+        let open = job.sh("stat -c %a dir/C");
+        job.sh("chmod 710 dir/A; chmod 600 dir/A/A.cram; rm -r dir/C; sh sheet D=A B C");
+        job.run(how).assert_success();
+        assert_eq!(
+            job.sh("stat -c %a dir/D dir/D/D.cram dir/C"),
+            format!("710\n600\n{open}"),
+            "{how}"
+        );
     }
 }

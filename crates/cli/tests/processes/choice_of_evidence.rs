@@ -1,6 +1,7 @@
 //! One choice among a sample's evidence, wherever that lies: the fuller wins, and rivals are refused.
 
 use crate::{
+    delivery::{IN_THE_WAY, clear_the_way},
     harness::Job,
     last_copy::{MEND_C, SPOIL_C, SWAP, call, project},
 };
@@ -104,14 +105,13 @@ fn rivals_are_told_apart_though_their_files_had_one_name_size_and_date() {
 
 #[test]
 fn a_delivered_folder_is_not_replaced_by_less_or_by_a_rival() {
-    for (correction, refusal) in CORRECTIONS.into_iter().zip(["different files", "Add --reuse dir"])
-    {
-        let job = after(correction).args(["--deliver", "dir", "--overwrite", "--gvcf"]);
+    for correction in CORRECTIONS {
+        let job = after(correction).args(["--deliver", "dir", "--overwrite"]);
         call(&job, "--cram --output other --deliver dir");
         job.sh("rm -r reads");
-        job.run("--reuse batch").assert_refused(&["dir/A", refusal]);
-        job.run(if correction.1 == TOP_UP { "--reuse batch --reuse dir" } else { "--reuse dir" })
-            .assert_success();
+        job.run("--reuse batch").assert_refused(&["dir/A", IN_THE_WAY]);
+        job.reset();
+        job.run("--reuse dir").assert_success();
         assert_is_right(&job);
     }
 }
@@ -125,6 +125,9 @@ fn a_delivered_folder_follows_mates_that_have_been_swapped() {
         ["true", "sed -i s/x.fq,y.fq/y.fq,x.fq/ sheet.csv", "mv x.fq z; mv y.fq x.fq; mv z y.fq"]
     {
         job.sh(&format!("rm -rf fresh*; {swap}"));
+        if job.path("dir/A").exists() {
+            clear_the_way(&job, "", &["A"]);
+        }
         job.run("").assert_success();
         call(&job, "--output fresh --deliver fresh-dir");
         job.sh("diff -r fresh-dir dir");
@@ -209,7 +212,7 @@ fn a_resumed_overwrite_keeps_its_saved_samples_once_their_lanes_are_archived() {
         let job = project().args(["--cram", "--keep-going", "--overwrite", "--deliver", "dir"]);
         job.sh(&format!("sh sheet A B; {mistake}"));
         job.run("").assert_success();
-        job.sh(&format!("{correction}; sh sheet A B C"));
+        job.sh(&format!("{correction}; sh sheet A B C; mv dir moved"));
         call(&job, "--cram --output fresh");
         job.sh(SPOIL_C);
         job.run("").assert_refused(&["truncated"]);
@@ -289,11 +292,13 @@ fn nor_if_their_lanes_are_still_there_or_their_crams_are_wanted() {
 }
 
 #[test]
-fn a_delivered_file_that_has_rotted_gives_way_to_a_sound_one() {
+fn a_delivered_file_that_has_rotted_is_not_taken_for_a_sound_one() {
     let job = project().args(["--cram", "--overwrite", "--deliver", "dir"]);
     job.run("").assert_success();
     job.sh("set -e; rm out/samples/A.cram; touch -r dir/A/A.cram date
             printf rot | dd of=dir/A/A.cram bs=1 seek=5000 conv=notrunc; touch -r date dir/A/A.cram");
+    job.run("").assert_refused(&["dir/A/A.cram is damaged", IN_THE_WAY]);
+    job.sh("rm -r dir/A");
     job.run("").assert_success();
     job.sh("logstep verify dir");
 }
@@ -315,18 +320,19 @@ fn a_delivered_folder_counts_for_the_sample_that_has_its_rows_after_a_swap_of_na
     call(&job, "--output other --deliver dir");
     job.sh("rm -r reads; sh sheet A=B B=A");
     let said = call(&job, "--output out --reuse batch --deliver dir --overwrite 2>&1 || true");
-    assert!(said.contains("dir/A has more of sample B"), "{said}");
+    assert!(said.contains("dir/A was made from other") && said.contains(IN_THE_WAY), "{said}");
 }
 
 #[test]
-fn a_folder_that_a_failed_run_was_to_replace_still_shows_that_lanes_are_gone() {
+fn a_folder_that_was_in_a_runs_way_still_shows_that_lanes_are_gone() {
     let job = project().args(["--deliver", "dir", "--reuse", "dir", "--overwrite"]);
     job.sh("sh sheet C");
     call(&job, "--output other --deliver dir");
     job.sh(SPOIL_C);
-    job.run("").assert_refused(&["truncated"]);
+    job.run("").assert_refused(&["dir/C", IN_THE_WAY]);
     job.sh("rm reads/C/00000*");
-    job.run("").assert_refused(&["2 files of sample C are gone"]);
+    job.run("").assert_success();
+    job.sh("cmp other/cohort.vcf.gz out/cohort.vcf.gz");
 }
 
 #[test]

@@ -45,10 +45,23 @@ fn assert_nothing_is_copied(job: &Job) {
     job.sh("set -e; for file in dir/*/P*; do test $file -ef out/samples/${file##*/}; done");
 }
 
-/// Checks that the folder of a `sample`, which had other reads than any has now, is kept whole. Removes it.
+/// What a refusal says of the folders that are in a delivery's way.
+pub const IN_THE_WAY: &str = "A delivered folder is never replaced: move it elsewhere";
+
+/// Checks that a run with these `options` is refused over just these `samples`' folders in `dir`, and changes none.
+/// Then it moves them to `moved`, as the refusal asks.
 #[track_caller]
-fn remove_replaced(job: &Job, sample: &str) {
-    job.sh(&format!("logstep verify dir/_replaced/*/{sample} && rm -r dir/_replaced"));
+pub fn clear_the_way(job: &Job, options: &str, samples: &[&str]) {
+    let (before, exit) = (facts(job, "dir"), job.run(options));
+    exit.assert_refused(&["--deliver finds other folders in its way", IN_THE_WAY]);
+    assert_eq!(facts(job, "dir"), before);
+    let problems = exit.stderr.split("in its way:").nth(1).unwrap().lines();
+    let problems = Vec::from_iter(problems.filter(|it| it.starts_with("  ")));
+    assert_eq!(problems.len(), samples.len(), "{}", exit.stderr);
+    for (problem, sample) in problems.iter().zip(samples) {
+        assert!(problem.contains(&format!("dir/{sample}")), "{}", exit.stderr);
+        job.sh(&format!("mkdir -p moved; rm -rf moved/{sample}; mv dir/{sample} moved"));
+    }
 }
 
 /// All that shows whether the files below a folder have been touched.
@@ -103,27 +116,26 @@ fn files_of_several_waves_are_joined_and_read_once_or_copied_to_another_file_sys
 }
 
 #[test]
-fn a_folder_of_other_inputs_or_settings_is_refused_at_the_start_and_replaced_on_request() {
+fn a_folder_of_other_inputs_or_settings_is_refused_at_the_start_until_it_is_moved() {
     let job = campaign();
     job.run("--nodes 1").assert_success();
     let untouched = facts(&job, "dir/P0003");
+    let edit_a_cram = "printf edit | dd of=dir/P0001/P0001.cram bs=1 seek=900 conv=notrunc";
     let edits = [
-        (MAKE_P0001_A_MAN, "dir/P0001 was made from other inputs or settings: its sex was NA"),
-        ("cp reads/P0003/00000_* reads/P0002", "dir/P0002 was made from other inputs"),
-        ("rm dir/P0001/P0001.g.vcf.gz", "P0001.g.vcf.gz is damaged"),
-        ("printf edit | dd of=dir/P0001/P0001.cram bs=1 seek=900 conv=notrunc", "has been edited"),
+        (MAKE_P0001_A_MAN, "P0001", "was made from other inputs or settings: its sex was NA"),
+        ("cp reads/P0003/00000_* reads/P0002", "P0002", "was made from other inputs"),
+        ("rm dir/P0001/P0001.g.vcf.gz", "P0001", "P0001.g.vcf.gz is damaged"),
+        (edit_a_cram, "P0001", "has been edited"),
     ];
-    for (edit, refusal) in edits {
+    for (edit, sample, refusal) in edits {
         job.reset();
         job.sh(edit);
-        for options in ["--nodes 1", "--serial", "--dry-run"] {
-            job.run(options).assert_refused(&[refusal, "--overwrite"]);
+        for options in ["--nodes 1", "--serial", "--dry-run", "--serial --overwrite"] {
+            job.run(options).assert_refused(&[refusal, IN_THE_WAY]);
         }
+        clear_the_way(&job, "--nodes 2 --overwrite", &[sample]);
         assert_eq!(job.count("epoch"), 0);
-        job.run("--nodes 2 --overwrite").assert_success();
-        if edit.starts_with("cp") {
-            remove_replaced(&job, "P0002");
-        }
+        job.run("--nodes 2").assert_success();
         run_afresh(&job);
         assert_as_fresh(&job);
     }
@@ -139,15 +151,11 @@ fn overwrite_deletes_nothing_of_the_users_and_no_input() {
     job.run("--nodes 1").assert_success();
 
     job.sh(&format!("{MAKE_P0001_A_MAN}; touch dir/P0001/mine"));
-    job.run("--nodes 1 --overwrite").assert_refused(&["did not write dir/P0001/mine"]);
-    job.sh("rm -r dir/P0001/mine dir/P0003/*.tbi reads/P0003");
-    let without_cram =
-        CALL.replace("--cram", "--reuse dir --deliver dir --output other --overwrite");
-    job.sh(&format!("{without_cram} 2>&1 | grep 'would delete its CRAM file in dir/P0003'"));
+    clear_the_way(&job, "--nodes 1 --overwrite", &["P0001"]);
+    job.sh("test -e moved/P0001/mine");
     job.reset();
     job.write("sheet.csv", "patient,sample,lane,cram\nP0002,P0002,other,dir/P0002/P0002.cram\n");
-    job.run("--nodes 1 --overwrite")
-        .assert_refused(&["would delete the input dir/P0002/P0002.cram"]);
+    clear_the_way(&job, "--nodes 1 --overwrite", &["P0002"]);
 }
 
 #[test]
@@ -157,9 +165,10 @@ fn edits_of_the_sheet_deliver_what_has_changed_and_leave_a_dropped_sample() {
     job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
     let dropped = facts(&job, "dir/P0003");
     job.sh(&format!("{MEND}; {MAKE_P0001_A_MAN}"));
-    job.run("--nodes 1").assert_refused(&["dir/P0001", "its sex", "--overwrite"]);
+    job.run("--nodes 1").assert_refused(&["dir/P0001", "its sex", IN_THE_WAY]);
 
     job.sh("sed -i /P0003/d sheet.csv");
+    clear_the_way(&job, "--nodes 2 --overwrite", &["P0001"]);
     let exit = job.run("--nodes 2 --overwrite");
     exit.assert_success();
     assert!(exit.stderr.contains("left as they are: P0003"), "{}", exit.stderr);
@@ -214,6 +223,7 @@ fn a_folder_that_is_taken_away_or_edited_spoils_no_output_and_comes_back_only_on
         job.sh("diff -r fresh/samples out/samples && test ! -e dir/P0001 && ! logstep verify dir");
     }
     job.sh("rm -r reads");
+    clear_the_way(&job, "--nodes 2 --overwrite", &["P0003"]);
     job.run("--nodes 2 --overwrite").assert_success();
     assert_as_fresh(&job);
     assert_nothing_is_copied(&job);
@@ -269,14 +279,14 @@ fn a_job_that_reuses_its_own_destination_resumes() {
     assert_as_fresh(&job);
     assert_eq!((facts(&job, "dir/P0001"), job.reported("tasks_run")), (reused, 1.0));
 
-    // A folder that it replaces is no input either.
+    // Nor is a folder an input that it delivers in the place of one that was moved.
     job.reset();
     job.sh("cp reads/P0003/00000_* reads/P0002; rm -r fresh fresh-dir/P0002");
     job.sh(&format!("{CALL} --serial --reuse fresh-dir --output fresh --deliver fresh-dir"));
+    clear_the_way(&job, "--nodes 1 --overwrite", &["P0002"]);
     for options in ["--nodes 1 --overwrite", "--nodes 1"] {
         job.run(options).assert_success();
     }
-    remove_replaced(&job, "P0002");
 
     job.sh("rm -r out reads");
     job.run("--nodes 1 --overwrite").assert_success();
@@ -284,24 +294,21 @@ fn a_job_that_reuses_its_own_destination_resumes() {
 }
 
 #[test]
-fn a_run_that_wakes_before_a_rename_neither_publishes_nor_replaces_a_folder() {
+fn a_run_that_wakes_before_a_rename_publishes_no_folder() {
     if !machine::have_root() {
         return;
     }
-    for (is_replacing, path) in [(false, "*.outbox/*"), (true, "dir/P0001")] {
+    for is_taken_away in [true, false] {
         let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
-        if is_replacing {
-            job.sh(&format!("{CALL} --serial --output old --deliver dir --keep-duplicates"));
-        }
-        let paused =
-            job.start_faulty(Calls::first("rename", path), Fault::Stop, "--nodes 1 --overwrite");
+        let rename = Calls::first("rename", "*.outbox/*");
+        let paused = job.start_faulty(rename, Fault::Stop, "--nodes 1 --overwrite");
         wait_until("it is about to rename", || job.matching_calls() > 0);
         job.sh(MAKE_P0001_A_MAN);
         machine::move_out_of_reach();
         job.run("--nodes 1 --overwrite --suspect-after 1s").assert_success();
         run_afresh(&job);
         assert_as_fresh(&job);
-        if !is_replacing {
+        if is_taken_away {
             job.sh("rm -r dir/P0001");
         }
         let before = facts(&job, "dir");
@@ -368,24 +375,39 @@ fn a_reused_sample_whose_cram_is_damaged_or_gone_holds_back_nobody() {
 }
 
 #[test]
-fn a_kill_between_two_renames_loses_no_folder_that_is_all_there_is_of_a_sample() {
-    let job = campaign_of("--patients 1 --genome-size 30k --depth 12").args(["--reuse", "dir"]);
+fn a_folder_that_is_all_there_is_of_a_sample_is_moved_and_reused_for_other_settings() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
     job.sh(&format!(
         "{CALL} --serial --output old --deliver dir && rm -r old && {MAKE_P0001_A_MAN}"
     ));
     run_afresh(&job);
     job.sh("rm -r reads");
-    let second_try = Calls { name: "rename", path: "*.outbox/*", numbers: 2..=2 };
-    assert!(
-        !job.start_faulty(second_try, Fault::Kill, "--nodes 1 --overwrite").wait().status.success()
-    );
-    assert_eq!(job.sh("ls dir"), "");
-    job.run("--nodes 1 --overwrite").assert_success();
+    clear_the_way(&job, "--nodes 1 --overwrite --reuse dir", &["P0001"]);
+    job.run("--nodes 1 --reuse moved").assert_success();
     assert_as_fresh(&job);
 }
 
 #[test]
-fn two_jobs_share_a_destination_until_one_replaces_a_folder_of_the_other() {
+fn the_folders_that_an_earlier_release_has_replaced_are_named_and_left_alone() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
+    job.sh(&format!("{CALL} --serial --output old --deliver given; {}", SPOIL.replace("2/", "1/")));
+    job.run("--nodes 1").assert_refused(&["truncated"]);
+    let places = ["dir/_replaced/1-0-0", "out.state/out/1-0-0.outbox/0-0.grave"];
+    for place in places {
+        job.sh(&format!("mkdir -p {place}; cp -r given/P0001 {place}"));
+    }
+    job.sh(&MEND.replace("2/", "1/"));
+    let exit = job.run("--nodes 1");
+    exit.assert_success();
+    for words in ["rm -r dir/_replaced", "0-0.grave has a delivered folder"] {
+        assert!(exit.stderr.contains(words), "{}", exit.stderr);
+    }
+    job.sh("set -e; diff -r given dir/_replaced/*; diff -r given out.state/out/*/*.grave");
+    job.sh("logstep verify dir");
+}
+
+#[test]
+fn two_jobs_share_a_destination_and_neither_replaces_a_folder_of_the_other() {
     let job = campaign();
     run_afresh(&job);
     let first = job.start("--nodes 1");
@@ -393,14 +415,28 @@ fn two_jobs_share_a_destination_until_one_replaces_a_folder_of_the_other() {
     first.wait().assert_success();
     assert_as_fresh(&job);
 
-    let other = CALL.replace("sheet.csv", "other.csv");
+    let other = CALL.replace("sheet.csv", "other.csv --output other --deliver dir --overwrite");
     job.sh(&format!(
-        "sed '/^P000[23]/d;s#reads/P0001#reads/P0002#g' sheet.csv >other.csv
-         {other} --output other --deliver dir --nodes 1 --overwrite"
+        "set -e; sed '/^P000[23]/d;s#reads/P0001#reads/P0002#g' sheet.csv >other.csv
+         {other} 2>&1 | grep 'dir/P0001 was made from other inputs'; rm -r dir/P0001; {other}"
     ));
-    job.run("--nodes 1").assert_refused(&["dir/P0001 was made from other inputs", "--overwrite"]);
-    remove_replaced(&job, "P0001");
+    clear_the_way(&job, "--nodes 1", &["P0001"]);
     job.run("--nodes 1 --overwrite").assert_success();
+    assert_as_fresh(&job);
+}
+
+#[test]
+fn a_folder_that_appears_while_the_job_runs_is_not_replaced() {
+    let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
+    job.sh(&format!("{CALL} --serial --output old --deliver given --keep-duplicates; touch hold"));
+    let list = Calls::first("open64", "*.outbox/*/checksums.tsv");
+    let host = job.start_faulty(list, Fault::Hold, "--nodes 1 --overwrite");
+    wait_until("the folder is being packed", || job.matching_calls() > 0);
+    job.sh("cp -a given/P0001 dir && rm hold");
+    host.wait().assert_refused(&["dir/P0001 was made from other inputs", IN_THE_WAY]);
+    job.sh("diff -r given dir && rm -r dir/P0001");
+    run_afresh(&job);
+    job.run("--nodes 1").assert_success();
     assert_as_fresh(&job);
 }
 
@@ -466,7 +502,7 @@ fn the_output_copies_a_delivered_file_that_may_no_longer_be_linked() {
 }
 
 #[test]
-fn a_folder_is_replaced_if_the_same_files_are_paired_otherwise_but_not_if_they_are_touched() {
+fn a_folder_is_in_the_way_if_the_same_files_are_paired_otherwise_but_not_if_they_are_touched() {
     let job = campaign_of("--patients 1 --genome-size 30k --depth 12");
     let call = CALL.replace("--cram", "--output out --deliver dir --nodes 1 --overwrite");
     job.write(
@@ -474,7 +510,8 @@ fn a_folder_is_replaced_if_the_same_files_are_paired_otherwise_but_not_if_they_a
         "patient,sample,lane,fastq_1,fastq_2\nP0001,P0001,1,reads/P0001/*.gz,\n",
     );
     job.sh(&format!(
-        "{call} && cp samples.csv sheet.csv && {call} && cmp dir/P0001/*.gz out/samples/*.gz"
+        "set -e; {call}; cp samples.csv sheet.csv; {call} 2>&1 | grep '{IN_THE_WAY}'
+         rm -r dir/P0001; {call}; cmp dir/P0001/*.gz out/samples/*.gz"
     ));
     let before = facts(&job, "dir");
     job.sh(&format!("rm -r out out.state; touch -d yesterday reads/*/*; {call}"));
@@ -490,6 +527,9 @@ fn a_cram_of_swapped_mates_is_not_taken_for_the_old_one() {
             job.sh(&format!(
                 "printf '@a\\nACGT\\n+\\nFFF{quality}\\n' | gzip >reads/P0001/00000_{mate}.fq.gz"
             ));
+        }
+        if job.path("dir/P0001").exists() {
+            clear_the_way(&job, "--nodes 1 --overwrite", &["P0001"]);
         }
         job.run("--nodes 1 --overwrite").assert_success();
         job.sh("cmp dir/P0001/P0001.cram out/samples/P0001.cram");
@@ -512,11 +552,7 @@ fn a_finished_job_whose_reads_are_gone_takes_no_other_jobs_folder_for_its_own() 
     run_afresh(&job);
     job.sh(&format!("{CALL} --nodes 1 --output out --deliver other && rm -r reads"));
     job.run("--nodes 1").assert_refused(&["has not delivered", "dir/P0002"]);
-    job.run("--nodes 1 --overwrite").assert_refused(&[
-        "dir/P0002",
-        "from different files",
-        "move it",
-    ]);
+    job.run("--nodes 1 --overwrite").assert_refused(&["dir/P0002", IN_THE_WAY]);
     job.sh("mv dir/P0002 wrong");
     job.run("--nodes 1 --overwrite").assert_success();
     assert_as_fresh(&job);

@@ -73,10 +73,10 @@ fn spoil_and_resume(job: &mut Job, call: usize, old: Option<&str>) -> bool {
     job.matching_calls() >= call
 }
 
-/// The same for the calls by which a job delivers a sample, in the place of an `old` folder.
+/// The same for the calls by which a job delivers a sample, in the place of an empty folder.
 fn spoil_a_delivery(job: &mut Job, call: usize) -> bool {
     job.reset();
-    job.sh("rm -rf dir; cp -a old-dir dir");
+    job.sh("rm -rf dir; mkdir -p dir/P0001");
     let (fault, count) = fault_for(call);
     let path = "@(dir|dir/*|*/dir|*/dir/*|*.outbox*|*.closed*)";
     let calls = Calls {
@@ -87,15 +87,8 @@ fn spoil_a_delivery(job: &mut Job, call: usize) -> bool {
     let exit = job.start_faulty(calls, fault, "--threads 1 --overwrite").wait();
     println!("{fault:?} at call {call}: {}", exit.stderr);
     assert_ne!(exit.status.code(), Some(101));
-    job.sh("test ! -e dir/P0001 || logstep verify dir/P0001");
-    // A destination that refuses every change keeps the replaced folder. That must be named, and be all that is amiss.
-    let has_left_the_old = count > 3 && exit.stderr.contains("dir/_replaced");
-    if exit.status.success() && has_left_the_old {
-        job.sh("mv dir/_replaced left");
-        delivery::assert_as_fresh(job);
-        job.sh("mv left dir/_replaced");
-    }
-    if !exit.status.success() || has_left_the_old {
+    job.sh("test -z \"$(ls -A dir/P0001)\" || logstep verify dir/P0001");
+    if !exit.status.success() {
         job.run("--threads 1 --overwrite").assert_success();
     }
     delivery::assert_as_fresh(job);
@@ -132,8 +125,6 @@ fn an_overwritten_job_is_finished_after_a_fault_at_any_file_call() {
 fn a_sample_is_delivered_whole_after_a_fault_at_any_change_to_its_folder() {
     let make = || {
         let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
-        delivery::run_afresh(&job);
-        job.sh(&format!("mv fresh-dir old-dir; {}", delivery::MAKE_P0001_A_MAN));
         delivery::run_afresh(&job);
         job
     };

@@ -187,7 +187,7 @@ fn a_command_that_forgets_the_state_does_not_take_the_output_of_an_unfinished_ov
 }
 
 #[test]
-fn undo_refuses_where_the_deliveries_are_not_mounted() {
+fn undo_needs_no_mount_of_the_deliveries() {
     if !machine::have_root() {
         return;
     }
@@ -195,12 +195,11 @@ fn undo_refuses_where_the_deliveries_are_not_mounted() {
     let job = job.args(["--deliver", "far/dir", "--overwrite", "--keep-going"]);
     job.sh(&format!("ln -s {} far", far.path().display()));
     job.run("").assert_success();
-    job.sh(&format!("cp -r far/dir/A before; {SWAP}; {SPOIL_C}"));
+    job.sh(&format!("rm -r far/dir/*; {SWAP}; {SPOIL_C}"));
     job.run("").assert_refused(&["truncated"]);
-    let said =
-        job.sh("! unshare --mount sh -c 'mount -t tmpfs none far && logstep undo out.state' 2>&1");
-    assert!(said.contains("another mount"), "{said}");
-    job.sh("logstep undo out.state && diff -r before far/dir/A");
+    job.sh("set -e; cp -r far/dir/A before
+            unshare --mount sh -c 'mount -t tmpfs none far && logstep undo out.state'
+            diff -r before far/dir/A");
 }
 
 #[test]

@@ -268,13 +268,16 @@ fn a_new_lane_does_not_hide_a_lost_one_of_a_sample_that_a_moved_output_had_reuse
     }
 }
 
+/// Does what an earlier release did with a delivered folder that it replaced.
+const SHELVE_A: &str = "[ ! -d dir/A ] || { mkdir -p dir/_replaced/1; mv dir/A dir/_replaced/1; }";
+
 #[test]
 fn a_folder_that_is_kept_in_a_reused_destination_counts_too() {
     let job = project();
     job.sh("sh sheet A");
     call(&job, "--output batch");
     for chore in [SWAP, "sh sheet A=C"] {
-        job.sh(chore);
+        job.sh(&format!("{chore}; {SHELVE_A}"));
         call(&job, "--output out --deliver dir --overwrite");
     }
     job.sh("test -d dir/_replaced/*/A && rm -r reads/A && sh sheet X=A");
@@ -293,8 +296,7 @@ fn a_folder_that_is_kept_in_a_reused_destination_counts_too() {
 #[test]
 fn what_a_correction_has_replaced_in_a_destination_bars_no_reuse() {
     let (job, own) = (project(), "--output out --deliver dir --reuse dir --overwrite");
-    for chore in ["sh sheet A", SWAP, "test -d dir/_replaced/*/A && rm -r reads/A && sh sheet A B"]
-    {
+    for chore in ["sh sheet A", &format!("{SWAP}; {SHELVE_A}"), "rm -r reads/A && sh sheet A B"] {
         job.sh(chore);
         call(&job, own);
     }

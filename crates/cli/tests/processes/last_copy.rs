@@ -2,10 +2,13 @@
 
 use rustix::io::Errno;
 
-use crate::harness::{
-    Job, Signal,
-    file_faults::{Calls, Fault},
-    wait_until,
+use crate::{
+    delivery::{IN_THE_WAY, clear_the_way},
+    harness::{
+        Job, Signal,
+        file_faults::{Calls, Fault},
+        wait_until,
+    },
 };
 
 pub const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv --threads 1";
@@ -43,7 +46,7 @@ fn assert_says(said: &str, words: &[&str]) {
 }
 
 fn kept(job: &Job) -> String {
-    job.sh("find . -name '*.replaced-*' -prune -o -name _replaced -prune")
+    job.sh("find . -name '*.replaced-*' -prune")
 }
 
 #[test]
@@ -52,12 +55,8 @@ fn a_dropped_sample_is_kept_and_named_until_the_user_removes_it() {
         let (job, options) = (project(), format!("--cram --overwrite --output 'o ut' {options}"));
         call(&job, &options);
         job.sh("cp -r 'o ut' before; chmod 700 'o ut'; rm -r reads/A reads/B; sh sheet C");
-        for _ in ["replacing", "again"] {
-            assert_says(
-                &call(&job, &options),
-                &["the CRAM file of A, B, and the evidence of A, B"],
-            );
-        }
+        assert_says(&call(&job, &options), &["the CRAM file of A, B, and the evidence of A, B"]);
+        assert_says(&call(&job, &options), &["is kept from an --overwrite"]);
         assert_eq!(job.sh("diff -r before *.replaced-* && stat -c %a *.replaced-*"), "700\n");
         let said = call(&job, &options);
         job.sh(said.split("remove it: ").nth(1).unwrap().lines().next().unwrap());
@@ -66,7 +65,7 @@ fn a_dropped_sample_is_kept_and_named_until_the_user_removes_it() {
 }
 
 #[test]
-fn what_is_kept_can_be_reused_and_goes_once_the_output_has_it_again() {
+fn what_is_kept_can_be_reused_and_stays_though_the_output_has_it_again() {
     let job = project().args(["--cram", "--overwrite"]);
     job.run("").assert_success();
     job.sh("cp -r out before; rm -r reads; sh sheet C");
@@ -74,22 +73,26 @@ fn what_is_kept_can_be_reused_and_goes_once_the_output_has_it_again() {
     job.sh("sh sheet A B C");
     job.run(&format!("--reuse {}", kept(&job))).assert_success();
     job.sh("diff -r -x provenance.json -x checksums.tsv before out");
-    assert_eq!(kept(&job), "");
+    assert_says(&call(&job, "--cram --output out"), &["may have the last copy of a sample"]);
+    job.sh("diff -r before out.replaced-*");
 }
 
 #[test]
 fn nothing_is_kept_after_a_top_up_a_corrected_mix_up_a_new_name_or_other_settings() {
     let job = project().args(["--cram", "--overwrite", "--deliver", "dir"]);
-    let chores = [
-        ("mkdir late; mv reads/A/00002* late", ""),
-        ("mv late/* reads/A", ""),
-        (SWAP, ""),
-        ("sh sheet D=A B C", ""),
-        ("touch reads/*/*", "--keep-duplicates"),
-        ("rm out/evidence/*/*.evidence dir/B/B.cram", "--keep-duplicates --serial"),
+    let chores: [(_, _, &[_]); _] = [
+        ("mkdir late; mv reads/A/00002* late", "", &[]),
+        ("mv late/* reads/A", "", &["A"]),
+        (SWAP, "", &["A", "B"]),
+        ("sh sheet D=A B C", "", &[]),
+        ("touch reads/*/*", "--keep-duplicates", &["D", "B", "C"]),
+        ("rm out/evidence/*/*.evidence dir/B/B.cram", "--keep-duplicates --serial", &["B"]),
     ];
-    for (chore, options) in chores {
+    for (chore, options, outdated) in chores {
         job.sh(chore);
+        if !outdated.is_empty() {
+            clear_the_way(&job, options, outdated);
+        }
         job.run(options).assert_success();
         assert_eq!(kept(&job), "", "after `{chore}`");
     }
@@ -130,8 +133,6 @@ fn an_old_output_that_cannot_be_read_is_kept() {
     let manifest = Calls::all("open64", "*replaced*/manifest.json");
     job.start_faulty(manifest, Fault::Error(Errno::IO), "--gvcf").wait().assert_success();
     job.sh("diff -r before out.replaced-*");
-    job.run("--gvcf").assert_success();
-    assert_eq!(kept(&job), "");
 }
 
 #[test]
@@ -173,12 +174,10 @@ fn a_delivered_cram_outlives_a_later_batch_with_a_top_up() {
         job.sh("mkdir reads/late; mv reads/A/00002* reads/late");
         call(&job, "--cram --deliver dir --output batch1");
         job.sh("cp -r dir/A before; rm -r reads/A batch1*; sh sheet A=late");
-        let said =
-            call(&job, &format!("--cram --deliver dir --output batch2 --overwrite {options}"));
-        assert_says(&said, &["dir/_replaced/", "the CRAM file of A"]);
-        job.sh("diff -r before dir/_replaced/*/A && logstep verify dir && sh sheet B");
-        let said = call(&job, "--cram --deliver dir --reuse dir --output batch3");
-        assert_says(&said, &["another job has replaced the folders of A"]);
+        let options = format!("--cram --deliver dir --overwrite {options}");
+        clear_the_way(&job, &options, &["A"]);
+        job.run(&options).assert_success();
+        job.sh("diff -r before moved/A && logstep verify dir");
     }
 }
 
@@ -188,8 +187,9 @@ fn delivered_crams_outlive_a_swap_of_their_names() {
     call(&job, "--cram --deliver dir --output batch");
     call(&job, "--reuse batch --output release");
     job.sh("cp -r dir before; rm -r reads batch* before/C; sh sheet A=B B=A");
-    call(&job, "--reuse release --deliver dir --output fixed --overwrite");
-    job.sh("diff -r before dir/_replaced/*");
+    clear_the_way(&job, "--reuse release --deliver dir --overwrite", &["A", "B"]);
+    job.run("--reuse release --deliver dir --overwrite").assert_success();
+    job.sh("diff -r before moved");
 }
 
 #[test]
@@ -216,14 +216,14 @@ fn no_command_replaces_what_another_kind_of_job_has_made() {
 fn a_cram_that_the_sheet_names_stays_though_its_sample_is_reused() {
     let job = project();
     call(&job, "--cram --deliver dir --output batch");
-    for (cram, options) in [
-        ("dir/A", "--output again --deliver dir"),
-        ("batch/samples", "--output batch --reuse again"),
+    for (cram, options, refusal) in [
+        ("dir/A", "--output again --deliver dir", IN_THE_WAY),
+        ("batch/samples", "--output batch --reuse again", "would delete the input"),
     ] {
         job.write("sheet.csv", format!("patient,sample,lane,cram\nA,A,1,{cram}/A.cram\n"));
         call(&job, "--output again --overwrite");
         let said = job.sh(&format!("! {CALL} {options} --overwrite 2>&1"));
-        assert_says(&said, &["would delete the input"]);
+        assert_says(&said, &[refusal]);
     }
 }
 
@@ -262,7 +262,7 @@ fn a_discarded_cram_of_several_waves_is_kept_in_pieces() {
 }
 
 #[test]
-fn undo_brings_back_the_delivered_folders_and_takes_away_those_of_the_mistake() {
+fn a_mistaken_overwrite_is_refused_over_the_delivered_folders_and_leaves_nothing_to_undo() {
     let job = project().args(["--keep-going", "--deliver", "dir"]);
     call(&job, "--cram --serial --output fresh --deliver fresh-dir");
     job.sh(&format!(
@@ -271,29 +271,27 @@ fn undo_brings_back_the_delivered_folders_and_takes_away_those_of_the_mistake() 
     job.run("--cram").assert_refused(&["truncated"]);
     job.sh("cp -r dir before; cp -p b reads/B/00000_R1.fq.gz");
     for mistake in ["--overwrite", "--overwrite --keep-duplicates"] {
-        job.run(mistake).assert_refused(&["truncated"]);
+        job.run(mistake).assert_refused(&["dir/A", "--cram was true", IN_THE_WAY]);
     }
-    job.sh("set -e; test -d dir/B -a ! -e dir/A/A.cram; logstep undo out; logstep undo out
-            diff -r -x _replaced before dir");
-    job.sh(&format!("{MEND_C}; rm -r reads/A"));
+    job.sh(&format!("set -e; diff -r before dir; {MEND_C}; rm -r reads/A"));
     job.run("--cram").assert_success();
     job.sh("diff -r -x evidence -x checksums.tsv fresh-dir dir");
     assert_eq!(kept(&job), "");
 }
 
 #[test]
-fn undo_in_a_restored_project_brings_back_no_folder_that_another_history_has_replaced() {
+fn undo_changes_no_delivered_folder_and_the_earlier_command_takes_none_for_its_own() {
     let job = project().args(["--cram", "--keep-going", "--deliver", "dir"]);
-    job.sh("sh sheet A B");
+    job.sh("sh sheet A");
     job.run("").assert_success();
-    job.sh("mkdir backup; cp -a out out.state backup; rm -r reads/A; cp -r reads/C reads/A");
-    job.run("--overwrite").assert_success();
-    job.sh(&format!(
-        "set -e; test -d dir/_replaced/*/A; cp -r dir/A corrected
-         rm -r out out.state; cp -a backup/* .; {SPOIL_C}; sh sheet A B C"
-    ));
+    job.sh(&format!("{SPOIL_C}; sh sheet A=B C"));
+    clear_the_way(&job, "--overwrite", &["A"]);
     job.run("--overwrite").assert_refused(&["truncated"]);
-    job.sh("logstep undo out.state && cmp corrected/A.cram dir/A/A.cram");
+    job.sh("set -e; mv moved/A first; cp -r dir before; logstep undo out; diff -r before dir; sh sheet A");
+    clear_the_way(&job, "", &["A"]);
+    job.sh("mv first dir/A");
+    job.run("").assert_success();
+    job.sh("cmp dir/A/A.cram out/samples/A.cram");
 }
 
 #[test]
@@ -309,15 +307,18 @@ fn undo_keeps_a_sample_that_only_the_undone_run_has_saved() {
 }
 
 #[test]
-fn undo_follows_a_project_that_is_moved_or_copied_and_leaves_the_original_alone() {
-    let job = project();
-    let run = format!("{CALL} --cram --keep-going --overwrite --output out --deliver dir");
-    job.sh(&format!(
-        "set -e; mkdir here; mv re* sheet* here; cd here; sh sheet A; {run}; cp -r dir ../old
-         {SPOIL_C}; sh sheet A=B C; {run} || cp -r dir ../new; cd ..
-         cp -a here copy; logstep undo copy/out; diff -r new here/dir; diff -r old/A copy/dir/A
-         mv here there; logstep undo there/out; diff -r old/A there/dir/A"
-    ));
+fn undo_in_a_project_that_is_moved_or_copied_changes_no_destination() {
+    for destination in ["dir", "../dir"] {
+        let job = project();
+        let run =
+            format!("{CALL} --cram --keep-going --overwrite --output out --deliver {destination}");
+        job.sh(&format!(
+            "set -e; mkdir here; mv re* sheet* here; cd here; sh sheet A; {run}; rm -r {destination}/A
+             {SPOIL_C}; sh sheet A=B C; {run} || cp -r {destination} ../new; cd ..
+             cp -a here copy; logstep undo copy/out; diff -r new here/{destination}; diff -r new copy/{destination}
+             mv here there; logstep undo there/out; diff -r new there/{destination}"
+        ));
+    }
 }
 
 #[test]
@@ -325,27 +326,11 @@ fn undo_leaves_another_jobs_folders_in_place() {
     let job = project().args(["--cram", "--keep-going", "--overwrite", "--deliver", "dir"]);
     job.sh("sh sheet A B");
     job.run("").assert_success();
-    job.sh(SWAP);
+    job.sh(&format!("{SWAP}; mv dir moved"));
     call(&job, "--cram --overwrite --deliver dir --output other");
     job.sh(&format!("cp -r dir before; {SPOIL_C}; sh sheet A B C"));
     job.run("").assert_refused(&["truncated"]);
     job.sh("logstep undo out && diff -r before dir");
-}
-
-#[test]
-fn undo_changes_a_destination_outside_the_project_after_a_move_but_not_in_a_copy() {
-    let job = project();
-    let run = format!(
-        "{CALL} --cram --keep-going --overwrite --output out --deliver {}",
-        job.path("dir").display()
-    );
-    job.sh(&format!(
-        "set -e; mkdir here; mv re* sheet* here; cd here; sh sheet A; cp -a . ../next; {run}; cp -r ../dir ../old
-         {SPOIL_C}; sh sheet A=B C; {run} || cp -r ../dir ../new; cd ..
-         cp -a here copy; mv here/out.state state; logstep undo copy/out; diff -r new dir
-         mv state here/out.state; mv here there; mv next here; (cd here; {CALL} --output out)
-         logstep undo there/out; diff -r old/A dir/A"
-    ));
 }
 
 #[test]
@@ -371,7 +356,7 @@ fn such_an_output_comes_into_view_though_its_replacement_is_killed_and_replaced(
     job.sh("cp -r out before; rm -r reads out.state; sh sheet A B");
     let first_move = Calls::first("rename", "*.replaced/*");
     assert!(!job.start_faulty(first_move, Fault::Kill, "").wait().status.success());
-    assert_says(&call(&job, "--cram --gvcf --overwrite --output out"), &["the CRAM file of C"]);
+    assert_says(&call(&job, "--cram --gvcf --overwrite --output out"), &["is kept from"]);
     job.sh("diff -r before out.replaced-*");
 }
 

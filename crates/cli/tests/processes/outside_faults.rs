@@ -193,11 +193,11 @@ fn changes_of_names() -> Calls<'static> {
 }
 
 #[test]
-fn a_campaign_is_delivered_and_replaced_though_nfs_repeats_every_call() {
+fn a_campaign_is_delivered_and_overwritten_though_nfs_repeats_every_call() {
     for hosts in [1, 3] {
         let job = delivery::campaign_of("--patients 2 --genome-size 10k --depth 5");
         for edit in ["true", delivery::MAKE_P0001_A_MAN] {
-            job.sh(edit);
+            job.sh(&format!("{edit}; rm -rf dir/P0001"));
             delivery::run_afresh(&job);
             for host in start_faulty(&job, hosts, &changes_of_names(), Fault::Repeat, "--overwrite")
             {

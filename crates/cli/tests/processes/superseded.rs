@@ -3,6 +3,7 @@
 use rustix::io::Errno;
 
 use crate::{
+    delivery::{IN_THE_WAY, clear_the_way},
     harness::{
         Job,
         file_faults::{Calls, Fault},
@@ -41,10 +42,9 @@ fn a_correction_whose_rows_are_spelt_otherwise_is_a_rival_too() {
     job.sh("sed -i s,/A/,/A/0,g sheet.csv");
     call(&job, "--cram --output fix --deliver dir");
     job.sh("rm -r reads/A; sh sheet A");
-    for options in ["--reuse batch --reuse fix", "--reuse batch --deliver dir --overwrite"] {
-        job.run(options)
-            .assert_refused(&["have evidence from different files", "the rows that it had"]);
-    }
+    job.run("--reuse batch --reuse fix")
+        .assert_refused(&["have evidence from different files", "the rows that it had"]);
+    job.run("--reuse batch --deliver dir --overwrite").assert_refused(&["dir/A", IN_THE_WAY]);
     job.run("--reuse fresh --reuse fix").assert_success();
 }
 
@@ -232,9 +232,10 @@ fn a_folder_that_was_corrected_from_another_path_is_not_delivered_again_from_old
     job.sh("sh sheet A");
     job.run("").assert_success();
     job.sh("sh sheet A=B");
+    clear_the_way(&job, "", &["A"]);
     call(&job, "--cram --deliver dir --overwrite --output fix");
     job.sh("rm -r reads; sh sheet A");
-    job.run("").assert_refused(&["either may be the right one"]);
+    job.run("").assert_refused(&["dir/A", IN_THE_WAY]);
     job.sh("cmp fix/samples/A.cram dir/A/A.cram");
 }
 
@@ -261,10 +262,11 @@ fn a_correction_under_another_name_or_patient_is_not_passed_over() {
 #[test]
 fn a_corrected_patient_reaches_the_delivered_folder() {
     let job = project().args(["--deliver", "dir", "--overwrite"]);
-    for chore in ["sed -i s/^A,A/typo,A/ sheet.csv", "sh sheet A B C"] {
-        job.sh(chore);
-        job.run("").assert_success();
-    }
+    job.sh("sed -i s/^A,A/typo,A/ sheet.csv");
+    job.run("").assert_success();
+    job.sh("sh sheet A B C");
+    clear_the_way(&job, "", &["A"]);
+    job.run("").assert_success();
     job.sh("rm -r reads");
     call(&job, "--output release --reuse dir");
 }

@@ -32,10 +32,10 @@ pub fn deliver<'a>(
         bookmarks: Bookmarks::new(&outbox.path_of("staging")),
         takes_copies: copies.is_some(),
     };
-    let (staging, overwrite) =
+    let (staging, old_output) =
         (outbox.path_of("staging"), spec.options.overwrite.then_some(&*spec.output));
     let courier =
-        Courier { delivery, cx, depot, staging, outbox, batch: 0, overwrite, former_names };
+        Courier { delivery, cx, depot, staging, outbox, batch: 0, old_output, former_names };
     let delivered = parcels.try_for_each(|parcel| {
         for name in parcel.files.keys() {
             let path = courier.staging.join(name);

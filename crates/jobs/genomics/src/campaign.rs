@@ -13,12 +13,13 @@ mod relay;
 mod renames;
 mod replaced;
 mod reuse;
+mod reused_folders;
 mod twins;
 mod weigher;
 mod work;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     fmt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -306,7 +307,7 @@ impl Job for Campaign {
         folder.0.contains_key(logstep_api::EVIDENCE_MANIFEST) && !self.could_have_delivered(folder)
     }
 
-    fn losses(&self, old: &[PathBuf], new: &Path) -> Result<BTreeMap<PathBuf, String>> {
+    fn losses(&self, old: &Path, new: &Path) -> Result<Option<String>> {
         crate::archive::losses::of(old, new)
     }
 

@@ -7,21 +7,21 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use logstep_api::{Context, Delivery};
 use logstep_io::fs::{self, unreadable};
 use logstep_protocol::message::{answer::Arrival, orders::Parcel};
 use logstep_state::{errors::is_trouble, files, panics};
 use logstep_store::{
     run::{Error, Folder},
-    storage::{create_dir_durably, ensure_dir, patiently, refresh},
+    storage::{create_dir_durably, patiently, refresh},
     sum::Sum,
 };
 
-use super::{Depot, outbox};
+use super::Depot;
 use crate::{
     access::{Links, close_as, take_over_access},
-    check_has_only_its_own, check_sizes,
+    check_sizes,
     checksums::{LIST, List},
     inspection, make_folder, named, sync_rename,
     whereabouts::is_empty,
@@ -38,8 +38,8 @@ pub struct Courier<'a> {
     pub outbox: Folder,
     /// Tells the batch from others in the same outbox.
     pub batch: u32,
-    /// Under `--overwrite`, the job's output.
-    pub overwrite: Option<&'a Path>,
+    /// The output that the job is to replace, if there may be one.
+    pub old_output: Option<&'a Path>,
     /// See [`Delivery::former_names`].
     pub former_names: &'a [[String; 2]],
 }
@@ -52,7 +52,7 @@ pub enum Occupant {
     Whole,
     /// One with a list, and this flaw.
     Damaged(String),
-    /// Something that no job has delivered. Nothing replaces it.
+    /// Something that no job has delivered.
     Foreign(String),
 }
 
@@ -106,7 +106,7 @@ impl Courier<'_> {
 
     fn put_in_place(&self, parcel: &Parcel, new: &Path) -> Result<Arrival> {
         let destination = self.delivery.destination();
-        let (place, trash) = (destination.join(&parcel.name), new.with_extension(outbox::TRASH));
+        let place = destination.join(&parcel.name);
         // The user may have moved it away. If a mount is missing instead, the rename fails.
         if !self.depot.takes_copies
             && !patiently(|| fs::try_is_dir(destination))
@@ -114,18 +114,7 @@ impl Courier<'_> {
         {
             create_dir_durably(destination).with_context(|| cannot_create(destination))?;
         }
-        let links = if self.depot.takes_copies { Links::ArePrivate } else { Links::MayBePublished };
-        take_over_access(&place, new, links)?;
-        for names @ [_, former] in self.former_names.iter().filter(|[name, _]| *name == parcel.name)
-        {
-            // If that has been replaced, its successor has taken over its access.
-            close_as(&destination.join(former), new)?;
-            let Some(output) = self.overwrite else { continue };
-            for file in parcel.files.keys() {
-                let old = output.join(self.delivery.former_file(file, names));
-                close_as(&old, &new.join(self.delivery.rename(file)))?;
-            }
-        }
+        self.give_access(parcel, &place, new)?;
         // This replaces an empty folder, and fails on anything else.
         let is_taken = |kind| {
             matches!(
@@ -134,21 +123,15 @@ impl Courier<'_> {
             )
         };
         match files::rename(new, &place) {
-            Err(error) if is_taken(error.kind()) => match self.must_replace(parcel, &place, new) {
-                Ok(true) => {
-                    let replaced = ensure_dir(&trash)
-                        .and_then(|()| files::rename(&place, &trash.join(&parcel.name)))
-                        .and_then(|()| files::rename(new, &place))
-                        .and_then(|()| sync_rename(&place));
-                    outbox::settle_trash(&trash, destination);
-                    replaced.with_context(|| cannot_create(&place))?;
+            Err(error) if is_taken(error.kind()) => {
+                match self.check_is_alike(parcel, &place, new) {
+                    Ok(()) => {}
+                    Err(error) if is_trouble(&error) => return Err(error),
+                    // The user has taken it away just now.
+                    Err(_) if files::rename(new, &place).is_ok() => {}
+                    Err(refusal) => return Ok(Arrival::Refused(format!("{refusal:#}"))),
                 }
-                Ok(false) => {}
-                Err(error) if is_trouble(&error) => return Err(error),
-                // The user has taken it away just now.
-                Err(_) if files::rename(new, &place).is_ok() => {}
-                Err(refusal) => return Ok(Arrival::Refused(format!("{refusal:#}"))),
-            },
+            }
             renamed => renamed.with_context(|| cannot_create(&place))?,
         }
         // A node that has put it there before may not have got this far.
@@ -156,26 +139,46 @@ impl Courier<'_> {
         Ok(Arrival::InPlace(mark_of(&place).unwrap_or_default()))
     }
 
-    /// Whether the `new` folder is to replace what is in its `place`. Fails if it ought to, and may not.
-    fn must_replace(&self, parcel: &Parcel, place: &Path, new: &Path) -> Result<bool> {
+    /// Readies the `new` folder for its `place`. It is open to nobody who is shut out of the same group's data,
+    /// in the old output or in a folder of a former name.
+    fn give_access(&self, parcel: &Parcel, place: &Path, new: &Path) -> Result<()> {
+        let takes_copies = self.depot.takes_copies;
+        let links = if takes_copies { Links::ArePrivate } else { Links::MayBePublished };
+        take_over_access(place, new, links)?;
+        let close_as_old_output = |name_there: &dyn Fn(&str) -> String| {
+            let Some(output) = self.old_output else { return Ok(()) };
+            parcel.files.keys().try_for_each(|file| {
+                close_as(&output.join(name_there(file)), &new.join(self.delivery.rename(file)))
+            })
+        };
+        // Copies may be meant for other people than the output is.
+        if !takes_copies {
+            close_as_old_output(&str::to_owned)?;
+        }
+        for names @ [_, former] in self.former_names.iter().filter(|[name, _]| *name == parcel.name)
+        {
+            close_as(&self.delivery.destination().join(former), new)?;
+            close_as_old_output(&|file| self.delivery.former_file(file, names))?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless what is in the `place` of the `new` folder will do instead.
+    fn check_is_alike(&self, parcel: &Parcel, place: &Path, new: &Path) -> Result<()> {
         refresh(self.delivery.destination());
         let problem = match Occupant::of(place, self.delivery, true)? {
             Occupant::None => bail!("{} keeps changing", place.display()),
             Occupant::Foreign(refusal) => bail!(refusal),
-            Occupant::Damaged(flaw) => flaw,
+            Occupant::Damaged(flaw) => Some(flaw),
             Occupant::Whole => {
                 let compare = || self.delivery.compare(parcel.slot, place, new, self.cx);
                 match panics::catch("compare", compare)? {
-                    Some(difference) => describe_misfit(place, &difference),
-                    None => match self.find_damage(place, new)? {
-                        Some(damage) => damage,
-                        None => return Ok(false),
-                    },
+                    Some(difference) => Some(describe_misfit(place, &difference)),
+                    None => self.find_damage(place, new)?,
                 }
             }
         };
-        ensure!(self.overwrite.is_some(), "{problem}. {REMEDY}");
-        check_has_only_its_own(place).map(|()| true)
+        problem.map_or(Ok(()), |problem| bail!("{problem}. {REMEDY}"))
     }
 
     /// Reads those files of the folder in a `place` that the `new` one has sound copies of, before that is dropped.
@@ -202,8 +205,9 @@ impl Courier<'_> {
 }
 
 /// What the user can do about a folder that is in the way.
-pub const REMEDY: &str = "Give --overwrite to deliver afresh, or move what is in the way, or choose \
-                          another folder for --deliver";
+pub const REMEDY: &str = "A delivered folder is never replaced: move it elsewhere, or choose another \
+                          folder for --deliver. To keep its permissions, leave an empty one with those \
+                          in its place";
 
 impl Occupant {
     /// If it is `thorough`, it also finds a file that has been edited.
@@ -212,7 +216,7 @@ impl Occupant {
         let Some(found) = describe(place)? else { return Ok(Self::None) };
         let was_delivered = || match List::read(&Folder::new(place, Arc::default())) {
             Ok((list, _)) => Ok(delivery.could_have_delivered(&list)),
-            // That is a flaw, and no folder is replaced without its list.
+            // The check of its sizes names that flaw.
             Err(Error::Damaged { .. }) => Ok(true),
             Err(error) => Err(error),
         };

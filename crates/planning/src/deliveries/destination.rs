@@ -1,7 +1,6 @@
 //! Where deliveries go, and whether by links or by copies.
 
 use std::{
-    collections::BTreeSet,
     io,
     path::{self, Path, PathBuf},
 };
@@ -11,30 +10,15 @@ use logstep_api::{Delivery, parallel};
 use logstep_io::{access::Access, fs};
 use logstep_output::{
     access::{legacy_at, legacy_of},
-    delivery::outbox,
     replaced::SHELF,
 };
-use logstep_state::{JobSpec, errors::is_not_found, files, ownership, relocation, warn};
+use logstep_state::{JobSpec, errors::is_not_found, files, ownership, warn};
 use logstep_store::{retry::Outlast, storage::patiently};
 
 use crate::out_folder::can_rename;
 
 /// How the name of the hidden folder starts in which copies are made ready.
 pub const HIDDEN: &str = ".deliver.logstep-";
-
-/// Puts back any folder whose replacing, or the undoing of that, was cut short, since the plan may need it.
-pub fn restore(spec: &JobSpec) -> Result<()> {
-    let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(()) };
-    outbox::settle_trash_folders(&spec.state.join("out"), &destination);
-    let beside =
-        [&spec.output, &destination.join("deliver")].map(|it| files::out_beside(it, &spec.state));
-    let first = files::out_beside(&spec.output, &relocation::first_spelling(&spec.state)?);
-    for depot in BTreeSet::from_iter(beside.into_iter().chain([first])) {
-        ownership::check(&depot)?;
-        outbox::settle_trash_folders(&depot, &destination);
-    }
-    super::bring_back(&spec.state)
-}
 
 /// Makes the destination, and a hidden folder in it that `check_is_shared` may write in. That stays, and is
 /// given, if the files in `out` cannot be linked into the destination. Copies are then made ready there.
@@ -90,11 +74,13 @@ fn can_link([from, to]: &[PathBuf; 2], destination: &Path) -> Result<bool> {
     Ok(is_as_good)
 }
 
-/// Whether any folder in the `destination` would give its files other access than is `usual` there.
+/// Whether any empty folder in the `destination` would give its files other access than is `usual` there.
 fn has_folder_apart(destination: &Path, usual: &Access) -> io::Result<bool> {
     let from = &legacy_of(destination)?;
-    let is_apart =
-        |place: &PathBuf| Ok(!usual.as_if_made_under(from, &legacy_at(place)?).grants_as(usual));
+    let is_apart = |place: &PathBuf| {
+        let is_apart = !usual.as_if_made_under(from, &legacy_at(place)?).grants_as(usual);
+        Ok(is_apart && fs::read_dir(place).is_ok_and(|mut entries| entries.next().is_none()))
+    };
     let places = files::list(destination, |name| !name.starts_with(HIDDEN))?;
     let are_apart: io::Result<Vec<_>> = parallel::map(&places, is_apart).into_iter().collect();
     Ok(are_apart?.contains(&true))

@@ -7,13 +7,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Delivered, Delivery, EVIDENCE_MANIFEST, Source, parallel};
+use logstep_api::{Delivered, Delivery, EVIDENCE_MANIFEST, parallel};
 use logstep_io::fs::{File, unreadable};
 use logstep_output::{
-    check_has_only_its_own,
     checksums::LIST,
     delivery::parcel::{Occupant, REMEDY, describe_misfit, mark_of},
-    replaced::SHELF,
 };
 use logstep_protocol::{
     message::record::{Record, SavedPhase},
@@ -22,17 +20,12 @@ use logstep_protocol::{
 use logstep_state::{
     JobSpec,
     commit_log::{CommitLog, unless_lost},
-    files, panics,
-    refusal::listed,
+    files, panics, refusal,
     slots::Slots,
 };
-use logstep_store::{
-    ranges::RangeSet,
-    storage::{is_trouble, refresh},
-};
+use logstep_store::{ranges::RangeSet, storage::refresh};
 
 use super::destination::{HIDDEN, check_places};
-use crate::safeguards;
 
 const RECORDS_AT_ONCE: u64 = 32;
 
@@ -44,8 +37,6 @@ const MOST_NAMED: usize = 1000;
 pub struct Inventory {
     /// The slots that have no folder.
     pub vacant: RangeSet,
-    /// Each folder that only `--overwrite` may replace, with its slot and what is wrong with it.
-    pub misfits: Vec<(u64, PathBuf, String)>,
     /// The slots whose folders seem to fit, but are not those that the job has delivered. Only a delivery
     /// can tell for sure.
     pub unfamiliar: RangeSet,
@@ -53,14 +44,24 @@ pub struct Inventory {
     pub strays: Vec<String>,
 }
 
+/// What the saved work has of the groups, by their slots.
+#[derive(Default)]
+pub struct Saved {
+    /// Those whose inputs it no longer needs.
+    pub reduced: RangeSet,
+    pub delivered: RangeSet,
+    /// Whether those went to the destination that is given now.
+    pub is_as_before: bool,
+}
+
 impl Inventory {
-    /// The user is free to spoil a folder that the saved work has `delivered`, so such a one is a misfit
-    /// only under `--overwrite`, provided that the destination `is_as_before`.
+    /// Refuses any folder that is in a group's way. The user is free to spoil one that the job has delivered,
+    /// and only `--overwrite` then asks for another.
     pub fn take(
         spec: &JobSpec,
         delivery: &dyn Delivery,
         slots: &Slots,
-        (delivered, is_as_before): (&RangeSet, bool),
+        Saved { reduced, delivered, is_as_before }: &Saved,
     ) -> Result<Self> {
         let (destination, groups) = (delivery.destination(), slots.names());
         check_places(spec, destination, &groups)?;
@@ -84,32 +85,35 @@ impl Inventory {
         };
         for (&(slot, name), occupant) in present.iter().zip(parallel::map(&present, occupant)) {
             let (occupant, is_from_saved_work) = occupant?;
+            let folder = Delivered { name, is_from_saved_work, is_saved: reduced.contains(slot) };
             match occupant {
                 Occupant::None => found.vacant.add(&slot.into()),
-                Occupant::Whole => {
-                    listed.push(((slot, None), Delivered { name, is_from_saved_work }))
-                }
-                _ if is_as_before && delivered.contains(slot) && !spec.options.overwrite => {
+                Occupant::Whole => listed.push(((slot, None), folder)),
+                _ if *is_as_before && delivered.contains(slot) && !spec.options.overwrite => {
                     found.vacant.add(&slot.into())
                 }
-                Occupant::Damaged(flaw) => {
-                    listed.push(((slot, Some(flaw)), Delivered { name, is_from_saved_work }))
-                }
+                Occupant::Damaged(flaw) => listed.push(((slot, Some(flaw)), folder)),
                 Occupant::Foreign(refusal) => bail!(refusal),
             }
         }
         let (slots, listed): (Vec<_>, Vec<_>) = listed.into_iter().unzip();
         let differences = panics::catch("check", || delivery.check(&listed))?;
+        let mut problems = Vec::new();
         for (((slot, flaw), it), difference) in slots.into_iter().zip(listed).zip(differences) {
             let place = destination.join(it.name);
             match flaw.or(difference.map(|it| describe_misfit(&place, &it))) {
-                Some(problem) if is_there(&place)? => found.misfits.push((slot, place, problem)),
+                Some(problem) if is_there(&place)? => problems.push(problem),
                 // The user has taken it away just now.
                 Some(_) => found.vacant.add(&slot.into()),
                 None if it.is_from_saved_work => {}
                 None => found.unfamiliar.add(&slot.into()),
             }
         }
+        ensure!(
+            problems.is_empty(),
+            "--deliver finds other folders in its way:\n  {}\n{REMEDY}.",
+            refusal::listed(problems).join("\n  ")
+        );
 
         let stray = |path: &PathBuf| {
             // Another account's folder may be closed, and is then no stray of this job's either.
@@ -122,36 +126,12 @@ impl Inventory {
         Ok(found)
     }
 
-    /// If there is any misfit, this gives the groups that take in no earlier work.
-    pub fn check_can_replace(&self, spec: &JobSpec, sources: &[Source]) -> Result<RangeSet> {
-        let (places, problems): (Vec<_>, Vec<_>) =
-            self.misfits.iter().map(|(_, place, problem)| (place.clone(), problem.clone())).unzip();
-        ensure!(
-            problems.is_empty() || spec.options.overwrite,
-            "--deliver finds other folders in its way:\n  {}\n{REMEDY}.",
-            listed(problems).join("\n  ")
-        );
-        parallel::map(&places, |it| check_has_only_its_own(it))
-            .into_iter()
-            .collect::<Result<()>>()?;
-        safeguards::check_none_is_read(&places, &*spec.job, sources)
-    }
-
-    /// See [`Delivery::former_names`]. An earlier launch may have replaced such a folder already, and one that was
-    /// never delivered is only in the old `output`.
+    /// See [`Delivery::former_names`]. A group that was never delivered is only in the old `output`.
     pub fn former_names(&self, delivery: &dyn Delivery, output: &Path) -> Result<Vec<[String; 2]>> {
         let destination = delivery.destination();
         let mut folders = Vec::from_iter(self.strays.iter().map(|it| destination.join(it)));
-        folders.extend(self.misfits.iter().map(|(_, place, _)| place.clone()));
         folders.push(output.to_owned());
         // Another account's may be closed, and are then none of this job's.
-        let entries_in = |folder: &Path| match files::list(folder, |_| true) {
-            Err(error) if is_trouble(&error) => Err(error).with_context(|| unreadable(folder)),
-            listed => Ok(listed.unwrap_or_default()),
-        };
-        for shelf in entries_in(&destination.join(SHELF))? {
-            folders.extend(entries_in(&shelf)?);
-        }
         let is_closed = |it: &PathBuf| {
             File::open(it.join(EVIDENCE_MANIFEST))
                 .is_err_and(|it| it.kind() == ErrorKind::PermissionDenied)
@@ -182,13 +162,13 @@ impl Inventory {
     }
 }
 
-pub(super) fn is_there(path: &Path) -> Result<bool> {
+fn is_there(path: &Path) -> Result<bool> {
     Ok(files::describe(path).with_context(|| unreadable(path))?.is_some())
 }
 
-/// The [mark](mark_of) that each of some `groups`' folders had when it was last delivered. Another job may
-/// have replaced it since, or a launch that has been undone.
-pub(super) fn marks_of(groups: &RangeSet, state: &Path) -> Result<HashMap<u64, u64>> {
+/// The [mark](mark_of) that each of some `groups`' folders had when it was last delivered. The user may
+/// have put another in its place since.
+fn marks_of(groups: &RangeSet, state: &Path) -> Result<HashMap<u64, u64>> {
     let (log, mut marks) = (CommitLog::open(state, "planner"), HashMap::new());
     let mut records =
         log.read_back(if groups.is_empty() { 0 } else { log.count()? }, RECORDS_AT_ONCE);

@@ -153,11 +153,13 @@ fn a_campaign_whose_alt_contig_it_overlooked_is_refused_by_name_and_not_discarde
 }
 
 #[test]
-fn a_gvcf_that_is_made_again_replaces_the_delivered_one_under_overwrite() {
+fn a_gvcf_that_is_made_again_is_delivered_once_the_old_folder_is_moved() {
     let Some(project) = restore("call") else { return };
     project.sh("cp all/P0001/P0001.g.vcf.gz old.gz");
     let options = "--cram --gvcf --mix-callers --reuse delivered --deliver all --overwrite";
     project.sh(&format!("{CALL} {options} --output again"));
     project.sh("! cmp -s again/samples/P0001.g.vcf.gz old.gz");
+    project.sh("cmp all/P0001/P0001.g.vcf.gz old.gz && mv all/P0001 moved");
+    project.sh(&format!("{CALL} {options} --output again"));
     project.sh("cmp again/samples/P0001.g.vcf.gz all/P0001/P0001.g.vcf.gz && logstep verify all");
 }

@@ -5,9 +5,9 @@
 //! matter, since they may be purged at any moment.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap},
     fs,
-    path::{Path, PathBuf},
+    path::Path,
 };
 
 use anyhow::{Context, Result};
@@ -22,7 +22,7 @@ use crate::cram;
 /// A warning names so many samples.
 const MOST_NAMED: usize = 1000;
 
-/// An output, or a folder that was delivered.
+/// An output.
 struct Holder<'a> {
     path: &'a Path,
     manifest: Manifest,
@@ -50,18 +50,12 @@ struct Loss {
 }
 
 /// See [`Job::losses`](logstep_api::Job::losses).
-pub fn of(old: &[PathBuf], new: &Path) -> Result<BTreeMap<PathBuf, String>> {
-    let new = Holder::open(new)?;
-    let (mut holders, mut losses) = (Vec::new(), BTreeMap::<_, Loss>::new());
-    for path in old {
-        let holder = Holder::open(path).ok();
-        let described = holder.as_ref().map_or(&[][..], |it| it.manifest.samples());
-        losses.insert(path.clone(), Loss::of_all_but(described, path)?);
-        holders.extend(holder);
-    }
+pub fn of(old: &Path, new: &Path) -> Result<Option<String>> {
+    let (new, holder) = (Holder::open(new)?, Holder::open(old).ok());
+    let mut loss = Loss::of_all_but(holder.as_ref().map_or(&[], |it| it.manifest.samples()), old)?;
 
     let namesakes = HashMap::<_, _>::from_iter(new.samples().map(|it| (&it.entry.sample, it)));
-    let samples = Vec::from_iter(holders.iter().flat_map(Holder::samples));
+    let samples = Vec::from_iter(holder.iter().flat_map(Holder::samples));
     let mut at_stake = parallel::map(&samples, |&sample| {
         let mut at_stake = AtStake::of(sample);
         namesakes.get(&sample.entry.sample).inspect(|&&heir| at_stake.leave_to(heir));
@@ -70,12 +64,11 @@ pub fn of(old: &[PathBuf], new: &Path) -> Result<BTreeMap<PathBuf, String>> {
     at_stake.retain(|it| it.evidence || it.cram);
     leave_to_other_names(&mut at_stake, &new);
 
-    for AtStake { sample: Held { holder, entry }, evidence, cram } in at_stake {
-        let loss = losses.entry(holder.path.to_owned()).or_default();
+    for AtStake { sample: Held { entry, .. }, evidence, cram } in at_stake {
         loss.evidence.extend(evidence.then(|| entry.sample.clone()));
         loss.crams.extend(cram.then(|| entry.sample.clone()));
     }
-    Ok(losses.into_iter().filter_map(|(path, loss)| Some((path, loss.in_words()?))).collect())
+    Ok(loss.in_words())
 }
 
 /// Holds each old sample against those of the `new` output that have its largest file. The checksums of a whole
@@ -136,8 +129,7 @@ impl<'a> AtStake<'a> {
     fn of(sample @ Held { holder, entry }: Held<'a>) -> Self {
         let may_have = |name: &str| may_exist(&holder.path.join(name));
         let [cram, _] = cram::names(&entry.sample);
-        let cram =
-            entry.cram.is_some() && (may_have(&cram) || may_have(cram::delivered_name(&cram)));
+        let cram = entry.cram.is_some() && may_have(&cram);
         Self { sample, evidence: may_have(&entry.receipt.name()), cram }
     }
 
@@ -161,7 +153,6 @@ impl Loss {
             names.remove(&receipt.name());
             if let (Some(_), [cram, _]) = (cram, cram::names(sample)) {
                 names.remove(&cram);
-                names.remove(cram::delivered_name(&cram));
             }
         }
         names.retain(|name, _| may_exist(&folder.join(name)));

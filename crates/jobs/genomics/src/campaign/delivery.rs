@@ -4,45 +4,30 @@
 //! the rest of the cohort.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
-    fs, io,
+    collections::{BTreeSet, HashMap},
+    fs,
     path::{Path, PathBuf},
     slice,
     sync::PoisonError,
 };
 
-use anyhow::{Context as _, bail, ensure};
-use logstep_api::{
-    Context, Delivered, Delivery, EVIDENCE_MANIFEST, Result,
-    checksums::{LIST, List},
-    parallel,
-};
-use logstep_io::fs::{if_present, unless_absent, unreadable};
+use anyhow::{Context as _, anyhow, bail, ensure};
+use logstep_api::{Context, Delivered, Delivery, Result, checksums::List, parallel};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Campaign, finished, joint::SampleNote, plan, replaced, reuse::unless_trouble};
+use super::{Campaign, finished, joint::SampleNote, plan, reuse::unless_trouble};
 use crate::{
     Options,
-    archive::{self, Candidate, Catalogue, Choice, Chunk, Manifest, Section},
+    archive::{self, Candidate, Catalogue, Chunk, Manifest, Section},
     cram, digests,
     options::TASK_SIZE,
     qc,
-    sheet::{RowSet, is_absence},
+    sheet::RowSet,
     study::{self, Provenance, Sample, Study},
 };
 
 /// The file that has a folder's [`settings`].
 const SETTINGS: &str = "evidence/settings.json";
-
-/// What a folder is held against, besides its sample's files.
-struct Others {
-    /// The evidence of `--reuse`, and of the output that is to be replaced.
-    catalogue: Catalogue,
-    /// Whether some that `--reuse` names are gone. They may have had files that are gone too.
-    has_lost_outputs: bool,
-    /// See [`Delivery::note_own`].
-    own: BTreeSet<String>,
-}
 
 impl Delivery for Campaign {
     fn destination(&self) -> &Path {
@@ -87,35 +72,12 @@ impl Delivery for Campaign {
         let sets = sheet.row_sets();
         let samples = study.samples.iter().zip(sets.chunk_by(|a, b| a.sample() == b.sample()));
         let samples: HashMap<_, _> = samples.map(|it| (it.0.name.as_str(), it)).collect();
-        let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        let (named, replaced) = match found.iter().all(|it| it.is_from_saved_work) {
-            true => Default::default(),
-            false => {
-                (outputs_to_reuse(&study, &self.options, &own)?, self.options.replaces.clone())
-            }
-        };
-        let mut outputs = finished::those_left(named.clone())?;
-        let has_lost_outputs = outputs.len() < named.len();
-        if unless_trouble(Catalogue::open(replaced.as_slice(), None))?.is_ok() {
-            outputs.extend(replaced);
-        }
-        let others = Others { catalogue: Catalogue::open(&outputs, None)?, has_lost_outputs, own };
         let check = |folder: &Delivered| {
             let &(sample, sets) =
                 samples.get(folder.name).context("the sheet has changed just now")?;
-            self.check_folder(*folder, sample, sets, &study, &others)
+            in_words(self.check_folder(*folder, sample, sets, &study))
         };
-        let differences = parallel::map(found, check).into_iter().collect::<Result<Vec<_>>>()?;
-
-        // After a swap of names, a folder that is to be replaced is of another sample's rows.
-        let differing = found.iter().zip(&differences).filter(|(folder, difference)| {
-            difference.is_some() && !folder.is_from_saved_work && self.options.replaces.is_some()
-        });
-        let doomed = Vec::from_iter(differing.map(|(it, _)| self.destination().join(it.name)));
-        for (sample, old) in renamed_in(&doomed, &study)? {
-            self.is_chosen(&old.archived.output, samples[&*sample.name], false, &others)?;
-        }
-        Ok(differences)
+        parallel::map(found, check).into_iter().collect()
     }
 
     fn former_names(&self, folders: &[PathBuf]) -> Result<Vec<[String; 2]>> {
@@ -139,23 +101,14 @@ impl Delivery for Campaign {
     fn compare(&self, slot: u32, old: &Path, new: &Path, cx: &Context) -> Result<Option<String>> {
         let (study, options) = (self.study(cx)?, &self.options);
         let sample = study.in_slot(slot, cx)?;
-        let both = || Ok([evidence_in(old, sample, options)?, evidence_in(new, sample, options)?]);
-        let both = unless_trouble(both())?;
-        both.iter().try_for_each(|both| self.check_is_no_step_back(both, study))?;
         let compare = || {
-            check_settings(old, sample, study, options)?;
-            let [old, new] = both?;
+            let old = evidence_that_fits(old, sample, study, options)?;
             old.maker.check("it", options)?;
-            // Once its files are gone, a sample is found by its rows.
-            ensure!(old.has_same_rows() || options.replaces.is_none(), "its rows are not the same");
-            check_patient(&old, options)?;
+            let new = evidence_in(new, sample, options)?;
             ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
-            if options.replaces.is_some() && old.maker.other_version().is_some() {
-                ensure!(gvcf_of(&old)? == gvcf_of(&new)?, "an earlier release wrote its gVCF");
-            }
             Ok(())
         };
-        Ok(unless_trouble(compare())?.err().map(|difference| format!("{difference:#}")))
+        in_words(compare())
     }
 
     fn note_own(&self, samples: BTreeSet<String>) {
@@ -164,129 +117,34 @@ impl Delivery for Campaign {
 }
 
 impl Campaign {
-    /// How a folder differs from what would be delivered for a `sample` that has these `sets` of rows. Under
-    /// `--overwrite`, it fails if the folder may have better evidence than its replacement would.
+    /// Fails if a folder differs from what would be delivered for a `sample` that has these `sets` of rows.
     fn check_folder(
         &self,
-        Delivered { name, is_from_saved_work }: Delivered,
+        Delivered { name, is_from_saved_work, is_saved }: Delivered,
         sample: &Sample,
         sets: &[RowSet],
         study: &Study,
-        others: &Others,
-    ) -> Result<Option<String>> {
-        let (folder, options) = (self.destination().join(name), &self.options);
-        let evidence = match unless_trouble(evidence_in(&folder, sample, options))? {
-            Ok(evidence) => evidence,
-            Err(flaw) => return Ok(Some(flaw.root_cause().to_string())),
-        };
-        let fits = check_settings(&folder, sample, study, options).and(if is_from_saved_work {
-            Ok(())
-        } else {
-            evidence.maker.check("it", options)
-        });
-        let fits = fits.and(check_patient(&evidence, options));
-        let mut difference =
-            unless_trouble(fits)?.err().map(|difference| format!("{difference:#}"));
-        let is_to_be_replaced = options.replaces.is_some();
-        if difference.is_some() && is_to_be_replaced {
-            let fitting = unless_trouble(Catalogue::open(slice::from_ref(&folder), Some(study)))?;
-            let found =
-                fitting.map_or(vec![evidence.clone()], |it| it.find_by_name(sample, options.cram));
-            let left = RowSet::files_left(sets, &self.folders)?.len();
-            if unless_trouble(evidence.archived.inventory())?.is_ok() {
-                found.iter().try_for_each(|it| replaced::check_nothing_is_dropped(it, left))?;
-            }
+    ) -> Result<()> {
+        let (folder, Self { options, folders, .. }) = (self.destination().join(name), self);
+        let evidence = evidence_that_fits(&folder, sample, study, options)?;
+        if is_from_saved_work {
+            return Ok(());
         }
-        if !is_from_saved_work && (difference.is_none() || is_to_be_replaced) {
-            let needs_cram = options.cram && difference.is_none();
-            let is_chosen = match self.is_chosen(&folder, (sample, sets), needs_cram, others) {
-                Err(refusal) if is_to_be_replaced && Manifest::is_in(&folder)? => {
-                    return Err(refusal);
-                }
-                is_chosen => is_chosen,
-            };
-            difference = difference.or(finished::change_in(sample, &folder, is_chosen)?);
-        }
-        Ok(difference)
-    }
-
-    /// Whether the choice for a `sample` falls on its evidence in a delivered `folder`. It fails if the job,
-    /// which takes nothing from there unasked, would choose less.
-    fn is_chosen(
-        &self,
-        folder: &Path,
-        (sample, sets): (&Sample, &[RowSet]),
-        needs_cram: bool,
-        Others { catalogue, has_lost_outputs, own }: &Others,
-    ) -> Result<bool> {
-        let Self { options, folders, .. } = self;
-        let readable = |candidates| {
-            let (mut found, _) =
-                replaced::Replaced { candidates, ..Default::default() }.examine()?;
-            found.retain(|it| it.unfit.is_none());
-            anyhow::Ok(found)
-        };
-        let delivered = Catalogue::open(&[folder.to_owned()], None)?;
-        let held = delivered.find(sample, needs_cram);
-        let Some(evidence) = readable(delivered.find(sample, false))?.pop() else {
-            return Ok(false);
-        };
-        // Saved work may have taken the place of the others. It is compared once it is ready.
-        if own.contains(&sample.name) && RowSet::files_left(sets, folders)?.is_empty() {
-            return finished::is_chosen(
-                held,
-                Vec::new(),
-                !options.reuse.is_empty(),
-                sets,
-                options,
-                folders,
-            );
-        }
-        let others = readable(catalogue.find(sample, needs_cram))?;
-        if !finished::is_chosen(held, others.clone(), *has_lost_outputs, sets, options, folders)? {
-            return Ok(false);
-        }
-        let files = evidence.archived.inventory()?.files();
-        if RowSet::files_left(sets, folders)?.len() < files
-            && let Ok(Choice::Evidence(other)) =
-                unless_trouble(archive::choose(&others, sets, folders, &options.trust))?
-        {
-            ensure!(
-                other.inventory()?.files() >= files,
-                "{} has more of sample {} than {}, and those files are gone. Add --reuse {}, or move that \
-                 folder elsewhere",
-                folder.display(),
-                sample.name,
-                other.output.display(),
-                self.destination().display()
-            );
-        }
-        Ok(true)
-    }
-
-    /// Refuses to replace an `old` folder, unless the `new` one has all its files, or is from the files that are
-    /// there, or its rows are now another sample's. Another job may have delivered it since this one was planned.
-    fn check_is_no_step_back(&self, [old, new]: &[Candidate; 2], study: &Study) -> Result<()> {
-        let Ok(theirs) = unless_trouble(old.archived.contents())? else { return Ok(()) };
-        let ours = new.archived.contents()?;
-        if ours.includes(&theirs) != Some(false)
-            || !renamed_in(slice::from_ref(&old.archived.output), study)?.is_empty()
+        evidence.maker.check("it", options)?;
+        if is_saved && RowSet::files_left(sets, folders)?.len() < evidence.archived.receipt.files()
         {
             return Ok(());
         }
-        for file in ours.inputs() {
-            let path = self.folders.root().join(file.path);
-            let found = unless_absent(fs::metadata(&path)).with_context(|| unreadable(&path))?;
-            ensure!(
-                found.is_some_and(|it| it.len() == file.bytes),
-                "{} has evidence from files that this job has not read, and {} is gone or has changed, so \
-                 either may be the right one. If this job's is, move that folder elsewhere",
-                old.archived.output.display(),
-                path.display()
-            );
+        match finished::difference(&folder, sample, sets, options, folders)? {
+            Some(difference) => bail!(difference),
+            None => Ok(()),
         }
-        Ok(())
     }
+}
+
+/// The difference at which a check has failed, if it has. A failure of storage is none, and stays an error.
+fn in_words(checked: Result<()>) -> Result<Option<String>> {
+    Ok(unless_trouble(checked)?.err().map(|difference| format!("{difference:#}")))
 }
 
 /// Each sample whose rows have had another name in one of some `folders`, with that evidence.
@@ -302,84 +160,6 @@ fn renamed_in<'a>(folders: &[PathBuf], study: &'a Study) -> Result<Vec<(&'a Samp
         catalogue.find(sample, false).into_iter().filter(is_renamed).map(move |it| (sample, it))
     };
     Ok(study.samples.iter().flat_map(renamed).collect())
-}
-
-/// The outputs that `--reuse` names. A destination of `--deliver` stands for the folders in it, apart from
-/// those that this job delivers for the samples in `own`.
-pub fn outputs_to_reuse(
-    study: &Study,
-    options: &Options,
-    own: &BTreeSet<String>,
-) -> Result<Vec<PathBuf>> {
-    let samples = HashSet::<_>::from_iter(study.samples.iter().map(|it| it.name.as_str()));
-    let mut outputs = Vec::new();
-    for named in &options.reuse {
-        let is_destination = is_destination(named, options);
-        let names = match Manifest::is_in(named)? {
-            true => Vec::new(),
-            false => names_in(named)
-                .with_context(|| format!("--reuse cannot read {}", named.display()))?,
-        };
-        let is_wanted = |name: &String| {
-            let folder = [named.join(name)];
-            // One that the sheet does not name may be of a sample that has been renamed.
-            let may_serve = || {
-                let fits = || unless_trouble(Catalogue::open(&folder, Some(study)));
-                anyhow::Ok(samples.contains(&**name) || fits()?.is_ok())
-            };
-            let is_own = is_destination && own.contains(name);
-            // A job that is delivering here has a hidden folder, which nobody else may read.
-            let is_no_sample = name.starts_with('.') || name == "lost+found";
-            if is_own || is_no_sample && !samples.contains(&**name) {
-                return Ok(None);
-            }
-            let is_delivered = Manifest::is_in(&folder[0]).with_context(|| {
-                format!(
-                    "--reuse cannot tell whose evidence {} has. If it is nobody's in the sheet, give \
-                     --reuse the other folders instead",
-                    folder[0].display()
-                )
-            })?;
-            if !is_delivered && samples.contains(&**name) {
-                check_is_no_remnant(&folder[0])?;
-            }
-            anyhow::Ok((is_delivered && may_serve()?).then(|| named.join(name)))
-        };
-        let folders = parallel::map(&names, is_wanted).into_iter().filter_map(Result::transpose);
-        match folders.collect::<Result<Vec<_>>>()? {
-            folders if folders.is_empty() && !is_destination => outputs.push(named.clone()),
-            folders => outputs.extend(folders),
-        }
-    }
-    Ok(outputs)
-}
-
-/// Refuses a `folder` without a manifest, if it once had one. Lesser evidence would win in its place.
-fn check_is_no_remnant(folder: &Path) -> Result<()> {
-    for sign in [LIST, archive::FOLDER].map(|name| folder.join(name)) {
-        ensure!(
-            if_present(fs::metadata(&sign)).with_context(|| unreadable(&sign))?.is_none(),
-            "--reuse: {} has lost {EVIDENCE_MANIFEST}. Restore that, or move the folder elsewhere to do without it",
-            folder.display()
-        );
-    }
-    Ok(())
-}
-
-/// Whether a `folder` is that of `--deliver`.
-pub fn is_destination(folder: &Path, options: &Options) -> bool {
-    let real = |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path)).ok();
-    options.deliver.as_deref().is_some_and(|it| real(it) == real(folder))
-}
-
-/// Those of a folder's entries, ascending. It has none if it is not there.
-fn names_in(folder: &Path) -> io::Result<Vec<String>> {
-    let entries: Vec<_> = match fs::read_dir(folder) {
-        Err(error) if is_absence(&error) => Vec::new(),
-        entries => entries?.collect::<io::Result<_>>()?,
-    };
-    let names = entries.into_iter().filter_map(|it| it.file_name().into_string().ok());
-    Ok(BTreeSet::from_iter(names).into_iter().collect())
 }
 
 /// Everything but its reads and the caller's version that decides a sample's folder.
@@ -420,13 +200,17 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
     Ok(())
 }
 
-/// `--overwrite` corrects a folder's patient too, or a later job would take its `evidence` for a stranger's.
-fn check_patient(evidence: &Candidate, options: &Options) -> Result<()> {
-    ensure!(
-        !evidence.has_other_patient || options.replaces.is_none(),
-        "its patient is not the same"
-    );
-    Ok(())
+/// The evidence of a `sample` in its `folder`, provided that this is of its patient and has the job's settings.
+fn evidence_that_fits(
+    folder: &Path,
+    sample: &Sample,
+    study: &Study,
+    options: &Options,
+) -> Result<Candidate> {
+    let evidence = evidence_in(folder, sample, options)?;
+    check_settings(folder, sample, study, options)?;
+    ensure!(!evidence.has_other_patient, "its patient is not the same");
+    Ok(evidence)
 }
 
 /// Whether two folders are of the same files, used in the same way. Only their stamps may differ.
@@ -437,14 +221,9 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
     let is_identical = old.archived.receipt.checksum() == new.archived.receipt.checksum();
     let sums = (old.archived.contents()?.sums(), new.archived.contents()?.sums());
     let (Some(mut then), Some(mut now)) = sums else { return Ok(is_identical) };
-    if !old.has_same_rows() {
-        if old.maker != new.maker && !is_identical {
-            return Ok(false);
-        }
-        // The files may have other names, since what was made of them shows how they were used.
-        then.sort();
-        now.sort();
-    }
+    // The files may have other names, since what was made of them shows how they were used.
+    then.sort();
+    now.sort();
     if then != now || is_identical {
         return Ok(then == now);
     }
@@ -463,16 +242,9 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
     Ok(old.maker.other_version() != new.maker.other_version() || read(old)? == read(new)?)
 }
 
-/// The checksum of the gVCF in a sample's folder, if it has one.
-fn gvcf_of(evidence: &Candidate) -> Result<Option<impl PartialEq + use<>>> {
-    let path = evidence.archived.output.join(LIST);
-    let text = fs::read(&path).with_context(|| unreadable(&path))?;
-    let list = List::decode(&text).with_context(|| format!("{} is damaged", path.display()))?;
-    Ok(list.0.into_iter().find(|(name, _)| name.ends_with(".g.vcf.gz")).map(|(_, sum)| sum))
-}
-
 fn evidence_in(folder: &Path, sample: &Sample, options: &Options) -> Result<Candidate> {
-    let catalogue = Catalogue::open(&[folder.to_owned()], None)?;
+    let opened = unless_trouble(Catalogue::open(&[folder.to_owned()], None))?;
+    let catalogue = opened.map_err(|flaw| anyhow!(flaw.root_cause().to_string()))?;
     let found = catalogue.find_by_name(sample, options.cram).pop();
     found.with_context(|| format!("it has no evidence of sample {}", sample.name))
 }

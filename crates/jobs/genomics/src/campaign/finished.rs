@@ -13,9 +13,9 @@ use logstep_api::{Changed, parallel, print_line};
 use logstep_io::fs::unreadable;
 
 use super::{
-    delivery::outputs_to_reuse,
     replaced::Replaced,
     reuse::{Candidates, unless_trouble},
+    reused_folders::outputs_to_reuse,
 };
 use crate::{
     Options,
@@ -89,15 +89,28 @@ pub fn check_samples(
     Ok(())
 }
 
+/// How the evidence of a `sample` in a `folder` differs from what its `sets` of rows name, if it does.
+pub fn difference(
+    folder: &Path,
+    sample: &Sample,
+    sets: &[RowSet],
+    options: &Options,
+    folders: &Folders,
+) -> Result<Option<String>> {
+    let held = Catalogue::open(&[folder.to_owned()], None)?.find_by_name(sample, options.cram);
+    let may_lose_files = !options.reuse.is_empty();
+    change_in(sample, folder, is_chosen(held, Vec::new(), may_lose_files, sets, options, folders))
+}
+
 /// Those of some `outputs` that are still there. A finished job can do without what it has reused.
-pub fn those_left(outputs: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
+fn those_left(outputs: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
     let left = |output: &PathBuf| Ok(Manifest::is_in(output)?.then(|| output.clone()));
     parallel::map(&outputs, left).into_iter().filter_map(Result::transpose).collect()
 }
 
 /// Whether the choice among some evidence that is `held` already, and any `others`, falls on the first. The
 /// sample has these `sets` of rows. Unless it `may_lose_files`, they must all be there or all be gone.
-pub fn is_chosen(
+fn is_chosen(
     mut held: Vec<Candidate>,
     others: Vec<Candidate>,
     may_lose_files: bool,
@@ -129,11 +142,7 @@ pub fn is_chosen(
 }
 
 /// How a `sample` has changed since an `output` was made, given whether its evidence there [`is_chosen`].
-pub fn change_in(
-    sample: &Sample,
-    output: &Path,
-    is_chosen: Result<bool>,
-) -> Result<Option<String>> {
+fn change_in(sample: &Sample, output: &Path, is_chosen: Result<bool>) -> Result<Option<String>> {
     let changed = format!("sample {} has changed since {} was made", sample.name, output.display());
     Ok(match unless_trouble(is_chosen)? {
         Ok(is_chosen) => (!is_chosen).then_some(changed),

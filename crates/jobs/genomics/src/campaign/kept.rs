@@ -8,7 +8,7 @@ use std::{path::PathBuf, slice};
 use anyhow::{Result, ensure};
 use logstep_api::{Kept, Plan, Source, Trust, parallel, shell_word};
 
-use super::{delivery::is_destination, plan, reuse::unless_trouble, work::Rows};
+use super::{plan, reuse::unless_trouble, reused_folders::is_destination, work::Rows};
 use crate::{
     Options,
     archive::{Candidate, Catalogue, Choice},

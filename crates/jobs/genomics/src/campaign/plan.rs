@@ -242,7 +242,7 @@ fn sources(
     candidates: Vec<reuse::Candidates>,
 ) -> Result<Vec<Source>> {
     let replaces_its_input =
-        options.reuse.iter().any(|it| super::delivery::is_destination(it, options));
+        options.reuse.iter().any(|it| super::reused_folders::is_destination(it, options));
     let (mut sets, mut sources) = (sheet.row_sets().into_iter().peekable(), Vec::new());
     for ((number, sample), candidates) in (0..).zip(&study.samples).zip(candidates) {
         let sets = std::iter::from_fn(|| sets.next_if(|set| set.sample() == number)).collect();

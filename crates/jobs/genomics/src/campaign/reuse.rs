@@ -8,9 +8,10 @@ use logstep_api::{BadGroup, Context, Damage, Trust, parallel, print_line};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    delivery, plan,
+    plan,
     renames::Strangers,
     replaced::{self, Replaced, Suspects, Unreadable},
+    reused_folders,
 };
 use crate::{
     Options,
@@ -50,7 +51,7 @@ pub struct Candidates {
 impl<'a> Outputs<'a> {
     /// An output that the user has named must fit. The one that is replaced need not.
     pub fn open(study: &Study, options: &'a Options, own: &BTreeSet<String>) -> Result<Self> {
-        let outputs = delivery::outputs_to_reuse(study, options, own)?;
+        let outputs = reused_folders::outputs_to_reuse(study, options, own)?;
         // These come first, so that an output which is replaced meanwhile does not count as compared.
         let editions = parallel::map(&outputs, |it| Edition::of(it));
         let named = Catalogue::open(&outputs, Some(study))?;

@@ -125,10 +125,9 @@ impl Committer {
 }
 
 fn close_outboxes_before(epoch: Epoch, writer: &EpochWriter, runtime: &JobRuntime) -> Result<()> {
-    let destination = runtime.job().delivery().map(|it| it.destination());
     let mut depots = [runtime.folders.out.path()].into_iter().chain(runtime.plan.copies.as_deref());
     depots.try_for_each(|depot| {
         let check_log = || writer.log().check_id(1);
-        outbox::close_before((writer.opening.launch.log, epoch), depot, destination, check_log)
+        outbox::close_before((writer.opening.launch.log, epoch), depot, check_log)
     })
 }

@@ -28,6 +28,7 @@ use crate::{
     begun::Signs,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
+    task_files::{Stand, TaskFolders},
 };
 
 /// What one call into a job can ask of the engine. Only the plan's data, the shared files and the
@@ -58,6 +59,8 @@ pub struct NodeContext {
     places: OnceLock<Vec<Option<u32>>>,
     shared_dir: PathBuf,
     scratch_dir: PathBuf,
+    /// Gives the folder that holds those of new attempts.
+    attempts_dir: OnceLock<Box<dyn Fn() -> PathBuf + Send + Sync>>,
     threads: usize,
     memory_bytes: u64,
     read_bytes: AtomicU64,
@@ -79,6 +82,7 @@ pub struct LargePair(Arc<Gate>, Arc<Call>);
 struct Call {
     cancelled: Arc<AtomicBool>,
     counters: Mutex<Counters>,
+    stand: Mutex<Stand>,
     receipts: Mutex<Vec<(PathBuf, Receipt)>>,
     has_progressed: AtomicBool,
     has_restarted_timeout: AtomicBool,
@@ -126,6 +130,42 @@ impl Context {
     #[inline]
     pub fn stint(&self) -> Option<&Stint> {
         self.stint.as_deref()
+    }
+
+    /// An empty folder of this attempt's own, on shared storage. If the attempt counts, the files that it leaves
+    /// there appear in the output's folder `files`, under the same names. A name may be used only once in the job.
+    ///
+    /// A map task shares it with its combiner. Since ranges of keys depend on the cluster, a reducer should name
+    /// its files after keys.
+    pub fn out_dir(&self) -> anyhow::Result<PathBuf> {
+        let folders = self.folders()?;
+        self.await_storage(|| folders.out().map(Path::to_owned))
+    }
+
+    /// An empty folder of this attempt's own in the host's `$TMPDIR`. It is deleted when the attempt ends.
+    pub fn temp_dir(&self) -> anyhow::Result<PathBuf> {
+        let folders = self.folders()?;
+        self.await_storage(|| folders.temp())
+    }
+
+    /// Both of those, for whoever makes them on another thread.
+    pub fn folders(&self) -> anyhow::Result<Arc<TaskFolders>> {
+        let stand = &mut *self.call.stand.lock();
+        let folders = match stand {
+            Stand::NoAttempt => anyhow::bail!("only map, combine, chain and reduce have folders"),
+            Stand::WithoutFolders => Arc::new(TaskFolders::new(self)?),
+            Stand::With(folders) => folders.clone(),
+        };
+        *stand = Stand::With(folders.clone());
+        Ok(folders)
+    }
+
+    pub(crate) fn stand(&self) -> &Mutex<Stand> {
+        &self.call.stand
+    }
+
+    pub(crate) fn attempts_dir(&self) -> PathBuf {
+        self.node.attempts_dir.get().map_or_else(|| self.scratch_dir().to_owned(), |it| it())
     }
 
     /// Starts a file of the output folder, such as `samples/a.cram`. It appears with the rest of the
@@ -493,6 +533,7 @@ impl NodeContext {
             places: OnceLock::new(),
             shared_dir,
             scratch_dir,
+            attempts_dir: OnceLock::new(),
             threads: threads.max(1),
             memory_bytes,
             read_bytes: AtomicU64::new(0),
@@ -522,6 +563,12 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_signs(&self, signs: Arc<dyn Signs>) {
         self.signs.get_or_init(|| signs);
+    }
+
+    /// Says in which folder each [`Context::out_dir`] is to lie. Only the first call counts.
+    #[doc(hidden)]
+    pub fn set_attempts_dir(&self, folder: impl Fn() -> PathBuf + Send + Sync + 'static) {
+        self.attempts_dir.get_or_init(|| Box::new(folder));
     }
 
     /// Sets what [`Context::trust`] gives. Only the first call counts.

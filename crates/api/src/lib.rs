@@ -34,6 +34,7 @@ mod receipt;
 pub mod size;
 mod stamp;
 mod stint;
+mod task_files;
 mod used;
 
 use std::{
@@ -76,6 +77,9 @@ use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
 #[doc(hidden)]
 pub use stint::{Overrun, Ration, Stint};
+pub use task_files::{Attempt, FILES, TaskFolders};
+#[doc(hidden)]
+pub use task_files::{chain_past_files, reduce_past_files, remove_abandoned_folders};
 #[doc(hidden)]
 pub use used::UseTable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
@@ -110,10 +114,10 @@ pub trait Job: Send + Sync + 'static {
     }
 
     // Gains files that no second attempt spoils. Off, because a hung host then costs a minute or
-    // more, and most Rust jobs only emit pairs. Turn it on if `map` writes anything else. See
+    // more, and most Rust jobs only emit pairs. Turn it on if `map` changes anything else. See
     // journal/bugs/jobs-05-stream-second-attempt-spoils-file.md.
-    /// Whether a map task may write files of its own. No second attempt is then started beside a
-    /// slow one. Instead, an attempt fails if its [`CpuWatch`] finds it idle for long, or if it takes
+    /// Whether a map task may change anything outside [its own folders](Context::out_dir). No second attempt
+    /// is then started beside a slow one. Instead, an attempt fails if its [`CpuWatch`] finds it idle for long, or if it takes
     /// far too long.
     fn has_side_effects(&self) -> bool {
         false
@@ -338,9 +342,15 @@ pub trait Job: Send + Sync + 'static {
     /// Reduces a range of keys of the last stage to a part of the output.
     ///
     /// Where ranges are cut depends on the cluster and the clock, so what is written for one key must not depend
-    /// on its neighbours. A range is empty only if the whole stage is. A key can also be given
-    /// files of its own, with [`Context::create_output`].
+    /// on its neighbours. A range is empty only if the whole stage is, or by way of
+    /// [`reduce_nothing`](Self::reduce_nothing). A key can also be given files of its own, with [`Context::create_output`].
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()>;
+
+    /// Takes the place of [`reduce`](Self::reduce) for a range that has held nothing but
+    /// [tasks' files](Context::out_dir). By default it reduces no pairs, so that the part gets its note.
+    fn reduce_nothing(&self, out: &mut Part, cx: &Context) -> Result<()> {
+        self.reduce(&mut Pairs::new(&mut pairs::Nothing), out, cx)
+    }
 
     /// What goes before the first part, under [`Layout::Joined`].
     fn header(&self, _cx: &Context) -> Result<Vec<u8>> {

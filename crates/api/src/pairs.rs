@@ -70,6 +70,19 @@ pub struct Pairs<'a> {
     long_key_recurs: Option<bool>,
 }
 
+/// A source without pairs.
+pub(crate) struct Nothing;
+
+impl PairSource for Nothing {
+    fn advance(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn current(&self) -> Option<Pair<'_>> {
+        None
+    }
+}
+
 /// The values of one key.
 pub struct Values<'p, 'a>(&'p mut Pairs<'a>);
 

@@ -4,7 +4,7 @@ use std::{path::Path, process::ExitCode, sync::Arc};
 
 use logstep_api::Job;
 use logstep_host as host;
-use logstep_io::process;
+use logstep_io::{fs::TempFolder, process};
 use logstep_launcher::options::ClusterOptions;
 use logstep_node as node;
 use logstep_state::{
@@ -28,7 +28,11 @@ pub fn run(job: impl Job, output: &Path, options: &ClusterOptions) -> ExitCode {
             check_no_run_is_alive(&spec)?;
             return process::leaving_none(|| serial::run(&spec)).map(|()| ExitCode::SUCCESS);
         }
-        Ok(host::run(spec.clone(), async |bootstrap| node::run(spec, bootstrap).await))
+        let runs_commands = spec.job.watching().is_some();
+        let status = host::run(spec.clone(), async |bootstrap| node::run(spec, bootstrap).await);
+        // The host's nodes may have ended in the middle of attempts.
+        runs_commands.then(TempFolder::sweep);
+        Ok(status)
     });
     status.unwrap_or_else(|error| {
         process::print_line(&format!("logstep: {error:#}"));

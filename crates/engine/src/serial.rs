@@ -17,14 +17,17 @@ use std::{
     io::{self, Read, Seek, SeekFrom, Write},
     os::unix::fs::symlink,
     path::{self, Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use anyhow::{Context as _, Result};
 use heap::Heap;
 use logstep_api::{
-    Checksum, Context, FileStamp, Input, Job, Layout, NodeContext, Pairs, Part, Plan, Stage,
-    TaskId, WrittenPart, parallel,
+    Attempt, Checksum, Context, FileStamp, Input, Job, Layout, NodeContext, Pairs, Part, Plan,
+    Stage, TaskId, WrittenPart, parallel,
 };
 use logstep_host::allocator;
 use logstep_inputs::{
@@ -102,7 +105,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         warn(&warnings);
         Ok(())
     });
-    for own in [staging, scratch.join("shared"), scratch.join("created")] {
+    for own in ["output", "shared", "created", "attempts"].map(|name| scratch.join(name)) {
         let _ = fs::remove_dir_all(own);
     }
     let _ = fs::remove_dir(&scratch);
@@ -177,6 +180,8 @@ struct Serial<'a> {
     appended: Mutex<Vec<(String, Vec<u8>)>>,
     /// The files that they have made whole, each with its name, its sum and where it lies.
     created: Mutex<Vec<(String, Sum, PathBuf)>>,
+    /// Whether any of those is from an attempt's own folder.
+    has_tasks_files: AtomicBool,
     /// Has a subfolder for each call that makes such files.
     workshop: PathBuf,
     /// The files of each group that has a name.
@@ -212,6 +217,8 @@ impl<'a> Serial<'a> {
         allocator::tune(memory, threads);
         let data = std::mem::take(&mut plan.data);
         let node = NodeContext::new(data, shared, threads, memory);
+        let attempts = path::absolute(scratch.join("attempts"))?;
+        node.set_attempts_dir(move || attempts.clone());
         node.set_trust(options.trust());
         node.set_places(slots.places());
         let parcel = |(slot, name): (u64, &str)| {
@@ -228,6 +235,7 @@ impl<'a> Serial<'a> {
             threads,
             appended: Mutex::default(),
             created: Mutex::default(),
+            has_tasks_files: false.into(),
             workshop: scratch.join("created"),
             parcels: Mutex::new(slots.names().into_iter().map(parcel).collect()),
             readings: Mutex::default(),
@@ -253,9 +261,13 @@ impl<'a> Serial<'a> {
             let mut file = cx.create_output(name)?;
             file.write_all(&header)?;
             let mut part = Part::new(&mut file);
-            panics::catch("reduce", || {
-                self.job.reduce(&mut Pairs::new(&mut pairs.reader()), &mut part, &cx)
+            let has_only_files = pairs.is_empty() && self.has_tasks_files.load(Relaxed);
+            let attempt = Attempt::begin(&cx);
+            panics::catch("reduce", || match has_only_files {
+                true => self.job.reduce_nothing(&mut part, &cx),
+                false => self.job.reduce(&mut Pairs::new(&mut pairs.reader()), &mut part, &cx),
             })?;
+            attempt.create_files()?;
             let note = part.note;
             Ok((file, note, outputs, list))
         })
@@ -347,9 +359,9 @@ impl<'a> Serial<'a> {
 
     fn map(&self, task: u64) -> Result<Heap> {
         let cx = Context::new(self.node.clone());
-        let attempt = || {
+        let map_and_combine = |cx: &Context| {
             let mut mapped = Heap::for_task(task);
-            let result = panics::catch("map", || self.job.map(TaskId(task), &mut mapped, &cx));
+            let result = panics::catch("map", || self.job.map(TaskId(task), &mut mapped, cx));
             let receipts = cx.take_receipts().into_iter();
             result?;
             let reading = |(file, receipt)| Reading { file, receipt, tasks: task.into() };
@@ -359,12 +371,27 @@ impl<'a> Serial<'a> {
             }
             let (mapped, mut combined) = (Heap::sorted(vec![mapped]), Heap::for_task(task));
             panics::catch("combine", || {
-                self.job.combine(&mut Pairs::new(&mut mapped.reader()), &mut combined, &cx)
+                self.job.combine(&mut Pairs::new(&mut mapped.reader()), &mut combined, cx)
             })?;
             Ok(combined)
         };
-        attempt::retry(&cx, attempt)
+        attempt::retry(&cx, || self.with_folders(&cx, || map_and_combine(&cx)))
             .with_context(|| attempt::task_failed(self.job, TaskId(task), &cx))
+    }
+
+    /// Makes one attempt at some `work`, and keeps the files that it leaves in its folder.
+    fn with_folders<T>(&self, cx: &Context, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        let folder = self.workshop.join(format!("{:016x}", fastrand::u64(..)));
+        let (outputs, created) = named_outputs::below(&folder, &self.linker);
+        let keeping = cx.with_outputs(outputs);
+        let attempt = Attempt::begin(&keeping);
+        let done = work()?;
+        attempt.create_files()?;
+        for (name, sum) in std::mem::take(&mut created.lock().0) {
+            self.has_tasks_files.store(true, Relaxed);
+            self.created.lock().push((name.clone(), sum, folder.join(name)));
+        }
+        Ok(done)
     }
 
     fn chain(&self, stage: Stage, group: u64, pairs: &Heap) -> Result<Heap> {
@@ -378,11 +405,13 @@ impl<'a> Serial<'a> {
                 false => cx.clone(),
             };
             if !pairs.is_empty() {
-                panics::catch("chain", || {
-                    self.job.chain(stage, &mut Pairs::new(&mut pairs.reader()), &mut chained, &cx)
+                let mut reader = pairs.reader();
+                let chain =
+                    || self.job.chain(stage, &mut Pairs::new(&mut reader), &mut chained, &cx);
+                self.with_folders(&cx, || {
+                    panics::catch("chain", chain).and_then(|()| outputs.check_finished())
                 })?;
             }
-            outputs.check_finished()?;
             let ((appended, notes), created) =
                 (files.take(), std::mem::take(&mut created.lock().0));
             if let Some(parcel) =

@@ -11,6 +11,7 @@ use std::{
 
 pub use file::{File, OpenOptions};
 
+pub use crate::linux::temp_folder::{TempFolder, remove_tree};
 pub use crate::traits::{
     Advice, FileKind, Filler, Mapping, Metadata, MountId, Place, Striping, Volume,
 };

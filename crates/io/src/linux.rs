@@ -19,6 +19,7 @@ pub mod starter;
 mod stderr_relay;
 pub mod stop_signals;
 mod tcp_info;
+pub mod temp_folder;
 mod threads;
 mod transport;
 mod working_folder;

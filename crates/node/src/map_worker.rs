@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use logstep_api::{Context, Counters, Pairs, Stage, TaskId};
+use logstep_api::{Attempt, Context, Counters, Pairs, Stage, TaskId};
 use logstep_io::{thread, time::Instant};
 use logstep_protocol::{
     message::{
@@ -206,9 +206,23 @@ fn run_task(
         task,
         shape.has_prefix(Stage::FIRST).then(|| shape::prefix(shape.group_of(task))),
     );
-    if !runtime.plan.combine {
-        return panics::catch("map", || job.map(TaskId(task), out, cx)).and_then(|()| out.check());
+    let attempt = Attempt::begin(cx);
+    match runtime.plan.combine {
+        true => map_and_combine(task, out, sorter, runtime, cx)?,
+        false => panics::catch("map", || job.map(TaskId(task), out, cx))?,
     }
+    out.check()?;
+    attempt.emit_files(Some(TaskId(task)), out)
+}
+
+fn map_and_combine(
+    task: u64,
+    out: &mut Collector,
+    sorter: &mut Sorter,
+    runtime: &JobRuntime,
+    cx: &Context,
+) -> Result<()> {
+    let job = runtime.job();
     // The combiner sees all of one task's pairs and no other task's. So its result does not depend
     // on batching, even if it is not associative, as with floating-point sums.
     let mut mapped = Collector::new(runtime, cx, sorter);
@@ -228,5 +242,5 @@ fn run_task(
         }
         None => Ok(()),
     });
-    pair_reader.conclude(combined).and_then(|()| out.check())
+    pair_reader.conclude(combined)
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, Layout, Pairs, Stage, parallel};
+use logstep_api::{Context, Layout, Stage, chain_past_files, parallel};
 use logstep_collective::view::Epoch;
 use logstep_host::allocator;
 use logstep_io::{
@@ -265,9 +265,7 @@ impl Reduction<'_> {
             gatherer.begin_group(group);
             let (job, named) = (self.runtime.job(), self.named_outputs());
             let cx = &if may_append { cx.with_outputs(named.outputs.clone()) } else { cx.clone() };
-            panics::catch("chain", || {
-                job.chain(stage, &mut Pairs::new(pair_reader), &mut out, cx)
-            })?;
+            panics::catch("chain", || chain_past_files(job, stage, pair_reader, &mut out, cx))?;
             gatherer.adopt(named.keep()?);
             groups.push(group..group + 1);
         }

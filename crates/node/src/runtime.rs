@@ -201,6 +201,10 @@ impl JobRuntime {
             runtime.node_context.set_use_table(table.clone());
             runtime.node_context.set_signs(Arc::new(signs));
         }
+        let owner = node_state.clone();
+        runtime.node_context.set_attempts_dir(move || {
+            files::attempts_folder(&owner.spec.state, owner.files.epoch(), owner.uplink.id)
+        });
         let weak = Arc::downgrade(&runtime);
         runtime.node_context.set_large_pair_hook(move || {
             weak.upgrade().inspect(|runtime| runtime.make_room_for_large_pairs());

@@ -5,7 +5,7 @@
 use std::{ops::Range, time::Duration};
 
 use anyhow::{Result, ensure};
-use logstep_api::{Context, Emit, Job, TaskId, parallel};
+use logstep_api::{Attempt, Context, Emit, Job, TaskId, parallel};
 use logstep_io::time::Instant;
 use logstep_protocol::message::evidence::Timed;
 use logstep_state::{commit_log::CommitLog, panics};
@@ -27,6 +27,7 @@ pub fn run(runtime: &JobRuntime, tasks: Range<u64>, is_timed: bool) -> Result<Du
         let (cx, began, mut amount) = (runtime.context(), Instant::now(), 0);
         while amount == 0 || is_timed && began.elapsed() < ROUND {
             let task = TaskId(fastrand::u64(tasks.clone()));
+            let _attempt = Attempt::begin(&cx);
             let map = |()| panics::catch("map", || runtime.job().map(task, &mut Discard, &cx));
             let mapped = begin(runtime.job(), &cx).and_then(map);
             if cx.is_untried() {

@@ -102,11 +102,14 @@ pub fn subfolders<'a>(names: impl IntoIterator<Item = &'a str>) -> BTreeSet<&'a 
     folders.filter(|folder| !folder.as_os_str().is_empty()).collect()
 }
 
-/// Refuses two files of one name, of which the output could hold only one.
+/// Refuses two files of one name, or a file and a folder, of which the output could hold only one.
 pub fn check_distinct<'a>(names: impl IntoIterator<Item = &'a str>) -> Result<()> {
     let mut seen = BTreeSet::new();
     for name in names {
         ensure!(seen.insert(name), "the job made two files named {name}");
+    }
+    for folder in subfolders(seen.iter().copied()).into_iter().filter_map(Path::to_str) {
+        ensure!(!seen.contains(folder), "the job made both a file and a folder named {folder}");
     }
     Ok(())
 }

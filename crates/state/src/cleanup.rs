@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::parallel;
+use logstep_api::{parallel, remove_abandoned_folders};
 use logstep_collective::view::{Epoch, View};
 use logstep_io::fs;
 use logstep_protocol::{
@@ -26,8 +26,8 @@ use logstep_store::{
 use super::{
     commit_log::CommitLog,
     files::{
-        CURSORS, Folders, REPORTS, SCRATCH, SWEPT, WITHDRAWN, delete_all, delete_output_files,
-        epoch_of, is_host, is_second_name, leftovers, turn_of_staging,
+        ATTEMPTS, CURSORS, Folders, REPORTS, SCRATCH, SWEPT, WITHDRAWN, delete_all,
+        delete_output_files, epoch_of, is_host, is_second_name, leftovers, turn_of_staging,
     },
     manifests::{SavedOutput, loose_files, saved_output},
     ownership::DRAFT,
@@ -79,6 +79,12 @@ pub fn sweep(
     // While any part is saved, only the assembly can tell which joined files are of use.
     let keeps_joined =
         ledgers.last().is_some_and(|it| !it.parts().is_empty() || it.appended().next().is_some());
+    let members: HashSet<_> = view.node_ids().map(|id| id.to_string()).collect();
+    let is_of_lost_node = |name: &str| {
+        name.split_once('-').is_some_and(|(epoch, node)| is_old(epoch) && !members.contains(node))
+    };
+    let attempts = leftovers(&pinned.scratch.join(ATTEMPTS), is_of_lost_node);
+    parallel::map(&attempts, |folder| remove_abandoned_folders(folder));
     let (mut phases, mut hosts, mut stagings) = (Vec::new(), Vec::new(), Vec::new());
     for root in folders.roots() {
         let mut loose = leftovers(root, |name| {
@@ -113,7 +119,6 @@ pub fn sweep(
     else {
         return;
     };
-    let members: HashSet<_> = view.node_ids().map(|id| id.to_string()).collect();
     let is_litter = |name: &str| {
         let outlives_epochs = name.ends_with(".spill") || name.ends_with(".large");
         let is_held = outlives_epochs && writer_of(name).is_some_and(|it| members.contains(it));

@@ -27,7 +27,7 @@ use std::{
 
 use anyhow::{Context, Error, Result};
 use logstep_api::parallel;
-use logstep_collective::view::{Epoch, HostId};
+use logstep_collective::view::{Epoch, HostId, NodeId};
 use logstep_io::fs;
 use logstep_protocol::{file_names::WriteId, saved::manifest::ManifestId};
 pub use logstep_store::storage::{describe, rename};
@@ -69,6 +69,8 @@ pub const LEAVING: &str = "leaving";
 pub const SCRATCH: &str = "scratch";
 /// The folder of the cursors, within that.
 pub const CURSORS: &str = "cursors";
+/// The same for the files that attempts are writing.
+pub(super) const ATTEMPTS: &str = "attempts";
 
 /// Where the hosts of a rerun agree on who checks the inputs.
 pub const RERUNS: &str = "reruns";
@@ -341,6 +343,11 @@ pub fn delete_output_files(paths: &[PathBuf]) {
 /// The file that all nodes of a host write in one phase.
 pub fn pack_name(epoch: Epoch, write_id: WriteId, host: HostId) -> String {
     format!("{epoch}-{write_id}-{host}.pack")
+}
+
+/// The folder that holds those of the attempts which a node begins in an epoch.
+pub fn attempts_folder(state: &Path, epoch: Epoch, node: NodeId) -> PathBuf {
+    state.join(SCRATCH).join(ATTEMPTS).join(format!("{epoch}-{node}"))
 }
 
 /// A file that a host writes to check its health, and then deletes.

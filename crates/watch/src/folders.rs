@@ -11,6 +11,7 @@ use std::{
 };
 
 use logstep_api::Place;
+use logstep_io::fs::TempFolder;
 
 /// The system's programs, settings and state.
 #[rustfmt::skip]
@@ -201,6 +202,9 @@ impl Folders {
         let path = without_dots(path);
         if is_housekeeping(&path) {
             return Kind::Ignored;
+        }
+        if path.iter().any(|it| it.as_encoded_bytes().starts_with(TempFolder::PREFIX.as_bytes())) {
+            return Kind::Links;
         }
         let holders = self.known.iter().filter(|(folder, _)| path.starts_with(folder));
         match holders.max_by_key(|(folder, _)| folder.as_os_str().len()) {

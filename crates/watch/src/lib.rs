@@ -319,6 +319,11 @@ impl Watcher {
     }
 }
 
+/// The variables that name the folders of a call's attempt.
+pub fn variables(cx: &Context, _is_watched: bool) -> Result<[(&'static str, PathBuf); 2]> {
+    Ok([("LOGSTEP_OUT", cx.out_dir()?), ("TMPDIR", cx.temp_dir()?)])
+}
+
 /// Fails if processes cannot be watched on this host.
 pub fn check() -> Result<()> {
     // A trial's process may be killed like any other, whereas a ban refuses every one.

@@ -90,6 +90,7 @@ mod strays;
 mod streaming;
 mod striping;
 mod superseded;
+mod task_files;
 mod two_versions;
 mod undoing;
 mod unheard_hosts;

@@ -594,7 +594,7 @@ fn a_copy_in_a_folder_that_is_named_after_the_allocation_is_compared() {
     let local = tempfile::tempdir_in("/tmp").unwrap();
     let local = local.path().display();
     for (folder, export, remedy) in [
-        ("$TMPDIR".into(), "export", "--overwrite".into()),
+        ("$SLURM_TMPDIR".into(), "export", "--overwrite".into()),
         (
             format!("{local}/job$SLURM_JOB_ID"),
             ":",
@@ -603,7 +603,7 @@ fn a_copy_in_a_folder_that_is_named_after_the_allocation_is_compared() {
     ] {
         let allocation = |number| {
             format!(
-                r#"export SLURM_JOB_ID={number}; own={local}/job{number}; {export} TMPDIR=$own; mkdir $own; cp table $own
+                r#"export SLURM_JOB_ID={number}; own={local}/job{number}; {export} SLURM_TMPDIR=$own; mkdir $own; cp table $own
                 "$@"; status=$?; rm -r $own; exit $status"#
             )
         };
@@ -622,15 +622,15 @@ fn so_is_a_name_that_only_the_later_allocation_has_there() {
     let local = tempfile::tempdir_in("/tmp").unwrap();
     let allocation = |number, set_up| {
         format!(
-            r#"export TMPDIR={0}/link/{number}; ln -sfn . {0}/link; mkdir -p $TMPDIR/d; (cd $TMPDIR/d; {set_up})
-            "$@"; status=$?; rm -r $TMPDIR; exit $status"#,
+            r#"export SLURM_TMPDIR={0}/link/{number}; ln -sfn . {0}/link; mkdir -p $SLURM_TMPDIR/d; (cd $SLURM_TMPDIR/d; {set_up})
+            "$@"; status=$?; rm -r $SLURM_TMPDIR; exit $status"#,
             local.path().display()
         )
     };
     for (uses, named) in [
-        ("ls $TMPDIR/d", "entry b"),
-        ("cat $TMPDIR/d/b || :", "d/b was"),
-        ("(cd $TMPDIR; cat d/a)", "d/a was"),
+        ("ls $SLURM_TMPDIR/d", "entry b"),
+        ("cat $SLURM_TMPDIR/d/b || :", "d/b was"),
+        ("(cd $SLURM_TMPDIR; cat d/a)", "d/a was"),
     ] {
         let job = partly_saved(
             &format!("{uses}; cat"),

@@ -59,7 +59,7 @@ fn remove_if_abandoned(path: &Path) -> io::Result<()> {
     fs::remove_dir(path)
 }
 
-fn lock(path: &Path, how: FlockOperation) -> io::Result<File> {
+pub(super) fn lock(path: &Path, how: FlockOperation) -> io::Result<File> {
     let flags = (OFlags::DIRECTORY | OFlags::NOFOLLOW).bits().cast_signed();
     let folder = File::options().read(true).custom_flags(flags).open(path)?;
     flock(&folder, how)?;

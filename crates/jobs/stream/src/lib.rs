@@ -36,8 +36,8 @@ use std::{
 
 use anyhow::Context as _;
 use logstep_api::{
-    Context, Emit, Environment, FileStamp, Found, Job, Pairs, Part, Place, Plan, Result, Setting,
-    TaskId, Trust, VariableNames, Watching,
+    Context, Emit, Environment, FILES, FileStamp, Found, Job, Pairs, Part, Place, Plan, Result,
+    Setting, TaskId, Trust, VariableNames, Watching,
 };
 
 use logstep_watch::Folders;
@@ -167,7 +167,7 @@ impl Job for Stream {
     }
 
     fn recognises(&self, folder: &logstep_api::checksums::List) -> bool {
-        folder.0.keys().all(|name| name.starts_with("part-"))
+        folder.0.keys().all(|name| name.starts_with("part-") || Path::new(name).starts_with(FILES))
     }
 
     fn uncompared(&self) -> Option<String> {
@@ -276,6 +276,11 @@ impl Job for Stream {
             None => lines::join(pairs, sink, cx),
             Some(script) => self.shell("--reduce", script, cx)?.reduce(pairs, sink),
         }
+    }
+
+    /// Many a reducer makes something of no input, or fails on it.
+    fn reduce_nothing(&self, _: &mut Part, _: &Context) -> Result<()> {
+        Ok(())
     }
 
     fn describe(&self, task: TaskId, cx: &Context) -> Option<String> {

@@ -113,6 +113,7 @@ impl<'a> Shell<'a> {
         let _ = fcntl_setpipe_size(&stdout, PIPE_BYTES);
 
         let mut command = self.bash.command(self.script);
+        command.envs(logstep_watch::variables(self.cx, self.bash.folders.is_some())?);
         command.envs(self.task.map(|task| ("LOGSTEP_TASK", task.to_string())));
         command.envs(self.input.map(|path| ("LOGSTEP_INPUT", path)));
         // The engine has its own record of the input.

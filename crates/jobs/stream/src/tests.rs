@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use logstep_api::NodeContext;
+use logstep_api::{Attempt, NodeContext};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -52,7 +52,7 @@ impl Fixture {
     }
 
     fn map(&self, task: u64) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
-        let mut out = Collected::default();
+        let (mut out, _attempt) = (Collected::default(), Attempt::begin(&self.cx));
         self.job.map(TaskId(task), &mut out, &self.cx).map(|()| out.0)
     }
 

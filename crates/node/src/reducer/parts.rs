@@ -6,7 +6,7 @@
 use std::{mem, sync::Arc};
 
 use anyhow::{Result, ensure};
-use logstep_api::{Context, Layout, Overrun, Pairs, Part, Ration, Stint};
+use logstep_api::{Context, Layout, Overrun, Part, Ration, Stint, reduce_past_files};
 use logstep_io::{sync::Mutex, time::Instant};
 use logstep_output::{
     layout::MOST_PART_FILES,
@@ -213,7 +213,7 @@ impl Reduction<'_> {
         let mut writer = Writer::new(file, self.buffer_bytes());
         let mut part = Part::new(&mut writer);
         let job = self.runtime.job();
-        panics::catch("reduce", || job.reduce(&mut Pairs::new(pair_reader), &mut part, cx))?;
+        panics::catch("reduce", || reduce_past_files(job, pair_reader, &mut part, cx))?;
         let note = part.note;
         Ok(Written { bytes: bytes(writer.finish()?), note, named: named.keep()? })
     }

@@ -1,6 +1,7 @@
 //! The real machine: Linux, with tokio for the event loops.
 
 pub mod access;
+pub mod cgroups;
 mod children;
 mod clock;
 mod files;

@@ -4,8 +4,9 @@ use std::{any::Any, ffi::OsString, future::poll_fn, io};
 
 pub use crate::{
     linux::{
+        cgroups::{MemoryGroups, oom_kills},
         processes::keep_exit_statuses,
-        procfs::{kill_tree, leaving_none, oom_kills},
+        procfs::{kill_tree, leaving_none},
         starter::spawn,
         stop_signals::has_had_stop_signal,
     },

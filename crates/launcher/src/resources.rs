@@ -1,9 +1,10 @@
 //! The cores and the memory that a host may use, and each node's share of them.
 
-use std::{env, fs, num::NonZero, path::Path, thread};
+use std::{env, fs, num::NonZero, thread};
 
 use anyhow::{Result, ensure};
 use logstep_api::size::format_size;
+use logstep_io::process::MemoryGroups;
 
 use super::{task::LauncherRank, ulimits::Ulimits};
 use crate::options::{ClusterOptions, LEAST_BUDGET_BYTES};
@@ -99,10 +100,9 @@ impl Resources {
 impl MemoryLimit {
     /// The least of the free memory, the cgroup's limit and the Slurm allocation.
     pub fn of_this_machine() -> Self {
-        let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
         let limits = [
             (available_bytes(), "the host's free memory"),
-            (cgroup_bytes(Path::new("/sys/fs/cgroup"), &groups), "the cgroup's memory limit"),
+            (MemoryGroups::of_this_process().limit(), "the cgroup's memory limit"),
             (allocated_bytes(), "the Slurm allocation's memory"),
         ];
         let limits =
@@ -157,22 +157,6 @@ fn available_bytes() -> Option<u64> {
     Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
-/// The tightest limit of this process's groups and their ancestors, in either version of cgroups.
-fn cgroup_bytes(mount: &Path, groups: &str) -> Option<u64> {
-    let files = groups.lines().filter_map(|line| {
-        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-        // Above `memory.high` a process is not killed, but all but stopped.
-        let files: &[&str] = match controllers {
-            "" => &["memory.max", "memory.high"],
-            _ if controllers.split(',').any(|name| name == "memory") => &["memory.limit_in_bytes"],
-            _ => return None,
-        };
-        let groups = Path::new(group).ancestors().map(move |it| mount.join(controllers).join(it));
-        Some(groups.flat_map(move |group| files.iter().map(move |file| group.join(file))))
-    });
-    files.flatten().filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).min()
-}
-
 fn allocated_bytes() -> Option<u64> {
     let by_cores =
         || slurm_number("SLURM_MEM_PER_CPU")?.checked_mul(slurm_number("SLURM_CPUS_ON_NODE")?);
@@ -219,25 +203,5 @@ mod tests {
         assert_eq!(resources.threads(4, 1_024 * MIB), 8);
         assert_eq!(resources.threads(1, 32 * MIB), 4);
         assert_eq!(resources.threads(64, 1_024 * MIB), 1);
-    }
-
-    #[test]
-    fn a_limit_on_an_ancestor_counts_in_either_version_of_cgroups() {
-        let mount = tempfile::tempdir().unwrap();
-        for (file, limit) in [
-            ("job/memory.max", "500\n"),
-            ("job/step/memory.max", "max\n"),
-            ("job/throttled/memory.high", "400\n"),
-            ("memory/job/memory.limit_in_bytes", "300\n"),
-            ("memory/job/step/memory.limit_in_bytes", "9223372036854771712\n"),
-        ] {
-            let file = mount.path().join(file);
-            fs::create_dir_all(file.parent().unwrap()).unwrap();
-            fs::write(file, limit).unwrap();
-        }
-        assert_eq!(cgroup_bytes(mount.path(), "0::/job/step\n"), Some(500));
-        assert_eq!(cgroup_bytes(mount.path(), "5:cpu:/\n4:memory:/job/step\n0::/\n"), Some(300));
-        assert_eq!(cgroup_bytes(mount.path(), "0::/job/throttled/step\n"), Some(400));
-        assert_eq!(cgroup_bytes(mount.path(), "0::/other\n"), None);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, fs, path::PathBuf};
 
-use crate::harness::{Job, MIB, Pipeline, data, machine, wait_until};
+use crate::harness::{Host, Job, MIB, Pipeline, Signal, data, machine, wait_until};
 
 const BUDGET: usize = 32 * MIB;
 /// The budget, and the fixed allowance for the program.
@@ -74,6 +74,29 @@ fn a_command_that_the_kernel_kills_for_its_memory_is_not_taken_for_an_outsiders_
     let exit = host.wait();
     assert!(exit.status.success() && !exit.stderr.contains("was killed: "), "{}", exit.stderr);
     job.sh("grep -r 'for want of memory' out.state/logs");
+}
+
+#[test]
+fn another_jobs_want_of_memory_does_not_make_an_outsiders_kill_count() {
+    let Some(cgroups) = Cgroups::new() else { return };
+    let map = "if mkdir first; then touch waiting; until [ -e go ]; do sleep 0.2; done; fi; cat";
+    let job = Job::grouping(b"a\n").args(["--map", map]);
+    let host = job.start(&format!("--nodes 1 --threads 1 --memory {BUDGET}"));
+    wait_until("the task runs", || job.path("waiting").exists());
+
+    let greedy = "until [ -e confined ]; do sleep 0.1; done; head -c 1G /dev/zero | tail -n 1";
+    let other = Host::spawn(job.command("/bin/sh").args(["-c", greedy]), job.path("other.log"));
+    let other_pid = other.pid();
+    cgroups.confine(other_pid);
+    job.write("confined", "");
+    let _ = other.wait();
+    assert!(cgroups.kills(other_pid) > 0);
+
+    let nodes = Vec::from_iter(host.nodes().iter().map(|node| node.pid));
+    let commands = host.processes().into_iter().filter(|it| nodes.contains(&it.parent));
+    commands.for_each(|command| command.signal(Signal::KILL));
+    job.finish([host]);
+    job.sh("! grep -r 'for want of memory' out.state/logs host-0.log");
 }
 
 #[test]
@@ -485,8 +508,12 @@ fn copy_numbers_spill_into_the_state_folder_and_not_into_a_hosts_own() {
         "logstep simulate --output . --patients 1 --genome-size 20M --depth 4 --task-pairs 50000
         logstep index --no-minibwa ref.fa",
     );
-    let cramped =
-        r#"for it in /tmp /dev/shm; do mount -t tmpfs -o size=64k none $it; done; exec "$@""#;
+    // The program and the job's folder stay in sight, even if they lie in one of those.
+    let cramped = r#"built=$(dirname "$(which logstep)") && mkdir small && for it in /tmp /dev/shm; do
+        mount -t tmpfs -o size=64k none small && for kept in "$built" "$PWD"; do case $kept in $it/*)
+            mkdir -p "small${kept#$it}" && mount --bind "$kept" "small${kept#$it}" || exit
+        esac; done && mount --move small $it || exit
+    done; cd "$PWD" && exec "$@""#;
     let cramped = ["unshare", "--mount", "sh", "-c", cramped, "sh"];
     job.start_under(&cramped, "--nodes 1 --threads 4 --memory 32MiB").wait().assert_success();
 }

@@ -22,7 +22,7 @@ use std::{
 use logstep_timing::OVERDUE;
 use rustix::process::{Pid, Signal, WaitOptions, WaitStatus, getpid, kill_process, wait, waitpid};
 
-use super::{procfs, starter, stderr_relay::StderrRelay, working_folder};
+use super::{cgroups, procfs, starter, stderr_relay::StderrRelay, working_folder};
 use crate::traits::{Channel, Children, Exit, LineSink};
 
 /// An environment variable with the inode number of a child's channel. Checking it against stdin
@@ -37,7 +37,7 @@ pub struct Family {
     /// Children that are not ours, such as the `tee` of a shell's `2> >(tee log)`.
     inherited: HashSet<u32>,
     stderr: Option<StderrRelay>,
-    /// [`procfs::oom_kills`], as of when it last started a child.
+    /// [`cgroups::oom_kills`], as of when it last started a child.
     oom_kills: Option<u64>,
 }
 
@@ -85,7 +85,7 @@ impl Children for Family {
             .args(arguments)
             .env(NODE_VARIABLE, &mark)
             .envs(working_folder::noted().map(|it| (working_folder::VARIABLE, it)));
-        self.oom_kills = procfs::oom_kills();
+        self.oom_kills = cgroups::oom_kills();
         let child = starter::spawn(command, [Some(theirs.into()), None, stderr.map(Into::into)])?;
         self.marks.insert(Pid::from_child(&child), mark);
         Ok((child.id(), channel(ours)))
@@ -173,7 +173,7 @@ fn take_the_parents_name() {
 
 fn exit(status: WaitStatus, earlier_oom_kills: Option<u64>) -> Exit {
     match status.terminating_signal().map(Exit::Signal) {
-        Some(Exit::KILLED) if procfs::oom_kills() > earlier_oom_kills => Exit::OutOfMemory,
+        Some(Exit::KILLED) if cgroups::oom_kills() > earlier_oom_kills => Exit::OutOfMemory,
         Some(signal) => signal,
         None if status.exit_status() == Some(Exit::STATUS_IF_KILLED_BY_ITS_OWN) => {
             Exit::KilledByItsOwn

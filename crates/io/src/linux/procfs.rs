@@ -17,12 +17,6 @@ pub fn kill_tree(pid: u32) {
     signal(pid, Signal::KILL);
 }
 
-/// How many processes the kernel has killed for their memory, under a cgroup's limit or the machine's.
-pub fn oom_kills() -> Option<u64> {
-    let counters = fs::read_to_string("/proc/vmstat").ok()?;
-    counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok())
-}
-
 /// Does some work, and then kills whatever its commands have left running.
 pub fn leaving_none<T>(work: impl FnOnce() -> T) -> T {
     let _killer = OrphanKiller::start();

@@ -127,11 +127,14 @@ impl Round {
             },
         };
         // Work that is discarded cannot be brought back by a host that is heard later.
-        let suffice = |looks: &[(Peer, Look)]| match &survey {
+        // A refusal is final too, and a host with other mounts may see why it is wrong.
+        let suffice = |looks: &[(Peer, Look)], awaited: &[Peer]| match &survey {
             Ok(it) => {
                 it.discard.is_none() && looks.iter().any(|(_, look)| look.confirms(&it.sight))
             }
-            Err(_) => looks.iter().any(|(_, look)| look.outcome.is_some()),
+            Err(_) => awaited.iter().all(|silent| {
+                looks.iter().any(|(peer, it)| peer.mounts == silent.mounts && it.outcome.is_some())
+            }),
         };
         let looks = peers.gather(asked, began.elapsed(), suffice)?;
         Ok(Self { frozen, views: Views::new(peers.me.address, own, looks), survey })

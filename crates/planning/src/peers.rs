@@ -126,17 +126,19 @@ impl Peers<'_> {
     }
 
     /// Gives the answers that come in time. That is three times as long as this host's own work on the
-    /// question `took`, and a little more. Unless they `suffice`, members are given far longer.
+    /// question `took`, and a little more. Unless they `suffice` without the hosts that are still
+    /// awaited, members are given far longer.
     pub(super) fn gather(
         &self,
         Asked { inbox, mut awaited, since }: Asked,
         took: Duration,
-        suffice: impl Fn(&[(Peer, Look)]) -> bool,
+        suffice: impl Fn(&[(Peer, Look)], &[Peer]) -> bool,
     ) -> Result<Vec<(Peer, Look)>> {
         let mut looks = Vec::new();
         while !awaited.is_empty() {
             ensure!(!(self.is_overtaken)(), "another host has launched the job");
-            let is_pressing = !suffice(&looks) && awaited.iter().any(|it| !it.is_excluded);
+            let is_pressing =
+                !suffice(&looks, &awaited) && awaited.iter().any(|it| !it.is_excluded);
             let limit = 3 * took + if is_pressing { self.patience } else { OVERDUE };
             match inbox.recv_timeout(limit.saturating_sub(since.elapsed()).min(ROUND)) {
                 Ok((address, look)) => {
@@ -181,6 +183,6 @@ mod tests {
             ..Peers::none(peer(1, 0).address)
         };
         let asked = peers.ask(&Question::File("".into()));
-        assert!(peers.gather(asked, Duration::ZERO, |_| false).is_err());
+        assert!(peers.gather(asked, Duration::ZERO, |_, _| false).is_err());
     }
 }

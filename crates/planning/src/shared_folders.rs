@@ -138,8 +138,9 @@ fn probe(folder: &Path, peers: &Peers) -> Result<Vec<(Peer, Look)>> {
     let probe = folder.join(format!("0-{:016x}.probe", fastrand::u64(..)));
     let write = patiently(|| fs::create_dir_all(folder).and_then(|()| fs::write(&probe, "")));
     write.with_context(|| format!("cannot write in {}", folder.display()))?;
-    let is_seen =
-        |looks: &[(Peer, Look)]| looks.iter().any(|(_, it)| it.confirms(&Sight::default()));
+    let is_seen = |looks: &[(Peer, Look)], _: &[Peer]| {
+        looks.iter().any(|(_, it)| it.confirms(&Sight::default()))
+    };
     let looks = peers.gather(peers.ask(&Question::File(probe.clone())), ROUND, is_seen);
     let _ = fs::remove_file(probe);
     looks

@@ -1,6 +1,6 @@
 //! No one host's view of storage, and no other command's job, decides the output.
 
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, thread, time::Duration};
 
 use rustix::io::Errno;
 use tempfile::TempDir;
@@ -1218,6 +1218,16 @@ fn so_is_a_new_lane_but_only_a_run_that_no_host_has_passed_overwrites() {
 
 #[test]
 fn most_hosts_cannot_overwrite_a_job_that_one_with_other_mounts_finds_unchanged() {
+    overwrite_by_blind_hosts_is_refused(Duration::ZERO);
+}
+
+#[test]
+fn nor_do_they_say_otherwise_if_that_one_pauses_before_it_answers() {
+    overwrite_by_blind_hosts_is_refused(Duration::from_secs(7));
+}
+
+/// The sound host takes a `pause` as it is asked to look.
+fn overwrite_by_blind_hosts_is_refused(pause: Duration) {
     if !machine::have_root() {
         return;
     }
@@ -1233,7 +1243,13 @@ fn most_hosts_cannot_overwrite_a_job_that_one_with_other_mounts_finds_unchanged(
         host
     });
     job.sh("mkdir other");
-    let _sound = start_without(&job, "other", &format!("{list} --host-index 2"));
+    let own_mounts = in_own_mounts(r#"mount -t tmpfs none other && exec "$@""#);
+    let (draft, options) =
+        (Calls::first("open64", "*/plans/*.names"), format!("{list} --host-index 2"));
+    let sound = job.start_faulty_under(&own_mounts, draft, Fault::Stop, &options);
+    wait_until("it is asked to look", || procfs::is_stopped(sound.pid()));
+    thread::sleep(pause);
+    sound.signal_all(Signal::CONT);
     for host in blind {
         host.wait().assert_refused(&["the hosts see different files", "nothing has changed"]);
     }

@@ -1,6 +1,7 @@
 //! What earlier releases have stored opens in this one. `scripts/record-release.sh` made the archives.
 
 mod from_0_2_0;
+mod from_d638dbd3;
 mod steps;
 
 use std::{env, fs};
@@ -13,6 +14,10 @@ use crate::{
 const CALL: &str = "logstep call --reference ref.fa --samples samples.csv --nodes 2";
 const STREAM: &str =
     "logstep stream --input input --task-lines 100 --map 'sh map.sh' --reduce 'cut -f1 | uniq -c'";
+
+/// The variables that releases since 0.2.0 were recorded with.
+const AS_BEFORE: &str = "env -i LC_ALL=C PYTHONDONTWRITEBYTECODE=1 \
+                         PATH=/mnt/release:/usr/bin:/bin PYTHONPATH=/mnt/release/python";
 
 /// A release's project, unpacked where it was made.
 struct Project {
@@ -38,6 +43,17 @@ impl Project {
             ));
             Self { job, folder }
         })
+    }
+
+    /// Also installs today's build where the release was, for commands that run [`AS_BEFORE`].
+    fn unpack_with_todays_build(archive: &str, folder: &'static str) -> Option<Self> {
+        let project = Self::unpack(archive, folder)?;
+        let module = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
+        project.sh(&format!(
+            "mkdir -p /mnt/release/python && cp -r {module} /mnt/release/python &&
+             ln -s \"$(command -v logstep)\" /mnt/release"
+        ));
+        Some(project)
     }
 
     #[track_caller]

@@ -1,19 +1,9 @@
 //! The state folders, outputs and delivered folders of version 0.2.0.
 
-use super::{CALL, Project, STREAM};
-
-/// The variables that the release was recorded with. Today's build is installed where that was.
-const AS_BEFORE: &str = "env -i LC_ALL=C PYTHONDONTWRITEBYTECODE=1 \
-                         PATH=/mnt/release:/usr/bin:/bin PYTHONPATH=/mnt/release/python";
+use super::{AS_BEFORE, CALL, Project, STREAM};
 
 pub(super) fn restore(folder: &'static str) -> Option<Project> {
-    let project = Project::unpack("0.2.0", folder)?;
-    let module = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
-    project.sh(&format!(
-        "mkdir -p /mnt/release/python && cp -r {module} /mnt/release/python &&
-         ln -s \"$(command -v logstep)\" /mnt/release"
-    ));
-    Some(project)
+    Project::unpack_with_todays_build("0.2.0", folder)
 }
 
 #[test]

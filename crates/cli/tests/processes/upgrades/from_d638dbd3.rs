@@ -1,0 +1,48 @@
+//! The state folders, outputs and delivered folders of d638dbd3, whose state has format 11.
+
+use super::{AS_BEFORE, CALL, Project, STREAM};
+
+fn restore(folder: &'static str) -> Option<Project> {
+    Project::unpack_with_todays_build("d638dbd3", folder)
+}
+
+#[test]
+fn a_finished_stream_job_is_still_finished_and_an_unfinished_one_resumes() {
+    let Some(project) = restore("stream") else { return };
+    project.assert_finished(&format!("{AS_BEFORE} {STREAM} --output done"));
+    let said = project.sh(&format!("{AS_BEFORE} {STREAM} --output half 2>&1"));
+    assert_eq!(project.sh("cat half/part-*"), project.sh("cat done/part-*"));
+    assert_eq!(project.tasks_run("half.state"), 4, "{said}");
+}
+
+#[test]
+fn a_finished_python_job_is_still_finished_and_an_unfinished_one_resumes() {
+    let Some(project) = restore("python") else { return };
+    project.assert_finished(&format!("{AS_BEFORE} python3 job.py done | cmp - expected"));
+    project.sh(&format!("{AS_BEFORE} python3 job.py half | cmp - expected"));
+    assert_eq!(project.tasks_run("half.state/step-2.state"), 3);
+}
+
+#[test]
+fn a_finished_campaign_is_still_finished_with_its_delivered_folders() {
+    let Some(project) = restore("call") else { return };
+    project.assert_finished(&format!("{CALL} --cram --gvcf --output done"));
+    project.sh(&format!(
+        "cp -a all before && logstep verify all &&
+         {CALL} --cram --gvcf --output delivered --deliver all && diff -r all before"
+    ));
+}
+
+#[test]
+fn an_unfinished_campaign_keeps_its_finished_samples() {
+    let Some(project) = restore("call") else { return };
+    let call = format!("{CALL} --cram --gvcf --mix-callers");
+    for (output, delivery) in [("half", ""), ("delivering", "--deliver some")] {
+        let said = project.sh(&format!("{call} --output {output} {delivery} 2>&1"));
+        assert!(project.tasks_run(&format!("{output}.state")) <= 2, "{said}");
+        assert_eq!(project.genotypes(output), project.genotypes("done"));
+    }
+    project.sh("logstep verify half && cmp half/samples/P0001.cram done/samples/P0001.cram");
+    project.sh("logstep verify some && cmp some/P0001/P0001.cram all/P0001/P0001.cram");
+    project.sh("test -s some/P0003/P0003.cram");
+}

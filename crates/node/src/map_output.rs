@@ -11,7 +11,8 @@ use logstep_io::{
     time::Instant,
 };
 use logstep_protocol::{
-    budget::Budget, message::usage::add_counters, run_set::RunSet, saved::files::SavedPiece,
+    budget::Budget, message::usage::GroupCounters, run_set::RunSet, saved::files::SavedPiece,
+    shape::Shape,
 };
 use logstep_store::{
     ranges::RangeSet,
@@ -99,10 +100,10 @@ impl MapOutputStore {
     }
 
     /// What the job counted in some unsaved tasks.
-    pub fn counted_in(&self, tasks: &RangeSet) -> Counters {
-        let (unsaved, mut sums) = (self.unsaved.lock(), Counters::new());
+    pub fn counted_in(&self, tasks: &RangeSet, shape: &Shape) -> GroupCounters {
+        let (unsaved, mut sums) = (self.unsaved.lock(), GroupCounters::default());
         let batches = unsaved.counters.iter().filter(|(task, _)| tasks.contains(*task));
-        batches.for_each(|(_, counters)| add_counters(&mut sums, counters.clone()));
+        batches.for_each(|(task, counters)| sums.count(shape.group_of(*task), counters));
         sums
     }
 

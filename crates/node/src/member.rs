@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, future::pending, iter, mem, sync::Arc, time::Duration};
 
 use anyhow::anyhow;
-use logstep_api::{Counters, Stage};
+use logstep_api::Stage;
 use logstep_collective::view::{Epoch, Rank, View};
 use logstep_host::messages::ToHost;
 use logstep_io::{
@@ -19,7 +19,7 @@ use logstep_protocol::{
         orders::{Command, Orders, Slice, Step, ToChild, WriteId},
         record::EpochRecord,
         report::Report,
-        usage::{Usage, add_counters},
+        usage::{GroupCounters, Usage},
     },
 };
 use logstep_state::errors::origin_of;
@@ -91,7 +91,6 @@ pub async fn take_part(
         orders,
         steps: Awaited::on(answered),
         save: Awaited::new().1,
-        counters: Counters::new(),
         test_writes: TestWrites::new(view, me),
     };
     let stepping = async {
@@ -149,9 +148,6 @@ struct Member<'a> {
     steps: Awaited<Answers>,
     /// The latest save. The leader has given up on any before it.
     save: Awaited<SaveAnswers>,
-    /// What the job counted in tasks that are about to be saved, for the next report. They go in
-    /// the record that saves those tasks, so that each task counts once.
-    counters: Counters,
     test_writes: TestWrites,
 }
 
@@ -286,8 +282,7 @@ impl Member<'_> {
         }
         // The answers come first. The last may lead to the seal, after which no usage is recorded.
         let (save, step) = (self.save.take(), self.steps.take_sum());
-        let mut usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
-        add_counters(&mut usage.counters, mem::take(&mut self.counters));
+        let usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         let mut report = Report {
             claims,
             seen: self.seen,
@@ -351,12 +346,6 @@ impl Member<'_> {
                         self.node_state.uplink.tell_host(ToHost::Remember(failure));
                     }
                 }
-                Command::Count(tasks) => {
-                    add_counters(
-                        &mut self.counters,
-                        map_output.counted_in(&mapper.held().within(&tasks)),
-                    );
-                }
                 Command::ReadBack(files) => {
                     if let Some(runtime) = self.runtime.get().filter(|_| !files.is_empty()) {
                         let files = files.into_iter().map(|(_, file)| file).collect();
@@ -380,7 +369,15 @@ impl Member<'_> {
             Step::Assemble { reads_back: true, .. } => mem::take(&mut self.early_readings),
             _ => EarlyReadings::default(),
         };
-        self.steps.under_way = self.orders.send(Order { step, tasks, unsaved, superseded }).is_ok();
+        let counted = self.counted_in(&tasks);
+        let order = Order { step, tasks, unsaved, counted, superseded };
+        self.steps.under_way = self.orders.send(order).is_ok();
+    }
+
+    /// What the job has counted in some held tasks. The record that saves them has that too.
+    fn counted_in(&self, tasks: &RangeSet) -> GroupCounters {
+        let shape = self.runtime.get().filter(|_| !tasks.is_empty()).map(|it| &it.plan.shape);
+        shape.map(|shape| self.node_state.map_output.counted_in(tasks, shape)).unwrap_or_default()
     }
 
     fn obey_health(&mut self, HealthOrders { retries, standing }: HealthOrders) {
@@ -399,7 +396,7 @@ impl Member<'_> {
         let (node_state, epoch, (answers, awaited)) =
             (self.node_state.clone(), self.view.epoch, Awaited::new());
         let (tasks, has_more) = local_runs::tasks_of(slice, &node_state);
-        let local_runs = node_state.map_output.select(&tasks);
+        let (local_runs, counted) = (node_state.map_output.select(&tasks), self.counted_in(&tasks));
         self.save = Awaited { under_way: true, ..awaited };
         let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
@@ -407,7 +404,7 @@ impl Member<'_> {
             let saved = runtime.get().map(|runtime| {
                 let saved_runs = local_runs::Saver::new(Stage::FIRST, epoch, write_id, runtime)
                     .finish(local_runs)?;
-                anyhow::Ok((runtime.used(tasks.clone())?, saved_runs))
+                anyhow::Ok((runtime.used(tasks.clone(), counted)?, saved_runs))
             });
             let saved = match saved.transpose() {
                 Ok(saved) => {

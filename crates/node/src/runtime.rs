@@ -10,7 +10,12 @@ use logstep_inputs::{names::file::OnDemand, receipts::store, shared::Loaded, use
 use logstep_output::{delivery::Depot, linked::Linker};
 use logstep_protocol::{
     file_names::Own,
-    message::{answer::UsedTasks, health::Work, orders::WriteId, usage::Usage},
+    message::{
+        answer::UsedTasks,
+        health::Work,
+        orders::WriteId,
+        usage::{GroupCounters, Usage},
+    },
 };
 use logstep_state::{
     files::{self, Folders},
@@ -70,10 +75,10 @@ impl JobRuntime {
     }
 
     /// Describes some of the unsaved tasks that this node holds. If they have many receipts, it stores those.
-    pub fn used(&self, tasks: RangeSet) -> Result<UsedTasks> {
+    pub fn used(&self, tasks: RangeSet, counted: GroupCounters) -> Result<UsedTasks> {
         self.sync_uses()?;
         let (intake, state) = (self.receipt_book.intake_of(&tasks), &self.node_state.files.anchor);
-        Ok(UsedTasks::new(tasks, store::save(intake, store::IN_AN_ANSWER, state)?))
+        Ok(UsedTasks::new(tasks, store::save(intake, store::IN_AN_ANSWER, state)?, counted))
     }
 
     /// Makes durable which paths this node's calls have used. Their work may be saved only after that.

@@ -18,6 +18,7 @@ use logstep_protocol::{
         orders::{AssemblyOp, Parcel, Step, Twins, WriteId},
         record::EpochRecord,
         splitters::Splitters,
+        usage::GroupCounters,
     },
     saved::manifest::{Manifest, Scan},
 };
@@ -56,6 +57,8 @@ pub struct Order {
     pub step: Step,
     pub tasks: RangeSet,
     pub unsaved: LocalRuns,
+    /// What the job has counted in those tasks.
+    pub counted: GroupCounters,
     /// Those that the step takes over.
     pub superseded: EarlyReadings,
 }
@@ -166,7 +169,7 @@ impl Steps {
         peers: &mut Communicator,
         answers: &UnboundedSender<Answers>,
     ) -> Result<Answer, Trouble> {
-        let Order { step, tasks, unsaved, superseded } = order;
+        let Order { step, tasks, unsaved, counted, superseded } = order;
         superseded.stop().await;
         let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
         let (answer, next) = match (step, mem::take(&mut self.wave)) {
@@ -177,7 +180,7 @@ impl Steps {
                 let survey = move || {
                     let ahead = Vec::from_iter(parts_ahead.into_iter().map(|(_, it)| it));
                     let reduced = keys_of_parts(&ahead, &runtime.folders).map_err(Error::from)?;
-                    survey(stage, keys, (tasks, unsaved), saved, &members, &runtime)
+                    survey(stage, keys, (tasks, unsaved, counted), saved, &members, &runtime)
                         .map(|(survey, outbox)| (Survey { reduced, ..survey }, outbox))
                 };
                 let (survey, outbox) = blocking(survey).await?;
@@ -398,7 +401,7 @@ async fn write(
 fn survey(
     stage: Stage,
     keys: KeyRange,
-    (tasks, unsaved): (RangeSet, LocalRuns),
+    (tasks, unsaved, counted): (RangeSet, LocalRuns, GroupCounters),
     (manifests, scans): (Vec<Manifest>, Vec<(Rank, Scan)>),
     members: &[NodeId],
     runtime: &JobRuntime,
@@ -413,7 +416,7 @@ fn survey(
     let room = outbox.room(members.len(), runtime);
     Ok((
         Survey {
-            tasks: runtime.used(tasks)?,
+            tasks: runtime.used(tasks, counted)?,
             pieces: saved.count,
             groups,
             sketch,

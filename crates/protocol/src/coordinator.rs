@@ -308,7 +308,6 @@ impl Coordinator {
             let read_back = self.poll_read_back(now);
             self.next.commands.extend(read_back);
         }
-        self.start_effect();
 
         let mut assignment =
             self.map.poll_assignment(&self.ledger, &self.members, self.is_stopping());
@@ -321,7 +320,7 @@ impl Coordinator {
 
     /// Gives the next thing to do on storage, if it is time.
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        let mut effect = self.commits.poll_effect(self.levels.seen)?;
+        let mut effect = self.commits.poll_effect(self.activity.is_sealed(), &self.ledger)?;
         if let Effect::Commit { progress, .. } | Effect::Seal { progress, .. } = &mut effect {
             *progress = self.progress();
         }
@@ -447,22 +446,6 @@ impl Coordinator {
     fn is_catching_up(&self) -> bool {
         self.levels.silent == 0
             && matches!(&self.activity, Activity::Wave(it) if it.takes_whole_groups_of_tasks())
-    }
-
-    /// Takes up the next effect. A record that saves tasks also has what the job counted in them, so
-    /// that each task counts once, and it must wait for the nodes to report that.
-    fn start_effect(&mut self) {
-        let (shape, held) = (self.ledger.shape(), self.map.scheduler.held());
-        let saved_by = |change: &Change| match change {
-            Change::Mapped { tasks, .. } => tasks.within(held),
-            Change::Reduced(wave) if wave.stage == Stage::FIRST => {
-                shape.units_of(Stage::FIRST, &wave.groups).within(held)
-            }
-            _ => RangeSet::default(),
-        };
-        let counted =
-            self.commits.start_next(self.activity.is_sealed(), saved_by, self.next.sequence);
-        self.next.commands.extend(counted.map(Command::Count));
     }
 
     /// Passes the current ledger on to the coordinator's parts, and tells the nodes what is

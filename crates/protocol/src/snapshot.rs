@@ -20,7 +20,7 @@ use crate::{
     saved::{entry::Entry, intake::Intake, ledger::Ledger, manifest::Manifest, progress::Progress},
 };
 
-/// The most phases that a new leader applies on top of a snapshot.
+/// The most records that a new leader applies on top of a snapshot.
 pub const SNAPSHOT_EVERY: u64 = 32;
 
 /// Makes the phase records of one epoch.
@@ -69,20 +69,20 @@ impl PhaseWriter {
     /// If it is not appended, the writer must not be used again.
     pub fn record(
         &mut self,
-        entry: Entry,
+        entries: Vec<Entry>,
         receipts: Intake,
         progress: Progress,
         usage: Usage,
         unix_ms: u64,
     ) -> (Record, Vec<Manifest>) {
-        let released = self.ledger.apply(entry.clone());
+        let released = entries.iter().flat_map(|entry| self.ledger.apply(entry.clone())).collect();
         let is_due = self.written.is_multiple_of(SNAPSHOT_EVERY);
         let snapshot = is_due.then(|| Box::new(self.ledger.clone()));
         self.written += 1;
         let progress = self.ledger.progress(progress);
         (
             Record::Phase(SavedPhase {
-                entry,
+                entries,
                 launch: self.ledger.launch(),
                 snapshot,
                 receipts,
@@ -109,7 +109,9 @@ impl Recovery {
             Record::Phase(SavedPhase { snapshot: Some(ledger), .. }) => {
                 self.snapshot = Some(*ledger)
             }
-            Record::Phase(phase) => self.entries.push((phase.launch, phase.entry)),
+            Record::Phase(SavedPhase { entries, launch, .. }) => {
+                self.entries.extend(entries.into_iter().rev().map(|entry| (launch, entry)))
+            }
             Record::Epoch(opening) => self.discards.add(&opening.launch.discards),
             Record::Halt(_) | Record::Sealed(_) => {}
         }
@@ -158,15 +160,21 @@ mod tests {
         let (mut log, mut dice) = (vec![Record::Halt(Halt::Stopped)], fastrand::Rng::with_seed(1));
         assert_eq!(recover(&log), (None, 1));
         let mut writer = PhaseWriter::new(Ledger::new(1, shape(2)));
-        for number in 0..1000 {
-            let (task, group) = (dice.u64(0..30), dice.u64(0..3));
-            let entry = match dice.u8(0..4) {
-                0 => reduced(Stage::FIRST, group..group + 1, dice.bool().then_some("k"), number),
-                1 => discarded(Stage(1), group..group + 1),
-                _ => mapped(number, task..task + 1),
+        for record in 0..1000 {
+            let numbers = (3 * record..).take(dice.usize(1..=3));
+            let entry = |number| {
+                let (task, group) = (dice.u64(0..30), dice.u64(0..3));
+                match dice.u8(0..4) {
+                    0 => {
+                        reduced(Stage::FIRST, group..group + 1, dice.bool().then_some("k"), number)
+                    }
+                    1 => discarded(Stage(1), group..group + 1),
+                    _ => mapped(number, task..task + 1),
+                }
             };
+            let entries = numbers.map(entry).collect();
             log.push(
-                writer.record(entry, <_>::default(), Progress::default(), Usage::default(), 0).0,
+                writer.record(entries, <_>::default(), Progress::default(), Usage::default(), 0).0,
             );
             let (recovered, read) = recover(&log);
             assert_eq!(recovered.as_ref(), Some(writer.ledger()));

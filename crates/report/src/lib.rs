@@ -354,7 +354,11 @@ impl Reader {
     fn phase(&mut self, phase: SavedPhase) {
         self.add_usage(&phase.usage);
         self.progress = phase.progress;
-        let kind = match phase.entry {
+        phase.entries.into_iter().for_each(|entry| self.entry(entry, phase.unix_ms));
+    }
+
+    fn entry(&mut self, entry: Entry, unix_ms: u64) {
+        let kind = match entry {
             Entry::Mapped { tasks, manifest } => {
                 EventKind::Save { tasks: tasks.len(), bytes: manifest.map_or(0, |it| it.bytes) }
             }
@@ -388,7 +392,7 @@ impl Reader {
                 }
             }
         };
-        self.event(phase.unix_ms, kind);
+        self.event(unix_ms, kind);
     }
 
     fn event(&mut self, unix_ms: u64, kind: EventKind) {

@@ -294,16 +294,17 @@ fn check_records() -> anyhow::Result<()> {
     let log = CommitLog::open(STATE.as_ref(), "checker");
     let records = log.count()?;
     for position in checker(|checker| mem::replace(&mut checker.records_judged, records))..records {
-        let Record::Phase(SavedPhase { entry, .. }) = log.read(position)? else { continue };
+        let Record::Phase(SavedPhase { entries, .. }) = log.read(position)? else { continue };
         let before = log.ledger(position)?;
-        checker(|it| it.saved_work.check_files(position, before.as_ref(), entry.manifest()));
-        if let Some(manifest) = entry.manifest() {
-            checker(|checker| checker.saved_work.check_save(manifest));
-        }
-        if let Entry::Discarded(loss) = entry {
+        let added = Vec::from_iter(entries.iter().filter_map(Entry::manifest));
+        checker(|it| it.saved_work.check_files(position, before.as_ref(), &added));
+        checker(|checker| added.iter().for_each(|it| checker.saved_work.check_save(it)));
+        for entry in &entries {
+            let Entry::Discarded(loss) = entry else { continue };
+            anyhow::ensure!(entries.len() == 1, "a discard shares its record");
             let after = log.ledger(position + 1)?.context("a phase has left no ledger")?;
             let before = log.ledger(position)?.unwrap_or_else(|| after.clone());
-            checker(|checker| checker.saved_work.check_loss(&loss, &before, &after));
+            checker(|checker| checker.saved_work.check_loss(loss, &before, &after));
         }
     }
     Ok(())

@@ -201,8 +201,8 @@ impl SavedWork {
         }
     }
 
-    /// Holds the record at a `position` against storage, given the ledger `before` it, and any manifest that it adds.
-    pub fn check_files(&self, position: u64, before: Option<&Ledger>, added: Option<&Manifest>) {
+    /// Holds the record at a `position` against storage, given the ledger `before` it, and the manifests that it adds.
+    pub fn check_files(&self, position: u64, before: Option<&Ledger>, added: &[&Manifest]) {
         let sound_files = |manifest: &Manifest| {
             let mut files =
                 Vec::from_iter(self.files_in(manifest).into_iter().map(|(file, _)| file));
@@ -213,7 +213,7 @@ impl SavedWork {
             files.push(manifest.file());
             files
         };
-        if let Some(manifest) = added {
+        for manifest in added {
             // A pack of parts may still be growing. A part's table is written after its bytes.
             let tables = tables_of_parts(manifest, &self.manifests).unwrap_or_default();
             for file in sound_files(manifest) {

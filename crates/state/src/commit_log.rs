@@ -296,7 +296,7 @@ mod tests {
             .append(
                 0,
                 &Record::Phase(SavedPhase {
-                    entry,
+                    entries: vec![entry],
                     snapshot: None,
                     launch: 0,
                     receipts: <_>::default(),

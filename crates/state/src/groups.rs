@@ -76,7 +76,9 @@ impl Warnings {
     /// Takes the next record.
     pub fn take(&mut self, record: &Record) {
         self.records += 1;
-        if let Record::Phase(SavedPhase { entry: Entry::Reduced(wave), .. }) = record {
+        let Record::Phase(SavedPhase { entries, .. }) = record else { return };
+        for entry in entries {
+            let Entry::Reduced(wave) = entry else { continue };
             self.by_slot.retain(|&slot, _| !wave.warnings.judged.contains(slot));
             for (slot, warning) in &wave.warnings.all {
                 self.by_slot.entry(*slot).or_default().push(warning.clone());

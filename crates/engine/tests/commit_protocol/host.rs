@@ -22,7 +22,7 @@ use logstep_protocol::message::{
 use logstep_store::{anchor::Anchor, log::Log};
 
 use crate::{
-    Scenario, Trouble,
+    Scenario, Timing, Trouble,
     invariants::Claim,
     job, machine,
     members::Members,
@@ -171,10 +171,21 @@ impl Setting {
             memory_bytes: MEMORY_BYTES,
         };
         let mut leader = LoneLeader::start(spec.clone(), &config, shared, opened)?;
-        let trouble = if view.epoch == Epoch(1) { self.scenario.trouble } else { Trouble::None };
-        let mut members = Members::new(&view, launch, spec, self.scenario.stages, trouble);
+        let (trouble, timing) = match view.epoch {
+            Epoch(1) => (self.scenario.trouble, self.scenario.timing),
+            _ => (Trouble::None, Timing::Prompt),
+        };
+        if timing != Timing::Prompt {
+            machine::slow_the_committer();
+        }
+        let mut members =
+            Members::new(&view, launch, spec, Scenario { trouble, timing, ..self.scenario });
         for _ in 0..MOST_TICKS {
+            let is_during_a_commit = machine::is_committer_waiting();
             let orders = leader.decide(members.report());
+            if is_during_a_commit {
+                machine::let_the_committer_run();
+            }
             let mut has_ended = false;
             while let Some(message) = leader.poll_message() {
                 let last = match message {

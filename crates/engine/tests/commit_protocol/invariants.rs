@@ -9,16 +9,16 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_collective::view::Epoch;
 use logstep_engine::internals::{CommitLog, checksums::LIST};
 use logstep_protocol::{
-    message::record::{Record, Sealed},
+    message::record::{Record, SavedPhase, Sealed},
     saved::{entry::Entry, ledger::Ledger},
 };
 use logstep_store::sum::Sum;
 
 use crate::{
-    Scenario, Trouble,
+    Scenario, Timing, Trouble,
     host::Rival,
     machine,
-    members::{PART, folders, pairs_name, part_name},
+    members::{COUNTER, PART, folders, pairs_name, part_name},
     storage::{OUTPUT, STATE, Storage},
 };
 
@@ -192,21 +192,7 @@ impl Logged {
             }
             Record::Phase(phase) => {
                 ensure!(phase.unix_ms == date, "a fenced leader has saved a phase");
-                ensure!(
-                    phase.progress.saved_phases == before.map_or(0, Ledger::phases) + 1,
-                    "a leader has forgotten a phase"
-                );
-                match &phase.entry {
-                    Entry::Mapped { tasks, .. } => ensure!(
-                        before.is_none_or(|ledger| !ledger.saved_tasks().meets(tasks)),
-                        "a task was saved twice"
-                    ),
-                    Entry::Discarded(_) => {
-                        ensure!(scenario.trouble == Trouble::Damage, "sound work was given up");
-                    }
-                    Entry::Reduced(_) | Entry::Parts(_) => self.is_part_sealed = false,
-                    Entry::Listed(_) | Entry::Delivered(_) => {}
-                }
+                self.add_phase(&phase, before, scenario)?;
             }
             Record::Sealed(sealed) => {
                 ensure!(sealed.unix_ms == date, "a fenced leader has sealed its folder");
@@ -219,6 +205,49 @@ impl Logged {
                 let is_due = scenario.trouble == Trouble::Failure && self.epoch == Epoch(1);
                 ensure!(is_due, "epoch {} was halted: {halt:?}", self.epoch);
                 self.has_halted = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn add_phase(
+        &mut self,
+        phase: &SavedPhase,
+        before: Option<&Ledger>,
+        scenario: Scenario,
+    ) -> Result<()> {
+        let SavedPhase { entries, progress, usage, .. } = phase;
+        ensure!(
+            progress.saved_phases == before.map_or(0, Ledger::phases) + entries.len() as u64,
+            "a leader has forgotten a phase"
+        );
+        let saved = before.map(Ledger::saved_tasks).unwrap_or_default();
+        ensure!(
+            usage.counters.get(COUNTER).unwrap_or(&0) + saved.len() == progress.saved_tasks,
+            "a record's counters are not those of the tasks that it is the first to save"
+        );
+        let is_first = self.epoch == Epoch(1) && before.is_none();
+        ensure!(
+            entries.len() == 2 || !(is_first && scenario.timing == Timing::SlowSaves),
+            "a record has left out work that was ready"
+        );
+        for entry in entries {
+            match entry {
+                Entry::Mapped { tasks, .. } => {
+                    ensure!(!saved.meets(tasks), "a task was saved twice")
+                }
+                Entry::Discarded(_) => {
+                    ensure!(scenario.trouble == Trouble::Damage, "sound work was given up");
+                }
+                Entry::Reduced(wave) => {
+                    ensure!(
+                        before.is_none_or(|it| !it.reduced(wave.stage).meets(&wave.groups)),
+                        "a group was reduced twice"
+                    );
+                    self.is_part_sealed = false;
+                }
+                Entry::Parts(_) => self.is_part_sealed = false,
+                Entry::Listed(_) | Entry::Delivered(_) => {}
             }
         }
         Ok(())

@@ -39,6 +39,10 @@ struct Host {
     /// The draft of a record. No other host knows its name, so it need not be on storage.
     draft: Bytes,
     thread: Thread,
+    /// Whether the committer waits for its [turn](let_the_committer_run).
+    is_committer_slow: bool,
+    /// What it is then to do.
+    commit: Option<Routine<'static>>,
     /// While it clears up, the folder that it is at, and how often it has listed that.
     cleared: Option<(PathBuf, u32)>,
 }
@@ -97,6 +101,7 @@ pub fn run<T>(server: Server, host: impl FnOnce() -> T) -> Option<T> {
     HOST.take();
     let result = panic::catch_unwind(AssertUnwindSafe(host));
     SERVER.set(None);
+    drop(HOST.take());
     result.map_err(|panic| panic.downcast::<Stopped>().map_err(panic::resume_unwind)).ok()
 }
 
@@ -121,6 +126,33 @@ pub fn claim(claim: Claim) {
 
 pub fn set_date(since_1970: Duration) {
     HOST.with_borrow_mut(|host| host.date = since_1970);
+}
+
+/// From now on, what the leader hands to its committer waits for [`let_the_committer_run`].
+pub fn slow_the_committer() {
+    HOST.with_borrow_mut(|host| host.is_committer_slow = true);
+}
+
+pub fn is_committer_waiting() -> bool {
+    HOST.with_borrow(|host| host.commit.is_some())
+}
+
+pub fn let_the_committer_run() {
+    HOST.with_borrow_mut(|host| host.commit.take()).into_iter().for_each(run_on_a_thread);
+}
+
+fn run_on_a_thread(routine: Routine<'static>) {
+    let switch = |to| HOST.with_borrow_mut(|host| mem::replace(&mut host.thread, to));
+    let caller = switch(Thread::Committer);
+    if caller == Thread::Main {
+        routine();
+    } else {
+        switch(Thread::Deleter);
+        call(Call::Detach).unwrap();
+        routine();
+        call(Call::Forget).unwrap();
+    }
+    switch(caller);
 }
 
 /// Makes a call that changes a path. Reports and the like are written to no effect.
@@ -318,17 +350,12 @@ impl Threads for Model {
     }
 
     fn spawn_blocking(&self, routine: Routine<'static>) {
-        let switch = |to| HOST.with_borrow_mut(|host| mem::replace(&mut host.thread, to));
-        let caller = switch(Thread::Committer);
-        if caller == Thread::Main {
-            routine();
+        if HOST.with_borrow(|host| host.is_committer_slow && host.thread == Thread::Main) {
+            assert!(!is_committer_waiting(), "two commits at once");
+            HOST.with_borrow_mut(|host| host.commit = Some(routine));
         } else {
-            switch(Thread::Deleter);
-            call(Call::Detach).unwrap();
-            routine();
-            call(Call::Forget).unwrap();
+            run_on_a_thread(routine);
         }
-        switch(caller);
     }
 
     fn block_on(&self, future: Pin<&mut dyn Future<Output = ()>>) {

@@ -31,11 +31,32 @@ struct Scenario {
     /// A second stage has the leader delete the pairs of the first.
     stages: u8,
     trouble: Trouble,
+    timing: Timing,
     clean_up: CleanUp,
     links: Links,
 }
 
 impl Scenario {
+    /// The smallest with these rivals.
+    fn of(rivals: &'static [Rival]) -> Self {
+        let (trouble, timing) = (Trouble::None, Timing::Prompt);
+        Self {
+            rivals,
+            stages: 1,
+            trouble,
+            timing,
+            clean_up: CleanUp::AtOnce,
+            links: Links::Exclusive,
+        }
+    }
+
+    fn check(self) {
+        match explore(self) {
+            Ok(extent) => eprintln!("{:?}, {:?}: {extent}", self.rivals, self.timing),
+            Err(violation) => panic!("violation: {violation}"),
+        }
+    }
+
     fn overwrites(self) -> bool {
         self.rivals.iter().any(|rival| matches!(rival, Overwrite))
     }
@@ -51,6 +72,17 @@ enum Trouble {
     Damage,
 }
 
+/// How the first leader's commits and reports interleave.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Timing {
+    /// Each commit ends before the next report.
+    Prompt,
+    /// A report comes during each, and the nodes obey the orders that answer it.
+    SlowCommits,
+    /// So too, and a save ends only with the wave that has the same tasks. One record then takes both.
+    SlowSaves,
+}
+
 /// How the work is deleted once the output is in place.
 #[derive(Clone, Copy, PartialEq)]
 enum CleanUp {
@@ -61,16 +93,23 @@ enum CleanUp {
 }
 
 fn check(rivals: &'static [Rival], stages: u8, trouble: Trouble, clean_up: CleanUp) {
-    match explore(Scenario { rivals, stages, trouble, clean_up, links: Links::Exclusive }) {
-        Ok(extent) => eprintln!("{rivals:?}: {extent}"),
-        Err(violation) => panic!("violation: {violation}"),
-    }
+    Scenario { stages, trouble, clean_up, ..Scenario::of(rivals) }.check();
 }
 
 #[test]
 fn two_hosts_break_no_promise() {
     check(&[Member], 2, Trouble::None, CleanUp::CallByCall);
     check(&[Relaunch], 2, Trouble::None, CleanUp::CallByCall);
+}
+
+#[test]
+fn reports_during_commits_break_no_promise() {
+    Scenario { stages: 2, timing: Timing::SlowCommits, ..Scenario::of(&[Member]) }.check();
+}
+
+#[test]
+fn two_entries_in_a_record_break_no_promise() {
+    Scenario { stages: 2, timing: Timing::SlowSaves, ..Scenario::of(&[Member]) }.check();
 }
 
 #[test]
@@ -108,8 +147,7 @@ fn nor_a_damaged_folder_among_three_hosts() {
 /// As if records were put in place by `rename`, which is the usual way to write a file atomically.
 #[test]
 fn a_log_whose_names_can_be_taken_twice_is_caught() {
-    let (rivals, trouble, clean_up) = (&[Member], Trouble::None, CleanUp::AtOnce);
-    let scenario = Scenario { rivals, stages: 1, trouble, clean_up, links: Links::Overwriting };
+    let scenario = Scenario { links: Links::Overwriting, ..Scenario::of(&[Member]) };
     let violation = explore(scenario).unwrap_err();
     assert!(violation.starts_with("a record has changed"), "{violation}");
 }

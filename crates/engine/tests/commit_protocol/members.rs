@@ -16,7 +16,7 @@ use logstep_engine::{
 use logstep_protocol::{
     file_names::{Own, WriteId, own_name},
     message::{
-        answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey},
+        answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey, UsedTasks},
         orders::{AssemblyOp, Command, Orders, Step, Supply},
         report::Report,
     },
@@ -33,12 +33,15 @@ use logstep_store::{
 };
 
 use crate::{
-    Trouble,
+    Scenario, Timing, Trouble,
     storage::{STAGING_AREA, STATE},
 };
 
 /// The name of the output's only part.
 pub const PART: &str = "part-00000";
+
+/// The job's counter, to which each task adds 1.
+pub const COUNTER: &str = "tasks";
 
 /// The node in the name of every file.
 const WRITER: NodeId = NodeId { host: HostId(0), serial: 0 };
@@ -51,6 +54,9 @@ pub struct Members {
     save_every: Duration,
     last_stage: Stage,
     trouble: Trouble,
+    timing: Timing,
+    /// The answer to a save, while that is slow.
+    late_save: Option<SaveAnswers>,
     /// The tasks that are accepted and not saved.
     held: RangeSet,
     /// That of the latest wave.
@@ -72,8 +78,15 @@ pub fn folders() -> Folders {
     Folders::new(&Anchor::new(STATE.as_ref()), STAGING_AREA.as_ref(), Arc::default())
 }
 
+fn used(tasks: RangeSet) -> UsedTasks {
+    let mut used = UsedTasks::from(tasks.clone());
+    used.counted.count(0, &[(COUNTER.into(), tasks.len())].into());
+    used
+}
+
 impl Members {
-    pub fn new(view: &View, launch: u64, spec: &JobSpec, stages: u8, trouble: Trouble) -> Self {
+    pub fn new(view: &View, launch: u64, spec: &JobSpec, scenario: Scenario) -> Self {
+        let Scenario { stages, trouble, timing, .. } = scenario;
         Self {
             epoch: view.epoch,
             launch,
@@ -82,6 +95,8 @@ impl Members {
             save_every: spec.options.save_every.limits(false)[1],
             last_stage: Stage(stages - 1),
             trouble,
+            timing,
+            late_save: None,
             held: RangeSet::default(),
             stage: Stage::FIRST,
             next: Report::default(),
@@ -110,11 +125,18 @@ impl Members {
                 Command::Settle { saved, .. } => self.held.remove(&saved),
                 Command::Save(id, _) => {
                     let runs = self.write_pairs(id, self.held.first().unwrap())?;
-                    let saved = Ok((self.held.clone().into(), runs));
-                    self.next.save =
+                    let saved = Ok((used(self.held.clone()), runs));
+                    let answers =
                         Some(SaveAnswers { id, nodes: self.nodes, has_more: false, saved });
+                    match self.timing {
+                        Timing::SlowSaves => self.late_save = answers,
+                        Timing::Prompt | Timing::SlowCommits => self.next.save = answers,
+                    }
                 }
                 Command::Step(step) => {
+                    if matches!(step, Step::Reduce { .. }) && self.late_save.is_some() {
+                        self.next.save = self.late_save.take();
+                    }
                     self.next.step = Some(Answers { nodes: self.nodes, sum: self.take(step)? });
                 }
                 _ => {}
@@ -128,7 +150,7 @@ impl Members {
             Step::Survey { stage, unsaved, manifests, .. } => {
                 self.stage = stage;
                 let pieces = manifests.iter().map(|manifest| manifest.pieces).sum();
-                let tasks = self.held.within(&unsaved).into();
+                let tasks = used(self.held.within(&unsaved));
                 Answer::Surveyed(Survey { tasks, pieces, ..Survey::default() })
             }
             Step::Sample(_, resolution) => Answer::Sampled(Sketch::default(), resolution),

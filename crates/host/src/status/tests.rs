@@ -63,7 +63,7 @@ fn phase(saved_phases: u64, saved_tasks: u64) -> Record {
         launch: 0,
         receipts: <_>::default(),
         use_census: None,
-        entry: Entry::Discarded(Default::default()),
+        entries: vec![Entry::Discarded(Default::default())],
         snapshot: None,
         usage: Usage::default(),
         progress: progress(saved_phases, saved_tasks),

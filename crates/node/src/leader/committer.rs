@@ -6,7 +6,7 @@ mod last_copies;
 use std::{collections::BTreeSet, io, mem, path::PathBuf, sync::Arc};
 
 use anyhow::{Error, Result};
-use logstep_api::{Input, Stage};
+use logstep_api::{Input, Stage, parallel};
 use logstep_host::messages::{Ending, ToHost};
 use logstep_inputs::{
     names::{disputed, tables},
@@ -22,7 +22,7 @@ use logstep_protocol::{
     message::{
         orders::WriteId,
         record::{Halt, Record, Sealed},
-        usage::Usage,
+        usage::{Usage, add_counters},
     },
     saved::{
         entry::Entry,
@@ -56,6 +56,9 @@ const FEW_FILES: u64 = 1024;
 
 /// And to read the openings of so many epochs.
 const FEW_EPOCHS: u32 = 32;
+
+/// Each costs several round trips to storage.
+const MANIFESTS_AT_ONCE: usize = 4;
 
 /// Writes the records of one epoch.
 pub struct Committer {
@@ -150,12 +153,13 @@ impl Committer {
                 unreachable!("{effect:?} would follow the seal")
             }
             (Effect::Halt(halt), _) => Err(Stop::Halt(halt)),
-            (Effect::Commit { change, progress }, output) => {
+            (Effect::Commit { changes, counters, progress }, output) => {
                 self.output = output;
-                if let (Change::Delivered(_), Some(dispatch)) = (&change, &mut self.dispatch) {
-                    dispatch.clear_up();
+                if changes.iter().any(|it| matches!(it, Change::Delivered(_))) {
+                    self.dispatch.iter_mut().for_each(deliveries::Dispatch::clear_up);
                 }
-                self.commit(&change, progress)
+                add_counters(&mut self.usage.counters, counters);
+                self.commit(&changes, progress)
             }
             (
                 Effect::PrepareOutput { write_id },
@@ -196,38 +200,31 @@ impl Committer {
         }
     }
 
-    fn commit(&mut self, change: &Change, progress: Progress) -> Result<Outcome, Stop> {
-        let (folders, epoch) = (self.runtime.folders.clone(), self.writer.opening.view.epoch);
-        let check_job = || self.writer.log().check_id(self.writer.log_len());
-        let mut entry = self.writer.outlast(|| {
-            manifests::entry_for(change, epoch, self.phases.ledger(), &folders, check_job)
-        })?;
-        if let (Entry::Reduced(saved), Change::Reduced(wave)) = (&mut entry, change)
-            && self.runtime.plan.shape.has_groups(wave.stage)
-        {
-            saved.warnings =
-                groups::warnings_in(&wave.appended, self.runtime.job(), &self.runtime.context())?;
-        }
-        let host = self.runtime.node_state.uplink.id.host;
-        let damage = manifests::damage_behind(&entry, self.phases.ledger(), &folders).into_iter();
-        let damage =
-            damage.map(|error| damage_in(error.into(), host)).collect::<Result<Vec<_>>>()?;
-        if let Entry::Discarded(loss) = &entry {
+    fn commit(&mut self, changes: &[Change], progress: Progress) -> Result<Outcome, Stop> {
+        let folders = self.runtime.folders.clone();
+        let entries = self.entries_for(changes)?;
+        let (host, mut damage) = (self.runtime.node_state.uplink.id.host, Vec::new());
+        if let [discard @ Entry::Discarded(loss)] = &entries[..] {
+            let errors = manifests::damage_behind(discard, self.phases.ledger(), &folders);
+            damage =
+                errors.into_iter().map(|it| damage_in(it.into(), host)).collect::<Result<_>>()?;
             self.keep_last_copies(loss)?;
         }
-        let manifest = entry.manifest().map(Manifest::file);
-        let saves_files = entry.manifest().is_some_and(|it| it.has_appended);
-        let receipts = self.save_receipts(change.intake())?;
+        let added = || entries.iter().filter_map(Entry::manifest);
+        let new_manifests = Vec::from_iter(added().map(Manifest::file));
+        let saves_files = added().any(|it| it.has_appended);
+        let intake = changes.iter().fold(Intake::default(), |all, it| all.plus(&it.intake()));
+        let receipts = self.save_receipts(intake)?;
         let (mut record, mut released) =
-            self.phases.record(entry, receipts, progress, mem::take(&mut self.usage), unix_ms());
+            self.phases.record(entries, receipts, progress, mem::take(&mut self.usage), unix_ms());
         if let (Record::Phase(phase), Some(_)) = (&mut record, &self.runtime.use_table) {
             phase.use_census =
                 Some(self.writer.outlast(|| self.census.take(&self.writer.log(), phase.launch))?);
         }
         self.writer.append(&record).inspect_err(|why| {
             // If the job is complete by now, nobody else will sweep.
-            if let (Stop::Fenced, Some(manifest)) = (why, manifest) {
-                cleanup::remove_manifest(&manifest, &folders, &self.writer.log());
+            for manifest in new_manifests.iter().filter(|_| matches!(why, Stop::Fenced)) {
+                cleanup::remove_manifest(manifest, &folders, &self.writer.log());
             }
         })?;
         if saves_files {
@@ -250,6 +247,27 @@ impl Committer {
         } else {
             Outcome::Unlocated(ledger, damage)
         })
+    }
+
+    /// The entries of one record. On return, their manifests are durable.
+    fn entries_for(&self, changes: &[Change]) -> Result<Vec<Entry>> {
+        let (writer, runtime, ledger) = (&self.writer, &self.runtime, self.phases.ledger());
+        let (epoch, check_job) =
+            (writer.opening.view.epoch, || writer.log().check_id(writer.log_len()));
+        let write =
+            |it: &Change| manifests::entry_for(it, epoch, ledger, &runtime.folders, check_job);
+        let write_all =
+            || parallel::map_on(MANIFESTS_AT_ONCE, changes, write).into_iter().collect();
+        let mut entries: Vec<_> = writer.outlast(write_all)?;
+        for (entry, change) in entries.iter_mut().zip(changes) {
+            if let (Entry::Reduced(saved), Change::Reduced(wave)) = (entry, change)
+                && runtime.plan.shape.has_groups(wave.stage)
+            {
+                saved.warnings =
+                    groups::warnings_in(&wave.appended, runtime.job(), &runtime.context())?;
+            }
+        }
+        Ok(entries)
     }
 
     /// For the last record. Only named groups' files may be the last copies of their inputs.

@@ -13,10 +13,7 @@ use logstep_output::{
     checksums::LIST,
     delivery::parcel::{Occupant, REMEDY, describe_misfit, mark_of},
 };
-use logstep_protocol::{
-    message::record::{Record, SavedPhase},
-    saved::entry::Entry,
-};
+use logstep_protocol::message::record::Record;
 use logstep_state::{
     JobSpec,
     commit_log::{CommitLog, unless_lost},
@@ -175,10 +172,9 @@ fn marks_of(groups: &RangeSet, state: &Path) -> Result<HashMap<u64, u64>> {
     while (marks.len() as u64) < groups.len()
         && let Some((_, record)) = records.next()
     {
-        if let Some(Record::Phase(SavedPhase { entry: Entry::Delivered(all), .. })) =
-            unless_lost(record)?
-        {
-            for (slot, mark) in all.into_iter().filter(|&(slot, _)| groups.contains(slot.into())) {
+        if let Some(Record::Phase(phase)) = unless_lost(record)? {
+            for (slot, mark) in phase.delivered().filter(|&(slot, _)| groups.contains(slot.into()))
+            {
                 marks.entry(slot.into()).or_insert(mark);
             }
         }

@@ -122,7 +122,6 @@ impl Branch {
             }
             Command::Remember(failures) => Command::Remember(addressed(&self.ranks, failures)),
             Command::ReadBack(files) => Command::ReadBack(addressed(&self.ranks, files)),
-            Command::Count(tasks) => Command::Count(self.tasks.within(tasks)),
             Command::List(batches) => Command::List(addressed(&self.ranks, batches)),
             Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(..) => {
                 command.clone()

@@ -296,6 +296,7 @@ impl Coordinator {
             if let Some(limit) = limit {
                 groups = limit.groups_to_survey(stage, groups, &self.ledger);
             }
+            self.commits.handle_wave_start(stage, &groups);
             let held = self.map.scheduler.held();
             let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, map_left, now);

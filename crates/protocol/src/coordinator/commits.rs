@@ -1,30 +1,28 @@
 //! The commit sequence: what waits to be done on storage, one effect at a time.
+//!
+//! One record takes all the changes that have become ready while the last was being written.
 
-use std::{collections::VecDeque, mem};
+use std::collections::VecDeque;
 
+use logstep_api::{Counters, Stage};
 use logstep_store::ranges::RangeSet;
 
 use super::Effect;
-use crate::saved::{files::Change, progress::Progress};
+use crate::{
+    message::usage::{GroupCounters, add_counters},
+    saved::{files::Change, ledger::Ledger, progress::Progress},
+};
 
 #[derive(Default)]
 pub struct Commits {
-    /// Phases to append, in order.
+    /// What the next records are to take, in order.
     changes: VecDeque<Change>,
-    /// An effect that is not a phase, such as the seal. It starts once no change is waiting.
+    /// An effect that is not a commit, such as the seal. It starts once no change is waiting.
     request: Option<Effect>,
-    state: State,
-}
-
-#[derive(Default)]
-enum State {
-    #[default]
-    Idle,
-    /// The effect starts once the nodes have obeyed the orders with this sequence number. Those ask
-    /// for the job's counters of the tasks that it saves, which go into the same record.
-    Next(Box<Effect>, u64),
-    /// The committer is at work on it.
-    UnderWay,
+    /// Whether the committer is at work.
+    is_under_way: bool,
+    /// What saves have recorded of each group's counters since its wave started. The wave's result has those too.
+    recorded: GroupCounters,
 }
 
 impl Commits {
@@ -32,7 +30,7 @@ impl Commits {
         self.changes.push_back(change);
     }
 
-    /// Asks for an effect that is not a phase. Only a halt may take the place of another.
+    /// Asks for an effect that is not a commit. Only a halt may take the place of another.
     pub fn request(&mut self, effect: Effect) {
         assert!(
             self.request.is_none() || matches!(effect, Effect::Halt(_)),
@@ -43,49 +41,62 @@ impl Commits {
 
     /// Whether no change is waiting to be committed, so that the ledger is up to date.
     pub fn is_settled(&self) -> bool {
-        matches!(self.state, State::Idle) && self.changes.is_empty()
+        !self.is_under_way && self.changes.is_empty()
     }
 
     pub fn has_discard(&self) -> bool {
         self.changes.iter().any(|change| matches!(change, Change::Discarded(_)))
     }
 
-    /// Takes up the next effect, unless one is under way. No phase may follow a seal.
-    ///
-    /// If it is a change, and `saved_by` finds that it saves tasks, returns those. It then waits
-    /// until the nodes have obeyed the orders with this `sequence` number.
-    pub fn start_next(
-        &mut self,
-        is_sealed: bool,
-        saved_by: impl Fn(&Change) -> RangeSet,
-        sequence: u64,
-    ) -> Option<RangeSet> {
-        if !matches!(self.state, State::Idle) {
-            return None;
+    /// Takes the groups of a wave that starts. No save may be waiting for its commit.
+    pub fn handle_wave_start(&mut self, stage: Stage, groups: &RangeSet) {
+        if stage == Stage::FIRST {
+            self.recorded.remove(groups);
         }
-        let Some(change) = self.changes.pop_front_if(|_| !is_sealed) else {
-            self.state = State::Next(Box::new(self.request.take()?), 0);
-            return None;
-        };
-        let tasks = Some(saved_by(&change)).filter(|tasks| !tasks.is_empty());
-        let effect = Effect::Commit { change, progress: Progress::default() };
-        self.state = State::Next(Box::new(effect), if tasks.is_some() { sequence } else { 0 });
-        tasks
     }
 
-    /// Hands over the effect that has been taken up, once the nodes have `seen` its orders.
-    pub fn poll_effect(&mut self, seen: u64) -> Option<Effect> {
-        match mem::replace(&mut self.state, State::UnderWay) {
-            State::Next(effect, sequence) if seen >= sequence => Some(*effect),
-            unchanged => {
-                self.state = unchanged;
-                None
-            }
+    /// Gives the next effect, unless one is under way. No change may follow a seal.
+    pub fn poll_effect(&mut self, is_sealed: bool, ledger: &Ledger) -> Option<Effect> {
+        if self.is_under_way {
+            return None;
         }
+        let effect = if is_sealed || self.changes.is_empty() {
+            self.request.take()?
+        } else {
+            // What a discard costs is worked out from the ledger, so it has a record to itself.
+            let together = self.changes.iter().take_while(|it| !it.gives_work_up()).count();
+            let changes = Vec::from_iter(self.changes.drain(..together.max(1)));
+            let counters = self.count(&changes, ledger);
+            Effect::Commit { changes, counters, progress: Progress::default() }
+        };
+        self.is_under_way = true;
+        Some(effect)
     }
 
     pub fn handle_outcome(&mut self) {
-        assert!(matches!(self.state, State::UnderWay), "an outcome without an effect");
-        self.state = State::Idle;
+        assert!(self.is_under_way, "an outcome without an effect");
+        self.is_under_way = false;
+    }
+
+    /// The job's counters for one record. A task may be in both a save and a wave, and counts with the first.
+    fn count(&mut self, changes: &[Change], ledger: &Ledger) -> Counters {
+        let (mut counters, mut reduced) = (Counters::new(), ledger.reduced(Stage::FIRST));
+        for change in changes {
+            match change {
+                Change::Mapped { counted, .. } => {
+                    let unreduced = ledger.shape().groups(Stage::FIRST).minus(&reduced);
+                    add_counters(&mut counters, counted.total(&unreduced, &<_>::default()));
+                    self.recorded.add(counted);
+                }
+                // Part of a group is committed only after all its tasks.
+                Change::Reduced(wave) if wave.stage == Stage::FIRST && wave.until.is_none() => {
+                    add_counters(&mut counters, wave.counted.total(&wave.groups, &self.recorded));
+                    reduced.add(&wave.groups);
+                }
+                _ => {}
+            }
+        }
+        self.recorded.remove(&reduced);
+        counters
     }
 }

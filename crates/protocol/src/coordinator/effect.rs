@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use logstep_api::Counters;
 use logstep_store::ranges::RangeSet;
 
 use crate::{
@@ -21,11 +22,13 @@ use crate::{
 /// Something to do on shared storage.
 #[derive(Debug)]
 pub enum Effect {
-    /// Append a phase to the log, then delete the files that it supersedes.
+    /// Append one record to the log, then delete the files that it supersedes.
     Commit {
-        /// The phase.
-        change: Change,
-        /// The job's progress before this phase.
+        /// All that is ready, in order.
+        changes: Vec<Change>,
+        /// What the job has counted in the tasks that they are the first to save.
+        counters: Counters,
+        /// The job's progress before them.
         progress: Progress,
     },
     /// Make the folder that will become the output, and divide the work of filling it.
@@ -59,7 +62,7 @@ pub enum Effect {
 /// What came of an [`Effect`] after which the epoch goes on.
 #[derive(Debug)]
 pub enum Outcome {
-    /// The phase is durable, and this is the ledger with it applied.
+    /// The changes are durable, and this is the ledger with them applied.
     Committed(Box<Ledger>),
     /// The same for a discard that has found no saved work in its files. These manifests, which may name
     /// them, seem damaged too.

@@ -169,6 +169,7 @@ impl Save {
                 saved_runs,
                 left_out,
                 intake: used.intake(),
+                counted: used.counted,
             })
         }
     }

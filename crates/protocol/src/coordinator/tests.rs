@@ -1,6 +1,6 @@
 use std::{ops::Range, time::UNIX_EPOCH};
 
-use logstep_api::{Plan, Source};
+use logstep_api::{Counters, Plan, Source};
 use logstep_collective::{
     router::Audit,
     view::{Epoch, Host, HostId, Node, NodeId, Rank, View},
@@ -12,7 +12,7 @@ use super::*;
 use crate::{
     file_names::{Own, own_name},
     message::{
-        answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey},
+        answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey, UsedTasks},
         health::{Attempt, Cause, HealthReport, Milestone, Origin, Work},
         orders::{AssemblyOp, Supply},
         report::{Claims, Demand},
@@ -109,10 +109,7 @@ impl Bench {
         });
     }
 
-    /// The next effect. One that saves tasks waits a tick for their counters.
     fn effect(&mut self) -> Option<Effect> {
-        self.coordinator.start_effect();
-        self.coordinator.levels.seen = u64::MAX;
         self.coordinator.poll_effect()
     }
 
@@ -126,17 +123,24 @@ impl Bench {
         assert!(orders_a_save(&self.tick(Report::default())));
     }
 
-    /// Makes the next change durable, if there is one.
-    fn commit(&mut self) -> Option<Change> {
-        let Effect::Commit { change, .. } = self.effect()? else { return None };
-        self.confirm(&change);
-        Some(change)
+    /// Makes the next record durable, if there is one. Gives its changes, and the job's counters.
+    fn record(&mut self) -> Option<(Vec<Change>, Counters)> {
+        let Effect::Commit { changes, counters, .. } = self.effect()? else { return None };
+        self.confirm(&changes);
+        Some((changes, counters))
     }
 
-    /// Tells the coordinator that a change is durable.
-    fn confirm(&mut self, change: &Change) {
+    /// The same for a record that has one change.
+    fn commit(&mut self) -> Option<Change> {
+        let (changes, _) = self.record()?;
+        let [only] = changes.try_into().unwrap();
+        Some(only)
+    }
+
+    /// Tells the coordinator that some changes are durable.
+    fn confirm(&mut self, changes: &[Change]) {
         let mut ledger = self.coordinator.ledger.clone();
-        ledger.apply(entry_for(change));
+        changes.iter().for_each(|change| drop(ledger.apply(entry_for(change))));
         self.coordinator.handle_outcome(Outcome::Committed(Box::new(ledger)));
     }
 
@@ -244,10 +248,10 @@ fn a_save_is_announced_only_once_it_is_durable() {
     bench.finish(0..5);
     bench.await_save();
     bench.answer_save("pack", 0..5);
-    let Some(Effect::Commit { change, .. }) = bench.effect() else { panic!() };
+    let Some(Effect::Commit { changes, .. }) = bench.effect() else { panic!() };
     assert!(bench.tick(Report::default()).commands.is_empty());
     assert_eq!(bench.coordinator.progress().saved_tasks, 0);
-    bench.confirm(&change);
+    bench.confirm(&changes);
     assert_eq!(bench.coordinator.progress().saved_tasks, 5);
 }
 
@@ -283,6 +287,7 @@ fn full_nodes_wait_for_a_wave_even_if_all_its_groups_are_saved() {
         saved_runs,
         left_out: <_>::default(),
         intake: <_>::default(),
+        counted: <_>::default(),
     };
     bench.coordinator.commits.push(saved);
     bench.commit();
@@ -563,4 +568,62 @@ fn listings_do_not_queue_up_behind_a_slow_commit() {
         Some(listings.len())
     });
     assert_eq!(Vec::from_iter(sizes), [2, 8]);
+}
+
+/// Tasks in each of which the job has counted 1.
+fn counted(tasks: Range<u64>) -> UsedTasks {
+    let mut used = UsedTasks::from(RangeSet::from(tasks.clone()));
+    tasks.for_each(|task| used.counted.count(task / 10, &[("tasks".into(), 1)].into()));
+    used
+}
+
+#[test]
+fn a_task_in_both_a_save_and_a_wave_counts_once_whichever_is_first_and_whether_or_not_they_share_a_record()
+ {
+    for (is_save_first, share_a_record) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let mut bench = Bench::new(2);
+        bench.finish(0..5);
+        bench.await_save();
+        bench.finish(5..30);
+        let survey = Survey { tasks: counted(0..30), room: 100_000, ..Survey::default() };
+        bench.answer_step(Answer::Surveyed(survey));
+        let mut records = Vec::new();
+        for is_save in [is_save_first, !is_save_first] {
+            if is_save {
+                let saved = Ok((counted(0..5), saved_runs("pack", 0..5)));
+                let save = SaveAnswers { id: bench.last_save, nodes: 1, has_more: false, saved };
+                bench.tick(Report { save: Some(save), ..Report::default() });
+            } else {
+                bench.finish_wave();
+            }
+            records.extend((!share_a_record).then(|| bench.record()).flatten());
+        }
+        records.extend(bench.record());
+        let counts = Vec::from_iter(records.iter().filter_map(|(_, it)| it.get("tasks").copied()));
+        assert_eq!(records.len(), if share_a_record { 1 } else { 2 });
+        assert_eq!(counts, if is_save_first && !share_a_record { vec![5, 25] } else { vec![30] });
+    }
+}
+
+#[test]
+fn a_commit_waits_for_no_node() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..5);
+    bench.await_save();
+    let save = saved(bench.last_save, saved_runs("pack", 0..5), 0..5);
+    bench.tick_as_it_is(Report { save, seen: 0, ..Report::default() });
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
+}
+
+#[test]
+fn a_discard_shares_no_record_with_the_save_that_it_may_undo() {
+    let mut bench = Bench::new(1);
+    bench.finish(0..30);
+    bench.await_save();
+    bench.answer_save("spill", 0..30);
+    bench.answer_step(Answer::Damaged(vec![missing("spill")]));
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
+    assert!(matches!(bench.commit(), Some(Change::Discarded(_))));
 }

@@ -31,6 +31,7 @@ use crate::{
         answer::{Answer, Answers, Survey},
         orders::{Scope, Step, WriteId},
         splitters::Splitters,
+        usage::GroupCounters,
     },
     saved::{
         files::{Change, Reduced, SavedPart, WaveMeasures},
@@ -86,6 +87,7 @@ pub struct Wave {
     unsaved: RangeSet,
     /// What those tasks have read, once the survey has told.
     intake: Intake,
+    counted: GroupCounters,
     /// The number of pieces in the manifests that it reads.
     pieces: u64,
     since: Duration,
@@ -175,6 +177,7 @@ impl Wave {
                 until: None,
                 unsaved,
                 intake: Intake::default(),
+                counted: GroupCounters::default(),
                 pieces,
                 since: now,
                 measures,
@@ -261,6 +264,7 @@ impl Wave {
                 self.scope.reduced = mem::take(&mut survey.reduced);
                 survey.sketch = survey.sketch.filter(|key| !self.scope.reduced.contains(key));
                 (self.intake, self.measures.planning) = (survey.tasks.intake(), took);
+                self.counted = mem::take(&mut survey.tasks.counted);
                 Next::Step(self.narrow(&survey, ledger, members))
             }
             (Kind::Sample(heavy, room), Answer::Sampled(sketch, _))
@@ -331,6 +335,7 @@ impl Wave {
                     appended: layout.files,
                     parts,
                     intake: mem::take(&mut self.intake),
+                    counted: mem::take(&mut self.counted),
                     measures: WaveMeasures { reducing: took, ..mem::take(&mut self.measures) },
                 });
                 if !layout.has_unwritten {

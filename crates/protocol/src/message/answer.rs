@@ -10,6 +10,7 @@ use logstep_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::usage::GroupCounters;
 use crate::{
     appended::Fragment,
     file_names::WriteId,
@@ -140,6 +141,8 @@ pub struct UsedTasks {
     intake: Intake,
     /// Those that have been saved meanwhile, and their receipts with them.
     saved: RangeSet,
+    /// What the job has counted in them.
+    pub counted: GroupCounters,
 }
 
 /// One host's report that a file is damaged.
@@ -275,10 +278,10 @@ impl SaveAnswers {
 
 impl UsedTasks {
     /// One node's.
-    pub fn new(set: RangeSet, intake: Intake) -> Self {
+    pub fn new(set: RangeSet, intake: Intake, counted: GroupCounters) -> Self {
         let (saved, intake) =
             (set.minus(&intake.tasks), Intake { tasks: RangeSet::default(), ..intake });
-        Self { count: set.len(), set, intake, saved }
+        Self { count: set.len(), set, intake, saved, counted }
     }
 
     /// What they have read.
@@ -291,8 +294,10 @@ impl UsedTasks {
         self.set == *tasks && self.count == tasks.len()
     }
 
-    fn plus(&self, other: &Self) -> Self {
+    fn plus(mut self, other: &Self) -> Self {
+        self.counted.add(&other.counted);
         Self {
+            counted: self.counted,
             set: self.set.plus(&other.set),
             count: self.count.saturating_add(other.count),
             intake: self.intake.plus(&other.intake),
@@ -304,7 +309,7 @@ impl UsedTasks {
 impl From<RangeSet> for UsedTasks {
     /// One node's, if they have no receipts.
     fn from(set: RangeSet) -> Self {
-        Self::new(set.clone(), Intake { tasks: set, ..Intake::default() })
+        Self::new(set.clone(), Intake { tasks: set, ..Intake::default() }, <_>::default())
     }
 }
 

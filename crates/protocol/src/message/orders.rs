@@ -144,8 +144,6 @@ pub enum Command {
     Step(Step),
     /// Start to read these files back, each on its node. Only their bookmarks tell how far that has come.
     ReadBack(Vec<(Rank, EarlyReading)>),
-    /// Report what the job counted in these tasks, which are about to be saved.
-    Count(RangeSet),
     /// Deal with failures and delays.
     Health(HealthOrders),
     /// Have the host keep failures that otherwise only the leader's would know of.

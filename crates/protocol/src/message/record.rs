@@ -184,14 +184,14 @@ pub struct SharedFile {
     pub copy_crc32: Option<u32>,
 }
 
-/// Work that is durable.
+/// Work that is durable: all that was ready when the record was begun.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedPhase {
-    /// What is saved.
-    pub entry: Entry,
+    /// What is saved, in the order in which it applies. A [discard](Entry::Discarded) is always alone.
+    pub entries: Vec<Entry>,
     /// The launch that has saved it.
     pub launch: u64,
-    /// A snapshot of the ledger with this phase applied, in some records only. See
+    /// A snapshot of the ledger with these entries applied, in some records only. See
     /// [`snapshot`](crate::snapshot).
     pub snapshot: Option<Box<Ledger>>,
     /// What the tasks have read whose work it is the first to save.
@@ -206,6 +206,16 @@ pub struct SavedPhase {
     pub progress: Progress,
     /// When it was saved, in milliseconds since 1970. For people only.
     pub unix_ms: u64,
+}
+
+impl SavedPhase {
+    /// The groups that it has [delivered](Entry::Delivered), latest first, each with the CRC of its list of checksums.
+    pub fn delivered(&self) -> impl Iterator<Item = (u32, u64)> {
+        self.entries.iter().rev().flat_map(|entry| match entry {
+            Entry::Delivered(groups) => groups.clone(),
+            _ => Vec::new(),
+        })
+    }
 }
 
 /// Why a launch ended early.

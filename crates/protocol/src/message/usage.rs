@@ -1,8 +1,9 @@
 //! What the nodes have used, for the report.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use logstep_api::Counters;
+use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
 /// What some nodes used over some time. Nothing depends on it but the report.
@@ -38,6 +39,46 @@ pub struct Usage {
     pub peak_command_memory_bytes: u64,
     /// The longest that a host took to load the shared files.
     pub shared_load: Duration,
+}
+
+/// What the job has counted in some map tasks: each counter's sum in each group.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GroupCounters(BTreeMap<String, BTreeMap<u64, u64>>);
+
+impl GroupCounters {
+    /// Takes in what was counted in some tasks of a `group`.
+    pub fn count(&mut self, group: u64, counters: &Counters) {
+        counters.iter().for_each(|(name, &amount)| self.add_one(name, group, amount));
+    }
+
+    /// Takes in those of other tasks.
+    pub fn add(&mut self, other: &Self) {
+        for (name, sums) in &other.0 {
+            sums.iter().for_each(|(&group, &amount)| self.add_one(name, group, amount));
+        }
+    }
+
+    /// Leaves out some groups.
+    pub fn remove(&mut self, groups: &RangeSet) {
+        self.0.values_mut().for_each(|sums| sums.retain(|&group, _| !groups.contains(group)));
+        self.0.retain(|_, sums| !sums.is_empty());
+    }
+
+    /// The sums over some `groups`, less those of a `part` of the same tasks.
+    pub fn total(&self, groups: &RangeSet, part: &Self) -> Counters {
+        let total = |(name, sums): (&String, &BTreeMap<u64, u64>)| {
+            let in_part = |group| part.0.get(name).and_then(|it| it.get(group)).copied();
+            let sums = sums.iter().filter(|(group, _)| groups.contains(**group));
+            let rests = sums.map(|(group, sum)| sum.saturating_sub(in_part(group).unwrap_or(0)));
+            Some((name.clone(), rests.reduce(u64::saturating_add)?))
+        };
+        self.0.iter().filter_map(total).collect()
+    }
+
+    fn add_one(&mut self, name: &str, group: u64, amount: u64) {
+        let sum = self.0.entry(name.to_owned()).or_default().entry(group).or_default();
+        *sum = sum.saturating_add(amount);
+    }
 }
 
 impl Usage {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     file_names::WriteId,
+    message::usage::GroupCounters,
     run_set::{HasUnits, RunSet},
     saved::{intake::Intake, listing::Listing},
 };
@@ -34,6 +35,8 @@ pub enum Change {
         left_out: RangeSet,
         /// What the tasks have read.
         intake: Intake,
+        /// What the job has counted in them.
+        counted: GroupCounters,
     },
     /// These sources are listed.
     Listed(Vec<Listing>),
@@ -78,6 +81,8 @@ pub struct Reduced {
     pub parts: Vec<SavedPart>,
     /// What the unsaved tasks among those of its groups have read.
     pub intake: Intake,
+    /// What the job has counted in the tasks that were unsaved as the wave started.
+    pub counted: GroupCounters,
     /// How it went.
     pub measures: WaveMeasures,
 }
@@ -185,6 +190,11 @@ pub struct WaveMeasures {
 }
 
 impl Change {
+    /// Whether it takes away saved work.
+    pub fn gives_work_up(&self) -> bool {
+        matches!(self, Self::Discarded(_) | Self::Abandoned { .. })
+    }
+
     /// What the tasks have read whose work it is the first to save.
     pub fn intake(&self) -> Intake {
         match self {

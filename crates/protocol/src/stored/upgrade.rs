@@ -10,6 +10,12 @@ pub(super) fn to_today(format: u32, name: &str, value: &mut Value) {
     if format <= 9 {
         from_format_9(name, value);
     }
+    if format <= 11
+        && name == "SavedPhase"
+        && let Some(only) = field(value, "entry").cloned()
+    {
+        set(value, "entries", Value::Array(vec![only]));
+    }
 }
 
 fn from_format_9(name: &str, value: &mut Value) {

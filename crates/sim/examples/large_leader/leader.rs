@@ -123,11 +123,12 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
         // The engine's committer does these on a thread of its own.
         match effect {
             None => {}
-            Some(Effect::Commit { change, progress }) => {
+            Some(Effect::Commit { changes, progress, .. }) => {
                 let entry =
-                    manifests::entry_for(&change, epoch, phases.ledger(), &folders, || Ok(()))?;
+                    |it| manifests::entry_for(it, epoch, phases.ledger(), &folders, || Ok(()));
+                let entries = changes.iter().map(entry).collect::<Result<_>>()?;
                 let (record, released) =
-                    phases.record(entry, <_>::default(), progress, <_>::default(), 0);
+                    phases.record(entries, <_>::default(), progress, <_>::default(), 0);
                 ensure!(log.append(next, &record)?, "fenced");
                 cleanup::release(&released, &folders, &log);
                 next += 1;

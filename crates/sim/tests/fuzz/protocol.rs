@@ -118,18 +118,10 @@ impl Leader {
             Some(Effect::PrepareOutput { .. }) => {
                 coordinator.handle_outcome(Outcome::Output(OutputOutcome::Staged(Vec::new())))
             }
-            Some(Effect::Commit { change, progress }) => {
-                log.push(
-                    phases
-                        .record(
-                            entry_for(change),
-                            <_>::default(),
-                            progress.clone(),
-                            <_>::default(),
-                            0,
-                        )
-                        .0,
-                );
+            Some(Effect::Commit { changes, progress, .. }) => {
+                let (entries, (receipts, usage)) =
+                    (changes.iter().map(entry_for).collect(), <_>::default());
+                log.push(phases.record(entries, receipts, progress.clone(), usage, 0).0);
                 coordinator.handle_outcome(Outcome::Committed(Box::new(phases.ledger().clone())));
             }
             _ => {}

@@ -58,7 +58,7 @@ impl Bench {
         let readings = tasks.clone().map(reading).collect();
         let intake = Intake { tasks: tasks.into(), readings, files: Vec::new() };
         let phase = Record::Phase(SavedPhase {
-            entry: Entry::Discarded(Default::default()),
+            entries: vec![Entry::Discarded(Default::default())],
             snapshot: None,
             launch: 0,
             receipts: store::save(intake, store::IN_A_RECORD, self.log.anchor()).unwrap(),

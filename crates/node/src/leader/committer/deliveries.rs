@@ -118,7 +118,7 @@ impl Committer {
             outbox::open(&dispatch.depot.folder.path().join(name))?;
             dispatch.has_outbox = true;
             // This record shows that no later epoch has begun, which would have missed the outbox.
-            self.commit(&Change::Delivered(Vec::new()), Progress::default())?;
+            self.commit(&[Change::Delivered(Vec::new())], Progress::default())?;
         }
         Ok(Outcome::Output(OutputOutcome::Packed(batch.parcels)))
     }

@@ -92,8 +92,7 @@ fn a_requeue_brings_another_log_other_variables_and_another_folder_for_staged_fi
             scratch.path().display()
         )
     };
-    let map =
-        "python3 -c 'import json'; : $TMP $SLURM_JOB_ID $MKL_NUM_THREADS; grep -f $TMP/table";
+    let map = "python3 -c 'import json'; : $TMP $SLURM_JOB_ID $MKL_NUM_THREADS; grep -f $TMP/table";
     let job = partly_saved(map, ":", &["bash", "-c", &launch(1), "bash"]);
     assert_resumes(&job, &["bash", "-c", &launch(2), "bash"], "--overwrite");
 }

@@ -52,3 +52,21 @@ Neither GATK nor GLnexus could be run here: both needs are from their source.
 A triplication passed as a duplication, and grown repeats passed with wrong lengths. An allele is now imprecise unless one read that shows it covers it, its repeat and 3 bases
 on each side. In a repeat, merged mates count one by one, since they may have been merged a unit too soon. An INFO flag alone would have left those alleles among the `PASS` records,
 so there is a filter too. It also takes out true duplications of over about 70 bases. Neither bcftools nor freebayes calls those. A record with a precise allele beside an imprecise one passes, with the flag.
+
+## What other tools make of them
+
+These three came from reading GATK 4.7 and GLnexus, and from running bio2zarr.
+
+**Phase.** GenotypeGVCFs sorts `GT` and keeps its bar, so 15 of 50 phased genotypes in a trial would have changed chromosome. It copies `PGT` and `PID`, which records now have.
+HaplotypeCaller's `PID` is the position and the alleles of a set's first variant. That may lie in another segment, which another thread writes, and the evidence keeps only its distance. So ours is the position alone, which serves as well to tell sets apart.
+HaplotypeCaller phases no genotype of two alternate alleles. To drop our phase there would cost every other reader, so `PGT` repeats `GT`, whose numbers hold only in the gVCF.
+
+**Long blocks.** GLnexus skips a record of 100,000 bases, and a 60x sample that equals the reference had blocks of 145 kb. Cutting at fixed multiples would have changed one block in every 99 kb of all files. A limit on the length changes only the long ones.
+
+**`LAA` and `LPL`.** `vcf2zarr --local-alleles` refuses a header that declares `LPL`, and the header is written before any record is known.
+
+| Option | Why not |
+| --- | --- |
+| Declare them from some number of samples on | Every panel of that many samples would still be refused |
+| Always write `PL` | 50 alleles in 1,000 samples take 5 MB |
+| **Write both headers, and join the file from the one that fits** | It costs one more header among the parts. `--shards` had the means already |

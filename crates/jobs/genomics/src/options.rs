@@ -61,9 +61,10 @@ pub struct Options {
     #[arg(long)]
     pub allow_missing_eof: bool,
 
-    // 3.1 gains files that are a sixth smaller, for binned qualities. Off, because GATK 4.6 cannot read
-    // them. Choose it if all your tools use htslib 1.12 or later. See journal/cram-columns.md.
-    /// The version of the CRAM files: 3.0, or 3.1, which is smaller but unknown to GATK
+    // 3.1 gains files that are a sixth smaller, for binned qualities. Off, because GATK up to 4.6 cannot
+    // read them. Choose it if all your tools use htslib 1.12 or htsjdk 4.3, or later ones.
+    // See journal/cram-columns.md.
+    /// The version of the CRAM files: 3.0, or 3.1, which is smaller but takes samtools 1.12 or GATK 4.7
     #[arg(long, value_name = "VERSION", default_value_t, requires = "cram")]
     pub cram_version: Version,
 

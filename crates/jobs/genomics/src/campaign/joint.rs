@@ -186,7 +186,9 @@ impl<W: Write> Output<'_, W> {
         let samples = Vec::from_iter(study.samples.iter().zip(&makers));
         let variants = vcf::cohort::definitions(options.caller, self.joint.filters());
         let copies = options.cnv.then_some((Section::CopiesHeader, vcf::copies::DEFINITIONS));
-        for (section, definitions) in [(Section::Header, &*variants)].into_iter().chain(copies) {
+        let local = format!("{variants}\n{}", vcf::cohort::LOCAL_FIELDS);
+        let headers = [(Section::Header, &*variants), (Section::HeaderWithLocalAlleles, &local)];
+        for (section, definitions) in headers.into_iter().chain(copies) {
             self.enter(section)?;
             self.records.header(genome, dictionary, definitions, &samples)?;
         }
@@ -213,6 +215,7 @@ impl<W: Write> Sink for Output<'_, W> {
         let cuts = &self.joint.study.shard_cuts;
         let shard = cuts.partition_point(|&cut| cut <= variant.locus.position);
         self.enter(Section::Shard(shard as u16))?;
+        self.note.shards.has_local_alleles |= record.needs_local_alleles();
         Ok(record.write(self.joint.genome, &mut self.records)?)
     }
 

@@ -77,7 +77,7 @@ impl<'a> Record<'a> {
     }
 
     /// PL grows with the square of the alleles: 50 of them in 1,000 samples would take 5 MB.
-    fn needs_local_alleles(&self) -> bool {
+    pub fn needs_local_alleles(&self) -> bool {
         let (alleles, samples) = (self.variant.locus.alleles.len(), self.variant.class_of.len());
         alleles > 16 && alleles * (alleles + 1) / 2 * samples > 100_000
     }
@@ -159,6 +159,9 @@ const FIELDS: &str = r#"##INFO=<ID=AC,Number=A,Type=Integer,Description="Copies 
 ##FORMAT=<ID=AD,Number=R,Type=Integer,Description="Reads that show each allele">
 ##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="Phred-scaled chance that the genotype is wrong">
 ##FORMAT=<ID=PL,Number=G,Type=Integer,Description="Phred-scaled likelihood of each genotype">
-##FORMAT=<ID=PS,Number=1,Type=Integer,Description="Phase set: the sample's phased genotypes that share it list their chromosomes in one order">
-##FORMAT=<ID=LAA,Number=.,Type=Integer,Description="At sites with too many alleles for PL: the alternate alleles that the sample's reads show">
+##FORMAT=<ID=PS,Number=1,Type=Integer,Description="Phase set: the sample's phased genotypes that share it list their chromosomes in one order">"#;
+
+/// What the header also defines if some record [needs them](Record::needs_local_alleles). A tool that
+/// makes these fields itself refuses a file that declares them.
+pub const LOCAL_FIELDS: &str = r#"##FORMAT=<ID=LAA,Number=.,Type=Integer,Description="At sites with too many alleles for PL: the alternate alleles that the sample's reads show">
 ##FORMAT=<ID=LPL,Number=.,Type=Integer,Description="At sites with too many alleles for PL: PL over the reference's allele and those of LAA">"#;

@@ -89,6 +89,8 @@ const FIELDS: &str = r#"##source=logstep call --gvcf
 ##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Reads, or in a block their mean">
 ##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="The second lowest PL, or in a block its least">
 ##FORMAT=<ID=MIN_DP,Number=1,Type=Integer,Description="The fewest reads at any position of the block">
+##FORMAT=<ID=PGT,Number=1,Type=String,Description="The phase of GT, for tools that sort its alleles: 0 is the reference's allele and 1 the other. With two others it is GT as this file has it">
+##FORMAT=<ID=PID,Number=1,Type=String,Description="The phase set of PGT, which is PS">
 ##FORMAT=<ID=PL,Number=G,Type=Integer,Description="Phred-scaled likelihood of each genotype">
 ##FORMAT=<ID=PS,Number=1,Type=Integer,Description="Phase set: the phased genotypes that share it list their chromosomes in one order">
 ##FORMAT=<ID=SB,Number=4,Type=Integer,Description="Forward and reverse reads of the reference's allele, then of the others">"#;

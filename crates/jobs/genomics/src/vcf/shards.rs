@@ -15,12 +15,18 @@ use crate::{Campaign, Options};
 
 /// The sections that start or go on in some consecutive parts, in order.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Shards(Vec<Stretch>);
+pub struct Shards {
+    stretches: Vec<Stretch>,
+    /// Whether any of their records has `LAA` and `LPL`.
+    pub has_local_alleles: bool,
+}
 
 /// The parts have them in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Section {
     Header,
+    /// It takes the place of that, in all shards, if some record has local alleles.
+    HeaderWithLocalAlleles,
     CopiesHeader,
     /// A single VCF is shard 0.
     Shard(u16),
@@ -38,9 +44,9 @@ struct Stretch {
 impl Shards {
     /// Says that what `out` writes next belongs to this `section`.
     pub fn enter(&mut self, section: Section, out: &mut Writer<impl Write>) -> Result<()> {
-        if self.0.last().is_none_or(|last| last.section != section) {
+        if self.stretches.last().is_none_or(|last| last.section != section) {
             self.leave(out)?;
-            self.0.push(Stretch { section, start: out.origin, tiles: Tiles::default() });
+            self.stretches.push(Stretch { section, start: out.origin, tiles: Tiles::default() });
         }
         Ok(())
     }
@@ -48,7 +54,7 @@ impl Shards {
     /// Takes the tiles of the last section's records from `out`.
     pub fn leave(&mut self, out: &mut Writer<impl Write>) -> Result<()> {
         let tiles = out.take_tiles()?;
-        if let Some(last) = self.0.last_mut() {
+        if let Some(last) = self.stretches.last_mut() {
             last.tiles = tiles;
         }
         Ok(())
@@ -56,11 +62,12 @@ impl Shards {
 
     /// Adds those of the part that starts at byte `offset`.
     pub fn append(&mut self, part: Self, offset: u64) {
-        for stretch in part.0 {
+        self.has_local_alleles |= part.has_local_alleles;
+        for stretch in part.stretches {
             let start = offset + stretch.start;
-            match self.0.last_mut().filter(|last| last.section == stretch.section) {
+            match self.stretches.last_mut().filter(|last| last.section == stretch.section) {
                 Some(last) => last.tiles.append(stretch.tiles, start - last.start),
-                None => self.0.push(Stretch { start, ..stretch }),
+                None => self.stretches.push(Stretch { start, ..stretch }),
             }
         }
     }
@@ -68,13 +75,15 @@ impl Shards {
     /// Completes the files that the `options` ask for, with their indexes. The parts have so many `bytes`.
     pub fn finish(self, options: &Options, bytes: u64, genome: &Genome) -> Result<Finish> {
         let (mut sections, mut end) = (BTreeMap::new(), bytes);
-        for Stretch { section, start, tiles } in self.0.into_iter().rev() {
+        for Stretch { section, start, tiles } in self.stretches.into_iter().rev() {
             sections.insert(section, (start..end, tiles));
             end = start;
         }
+        let header =
+            if self.has_local_alleles { Section::HeaderWithLocalAlleles } else { Section::Header };
         let shards = (0..options.shards.unwrap_or(1)).map(|number| {
             let name = options.shards.map(|_| format!("cohort/{number:05}.vcf.gz"));
-            (name.unwrap_or(Campaign::VCF.into()), Section::Header, Section::Shard(number))
+            (name.unwrap_or(Campaign::VCF.into()), header, Section::Shard(number))
         });
         let copies =
             options.cnv.then(|| (copies::NAME.into(), Section::CopiesHeader, Section::Copies));
@@ -90,8 +99,6 @@ impl Shards {
             finish.files.push(tiles.index(&name, genome)?);
             finish.shards.push((name, stretches));
         }
-        // A lone file is all of the parts.
-        finish.shards.retain(|_| options.shards.is_some() || options.cnv);
         Ok(finish)
     }
 }

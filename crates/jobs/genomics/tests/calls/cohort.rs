@@ -154,10 +154,16 @@ impl Cohort {
         self.records("out/cohort.vcf.gz")
     }
 
-    /// The fields of each record of a VCF.
-    pub fn records(&self, name: &str) -> Vec<Vec<String>> {
+    /// The text of a compressed file.
+    pub fn unzipped(&self, name: &str) -> String {
         let (file, mut text) = (fs::File::open(self.path(name)), String::new());
         flate2::read::MultiGzDecoder::new(file.unwrap()).read_to_string(&mut text).unwrap();
+        text
+    }
+
+    /// The fields of each record of a VCF.
+    pub fn records(&self, name: &str) -> Vec<Vec<String>> {
+        let text = self.unzipped(name);
         let records = text.lines().filter(|line| !line.starts_with('#'));
         records.map(|line| line.split('\t').map(str::to_owned).collect()).collect()
     }

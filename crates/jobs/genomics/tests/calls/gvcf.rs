@@ -68,6 +68,19 @@ fn every_position_is_in_one_record() {
 }
 
 #[test]
+fn no_block_is_so_long_that_glnexus_would_skip_it() {
+    let mut cohort = Cohort::new(&[450_000], &[]);
+    (0..2).for_each(|_| cohort.tile("a", 0..220_002, &[]));
+    cohort.call(Builtin, "--gvcf");
+    let expected = ["c0 1-220002 <NON_REF> 0/0+", "c0 220003-450000 <NON_REF> 0/0"];
+    assert_eq!(outline(&cohort, "a"), expected);
+    for block in cohort.records("out/samples/a.g.vcf.gz") {
+        let [start, end] = [&block[1], &block[7][4..]].map(|it| it.parse::<u32>().unwrap());
+        assert!(end - start + 1 < 100_000, "{block:?}");
+    }
+}
+
+#[test]
 fn only_the_targets_are_covered() {
     let mut cohort = Cohort::new(&[5000], &[(1200, "T")]);
     cohort.tile("a", 1000..2000, &[(1200, 1, "G")]);

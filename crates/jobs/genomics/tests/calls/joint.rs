@@ -40,14 +40,23 @@ fn every_length_of_a_repeat_that_somebody_carries_is_kept() {
 }
 
 #[test]
-fn a_site_with_too_many_alleles_for_pl_has_local_likelihoods() {
+fn a_site_with_too_many_alleles_for_pl_has_local_likelihoods_and_only_then_are_those_declared() {
     let mut cohort = Cohort::new(&[1000], &[(499, "GG")]);
+    let declared = |cohort: &Cohort| {
+        let text = cohort.unzipped("out/cohort.vcf.gz");
+        ["##FORMAT=<ID=LAA,", "##FORMAT=<ID=LPL,", "#CHROM"].map(|it| text.matches(it).count())
+    };
     for sample in 0..64 {
+        if sample == 50 {
+            assert_eq!(cohort.call(Builtin, "")[0][8], "GT:DP:AD:GQ:PL");
+            assert_eq!(declared(&cohort), [0, 0, 1]);
+        }
         let digits = (0..6).map(|bit| if sample >> bit & 1 == 0 { 'A' } else { 'T' });
         cohort.tile(&format!("s{sample}"), 380..620, &[(500, 0, &digits.collect::<String>())]);
     }
     let record = cohort.call(Builtin, "").remove(0);
     assert_eq!((record[4].split(',').count(), &*record[8]), (64, "GT:LAA:DP:AD:GQ:LPL"));
+    assert_eq!(declared(&cohort), [1, 1, 1]);
     for call in &record[9..] {
         let fields: Vec<_> = call.split(':').collect();
         assert_eq!(fields[0], format!("{0}/{0}", fields[1]));

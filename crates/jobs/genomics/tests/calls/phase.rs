@@ -38,6 +38,21 @@ fn heterozygotes_that_reads_or_mates_connect_are_phased() {
 }
 
 #[test]
+fn a_gvcf_repeats_the_phase_in_the_fields_that_gatk_leaves_alone() {
+    let mut cohort = Cohort::new(&[4000], &[(1100, "T")]);
+    let [a, b, lone] = [1000, 1030, 3000].map(|it| cohort.snp(it));
+    add_person(&mut cohort, "a", [0, 4000], [&[a, (1100, 1, "A")], &[b, (1100, 1, "G"), lone]]);
+    cohort.call(Builtin, "--gvcf");
+    let records = cohort.records("out/samples/a.g.vcf.gz");
+    let phase = |at| ["GT", "PGT", "PID"].map(|key| value(record_at(&records, at), 0, key));
+    let expected =
+        [["0|1", "0|1", "1001"], ["1|0", "1|0", "1001"], ["2|1", "2|1", "1001"], ["0/1", ".", "."]];
+    assert_eq!([1000, 1030, 1100, 3000].map(phase), expected);
+    let text = cohort.unzipped("out/samples/a.g.vcf.gz");
+    assert!(text.contains("##FORMAT=<ID=PGT,") && text.contains("##FORMAT=<ID=PID,"));
+}
+
+#[test]
 fn a_phase_set_crosses_the_border_of_two_regions() {
     let mut cohort = Cohort::new(&[BORDER + 2000], &[]);
     let [a, b, c, d] = [BORDER - 200, BORDER - 1, BORDER, BORDER + 150].map(|it| cohort.snp(it));

@@ -33,6 +33,9 @@ struct Text<'a> {
     end: usize,
 }
 
+/// The most positions of a block. GLnexus skips any record of 100,000.
+pub const LONGEST: u64 = 99_000;
+
 /// The lowest quality of each band.
 const BANDS: [u32; 8] = [0, 1, 10, 20, 30, 40, 50, 60];
 
@@ -68,9 +71,10 @@ fn quality(Confidence { against: [one, two], .. }: Confidence, ploidy: Ploidy) -
 }
 
 impl Block {
-    /// Takes in the `next`, if that is of its band.
+    /// Takes in the `next`, if that is of its band and there is room.
     pub fn extend(&mut self, next: &Self) -> bool {
-        let fits = band(next.least, self.ploidy) == band(self.least, self.ploidy);
+        let fits = band(next.least, self.ploidy) == band(self.least, self.ploidy)
+            && next.span.end - self.span.start <= LONGEST;
         if fits {
             self.span.end = next.span.end;
             self.least = self.least.min(next.least);

@@ -105,18 +105,29 @@ impl<'a> Record<'a> {
         let all = || possible(likelihoods, alleles.len(), ploidy);
         let rivals = all().filter(|&(pair, _)| genotype_index(pair) != genotype_index(*genotype));
         let quality = rivals.map(|it| it.1).fold(Call::BEST_QUALITY.into(), u16::min);
-        fields.text("\tGT:AD:DP:GQ:PL:SB").text(if phase.is_some() { ":PS\t" } else { "\t" });
+        fields.text("\tGT:AD:DP:GQ:PL:SB");
+        fields.text(if phase.is_some() { ":PS:PGT:PID\t" } else { "\t" });
         fields.genotype(&Call { ploidy, alleles: Some(numbers), quality: 0 }, phase);
         fields.text(":").numbers(alleles.iter().map(|(_, support)| support.reads).chain([0]));
         fields.text(":").number(*depth).text(":").number(quality);
         fields.text(":").numbers(all().map(|(_, likelihood)| likelihood.into()));
         fields.text(":").numbers(sides.iter().flat_map(|it| [it.forward, it.reverse]));
         if phase.is_some() {
-            fields.text(":").phase_set(phase, position - genome.contig_at(position).span.start);
+            let place = position - genome.contig_at(position).span.start;
+            let [first, second] = physical_genotype(numbers);
+            fields.text(":").phase_set(phase, place);
+            fields.text(":").number(first).text("|").number(second);
+            fields.text(":").phase_set(phase, place);
         }
         out.record(genome, span.clone(), |out| out.write_all(&fields.0))?;
         Ok(span.end)
     }
+}
+
+/// GATK's `PGT`. GenotypeGVCFs sorts and renumbers the alleles of `GT`, and copies this. So it says only
+/// which chromosome has the reference's allele, if either does.
+fn physical_genotype(phased: [u32; 2]) -> [u32; 2] {
+    if phased.contains(&0) { phased.map(|allele| allele.min(1)) } else { phased }
 }
 
 /// The genotypes over so many `alleles` and `<NON_REF>`, each with its likelihood.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Subject,
-    block::{Block, Lines, band_of_grade, grade},
+    block::{self, Block, Lines, band_of_grade, grade},
     confidence::{Confidence, Confidences},
     record::Record,
 };
@@ -206,11 +206,12 @@ impl<'a> Records<'a> {
         Ok(())
     }
 
-    /// Takes the next positions before `end` that lie in one stretch. They count as done.
+    /// Takes the next positions before `end` that lie in one stretch and fit in a block. They count as done.
     fn next_span(&mut self, end: u64) -> Result<Option<(Range<u64>, Ploidy)>> {
         while self.stretches.next_if(|(span, _)| span.end <= self.done).is_some() {}
         let Some((stretch, ploidy)) = self.stretches.peek().cloned() else { return Ok(None) };
-        let span = stretch.start.max(self.done)..stretch.end.min(end);
+        let start = stretch.start.max(self.done);
+        let span = start..stretch.end.min(end).min(start + block::LONGEST);
         if span.is_empty() {
             return Ok(None);
         }

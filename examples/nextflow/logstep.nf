@@ -6,8 +6,14 @@
 //       LOGSTEP_CALL(LOGSTEP_INDEX.out.index, file(params.input), file("${params.outdir}/calls"))
 //   }
 //
-// For many hosts, give LOGSTEP_CALL `clusterOptions = '--nodes=16 --ntasks-per-node=1'` and
-// `ext.launcher = 'srun --cpu-bind=none'`. Further options, such as --cram, go in `ext.args`.
+// Further options, such as --cram, go in `ext.args`. For many hosts, give LOGSTEP_CALL its `cpus` and
+// `memory` on each, and these:
+//
+//   clusterOptions = '--nodes=16 --ntasks-per-node=1 --no-kill --signal=USR1@300'
+//   ext.launcher = 'srun --no-kill --kill-on-bad-exit=0 --wait=0 --cpu-bind=none'
+//
+// With that --signal, logstep saves five minutes before the time limit, and the next attempt goes on
+// from there. Without it, Nextflow terminates srun, which kills every host before it can save.
 
 process LOGSTEP_INDEX {
     input:

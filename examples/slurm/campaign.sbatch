@@ -8,7 +8,9 @@
 #
 #SBATCH --job-name=logstep
 #SBATCH --time=12:00:00
+# --exclusive gives all of a host's cores, but only the site's default of its memory.
 #SBATCH --exclusive
+#SBATCH --mem=0
 #SBATCH --ntasks-per-node=1
 # The job keeps its other hosts when one fails.
 #SBATCH --no-kill
@@ -20,6 +22,9 @@
 
 # It gives up once it has been requeued so many times in a row in vain, with nothing more saved.
 most_in_vain=3
+# One task of a job array has the whole array's id, by which Slurm would requeue all the others too.
+this_job=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+this_job=${this_job:-$SLURM_JOB_ID}
 in_vain=logstep-$SLURM_JOB_ID.in-vain
 # Each host leaves a file here that is named after its exit status.
 export LOGSTEP_EXITS=$PWD/logstep-$SLURM_JOB_ID.exits
@@ -49,10 +54,10 @@ before=$(logstep status --json "$state" 2>/dev/null) || [[ ! -e $state/log ]] ||
 # If the host that runs this script fails, Slurm would keep the others idle. So two of them watch it.
 if ((${SLURM_JOB_NUM_NODES:-1} > 1)); then
   watch='trap "" USR1; until sinfo -h -n "$0" -t down -o %N | grep -q .; do sleep 10; done
-    scontrol requeue "$SLURM_JOB_ID"'
+    scontrol requeue "$1"'
   watchers=$((SLURM_JOB_NUM_NODES > 2 ? 2 : 1))
   srun --export=ALL --overlap --mem=0 --no-kill --kill-on-bad-exit=0 --exclude="$SLURMD_NODENAME" --nodes=$watchers \
-    --ntasks=$watchers --ntasks-per-node=1 sh -c "$watch" "$SLURMD_NODENAME" &>/dev/null &
+    --ntasks=$watchers --ntasks-per-node=1 sh -c "$watch" "$SLURMD_NODENAME" "$this_job" &>/dev/null &
 fi
 
 # Some sites end a whole step when one of its tasks ends, so say that this one is to go on.
@@ -83,5 +88,5 @@ echo >>"$in_vain" || finish $status
 echo "requeueing, to go on from what is saved" >&2
 # Requeueing sends this script SIGTERM.
 trap '' TERM
-scontrol requeue "$SLURM_JOB_ID" || { echo "the work is saved: submit the job again" >&2; finish 1; }
+scontrol requeue "$this_job" || { echo "the work is saved: submit the job again" >&2; finish 1; }
 exit 75

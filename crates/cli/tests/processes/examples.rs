@@ -96,7 +96,7 @@ fn batch_job() -> Job {
     let job = Job::new().args(["sh", "-c", &call, "sh", "stream", "--input", "in"]);
     job.sh(r#"echo line | tee in >expected; touch requeues
         echo '[ -e killed ] && exit 137; until [ $1 = logstep ]; do shift; done; exec "$@"' >srun
-        echo 'echo >>requeues' >scontrol; chmod +x srun scontrol"#);
+        echo 'echo "$@" >>requeues' >scontrol; chmod +x srun scontrol"#);
     job
 }
 
@@ -154,6 +154,17 @@ fn the_batch_script_requeues_a_stopped_campaign_that_has_a_bad_sample() {
     );
     job.run("").assert_code(75);
     assert_eq!(job.sh("wc -l <requeues"), "1\n");
+}
+
+#[test]
+fn in_a_job_array_the_batch_script_requeues_only_its_own_task() {
+    let job = batch_job();
+    job.write("killed", "");
+    // The last task's id is the array's.
+    let last_task = ["env", "SLURM_ARRAY_JOB_ID=1", "SLURM_ARRAY_TASK_ID=3"];
+    job.start_under(&last_task, "").wait().assert_code(75);
+    job.run("").assert_code(75);
+    assert_eq!(job.sh("cat requeues"), "requeue 1_3\nrequeue 1\n");
 }
 
 #[test]

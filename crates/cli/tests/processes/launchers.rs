@@ -91,13 +91,37 @@ print(answer, file=open('answers', 'a'))";
 }
 
 #[test]
-fn the_batch_script_passes_on_its_path_under_export_none() {
+fn the_batch_script_passes_on_its_path_under_export_none_and_asks_for_all_memory() {
     let Some(slurm) = Slurm::up(1) else { return };
     let job = Job::grouping(b"line\n");
     let script = format!("{ROOT}/examples/slurm/campaign.sbatch");
-    job.sh(&format!(r#"sed "/^most_in_vain=/i export PATH='$PATH'" '{script}' >batch"#));
+    let prelude =
+        r"export PATH='$PATH'; scontrol show job 1 | sed -n 's/.*MinMemoryNode=0 .*/memory=0/p'";
+    job.sh(&format!(r#"sed "/^most_in_vain=/i {prelude}" '{script}' >batch"#));
     let sbatch = r#"shift; exec sbatch --wait --export=NONE -o log "$0" "$@""#;
     job.finish([job.start_under(&["env", &slurm.variable(), "sh", "-c", sbatch, "batch"], "")]);
+    assert!(job.sh("cat log").contains("memory=0\n"));
+}
+
+/// A batch script stands in for Nextflow's, which terminates its children on its own signal.
+#[test]
+fn with_the_nextflow_modules_advice_a_time_limit_loses_no_finished_task() {
+    let Some(slurm) = Slurm::up(2) else { return };
+    let module = include_str!("../../../../examples/nextflow/logstep.nf");
+    let advice = |name| module.split_once(name).unwrap().1.split('\'').next().unwrap();
+    let (options, launcher) = (advice("clusterOptions = '"), advice("ext.launcher = '"));
+    let job = Job::paced(&data::skewed(MIB), 100).unbatched();
+    job.allow(20);
+    job.write("batch", format!("#!/bin/bash\ntrap 'kill $!' USR2\n{launcher} \"$@\" & wait $!"));
+    let sbatch = format!(r#"exec sbatch --wait {options} --nodes=2 -o log batch "$@""#);
+    let submit = ["env", &slurm.variable(), "sh", "-c", &sbatch, "sh"];
+    let batch = job.start_under(&submit, "--save-every 30m");
+    wait_until("the tasks are finished", || job.status()["done_tasks"] == 20);
+    let asked = options.split_once("--signal=").and_then(|it| it.1.split_once('@'));
+    let signal = asked.map_or("USR2 --batch", |it| it.0);
+    slurm.sh(&format!("scancel --signal={signal} 1"));
+    batch.wait().assert_code(75);
+    assert_eq!(job.count("saved_tasks"), 20);
 }
 
 #[test]

@@ -4,6 +4,7 @@
 
 mod aligner;
 mod bounds;
+mod contig_ends;
 mod ffi;
 mod fm_index;
 mod hits;

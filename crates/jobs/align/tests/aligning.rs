@@ -488,6 +488,32 @@ fn a_read_that_overhangs_the_first_base_is_placed_whatever_lies_beyond() {
 }
 
 #[test]
+fn a_read_that_goes_on_as_the_next_contig_does_is_placed_where_most_of_it_lies() {
+    let letters = random(&mut Rng::with_seed(3), 3000);
+    let mut cases = Vec::new();
+    for (inside, across) in [(100, 1), (149, 1), (110, 9), (110, 40)] {
+        // The rest is from elsewhere, which is a worse place.
+        let rest = &letters[300..450 - inside - across];
+        for border in [1000, 2000] {
+            cases.push(([rest, &letters[border - across..border + inside]].concat(), border));
+            cases.push((
+                [&letters[border - inside..border + across], rest].concat(),
+                border - inside,
+            ));
+        }
+    }
+    let reads =
+        Vec::from_iter(cases.iter().flat_map(|it| [it.0.clone(), reverse_complement(&it.0)]));
+    let expected = Vec::from_iter(cases.iter().flat_map(|it| [Some(it.1 as u64); 2]));
+    for kind in [IndexKind::Fast, IndexKind::Compact, IndexKind::Lean] {
+        let index = open(&build(&Vec::from_iter(letters.chunks(1000)), kind), kind).unwrap();
+        let out = align(Aligner::new(&index, Simd::detect()), reads.iter(), None);
+        let starts = Vec::from_iter((0..reads.len()).map(|read| Some(out.get(read)?.start)));
+        assert_eq!(starts, expected, "{kind:?}");
+    }
+}
+
+#[test]
 fn chimeric_mates_on_two_contigs_are_no_proper_pair() {
     let rng = &mut Rng::with_seed(1);
     let contigs = [random(rng, 20_000), random(rng, 20_000)];

@@ -18,8 +18,6 @@ pub struct Aligner<'a> {
     masked: Box<ffi::Sequence>,
     options: sys::mb_opt_t,
     buffers: *mut sys::mb_tbuf_t,
-    /// The last bases of the genome's other strand, where the index's text ends.
-    text_end: Vec<u8>,
 }
 
 impl<'a> Aligner<'a> {
@@ -33,12 +31,9 @@ impl<'a> Aligner<'a> {
         };
         // We ask for the pairing ourselves.
         options.flag &= !u64::from(sys::MB_F_PE);
-        let mut first = Vec::new();
-        index.genome().fetch(0..index.genome().size().min(TILE as u64), &mut first);
-        let text_end = first.iter().rev().map(|base| b"TGCAN"[usize::from(code(base))]).collect();
         // SAFETY: The index owns its sequence.
         let masked = Box::new(unsafe { &*index.raw().sequence }.with_unknown_bases_of(masked));
-        Self { index, alt, masked, options, buffers, text_end }
+        Self { index, alt, masked, options, buffers }
     }
 
     /// Aligns `reads`. With an insert size, they are pairs, mate after mate. Each read that
@@ -51,8 +46,11 @@ impl<'a> Aligner<'a> {
     ) {
         let mut all = self.map(reads);
         for (read, hits) in reads.iter().zip(&mut all) {
-            if hits.as_slice().is_empty() && self.reaches_text_end(read) {
-                *hits = self.map_by_tiles(read);
+            if self.index.contig_ends().are_in(read.bases)
+                && let tiled = self.map_by_tiles(read)
+                && tiled.best_score() > hits.best_score()
+            {
+                *hits = tiled;
             }
         }
         let mates = if pairs.is_some() { 2 } else { 1 };
@@ -76,12 +74,6 @@ impl<'a> Aligner<'a> {
                     .for_each(|it| found(number, Hit { proper: it.proper && one == two, ..it }));
             }
         }
-    }
-
-    /// minibwa takes the text's end for one of the four bases. If a read goes on with that one, its
-    /// longest match leads to a wrong place, and it may have no other seed.
-    fn reaches_text_end(&self, read: &Query) -> bool {
-        read.bases.windows(TILE).any(|tile| tile == self.text_end)
     }
 
     /// The usual least scores are more than a read of 36 bases can have with two mismatches, or with
@@ -168,10 +160,11 @@ impl<'a> Aligner<'a> {
         });
         let tiles: Vec<_> = tiles.filter(|seed| seed.size > 0).collect();
 
-        let (mut options, mut count) = (self.options, 0);
+        let usual = self.options_for(is_short(read));
+        let (mut options, mut count) = (usual, 0);
         // SAFETY: The seeds are copied into the pool, where `mb_map_sai` frees them.
         let first = unsafe {
-            ffi::mb_opt_adap(&self.options, length(read), &mut options);
+            ffi::mb_opt_adap(&usual, length(read), &mut options);
             // Keep a chain that is much weaker than the one on the ALT contig.
             options.pri_ratio = 0.1;
             let items = ffi::kmalloc(self.pool(), size_of_val(&tiles[..]).max(1)).cast();

@@ -4,18 +4,23 @@
 //! 64-byte block across two cache lines. So we fill in its structs by hand. Our file is a
 //! [`Header`], the blocks of the Burrows-Wheeler transform, then the sampled suffix array.
 
-use std::{path::Path, ptr, sync::Arc};
+use std::{
+    path::Path,
+    ptr,
+    sync::{Arc, OnceLock},
+};
 
 use anyhow::{Context, Result, ensure};
 use minibwa_sys as sys;
 
-use super::{bounds, ffi, walks::Transform};
+use super::{bounds, contig_ends::ContigEnds, ffi, walks::Transform};
 use crate::{Genome, files, mapping::Mapping, with_suffix};
 
 /// An FM-index of both strands of a genome.
 pub struct FmIndex {
     raw: ffi::Index,
     genome: Arc<Genome>,
+    contig_ends: OnceLock<ContigEnds>,
     // What `raw` points at. A `Vec` or a mapping keeps its address when it is moved.
     _sequence: Vec<ffi::Sequence>,
     _contigs: Vec<ffi::Contig>,
@@ -78,6 +83,10 @@ impl FmIndex {
         &self.genome
     }
 
+    pub(super) fn contig_ends(&self) -> &ContigEnds {
+        self.contig_ends.get_or_init(|| ContigEnds::of(&self.genome))
+    }
+
     pub(super) fn raw(&self) -> &ffi::Index {
         &self.raw
     }
@@ -125,8 +134,14 @@ impl FmIndex {
             Box::into_raw(Box::new(Transform::new(bwt))).cast::<ffi::Bwt>()
         };
         let raw = ffi::Index { methylated: 0, sequence: sequence.as_ptr(), bwt };
-        let index =
-            Self { raw, genome, _sequence: sequence, _contigs: contigs, mappings: vec![file] };
+        let index = Self {
+            raw,
+            genome,
+            contig_ends: OnceLock::new(),
+            _sequence: sequence,
+            _contigs: contigs,
+            mappings: vec![file],
+        };
 
         // SAFETY: Only addresses are computed.
         let (theirs, ours) =

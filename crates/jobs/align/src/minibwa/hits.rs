@@ -21,6 +21,13 @@ impl Hits {
         unsafe { slice::from_raw_parts(self.first, self.count as usize) }
     }
 
+    /// That of the best alignment, if there is one.
+    pub fn best_score(&self) -> Option<i32> {
+        // SAFETY: A hit's `p` is null, or else its own allocation.
+        let alignments = self.as_slice().iter().filter_map(|hit| unsafe { hit.p.as_ref() });
+        alignments.map(|it| it.dp_max).max()
+    }
+
     /// Drops the hits that `keep` refuses, and what the others knew of their rivals.
     pub fn retain(&mut self, keep: impl Fn(&sys::mb_hit_t) -> bool) {
         let mut kept = 0;

@@ -32,3 +32,25 @@ the manifest, which no digest covers. With an older index, each launch reads the
 
 What follows from the reference alone is not added to the evidence's provenance, so evidence of 0.1.0 is still taken. It lacks the
 variants that 0.1.0 lost. Saved tasks do depend on it, so one sample's reads are never aligned in two ways.
+
+## A name is only a claim
+
+A phased assembly's `Chr01_hap1` was taken for an ALT contig, so a scaffold that resembled it took its reads. Yeast's tenth chromosome was haploid in a sample listed as `XY`. The job said nothing of either.
+
+| Option | Why not |
+| --- | --- |
+| Know only the names of human assemblies | Mouse and zebrafish have ALT contigs too |
+| Align each ALT contig to the rest | It needs the index, and minutes for GRCh38. A scaffold that is 97.5% alike would pass |
+| Take ALT contigs only if they are a minority | A Y from the other haplotype, `ChrY_hap2`, is one |
+| **Hold each name against the other names** | |
+
+A suffix counts if the name starts with that of a contig that is there, or has UCSC's whole form. A letter is a numeral if the ones before it are there too. No such rule is always right, so the index and the job say what they take, and `REF.fa.roles` overrules it.
+That is a file and not an option, so that all jobs of a reference agree, as with `.alt`. The evidence's provenance names only what it changes and evidence depends on: the mitochondrion, ALT contigs, and Y's masks.
+
+An index keeps what titles say, and d638dbd3's may have a tenth chromosome for X. Today's rules for titles only take roles away. So an old list that is empty stands, and otherwise the titles are read again.
+
+## Reads over a contig's end
+
+minibwa's seeds are longest matches in all contigs end to end, and it drops one that crosses a border. A read without a mismatch has no other, so a quarter of a draft assembly's ends lost the reference's allele: 295 reads to 849.
+A spacer between contigs would need a new index. To seed again every read without a hit would miss those whose overhang fits elsewhere, which get that worse place.
+So a read that has a contig's first or last 20 bases is also mapped from short seeds, and the better alignment is kept. That replaces a rule for the end of the whole text.

@@ -44,8 +44,12 @@ rough figure. No real contaminated genome has been tried.
 
 ## Sex
 X is compared with the autosomes only where there are reads, so that exomes and slices work. That overstates a
-low depth, and so would hide a man's halving. It is corrected as for reads that fall at random. Y is not used:
-in a woman, the few reads that land on it pile up, and look deep by this measure.
+low depth, and so would hide a man's halving. It is corrected as for reads that fall at random. In a woman, the few
+reads that land on Y pile up, and look deep by this measure. So Y was at first not used, and XXY passed for XX.
+
+Y now counts as present with 0.6 copies by its mean depth, and over a third of the autosomes' breadth. It counts as absent under 0.2 of either, but only if the
+autosomes are covered as chance would have it: a panel without `--targets` may have nothing on Y. These bounds are reasoned, and were tried on simulated reads only.
+XYY is not named, since repeats that the reference has collapsed make a real Y's mean depth too high to count by.
 
 ## In detail
 

@@ -27,12 +27,16 @@ process LOGSTEP_INDEX {
     """
     mkdir index
     cp -L "${fasta}" index/reference
-    # Nextflow stages a link to the FASTA file alone. Its list of ALT contigs lies beside some target of that.
-    source="${fasta}"
-    until [ -e "\$source.alt" ] || [ -L "\$source.alt" ] || [ ! -L "\$source" ]; do
-        source=\$(cd "\$(dirname "\$source")" && realpath -s "\$(readlink "\$source")")
+    # Nextflow stages a link to the FASTA file alone. Its lists of contigs lie beside some target of that.
+    for list in alt roles; do
+        source="${fasta}"
+        until [ -e "\$source.\$list" ] || [ -L "\$source.\$list" ] || [ ! -L "\$source" ]; do
+            source=\$(cd "\$(dirname "\$source")" && realpath -s "\$(readlink "\$source")")
+        done
+        if [ -e "\$source.\$list" ] || [ -L "\$source.\$list" ]; then
+            cp -L "\$source.\$list" "index/reference.\$list"
+        fi
     done
-    if [ -e "\$source.alt" ] || [ -L "\$source.alt" ]; then cp -L "\$source.alt" index/reference.alt; fi
     RAYON_NUM_THREADS=${cpus} logstep index index/reference
     """
 }

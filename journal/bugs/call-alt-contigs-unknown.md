@@ -6,7 +6,7 @@
 
 **Cause.** Only Ensembl's older names were known. A list overruled the names even where it lacked a contig. The module copied only the FASTA file. The provenance did not say which contigs were known by name.
 
-**Fix.** The newer names and titles are known, and count beside a list, unless that is empty (`index/alt.rs`). The module copies the list.
+**Fix.** The newer names and titles are known, and count beside a list, unless that is empty (`index/roles`). The module copies the list.
 The provenance has the set wherever it is not what 0.2.0 would have taken, so that release's evidence is refused just where it is wrong. The titles were rebuilt from public reports: the real files were not at hand.
 
 **Test.** `references::ensembls_and_gencodes_alt_contigs_cost_no_calls_even_if_a_list_lacks_them`, and `examples::the_nextflow_modules_scripts_work_and_a_second_attempt_finds_the_firsts_result`.

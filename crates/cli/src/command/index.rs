@@ -13,8 +13,9 @@ use logstep_genomics::index::{self, Progress};
 /// index that still fits, and is not damaged, is kept. Run it again after copying the folder, or each job will read the
 /// reference to make sure that it is the same.
 ///
-/// ALT contigs are those listed in REF.fa.alt, as for bwa, or else those that are named so. Each
-/// job reads that file afresh, so it needs no new index.
+/// It ends by saying which contigs it takes for X, Y, the mitochondrion and ALT contigs. To overrule
+/// that, write a contig's name and X, Y, MT, ALT or none on each line of REF.fa.roles. REF.fa.alt
+/// may also list ALT contigs, as for bwa. Each job reads both afresh, so they need no new index.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  logstep index cohort/ref.fa")]
 pub struct Args {
@@ -83,6 +84,10 @@ impl Args {
         )?;
         let (bases, index) = (manifest.bases, size(manifest.file_bytes.iter().sum()));
         print_line(&format!("{reference} is indexed: {bases} bases, in an index of {index}"));
+        print_line(&match manifest.describe_roles(&self.reference) {
+            Ok(roles) => roles,
+            Err(error) => format!("logstep: warning: a job would be refused: {error:#}"),
+        });
         Ok(ExitCode::SUCCESS)
     }
 }

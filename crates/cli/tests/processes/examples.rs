@@ -193,7 +193,9 @@ fn the_nextflow_modules_scripts_work_and_a_second_attempt_finds_the_firsts_resul
     let job = Job::new();
     job.sh("logstep simulate --output c --patients 1 --genome-size 50000 --depth 10");
     job.sh("gzip c/ref.fa; echo some_alt >c/ref.fa.gz.alt; ln -s c/ref.fa.gz staged");
+    job.write("staged.roles", "chr1 none\n");
     job.sh(&format!("fasta=staged cpus=2; {index}"));
+    assert_eq!(job.sh("cat index/reference.roles"), "chr1 none\n");
     assert_eq!(job.sh("cat index/reference.alt"), "some_alt\n");
     let attempt = |folder| {
         job.sh(&format!(

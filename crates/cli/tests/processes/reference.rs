@@ -39,6 +39,39 @@ fn alt_contigs_are_known_by_name_or_by_a_list_and_a_finished_job_notices_a_new_o
 }
 
 #[test]
+fn the_index_and_the_job_say_which_contigs_have_roles_and_a_change_is_never_mixed_in() {
+    let call = "logstep call --reference ref.fa --samples samples.csv";
+    let job = Job::new().args(call.split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 5
+        for it in chrX chr1_cox_hap2 Chr09_hap1; do
+            printf '>%s\\n' $it; sed -n 2,9p ref.fa | tr -d '\\n' | fold -w 1 | shuf | paste -sd ''
+        done >more; cat more >>ref.fa");
+    let roles = "has chrX for X, no contig for Y, no contig for the mitochondrion, and chr1_cox_hap2 for ALT";
+    let indexed = job.sh("logstep index ref.fa 2>&1");
+    let run = job.run("--nodes 1");
+    run.assert_success();
+    for said in [&indexed, &run.stderr] {
+        assert!(
+            [roles, "Chr09_hap1 cannot be", "ref.fa.roles"].iter().all(|it| said.contains(it)),
+            "{said}"
+        );
+    }
+    job.sh("mv out first; rm -r out.state");
+
+    // X decides only how the evidence is genotyped, but the mitochondrion and ALT contigs how it is made.
+    job.write("ref.fa.roles", "chrX none\n");
+    assert!(job.sh("logstep index ref.fa 2>&1").contains("has no contig for X"));
+    job.run("--nodes 1 --reuse first").assert_success();
+    job.write("ref.fa.roles", "");
+    job.run("--nodes 1 --reuse first").assert_refused(&["choice of X and Y"]);
+    for (line, why) in [("Chr09_hap1 MT", "mitochondrion"), ("chr1_cox_hap2 none", "ALT contigs")] {
+        job.reset();
+        job.write("ref.fa.roles", line);
+        job.run("--nodes 1 --reuse first").assert_refused(&["run from scratch", why]);
+    }
+}
+
+#[test]
 fn single_reads_with_no_end_block_need_the_users_word_and_warnings_come_once() {
     let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
     job.sh("logstep simulate --output . --patients 1 --genome-size 40k && logstep index ref.fa &&

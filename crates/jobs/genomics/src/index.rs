@@ -3,7 +3,6 @@
 //! A manifest, written last, vouches for the aligner's files and says what they were made from.
 //! It has their checksums, which the engine checks as it loads them.
 
-mod alt;
 mod dictionary;
 mod fasta;
 mod roles;
@@ -29,10 +28,10 @@ use logstep_io::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use self::roles::Titles;
 pub(crate) use self::{
-    alt::{Unlisted, read_alt_contigs},
     dictionary::Dictionary,
-    roles::{Role, Roles},
+    roles::{Cast, Role, Roles, Unlisted},
 };
 
 /// What an index was made from.
@@ -57,9 +56,12 @@ pub struct Manifest {
     pub contigs: usize,
     /// The number of bases.
     pub bases: u64,
-    /// What the contigs' titles say. Releases up to 0.2.0 knew fewer titles, and kept them under `roles`.
-    #[serde(default, rename = "roles_by_title")]
-    roles: Option<Roles>,
+    /// What the contigs' titles say. Earlier releases read them otherwise, and kept that under other keys.
+    #[serde(default, rename = "roles_in_titles")]
+    titles: Option<Titles>,
+    /// What d638dbd3 made of the titles. Some of that may be wrong, but it has overlooked nothing.
+    #[serde(default, skip_serializing)]
+    roles_by_title: Option<Cast>,
 }
 
 /// What [`build_with`] tells of its work.
@@ -102,8 +104,11 @@ pub fn build_with(
         None => None,
     };
     if let Some(old) = existing {
-        let new =
-            Manifest { reference: stamp.into(), roles: Some(old.roles(reference)?), ..old.clone() };
+        let new = Manifest {
+            reference: stamp.into(),
+            titles: Some(old.titles(reference)?),
+            ..old.clone()
+        };
         // This only spares later jobs from reading the reference, so the folder may be read-only.
         if new != old
             && let Ok(scratch) = scratch
@@ -194,9 +199,26 @@ pub(crate) fn remedy(reference: &Path) -> String {
 }
 
 impl Manifest {
+    /// Those of the contigs of `reference`, which has this `genome`.
+    pub(crate) fn roles(&self, reference: &Path, genome: &Genome) -> Result<Roles> {
+        Roles::read(reference, genome, &self.titles(reference)?)
+    }
+
+    /// Says which contigs of `reference` a job would take for X, Y, the mitochondrion and ALT contigs.
+    pub fn describe_roles(&self, reference: &Path) -> Result<String> {
+        let genome = Genome::open(reference)?;
+        Ok(self.roles(reference, &genome)?.summary(reference, &genome))
+    }
+
     /// What the titles in `reference` say. If it has not kept them, they are read.
-    pub(crate) fn roles(&self, reference: &Path) -> Result<Roles> {
-        self.roles.clone().map_or_else(|| fasta::roles(reference), Ok)
+    fn titles(&self, reference: &Path) -> Result<Titles> {
+        match &self.titles {
+            Some(titles) => Ok(titles.clone()),
+            None if self.roles_by_title.as_ref().is_some_and(Cast::is_empty) => {
+                Ok(Titles::default())
+            }
+            None => fasta::titles(reference),
+        }
     }
 
     /// What each file of the index beside `reference` must hold.
@@ -288,7 +310,7 @@ fn write_files(
     prefix: &Path,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Manifest> {
-    let (genome, roles) = fasta::load(reference)?;
+    let (genome, titles) = fasta::load(reference)?;
     let (contigs, bases) = (genome.lengths().len(), genome.lengths().iter().sum());
     let kind = builder::possible_kind(bases, kind);
     progress(Progress::Sized { bases, kind });
@@ -342,7 +364,8 @@ fn write_files(
         layout_checksum,
         contigs,
         bases,
-        roles: Some(roles),
+        titles: Some(titles),
+        roles_by_title: None,
     })
 }
 

@@ -152,6 +152,10 @@ impl Study {
         if parents.iter().any(|it| !it.is_empty()) {
             settings.push(Setting::new("--ped", digest(&parents)?).for_last_reduce());
         }
+        settings.extend(self.karyotype.chosen_sex_chromosomes.clone().map(|names| {
+            Setting::new("the choice of X and Y in the reference's .roles file", names)
+                .for_last_reduce()
+        }));
         Ok(settings)
     }
 
@@ -161,7 +165,7 @@ impl Study {
     /// These mostly follow from the reference, which the provenance names already.
     pub fn shun_second_copies(&mut self, unlisted: Unlisted) -> Result<Option<Input>> {
         let on_y = &self.karyotype.par_on_y;
-        if self.karyotype.owes_par_on_y && !par::is_empty(on_y) {
+        if self.karyotype.owes_par_on_y {
             self.provenance.insert("Y's copy of --par".into(), describe(on_y)?);
         }
         if !unlisted.is_implied {

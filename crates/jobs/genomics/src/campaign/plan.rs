@@ -29,7 +29,7 @@ pub fn make(
     saved: Option<&[u8]>,
 ) -> Result<Plan> {
     let folders = Folders::new(crate::sheet::folder_of(sheet));
-    let (mut plan, sheet, study) = without_sources(reference, sheet, options, warn)?;
+    let (mut plan, sheet, study) = without_sources(reference, sheet, options, say)?;
     // A CRAM file would pass the wrong libraries on.
     if options.cram || !options.keep_duplicates {
         check_top_ups(&sheet, &folders)?;
@@ -149,28 +149,30 @@ pub fn by_output(
     if Catalogue::is_gone(output)? {
         return Ok(None);
     }
-    let (plan, sheet, study) = without_sources(reference, sheet, options, warn)?;
+    let (plan, sheet, study) = without_sources(reference, sheet, options, say)?;
     finished::check_samples((&sheet, &study), options, output, folders)?;
     Ok(Some(plan))
 }
 
-fn warn(warning: &str) {
-    logstep_api::print_line(&format!("logstep: warning: {warning}"));
+fn say(line: &str) {
+    logstep_api::print_line(&format!("logstep: {line}"));
 }
 
 pub fn without_sources(
     reference: &Path,
     sheet: &Path,
     options: &Options,
-    warn: fn(&str),
+    say: fn(&str),
 ) -> Result<(Plan, Sheet, Study)> {
     let manifest = index::check(reference)?;
     let named = [reference, sheet].map(Path::to_owned);
     let sheet = Sheet::read(sheet)?;
-    let (genome, mut roles) = (Genome::open(reference)?, manifest.roles(reference)?);
-    let (listed, unlisted) = index::read_alt_contigs(reference, &genome, &mut roles)?;
+    let genome = Genome::open(reference)?;
+    let roles = manifest.roles(reference, &genome)?;
+    say(&roles.summary(reference, &genome));
     let (mut study, warnings) = Study::new(&sheet, &genome, &roles, options)?;
-    warnings.iter().for_each(|warning| warn(warning));
+    let warnings = roles.warning(reference, &genome).into_iter().chain(warnings);
+    warnings.for_each(|warning| say(&format!("warning: {warning}")));
 
     if let Some(odd) = sheet.samples.iter().find(|name| options.gvcf && name.contains('/')) {
         anyhow::bail!("--gvcf cannot name a file for sample {odd:?}: rename it in the sheet");
@@ -179,10 +181,11 @@ pub fn without_sources(
         cram::describe_files(&sheet, options.cram_version, &mut study)?;
     }
 
-    (study.index_kind, study.alt_contigs) = (manifest.kind(), listed);
+    (study.index_kind, study.alt_contigs) = (manifest.kind(), roles.listed.clone());
     let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
+    inputs.extend(study.karyotype.chosen_mitochondrion(&genome));
     study.provenance = provenance(&inputs, &study, options)?;
-    let second_copies = study.shun_second_copies(unlisted)?;
+    let second_copies = study.shun_second_copies(roles.unlisted(&genome))?;
     let novelties = super::novelties::of(&study, second_copies.as_ref());
     inputs.extend(second_copies);
 

@@ -10,25 +10,25 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_align::builder::GenomeWriter;
 use logstep_compressed::{Reader, binary_format};
 
-use super::Roles;
+use super::Titles;
 
 /// Packs a plain or gzipped FASTA file.
-pub fn load(path: &Path) -> Result<(GenomeWriter, Roles)> {
+pub fn load(path: &Path) -> Result<(GenomeWriter, Titles)> {
     let file = open(path).with_context(|| format!("cannot read {}", path.display()))?;
     read(file).with_context(|| format!("{} is not a usable FASTA file", path.display()))
 }
 
 /// What the titles say of a file that has been found sound.
-pub fn roles(path: &Path) -> Result<Roles> {
+pub fn titles(path: &Path) -> Result<Titles> {
     let read = || {
-        let (mut file, mut roles, mut number) = (open(path)?, Roles::default(), 0);
+        let (mut file, mut titles, mut number) = (open(path)?, Titles::default(), 0);
         while file.skip_until(b'>')? > 0 {
             let mut title = Vec::new();
             file.by_ref().take(PIECE_BYTES).read_until(b'\n', &mut title)?;
-            roles.note(number, title.trim_ascii_end());
+            titles.note(number, title.trim_ascii_end());
             number += 1;
         }
-        anyhow::Ok(roles)
+        anyhow::Ok(titles)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
 }
@@ -48,12 +48,12 @@ pub fn open(path: &Path) -> Result<impl BufRead> {
     Ok(file.into_stream())
 }
 
-fn read(mut file: impl BufRead) -> Result<(GenomeWriter, Roles)> {
+fn read(mut file: impl BufRead) -> Result<(GenomeWriter, Titles)> {
     if let Some(format) = binary_format(file.fill_buf()?) {
         bail!("it is in {format} format: give plain text, gzip or zstd");
     }
     let (mut genome, mut names, mut seen) = (GenomeWriter::default(), Vec::new(), HashSet::new());
-    let (mut buffer, mut number, mut roles) = (Vec::new(), 0u64, Roles::default());
+    let (mut buffer, mut number, mut titles) = (Vec::new(), 0u64, Titles::default());
     let (mut starts_line, mut follows_space) = (true, false);
     while file.by_ref().take(PIECE_BYTES).read_until(b'\n', &mut buffer)? > 0 {
         number += u64::from(starts_line);
@@ -66,7 +66,7 @@ fn read(mut file: impl BufRead) -> Result<(GenomeWriter, Roles)> {
             ensure!(fits_vcf(&name), "line {number}: a VCF cannot name a contig `{name}`");
             ensure!(seen.insert(name.clone()), "line {number}: a second contig is named {name}");
             genome.start_contig(name.as_bytes());
-            roles.note(names.len(), title);
+            titles.note(names.len(), title);
             names.push(name);
         } else if !line.is_empty() {
             ensure!(!names.is_empty(), "it does not start with a `>` line");
@@ -87,7 +87,7 @@ fn read(mut file: impl BufRead) -> Result<(GenomeWriter, Roles)> {
             "contig {name} has {bases} bases, and BCF and CRAM allow {LONGEST_CONTIG}: split it"
         );
     }
-    Ok((genome, roles))
+    Ok((genome, titles))
 }
 
 fn fits_vcf(name: &str) -> bool {

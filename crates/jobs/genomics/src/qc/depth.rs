@@ -1,5 +1,6 @@
-//! The breadth of a sample's coverage, and its sex as the depth of X shows it.
+//! The breadth of a sample's coverage, and its sex chromosomes as their depths show them.
 
+use derive_more::Display;
 use logstep_align::Genome;
 use serde::{Deserialize, Serialize};
 
@@ -7,7 +8,7 @@ use crate::{
     evidence::Evidence,
     grid::WINDOW,
     sheet::Sex,
-    study::{Chromosomes, Study},
+    study::{Chromosomes, Study, Territory},
 };
 
 /// Sums over the targets, before thinning.
@@ -28,6 +29,19 @@ pub struct Covered {
     /// The reads that start in their windows.
     arrivals: u64,
 }
+
+/// The sex chromosomes that a sample seems to have.
+#[derive(Clone, Copy, Display, PartialEq, Eq)]
+pub enum InferredSex {
+    /// One that a sheet can give.
+    Usual(Sex),
+    #[display("XXY")]
+    Xxy,
+    X0,
+}
+
+/// It takes so many reads to tell one copy of a chromosome from two, or from none.
+const TELLING_READS: u64 = 200;
 
 impl Depths {
     pub fn add(&mut self, origin: u64, evidence: &Evidence, study: &Study, genome: &Genome) {
@@ -63,16 +77,37 @@ impl Depths {
         autosomes.bases as f64 / autosomes.positions.max(1) as f64
     }
 
-    /// A man's X is half as deep as his autosomes. Between the two, or with few reads, it is unknown.
-    pub fn sex(&self) -> Sex {
+    /// One X is half as deep as the autosomes. Between that and two, or with few reads, it is unknown.
+    pub fn sex(&self, territory: &Territory) -> InferredSex {
         let [autosomes, x, _] = &self.of;
-        if [x, autosomes].iter().any(|it| it.arrivals < 200) || autosomes.depth() < 0.5 {
-            return Sex::Unknown;
+        if [x, autosomes].iter().any(|it| it.arrivals < TELLING_READS) || autosomes.depth() < 0.5 {
+            return InferredSex::Usual(Sex::Unknown);
         }
-        match x.depth() / autosomes.depth() {
-            0.3..0.7 => Sex::Male,
-            0.8..1.4 => Sex::Female,
-            _ => Sex::Unknown,
+        match (x.depth() / autosomes.depth(), self.has_y(territory)) {
+            (0.3..0.7, Some(false)) => InferredSex::X0,
+            (0.3..0.7, _) => InferredSex::Usual(Sex::Male),
+            (0.8..1.4, Some(true)) => InferredSex::Xxy,
+            (0.8..1.4, _) => InferredSex::Usual(Sex::Female),
+            _ => InferredSex::Usual(Sex::Unknown),
+        }
+    }
+
+    /// Whether the sample has a Y, if that can be told. Without one, a few reads still pile up on Y's
+    /// repeats, so its breadth counts as well as its depth.
+    fn has_y(&self, territory: &Territory) -> Option<bool> {
+        let ([autosomes, _, y], [all_autosomes, _, all_y]) = (&self.of, territory.of);
+        let share = all_y as f64 / all_autosomes.max(1) as f64;
+        if share * autosomes.arrivals as f64 / 2.0 < TELLING_READS as f64 {
+            return None;
+        }
+        let copies = 2.0 * y.bases as f64 / (share * autosomes.bases as f64);
+        let breadth = y.positions as f64 / (share * autosomes.positions as f64);
+        // A panel that comes without its targets may just have none on Y.
+        let by_chance = all_autosomes as f64 * (1.0 - libm::exp(-autosomes.depth()));
+        let is_whole = autosomes.positions as f64 >= 0.7 * by_chance;
+        match copies >= 0.6 && breadth >= 0.35 {
+            true => Some(true),
+            false => (is_whole && (copies < 0.2 || breadth < 0.2)).then_some(false),
         }
     }
 }

@@ -1,10 +1,7 @@
 //! One sample's row of `qc.tsv`.
 
-use super::{Profile, genotypes::GenotypeCounts, pairs::PairCounts};
-use crate::{
-    sheet::Sex,
-    study::{Chromosomes, Territory},
-};
+use super::{Profile, depth::InferredSex, genotypes::GenotypeCounts, pairs::PairCounts};
+use crate::study::{Chromosomes, Territory};
 
 /// Shares are from 0 to 1. A figure that cannot be had is NaN.
 pub struct Metrics {
@@ -21,7 +18,7 @@ pub struct Metrics {
     pub filtered_variants: u64,
     pub ts_tv: f64,
     pub het_hom: f64,
-    pub inferred_sex: Sex,
+    pub inferred_sex: InferredSex,
     pub contamination: f64,
     pub contamination_is_certain: bool,
 }
@@ -46,7 +43,7 @@ impl Metrics {
             filtered_variants: counts.filtered,
             ts_tv: ratio(counts.transitions, counts.transversions),
             het_hom: ratio(counts.heterozygous, counts.homozygous),
-            inferred_sex: depths.sex(),
+            inferred_sex: depths.sex(territory),
             contamination: counts.contamination.estimate().unwrap_or(f64::NAN),
             contamination_is_certain: counts.contamination.is_certain(),
         }

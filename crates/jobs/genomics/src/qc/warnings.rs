@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use super::{
     Profile,
+    depth::InferredSex,
     kinship::{FIRST_DEGREE, Kinships, Pair, SAME_PERSON},
     metrics::Metrics,
 };
@@ -145,15 +146,33 @@ pub fn of_one((sample, metrics): (&Sample, &Metrics)) -> Vec<Warning> {
             format!("contamination: about {share:.1}% of its reads are another person's"),
         );
     }
-    if ![sample.sex, inferred_sex].contains(&Sex::Unknown) && sample.sex != inferred_sex {
-        let message = format!(
-            "the sheet gives its sex as {}, but the depth of its X is that of {inferred_sex}. Its \
-             ploidy follows the sheet",
-            sample.sex
-        );
-        warn("sex_mismatch", message);
-    }
+    warnings.extend(of_sex(sample.sex, inferred_sex));
     warnings
+}
+
+fn of_sex(listed: Sex, inferred: InferredSex) -> Option<Warning> {
+    let (finding, fitting, ploidy) = match inferred {
+        InferredSex::Usual(sex) => {
+            let message = format!(
+                "the sheet gives its sex as {listed}, but the depth of its X is that of {sex}. Its \
+                 ploidy follows the sheet"
+            );
+            let differs = sex != listed && ![sex, listed].contains(&Sex::Unknown);
+            return differs.then(|| Warning { label: "sex_mismatch".into(), message });
+        }
+        InferredSex::Xxy => ("two X and a Y", Sex::Unknown, "X diploid and Y haploid"),
+        InferredSex::X0 => {
+            ("one X and no Y, as also in a man who has lost it", Sex::Male, "X haploid")
+        }
+    };
+    let advice = match listed == fitting {
+        true => format!("The sheet's {listed} makes {ploidy}, which fits"),
+        false => format!(
+            "Its ploidy follows the sheet's {listed}: write {fitting} there to have {ploidy}"
+        ),
+    };
+    let message = format!("its depths are those of {inferred}: {finding}. {advice}");
+    Some(Warning { label: format!("sex_chromosomes:{inferred}"), message })
 }
 
 fn of_identity(Sample { name, patient, .. }: &Sample, kinship: f64) -> Warning {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::Result;
 use logstep_align::{Contig, Genome};
+use logstep_api::Input;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -12,7 +13,7 @@ use super::{
     par::{self, Par},
 };
 use crate::{
-    index::{Role, Roles},
+    index::{Cast, Role, Roles},
     sheet::Sex,
 };
 
@@ -26,9 +27,14 @@ pub struct Karyotype {
     /// Y's copies of them, unless those are masked. Only the planner needs them.
     #[serde(skip)]
     pub(super) par_on_y: Intervals,
-    /// Whether it took `--par` to find those.
+    /// Whether `--par` or the user's choice of X and Y has changed those.
     #[serde(skip)]
     pub(super) owes_par_on_y: bool,
+    /// The names of X and Y, if the user has overruled either.
+    #[serde(skip)]
+    pub(super) chosen_sex_chromosomes: Option<String>,
+    #[serde(skip)]
+    is_mitochondrion_chosen: bool,
     mitochondrion: Range<u64>,
     /// Without scaffolds, decoys and ALT contigs.
     autosomes: Intervals,
@@ -69,11 +75,11 @@ impl Karyotype {
         par: Option<&[Feature]>,
         sexes: &[Sex],
     ) -> Result<(Self, Vec<String>)> {
-        let find = |role| roles.chromosome(genome, role);
-        let (x, y, mitochondrion) = (find(Role::X)?, find(Role::Y)?, find(Role::Mitochondrion)?);
+        let [x, y, mitochondrion] =
+            [Role::X, Role::Y, Role::Mitochondrion].map(|it| roles.taken.chromosome(genome, it));
         let is_on = |line: &Feature, role, chromosome: &Range<u64>| {
             let name = line.contig.as_bytes();
-            Role::of_name(name) == Some(role)
+            Role::of_name(name) == Some(role) && genome.contigs().all(|it| it.name != name)
                 || !chromosome.is_empty() && name == genome.contig_at(chromosome.start).name
         };
         let lines = || par.into_iter().flatten();
@@ -88,17 +94,22 @@ impl Karyotype {
             .map(|it| format!("--par has lines that are no stretch of X or Y, such as {it}"));
         let given = Par { on_x: given(Role::X, &x), on_y: given(Role::Y, &y) };
         let by_reference = Par::find(genome, &x, &y, Par::default());
-        let owes_par_on_y = par::is_empty(&by_reference.on_y) && !par::is_empty(&given.on_x);
+        let is_overruled = [Role::X, Role::Y].into_iter().any(|it| roles.overrules(genome, it));
+        let usual_on_y = match [Role::X, Role::Y].map(|it| roles.inferred.chromosome(genome, it)) {
+            [x, y] if is_overruled => Par::find(genome, &x, &y, Par::default()).on_y,
+            _ => by_reference.on_y.iter().collect(),
+        };
+        let needs_given = par::is_empty(&by_reference.on_y) && !par::is_empty(&given.on_x);
         let Par { on_x, on_y } = match par {
             None => by_reference,
-            Some(_) if owes_par_on_y => Par::find(genome, &x, &y, given),
+            Some(_) if needs_given => Par::find(genome, &x, &y, given),
             Some(_) => Par { on_x: given.on_x, ..by_reference },
         };
 
         let doubt = match par {
             _ if x.is_empty() => sexes.iter().any(|&sex| sex != Sex::Unknown).then(|| {
                 "the sheet gives sexes, but no X chromosome is found in the reference, so all but \
-                 Y and the mitochondrion is diploid in everyone. If it has one, name that X or chrX"
+                 Y and the mitochondrion is diploid in everyone. If it has one, name that in its .roles file"
                     .into()
             }),
             _ if !par::is_empty(&on_x) || !sexes.contains(&Sex::Male) => None,
@@ -112,11 +123,26 @@ impl Karyotype {
                 x.end - x.start
             )),
         };
-        let autosomes = autosomes(genome, roles);
-        Ok((
-            Self { x, par: on_x, y, par_on_y: on_y, owes_par_on_y, mitochondrion, autosomes },
-            doubt.into_iter().chain(unused).collect(),
-        ))
+        let names = || [&x, &y].map(|it| name_of(genome, it)).join(" and ");
+        let karyotype = Self {
+            owes_par_on_y: !on_y.iter().eq(usual_on_y.iter()),
+            chosen_sex_chromosomes: is_overruled.then(names),
+            is_mitochondrion_chosen: roles.overrules(genome, Role::Mitochondrion),
+            autosomes: autosomes(genome, &roles.taken),
+            par: on_x,
+            par_on_y: on_y,
+            x,
+            y,
+            mitochondrion,
+        };
+        Ok((karyotype, doubt.into_iter().chain(unused).collect()))
+    }
+
+    /// The mitochondrion's reads are weighed otherwise. So evidence depends on the user's choice of one, if there is any.
+    pub fn chosen_mitochondrion(&self, genome: &Genome) -> Option<Input> {
+        let name = "the choice of a mitochondrion in the reference's .roles file";
+        let chosen = || Input::of_all_tasks(name, name_of(genome, &self.mitochondrion));
+        self.is_mitochondrion_chosen.then(chosen)
     }
 
     /// Cuts a span of one contig where its inheritance changes.
@@ -153,17 +179,24 @@ impl Karyotype {
     }
 }
 
-/// The contigs that have a number for a name. If none has, those without a role that are not tiny.
-fn autosomes(genome: &Genome, roles: &Roles) -> Intervals {
+fn name_of(genome: &Genome, chromosome: &Range<u64>) -> String {
+    match chromosome.is_empty() {
+        true => "no contig".into(),
+        false => genome.contig_at(chromosome.start).name.escape_ascii().to_string(),
+    }
+}
+
+/// Of the contigs without a role, those that have a number for a name. If none has, those that are not tiny.
+fn autosomes(genome: &Genome, cast: &Cast) -> Intervals {
+    let others = Intervals::from_iter(cast.spans(genome, |_| true));
     let is_numbered = |contig: &Contig| {
         let name = contig.name.to_ascii_lowercase();
         name.strip_prefix(b"chr").unwrap_or(&name).iter().all(u8::is_ascii_digit)
+            && !others.contains(contig.span.start)
     };
     if genome.contigs().any(|contig| is_numbered(&contig)) {
         return genome.contigs().filter(is_numbered).map(|contig| contig.span).collect();
     }
-    let others = [Role::X, Role::Y, Role::Mitochondrion, Role::Alt, Role::GrcAlt];
-    let others: Intervals = others.into_iter().flat_map(|it| roles.spans(genome, it)).collect();
     let spans = || genome.contigs().map(|it| it.span).filter(|it| !others.contains(it.start));
     let longest = spans().map(|span| span.end - span.start).max().unwrap_or(0);
     spans().filter(|span| 20 * (span.end - span.start) >= longest).collect()

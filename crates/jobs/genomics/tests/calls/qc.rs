@@ -64,6 +64,38 @@ fn depth_and_breadth_are_over_the_targets_or_the_known_bases() {
 }
 
 #[test]
+fn xxy_and_x0_are_named_whatever_the_sheet_says() {
+    let mut cohort = Cohort::with_names(&["1", "X", "Y"], &[20_000, 30_000, 40_000], &[]);
+    let rng = &mut Rng::with_seed(1);
+    let [autosome, x, y, repeat] = [0..20_000, 20_000..30_000, 30_000..40_000, 35_000..35_500]
+        .map(|span| [cohort.chromosome(span, &[])]);
+    let samples = [
+        ("man", [1, 1], "XY", ""),
+        ("woman", [2, 0], "XX", ""),
+        ("man_xxy", [2, 1], "XXY", "sex_chromosomes:XXY"),
+        ("woman_xxy", [2, 1], "XXY", "sex_chromosomes:XXY"),
+        ("woman_x0", [1, 0], "X0", "sex_chromosomes:X0"),
+        ("unknown_x0", [1, 0], "X0", "sex_chromosomes:X0"),
+    ];
+    for (sample, [of_x, of_y], ..) in samples {
+        sequence(&mut cohort, sample, &autosome, 20.0, rng);
+        sequence(&mut cohort, sample, &x, 10.0 * f64::from(of_x), rng);
+        sequence(&mut cohort, sample, &y, 10.0 * f64::from(of_y), rng);
+        // Without a Y, some reads still pile up on its repeats.
+        sequence(&mut cohort, sample, &repeat, 150.0, rng);
+    }
+    // A panel that has nothing on Y says nothing of it.
+    sequence(&mut cohort, "man_panel", &[autosome[0][..4000].to_owned()], 20.0, rng);
+    sequence(&mut cohort, "man_panel", &[x[0][..4000].to_owned()], 10.0, rng);
+    cohort.call(Builtin, "");
+    let table = table(&cohort);
+    for (sample, _, sex, warning) in samples.into_iter().chain([("man_panel", [1, 1], "XY", "")]) {
+        let row = &table[sample];
+        assert_eq!([&row["inferred_sex"], &row["warnings"]], [sex, warning], "{sample}");
+    }
+}
+
+#[test]
 fn contamination_a_wrong_sex_and_a_person_sequenced_twice_are_noticed() {
     let (mut cohort, rng) =
         (Cohort::with_names(&["1", "X"], &[30_000, 35_000], &[]), &mut Rng::with_seed(3));

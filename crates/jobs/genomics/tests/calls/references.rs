@@ -144,6 +144,67 @@ fn a_second_mitochondrion_is_refused_until_one_is_listed_as_an_alt_contig() {
 }
 
 #[test]
+fn the_chromosomes_of_a_phased_assembly_are_no_alt_contigs() {
+    let plain = Cohort::new(&[3000], &[]);
+    let alike = plain
+        .chromosome(1000..2000, &Vec::from_iter((1020..2000).step_by(40).map(|at| plain.snp(at))));
+    let mut cohort =
+        Cohort::with_names(&["Chr01_hap1", "scaffold_3"], &[3000, 5000], &[(3500, &alike)]);
+    cohort.tile("a", 500..2500, &[plain.snp(1500 + 10)]);
+    for kind in [IndexKind::Fast, IndexKind::Lean] {
+        index::build_with(&cohort.path("ref.fa"), kind, &mut |_| ()).unwrap();
+        assert_eq!(passing(&cohort, ""), ["Chr01_hap1 1511 1/1"], "{kind:?}");
+    }
+}
+
+#[test]
+fn a_tenth_chromosome_is_diploid_in_men_even_if_an_earlier_index_took_it_for_x() {
+    let titles =
+        ["NC_001141.2 yeast chromosome IX, complete", "NC_001142.9 yeast chromosome X, complete"];
+    for (names, expected) in
+        [(["chrIX", "chrX"], "chrX 1501 1/1"), (titles, "NC_001142.9 1501 1/1")]
+    {
+        let mut cohort = Cohort::with_names(&names, &[3000, 6000], &[]);
+        cohort.tile("man", 4000..5000, &[cohort.snp(4500)]);
+        assert_eq!(passing(&cohort, ""), [expected]);
+
+        let manifest = fs::read_to_string(cohort.path("ref.fa.logstep")).unwrap();
+        let earlier = r#""roles_by_title": { "1": "X" }, "unknown""#;
+        let manifest = manifest.replace(r#""roles_in_titles""#, earlier);
+        assert!(manifest.contains(earlier));
+        fs::write(cohort.path("ref.fa.logstep"), manifest).unwrap();
+        assert_eq!(passing(&cohort, ""), [expected]);
+    }
+}
+
+#[test]
+fn the_user_has_the_last_word_on_roles() {
+    let plain = Cohort::new(&[3000], &[]);
+    let (names, ends) = (["chrX", "chr23", "ring", "copy"], [3000, 6000, 9000, 12_000]);
+    let mut cohort = Cohort::with_names(&names, &ends, &[(9000, &plain.genome)]);
+    for at in [1500, 4500, 7500] {
+        cohort.tile("man", at - 500..at + 500, &[cohort.snp(at)]);
+    }
+    assert_eq!(passing(&cohort, ""), ["chr23 1501 1/1", "ring 1501 1/1"]);
+    let roles = cohort.path("ref.fa.roles");
+    fs::write(&roles, "\u{feff}# ours\r\nchr23\tx\r\n\r\nring MT\r\ncopy,ALT").unwrap();
+    assert_eq!(passing(&cohort, ""), ["chrX 1501 1/1", "chr23 1501 1", "ring 1501 1"]);
+
+    let campaign =
+        Campaign::new(cohort.path("ref.fa"), cohort.path("samples.csv"), Options::default());
+    for (text, why) in [
+        ("chr24 X", "line 1: the reference has no contig chr24"),
+        ("chr23 X\nring", "line 2: it must have"),
+        ("chr23 X\nchr23 Y", "another role already"),
+        ("chr23 X\nring X", "chr23 and ring would both be X"),
+    ] {
+        fs::write(&roles, text).unwrap();
+        let refusal = format!("{:#}", campaign.plan().unwrap_err());
+        assert!(refusal.contains(why) && refusal.contains("ref.fa.roles"), "{refusal}");
+    }
+}
+
+#[test]
 fn a_gvcf_has_the_references_own_bases_where_y_is_masked() {
     let cohort = with_unmasked_y(&[]);
     cohort.call(Builtin, "--gvcf");

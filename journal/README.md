@@ -107,6 +107,7 @@ a MooseFS file server on one machine.
 - [Parsing, packing and BAM input](parsing-and-packing.md): reads used where they lie, and masks that were not one instruction.
 - [An inflater of our own](inflater.md): lanes that synchronise themselves.
 - [Many cores inflate one gzip file](parallel-inflating.md): placeholders, and a checksum of text that is not yet known.
+- [Inputs as people have them](inputs-as-people-have-them.md): soft-clipped primers, unused read groups, UMIs in names, and empty cells.
 - [BAM and CRAM as input](bam-input.md): mates brought together in bounded memory.
 
 ## Measurements

@@ -28,6 +28,20 @@ A CRAM record names its read group by its place in the header, and a region's re
 
 Only the last was built. A sample of one file needs no numbers, so its header is not read then, and its listing is as it was.
 
+## The library that logstep makes up
+
+Picard and GATK insist on an `LB`, so reads without a library get the sample's name. Read back, that was a library like any other, and a top-up without one was parted from it: a depth of 61.0 for 30.5.
+
+| Option | Why not |
+| --- | --- |
+| Refuse a top-up without a library | Built first, for FASTQ. For BAM files, one host would open every file of every sample that has several |
+| Mark the made-up name in the header | Files that exist lack the mark. A top-up that gives that name, as the guide had asked, would be parted |
+| Give the made-up name to the sample's other reads as it is listed | It alone keeps a real library of that name apart from none. But a sample's patterns would have to be one source, which renumbers saved tasks |
+| **The sample's name is the same as none** | |
+
+Each task can apply the last alone. It errs only where a real library has the sample's name and other reads have none. A few molecules with the same two ends are then lost, where parting a library counts all its copies twice.
+One case is still refused: a renamed sample whose top-up has the old name for its `library`.
+
 ## Flags on records that lie elsewhere
 
 A supplementary record may lie on another chromosome than its primary one, and each region is written in one pass. Telling it the primary's fate would take

@@ -674,9 +674,9 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A swap of two names opens a file that the user had closed](swap-of-names-opens-a-closed-file.md)
 - [Files that are used through `ssh`, `srun` or `docker` are not compared](used-through-a-server.md). **Open.**
 - [A resume fails if saved samples' reads are archived as it starts](archiving-at-a-launch-fails-a-resume.md). **Open.**
-- [`call` refuses its own CRAM file if two lanes had the same read names](call-refuses-its-own-cram.md). **Open.**
-- [A top-up of a CRAM file counted as another library](call-top-up-of-a-cram-splits-its-library.md). **Open.**
-- [A CRAM without M5 was decoded with the wrong reference](cram-without-m5-gets-other-reference.md). **Open.**
+- [`call` refuses its own CRAM file if two lanes had the same read names](call-refuses-its-own-cram.md).
+- [A top-up of a CRAM file counted as another library](call-top-up-of-a-cram-splits-its-library.md).
+- [A CRAM without M5 was decoded with the wrong reference](cram-without-m5-gets-other-reference.md).
 - [Hosts that had joined late exited minutes after the output](late-hosts-repeat-a-long-check.md)
 - [`--ped` misread a `.psam` file without families](ped-misreads-psam.md)
 - [A withdrawn patient's CRAM stayed in the hidden folder, unmentioned](purged-jobs-epochs-unmentioned.md)

@@ -6,6 +6,10 @@
 
 **Cause.** All files of a row are one read group, and `bam/templates` pairs reads by group and name.
 
-**Open.** No fix has been tried. A group for each file would change every such CRAM file, and pairing by the mates' places changes what all BAM inputs are sorted by. Give such lanes a row and a `lane` each.
+**Fix.** In a file that logstep has written and samtools has at most copied or sorted, mates must also agree on where they lie, or be linked within a CRAM slice. Pairs that still have the same name and place, as unmapped ones do, are paired in their order.
 
-**Test.** `cram_top_ups::a_cram_of_lanes_whose_reads_have_the_same_names_is_an_input_too` is expected to fail.
+A read group for each file would have changed every such CRAM file, and mended none that exists. To pair all files by place would part the mates that a clipper has moved without telling the other.
+
+**Test.** `cram_top_ups::a_cram_of_lanes_whose_reads_have_the_same_names_is_an_input_too`.
+
+**Cost.** If something that leaves no `@PG` line has repeated such a file's reads, that is no longer refused. They count as duplicates.

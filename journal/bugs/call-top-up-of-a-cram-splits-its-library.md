@@ -6,11 +6,9 @@
 
 **Cause.** The CRAM file names reads without a library after their sample, and that was read back as a library of its own.
 
-**Fix.** Planning refuses FASTQ rows without a library beside a BAM or CRAM file whose `LB` is its `SM`, and says which `library` joins them.
-To read that name as no library would split other samples, whose sheet or BAM file has really used it. The header does not say which it was.
+**Fix.** A library that has the sample's name is the same as none, wherever it is named. So is the `LB` that logstep has made up under a former name.
+At first planning refused FASTQ rows without a library beside such a file, which left a top-up in a BAM file wrong. [The options](../libraries.md#the-library-that-logstep-makes-up).
 
-**Open** for a top-up that is a BAM file without `LB`. To find those, planning would open every file of every sample that has several.
+**Test.** `cram_top_ups::a_top_up_is_of_the_crams_library_unless_it_names_another`.
 
-**Test.** `cram_top_ups::a_top_up_must_say_whether_it_is_of_the_crams_library`. The one after it is expected to fail.
-
-**Cost.** Planning lists such samples, and reads their other files' headers. A sheet that 0.2.0 took may need the column.
+**Cost.** A real library that is named after its sample is merged with the sample's reads that have none.

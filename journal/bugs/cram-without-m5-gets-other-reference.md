@@ -10,8 +10,9 @@
 
 To prefer `--input-reference` would only have moved the wrong answer: a sheet may have files of both references.
 
-**Open.** If only one reference fits, and it is not the file's own, slices without an MD5 still give wrong bases. To refuse those would refuse sound files too, which 0.2.0 reads, and was not built.
+If only one reference fitted, and it was not the file's own, slices without an MD5 still gave wrong bases: 4,036 reads of 12,882 in a trial. Such a slice is now decoded only if `--input-reference` has its contig.
+Nothing in the file can prove the reference, so that takes the user's word. To insist on M5 tags would take the same word, and a copy of each file where the archive is read-only.
 
-**Test.** `a_cram_without_m5_gets_the_reference_that_its_slices_name_or_is_refused` in `bam_input.rs`. The one after it is expected to fail.
+**Test.** `a_cram_without_m5_gets_the_reference_that_its_slices_name_or_is_refused` in `bam_input.rs`, and the one after it.
 
-**Cost.** 8 bytes for each contig of the header. A file without M5 that was made with `--reference` may now be refused, if `--input-reference` is given for others.
+**Cost.** 12 bytes for each contig of the header. A sound file without M5 needs `--input-reference`, and may be refused if that is given for others.

@@ -131,7 +131,6 @@ fn a_cram_without_m5_gets_the_reference_that_its_slices_name_or_is_refused() {
         job.check("--serial --input-reference other.fa");
     }
     cram_without_m5(&job, "ref.fa", "multi_seq_per_slice=1,seqs_per_slice=1000000");
-    job.check("--serial");
     job.check("--serial --input-reference ref.fa");
 
     cram_without_m5(&job, "other.fa", "multi_seq_per_slice=1,seqs_per_slice=1000000");
@@ -144,14 +143,95 @@ fn a_cram_without_m5_gets_the_reference_that_its_slices_name_or_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "it is decoded with the wrong letters")]
-fn a_cram_without_any_md5_is_not_decoded_with_a_reference_that_merely_has_its_lengths() {
+fn a_file_without_any_md5_is_not_decoded_with_a_reference_that_merely_has_its_lengths() {
     let job = campaign();
     cram_without_m5(&job, "other.fa", "multi_seq_per_slice=1,seqs_per_slice=1000000");
-    _ = job.run("--serial");
-    let verdict = job.sh("cd out 2>/dev/null || exit 0
-        REF=../ref.fa sh ../reads <samples/s.cram | cmp -s - ../expected || echo wrong");
-    assert!(!verdict.contains("wrong"), "it is decoded with the wrong letters");
+    job.run("--serial").assert_refused(&["in", "has no MD5", "--input-reference"]);
+    // Nor does the user's word for another assembly vouch for this one.
+    job.sh("sed 's/^>/>other_/' ref.fa >renamed.fa");
+    job.run("--serial --input-reference renamed.fa").assert_refused(&["has no MD5"]);
+    job.sh("samtools sort all.bam | samtools calmd -e -b - ref.fa >in");
+    job.run("--serial").assert_refused(&["has `=`", "has no MD5"]);
+    job.assert_no_output();
+    job.check("--serial --input-reference ref.fa");
+    // Each slice's own MD5 will do.
+    cram_without_m5(&job, "ref.fa", "multi_seq_per_slice=0");
+    job.check("--serial");
+}
+
+#[test]
+fn only_the_samples_that_have_reads_count_in_whichever_slice_those_are() {
+    let job = tiny_campaign();
+    job.sh(r#"for m in 1 2; do gzip -dc sim/reads/*/*_R$m.fq.gz >$m.fq; done
+        samtools import -1 1.fq -2 2.fq -r ID:a | grep -v ^@ >a.sam
+        sed 's/^/other/; s/RG:Z:a/RG:Z:b/' a.sam >b.sam
+        printf '@RG\tID:b\tSM:t\tLB:secret\n@RG\tID:a\tSM:s\n' >header
+        logstep call --reference ref.fa --samples sim/samples.csv --serial --output fresh"#);
+    for format in ["bam", "cram,seqs_per_slice=50"] {
+        for options in ["--serial --cram", "--serial --cram --task-size 8KiB"] {
+            job.sh(&format!("cat header a.sam | samtools view -O {format} -o in"));
+            job.run(options).assert_success();
+            assert_eq!(job.sh("cut -f 2- out/qc.tsv"), job.sh("cut -f 2- fresh/qc.tsv"));
+            assert!(!job.sh("samtools view -H out/samples/s.cram").contains("secret"));
+            job.reset();
+            // Joined so, no block has reads of both.
+            job.sh(&format!(
+                "for it in a b; do cat header $it.sam | samtools view -O {format} -o $it.part; done
+                 samtools cat -o in a.part b.part"
+            ));
+            job.run(options).assert_refused(&["in", "several samples (s, t)"]);
+            job.reset();
+        }
+    }
+}
+
+/// Amplicons of 240 bases overlap by 70, and the sample has a SNP under each left primer.
+const AMPLICONS: &str = r#"
+import random
+rng = random.Random(1)
+genome = "".join(rng.choices("ACGT", k=4000))
+starts = range(500, 3000, 170)
+own = list(genome)
+for start in starts[1:]:
+    own[start + 10] = {"A": "G", "G": "A", "C": "T", "T": "C"}[own[start + 10]]
+    print(start + 11, "1/1", file=open("truth", "a"))
+print(">c", genome, sep="\n", file=open("ref.fa", "w"))
+with open("1.fq", "w") as first, open("2.fq", "w") as second, open("primers.bed", "w") as bed:
+    for start in starts:
+        end = start + 240
+        print(f"c\t{start}\t{start + 22}\tl\t0\t+\nc\t{end - 22}\t{end}\tr\t0\t-", file=bed)
+        amplicon = genome[start : start + 22] + "".join(own[start + 22 : end - 22]) + genome[end - 22 : end]
+        strands = [amplicon, amplicon[::-1].translate(str.maketrans("ACGT", "TGCA"))]
+        for copy in range(40):
+            strands.reverse()
+            for file, strand in zip((first, second), strands):
+                print(f"@r{start}x{copy}", strand[:150], "+", "F" * 150, sep="\n", file=file)
+"#;
+
+#[test]
+fn primers_that_were_soft_clipped_stay_out_as_hard_clipped_ones_do() {
+    let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
+    job.write("sheet.csv", "patient,sample,lane,bam\np,s,1,in\n");
+    job.write("make.py", AMPLICONS);
+    job.sh("python3 make.py && logstep index ref.fa && bwa index ref.fa &&
+            bwa mem ref.fa 1.fq 2.fq | samtools sort -o raw.bam");
+    let calls = |clip: &str, then: &str| {
+        job.reset();
+        job.sh(&format!("samtools ampliconclip {clip} -b primers.bed raw.bam | {then} >in"));
+        job.run("--serial --keep-duplicates").assert_success();
+        job.sh("bcftools query -f '%POS [%GT %AD]\\n' out/cohort.vcf.gz")
+    };
+    let hard = calls("--strand --hard-clip", "cat");
+    job.write("hard", &hard);
+    job.sh("cut -d ' ' -f 1,2 hard | cmp - truth");
+    for then in ["cat", "samtools sort | samtools view -C -T ref.fa"] {
+        for clip in ["--strand", "--strand --no-PG", "--strand --both-ends --no-PG"] {
+            assert_eq!(calls(clip, then), hard, "{clip} | {then}");
+        }
+    }
+    // The header is all there is to go by if the reads were aligned to another reference.
+    let renamed = "samtools view -h | sed 's/SN:c/SN:d/; s/\\tc\\t/\\td\\t/' | samtools view -b";
+    assert_eq!(calls("--strand", renamed), hard);
 }
 
 /// The checksums are in order, so only the decoder can tell.

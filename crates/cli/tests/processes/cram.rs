@@ -141,7 +141,7 @@ const READ_GROUPS: &str = r#"
 logstep simulate --output . --patients 1 --genome-size 20k --depth 10 && logstep index ref.fa
 for m in 1 2; do gzip -dc reads/*/*_R$m.fq.gz >$m.fq; done
 import() { samtools import -1 1.fq -2 2.fq -o $1.bam "${@:2}"; }
-import a1 -r ID:a1 -r LB:A -r PL:dnbseq && import a2 -r ID:a2 -r LB:A && import b -r ID:b -r LB:s
+import a1 -r ID:a1 -r LB:A -r PL:dnbseq && import a2 -r ID:a2 -r LB:A && import b -r ID:b -r LB:B
 import none && import clash -r ID:a1 -r LB:C
 samtools merge -n -o all.bam a1.bam a2.bam b.bam none.bam
 samtools merge -n -o part1.bam a1.bam a2.bam && samtools merge -n -o part2.bam clash.bam b.bam
@@ -154,10 +154,10 @@ view() { samtools view --reference ref.fa "${@:2}" $1/samples/s.cram; }
 libraries() { view $1 -H | grep -oP '\tLB:\K\S+' | xargs; }
 call one p,s,1,all.bam,,
 call several 'p,s,1,part*.bam,,' p,s,1,,1.fq,2.fq
-test "$(libraries one)" = 'A A s s.2'
+test "$(libraries one)" = 'A A B s'
 # The simulated reads have 6% of duplicates of their own.
 [[ $(share one) = 0.29* ]]
-test "$(libraries several)" = 's.2 A A C s'
+test "$(libraries several)" = 's A A C B'
 [[ $(share several) = 0.24* ]]
 view one -H | grep -P '^@RG\tID:s.1\tSM:s\tLB:A\tPU:a1\tPL:DNBSEQ'
 for first in one several; do

@@ -18,51 +18,75 @@ fn write_sheet(job: &Job, rows: &str) {
     job.write("sheet.csv", format!("patient,sample,lane,fastq_1,fastq_2,cram,library\n{rows}\n"));
 }
 
-#[test]
-fn a_top_up_must_say_whether_it_is_of_the_crams_library() {
-    let job = two_lanes();
-    for (rows, output) in [("p,S,1,a.fq,,,", "first"), ("p,S,1,a.fq,,,\np,S,2,b.fq,,,", "fresh")] {
-        write_sheet(&job, rows);
-        call(&job, &format!("--cram --output {output}"));
-    }
-    job.sh("samtools view -T ref.fa -b -o S.bam first/samples/S.cram");
-    let rows = "p,S,1,,,first/samples/S.cram,\np,S,2,b.fq,,,";
-    for rows in [rows, &rows.replace("first/samples/S.cram", "S.bam")] {
-        write_sheet(&job, rows);
-        job.run("").assert_refused(&["Give those rows the `library` S"]);
-    }
-    call(&job, "--keep-duplicates --output kept");
-    write_sheet(&job, &format!("{rows}S"));
-    job.run("").assert_success();
-    assert_eq!(job.sh("cut -f 1-5 out/qc.tsv"), job.sh("cut -f 1-5 fresh/qc.tsv"));
+/// Those of the sample in `output` that duplicates decide.
+fn figures(job: &Job, output: &str) -> String {
+    job.sh(&format!("cut -f 2-5 {output}/qc.tsv"))
 }
 
-/// See `journal/bugs/call-top-up-of-a-cram-splits-its-library.md`.
 #[test]
-#[should_panic(expected = "the library is split")]
-fn so_must_one_that_is_a_bam_file() {
+fn a_top_up_is_of_the_crams_library_unless_it_names_another() {
     let job = two_lanes();
-    for (rows, output) in [("p,S,1,a.fq,,,", "first"), ("p,S,1,a.fq,,,\np,S,2,b.fq,,,", "fresh")] {
-        write_sheet(&job, rows);
-        call(&job, &format!("--cram --output {output}"));
+    let fresh = [("", "one_library"), ("other", "two_libraries")].map(|(library, output)| {
+        write_sheet(&job, &format!("p,S,1,a.fq,,,\np,S,2,b.fq,,,{library}"));
+        call(&job, &format!("--output {output}"));
+        figures(&job, output)
+    });
+    assert_ne!(fresh[0], fresh[1]);
+    write_sheet(&job, "p,S,1,a.fq,,,");
+    call(&job, "--cram --output first");
+    job.sh("cp first/samples/S.cram . && samtools view -T ref.fa -b -o S.bam S.cram
+        samtools import -0 b.fq -o none.bam
+        for it in S other; do samtools import -0 b.fq -r ID:2 -r SM:S -r LB:$it -o of_$it.bam; done");
+    // `T` is the sample under a new name.
+    for (sample, old, top_up, libraries) in [
+        ("S", "S.cram", "b.fq,,,", 1),
+        ("S", "S.bam", "b.fq,,,S", 1),
+        ("S", "S.cram", ",,none.bam,", 1),
+        ("S", "S.cram", ",,of_S.bam,", 1),
+        ("T", "S.cram", ",,none.bam,", 1),
+        ("S", "S.cram", ",,of_other.bam,", 2),
+        ("T", "S.cram", "b.fq,,,other", 2),
+    ] {
+        write_sheet(&job, &format!("p,{sample},1,,,{old},\np,{sample},2,{top_up}"));
+        job.sh("rm -rf topped topped.state");
+        call(&job, "--serial --cram --output topped");
+        assert_eq!(figures(&job, "topped"), fresh[libraries - 1], "{sample} {old} {top_up}");
+        let named = job.sh("samtools view -H topped/samples/*.cram | grep -o 'LB:\\S*' | sort -u");
+        assert_eq!(named.lines().count(), libraries, "{named}");
     }
-    job.sh("samtools import -0 b.fq -o b.bam");
-    write_sheet(&job, "p,S,1,,,first/samples/S.cram,\np,S,2,,,b.bam,");
-    let compare =
-        "! test -e out || [ \"$(cut -f 1-5 out/qc.tsv)\" = \"$(cut -f 1-5 fresh/qc.tsv)\" ]";
-    call(&job, "--output out || true");
-    assert!(job.sh(&format!("{compare} || echo other")).is_empty(), "the library is split");
+    write_sheet(&job, "p,T,1,,,S.cram,\np,T,2,b.fq,,,S");
+    job.run("").assert_refused(&["S.cram stands for none", "this `library` too"]);
 }
 
-/// See `journal/bugs/call-refuses-its-own-cram.md`.
 #[test]
-#[should_panic(expected = "two primary records")]
 fn a_cram_of_lanes_whose_reads_have_the_same_names_is_an_input_too() {
     let job = project();
-    job.sh(r#"for it in reads/A/*; do
-        zcat $it | awk 'NR % 4 == 1 { $0 = "@read" NR } 1' | gzip >x; mv x $it; done; sh sheet A"#);
+    // Each lane also has pairs that lie nowhere, pairs whose mates lie far apart, and pairs that the other has.
+    job.sh(r#"mkdir lanes
+        for mate in 1 2; do
+            zcat reads/A/*_R$mate.fq.gz | paste - - - - >all
+            for lane in 1 2; do
+                awk -v lane=$lane -v mate=$mate -F '\t' 'NR % 2 + 1 == lane || NR < 20 {
+                    n++; own = $2
+                    if (n % 10 == 0 && n > 20 && mate == 2) $2 = last
+                    if (n % 25 == 0) { $2 = ""; for (i = 0; i < length(own); i++) $2 = $2 substr("ACGT", 1 + int(4 * rand()), 1) }
+                    last = own; print "@read" n "\n" $2 "\n+\n" $4
+                } BEGIN { srand(2 * lane + mate) }' all >lanes/${lane}_R$mate.fq
+            done
+        done"#);
+    write_sheet(&job, "A,A,1,lanes/*_R1.fq,lanes/*_R2.fq,,");
     call(&job, "--cram --output first");
-    write_sheet(&job, "A,A,1,,,first/samples/A.cram,");
-    let said = call(&job, "--output out 2>&1 || true");
-    assert!(job.path("out").exists(), "{said}");
+    let records = |output| {
+        job.sh(&format!(
+            "samtools view -T ref.fa {output}/samples/A.cram | cut -f 1,3-11 | sort | cksum"
+        ))
+    };
+    job.sh("samtools view -T ref.fa -b -o A.bam first/samples/A.cram");
+    for (file, options) in [("first/samples/A.cram", ""), ("A.bam", "--task-size 10KiB")] {
+        write_sheet(&job, &format!("A,A,1,,,{file},"));
+        job.sh("rm -rf again again.state");
+        call(&job, &format!("--cram --output again {options}"));
+        assert_eq!(records("again"), records("first"), "{file}");
+        assert_eq!(job.sh("cat again/qc.tsv"), job.sh("cat first/qc.tsv"), "{file}");
+    }
 }

@@ -10,13 +10,17 @@ mod bgzf;
 pub mod cram;
 mod header;
 mod input;
+mod primers;
 
 use std::os::unix::fs::FileExt;
 
 use anyhow::{Result, ensure};
 
-pub use self::{allowance::Limits, header::StoredGroup};
-use self::{bam::Bam, cram::Cram};
+pub use self::{
+    allowance::Limits,
+    header::{History, StoredGroup},
+};
+use self::{bam::Bam, cram::Cram, primers::Clips};
 use crate::flags;
 
 const CORRUPT: &str = "it is corrupt";
@@ -30,6 +34,11 @@ const LETTERS: &[u8; 16] = b"=ACMGRSVTWYHKDBN";
 pub trait Reference {
     /// The number of a contig of this name, whose length and MD5 `fit`.
     fn find(&self, name: &str, fit: &dyn Fn(u64, [u8; 16]) -> bool) -> Option<usize>;
+
+    /// Whether the user has said that files were made with this contig. That stands in for an MD5.
+    fn is_vouched_for(&self, _contig: usize) -> bool {
+        false
+    }
 
     /// Fills `letters` with a contig's, in upper case, from `start` on.
     fn fetch(&self, contig: usize, start: u64, letters: &mut [u8]);
@@ -48,6 +57,8 @@ pub struct StoredRead<'a> {
     pub read_group: &'a [u8],
     /// See [`flags`]. Those that describe its mate may be missing.
     pub flags: u16,
+    /// Tells its pair from most others of the same name: mates have the same, if they agree on where both lie.
+    pub pair: [u64; 2],
     /// As the genome runs. Any that BAM has no code for stand for `N`.
     letters: &'a [u8],
     /// Phred scores, as the genome runs. All are 255 if it has none.
@@ -64,6 +75,7 @@ pub struct Reader<'a> {
     format: Format<'a>,
     first: Bookmark,
     origins: header::Origins,
+    clips: Clips,
 }
 
 enum Format<'a> {
@@ -90,7 +102,17 @@ impl<'a> Reader<'a> {
             let (bam, origins) = Bam::open(file, reference, limits)?;
             (bam.tell(), origins, Format::Bam(bam))
         };
-        Ok(Self { format, first: Bookmark(first), origins })
+        let clips =
+            if origins.history.has_primer_trimmer { Clips::ArePrimers } else { Clips::Bases };
+        Ok(Self { format, first: Bookmark(first), origins, clips })
+    }
+
+    /// Has it leave out soft-clipped primers even if the header names no trimmer.
+    pub fn expect_amplicons(&mut self) {
+        // logstep clips some bases that match, as past the longest read that it aligns.
+        if self.clips == Clips::Bases && !self.origins.history.has_logstep {
+            self.clips = Clips::MayBePrimers;
+        }
     }
 
     /// The place of the file's first read.
@@ -98,9 +120,9 @@ impl<'a> Reader<'a> {
         self.first
     }
 
-    /// The samples that its read groups name, or the first few of them.
-    pub fn samples(&self) -> &[String] {
-        &self.origins.samples
+    /// What has written it.
+    pub fn history(&self) -> History {
+        self.origins.history
     }
 
     /// The read groups of its header, in order.
@@ -140,8 +162,8 @@ impl<'a> Reader<'a> {
         mut take: impl FnMut(StoredRead) -> Result<bool>,
     ) -> Result<Bookmark> {
         match &mut self.format {
-            Format::Bam(bam) => bam.read(start.0, end, &mut take).map(Bookmark),
-            Format::Cram(cram) => cram.read(start.0, end, &mut take).map(Bookmark),
+            Format::Bam(bam) => bam.read(start.0, end, self.clips, &mut take).map(Bookmark),
+            Format::Cram(cram) => cram.read(start.0, end, self.clips, &mut take).map(Bookmark),
         }
     }
 }
@@ -179,6 +201,12 @@ impl StoredRead<'_> {
         }
         Ok(())
     }
+}
+
+/// The [`StoredRead::pair`] of a read and its mate, given each one's contig and start.
+fn pair_at(places: [(i32, u32); 2]) -> [u64; 2] {
+    let [own, mate] = places.map(|(contig, start)| (contig as u64) << 32 | u64::from(start));
+    [own.min(mate), own.max(mate)]
 }
 
 /// So many letters are taken at once. The last vector of a read overlaps the one before it.

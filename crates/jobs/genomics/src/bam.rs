@@ -9,6 +9,7 @@
 mod blocks;
 mod read_groups;
 mod reference;
+mod samples;
 mod sorter;
 mod strays;
 mod templates;
@@ -22,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::{
     read_groups::ReadGroups,
+    samples::OneSample,
     sorter::{Sorted, Sorter},
     strays::StrayFiles,
     templates::{Entry, Kind, Templates},
@@ -60,6 +62,8 @@ pub struct Task<'a> {
     /// An index past the last slice stands for a share of the strays.
     pub slice: Slice,
     pub reference: Reference<'a>,
+    /// Whether the reads may be amplicons, whose primers may have been clipped.
+    pub keeps_duplicates: bool,
     pub cx: &'a Context,
 }
 
@@ -164,18 +168,16 @@ impl Task<'_> {
             _ => file.read_part_keeping(source::room_for(slice.bytes, self.cx)),
         }
         let mut reader = Reader::open(file.clone(), file.bytes(), &self.reference, limits)?;
-        let samples = reader.samples();
-        ensure!(
-            samples.len() < 2,
-            "its read groups are of several samples ({}): divide it with `samtools split`",
-            samples.join(", ")
-        );
+        if self.keeps_duplicates {
+            reader.expect_amplicons();
+        }
+        let sample = &OneSample::of(&mut reader)?;
         let (last, groups, _) = match starts {
-            None => self.sort_reads(reader.first(), &mut reader, slice, Some(take))?,
+            None => self.sort_reads(reader.first(), &mut reader, sample, slice, Some(take))?,
             Some(starts) => {
                 file.fetch(bytes.clone())?;
                 file.expect(bytes);
-                self.sort_from_cursor(starts, &mut reader, slice, take)?
+                self.sort_from_cursor(starts, &mut reader, sample, slice, take)?
             }
         };
         take(&last).map(|()| groups)
@@ -186,20 +188,22 @@ impl Task<'_> {
         &self,
         starts: &mut dyn Handover,
         reader: &mut Reader,
+        sample: &OneSample,
         slice: Slice,
         take: &mut TakeChunk,
     ) -> Result<(Sorted, ReadGroups, Bookmark)> {
         // A skim of a BAM file inflates all of it, while later tasks wait. A right guess spares that.
         // Nothing may be aligned on a guess, so such a slice is one chunk.
         let guess = reader.guess(slice.range().start);
-        let guessed = guess.and_then(|guess| self.sort_reads(guess, reader, slice, None).ok());
+        let guessed =
+            guess.and_then(|guess| self.sort_reads(guess, reader, sample, slice, None).ok());
         let start = find_start(reader, slice, starts, self.cx)?;
         if let Some(sorted @ (_, _, end)) = guessed.filter(|_| guess == Some(start)) {
             return publish_end(slice, end, starts).map(|()| sorted);
         }
         publish_end(slice, reader.skim(start, slice.range().end)?, starts)?;
         let take = reader.is_cram().then_some(take);
-        self.sort_reads(start, reader, slice, take)
+        self.sort_reads(start, reader, sample, slice, take)
     }
 
     /// Sorts the reads from `start` to the end of `slice`, and gives the last chunk. There are others only
@@ -208,10 +212,12 @@ impl Task<'_> {
         &self,
         start: Bookmark,
         reader: &mut Reader,
+        sample: &OneSample,
         slice: Slice,
         mut take: Option<&mut TakeChunk>,
     ) -> Result<(Sorted, ReadGroups, Bookmark)> {
-        let mut groups = ReadGroups::new(reader.read_groups(), self.lane);
+        let mut groups = ReadGroups::new(reader, sample, self.lane);
+        let is_own = reader.history().is_aligned_by_logstep;
         let (mut sorter, mut entry, mut serial) = (self.sorter(4), Vec::new(), slice.index << 32);
         let (mut start, mut chunk_bytes) = (start, 0);
         loop {
@@ -219,7 +225,9 @@ impl Task<'_> {
                 ensure!(!self.cx.is_cancelled(), "the task was cancelled");
                 if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) == 0 {
                     serial += 1;
-                    Entry::encode(read, groups.origin_of(read.read_group), serial, &mut entry)?;
+                    sample.check(read.read_group)?;
+                    let origin = groups.origin_of(read.read_group);
+                    Entry::encode(read, origin, serial, is_own, &mut entry)?;
                     sorter.push(&entry)?;
                     chunk_bytes += entry.len();
                 }
@@ -272,6 +280,7 @@ impl Task<'_> {
             &self.lane.files[0],
             self.lane.numbering,
             self.slice.bytes,
+            self.keeps_duplicates,
         );
         Ok(SequenceId(xxh3_128(&postcard::to_stdvec(&identity)?)))
     }

@@ -187,7 +187,8 @@ impl Campaign {
                 Router::new(lane.sample, paired, &self.options, index.genome(), circle, out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
-            let reads = &mut LaneReads::new(reads, lane, slice);
+            let sample = &self.study(cx)?.in_slot(lane.sample, cx)?.name;
+            let reads = &mut LaneReads::new(reads, lane, slice, sample);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
             ensure!(
                 !index.has_proved_damaged(),
@@ -202,8 +203,10 @@ impl Campaign {
             (Format::Bam, [_]) => {
                 let own = (index.unmasked_genome(), self.dictionary(cx)?);
                 let other = self.input_reference.get(self.options.input_reference.as_deref())?;
-                let reference = bam::Reference::new([own].into_iter().chain(other));
-                let share = bam::Task { folder, lane, slice, reference, cx }.run(&mut align)?;
+                let reference = bam::Reference::new(other, own);
+                let keeps_duplicates = self.options.keep_duplicates;
+                let task = bam::Task { folder, lane, slice, reference, keeps_duplicates, cx };
+                let share = task.run(&mut align)?;
                 if self.options.cram {
                     self.cram(lane.sample, cx)?
                         .emitter(&lane.name)?

@@ -3,6 +3,7 @@
 mod batch;
 mod dialect;
 mod lane_reads;
+mod names;
 mod pace;
 mod slices;
 pub(crate) mod source;
@@ -21,8 +22,11 @@ use logstep_api::{Context, Damage, FileStamp, Receipt};
 pub use logstep_reads::Read;
 
 pub use self::batch::Batch;
-pub(crate) use self::lane_reads::LaneReads;
 use self::source::Source;
+pub(crate) use self::{
+    lane_reads::LaneReads,
+    names::{template_name, without_mark},
+};
 use crate::{sheet::ReadOrigin, slice::Slice};
 
 /// The longest read that the callers take.
@@ -262,23 +266,4 @@ impl File {
         let (record, line) = (self.records + 1, self.records * 4 + 1);
         format!("{}: record {record}, at line {line}, is malformed", self.path.display())
     }
-}
-
-/// The name of a pair whose mates have these names, if they can be mates. Only a last mark may differ,
-/// as the Sequence Read Archive's `.1` and `.2` do.
-pub(crate) fn template_name<'n>(first: &'n [u8], second: &[u8]) -> Option<&'n [u8]> {
-    const MARKS: [[&[u8]; 2]; 6] =
-        [[b"1", b"2"], [b"1", b"3"], [b"R1", b"R2"], [b"R1", b"R3"], [b"f", b"r"], [b"F", b"R"]];
-    if first == second {
-        return Some(first);
-    }
-    // Each read's name is held against its neighbour's, and most are told apart here.
-    if !matches!(first.last().zip(second.last())?, (b'1', b'2' | b'3') | (b'f' | b'F', _)) {
-        return None;
-    }
-    MARKS.into_iter().find_map(|[one, two]| {
-        let shared = first.strip_suffix(one).filter(|&it| Some(it) == second.strip_suffix(two))?;
-        let (separator, name) = shared.split_last()?;
-        b"./_:-#".contains(separator).then_some(name)
-    })
 }

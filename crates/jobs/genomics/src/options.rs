@@ -50,7 +50,8 @@ pub struct Options {
     #[arg(long)]
     pub cram: bool,
 
-    /// The FASTA file that CRAM inputs were made with, if that is not --reference. It needs no index
+    /// The FASTA file that CRAM inputs were made with, if that is not --reference or they have no MD5s
+    /// to show it. It needs no index
     #[arg(long, value_name = "FILE")]
     pub input_reference: Option<PathBuf>,
 

@@ -10,6 +10,8 @@ use super::{
     cram::genome::{Genome, Letters},
     header::Origins,
     input::{Input, Source, split, split_until},
+    pair_at,
+    primers::{self, Clips},
     text,
 };
 use crate::flags;
@@ -70,7 +72,7 @@ impl<'a> Bam<'a> {
         self.input.skip(start).ok().map(|()| self.tell())
     }
 
-    pub fn read(&mut self, start: u64, end: u64, take: &mut Take) -> Result<u64> {
+    pub fn read(&mut self, start: u64, end: u64, clips: Clips, take: &mut Take) -> Result<u64> {
         self.input.seek(start)?;
         let mut usual = [0; 2 << 10];
         while let Some(bytes) = self.next_record(end)? {
@@ -93,7 +95,14 @@ impl<'a> Bam<'a> {
                     format!("`{name}` has `=` for bases of the reference that it was aligned to")
                 })?;
             }
-            if !take(StoredRead { letters, ..read })? {
+            let mut read = StoredRead { letters, ..read };
+            if clips != Clips::Bases
+                && read.flags & flags::UNMAPPED == 0
+                && let Some(genome) = &self.genome
+            {
+                read = clips.trim(read, &alignment.outline(), genome);
+            }
+            if !take(read)? {
                 break;
             }
         }
@@ -117,12 +126,34 @@ struct Alignment<'r> {
 }
 
 impl Alignment<'_> {
+    /// The length and the letter of each operation.
+    fn operations(&self) -> impl DoubleEndedIterator<Item = (usize, Option<&u8>)> + Clone {
+        let words = self.cigar.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+        words.map(|word| (word as usize >> 4, b"MIDNSHP=X".get(word as usize & 15)))
+    }
+
+    fn outline(&self) -> primers::Alignment {
+        let of_kind = |kinds: &'static [u8]| {
+            move |(_, operation): &(usize, Option<&u8>)| {
+                operation.is_some_and(|it| kinds.contains(it))
+            }
+        };
+        let clipped = |outer: &mut dyn Iterator<Item = _>| {
+            outer.take_while(of_kind(b"SH")).filter(of_kind(b"S")).map(|it| it.0).sum()
+        };
+        let covered: usize = self.operations().filter(of_kind(b"MDN=X")).map(|it| it.0).sum();
+        primers::Alignment {
+            contig: self.contig,
+            span: self.start.into()..u64::from(self.start) + covered as u64,
+            clipped: [clipped(&mut self.operations()), clipped(&mut self.operations().rev())],
+        }
+    }
+
     /// Puts the reference's letter in place of each `=` among its read's `bases`.
     fn spell_out(&self, bases: &mut [u8], genome: Option<&Genome>) -> Result<()> {
         let genome = genome.context("the header does not list its contigs")?;
         let (mut index, mut position) = (0, u64::from(self.start));
-        for word in self.cigar.as_chunks().0.iter().copied().map(u32::from_le_bytes) {
-            let (length, operation) = (word as usize >> 4, b"MIDNSHP=X".get(word as usize & 15));
+        for (length, operation) in self.operations() {
             let operation = operation.context(CORRUPT)?;
             if b"M=X".contains(operation) {
                 let bases = bases.get_mut(index..index + length).context(CORRUPT)?;
@@ -154,13 +185,14 @@ fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8], Alignment<'_>)> {
     let (contig, start) = (record.u32()?.cast_signed(), record.u32()?);
     let [name_bytes, _mapping_quality, _bin, _] = record.array()?;
     let (operations, flags, bases) = (record.u16()?, record.u16()?, record.u32()? as usize);
-    let _mate_and_template_length: [u8; 12] = record.array()?;
+    let (mate, _template_length) = ((record.u32()?.cast_signed(), record.u32()?), record.u32()?);
     ensure!(name_bytes > 0, CORRUPT);
     let name = text(split(&mut record, name_bytes.into())?);
     let cigar = split(&mut record, 4 * usize::from(operations))?;
     let packed_bases = split(&mut record, bases.div_ceil(2))?;
     let qualities = split(&mut record, bases)?;
-    let read = StoredRead { name, read_group: read_group(record)?, flags, letters: &[], qualities };
+    let (read_group, pair) = (read_group(record)?, pair_at([(contig, start), mate]));
+    let read = StoredRead { name, read_group, flags, pair, letters: &[], qualities };
     Ok((read, packed_bases, Alignment { contig, start, cigar }))
 }
 

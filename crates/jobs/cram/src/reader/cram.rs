@@ -24,6 +24,7 @@ use super::{
     allowance::Allowance,
     header,
     input::{Input, Source, split},
+    primers::Clips,
 };
 use crate::layout::FILE_DEFINITION_BYTES;
 
@@ -80,7 +81,7 @@ struct SliceHead {
 }
 
 impl<'a> Cram<'a> {
-    /// Reads the header, and gives its samples.
+    /// Reads the header, and gives its read groups.
     pub fn open(
         file: Source,
         reference: &'a dyn Reference,
@@ -108,26 +109,37 @@ impl<'a> Cram<'a> {
         Ok(offset)
     }
 
-    pub fn read(&mut self, mut offset: u64, end: u64, take: &mut Take) -> Result<u64> {
+    pub fn read(
+        &mut self,
+        mut offset: u64,
+        end: u64,
+        clips: Clips,
+        take: &mut Take,
+    ) -> Result<u64> {
         let mut wants_more = true;
         while wants_more && offset < end.min(self.file.source.file_bytes()) {
             let head = self.file.head(offset)?;
             if head.records > 0 {
                 let take: &mut Take = &mut |read| take(read).inspect(|&more| wants_more = more);
-                self.read_container(&head, take).map_err(|error| self.explain(error))?;
+                self.read_container(&head, clips, take).map_err(|error| self.explain(error))?;
             }
             offset = head.next_offset;
         }
         Ok(offset)
     }
 
-    fn read_container(&mut self, head: &ContainerHead, take: &mut Take) -> Result<()> {
+    fn read_container(
+        &mut self,
+        head: &ContainerHead,
+        clips: Clips,
+        take: &mut Take,
+    ) -> Result<()> {
         let mut allowance = Allowance::new(self.limits);
         let scheme = self.file.block_of_kind(SCHEME, &mut allowance)?;
         let scheme = Scheme::parse(&scheme, &mut allowance)?;
         let mut left = head.records;
         while left > 0 {
-            let records = allowance.briefly(|it| self.read_slice(&scheme, it, take))?;
+            let records = allowance.briefly(|it| self.read_slice(&scheme, clips, it, take))?;
             left = left.checked_sub(records).context(CORRUPT)?;
             ensure!(self.file.source.offset() <= head.next_offset, CORRUPT);
         }
@@ -138,6 +150,7 @@ impl<'a> Cram<'a> {
     fn read_slice(
         &mut self,
         scheme: &Scheme,
+        clips: Clips,
         allowance: &mut Allowance,
         take: &mut Take,
     ) -> Result<usize> {
@@ -164,7 +177,7 @@ impl<'a> Cram<'a> {
         }
         let streams = Streams::new(&core.bytes, &scheme.blocks, external);
         let (genome, read_groups) = (&self.genome, &*self.read_groups);
-        Records { scheme, head: &head, streams, genome, letters, read_groups }
+        Records { scheme, head: &head, streams, genome, letters, read_groups, clips }
             .decode(allowance, take)?;
         Ok(head.records)
     }

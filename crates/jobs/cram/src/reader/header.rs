@@ -1,13 +1,12 @@
-//! What a SAM header says about contigs, read groups, samples and libraries.
+//! What a SAM header says about contigs, read groups, samples, libraries and programs.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::borrow::Cow;
 
 use anyhow::{Context, Result};
 
 use super::Limits;
 
 /// Enough for a message.
-const MOST_SAMPLES: usize = 10;
 const MOST_SHOWN_BYTES: usize = 256;
 
 /// One `@SQ` line.
@@ -35,16 +34,28 @@ pub fn read_groups(header: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// What the read groups say of the reads' origin.
 pub struct Origins {
-    /// The first few different samples.
-    pub samples: Vec<String>,
+    pub history: History,
     pub read_groups: Vec<StoredGroup>,
 }
 
+/// What the `@PG` lines say.
+#[derive(Clone, Copy, Default)]
+pub struct History {
+    /// Whether logstep has written the reads.
+    pub has_logstep: bool,
+    /// Whether they have since been no more than copied or sorted.
+    pub is_aligned_by_logstep: bool,
+    /// Whether a program has clipped the primers of amplicons.
+    pub has_primer_trimmer: bool,
+}
+
 /// The fields of an `@RG` line. Those that it lacks are empty.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StoredGroup {
     /// `ID`, by which reads name it.
     pub id: Box<[u8]>,
+    /// `SM`.
+    pub sample: Box<[u8]>,
     /// `LB`.
     pub library: Box<[u8]>,
     /// `PL`.
@@ -55,27 +66,40 @@ pub struct StoredGroup {
 
 impl Origins {
     pub fn of(header: &[u8], limits: Limits) -> Result<Self> {
-        let tags = [b"ID:", b"LB:", b"PL:", b"PU:"];
+        let tags = [b"ID:", b"SM:", b"LB:", b"PL:", b"PU:"];
         let fields = |line| tags.map(|tag| field(line, tag).unwrap_or_default());
         let groups = || lines(header, b"@RG\t").map(fields);
         limits.keep(groups().flatten().map(|field| field.len() + 48).sum())?;
-        let group = |fields: [&[u8]; 4]| {
-            let [id, library, platform, unit] = fields.map(Box::from);
-            StoredGroup { id, library, platform, unit }
+        let group = |fields: [&[u8]; 5]| {
+            let [id, sample, library, platform, unit] = fields.map(Box::from);
+            StoredGroup { id, sample, library, platform, unit }
         };
-        Ok(Self { samples: samples(header), read_groups: groups().map(group).collect() })
+        Ok(Self { history: History::of(header), read_groups: groups().map(group).collect() })
     }
 }
 
-fn samples(header: &[u8]) -> Vec<String> {
-    let mut samples = BTreeSet::new();
-    for sample in lines(header, b"@RG\t").filter_map(|line| field(line, b"SM:")) {
-        if samples.len() < MOST_SAMPLES {
-            samples.insert(sample);
+impl History {
+    fn of(header: &[u8]) -> Self {
+        let (mut history, mut is_only_copied) = (Self::default(), true);
+        for line in lines(header, b"@PG\t") {
+            let name = field(line, b"PN:").or(field(line, b"ID:")).unwrap_or_default();
+            let mut words = field(line, b"CL:").unwrap_or_default().split(|&byte| byte == b' ');
+            match (&name.to_ascii_lowercase()[..], words.nth(1).unwrap_or_default()) {
+                (b"logstep", _) => history.has_logstep = true,
+                (b"samtools", b"view" | b"sort" | b"collate" | b"reheader") => {}
+                (name, step) => {
+                    is_only_copied = false;
+                    history.has_primer_trimmer |= step == b"ampliconclip"
+                        || TRIMMERS.iter().any(|trimmer| name.starts_with(trimmer));
+                }
+            }
         }
+        Self { is_aligned_by_logstep: history.has_logstep && is_only_copied, ..history }
     }
-    samples.into_iter().map(|sample| shown(sample).into_owned()).collect()
 }
+
+/// How the names start of the programs that do nothing but trim primers.
+const TRIMMERS: [&[u8]; 4] = [b"ivar", b"primerclip", b"bamclipper", b"align_trim"];
 
 /// The start of some text, for a message.
 pub fn shown(text: &[u8]) -> Cow<'_, str> {

@@ -17,6 +17,7 @@ use logstep_api::parallel;
 use logstep_cram::{Limits, Reader, Reference, StoredGroup};
 use serde::{Deserialize, Serialize};
 
+use super::samples::OneSample;
 use crate::{
     fastq::source,
     sheet::{Format, Lane, Library, ReadGroup, ReadOrigin},
@@ -67,21 +68,31 @@ pub fn number(lanes: &mut [Lane], folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a `sample` whose FASTQ `lanes` have no library, beside a BAM or CRAM file whose library is named after its sample.
-/// `--cram` gives that name to reads without one, so they may be of the same library or not.
+/// The libraries that `--cram` has given to reads without one: the sample's name. If that was taken, earlier
+/// releases added `.2`.
+fn made_up_libraries(reader: &Reader) -> HashSet<Box<[u8]>> {
+    let groups = || reader.read_groups().iter().filter(|_| reader.history().has_logstep);
+    let mut names = HashSet::from_iter(
+        groups().filter(|it| it.library == it.sample).map(|it| it.sample.clone()),
+    );
+    let numbered =
+        groups().filter(|it| it.library.strip_suffix(b".2").is_some_and(|it| names.contains(it)));
+    names.extend(Vec::from_iter(numbered.map(|it| it.library.clone())));
+    names
+}
+
+/// Refuses a `sample` if one of its `lanes` names the library that `--cram` has made up for another, under
+/// the sample's former name. Those two would be parted.
 pub fn check_libraries(sample: &str, lanes: &[Lane], folder: &Path) -> Result<()> {
-    let is_unnamed =
-        |it: &&Lane| it.format == Format::Bam && ReadGroup::parse(&it.name).library.is_empty();
-    for path in lanes.iter().filter(is_unnamed).map(|it| folder.join(&it.files[0].0)) {
-        let (groups, samples) = read_header(&path, |it| {
-            let libraries = it.read_groups().iter().map(|it| it.library.clone());
-            (HashSet::<_>::from_iter(libraries), it.samples().to_vec())
-        })?;
-        if let Some(library) = samples.iter().find(|it| groups.contains(it.as_bytes())) {
+    let library_of = |lane: &Lane| ReadGroup::parse(&lane.name).library.to_owned();
+    let unnamed = lanes.iter().filter(|it| it.format == Format::Bam && library_of(it).is_empty());
+    for path in unnamed.map(|it| folder.join(&it.files[0].0)) {
+        let made_up = read_header(&path, made_up_libraries)?;
+        let mut named = lanes.iter().map(library_of).filter(|it| it != sample);
+        if let Some(library) = named.find(|it| made_up.contains(it.as_bytes())) {
             bail!(
-                "sample {sample} has FASTQ rows without a `library`, and {} has the library {library}, which \
-                 may stand for none. Give those rows the `library` {library} if they are of the same one, \
-                 so that duplicates are found between them, or else another",
+                "a row of sample {sample} has the `library` {library}, which in {} stands for none. Give \
+                 that file's row this `library` too, so that duplicates are found between them",
                 path.display()
             );
         }
@@ -109,9 +120,10 @@ fn read_header<T: Default>(path: &Path, take: impl FnOnce(&Reader) -> T) -> Resu
 }
 
 impl ReadGroups {
-    /// For the file of `lane`, whose header lists those that are `stored`.
-    pub fn new(stored: &[StoredGroup], lane: &Lane) -> Self {
-        let nameless = [StoredGroup::default()];
+    /// For the file of `lane`, which `reader` has open.
+    pub fn new(reader: &Reader, sample: &OneSample, lane: &Lane) -> Self {
+        let (stored, nameless) = (reader.read_groups(), [StoredGroup::default()]);
+        let made_up = made_up_libraries(reader);
         let stored = if stored.is_empty() { &nameless } else { stored };
         let numbering = lane.numbering.unwrap_or(Numbering {
             takes_place_of_row: true,
@@ -123,9 +135,16 @@ impl ReadGroups {
 
         let (row, mut groups) = (ReadGroup::parse(&lane.name), Self::default());
         for (group, extra_group) in stored.iter().zip(numbers) {
+            // Nothing of another sample's unused group is passed on.
+            let mut group = if sample.is_foreign(&group.id) { &nameless[0] } else { group }.clone();
+            if made_up.contains(&*group.library) {
+                group.library = Box::default();
+            }
             let library = Library::named(&group.library);
-            groups.by_id.insert(group.id.clone(), ReadOrigin { library, extra_group });
-            groups.described.push((extra_group, row.completed_by(group)));
+            if !group.id.is_empty() || stored[0].id.is_empty() {
+                groups.by_id.insert(group.id.clone(), ReadOrigin { library, extra_group });
+            }
+            groups.described.push((extra_group, row.completed_by(&group)));
         }
         // Without a library in the sheet they have none, and so share a last group with all such.
         groups.unlisted.extra_group = match row.library {

@@ -31,9 +31,10 @@ pub struct InputReference {
 }
 
 impl<'a> Reference<'a> {
-    pub fn new(genomes: impl IntoIterator<Item = Letters<'a>>) -> Self {
+    /// Those of the job's `own`, after any that is `given` as `--input-reference`.
+    pub fn new(given: Option<Letters<'a>>, own: Letters<'a>) -> Self {
         let numbers = |genome: &'a Genome| genome.contigs().map(|it| it.name).zip(0..).collect();
-        let genomes = genomes.into_iter().map(|it| (it, numbers(it.0))).collect();
+        let genomes = given.into_iter().chain([own]).map(|it| (it, numbers(it.0))).collect();
         Self { genomes, bases: RefCell::default() }
     }
 }
@@ -45,6 +46,10 @@ impl logstep_cram::Reference for Reference<'_> {
             let (span, md5) = (genome.contig(number).span, *dictionary.checksums.get(number)?);
             fits(span.end - span.start, md5).then_some(number * self.genomes.len() + place)
         })
+    }
+
+    fn is_vouched_for(&self, contig: usize) -> bool {
+        contig % self.genomes.len() < self.genomes.len() - 1
     }
 
     fn fetch(&self, contig: usize, start: u64, letters: &mut [u8]) {

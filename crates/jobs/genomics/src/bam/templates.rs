@@ -1,6 +1,6 @@
 //! Reads as sortable entries, and the pairs that they form once they are sorted.
 
-use std::{mem, path::Path};
+use std::{collections::VecDeque, mem, path::Path};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::Simd;
@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::sorter::{Merge, Sorted, Sorter};
 use crate::{
-    fastq::{Batch, LONGEST_READ, Reads},
+    fastq::{Batch, LONGEST_READ, Reads, without_mark},
     sheet::{Library, ReadOrigin},
 };
 
@@ -25,6 +25,8 @@ pub struct Entry<'a> {
     title: &'a [u8],
     /// 1 or 2, or 0 if it is not one of a pair.
     number: u8,
+    /// Whether another pair may have its key. First and second mates are then paired in their order.
+    may_have_namesakes: bool,
     origin: ReadOrigin,
     letters: &'a [u8],
 }
@@ -34,6 +36,12 @@ pub struct Entry<'a> {
 /// By itself it stands for a pair that its chunk had whole. The marks of all chunks meet with their
 /// strays, so a pair that comes twice is found out, though no one chunk has both copies.
 pub type Mark = [u8; 12];
+
+/// The bit of an entry's number that says that it may have namesakes.
+const NAMESAKES: u8 = 0x80;
+
+/// If more pairs than this have one name and one place, some of their reads are aligned alone.
+const MOST_NAMESAKES: usize = 256;
 
 /// What the reads of one name turn out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,15 +63,21 @@ pub struct Templates<'a> {
     current: [Vec<u8>; 2],
     /// The entry after those. It is empty at the end.
     next: Vec<u8>,
+    /// Entries that come before that, and have the key and the number of the latest read.
+    namesakes: VecDeque<Vec<u8>>,
     seen: [bool; 3],
 }
 
 impl<'a> Entry<'a> {
     /// Replaces `bytes` with the entry of the file's read number `serial`.
+    ///
+    /// `--cram` gives all lanes of a row one read group, though their reads may have the same names. So in a
+    /// file that `is_aligned_by_logstep`, mates must also agree on where they lie.
     pub fn encode(
         read: StoredRead,
         origin: ReadOrigin,
         serial: u64,
+        is_aligned_by_logstep: bool,
         bytes: &mut Vec<u8>,
     ) -> Result<()> {
         const PAIR_FLAGS: u16 = flags::PAIRED | flags::FIRST_OF_PAIR | flags::SECOND_OF_PAIR;
@@ -73,7 +87,7 @@ impl<'a> Entry<'a> {
             _ => 0,
         };
         // Some tools keep FASTQ's suffixes.
-        let name = read.name.strip_suffix(&[b'/', b'0' + number]).unwrap_or(read.name);
+        let name = &*without_mark(read.name, number);
         let (shown, length) = (name.escape_ascii(), read.bases());
         ensure!(
             length <= LONGEST_READ,
@@ -81,7 +95,11 @@ impl<'a> Entry<'a> {
         );
         ensure!(read.read_group.len() <= LONGEST_READ, "the read group of `{shown}` is too long");
         bytes.clear();
-        let hash = xxh3_128_with_seed(name, xxh3_64(read.read_group));
+        let mut hash = xxh3_128_with_seed(name, xxh3_64(read.read_group));
+        if is_aligned_by_logstep && number > 0 {
+            // The first half of the mark stays, so that the file's format does not decide the order.
+            hash ^= u128::from(xxh3_64(read.pair.map(u64::to_le_bytes).as_flattened())) << 16;
+        }
         bytes.extend_from_slice(&hash.to_be_bytes()[..size_of::<Mark>()]);
         bytes.extend((read.read_group.len() as u16).to_le_bytes());
         bytes.extend((1 + name.len() as u16).to_le_bytes());
@@ -89,7 +107,7 @@ impl<'a> Entry<'a> {
         bytes.push(b'@');
         bytes.extend_from_slice(name);
         bytes.extend(serial.to_be_bytes());
-        bytes.push(number);
+        bytes.push(number | (NAMESAKES * u8::from(is_aligned_by_logstep)));
         bytes.extend(origin.library.0.to_le_bytes());
         bytes.extend(origin.extra_group.to_le_bytes());
         Simd::detect().run(
@@ -112,7 +130,8 @@ impl<'a> Entry<'a> {
             let (&group, letters) = rest.split_first_chunk()?;
             let [library, extra_group] = [library, group].map(u32::from_le_bytes);
             let origin = ReadOrigin { library: Library(library), extra_group };
-            Some(Self { key, title, number, origin, letters })
+            let (number, may_have_namesakes) = (number & !NAMESAKES, number & NAMESAKES != 0);
+            Some(Self { key, title, number, may_have_namesakes, origin, letters })
         };
         decode().context("a sorted read is damaged")
     }
@@ -128,7 +147,8 @@ impl<'a> Templates<'a> {
     ) -> Result<Self> {
         let (mut merge, mut next) = (sorted.merge()?, Vec::new());
         merge.next(&mut next)?;
-        Ok(Self { merge, wanted, rest, path, current: Default::default(), next, seen: [false; 3] })
+        let (current, namesakes, seen) = Default::default();
+        Ok(Self { merge, wanted, rest, path, current, next, namesakes, seen })
     }
 
     /// Whether it has given or skipped any of this kind.
@@ -138,19 +158,23 @@ impl<'a> Templates<'a> {
 
     /// The entries of the next pair, first mate first, or of the next lone read.
     fn next(&mut self) -> Result<Option<&[Vec<u8>]>> {
-        while !self.next.is_empty() {
-            self.take(0)?;
+        while !(self.next.is_empty() && self.namesakes.is_empty()) {
+            match self.namesakes.pop_front() {
+                Some(namesake) => self.current[0] = namesake,
+                None => self.take(0)?,
+            }
             if self.current[0].len() == size_of::<Mark>() {
                 self.refuse_more_of_marked_pair()?;
                 continue;
             }
             let kind = self.classify()?;
             self.seen[kind as usize] = true;
-            let is_pair = kind == Kind::Pair;
+            let (is_pair, mut is_unique) = (kind == Kind::Pair, true);
             if is_pair {
                 self.take(1)?;
                 let mate = Entry::decode(&self.current[1])?;
-                if let Some(number @ 1..) = self.number_of_next(&mate) {
+                is_unique = !mate.may_have_namesakes;
+                if is_unique && let Some(number @ 1..) = self.number_of_next(&mate) {
                     return Err(self.twice(&mate, number));
                 }
                 if mate.number == 1 {
@@ -158,7 +182,9 @@ impl<'a> Templates<'a> {
                 }
             }
             match (&mut self.rest, kind) {
-                (Some(rest), Kind::Pair) => rest.push(&self.current[0][..size_of::<Mark>()])?,
+                (Some(rest), Kind::Pair) if is_unique => {
+                    rest.push(&self.current[0][..size_of::<Mark>()])?
+                }
                 (Some(rest), Kind::Stray) => rest.push(&self.current[0])?,
                 _ => {}
             }
@@ -177,13 +203,24 @@ impl<'a> Templates<'a> {
         Ok(())
     }
 
-    fn classify(&self) -> Result<Kind> {
+    fn classify(&mut self) -> Result<Kind> {
         let read = Entry::decode(&self.current[0])?;
+        while read.may_have_namesakes
+            && read.number > 0
+            && self.namesakes.len() < MOST_NAMESAKES
+            && self.number_of_next(&read) == Some(read.number)
+        {
+            self.namesakes.push_back(mem::take(&mut self.next));
+            if !self.merge.next(&mut self.next)? {
+                self.next.clear();
+            }
+        }
         match (read.number, self.number_of_next(&read).unwrap_or(0)) {
             (0, _) => Ok(Kind::Single),
             (_, 0) => Ok(Kind::Stray),
-            (number, its_number) if number == its_number => Err(self.twice(&read, number)),
-            _ => Ok(Kind::Pair),
+            (number, its_number) if number != its_number => Ok(Kind::Pair),
+            _ if read.may_have_namesakes => Ok(Kind::Stray),
+            (number, _) => Err(self.twice(&read, number)),
         }
     }
 

@@ -55,13 +55,12 @@ pub fn make(
     Ok(plan)
 }
 
-/// [Checks](bam::check_libraries) each sample that has FASTQ rows beside others. Once files of one are gone, it is too late.
+/// [Checks](bam::check_libraries) each sample that names a library, but not for all its BAM files. Once files of one are gone, it is too late.
 fn check_top_ups(sheet: &Sheet, folders: &Folders) -> Result<()> {
     let all = sheet.row_sets();
     let is_mixed = |sets: &&[RowSet]| {
-        [Format::Bam, Format::Fastq]
-            .into_iter()
-            .all(|format| sets.iter().any(|it| it.lacks_library(format)))
+        let libraries = || sets.iter().flat_map(RowSet::libraries);
+        libraries().any(|it| it == (Format::Bam, "")) && libraries().any(|it| !it.1.is_empty())
     };
     let check = |sets: &&[RowSet]| {
         let lanes = sets.iter().map(|it| it.lanes(folders)).collect::<Result<Vec<_>>>();

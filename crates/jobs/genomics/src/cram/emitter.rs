@@ -4,6 +4,8 @@
 //! Most pairs travel whole with the first of their values for the caller, under its key and with its
 //! order. So the engine has no more to sort, and the caller sees what it would without `--cram`.
 
+use std::borrow::Cow;
+
 use anyhow::{Result, ensure};
 use logstep_align::{Alignments, Genome, Hit, prefetch};
 use logstep_api::Emit;
@@ -105,8 +107,9 @@ impl<'a> Emitter<'a> {
             }
         }
 
+        let name = shared_name(reads)?;
         let template = Template {
-            name: shared_name(reads)?,
+            name: &name,
             read_group: row.place_of(reads[0].extra_group),
             library: reads[0].library,
             merit: duplicates::merit(split_count, rank, index >> usize::from(paired)),
@@ -221,13 +224,13 @@ impl Coder<'_> {
 
 /// SAM gives mates one name, where the Sequence Read Archive ends theirs in `.1` and `.2`.
 #[inline(always)]
-fn shared_name<'a>(fragment: &[fastq::Read<'a>]) -> Result<&'a [u8]> {
+fn shared_name<'a>(fragment: &[fastq::Read<'a>]) -> Result<Cow<'a, [u8]>> {
     let [first, last] = [0, fragment.len() - 1].map(|read| fragment[read].name);
-    let name = fastq::template_name(first, last).unwrap_or(first);
+    let name = fastq::template_name(first, last).unwrap_or(first.into());
     ensure!(
         name.len() <= LONGEST_NAME,
         "the read `{}` has a name of over {LONGEST_NAME} letters, which CRAM cannot hold",
         name.escape_ascii()
     );
-    Ok(if name.is_empty() { b"*" } else { name })
+    Ok(if name.is_empty() { b"*".into() } else { name })
 }

@@ -55,14 +55,13 @@ impl Header<'_> {
     fn lines_of(&self, read_groups: &[String]) -> impl Iterator<Item = String> {
         let (sample, groups) =
             (&self.sample.name, read_groups.iter().map(|it| ReadGroup::parse(it)));
-        let mut libraries = groups.clone().map(|group| group.library.to_owned()).collect();
-        let (unnamed_library, mut ids) = (unique(sample, &mut libraries), HashSet::new());
+        let mut ids = HashSet::new();
         groups.map(move |ReadGroup { lane, library, platform, unit }| {
             let id = match lane {
                 "" => unique(sample, &mut ids),
                 _ => unique(&format!("{sample}.{lane}"), &mut ids),
             };
-            let library = if library.is_empty() { &unnamed_library } else { library };
+            let library = if library.is_empty() { sample } else { library };
             let platform = if platform.is_empty() { "ILLUMINA" } else { platform };
             let unit = if unit.is_empty() { &id } else { unit };
             format!("@RG\tID:{id}\tSM:{sample}\tLB:{library}\tPU:{unit}\tPL:{platform}\n")

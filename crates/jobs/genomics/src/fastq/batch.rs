@@ -76,8 +76,8 @@ impl Batch {
         &self.buffer[self.reads[index].name.clone()]
     }
 
-    pub(super) fn set_library(&mut self, library: Library) {
-        self.reads.iter_mut().for_each(|read| read.origin.library = library);
+    pub(super) fn change_libraries(&mut self, change: impl Fn(Library) -> Library) {
+        self.reads.iter_mut().for_each(|read| read.origin.library = change(read.origin.library));
     }
 
     pub(crate) fn clear(&mut self) {

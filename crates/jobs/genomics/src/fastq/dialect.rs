@@ -61,8 +61,9 @@ fn is_interleaved<'a>(names: impl Iterator<Item = &'a [u8]>) -> bool {
     };
     // The first two single reads may be numbered as `SRR7.1` and `SRR7.2`, or `read_1` and `read_2`.
     let is_proof = |name: &[u8]| names.len() > 3 || name.iter().any(|it| b".:".contains(it));
-    let usual =
-        count_pairs(&|one, two| one == two || template_name(one, two).is_some_and(is_proof));
+    let usual = count_pairs(&|one, two| {
+        one == two || template_name(one, two).is_some_and(|it| is_proof(&it))
+    });
     // Any other marks must alternate nearly throughout. So do the digits of numbers that go up by five.
     let is_mark = |mark: &&[u8]| !mark.iter().any(|letter| (b'5'..=b'9').contains(letter));
     let alternate = |marks: [&[u8]; 2]| {

@@ -14,6 +14,8 @@ pub struct LaneReads<'a> {
     reads: &'a mut dyn Reads,
     lane: &'a Lane,
     slice: Slice,
+    /// The library that is named after the sample. It is that of the reads that have none, as in a CRAM file.
+    of_sample: Library,
     /// The least and the best quality of the bases so far that are not `N`, until one is usable.
     qualities: [u8; 2],
     bases: usize,
@@ -26,8 +28,9 @@ const USABLE_QUALITY: u8 = 3;
 const MANY_BASES: usize = 4000;
 
 impl<'a> LaneReads<'a> {
-    pub fn new(reads: &'a mut dyn Reads, lane: &'a Lane, slice: Slice) -> Self {
-        Self { reads, lane, slice, qualities: [u8::MAX, 0], bases: 0 }
+    pub fn new(reads: &'a mut dyn Reads, lane: &'a Lane, slice: Slice, sample: &str) -> Self {
+        let of_sample = Library::named(sample.as_bytes());
+        Self { reads, lane, slice, of_sample, qualities: [u8::MAX, 0], bases: 0 }
     }
 
     fn check(&mut self, batch: &Batch) -> Result<()> {
@@ -75,9 +78,10 @@ impl Reads for LaneReads<'_> {
     fn fill(&mut self, batch: &mut Batch) -> Result<()> {
         self.reads.fill(batch)?;
         let named = Library::named(ReadGroup::parse(&self.lane.name).library.as_bytes());
-        if named.is_named() {
-            batch.set_library(named);
-        }
+        batch.change_libraries(|stored| match if named.is_named() { named } else { stored } {
+            library if library == self.of_sample => Library::default(),
+            library => library,
+        });
         self.check(batch).map_err(Damage::unless_io)
     }
 }

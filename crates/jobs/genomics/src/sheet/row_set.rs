@@ -71,11 +71,9 @@ impl RowSet {
         self.rows.iter().any(|row| row.format == Format::Bam)
     }
 
-    /// Whether any of its rows of this `format` names no library.
-    pub fn lacks_library(&self, format: Format) -> bool {
-        self.rows.iter().any(|row| {
-            row.format == format && super::ReadGroup::parse(&row.lane).library.is_empty()
-        })
+    /// The format and the library of each of its rows.
+    pub fn libraries(&self) -> impl Iterator<Item = (Format, &str)> {
+        self.rows.iter().map(|row| (row.format, super::ReadGroup::parse(&row.lane).library))
     }
 
     /// The pattern, or the first file.

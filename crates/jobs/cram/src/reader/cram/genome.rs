@@ -20,6 +20,8 @@ struct Contig {
     number: Option<u32>,
     /// That of another, with other letters, which fits as well since the header has no MD5.
     rival: Option<u32>,
+    /// Whether the header's MD5, or else the user's word, shows that it has the file's letters.
+    is_own: bool,
 }
 
 /// Where a slice gets its letters from.
@@ -77,7 +79,15 @@ impl<'a> Genome<'a> {
         };
         let number = self.find(contig, &fits_anew);
         let rival = contig.md5.is_none().then(|| self.find(contig, &fits_anew)).flatten();
-        Contig { length: contig.length, number, rival }
+        let is_vouched_for = number.is_some_and(|it| self.reference.is_vouched_for(it as usize));
+        let is_own = contig.md5.is_some() || is_vouched_for;
+        Contig { length: contig.length, number, rival, is_own }
+    }
+
+    /// Fills `out` with letters that are probably a contig's, if any are known. No read may be made of those.
+    pub fn peek(&self, contig: i32, start: u64, out: &mut [u8]) -> Option<()> {
+        let number = self.contig(contig).ok()?.number?;
+        self.fetch(Letters::Checked(number), contig, start, out).ok()
     }
 
     /// Fills `out` with a contig's letters from the offset `start` on. Past its end they are `N`.
@@ -86,7 +96,7 @@ impl<'a> Genome<'a> {
             out.fill(b'=');
             return Ok(());
         }
-        let Contig { length, number, rival } = self.contig(contig)?;
+        let Contig { length, number, rival, is_own } = self.contig(contig)?;
         let inside = out.len().min(u64::from(length).saturating_sub(start) as usize);
         let (inside, beyond) = out.split_at_mut(inside);
         beyond.fill(b'N');
@@ -106,6 +116,12 @@ impl<'a> Genome<'a> {
                  lines the M5 tags that `samtools dict` gives for its own, with `samtools reheader`"
             );
             let number = number.ok_or(MissingContig(contig as usize))?;
+            ensure!(
+                is_own,
+                "it has no MD5 to show which reference it was made with, and another of the same \
+                 lengths would give wrong bases. Name its own as --input-reference, even if that is \
+                 --reference"
+            );
             self.reference.fetch(number as usize, start, inside);
         }
         Ok(())
@@ -124,7 +140,7 @@ impl<'a> Genome<'a> {
             ensure!(Md5::digest(letters)[..] == md5, CORRUPT);
             return Ok(from);
         }
-        let Contig { length, number, rival } = self.contig(contig)?;
+        let Contig { length, number, rival, .. } = self.contig(contig)?;
         let (end, mut piece) = (span.end.min(length.into()), [0; 16 << 10]);
         for from in
             [number.map_or(from, Letters::Checked)].into_iter().chain(rival.map(Letters::Checked))

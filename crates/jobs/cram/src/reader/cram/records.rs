@@ -14,7 +14,13 @@ use super::{
 };
 use crate::{
     flags,
-    reader::{CORRUPT, StoredRead, Take, allowance::Allowance, text},
+    reader::{
+        CORRUPT, StoredRead, Take,
+        allowance::Allowance,
+        pair_at,
+        primers::{Alignment, Clips},
+        text,
+    },
 };
 
 /// CRAM's own flags of a read.
@@ -36,6 +42,7 @@ pub struct Records<'a> {
     pub genome: &'a Genome<'a>,
     pub letters: Letters<'a>,
     pub read_groups: &'a [Box<[u8]>],
+    pub clips: Clips,
 }
 
 /// The read that is being decoded.
@@ -46,6 +53,10 @@ struct Read<'a> {
     contig: i32,
     /// From 1.
     position: i64,
+    /// The offset at which its alignment ends, and the bases that are clipped before and after that.
+    end: u64,
+    clipped: [usize; 2],
+    pair: [u64; 2],
     name: Cow<'a, [u8]>,
     read_group: Cow<'a, [u8]>,
     bases: Vec<u8>,
@@ -68,13 +79,17 @@ impl<'a> Records<'a> {
             self.decode_name_and_mate(&mut read, index, &mut first_mates)?;
             self.decode_tags(&mut read)?;
             self.decode_bases(&mut read)?;
-            take(StoredRead {
+            let stored = StoredRead {
                 name: text(&read.name),
                 read_group: text(&read.read_group),
                 flags: read.flags,
+                pair: read.pair,
                 letters: &read.bases,
                 qualities: &read.qualities,
-            })?;
+            };
+            let span = (read.position - 1).max(0) as u64..read.end;
+            let alignment = Alignment { contig: read.contig, span, clipped: read.clipped };
+            take(self.clips.trim(stored, &alignment, self.genome))?;
         }
         Ok(())
     }
@@ -120,15 +135,17 @@ impl<'a> Records<'a> {
             if self.scheme.has_names { streams.bytes(&fields.name)? } else { Cow::default() };
         let first_mate = first_mates[index];
         let mut is_paired = first_mate as usize != index;
+        read.pair = [self.head.offset, first_mate.into()];
         if read.cram_flags & IS_DETACHED != 0 {
             let is_mate_reversed = streams.integer(&fields.mate_flags)? & 1 != 0;
             is_paired |= is_mate_reversed;
             if !self.scheme.has_names {
                 read.name = streams.bytes(&fields.name)?;
             }
-            for field in [&fields.mate_contig, &fields.mate_position, &fields.template_length] {
-                streams.integer(field)?;
-            }
+            let mate_contig = streams.integer(&fields.mate_contig)?;
+            let mate = (mate_contig, streams.integer(&fields.mate_position)? as u32);
+            streams.integer(&fields.template_length)?;
+            read.pair = pair_at([(read.contig, read.position as u32), mate]);
         } else if read.cram_flags & HAS_LATER_MATE != 0 {
             let mate = index + 1 + streams.size(&fields.mate_distance)?;
             *first_mates.get_mut(mate).context(CORRUPT)? = first_mate;
@@ -159,6 +176,7 @@ impl<'a> Records<'a> {
 
     fn decode_bases(&mut self, read: &mut Read) -> Result<()> {
         let (fields, is_mapped) = (&self.scheme.fields, read.flags & flags::UNMAPPED == 0);
+        read.clipped = [0; 2];
         if is_mapped {
             self.decode_alignment(read)?;
             self.streams.integer(&fields.mapping_quality)?;
@@ -193,7 +211,9 @@ impl<'a> Records<'a> {
             self.match_up_to(offset, read, &mut done)?;
             self.decode_feature(kind, offset, read, &mut done)?;
         }
-        self.match_up_to(read.bases.len(), read, &mut done)
+        self.match_up_to(read.bases.len(), read, &mut done)?;
+        read.end = done.contig;
+        Ok(())
     }
 
     fn decode_feature(
@@ -210,7 +230,11 @@ impl<'a> Records<'a> {
             read.put_bases(offset, bases)
         };
         match kind {
-            b'S' => put(read, &streams.bytes(&fields.soft_clip)?, false)?,
+            b'S' => {
+                let clip = streams.bytes(&fields.soft_clip)?;
+                read.clipped[usize::from(offset > read.clipped[0])] += clip.len();
+                put(read, &clip, false)?
+            }
             b'I' => put(read, &streams.bytes(&fields.insertion)?, false)?,
             b'i' => put(read, &[streams.byte(&fields.base)?], false)?,
             b'b' => put(read, &streams.bytes(&fields.bases)?, true)?,

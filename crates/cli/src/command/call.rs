@@ -49,6 +49,7 @@ impl Args {
             scratch,
             trust: self.cluster.trust(),
             memory_bytes: self.cluster.memory_for_planning(),
+            is_quiet: self.cluster.quiet,
             ..self.options
         };
         let job = Campaign::new(self.reference, self.samples, options);

@@ -138,6 +138,10 @@ pub struct Options {
     #[arg(skip)]
     pub trust: Trust,
 
+    /// Whether `--quiet` is given.
+    #[arg(skip)]
+    pub is_quiet: bool,
+
     /// A node's memory, if that is known.
     #[arg(skip)]
     pub memory_bytes: Option<u64>,

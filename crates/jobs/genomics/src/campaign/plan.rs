@@ -168,7 +168,9 @@ pub fn without_sources(
     let sheet = Sheet::read(sheet)?;
     let genome = Genome::open(reference)?;
     let roles = manifest.roles(reference, &genome)?;
-    say(&roles.summary(reference, &genome));
+    if !options.is_quiet {
+        say(&roles.summary(reference, &genome));
+    }
     let (mut study, warnings) = Study::new(&sheet, &genome, &roles, options)?;
     let warnings = roles.warning(reference, &genome).into_iter().chain(warnings);
     warnings.for_each(|warning| say(&format!("warning: {warning}")));

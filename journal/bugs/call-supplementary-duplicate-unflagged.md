@@ -11,10 +11,16 @@ Most often they parted because the clip fits several places equally, and the rea
 Of 8,344 supplementary records of duplicates, 60 lacked the flag, and now 10 do. Nine of those have a mapping quality of 0. No record is flagged wrongly.
 
 **Open.** Copies still part if a misread base makes another place the best. The region that gets one of them receives exactly what it would if the other did not exist, so no rule can flag it within one shuffle.
-The two ways out each do more harm:
+These ways out each do more harm:
 
 - To tell molecules apart by their splits would leave those pairs' primary records unflagged too. The flags would then disagree with `DP`, and with Picard.
+  That was built, in the commit "cram: try a duplicate that must be split as its better copy is". A pair lost only to one that had all its junctions, and all records of a pair then had one flag.
+  But in the deep, chimeric sample of `cram_round_trip`, 109 of 17,140 molecules kept two or three unflagged pairs. A caller of structural variants then counts a whole pair twice, and not just one record.
+- To send encoded containers through the second shuffle, and set their flags there, would write and read every CRAM file once more.
+- To pass verdicts between reducers in scratch files would make the file depend on something that no task can make again.
 - To wait for the primary's verdict, no region could be written before all had been judged. Every read of the campaign would be shuffled and saved a second time.
+
+What would do is a way for the second stage to change a few bytes of an appended file, with its checksum. A container's flags would be stored uncompressed, and only split pairs' verdicts would be shuffled. The engine has none.
 
 **Test.** `order::duplicates_that_are_split_into_a_repeat_are_flagged_throughout`. `order::a_duplicate_that_is_split_otherwise_than_its_better_copy_is_flagged_throughout` is expected to fail.
 

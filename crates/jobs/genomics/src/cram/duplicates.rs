@@ -6,12 +6,10 @@
 //!
 //! As the CCDG standard asks, a read with no mate aligned is a duplicate of any pair that starts as it
 //! does, and a duplicate's unmapped mate and supplementary records are flagged with it. Those records
-//! lie elsewhere, and meet only the rivals that are split to the same place. So a fragment loses only to
-//! one that has all its [`Junctions`], and one with more goes first, whatever its qualities.
+//! meet their own rivals, so a split pair goes before all that are not, whatever its qualities.
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
-use logstep_align::Hit;
 use logstep_caller::duplicates::{Memory, Recent};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -43,13 +41,7 @@ pub struct Candidate {
     alone: u64,
     /// The highest wins.
     score: u64,
-    junctions: Junctions,
 }
-
-/// A hash for each supplementary alignment of a fragment, of where that lies and where its primary one does.
-/// The rest are 0. Each end of each read may have one.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Junctions(pub [u32; 4]);
 
 /// The bids of the last few thousand bases.
 pub struct Rivals {
@@ -75,44 +67,6 @@ pub fn merit(splits: usize, rank: Rank, number: usize) -> u32 {
     (splits.min(3) as u32) << 30 | u32::from(rank.0) << 8 | number as u32 & 255
 }
 
-impl Junctions {
-    /// Adds those of the read of this `name` that is split into these `parts`.
-    pub fn add<'a>(
-        &mut self,
-        name: &[u8],
-        primary: &Placement,
-        parts: impl Iterator<Item = Hit<'a>>,
-    ) {
-        let mut cigar = Vec::new();
-        for (slot, part) in self.0.iter_mut().filter(|it| **it == 0).zip(parts) {
-            let part = Placement::of(&part, primary.length, &mut cigar);
-            let hash = match End::of(primary).zip(End::of(&part)) {
-                Some((first, other)) => {
-                    first.hash(Library(0)).rotate_left(1) ^ other.hash(Library(0))
-                }
-                // That record meets no rival, so no other fragment may have its junction.
-                None => xxh3_64_with_seed(name, 0),
-            };
-            *slot = hash as u32 | 1;
-        }
-    }
-
-    #[inline(always)]
-    pub fn is_empty(self) -> bool {
-        self.0[0] == 0
-    }
-
-    pub fn count(self) -> usize {
-        self.0.iter().filter(|it| **it != 0).count()
-    }
-
-    /// What sets apart the fragments of a molecule that have just those junctions whose bits are `chosen`.
-    #[inline(always)]
-    fn sum(self, chosen: usize) -> u64 {
-        (0..).zip(self.0).filter(|(bit, _)| chosen >> bit & 1 == 1).map(|it| u64::from(it.1)).sum()
-    }
-}
-
 impl Candidate {
     /// That of the first of `records`, or of the second. Gives nothing if it can be no duplicate.
     #[inline(always)]
@@ -131,7 +85,7 @@ impl Candidate {
         let (merit, number) = (u64::from(template.merit >> 8), u64::from(template.merit & 255));
         let name = xxh3_64_with_seed(template.name, 0) >> 40;
         let score = merit << 40 | name << 16 | u64::from(template.read_group & 255) << 8 | number;
-        Some(Self { molecule, alone, score, junctions: template.junctions })
+        Some(Self { molecule, alone, score })
     }
 }
 
@@ -150,17 +104,9 @@ impl Rivals {
 
     /// Takes the bid of a read, which is also its mate's if its value `has_both`.
     #[inline(always)]
-    pub fn add(&mut self, candidate: Candidate, has_both: bool) {
-        let Candidate { molecule, alone, score, junctions } = candidate;
+    pub fn add(&mut self, Candidate { molecule, alone, score }: Candidate, has_both: bool) {
         let (_, best) = self.best_scores.meet(self.offset, molecule);
         *best = score.max(*best);
-        if !junctions.is_empty() {
-            for chosen in 1..1 << junctions.count() {
-                let rivals = molecule.wrapping_add(junctions.sum(chosen));
-                let (_, best) = self.best_scores.meet(self.offset, rivals);
-                *best = score.max(*best);
-            }
-        }
         if molecule != alone {
             self.mated.push_back((self.offset, alone));
             self.mated.extend(has_both.then_some((self.offset, molecule.wrapping_sub(alone))));
@@ -174,14 +120,7 @@ impl Rivals {
 
     /// Whether another read of its molecule has a better score, or has a mate where it has none.
     #[inline(always)]
-    pub fn have_beaten(
-        &mut self,
-        Candidate { molecule, alone, score, junctions }: Candidate,
-    ) -> bool {
-        if !junctions.is_empty() {
-            let rivals = molecule.wrapping_add(junctions.sum(usize::MAX));
-            return *self.best_scores.meet(self.offset, rivals).1 > score;
-        }
+    pub fn have_beaten(&mut self, Candidate { molecule, alone, score }: Candidate) -> bool {
         *self.best_scores.meet(self.offset, molecule).1 > score
             || molecule == alone && self.mated.iter().any(|&(_, other)| other == alone)
     }

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{
     bin::Bin,
     cigar,
-    duplicates::{self, End, Junctions},
+    duplicates::{self, End},
     outlet::Outlet,
     value::{Placement, Records, Split, Template, features::Lister, qualities::Code},
 };
@@ -94,7 +94,7 @@ impl<'a> Emitter<'a> {
         let reads = [batch.get(index), batch.get(index + usize::from(paired))];
         let reads = &reads[..1 + usize::from(paired)];
         let found = [hits.get(index), if paired { hits.get(index + 1) } else { None }];
-        let (mut placements, mut junctions) = ([Placement::default(); 2], Junctions::default());
+        let (mut placements, mut split_count) = ([Placement::default(); 2], 0);
         for (number, (read, cigar)) in reads.iter().zip(cigars).enumerate() {
             let (hit, length) = (found[number].as_ref(), read.bases.len() as u32);
             coder.write(read, hit, hits.mismatches(index + number), &mut bodies[number]);
@@ -103,7 +103,7 @@ impl<'a> Emitter<'a> {
                 None => Placement::unmapped(found[number ^ 1].map_or(0, |it| it.start), length),
             };
             if let Some(&hit) = hit.filter(|hit| hit.clipped != [0; 2]) {
-                junctions.add(read.name, &placements[number], splits.of(index + number, hit));
+                split_count += splits.of(index + number, hit).count();
             }
         }
 
@@ -112,8 +112,7 @@ impl<'a> Emitter<'a> {
             name: &name,
             read_group: row.place_of(reads[0].extra_group),
             library: reads[0].library,
-            merit: duplicates::merit(junctions.count(), rank, index >> usize::from(paired)),
-            junctions,
+            merit: duplicates::merit(split_count, rank, index >> usize::from(paired)),
             code: coder.code,
         };
         let led_by = |number: usize| Records {
@@ -124,7 +123,7 @@ impl<'a> Emitter<'a> {
             bodies: [&bodies[number], if paired { &bodies[number ^ 1] } else { &[] }],
         };
         let whole = led_by(usize::from(paired && placements[1].start < placements[0].start));
-        if junctions.is_empty() && outlet.can_carry(&whole) {
+        if split_count == 0 && outlet.can_carry(&whole) {
             return outlet.hold(0, &whole, out);
         }
         for (number, read) in reads.iter().enumerate() {

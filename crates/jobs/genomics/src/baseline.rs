@@ -1,11 +1,11 @@
 //! How deep a sample usually is, for a last stage that sees only one block of the genome at a time.
 //!
 //! No reducer of that stage sees a whole sample. So the stage before counts each region's windows by their
-//! depth, and sends the counts to every block within a megabase.
+//! depth, and sends the counts to every block within a megabase. A block also gets the depths along itself.
 //!
 //! A block hears from only a few samples, its *witnesses*, so this costs little in a large cohort.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, collections::BTreeMap};
 
 use anyhow::Result;
 use logstep_api::Emit;
@@ -29,15 +29,33 @@ const WITNESSES: usize = 16;
 /// A window's depth is the mean of so many positions.
 const PROBES: u32 = 16;
 
+/// The depth along a block is given in steps of so many positions.
+pub const STEP: u64 = WINDOW as u64 / STEPS as u64;
+const STEPS: usize = 4;
+
 const BINS_PER_DOUBLING: f64 = 8.0;
 
 /// The number of one sample's windows, by how they are inherited and by their depth before thinning.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Histogram(BTreeMap<(Inheritance, u8), u32>);
 
-/// The bin of a window's depth.
-#[derive(Clone, Copy)]
-pub struct Level(u8);
+/// The depth of a window before thinning.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Level {
+    /// For each step, the sum over its probes.
+    steps: [u32; STEPS],
+    /// Whether it has reads nearly throughout. An exon's or an amplicon's has not.
+    is_covered: bool,
+}
+
+/// What a block hears from one witness.
+#[derive(Serialize, Deserialize)]
+pub struct Report<'a> {
+    /// Of the windows within a megabase.
+    pub histogram: Cow<'a, Histogram>,
+    /// By window, those of the block itself.
+    pub levels: Vec<(u32, Level)>,
+}
 
 /// Counts one sample's windows, in the genome's order, and tells the blocks that it is a witness of.
 pub struct Counter<'a> {
@@ -49,6 +67,8 @@ pub struct Counter<'a> {
     counts: Histogram,
     /// By region, what its blocks are yet to be sent.
     unsent: BTreeMap<u32, Histogram>,
+    /// By window, the same.
+    levels: BTreeMap<u32, Level>,
 }
 
 impl Histogram {
@@ -81,26 +101,34 @@ impl Histogram {
 }
 
 impl Level {
-    /// A window has one if it has reads nearly throughout. An exon's or an amplicon's has not.
-    pub fn of(evidence: &Evidence) -> Option<Self> {
-        let (mut sum, mut bare) = (0.0, 0);
+    pub fn of(evidence: &Evidence) -> Self {
+        let (mut steps, mut bare) = ([0.0; STEPS], 0);
         for probe in 0..PROBES {
             let depth = evidence.full_depth_at(probe * WINDOW as u32 / PROBES);
-            sum += depth;
+            steps[probe as usize * STEPS / PROBES as usize] += depth;
             bare += u32::from(depth == 0.0);
         }
-        (bare <= PROBES / 8).then(|| Self((BINS_PER_DOUBLING * libm::log2(sum)) as u8))
+        Self { steps: steps.map(|sum| sum.round() as u32), is_covered: bare <= PROBES / 8 }
+    }
+
+    /// The mean depth of each [`STEP`].
+    pub fn depths(self) -> [f64; STEPS] {
+        self.steps.map(|sum| f64::from(sum) * STEPS as f64 / f64::from(PROBES))
+    }
+
+    fn bin(self) -> u8 {
+        (BINS_PER_DOUBLING * libm::log2(self.steps.into_iter().map(f64::from).sum())) as u8
     }
 }
 
 impl<'a> Counter<'a> {
     pub fn new(sample: u32, study: &'a Study, genome_size: u64) -> Self {
         let genome_windows = genome_size.div_ceil(WINDOW as u64) as u32;
-        let (region, counts, unsent) = Default::default();
-        Self { study, sample, genome_windows, region, counts, unsent }
+        let (region, counts, unsent, levels) = Default::default();
+        Self { study, sample, genome_windows, region, counts, unsent, levels }
     }
 
-    pub fn add(&mut self, window: u32, Level(bin): Level, out: &mut dyn Emit) -> Result<()> {
+    pub fn add(&mut self, window: u32, level: Level, out: &mut dyn Emit) -> Result<()> {
         let region = window / REGION_WINDOWS;
         if region != self.region {
             self.end_region();
@@ -108,7 +136,10 @@ impl<'a> Counter<'a> {
             self.send_before(region.saturating_sub(REACH), out)?;
         }
         let middle = grid::window_start(window) + WINDOW as u64 / 2;
-        *self.counts.0.entry((self.study.karyotype.at(middle), bin)).or_default() += 1;
+        if level.is_covered {
+            *self.counts.0.entry((self.study.karyotype.at(middle), level.bin())).or_default() += 1;
+        }
+        self.levels.insert(window, level);
         Ok(())
     }
 
@@ -138,12 +169,15 @@ impl<'a> Counter<'a> {
         let blocks = Blocks::new(self.study.samples.len());
         let later = self.unsent.split_off(&end);
         for (region, histogram) in std::mem::replace(&mut self.unsent, later) {
-            let bytes = postcard::to_stdvec(&histogram)?;
             for block in self.targeted_blocks(region, blocks.windows()) {
+                let levels = self.levels.range(block..block + blocks.windows());
+                let levels = levels.map(|(&window, &level)| (window, level)).collect();
+                let report = Report { histogram: Cow::Borrowed(&histogram), levels };
                 let (key, order) = blocks.place_histogram(block, self.sample);
-                out.emit_ordered(&key.encode(), order, &bytes)?;
+                out.emit_ordered(&key.encode(), order, &postcard::to_stdvec(&report)?)?;
             }
         }
+        self.levels = self.levels.split_off(&end.saturating_mul(REGION_WINDOWS));
         Ok(())
     }
 

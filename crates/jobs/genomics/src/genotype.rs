@@ -117,7 +117,7 @@ impl<'a> Genotyper<'a> {
         let mut judge = Judge::new(self.genome, self.study, span);
         while let Some(pair) = values.next_pair()? {
             match blocks.locate(block, pair.order) {
-                (None, sample) => judge.add_histogram(sample, pair.value)?,
+                (None, sample) => judge.add_report(sample, pair.value)?,
                 (Some(window), sample) => {
                     self.load(window, sample, pair.value)?;
                     judge.add_sites(sample, grid::window_start(window), &self.evidence);

@@ -77,9 +77,13 @@ impl<'a> Judge<'a> {
         Self { genome, study, witnesses, people_differ, open: block, last, regions }
     }
 
-    /// Takes a histogram of depths. Those of a block come before its evidence.
-    pub fn add_histogram(&mut self, sample: usize, bytes: &[u8]) -> Result<()> {
-        self.witnesses.entry(sample).or_default().add_histogram(&postcard::from_bytes(bytes)?);
+    /// Takes a witness's report of its depths. Those of a block come before its evidence.
+    pub fn add_report(&mut self, sample: usize, bytes: &[u8]) -> Result<()> {
+        let karyotype = &self.study.karyotype;
+        self.witnesses
+            .entry(sample)
+            .or_default()
+            .add_report(&postcard::from_bytes(bytes)?, karyotype);
         Ok(())
     }
 

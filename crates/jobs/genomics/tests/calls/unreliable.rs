@@ -5,7 +5,10 @@ use std::{fs, ops::Range};
 use fastrand::Rng;
 use logstep_genomics::Caller::{self, Builtin};
 
-use crate::{callers, cohort::Cohort};
+use crate::{
+    callers,
+    cohort::{Cohort, READ, reverse_complement},
+};
 
 const GENOME: usize = 40_000;
 
@@ -224,6 +227,46 @@ fn in_a_cohort_only_what_everybody_shows_alike_is_masked() {
         }
         let Calls { passing, unreliable, .. } = lab.call(Builtin, "");
         assert_eq!((passing, unreliable), (variants, differences), "{people} people at {usual}x");
+    }
+}
+
+/// Sequences both chromosomes of `span` in molecules of these `lengths`, in which each C is a T with this
+/// `chance`, and any base is misread with a tenth of it.
+fn damaged(lab: &mut Lab, span: Range<usize>, depth: usize, lengths: Range<usize>, chance: f64) {
+    let (bases, rng) = (lab.cohort.chromosome(span, &[]), &mut lab.rng);
+    let (mut mates, mut left) = ([Vec::new(), Vec::new()], depth * bases.len());
+    while left > 0 {
+        let length = rng.usize(lengths.clone());
+        let molecule = &bases[rng.usize(..=bases.len() - length)..][..length];
+        let molecule = if rng.bool() { reverse_complement(molecule) } else { molecule.into() };
+        let spoil = |base| match rng.f64() {
+            draw if draw < chance / 10.0 => ['A', 'C', 'G', 'T'][rng.usize(..4)],
+            draw if draw < chance && base == 'C' => 'T',
+            _ => base,
+        };
+        let molecule: String = molecule.chars().map(spoil).collect();
+        mates[0].push(molecule[..length.min(READ)].to_owned());
+        mates[1].push(reverse_complement(&molecule)[..length.min(READ)].to_owned());
+        left = left.saturating_sub(length.min(2 * READ));
+    }
+    lab.cohort.add_lane("a", &mates);
+}
+
+#[test]
+fn noisy_and_damaged_reads_are_masked_only_where_they_are_too_deep() {
+    // As in SRA Lite, in FFPE and in ancient DNA.
+    for (depth, lengths, chance) in [(9, 250..400, 0.06), (14, 110..220, 0.12), (28, 50..90, 0.16)]
+    {
+        let mut lab = Lab::of_one_contig();
+        damaged(&mut lab, 0..GENOME, depth, lengths, chance);
+        assert_eq!(lab.call(Builtin, "").bed, "", "{depth}x");
+
+        let differences = snps(ODD, 100);
+        lab.copy("a", ODD, depth, &differences);
+        let Calls { passing, unreliable, .. } = lab.call(Builtin, "");
+        assert!(differences.iter().all(|at| !passing.contains(at)), "{depth}x: {passing:?}");
+        let near = ODD.start - 1000..ODD.end + 1000;
+        assert!(unreliable.iter().all(|at| near.contains(at)), "{depth}x: {unreliable:?}");
     }
 }
 

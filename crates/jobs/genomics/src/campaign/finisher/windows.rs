@@ -25,7 +25,7 @@ pub struct Decoded {
     /// What the last stage gets.
     windows: Chunk,
     profile: Profile,
-    /// Of each window that has one.
+    /// By window.
     levels: Vec<(u32, Level)>,
     /// Under `--cnv`.
     binned: Vec<copies::Window>,
@@ -101,7 +101,7 @@ impl Segment {
             }
             decoded.binned.extend(options.cnv.then(|| Track::bin(window, &evidence)));
             decoded.profile.add_window(window, &evidence, study, genome);
-            decoded.levels.extend(Level::of(&evidence).map(|level| (window, level)));
+            decoded.levels.push((window, Level::of(&evidence)));
             if let Some(records) = &mut records {
                 evidence.ignore_deleted_unknown_bases(genome, window);
                 records.add(window, &evidence)?;

@@ -2,25 +2,29 @@
 //!
 //! Scores are natural logarithms of how much likelier the reads are with a paralogue than without.
 //! They go by the depth before thinning.
+//!
+//! Noise and damage give a homozygote a few reads of another base, and its own allele then has the reads of
+//! two chromosomes, as beside a paralogue. So sites are looked at only where the depth itself is raised.
 
 use std::{collections::BTreeMap, f64::consts::LN_2, ops::Range};
 
 use super::Reason;
 use crate::{
     allele::Kind,
-    baseline::Histogram,
-    evidence::{Site, Thinning},
-    grid::WINDOW,
+    baseline::{Histogram, Report, STEP},
+    evidence::{Site, Thinning, genotype_index},
+    grid::{WINDOW, window_start},
     haplotype::duplication,
-    study::{Inheritance, Ploidy},
+    study::{Inheritance, Karyotype, Ploidy},
 };
 
 /// One sample in one block.
 #[derive(Default)]
 pub struct Witness {
-    histogram: Histogram,
-    /// What `histogram` comes to. There is none where depth is too uneven to tell anything.
+    /// There is none where depth is too uneven to tell anything.
     baselines: BTreeMap<Inheritance, Baseline>,
+    /// In order, the stretches that surely have more reads than usual, whatever those show.
+    raised: Vec<Range<u64>>,
     /// By their first positions, the windows that were thinned.
     thinned: BTreeMap<u64, Thinning>,
     hets: Vec<Het>,
@@ -54,6 +58,8 @@ struct Het {
     balance_score: f64,
     /// So deep that one more pair of copies would not explain it.
     is_piled_up: bool,
+    /// Whether it has the reads of up to two more copies.
+    is_doubled: bool,
 }
 
 /// A baseline takes this many windows.
@@ -70,7 +76,14 @@ const FRAGMENT: f64 = 300.0;
 const USUAL_HETS: f64 = 0.001;
 const PARALOGOUS_HETS: f64 = 0.003;
 
-/// The scores that a stretch needs for its depth, and for its alleles.
+/// A paralogue's reads thin out over so many positions beyond where the depth is surely raised.
+const SLOPE: u64 = 2 * STEP;
+
+/// The decibels by which a site must beat each homozygote. Noisy reads often share a wrong base.
+const MIXED: u16 = 20;
+
+/// The scores that a stretch needs for its depth, for that of its sites' alleles, and for their shares.
+const SURELY_RAISED: f64 = 6.0;
 const SURELY_DEEP: f64 = 12.0;
 const SURELY_SUSPECT: f64 = 6.0;
 
@@ -79,12 +92,21 @@ const SURELY_SUSPECT: f64 = 6.0;
 const SCORED_DEPTH: f64 = 40.0;
 
 impl Witness {
-    pub fn add_histogram(&mut self, histogram: &Histogram) {
-        self.histogram.merge(histogram);
+    pub fn add_report(&mut self, Report { histogram, levels }: &Report, karyotype: &Karyotype) {
         // The mitochondrion has any number of copies, and they may differ.
         let nuclear = [Inheritance::Autosomal, Inheritance::X, Inheritance::Y].into_iter();
         self.baselines =
-            nuclear.filter_map(|it| Some((it, Baseline::of(&self.histogram, it)?))).collect();
+            nuclear.filter_map(|it| Some((it, Baseline::of(histogram, it)?))).collect();
+
+        let steps = levels.iter().flat_map(|&(window, level)| {
+            (window_start(window)..).step_by(STEP as usize).zip(level.depths())
+        });
+        let score = |(start, depth)| {
+            Some((start, self.baselines.get(&karyotype.at(start))?.score_of_step(depth)))
+        };
+        let scores = Vec::from_iter(steps.filter_map(score));
+        let raised = runs(&scores, |&(_, score), _| score, SURELY_RAISED);
+        self.raised = raised.iter().map(|run| run[0].0..run[run.len() - 1].0 + STEP).collect();
     }
 
     /// Takes that of the window at `origin`, before its sites.
@@ -122,21 +144,28 @@ impl Witness {
         }
     }
 
-    /// First finds where its heterozygous SNPs are too deep, and then where those are suspect.
+    /// Where its depth is raised, first finds where its heterozygous SNPs are too deep, and then where those are suspect.
     pub fn find_stretches(&mut self) {
         // A run starts where the depth happens to be high, so its first site counts only half.
-        let by_depth = |het: &Het, gap: Option<f64>| {
-            het.depth_score * gap.map_or(0.5, |gap| (gap / FRAGMENT).min(1.0))
+        let gap =
+            |het: &Het, last: Option<&Het>| last.map(|it| (het.position - it.position) as f64);
+        let by_depth = |het: &Het, last: Option<&Het>| {
+            het.depth_score * gap(het, last).map_or(0.5, |gap| (gap / FRAGMENT).min(1.0))
         };
-        let by_alleles = |het: &Het, gap: Option<f64>| {
+        let by_alleles = |het: &Het, last: Option<&Het>| {
             // In a deep pile, as in an amplicon, a paralogue's share of the reads would be small.
             let counts = !het.is_piled_up || het.balance_score > 0.0;
             let density = f64::from(counts) * libm::log(PARALOGOUS_HETS / USUAL_HETS)
-                - gap.unwrap_or(0.0) * (PARALOGOUS_HETS - USUAL_HETS);
+                - gap(het, last).unwrap_or(0.0) * (PARALOGOUS_HETS - USUAL_HETS);
             // Here depth can only acquit, which keeps a stretch from growing past its end.
-            density + het.balance_score + by_depth(het, gap).min(0.0)
+            density + het.balance_score + by_depth(het, last).min(0.0)
         };
-        for deep in runs(&self.hets, by_depth, SURELY_DEEP) {
+        let is_raised = |het: &Het| {
+            let passed = self.raised.partition_point(|it| it.end + SLOPE <= het.position);
+            self.raised.get(passed).is_some_and(|it| it.start <= het.position + SLOPE)
+        };
+        let raised = self.hets.split(|het| !is_raised(het));
+        for deep in raised.flat_map(|hets| runs(hets, by_depth, SURELY_DEEP)) {
             self.stretches
                 .extend(runs(deep, by_alleles, SURELY_SUSPECT).into_iter().map(Stretch::of));
         }
@@ -162,7 +191,7 @@ impl Witness {
     /// Whether it has a heterozygous SNP at `position`, with the reads of up to two more copies.
     pub fn is_doubled_at(&self, position: u64) -> bool {
         let found = self.hets.binary_search_by_key(&position, |het| het.position);
-        found.is_ok_and(|index| self.hets[index].depth_score > 0.0 && !self.hets[index].is_piled_up)
+        found.is_ok_and(|index| self.hets[index].is_doubled)
     }
 
     /// The positions of the SNPs that another sample of the same person would not miss.
@@ -199,6 +228,11 @@ impl Baseline {
         is_telling.then_some(Self { usual, lenient })
     }
 
+    /// The score of a step's mean `depth`. Reads vary by more than chance, so no one step may say much.
+    fn score_of_step(self, depth: f64) -> f64 {
+        (self.scale() * raised(depth, self.lenient) * STEP as f64 / FRAGMENT).clamp(-6.0, 6.0)
+    }
+
     /// What one read counts for in a score.
     fn scale(self) -> f64 {
         (SCORED_DEPTH / self.usual).min(1.0)
@@ -216,6 +250,11 @@ impl Het {
     ) -> Option<Self> {
         let [major_reads, minor_reads] = site.mixed_reads()?;
         if site.kind != Kind::Snp || minor_reads < 2 {
+            return None;
+        }
+        let homozygotes =
+            (0..site.alleles.len()).map(|it| site.likelihoods[genotype_index([it; 2])]);
+        if !site.is_lopsided && homozygotes.min()? < MIXED {
             return None;
         }
         let [major, minor] = [major_reads, minor_reads].map(|it| stands_for * f64::from(it));
@@ -250,6 +289,9 @@ impl Het {
             depth_score: (baseline.scale() * depth_score).clamp(-6.0, 6.0),
             balance_score: (baseline.scale() * balance_score).clamp(0.0, 2.0),
             is_piled_up,
+            is_doubled: !is_piled_up
+                && depth_score > 0.0
+                && raised(major + minor, baseline.lenient) > 0.0,
         })
     }
 }
@@ -259,10 +301,15 @@ fn doubled(reads: f64, usual: f64) -> f64 {
     reads * LN_2 - usual
 }
 
-/// The runs of `hets` whose scores add up to `least` or more. A run ends at its highest sum, once
-/// the sum has fallen to 0, or by `least`. A score may depend on the gap from the het before.
-fn runs(hets: &[Het], score: impl Fn(&Het, Option<f64>) -> f64, least: f64) -> Vec<&[Het]> {
-    let (mut found, mut rest) = (Vec::new(), hets);
+/// The same at one and a half times that rate.
+fn raised(reads: f64, usual: f64) -> f64 {
+    reads * libm::log(1.5) - usual / 2.0
+}
+
+/// The runs of `items` whose scores add up to `least` or more. A run ends at its highest sum, once
+/// the sum has fallen to 0, or by `least`. A score may depend on the item before.
+fn runs<T>(items: &[T], score: impl Fn(&T, Option<&T>) -> f64, least: f64) -> Vec<&[T]> {
+    let (mut found, mut rest) = (Vec::new(), items);
     while let Some(first) = rest.first() {
         let mut sum = score(first, None);
         let (mut highest, mut length) = (sum, 1);
@@ -270,7 +317,7 @@ fn runs(hets: &[Het], score: impl Fn(&Het, Option<f64>) -> f64, least: f64) -> V
             if sum <= (highest - least).max(0.0) {
                 break;
             }
-            sum += score(&pair[1], Some((pair[1].position - pair[0].position) as f64));
+            sum += score(&pair[1], Some(&pair[0]));
             if sum > highest {
                 (highest, length) = (sum, index + 2);
             }

@@ -7,6 +7,7 @@
 //!    If several reads fit neither of the best pair, they are assembled too (`divergence`).
 //! 3. The neighbours of the best pair join the haplotypes, and step 2 is repeated. They differ from
 //!    it by one known event, or by one gap that a misfitting read needs (`realignment`).
+//!    If the best pair rests on one strand's repeating a run of one base, that is ignored (`fading`).
 //! 4. The pairs are projected onto single sites (`sites`), whose reads are counted (`support`).
 
 mod alignment;
@@ -18,6 +19,7 @@ mod divergence;
 mod dosage;
 pub mod duplication;
 mod event;
+pub mod fading;
 pub mod loose_ends;
 mod proposals;
 mod realignment;
@@ -27,8 +29,8 @@ mod support;
 use std::ops::Range;
 
 pub use self::{
-    assembly::{Assembled, STEM, assemble, places},
-    breakpoint::{Breakpoint, OVERSHOOT},
+    assembly::{Assembled, STEM, assemble, has_inversion, places},
+    breakpoint::{Breakpoint, OVERSHOOT, resembles},
     event::Event,
 };
 use self::{
@@ -36,7 +38,7 @@ use self::{
     diplotypes::Diplotypes,
 };
 use crate::{
-    errors::ErrorModel,
+    errors::{ErrorModel, Slippage},
     evidence::{Sighting, Site},
     pile::Pile,
 };
@@ -102,33 +104,17 @@ impl Window {
             common.extend(added.flat_map(|haplotype| haplotype.events.clone()));
         }
 
-        let mut diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
-        let known = candidates.haplotypes.len();
-        if self.snps.len() > 1 {
+        let proposed = candidates.haplotypes.len();
+        let mut diplotypes = self.search(&mut candidates, &common, pile, &model.slippage);
+        // Each strand may fade, on its own side of a run.
+        for _ in 0..2 {
             let best = diplotypes.best(&candidates.haplotypes);
-            divergence::assemble_misfits(&mut candidates, best);
-        }
-        if candidates.haplotypes.len() > known {
-            diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
-        }
-        let mut explored = None;
-        for _ in 0..ROUNDS {
-            let (best, known) =
-                (diplotypes.best(&candidates.haplotypes), candidates.haplotypes.len());
-            if explored.replace(best) != Some(best) {
-                polish(&mut candidates, best);
-                for host in best {
-                    let events = &candidates.haplotypes[host].events;
-                    let all = duplication::respellings(events, &self.snps, &pile.reference);
-                    all.iter().for_each(|events| candidates.add_events(events));
-                }
-                add_neighbours(&mut candidates, best, &common);
-                realignment::explain_misfits(&mut candidates, best);
+            match fading::without_echoes(&candidates, best, &self.span, pile, model) {
+                Some(sound) => candidates = sound,
+                None => break,
             }
-            if candidates.haplotypes.len() == known {
-                break;
-            }
-            diplotypes = Diplotypes::new(&candidates, pile, &model.slippage);
+            candidates.haplotypes.truncate(proposed);
+            diplotypes = self.search(&mut candidates, &common, pile, &model.slippage);
         }
         let posteriors = diplotypes.posteriors(&candidates.haplotypes);
         duplication::expose_snps(&mut candidates, &posteriors);
@@ -137,6 +123,45 @@ impl Window {
             realigned: realigned(&candidates, u32::MAX),
             explained: realigned(&candidates, candidates::MISFIT),
         }
+    }
+
+    /// Adds the haplotypes that may be better than the best pair so far, and weighs all pairs.
+    fn search(
+        &self,
+        candidates: &mut Candidates,
+        common: &[Event],
+        pile: &Pile,
+        slippage: &Slippage,
+    ) -> Diplotypes {
+        let mut diplotypes = Diplotypes::new(candidates, pile, slippage);
+        let known = candidates.haplotypes.len();
+        if self.snps.len() > 1 {
+            let best = diplotypes.best(&candidates.haplotypes);
+            divergence::assemble_misfits(candidates, best);
+        }
+        if candidates.haplotypes.len() > known {
+            diplotypes = Diplotypes::new(candidates, pile, slippage);
+        }
+        let mut explored = None;
+        for _ in 0..ROUNDS {
+            let (best, known) =
+                (diplotypes.best(&candidates.haplotypes), candidates.haplotypes.len());
+            if explored.replace(best) != Some(best) {
+                polish(candidates, best);
+                for host in best {
+                    let events = &candidates.haplotypes[host].events;
+                    let all = duplication::respellings(events, &self.snps, &pile.reference);
+                    all.iter().for_each(|events| candidates.add_events(events));
+                }
+                add_neighbours(candidates, best, common);
+                realignment::explain_misfits(candidates, best);
+            }
+            if candidates.haplotypes.len() == known {
+                break;
+            }
+            diplotypes = Diplotypes::new(candidates, pile, slippage);
+        }
+        diplotypes
     }
 }
 

@@ -1,5 +1,6 @@
 //! Some of a region's reads, and the reference under them. Positions count from the region's start.
 
+mod foreign;
 mod reference;
 mod spelling;
 mod strays;
@@ -148,6 +149,12 @@ impl Pile {
             origin,
             start..last.span.start + self.reach[1] + Reference::MARGIN,
         );
+        self.count_depths();
+        self.judge_strays();
+    }
+
+    fn count_depths(&mut self) {
+        let start = self.reference.span().start;
         self.depths.clear();
         self.depths.resize(self.reference.span().len(), 0);
         for Read { span, .. } in &self.reads {
@@ -155,7 +162,6 @@ impl Pile {
             self.depths[(span.end - start) as usize] -= 1;
         }
         accumulate(&mut self.depths);
-        self.judge_strays();
     }
 
     /// Takes no matching base to be better than `quality`.
@@ -234,10 +240,15 @@ impl Pile {
     /// tell of a variant.
     #[inline(always)]
     pub fn has_telling_clip(&self, read: &Read, side: Side) -> bool {
+        read.sure && self.has_good_clip(read, side)
+    }
+
+    /// The same, however the read is placed.
+    #[inline(always)]
+    fn has_good_clip(&self, read: &Read, side: Side) -> bool {
         const GOOD_BASES: usize = 6;
         let good = || self.clip(read, side).take(2 * GOOD_BASES).filter(|it| it.quality() >= 15);
         usize::from(read.clips[side as usize]) >= GOOD_BASES
-            && read.sure
             && good().count() >= GOOD_BASES
             && !self.runs_round_circle(read, side)
     }

@@ -159,6 +159,13 @@ impl<'a> Pileup<'a> {
         if mitochondrion.contains(&self.pile.reads[0].span.start) {
             self.pile.reference.wrap(self.genome, self.origin, mitochondrion.clone());
             sites = sites.start.max(mitochondrion.start)..sites.end.min(mitochondrion.end);
+        } else {
+            self.pile.drop_foreign_reads(|pile, read, reads| {
+                findings.coverage.add(read.span.clone(), read.sure, reads);
+                for (start, gap) in pile.gaps(read) {
+                    findings.coverage.add(start..start + i32::from(gap.deleted), read.sure, -reads);
+                }
+            });
         }
         self.columns.load(&self.pile);
         let indels = Indel::all(&self.pile);

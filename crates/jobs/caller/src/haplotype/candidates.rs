@@ -28,12 +28,15 @@ pub struct Candidates<'a> {
     pub span: Range<i32>,
     pub reads: Vec<Excerpt>,
     pub haplotypes: Vec<Haplotype>,
+    /// Whether one strand's [echoes](super::fading) are ignored. It can then show only the other alleles.
+    pub has_faded: bool,
     /// The bases of all reads, and what it costs in decibels if each is wrong.
     bases: Vec<u8>,
     costs: Vec<u8>,
 }
 
 /// The part of a read that lies in the window.
+#[derive(Clone)]
 pub struct Excerpt {
     /// Its index in the pile.
     pub read: usize,
@@ -72,8 +75,9 @@ impl<'a> Candidates<'a> {
 
     /// The reads of `window`, with the reference over `span` as the only haplotype.
     pub fn new(pile: &'a Pile, window: &Window, span: Range<i32>, model: &Calibration) -> Self {
-        let (reads, haplotypes, bases, costs) = Default::default();
-        let mut this = Self { reference: &pile.reference, span, reads, haplotypes, bases, costs };
+        let (reads, haplotypes, has_faded, bases, costs) = Default::default();
+        let mut this =
+            Self { reference: &pile.reference, span, reads, haplotypes, has_faded, bases, costs };
         let mut spelling = Spelling::default();
         for (index, read) in pile.over(window.span.clone()) {
             let breakpoints = window.breakpoints.iter();
@@ -123,6 +127,31 @@ impl<'a> Candidates<'a> {
             return;
         }
         let Some(events) = Event::all(self.reference, self.span.clone(), &bases) else { return };
+        self.push(bases, events);
+    }
+
+    /// The same reads and haplotypes, if some bases count for nothing: each by its read, and its index there.
+    /// There is nothing if none of them counted.
+    pub fn ignoring(&self, bases: impl Iterator<Item = (usize, usize)>) -> Option<Self> {
+        let mut costs = self.costs.clone();
+        bases.for_each(|(read, index)| costs[self.reads[read].bases.start + index] = 0);
+        (costs != self.costs).then(|| {
+            let (span, reads, bases) = (self.span.clone(), self.reads.clone(), self.bases.clone());
+            let mut this = Self {
+                span,
+                reads,
+                haplotypes: Vec::new(),
+                has_faded: true,
+                bases,
+                costs,
+                ..*self
+            };
+            self.haplotypes.iter().for_each(|it| this.push(it.bases.clone(), it.events.clone()));
+            this
+        })
+    }
+
+    fn push(&mut self, bases: Vec<u8>, events: Vec<Event>) {
         let shifts = shifts(&events, self.reference);
         let mut misfits: Vec<_> =
             self.reads.iter().map(|read| self.place(read, &bases, &shifts).0).collect();

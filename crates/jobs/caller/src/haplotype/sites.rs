@@ -58,10 +58,11 @@ pub fn sites(
             }
         }
         let mut site = locus.site(&table, &mut counts)?;
-        // A sequencer's artefact would not come with the other events of a divergent haplotype. And a
+        // Apart from fading, an artefact would not come with a divergent haplotype's other events. And a
         // SNP in one of three copies has too small a share of either strand's reads to be judged so.
         let is_copied = counter.is_copied(&locus);
-        if !is_copied && !divergent.clone().any(|event| event.site() == (position, kind)) {
+        let is_divergent = divergent.clone().any(|event| event.site() == (position, kind));
+        if !is_copied && !is_divergent && !candidates.has_faded {
             site.allow_for_strand_artefacts();
         }
         // A long gap itself changes the number of a chromosome's reads, also at the sites that it

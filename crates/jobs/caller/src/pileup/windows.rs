@@ -8,7 +8,7 @@ use crate::{
     errors::Slippage,
     evidence::heteroplasmy,
     haplotype::{
-        self, Assembled, Breakpoint, Event, Window,
+        self, Assembled, Breakpoint, Event, Window, fading,
         loose_ends::{self, LooseEnd},
     },
     pile::{Pile, Read, Side},
@@ -76,11 +76,12 @@ pub fn find(
         };
         window.breakpoints = breakpoints.iter().filter(is_near).cloned().collect();
     }
-    // A SNP that stands alone, and far from any clips, needs only its column.
+    // A SNP that stands alone, far from any clips and from a run of its base, needs only its column.
     windows.retain(|window| {
         let is_cluster = window.snps.iter().any(|snp| snp.position != window.snps[0].position);
         let has_clips = !window.assembled.is_empty() || !window.breakpoints.is_empty();
-        window.longest_gap > 0 || is_cluster || has_clips
+        let may_be_echo = |snp| fading::may_be_echo(snp, &pile.reference);
+        window.longest_gap > 0 || is_cluster || has_clips || window.snps.iter().any(may_be_echo)
     });
     windows
 }

@@ -88,6 +88,14 @@ impl Cohort {
         self.sequence(sample, &fragments.iter().map(String::as_str).collect::<Vec<_>>());
     }
 
+    /// The positions of the records that pass, counted from 0, each with the first sample's genotype.
+    pub fn passing(&self) -> Vec<(usize, String)> {
+        let records = self.call(Caller::Builtin, "").into_iter().filter(|it| it[6] == "PASS");
+        records
+            .map(|it| (it[1].parse::<usize>().unwrap() - 1, value(&it, 0, "GT").into()))
+            .collect()
+    }
+
     /// The edit that gives `position` another base.
     pub fn snp(&self, position: usize) -> Edit<'static> {
         (position, 1, self.other_base(position))
@@ -181,6 +189,11 @@ impl Cohort {
         };
         self.call(caller, options).into_iter().map(brief).collect()
     }
+}
+
+/// Bases that no genome here has.
+pub fn random_bases(length: usize, rng: &mut fastrand::Rng) -> String {
+    (0..length).filter_map(|_| rng.choice(['A', 'C', 'G', 'T'])).collect()
 }
 
 /// The fragments that [`Cohort::shear`] sequences.

@@ -8,6 +8,8 @@ mod amplicons;
 mod cohort;
 mod copies;
 mod deletions;
+mod fading;
+mod foreign;
 mod gvcf;
 mod haplotypes;
 mod joint;

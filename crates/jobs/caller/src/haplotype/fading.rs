@@ -1,0 +1,116 @@
+//! After a long run of one base, a sequencer may keep giving that base, whatever the molecule has.
+//!
+//! Most reads of one strand then err alike, and spell a haplotype. The other strand meets the same place
+//! before the run, and is sound. So a haplotype is not believed if it rests on one strand's *echoes*: the
+//! bases that repeat a run which the read has just given.
+
+use std::ops::Range;
+
+use super::{Event, candidates::Candidates, diplotypes::Diplotypes};
+use crate::{
+    allele::Allele,
+    errors::ErrorModel,
+    evidence::genotype_index,
+    pile::{Pile, Reference, Spelling},
+};
+
+/// A read may fade after so many of one base in a row, and for so many cycles after the last such run.
+const RUN: usize = 8;
+const CYCLES: usize = 60;
+
+/// Whether a `snp` gives the base of a run that lies near enough for it to be an echo.
+pub fn may_be_echo(snp: &Event, reference: &Reference) -> bool {
+    let Allele::Base(base) = snp.allele else { return false };
+    let reach = (RUN + CYCLES) as i32;
+    let near = reference.get(snp.position - reach..snp.position + reach);
+    near.split(|&it| it != base).any(|run| run.len() >= RUN)
+}
+
+/// The same candidates with one strand's echoes ignored, if the `best` pair is then far behind another.
+pub fn without_echoes<'a>(
+    candidates: &Candidates<'a>,
+    best: [usize; 2],
+    window: &Range<i32>,
+    pile: &Pile,
+    model: &ErrorModel,
+) -> Option<Candidates<'a>> {
+    // The bases after a run tell its length, and those are no echoes.
+    let is_slip = |&index: &usize| match &candidates.haplotypes[index].events[..] {
+        [] => true,
+        [event] => (1..=2).contains(&event.change().abs()),
+        _ => false,
+    };
+    if best.iter().all(is_slip) {
+        return None;
+    }
+    [false, true].into_iter().find_map(|is_reverse| {
+        let echoes = (0..candidates.reads.len())
+            .flat_map(|read| echoes(candidates, read, is_reverse, window, pile));
+        let trial = candidates.ignoring(echoes)?;
+        let posteriors =
+            Diplotypes::new(&trial, pile, &model.slippage).posteriors(&trial.haplotypes);
+        let least = posteriors.iter().map(|it| it.1).fold(f64::MAX, f64::min);
+        let behind = posteriors[genotype_index(best)].1 - least;
+        (behind > 0.0 && behind >= rarity(is_reverse, window, pile, model)).then_some(trial)
+    })
+}
+
+/// The odds in decibels against a strand's having faded in `window`. A sequencer mostly knows when it is in
+/// trouble, so they grow with the quality of that strand's mismatches.
+fn rarity(is_reverse: bool, window: &Range<i32>, pile: &Pile, model: &ErrorModel) -> f64 {
+    const DECIBELS_A_QUALITY: f64 = 2.5;
+    // It starts from one good base.
+    let (mut sum, mut count) = (30.0, 1.0);
+    for (_, read) in pile.over(window.clone()) {
+        for (position, call) in pile.mismatches(read) {
+            if window.contains(&position) && read.is_reverse_at(position) == is_reverse {
+                sum += f64::from(model.calibration.quality(call.quality()));
+                count += 1.0;
+            }
+        }
+    }
+    DECIBELS_A_QUALITY * sum / count
+}
+
+/// The echoes among the bases that one strand gave of the excerpt with this `index`, each after that index.
+fn echoes(
+    candidates: &Candidates,
+    index: usize,
+    is_reverse: bool,
+    window: &Range<i32>,
+    pile: &Pile,
+) -> Vec<(usize, usize)> {
+    let (read, bases) = (&pile.reads[candidates.reads[index].read], candidates.text(index).0);
+    let first = window.start.max(read.extent().start);
+    let is_own = |&offset: &usize| read.is_reverse_at(first + offset as i32) == is_reverse;
+    if ![0, bases.len() - 1].iter().any(is_own) {
+        return Vec::new();
+    }
+    let (reach, mut earlier) = ((RUN + CYCLES) as i32, Spelling::default());
+    let before = if is_reverse {
+        window.end..window.end + reach
+    } else {
+        window.start - reach..window.start
+    };
+    pile.spell(read, before, &mut earlier);
+    // In the order of the cycles.
+    let mut text = Vec::from_iter(earlier.bases.iter().map(|&base| (base, None)));
+    text.extend(bases.iter().zip(0..).map(|(&base, offset)| (base, Some(offset))));
+    if is_reverse {
+        text[..earlier.bases.len()].reverse();
+        text[earlier.bases.len()..].reverse();
+    }
+
+    let (mut found, mut fading, mut cycles_left) = (Vec::new(), b'N', 0);
+    for run in text.chunk_by(|a, b| a.0 == b.0) {
+        // A run's first bases are the molecule's, unless it is so long that the read may have faded into it.
+        let is_echo = run[0].0 == fading && cycles_left > 0 || run.len() >= 2 * RUN;
+        let echoes = run.iter().skip(if is_echo { 0 } else { RUN }).filter_map(|it| it.1);
+        found.extend(echoes.filter(is_own).map(|it| (index, it)));
+        if run.len() >= RUN {
+            (fading, cycles_left) = (run[0].0, run.len() + CYCLES);
+        }
+        cycles_left = cycles_left.saturating_sub(run.len());
+    }
+    found
+}

@@ -1,0 +1,86 @@
+//! Reads that share only a short stretch with the reference: a microbe's, or those of a spliced copy of a gene.
+
+use std::ops::Range;
+
+use fastrand::Rng;
+
+use crate::cohort::{Cohort, Edit, random_bases};
+
+const GENOME: usize = 40_000;
+
+/// Sequences a person who has the SNPs at `both` on each chromosome, and `one` on one of them. Gives
+/// the calls that should pass.
+fn person(cohort: &mut Cohort, both: &[usize], one: &[Edit]) -> Vec<(usize, String)> {
+    let shared = Vec::from_iter(both.iter().map(|&it| cohort.snp(it)));
+    let mut all = [&shared, one].concat();
+    all.sort_unstable();
+    for edits in [&shared, &all] {
+        cohort.shear("a", &cohort.chromosome(0..GENOME, edits), 30);
+    }
+    let genotype = |it: &Edit| if shared.contains(it) { "1/1" } else { "0/1" };
+    all.iter().map(|it| (it.0 - usize::from(it.2.is_empty()), genotype(it).into())).collect()
+}
+
+/// The bases of `span` with a SNP at its middle.
+fn differing(cohort: &Cohort, span: Range<usize>) -> String {
+    cohort.chromosome(span.clone(), &[cohort.snp(span.start.midpoint(span.end))])
+}
+
+#[test]
+fn a_microbes_reads_neither_make_a_variant_nor_change_a_genotype() {
+    for depth in [15, 40, 600] {
+        let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(5));
+        let starts = Vec::from_iter((2000..GENOME - 2000).step_by(2500));
+        let both = Vec::from_iter(starts.iter().step_by(2).map(|start| start + 10));
+        let one = Vec::from_iter(starts.iter().skip(1).step_by(2).map(|it| cohort.snp(it + 10)));
+        let expected = person(&mut cohort, &both, &one);
+        let mut microbe = random_bases(500, &mut rng);
+        for (&start, length) in starts.iter().zip([44, 60, 90, 160, 300].into_iter().cycle()) {
+            microbe += &(differing(&cohort, start..start + length) + &random_bases(500, &mut rng));
+        }
+        cohort.shear("a", &microbe, depth);
+        assert_eq!(cohort.passing(), expected, "{depth}x");
+    }
+}
+
+#[test]
+fn a_spliced_copy_of_a_gene_makes_no_variant_in_its_exons_and_deletes_no_intron() {
+    let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(6));
+    let (mut exons, mut start) = (Vec::new(), 5000);
+    for (exon, intron) in [(140, 90), (90, 3000), (210, 280), (120, 150), (700, 1500), (160, 0)] {
+        exons.push(start..start + exon);
+        start += exon + intron;
+    }
+    let one = [cohort.snp(exons[0].end + 45), cohort.snp(exons[2].start + 30)];
+    let expected = person(&mut cohort, &[exons[1].start + 20, exons[5].start + 40], &one);
+    let spliced: String = exons.into_iter().map(|exon| differing(&cohort, exon)).collect();
+    let copy = [random_bases(600, &mut rng), spliced, "A".repeat(25), random_bases(600, &mut rng)];
+    cohort.shear("a", &copy.concat(), 30);
+    assert_eq!(cohort.passing(), expected);
+}
+
+#[test]
+fn an_intron_between_long_exons_is_deleted_only_if_it_has_lost_its_depth() {
+    let introns = [(10_000, "GT"), (10_148, "AG"), (20_000, "CT"), (20_218, "AC")];
+    let ends = [(9_999, "A"), (19_999, "G")];
+    let edits = [(10_000, 150, ""), (20_000, 220, "")];
+    let mut cohort = Cohort::new(&[GENOME], &[&introns[..], &ends].concat());
+    cohort.shear("a", &cohort.chromosome(0..GENOME, &[]), 60);
+    for edit in edits {
+        cohort.shear("a", &cohort.chromosome(edit.0 - 2000..edit.0 + 2000, &[edit]), 30);
+    }
+    assert_eq!(cohort.passing(), []);
+
+    let mut cohort = Cohort::new(&[GENOME], &[&introns[..], &ends].concat());
+    let expected = person(&mut cohort, &[], &edits);
+    assert_eq!(cohort.passing(), expected);
+}
+
+#[test]
+fn a_chromosome_with_two_long_deletions_keeps_them_and_the_snp_between() {
+    let mut cohort =
+        Cohort::new(&[GENOME], &[(9_999, "AC"), (10_119, "G"), (10_399, "AC"), (10_549, "G")]);
+    let edits = [(10_000, 120, ""), cohort.snp(10_260), (10_400, 150, "")];
+    let expected = person(&mut cohort, &[], &edits);
+    assert_eq!(cohort.passing(), expected);
+}

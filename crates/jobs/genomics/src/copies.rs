@@ -1,22 +1,25 @@
 //! `--cnv`: deletions and duplications of a kilobase or more, from the depths and breakpoints in the evidence.
 //!
 //! Each sample is first judged alone ([`Track`]). Its depth is binned, turned into copies by its own
-//! [`calibration`], and cut into [`segments`]. Those that differ from its ploidy are its [`Event`]s.
+//! [`calibration`], and cut into [`segments`], in which its [`hets`] have a say. Those that are more than
+//! chance [`steps`] and differ from its ploidy are its [`Event`]s.
 //! The last stage takes a *tract* of the genome at a time, and gives events with the same ends one record
 //! (see [`loci`]). No sample has a say in another's copies. See `journal/copy-number.md`.
 
 mod calibration;
 mod count;
 mod events;
+mod hets;
 mod loci;
 mod segments;
+mod steps;
 mod track;
 
 use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use self::count::Count;
+use self::{count::Count, hets::Hets};
 pub use self::{
     loci::{Locus, call_tract},
     track::{Track, Window},
@@ -100,6 +103,8 @@ enum Message {
 struct Depths {
     /// Each bin's copies, in [`Self::UNITS`], or [`Self::UNUSABLE`].
     bins: Vec<u8>,
+    /// By the number of their bin.
+    hets: Vec<(u16, Hets)>,
     borders: Vec<Border>,
     /// The independent fragments that a bin has for each copy.
     weight: f64,

@@ -18,9 +18,23 @@ struct Histogram(Vec<u64>);
 /// The depths of a sample's autosomal bins, by their class.
 pub struct GcCurve(Vec<Histogram>);
 
-/// The mean copies of its autosomal windows.
+/// The mean copies of its autosomal windows, and of runs of those.
 #[derive(Default)]
-pub struct Scatter(Histogram);
+pub struct Scatter {
+    windows: Histogram,
+    runs: Histogram,
+    /// The windows of the next run so far.
+    run: Vec<f64>,
+}
+
+/// How far a sample's depth strays from its copies.
+#[derive(Clone, Copy)]
+pub struct Noise {
+    /// The independent fragments that a bin has for each copy.
+    pub weight: f64,
+    /// The standard deviation that is left in the mean of a long stretch, as a share of that mean.
+    pub drift: f64,
+}
 
 impl Histogram {
     /// `value` is in cells.
@@ -34,6 +48,13 @@ impl Histogram {
 
     fn count(&self) -> u64 {
         self.0.iter().sum()
+    }
+
+    /// The standard deviation as a share of the median, from the quartiles.
+    fn spread(&self) -> f64 {
+        const DEVIATIONS_BETWEEN_QUARTILES: f64 = 1.349;
+        let [lower, median, upper] = [0.25, 0.5, 0.75].map(|share| self.quantile(share));
+        (upper - lower) / median / DEVIATIONS_BETWEEN_QUARTILES
     }
 
     /// A cell's values are taken to be spread evenly over it. Those of the first count as 0.
@@ -89,20 +110,31 @@ impl Scatter {
     /// Neighbouring windows share fragments, so long stretches scatter more than one window foretells.
     const OVERLAP: f64 = 1.15;
 
+    /// The windows in a run.
+    const RUN: usize = 8;
+
+    /// No library is taken to drift less.
+    const LEAST_DRIFT: f64 = 0.04;
+
     pub fn add(&mut self, copies: f64) {
-        self.0.add(copies * Self::CELLS);
+        self.windows.add(copies * Self::CELLS);
+        self.run.push(copies * Self::CELLS);
+        if self.run.len() == Self::RUN {
+            self.runs.add(self.run.drain(..).sum::<f64>() / Self::RUN as f64);
+        }
     }
 
-    /// The factor that centres the windows on two copies, and the independent fragments that a bin has
-    /// for each copy. There are none if the depth is too low or too uneven, or there are few windows.
-    pub fn correction_and_weight(&self) -> Option<(f64, f64)> {
-        const DEVIATIONS_BETWEEN_QUARTILES: f64 = 1.349;
-        let [lower, median, upper] = [0.25, 0.5, 0.75].map(|share| self.0.quantile(share));
-        let deviation = 2.0 * (upper - lower) / median / DEVIATIONS_BETWEEN_QUARTILES;
-        (self.0.count() >= 32 && deviation <= Self::MOST).then(|| {
-            let deviation = deviation.max(Self::LEAST);
+    /// The factor that centres the windows on two copies, and their noise. There are none if the depth is
+    /// too low or too uneven, or there are few windows.
+    pub fn correction_and_noise(&self) -> Option<(f64, Noise)> {
+        let (of_windows, of_runs) = (self.windows.spread(), self.runs.spread());
+        (self.windows.count() >= 32 && 2.0 * of_windows <= Self::MOST).then(|| {
+            let deviation = (2.0 * of_windows).max(Self::LEAST);
             let variance = deviation * deviation * Self::OVERLAP;
-            (2.0 * Self::CELLS / median, 2.0 / variance / Self::BINS as f64)
+            let by_chance = of_windows * of_windows / Self::RUN as f64;
+            let drift = (of_runs * of_runs - by_chance).max(0.0).sqrt().max(Self::LEAST_DRIFT);
+            let noise = Noise { weight: 2.0 / variance / Self::BINS as f64, drift };
+            (2.0 * Self::CELLS / self.windows.quantile(0.5), noise)
         })
     }
 }

@@ -38,6 +38,11 @@ impl Count {
         let logs = (0..).zip(logs);
         let (copies, best) = logs.clone().max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
         let against: f64 = logs.filter(|it| it.0 != copies).map(|it| libm::exp(it.1 - best)).sum();
+        Self::by_odds(copies, against)
+    }
+
+    /// So many `copies`, with these odds `against` them.
+    pub fn by_odds(copies: u8, against: f64) -> Self {
         let quality = (-10.0 * libm::log10(against / (1.0 + against))).min(99.0) as u8;
         Self { copies, quality }
     }

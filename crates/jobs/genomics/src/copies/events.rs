@@ -47,7 +47,7 @@ impl Segmentation {
             }
             around.retain(|it| it.span.end >= event.span.end);
             let background = around.last().map_or(self.ploidy, |it| it.count.copies);
-            let (mean, weight) = (copies / f64::from(bins), self.weight * f64::from(bins));
+            let (mean, weight) = (copies / f64::from(bins), self.noise.weight * f64::from(bins));
             let for_change = FOR_A_BORDER * f64::from(event.sharp_ends);
             let count = Count::of(mean, weight, background, for_change);
             if bins > 0 && count.copies != background {
@@ -82,7 +82,7 @@ impl Segmentation {
         let reaches = |it: &&Segment| it.state == level || (it.state > level) == is_gain;
         let mut runs = Vec::<Segment>::new();
         for mut run in self.segments.iter().filter(reaches).copied() {
-            while let Some(last) = runs.pop_if(|last| last.is_continued_by(&run, self.weight)) {
+            while let Some(last) = runs.pop_if(|last| self.are_one(last, &run)) {
                 run.ends[0] = last.ends[0];
             }
             runs.push(run);
@@ -100,7 +100,7 @@ impl Segmentation {
             count: Count::default(),
             background: self.ploidy,
             sharp_ends: run.ends.iter().map(|it| u8::from(it.is_sharp)).sum(),
-            score: self.weight * bins * gain,
+            score: self.noise.weight * bins * gain,
         }
     }
 
@@ -111,7 +111,8 @@ impl Segmentation {
         }
         // Chernoff's bound on the chance that so many bins of one Poisson mean look like the other's.
         let [before, after] = cut.states.map(|state| NO_COPY.max(state.into()).sqrt());
-        let bins = (2.0 * CONFIDENCE / (self.weight * (before - after).powi(2))).ceil() as u32 + 1;
+        let bins =
+            (2.0 * CONFIDENCE / (self.noise.weight * (before - after).powi(2))).ceil() as u32 + 1;
         self.bin(cut.before.bins.saturating_sub(bins)).start
             ..=self.bin(cut.before.bins + bins - 1).end
     }
@@ -125,36 +126,28 @@ impl Segmentation {
         let start = start + u64::from(number - first) * BIN;
         start..start + BIN
     }
-}
 
-impl Segment {
-    fn span(&self) -> Range<u64> {
-        self.ends[0].position..self.ends[1].before.end
-    }
-
-    fn bins(&self) -> u32 {
-        self.ends[1].before.bins - self.ends[0].before.bins
-    }
-
-    /// The sum over its bins.
-    fn copies(&self) -> f64 {
-        self.ends[1].before.copies - self.ends[0].before.copies
-    }
-
-    /// Whether what lies between it and the `next` is more likely a few misplaced reads than the end of an event.
-    fn is_continued_by(&self, next: &Self, weight: f64) -> bool {
-        let gap = Self { state: 0, ends: [self.ends[1], next.ends[0]] };
-        let is_clear =
-            gap.ends.iter().all(|end| end.is_sharp) && gap.span().count() >= SHORTEST as usize;
-        let is_faint = f64::from(gap.bins()) * weight <= WIDEST_GAP;
-        !is_clear && is_faint && 2 * gap.bins() <= self.bins().min(next.bins())
+    /// Whether what lies between two runs is more likely a few misplaced reads, or a drift in depth, than the
+    /// end of an event.
+    fn are_one(&self, run: &Segment, next: &Segment) -> bool {
+        let gap = Segment { ends: [run.ends[1], next.ends[0]], ..*run };
+        let is_sharp = gap.ends.iter().all(|end| end.is_sharp);
+        let is_clear = is_sharp && gap.span().count() >= SHORTEST as usize;
+        let is_faint = !is_clear && f64::from(gap.bins()) * self.noise.weight <= WIDEST_GAP;
+        let is_drift = || [run, next].iter().all(|it| self.contrast([it, &gap], is_sharp) < 0.0);
+        let first = self.segments.partition_point(|it| it.span().start < gap.span().start);
+        let mut within =
+            self.segments[first..].iter().take_while(|it| it.span().start < next.span().start);
+        gap.bins() <= run.bins().max(next.bins())
+            && (is_faint && 2 * gap.bins() <= run.bins().min(next.bins()) || is_drift())
+            && !within.any(|it| it.is_biased)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::copies::{Border, segments::Segmenter};
+    use crate::copies::{Border, calibration::Noise, segments::Segmenter};
 
     /// The events of 1,000 bins, each with its span, its copies and its sharp ends.
     fn events(
@@ -162,11 +155,11 @@ mod tests {
         copies: impl Fn(u64) -> f64,
         borders: &[Border],
     ) -> Vec<(Range<u64>, u8, u8)> {
-        let mut segmenter = Segmenter::new(0, 2, weight);
+        let mut segmenter = Segmenter::new(0, 2, Noise { weight, drift: 0.04 });
         for bin in 0..1000 {
             let here =
                 Vec::from_iter(borders.iter().copied().filter(|it| it.position / BIN == bin));
-            segmenter.add(bin * BIN..(bin + 1) * BIN, copies(bin), &here);
+            segmenter.add(bin * BIN..(bin + 1) * BIN, copies(bin), None, &here);
         }
         let events = segmenter.finish().events().into_iter();
         events.map(|it| (it.span, it.count.copies, it.sharp_ends)).collect()

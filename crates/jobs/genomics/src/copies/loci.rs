@@ -12,7 +12,7 @@ use std::{
 use anyhow::Result;
 use logstep_api::Values;
 
-use super::{BIN, Count, Depths, Event, MARGIN, Message, TRACT, count::FOR_A_BORDER, ploidy};
+use super::{BIN, Count, Depths, Event, MARGIN, Message, TRACT, count::FOR_A_BORDER, hets, ploidy};
 use crate::study::Study;
 
 /// The log odds against a change in a sample that has no event of its own there.
@@ -151,6 +151,18 @@ impl Sample<'_> {
         4 * bins.clone().filter(|&(_, depth)| depth == Depths::UNUSABLE).count() <= bins.count()
     }
 
+    /// The log odds, by its SNPs, that it only seems to have so many `copies` at a `locus`.
+    fn for_bias(&self, locus: &Event, copies: u8) -> f64 {
+        let of_bin = |(middle, _): (u64, u8)| {
+            let bin = ((middle - self.origin) / BIN) as u16;
+            let found = self.depths.hets.binary_search_by_key(&bin, |it| it.0).ok();
+            let [as_it_seems, as_bias] =
+                hets::costs(found.map(|it| self.depths.hets[it].1), copies);
+            as_it_seems - as_bias
+        };
+        self.bins(locus.span.clone()).map(of_bin).sum()
+    }
+
     /// Its call at a `locus` that only others carry, unless it has no usable bin there.
     fn call_at_others(&self, locus: &Event, ploidy: u8) -> Option<Call> {
         let covers = |it: &&Event| {
@@ -184,7 +196,13 @@ impl Sample<'_> {
             u8::from(has_border(0, locus.is_gain())) + u8::from(has_border(1, !locus.is_gain()));
         let for_change = FOR_A_BORDER * f64::from(borders) - AGAINST_A_MISSED_EVENT;
         (bins > 0.0).then(|| {
-            let count = Count::of(mean, self.depths.weight * bins, expected, for_change);
+            let mut count = Count::of(mean, self.depths.weight * bins, expected, for_change);
+            if (ploidy, expected) == (2, 2) && count.copies != expected {
+                let for_bias = self.for_bias(locus, count.copies) - for_change.max(0.0);
+                if for_bias > 0.0 {
+                    count = Count::by_odds(expected, libm::exp(-for_bias));
+                }
+            }
             let may_carry =
                 count.copies != expected && (count.copies > expected) == locus.is_gain();
             Call { ploidy, alleles: (!may_carry).then_some(0), count: Some(count) }

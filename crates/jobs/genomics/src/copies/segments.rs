@@ -1,29 +1,38 @@
 //! Cuts a chromosome's bins into runs of one copy number, by Viterbi's algorithm.
 //!
+//! A diploid stretch also has states in which only the depth has changed, and the [SNPs](hets) are those of
+//! two copies. They are no events.
+//!
 //! Each state keeps its best path as a list of runs, and paths share what they have in common. So memory
 //! grows with the events and the gaps between usable bins, and not with the bins.
 
 use std::{ops::Range, rc::Rc};
 
-use super::{Border, NO_COPY};
+use super::{
+    Border, NO_COPY,
+    calibration::Noise,
+    hets::{self, Hets, REFUTABLE},
+};
 
 /// From no copies up. The last stands for any more.
 pub const STATES: usize = 9;
 
 /// What a change of state costs, as a logarithm. Two of them keep chance from making an event anywhere
 /// in a genome.
-const CHANGE: f64 = 9.5;
+pub const CHANGE: f64 = 9.5;
 
 /// What it costs at a breakpoint that faces the right way.
 const CHANGE_AT_A_BORDER: f64 = 1.0;
 
+/// What it costs more if only the depth changes.
+const BIAS: f64 = 2.0;
+
 /// Follows one stretch of one ploidy.
 pub struct Segmenter {
     ploidy: u8,
-    weight: f64,
-    paths: [Path; STATES],
-    /// The slope and the intercept of each state's log-likelihood for a bin.
-    lines: [(f64, f64); STATES],
+    noise: Noise,
+    /// One for each number of copies, and then those of a bias.
+    paths: Vec<Path>,
     passed: Totals,
     resumptions: Vec<(u32, u64)>,
 }
@@ -31,8 +40,7 @@ pub struct Segmenter {
 /// The best path through a stretch.
 pub struct Segmentation {
     pub ploidy: u8,
-    /// The independent fragments that a bin has for each copy.
-    pub weight: f64,
+    pub noise: Noise,
     pub segments: Vec<Segment>,
     /// The number and the start of the first usable bin, and of each that follows an unusable one.
     pub resumptions: Vec<(u32, u64)>,
@@ -40,6 +48,10 @@ pub struct Segmentation {
 
 #[derive(Clone)]
 struct Path {
+    /// The copies that its depth suggests.
+    level: u8,
+    /// The slope and the intercept of its log-likelihood for a bin.
+    line: (f64, f64),
     score: f64,
     last: Run,
 }
@@ -48,6 +60,7 @@ struct Path {
 #[derive(Clone)]
 struct Run {
     state: u8,
+    is_biased: bool,
     start: Cut,
     previous: Option<Rc<Run>>,
 }
@@ -56,6 +69,8 @@ struct Run {
 #[derive(Clone, Copy)]
 pub struct Segment {
     pub state: u8,
+    /// Whether its depth suggests other copies, which its SNPs refute.
+    pub is_biased: bool,
     pub ends: [Cut; 2],
 }
 
@@ -79,35 +94,40 @@ pub struct Totals {
 }
 
 impl Segmenter {
-    pub fn new(start: u64, ploidy: u8, weight: f64) -> Self {
+    pub fn new(start: u64, ploidy: u8, noise: Noise) -> Self {
         let passed = Totals::default();
         let start = Cut { position: start, is_sharp: false, states: [ploidy; 2], before: passed };
-        let paths = std::array::from_fn(|state| {
-            let state = state as u8;
+        let biases = REFUTABLE.into_iter().filter(|_| ploidy == 2).map(|level| (level, ploidy));
+        let path = |(level, state): (u8, u8)| {
             let start = Cut { states: [ploidy, state], ..start };
-            let last = Run { state, start, previous: None };
-            Path { score: if state == ploidy { 0.0 } else { -CHANGE }, last }
-        });
-        let lines = std::array::from_fn(|state| {
-            let mean = NO_COPY.max(state as f64);
-            (weight * libm::log(mean), -weight * mean)
-        });
-        Self { ploidy, weight, paths, lines, passed, resumptions: Vec::new() }
+            let last = Run { state, is_biased: level != state, start, previous: None };
+            let mean = NO_COPY.max(level.into());
+            let line = (noise.weight * libm::log(mean), -noise.weight * mean);
+            let score = if level == ploidy { 0.0 } else { -CHANGE - last.rarity() };
+            Path { level, line, score, last }
+        };
+        let paths = (0..STATES as u8).map(|state| (state, state)).chain(biases).map(path).collect();
+        Self { ploidy, noise, paths, passed, resumptions: Vec::new() }
     }
 
     /// Takes the next usable bin, and the `borders` between it and the last.
-    pub fn add(&mut self, span: Range<u64>, copies: f64, borders: &[Border]) {
+    pub fn add(&mut self, span: Range<u64>, copies: f64, hets: Option<Hets>, borders: &[Border]) {
+        let all = 0..self.paths.len();
         let by_score = |a: &usize, b: &usize| self.paths[*a].score.total_cmp(&self.paths[*b].score);
-        let best = (0..STATES).max_by(by_score).unwrap_or_default();
-        self.branch(best, 0..STATES, span.start, false);
+        let best = all.clone().max_by(by_score).unwrap_or_default();
+        self.branch(best, all.clone(), span.start, false);
         for border in borders {
-            for from in 0..STATES {
-                let to = if border.rises { from + 1..STATES } else { 0..from };
+            for from in all.clone() {
+                let state = usize::from(self.paths[from].last.state);
+                let to = if border.rises { state + 1..STATES } else { 0..state };
                 self.branch(from, to, border.position, true);
             }
         }
-        for (path, (slope, intercept)) in self.paths.iter_mut().zip(self.lines) {
-            path.score += slope * copies + intercept;
+        for Path { level, line: (slope, intercept), score, last } in &mut self.paths {
+            *score += *slope * copies + *intercept;
+            if self.ploidy == 2 {
+                *score -= hets::costs(hets, *level)[usize::from(last.is_biased)];
+            }
         }
         let Totals { bins, copies: sum, end } = self.passed;
         if bins == 0 || end != span.start {
@@ -121,26 +141,50 @@ impl Segmenter {
         let score = self.paths[from].score - if is_sharp { CHANGE_AT_A_BORDER } else { CHANGE };
         let previous = Rc::new(self.paths[from].last.clone());
         let before = if is_sharp { Totals { end: start, ..self.passed } } else { self.passed };
-        for path in self.paths[to].iter_mut().filter(|path| path.score < score) {
-            let (state, previous) = (path.last.state, Some(previous.clone()));
-            let start = Cut { position: start, is_sharp, states: [from as u8, state], before };
-            *path = Path { score, last: Run { state, start, previous } };
+        for path in self.paths[to].iter_mut().filter(|it| it.score < score - it.last.rarity()) {
+            let states = [previous.state, path.last.state];
+            path.score = score - path.last.rarity();
+            path.last.start = Cut { position: start, is_sharp, states, before };
+            path.last.previous = Some(previous.clone());
         }
     }
 
     pub fn finish(self) -> Segmentation {
-        let score = |it: &Path| it.score - if it.last.state == self.ploidy { 0.0 } else { CHANGE };
+        let score = |it: &Path| it.score - if it.level == self.ploidy { 0.0 } else { CHANGE };
         let best = self.paths.iter().max_by(|a, b| score(a).total_cmp(&score(b)));
         let states = [best.map_or(self.ploidy, |it| it.last.state), self.ploidy];
         let mut end =
             Cut { position: self.passed.end, is_sharp: false, states, before: self.passed };
         let runs = std::iter::successors(best.map(|it| &it.last), |run| run.previous.as_deref());
-        let mut segments = Vec::from_iter(runs.map(|&Run { state, start, .. }| Segment {
-            state,
-            ends: [start, std::mem::replace(&mut end, start)],
+        let mut segments = Vec::from_iter(runs.map(|&Run { state, is_biased, start, .. }| {
+            Segment { state, is_biased, ends: [start, std::mem::replace(&mut end, start)] }
         }));
         segments.reverse();
-        let Self { ploidy, weight, resumptions, .. } = self;
-        Segmentation { ploidy, weight, segments, resumptions }
+        let Self { ploidy, noise, resumptions, .. } = self;
+        let mut segmentation = Segmentation { ploidy, noise, segments, resumptions };
+        segmentation.level_steps();
+        segmentation
+    }
+}
+
+impl Run {
+    /// What it costs to begin it, beyond the change itself.
+    fn rarity(&self) -> f64 {
+        if self.is_biased { BIAS } else { 0.0 }
+    }
+}
+
+impl Segment {
+    pub fn span(&self) -> Range<u64> {
+        self.ends[0].position..self.ends[1].before.end
+    }
+
+    pub fn bins(&self) -> u32 {
+        self.ends[1].before.bins - self.ends[0].before.bins
+    }
+
+    /// The sum over its bins.
+    pub fn copies(&self) -> f64 {
+        self.ends[1].before.copies - self.ends[0].before.copies
     }
 }

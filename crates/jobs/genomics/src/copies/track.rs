@@ -11,8 +11,8 @@ use logstep_api::{Context, Emit};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BIN, Border, Depths, Event, MARGIN, Message, TRACT,
-    calibration::{DepthsOfACopy, GC_CLASSES, GcCurve, Scatter},
+    BIN, Border, Depths, Event, Hets, MARGIN, Message, TRACT,
+    calibration::{DepthsOfACopy, GC_CLASSES, GcCurve, Noise, Scatter},
     ploidy,
     segments::Segmenter,
 };
@@ -56,6 +56,7 @@ struct Bin {
     depth: f32,
     gc_class: u8,
     is_unusable: bool,
+    hets: Option<Hets>,
 }
 
 impl<'a> Track<'a> {
@@ -67,13 +68,16 @@ impl<'a> Track<'a> {
 
     /// Bins a window. Any thread may do this.
     pub fn bin(window: u32, evidence: &Evidence) -> Window {
-        let bins = std::array::from_fn(|bin| {
+        let mut bins = std::array::from_fn(|bin| {
             let first = bin as u32 * BIN as u32;
             let Depth { sure, unsure } = evidence.depths.sum(first..first + BIN as u32);
             let depth = evidence.thinning.undo(first + BIN as u32 / 2, sure + unsure) / BIN as f64;
             // Reads that fit other places as well tell of all those places' copies together.
-            Bin { depth: depth as f32, gc_class: 0, is_unusable: 3 * unsure > sure }
+            Bin { depth: depth as f32, is_unusable: 3 * unsure > sure, ..Bin::default() }
         });
+        if let Some((offset, hets)) = Hets::of(evidence) {
+            bins[offset as usize / BIN as usize].hets = Some(hets);
+        }
         let start = window_start(window);
         let borders = evidence.breakpoints.iter();
         let borders =
@@ -94,13 +98,13 @@ impl<'a> Track<'a> {
     pub fn finish(mut self, out: &mut dyn Emit) -> Result<bool> {
         self.close_until(self.genome.size().div_ceil(TRACT))?;
         let of_a_copy = self.curve.depths_of_a_copy();
-        let Some((correction, weight)) = self.scatter(&of_a_copy)?.correction_and_weight() else {
+        let Some((correction, noise)) = self.scatter(&of_a_copy)?.correction_and_noise() else {
             return Ok(false);
         };
         let of_a_copy = of_a_copy.map(|depth| Some(depth? / correction));
         let Self { genome, study, column, .. } = self;
         let (stretch, borders, previous) = Default::default();
-        let mut sender = Sender { genome, study, column, weight, stretch, borders, previous, out };
+        let mut sender = Sender { genome, study, column, noise, stretch, borders, previous, out };
         self.closed.for_each(0..self.tracts, |number, bytes| {
             sender.add(number as u64, &postcard::from_bytes(bytes)?, &of_a_copy)
         })?;
@@ -116,6 +120,7 @@ impl<'a> Track<'a> {
             let whole_bins = BINS_A_TRACT.min(((self.genome.size() - start) / BIN) as usize);
             tract.bins.resize(whole_bins, Bin::default());
             self.classify(start, &mut tract.bins);
+            tract.drop_balanced_borders();
             self.closed.push(&postcard::to_stdvec(&tract)?)?;
             self.tracts += 1;
         }
@@ -164,6 +169,20 @@ impl<'a> Track<'a> {
     }
 }
 
+impl Tract {
+    /// Where reads leave in both directions, as at an insertion or an inversion's end, no copy comes or goes.
+    fn drop_balanced_borders(&mut self) {
+        const NEAR: u64 = 200;
+        let all = self.borders.clone();
+        self.borders.retain(|border| {
+            let first = all.partition_point(|it| it.position + NEAR < border.position);
+            let mut near =
+                all[first..].iter().take_while(|it| it.position <= border.position + NEAR);
+            near.all(|it| it.rises == border.rises)
+        });
+    }
+}
+
 impl Bin {
     fn copies(self, of_a_copy: &DepthsOfACopy) -> Option<f64> {
         const MOST: f64 = (Depths::UNUSABLE - 1) as f64 / Depths::UNITS;
@@ -177,7 +196,7 @@ struct Sender<'a> {
     genome: &'a Genome,
     study: &'a Study,
     column: u32,
-    weight: f64,
+    noise: Noise,
     /// The end of the stretch that the last bin was in, and its segmenter. A stretch has one contig and
     /// one ploidy.
     stretch: Option<(u64, Segmenter)>,
@@ -191,17 +210,19 @@ struct Sender<'a> {
 impl Sender<'_> {
     fn add(&mut self, number: u64, tract: &Tract, of_a_copy: &DepthsOfACopy) -> Result<()> {
         self.borders.extend(&tract.borders);
-        let mut bins = Vec::new();
+        let (mut bins, mut hets) = (Vec::new(), Vec::new());
         for (start, bin) in (number * TRACT..).step_by(BIN as usize).zip(&tract.bins) {
             let copies = bin.copies(of_a_copy);
-            copies.map_or(Ok(()), |copies| self.segment(start..start + BIN, copies))?;
+            copies.map_or(Ok(()), |copies| self.segment(start..start + BIN, copies, bin.hets))?;
+            hets.extend(copies.and(bin.hets).map(|it| (bins.len() as u16, it)));
             bins.push(copies.map_or(Depths::UNUSABLE, |it| (it * Depths::UNITS).round() as u8));
         }
-        let depths = Depths { bins, borders: tract.borders.clone(), weight: self.weight };
+        let depths =
+            Depths { bins, hets, borders: tract.borders.clone(), weight: self.noise.weight };
         self.send_previous(number, Some(depths))
     }
 
-    fn segment(&mut self, bin: Range<u64>, copies: f64) -> Result<()> {
+    fn segment(&mut self, bin: Range<u64>, copies: f64, hets: Option<Hets>) -> Result<()> {
         let sex = self.study.samples[self.column as usize].sex;
         if self.stretch.as_ref().is_none_or(|(end, _)| *end <= bin.start) {
             self.end_stretch()?;
@@ -210,12 +231,12 @@ impl Sender<'_> {
             let stretch = self.study.karyotype.split(rest).next();
             self.stretch =
                 stretch.zip(ploidy(self.study, sex, bin.start)).map(|((span, _), ploidy)| {
-                    (span.end, Segmenter::new(bin.start, ploidy, self.weight))
+                    (span.end, Segmenter::new(bin.start, ploidy, self.noise))
                 });
         }
         let passed = self.borders.iter().take_while(|it| it.position < bin.start + BIN / 2).count();
         if let Some((_, segmenter)) = &mut self.stretch {
-            segmenter.add(bin, copies, &self.borders[..passed]);
+            segmenter.add(bin, copies, hets, &self.borders[..passed]);
         }
         self.borders.drain(..passed);
         Ok(())
@@ -245,6 +266,8 @@ impl Sender<'_> {
     fn send_previous(&mut self, number: u64, next: Option<Depths>) -> Result<()> {
         let Some(mut depths) = std::mem::replace(&mut self.previous, next) else { return Ok(()) };
         if let Some(next) = &self.previous {
+            let hets = next.hets.iter().take_while(|it| u64::from(it.0) < MARGIN / BIN);
+            depths.hets.extend(hets.map(|&(bin, hets)| (bin + BINS_A_TRACT as u16, hets)));
             depths.bins.extend(next.bins.iter().take((MARGIN / BIN) as usize));
             let is_in_margin = |it: &&Border| it.position < number * TRACT + MARGIN;
             depths.borders.extend(next.borders.iter().take_while(is_in_margin));

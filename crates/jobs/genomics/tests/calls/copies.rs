@@ -1,10 +1,13 @@
 //! `--cnv`
 
+use std::ops::Range;
+
+use fastrand::Rng;
 use logstep_genomics::Caller::Builtin;
 
 use crate::{
     BORDER,
-    cohort::{Cohort, value},
+    cohort::{Cohort, READ, random_bases, reverse_complement, value},
 };
 
 /// A record's two ends.
@@ -131,6 +134,82 @@ fn ends_that_are_known_from_depth_alone_lie_within_their_stated_intervals() {
         let [stated, low, high] = [&record[1], low, high].map(|it| it.parse::<i64>().unwrap());
         assert!((low..=high).contains(&(truth - stated)) && high - low < 3000, "{record:?}");
     }
+}
+
+/// Sequences a chromosome to a `depth` that depends on the position in it, and is at most 60.
+fn shear_unevenly(
+    cohort: &mut Cohort,
+    sample: &str,
+    bases: &str,
+    seed: u64,
+    depth: impl Fn(usize) -> f64,
+) {
+    const MOST: usize = 60;
+    let (mut rng, mut fragments) = (Rng::with_seed(seed), Vec::new());
+    for _ in 0..bases.len() * MOST / (2 * READ) {
+        let (start, length) = (rng.usize(..bases.len() - 450), rng.usize(250..450));
+        if rng.f64() * (MOST as f64) < depth(start) {
+            let fragment = &bases[start..start + length];
+            fragments.push(if rng.bool() { reverse_complement(fragment) } else { fragment.into() });
+        }
+    }
+    cohort.sequence(sample, &Vec::from_iter(fragments.iter().map(String::as_str)));
+}
+
+#[test]
+fn a_change_in_depth_is_an_event_only_if_the_snps_agree() {
+    const SIZE: usize = 200_000;
+    const LOW: Range<usize> = 40_000..58_000;
+    const HIGH: Range<usize> = 120_000..150_000;
+    let mut cohort = Cohort::new(&[SIZE], &[]);
+    let snps = Vec::from_iter((700..SIZE).step_by(1600).map(|it| cohort.snp(it)));
+    let chromosomes = [&snps[..], &[]].map(|edits| cohort.chromosome(0..SIZE, edits));
+    // All have the same depths, and none has a breakpoint. The factors are each chromosome's.
+    let samples = [("biased", [[0.5, 1.5]; 2]), ("carrier", [[0.0, 2.0], [1.0, 1.0]])];
+    for (seed, (sample, factors)) in (0..).step_by(2).zip(samples) {
+        for (seed, (bases, [low, high])) in (seed..).zip(chromosomes.iter().zip(factors)) {
+            let factor = |at| {
+                if LOW.contains(&at) {
+                    low
+                } else if HIGH.contains(&at) {
+                    high
+                } else {
+                    1.0
+                }
+            };
+            shear_unevenly(&mut cohort, sample, bases, seed, |at| 20.0 * factor(at));
+        }
+    }
+    assert_eq!(loci(&cohort), ["c0 40 58 <DEL> PASS 2 1", "c0 120 150 <DUP> PASS 2 3"]);
+    assert_eq!(carried(&cohort, 0), [""; 0]);
+}
+
+#[test]
+fn one_duplication_is_one_record_though_depth_drifts_and_insertions_lie_in_it() {
+    const SIZE: usize = 400_000;
+    const COPIED: Range<usize> = 100_000..160_000;
+    let (mut cohort, mut rng) = (Cohort::new(&[SIZE], &[]), Rng::with_seed(4));
+    let (copy, element) = (cohort.chromosome(COPIED, &[]), random_bases(700, &mut rng));
+    for (seed, further) in (0..).step_by(2).zip([1, 2, 3, 4]) {
+        // The other chromosome has mobile elements, whose breakpoints face both ways.
+        let elements = [0, 1, 2].map(|it| (99_000 + 21_000 * it + 900 * further, 0, &*element));
+        let chromosomes = [&[(COPIED.end, 0, &*copy.repeat(further))][..], &elements]
+            .map(|edits| cohort.chromosome(0..SIZE, edits));
+        let ends = [COPIED.end + further * COPIED.len(), COPIED.end];
+        for (seed, (bases, end)) in (seed..).zip(chromosomes.iter().zip(ends)) {
+            let depth = |at: usize| {
+                let at = if (COPIED.start..end).contains(&at) {
+                    (at - COPIED.start) % COPIED.len()
+                } else {
+                    at
+                };
+                15.0 * (1.0 + 0.12 * (at as f64 / 6000.0 + further as f64).sin())
+            };
+            shear_unevenly(&mut cohort, &format!("p{further}"), bases, seed, depth);
+        }
+    }
+    assert_eq!(loci(&cohort), ["c0 100 160 <DUP> PASS 3 4 5 6"]);
+    assert!((0..4).all(|column| carried(&cohort, column).len() == 1));
 }
 
 #[test]

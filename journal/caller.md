@@ -154,6 +154,7 @@ Around gaps, piles of soft clips and clusters of mismatches, the caller does not
 3. Each site's genotypes get the likelihood of the best pair that has them. So two ways of writing one
    change compete, and are not both called.
 
+[Foreign reads and fading strands](reads-that-mislead.md) are dealt with first.
 A SNP that one strand shows and the other contradicts is believed less, the poorer its bases are.
 Where mates overlap and agree, the strand of the first counts.
 An allele with under about 15% of the reads is taken for reads from elsewhere. So is the reference's with under 22% of a pile of 250, or 12% of one of 40.

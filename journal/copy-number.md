@@ -41,6 +41,29 @@ The score leaves out a call whose `GT` is `0/0`. One that went by `CN` alone wou
 Three changes failed. Bridging any gap under half its neighbours' length joined events 15 kb apart. Refunding the cost of two breakpoints that face each other found one more event, and made one or two false ones.
 A higher penalty for a missing breakpoint, tried with it, lost two and removed none.
 
+## SNPs, and one record for one event
+
+d638dbd3 called one copy across eight sure heterozygotes, and gave one person three records for one duplication. The second took some finding: even depth never showed it.
+It came with slow waves of depth at many copies, where a tenth is a whole copy, and with mobile elements, whose breakpoints made a change of state nearly free.
+
+So six cohorts of six were simulated, at 6x to 60x on 2.5 Mb, with waves of up to 15%, and in two of them an element in every 12 kb. They had 292 events at 87 loci,
+and stretches whose depth was 0.5 to 0.65, or 1.35 to 1.6, of the usual on both chromosomes.
+
+| | Events in several records | Further records of a locus | False losses in dips | False gains in rises | False calls elsewhere | Missed | Under 70% of their length |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| d638dbd3 | 14 | 35 | 18 | 47 | 24 | 8 | 0 |
+| Now | 0 | 4 | 1 | 10 | 0 | 9 | 4 |
+
+The three changes were measured only together.
+
+- **States of bias** (`hets.rs`). Viterbi has three more states, with the depth of 0, 1 and 3 copies and the SNPs of two. Charging the real states for their SNPs would not do alone:
+  12 kb at 60% have log odds of about 126 for a loss, and eight SNPs take 40 from that. A veto of whole events would lose a long deletion for a few stray reads at its end.
+  A bias costs 2 more than an event. With 3, there were three false losses.
+- **Steps must beat the drift** (`steps.rs`), which is measured over runs of 8 kb, and is taken to be at least 4%. Neighbours within an event are joined, the most alike first.
+- **Breakpoints that face both ways cancel.** They are an insertion, or an inversion's end.
+
+The false gains that are left have too few SNPs, or too few reads, to tell a third from a half. A rise to twice the depth cannot be told from two further copies.
+
 ## Figures
 
 [The guide](../docs/caller.md#copy-number) has those of seed 73519, from before the last fix above, which that seed prompted.

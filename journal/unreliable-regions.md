@@ -8,6 +8,7 @@ and our `PASS` is meant to be final. [The guide](../docs/calling.md#unreliable-r
 
 - **The usual depth is local.** No reducer sees a whole sample before genotyping, so each region sends a histogram of its
   depths to the blocks within a megabase (`baseline.rs`). It is made from the evidence, so `--reuse` gets the same one.
+- **Sites count only where the depth itself is raised,** or [noise and damage look like a paralogue](reads-that-mislead.md#noise-that-looked-like-a-paralogue).
 - **Sixteen samples speak for each block,** so the cost does not grow with the cohort.
 - **Depth alone condemns nothing.** A stretch must be too deep, and also have too many heterozygotes or unbalanced ones.
   The usual filter on depth would take every hot spot's calls, and still leaves the rivals twice our errors.

@@ -1,0 +1,59 @@
+# Reads that mislead: noise, fading and foreign sequence
+
+**The problem.** On clean NovaSeq reads at 45x, d638dbd3 made no error in 360 variants. Other tools' bug reports, replayed on made-up reads, showed three ways
+in which it fell behind both rivals. All figures here are from `bench/accuracy --seed 561204`, or from simulations that the text describes.
+
+## Noise that looked like a paralogue
+
+With every quality set to 30, quarters of HG002 had 226 errors, against the better rival's 64. The mask scored a site's commoner allele against half the usual depth.
+So a homozygote with two misread bases looked doubled, and a sample with many of those was masked nearly everywhere.
+
+| Kilobases masked of 400, none of them deep | Ancient DNA at 5x, 10x, 30x | FFPE at 12x, 30x | Errors with flat qualities at 13x | Among missing paralogues | In HLA |
+| --- | --- | --- | --- | --- | --- |
+| d638dbd3 | 391, 387, 302 | 374, 385 | 226 | 475 | 402 |
+| A site must beat each homozygote by 20 dB | 384, 104, 126 | 253, 321 | 45 | 478 | 402 |
+| And the depth itself must be raised, with a score of 8 | 0, 0, 0 | 0, 0 | 45 | 659 | 485 |
+| **With 6, in windows beside gaps too, and 512 bases further** | 0, 0, 0 | 0, 0 | 44 | 478 | 476 |
+| With 2 | 0, 0, 0 | 4, 1 | | 501 | 476 |
+
+Damage makes sites that are surely mixed, so proof of the site is not enough. The depth at the sites is no cure either: a site with three damaged reads is, by that choice,
+about three reads deeper than usual. So each witness now sends its block the depth of every 256 bases, which no choice of sites has biased.
+
+**HLA is worse for it,** by 74 errors in one of six people. The old mask took two stretches of 223 and 561 bases there, whose depths were 0.8 and about 1.5 times the usual.
+The first was not deep, and the second is too short to prove it. A score of 2 did not bring it back, and began to mask FFPE.
+
+## Fading
+
+After a long run of one base, a strand may keep giving that base. The test for artefacts of one strand looked at one SNP at a time, and skipped divergent haplotypes,
+whose true strand bias comes from the aligner. Such reads spell just that: a divergent haplotype.
+
+- **Distrusting every such base** was not built. A true SNP between two runs would lose both strands.
+- **The test for single sites, on all sites,** was not built either. It leaves the false haplotype in the best pair, where it takes the place of a true one.
+- **Chosen:** weigh the window again with one strand's echoes costing nothing. If the old best pair is then far behind, keep it so. Other bases of that strand still count.
+
+"Far" was first a fixed 35 dB. That lost true SNPs that only one strand had read: two halves of each of the trio then disagreed in 31 alleles, and not 28.
+At 1.5 times the quality of the strand's mismatches it cost five indel errors at 25x, and at 2.5 times none.
+In twelve simulations, with each base, runs of 7 to 21, 12x to 100x, and poor or flat qualities, false calls fell from 355 to 0.
+
+## Foreign reads
+
+A microbe's reads and a spliced copy's are one case. They lie on an *island*, and leave the reference at both its ends. True variants make reads leave too, so each of these must hold:
+
+| Condition | What it tells an island from |
+| --- | --- |
+| No read that leaves at one end passes the other | Insertions, and grown repeats |
+| The reads of an end agree on what follows | Chimeras, which FFPE has many of |
+| Some read began beyond an end | Adapters and faded tails, which only end a read |
+| What follows is not the reference nearby, on either strand, but for a skip forwards | Divergent haplotypes, duplications and inversions |
+| The other reads have 60% of the usual depth just outside, or 72% under a skip | A chromosome's own structural variants, which leave 50% |
+| They are in the middle too | Amplicons with tails |
+
+A lone skip is an intron if it has the usual ends, `GT` and `AG`, and has not lost its depth. By chance about one true deletion in seventy has such ends, and a few percent of those are deep enough to be lost.
+
+**Wrong guesses.**
+- A share of 50% cost 27 errors on *H. pylori*, whose haplotypes are mosaics. 60% costs none.
+- With a probe in the island's middle, the stretch between two true deletions had 67%, and both were lost.
+- Pairing an end with every end in reach made one island of a whole gene, introns and all.
+- Fragments that lie wholly on an island were first dropped. That limited islands to 600 bases, or their middles were bare. They are now kept as unsure reads.
+
+**Left open.** An exon of over a kilobase is no island, or `--cnv` would lose true gains. A spliced copy's differences there pass unless the mask takes them.

@@ -42,8 +42,22 @@ a live host. So behind a firewall that opens only `--port`, it takes `--interfac
 | A plain layout over all targets, on the folder | Not built. Every small file would have an object on each target. |
 | **A progressive layout on the folder, by its attribute `lustre.lov`** | Chosen. It is two folders a launch, and `tar --xattrs` restores layouts the same way (`ll_setstripe_ea` in `llite/xattr.c`). |
 
-It is set on `runs` and `out`, and not on the state folder, whose logs are appended to: that instantiates all of a layout's components. The steps of 256 MiB, 4 GiB and 64 GiB are a guess. They put a human index on
-41 targets, and a VCF of terabytes on all. Nothing was measured, and the mock has the same author as the code, so both may misread the headers alike. A refusal costs only a warning.
+It is set on `runs` and `out`, and not on the state folder, whose logs are appended to: that instantiates all of a layout's components. The steps of 256 MiB and 4 GiB are a guess. They put any larger file on
+41 targets. Nothing was measured, and the mock has the same author as the code, so both may misread the headers alike. A refusal costs only a warning.
+
+### Syncs and stripes
+
+The first layout ended with all targets, at the site's stripe size, and each 64 MiB of a file was opened and synced on its own. Lustre sends a sync and a `stat` to every object of a file, whoever wrote it, and writers that share an object revoke each other's locks.
+These figures for one CRAM of 400 GB on 200 targets are counted from Lustre's source, and none is measured:
+
+| | Stripes of 1 MiB on all targets | Of 64 MiB, on 41 at most | And one sync for each of 100 writers |
+| --- | --- | --- | --- |
+| Requests for `stat` and sync, at most | 2.9 million | 0.5 million | 16,000 |
+| Extent locks, at most | 381,000 | 6,000 | 6,000 |
+
+A node that writes as it reduces still syncs every 128 MiB elsewhere, which keeps the last sync short. A join syncs by the clock, so that a later epoch can go on with it.
+
+GPFS has a cache of its own, which `posix_fadvise` is not known to reach. Its `gpfs_fcntl` can ask to clear it, but that is only a hint, and needs IBM's library. So the read-back opens the file again with `O_DIRECT`, and reads whole sectors.
 
 ## In detail
 

@@ -37,6 +37,7 @@ from ._storage import (
     wait_for,
 )
 from ._superseded import Superseded
+from ._urls import refuse_urls
 from ._worker import serve
 
 _NOTHING: Any = object()
@@ -66,6 +67,7 @@ class Job:
         state: str | os.PathLike[str] | None = None,
         **cluster_options: Any,
     ) -> None:
+        refuse_urls(output, state)
         self._output = os.path.abspath(output)
         self._state = os.path.abspath(state or f"{self._output}.state")
         self._options = cluster_options

@@ -20,10 +20,11 @@ mod command {
     pub mod undo;
     pub mod verify;
 }
+mod urls;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use logstep_engine::job::print_line;
 use logstep_genomics::digests;
 
@@ -82,7 +83,9 @@ fn version() -> String {
 
 fn main() -> ExitCode {
     logstep_io::process::keep_exit_statuses();
-    let outcome = match Cli::parse().command {
+    let arguments = Cli::command().get_matches();
+    let Cli { command } = Cli::from_arg_matches(&arguments).unwrap_or_else(|error| error.exit());
+    let outcome = urls::refuse_among(&arguments).and_then(|()| match command {
         Command::Demo(args) => args.run(),
         Command::Call(args) => args.run(),
         Command::Stream(args) => args.run(),
@@ -99,7 +102,7 @@ fn main() -> ExitCode {
         Command::PythonScript(args) => args.run(),
         Command::PythonStep(args) => args.run(),
         Command::Completions(args) => args.run(),
-    };
+    });
     outcome.unwrap_or_else(|error| {
         print_line(&format!("logstep: {error:#}"));
         ExitCode::FAILURE

@@ -147,6 +147,9 @@ pub fn run(spec: &JobSpec) -> Result<()> {
 /// Makes the checks that a launch would, and gives the saved work.
 fn saved_work(spec: &JobSpec, history: &History, planned: &mut Planned) -> Result<Option<Ledger>> {
     overwrite::check_output(spec, history.old_output)?;
+    if history.finished.is_none() || spec.options.overwrite {
+        logstep_output::access::check_can_be_kept(&spec.output, None)?;
+    }
     let (discard, saved) = planning::examine(spec, history, planned, spec.options.overwrite)?;
     if let Some(Discard { account, .. }) = &discard {
         warn(&[format!("--overwrite would discard {account}")]);

@@ -86,7 +86,8 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let name = format!("{}{:016x}", replaced::serial_prefix_of(output), fastrand::u64(..));
     let scratch = output.with_file_name(name);
     ownership::claim(&scratch)?;
-    planning::out_folder::inherit_from_output(output, &scratch)?;
+    planning::work_access::inherit_from_output(output, &scratch)
+        .inspect_err(|_| _ = fs::remove_dir(&scratch))?;
 
     let (staging, tag) = (scratch.join("output"), Tag::random());
     let done = Serial::new(spec, &former_names, plan, &slots, &scratch).and_then(|serial| {

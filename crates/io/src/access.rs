@@ -3,10 +3,15 @@
 //! Everything is made in a private folder and then renamed, which keeps the access that it got there.
 //! It should be [as if made](Access::as_if_made_under) in its new folder, and then be held against what it
 //! is [replacing](Access::replacing).
+//!
+//! In a container, all ids but the user's own may look alike. What is made in a folder still inherits the real
+//! ones. But none can be copied or compared, so nothing that replaces a file has a right that rests on them.
 
 mod acl;
+mod nfs4;
 
-pub(crate) use acl::Acl;
+pub(crate) use acl::{Acl, UNKNOWN, is_unknown};
+pub(crate) use nfs4::Nfs4Acl;
 
 use crate::linux;
 
@@ -21,8 +26,8 @@ pub struct Access {
     pub(crate) special: u32,
     /// That of a folder. Its group is of no meaning, and always 0.
     pub(crate) default_acl: Option<Acl>,
-    /// NFS 4 shows this in the place of the two above. It is only ever copied whole.
-    pub(crate) nfs4_acl: Option<Vec<u8>>,
+    /// NFS 4 shows this in the place of the two above.
+    pub(crate) nfs4_acl: Option<Nfs4Acl>,
     pub(crate) is_folder: bool,
 }
 
@@ -38,6 +43,29 @@ impl Access {
     /// Whether it is a folder's.
     pub fn is_folder(&self) -> bool {
         self.is_folder
+    }
+
+    /// Whether only its owner has any rights, by its mode.
+    pub fn is_closed(&self) -> bool {
+        self.acl.mode() & 0o077 == 0
+    }
+
+    /// Whether it has an NFS 4 ACL that a `chmod` might discard.
+    pub fn has_nfs4_entries(&self) -> bool {
+        self.nfs4_acl.as_ref().is_some_and(|it| !it.is_plain())
+    }
+
+    /// Whether what this folder passes on can only be had by being made in it.
+    pub fn has_legacy_that_cannot_be_copied(&self) -> bool {
+        self.has_nfs4_entries() || self.legacy().of_new_files().has_unknown_ids()
+    }
+
+    /// Whether somebody who may read this could not read what replaces it, since a container hides the ids.
+    pub fn has_unknown_readers(&self) -> bool {
+        self.acl.passing(self.uid, linux::access::user()).has_unknown_readers()
+            || self.is_folder
+                && !self.is_closed()
+                && self.legacy().of_new_files().has_unknown_readers()
     }
 
     /// What this folder passes on.
@@ -63,26 +91,34 @@ impl Access {
 
     /// The `other` one, for this one's owner.
     pub fn like(&self, other: &Self) -> Self {
-        Self { uid: self.uid, acl: other.acl.passing(other.uid, self.uid), ..other.clone() }
+        let acl = other.acl.passing(other.uid, self.uid).without_unknown_ids();
+        Self { uid: self.uid, acl, ..other.clone() }
     }
 
     /// This, without the rights that `other` denies.
     pub fn narrowed_to(&self, other: &Self) -> Self {
-        let Self { acl, nfs4_acl, is_folder, .. } = self.like(other);
-        let nfs4_acl = if is_folder == self.is_folder { nfs4_acl } else { self.nfs4_acl.clone() };
+        let Self { acl, nfs4_acl, .. } = self.like(other);
+        let nfs4_acl = match (&self.nfs4_acl, nfs4_acl) {
+            (Some(own), Some(theirs)) if !(own.is_plain() && theirs.is_plain()) => {
+                Some(own.meet(&theirs))
+            }
+            (own, _) => own.clone(),
+        };
         Self { acl: self.acl.meet(&acl), nfs4_acl, ..self.clone() }
     }
 
     /// This, with no rights for anybody but the owner.
     pub fn closed(&self) -> Self {
-        Self { acl: self.acl.clone().limited_to(0o700), ..self.clone() }
+        let nfs4_acl = self.nfs4_acl.clone().map(|it| if it.is_plain() { it } else { it.closed() });
+        Self { acl: self.acl.clone().limited_to(0o700), nfs4_acl, ..self.clone() }
     }
 
-    /// Whether each account has the same rights under both.
+    /// Whether each account is known to have the same rights under both.
     pub fn grants_as(&self, other: &Self) -> bool {
         (self.uid, self.acl.owner, &self.nfs4_acl) == (other.uid, other.acl.owner, &other.nfs4_acl)
             && self.acl.is_within(&other.acl)
             && other.acl.is_within(&self.acl)
+            && !self.acl.has_unknown_readers()
     }
 
     /// This folder's, changed so that it passes on the `legacy`.
@@ -106,7 +142,9 @@ impl Access {
             default_acl = (default_acl.is_some() || !acl.is_plain()).then_some(acl);
         }
         let special = self.special & !SETGID;
-        Self { acl: self.acl.for_group(gid), special, default_acl, ..self.clone() }
+        let nfs4_acl =
+            self.nfs4_acl.clone().map(|it| if it.is_plain() { it } else { it.for_another_group() });
+        Self { acl: self.acl.for_group(gid), special, default_acl, nfs4_acl, ..self.clone() }
     }
 
     /// What this would have under the `wanted` legacy, having been made under the `actual` one. Whatever
@@ -125,5 +163,14 @@ impl Access {
         }
         let special = if wanted.gid.is_some() { SETGID } else { 0 };
         Self { acl, special, default_acl: wanted.default_acl.clone(), ..self.clone() }
+    }
+}
+
+impl Legacy {
+    fn of_new_files(&self) -> Acl {
+        let by_umask = || Acl::of_mode(0, !linux::access::umask());
+        let mut acl = self.default_acl.clone().unwrap_or_else(by_umask).limited_to(0o666);
+        acl.gid = self.gid.unwrap_or_else(linux::access::group);
+        acl
     }
 }

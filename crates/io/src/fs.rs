@@ -9,7 +9,7 @@ use std::{
     path::{self, Component, Path, PathBuf},
 };
 
-pub use file::{File, OpenOptions};
+pub use file::{DirectFile, File, OpenOptions};
 
 pub use crate::linux::temp_folder::{TempFolder, remove_tree};
 pub use crate::traits::{
@@ -186,7 +186,9 @@ pub fn set_access(path: impl AsRef<Path>, access: &Access) -> io::Result<()> {
 
 /// Whether two files are known to have the same owner, group, mode and ACLs.
 pub fn have_same_access(one: impl AsRef<Path>, other: impl AsRef<Path>) -> io::Result<bool> {
-    Ok(access(one)?.zip(access(other)?).is_some_and(|(one, other)| one == other))
+    Ok(access(one)?
+        .zip(access(other)?)
+        .is_some_and(|(one, other)| one == other && one.grants_as(&other)))
 }
 
 /// See [`FileSystem::stripe`](crate::traits::FileSystem::stripe).

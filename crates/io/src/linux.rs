@@ -19,6 +19,7 @@ mod projects;
 pub mod starter;
 mod stderr_relay;
 pub mod stop_signals;
+mod storage_kinds;
 mod tcp_info;
 pub mod temp_folder;
 mod threads;

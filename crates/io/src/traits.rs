@@ -12,7 +12,7 @@ pub use clock::Clock;
 pub(crate) use files::metadata_after_opening;
 pub use files::{
     Advice, FileKind, FileSystem, Filler, Mapping, Metadata, MountId, Names, OpenFile, OpenFlags,
-    Place, Striping, Volume,
+    Place, STRIPE_BYTES, Striping, Volume,
 };
 pub use processes::{
     Channel, ChannelWriter, Children, Exit, LineSink, Processes, Signal, Signals, Vitals,

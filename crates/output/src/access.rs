@@ -5,17 +5,18 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
+    mem,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
-use logstep_api::{Job, parallel};
+use anyhow::{Context, Result, ensure};
+use logstep_api::{Job, parallel, shell_word};
 use logstep_io::{
     access::{Access, Legacy},
     fs::{self, DirEntry, File, unless_absent},
 };
-use logstep_state::panics;
-use logstep_store::storage::{patiently, sync_dir};
+use logstep_state::{files, panics, warn};
+use logstep_store::storage::{ensure_dir, patiently, sync_dir};
 
 use crate::whereabouts::parent;
 
@@ -54,6 +55,59 @@ struct Entry<'a> {
 /// Readies the folder `new` for its rename to `place`.
 pub fn take_over_access(place: &Path, new: &Path, links: Links) -> Result<()> {
     Destination::open(place)?.admit(new, links, None)
+}
+
+/// Refuses to replace an `old` folder, unless a new one could be open to just those who can read it. Given a
+/// `workplace` for the new files, it tries that there.
+pub fn check_can_be_kept(old: &Path, workplace: Option<&Path>) -> Result<()> {
+    /// So many different ones show what storage allows.
+    const MOST_TRIED: usize = 16;
+    let (mut unseen, mut tried) = (vec![old.to_owned()], Vec::new());
+    while !unseen.is_empty() {
+        let paths = mem::take(&mut unseen);
+        for (path, access) in paths.iter().zip(parallel::map(&paths, |it| access_of(it))) {
+            let Some(access) = access.with_context(|| fs::unreadable(path))? else { continue };
+            ensure!(
+                !access.has_unknown_readers(),
+                "who may read {} depends on a group or an account that this container does not show, so \
+                 logstep cannot give the same rights to what replaces it. Run this outside the container, or \
+                 first move {} elsewhere. The new one then gets the group and the ACL of the folder that holds it",
+                path.display(),
+                shell_word(old)
+            );
+            if access.is_folder() {
+                let entries = entries_in(path).with_context(|| fs::unreadable(path))?;
+                unseen.extend(entries.iter().map(DirEntry::path));
+            }
+            if let Some(workplace) = workplace
+                && tried.len() < MOST_TRIED
+                && !tried.contains(&access)
+            {
+                try_to_give(&access, workplace).with_context(|| {
+                    format!(
+                        "this storage does not let logstep give a new file the permissions of {}. First \
+                         move {} elsewhere",
+                        path.display(),
+                        shell_word(old)
+                    )
+                })?;
+                tried.push(access);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Fails if storage refuses to give a new file or folder in a `workplace` the access that it takes from an `old` one.
+fn try_to_give(old: &Access, workplace: &Path) -> io::Result<()> {
+    // It is named as an old epoch's file, so a sweep deletes it too.
+    let probe = workplace.join(format!("0-{:016x}.probe", fastrand::u64(..)));
+    let given = patiently(|| {
+        if old.is_folder() { ensure_dir(&probe) } else { fs::write(&probe, "") }?;
+        fs::access(&probe)?.map_or(Ok(()), |it| fs::set_access(&probe, &it.replacing(old)))
+    });
+    files::delete_all(&[probe]);
+    unless_absent(given).map(drop)
 }
 
 /// Takes from the file or folder `new`, and from all in it, the rights that are denied in an `old` one with the same data.
@@ -106,6 +160,19 @@ impl Destination {
         let old = old.map(|link| link.join("."));
         let settle = || {
             let (from, to) = (&legacy_of(parent(new))?, &legacy_of(parent(&self.path))?);
+            if old
+                .as_deref()
+                .map(access_of)
+                .transpose()?
+                .flatten()
+                .is_some_and(|it| it.has_unknown_readers())
+            {
+                warn(&[format!(
+                    "{} is closed to the groups and accounts that this container does not show. Look at it \
+                     with `getfacl -R` outside, and open it again to those who may read it",
+                    self.path.display()
+                )]);
+            }
             let mut orphans = Vec::new();
             old.iter().try_for_each(|old| find_orphans(old, new, &mut orphans))?;
             let formers = old.as_ref().zip(job).map(|(old, job)| find_formers(job, old, new));

@@ -30,6 +30,7 @@ mod survey;
 pub mod undo;
 mod upgrade;
 mod vanished;
+pub mod work_access;
 
 use std::sync::Arc;
 
@@ -116,12 +117,13 @@ pub fn prepare(
         spec.state.display()
     );
     let folders = Folders::new(anchor, &out, Arc::default());
+    work_access::make_private(&spec.output, anchor.home(), &folders)?;
     folders.create_after(sealed)?;
-    out_folder::inherit_from_output(&spec.output, &out)?;
-    out_folder::close_work(anchor.home(), &folders)?;
+    work_access::close(anchor.home(), &folders)?;
     if replaces.is_some() {
         out_folder::check_can_be_set_aside(&spec.output, &out)?;
     }
+    work_access::inherit_from_output(&spec.output, &out)?;
     out_folder::stripe(&spec.output, &folders);
     let state_mark = mark_of(anchor)?;
     let is_copy = last_mark.zip(state_mark).is_some_and(|(was, is)| was.differs_from(is));

@@ -8,9 +8,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use logstep_api::shell_word;
 use logstep_io::fs;
-use logstep_output::access::legacy_at;
 use logstep_state::{
-    files::{self, Folders, SCRATCH, out_beside, probe_beside},
+    files::{self, Folders, out_beside, probe_beside},
     ownership, plans, relocation, warn,
 };
 use logstep_store::{
@@ -46,39 +45,6 @@ pub(super) fn check_saved_files_are_in(out: &Path, state: &Path, launch: u64) ->
              state folder is a copy). To have them written again, make the folder {is} anew"
         ),
     })
-}
-
-/// Has what is made in `out` get the group and the ACL that it would in the output. A file can then be
-/// linked with an earlier output's or a delivered one, and counts against the right group's quota.
-pub fn inherit_from_output(output: &Path, out: &Path) -> Result<()> {
-    let inherit = || {
-        let Some(present) = fs::access(out)? else { return Ok(()) };
-        let due = present.passing_on(&legacy_at(output)?).closed();
-        if due == present { Ok(()) } else { fs::set_access(out, &due) }
-    };
-    patiently(inherit).with_context(|| {
-        format!("cannot give {} the group and ACL of {}", out.display(), output.display())
-    })
-}
-
-/// Closes the folders that hold the job's data. The owner may open the state folder, to show its status.
-pub(super) fn close_work(state: &Path, Folders { runs, .. }: &Folders) -> Result<()> {
-    let close = |folder: &Path| match fs::access(folder)? {
-        Some(present) if present != present.closed() => fs::set_access(folder, &present.closed()),
-        _ => Ok(()),
-    };
-    let scratch = &state.join(SCRATCH);
-    let close_both = || match fs::access(runs.path())? {
-        // This machine has no other account.
-        None => Ok(()),
-        Some(_) => {
-            fs::create_dir_all(scratch).and_then(|()| close(scratch).and(close(runs.path())))
-        }
-    };
-    // An earlier job's clean-up may still be removing empty folders.
-    Outlast::Moment
-        .errors(|it| is_trouble(it) || it.kind() == io::ErrorKind::NotFound, close_both)
-        .with_context(|| format!("cannot make the work in {} private", state.display()))
 }
 
 /// Fails if an old output could not be renamed into `out`, which would show only after all the work.

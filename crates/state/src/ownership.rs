@@ -51,13 +51,12 @@ fn close(path: &Path, folder: &File, found: &Metadata) -> Result<()> {
     if found.mode & OTHERS == 0 || !contents(path)?.is_empty() {
         return check_is_closed(path, folder);
     }
-    let set_mode = |mode| set_mode(path, folder, mode);
-    set_mode(found.mode & !OTHERS)?;
+    shut_others_out(path, folder, found)?;
     // Other hosts may have begun to use it by now, but another account may have been quicker too.
     for entry in contents(path)? {
         let is_planted = |it: Metadata| it.kind == FileKind::Other || it.owner.0 != found.owner.0;
         if describe(&entry)?.is_some_and(is_planted) {
-            set_mode(found.mode)?;
+            set_mode(path, folder, found.mode)?;
         }
     }
     check_is_closed(path, folder)
@@ -70,7 +69,7 @@ pub fn keep_others_from_writing(state: &Path) -> Result<()> {
     let Some((folder, found)) = opened else { return Ok(()) };
     match patiently(|| new_file_in(state)) {
         Ok(new) if new.mode & writers_below(&found) == 0 => Ok(()),
-        _ => set_mode(state, &folder, found.mode & !OTHERS),
+        _ => shut_others_out(state, &folder, &found),
     }
 }
 
@@ -81,7 +80,16 @@ pub fn leave_closing_to_outer(state: &Path) -> Result<()> {
     let new = patiently(|| new_file_in(state)).with_context(|| unusable(state))?;
     let readers = new.mode & OTHERS_READ & !((new.mode & OTHERS_WRITE) << 1);
     let mode = found.mode & !OTHERS | readers | readers >> 2;
-    if mode == found.mode { Ok(()) } else { set_mode(state, &folder, mode) }
+    match (mode != found.mode).then(|| set_mode(state, &folder, mode)) {
+        // Storage may refuse every `chmod`, and that only keeps others from the status.
+        Some(Err(error)) if found.mode & !mode != 0 => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a folder that is a link, or another account's.
+pub fn check_is_own(path: &Path) -> Result<()> {
+    open_own(path).map(drop)
 }
 
 /// Refuses a state folder that lies in another account's, and keeps this process's writes in the outer one.
@@ -245,6 +253,18 @@ fn check_is_closed(path: &Path, folder: &File) -> Result<()> {
         path.display()
     );
     Ok(())
+}
+
+/// A `chmod` is the last resort, since it may discard the NFS 4 entries that an output is to inherit.
+fn shut_others_out(path: &Path, folder: &File, found: &Metadata) -> Result<()> {
+    if let Ok(Some(access)) = fs::access(path)
+        && access.has_nfs4_entries()
+        && fs::set_access(path, &access.closed()).is_ok()
+        && folder.metadata().is_ok_and(|it| it.mode & OTHERS == 0)
+    {
+        return Ok(());
+    }
+    set_mode(path, folder, found.mode & !OTHERS)
 }
 
 fn set_mode(path: &Path, folder: &File, mode: u32) -> Result<()> {

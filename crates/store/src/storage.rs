@@ -37,7 +37,7 @@ pub fn sync_dir(path: &Path) -> io::Result<()> {
 /// file's metadata has just changed.
 pub fn sync_metadata(file: &File) -> io::Result<()> {
     // A reader may lack the right to change it.
-    let _ = file.set_mode(file.metadata()?.mode);
+    let _ = file.touch_metadata();
     sync(file)
 }
 

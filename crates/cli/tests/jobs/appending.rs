@@ -17,6 +17,9 @@ struct Appending {
     /// How often each key is emitted, with a kilobyte.
     #[arg(long, default_value_t = 1)]
     values: usize,
+    /// How many lines of seven bytes each key of the first group appends.
+    #[arg(long, default_value_t = 143_000)]
+    lines: usize,
     /// Chain many bytes, and fail one call of the first group at its very end.
     #[arg(long)]
     stumble: bool,
@@ -47,7 +50,7 @@ impl Job for Appending {
         let mut has_first_key = false;
         while let Some(values) = pairs.next_key()? {
             let (group, key) = (values.key()[0], values.key()[1]);
-            let lines = [143_000, 0, 7, 1000][usize::from(group)];
+            let lines = [self.lines, 0, 7, 1000][usize::from(group)];
             cx.append_output(
                 &format!("files/{group}"),
                 format!("{group} {key:4}\n").repeat(lines).as_bytes(),

@@ -18,7 +18,7 @@ use crate::{
 const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
 
 /// Runs the jobs. It is in the project's group 61005, but not in the clinic's, 61007.
-const ANALYST: &str = "setpriv --reuid 61001 --regid 61000 --groups 61005";
+pub const ANALYST: &str = "setpriv --reuid 61001 --regid 61000 --groups 61005";
 
 /// One of the analyst's own group, a steward, a colleague, a clinician, one of two groups, and a stranger.
 const OTHERS: &str =
@@ -42,13 +42,13 @@ const CLOSINGS: [&str; 5] =
     ["chmod go=", "chmod o=", "chmod g=", "setfacl -m u:61002:-", "setfacl -m g:61005:-"];
 
 /// A project folder that any account can enter, with the program and a small cohort.
-struct Site {
+pub struct Site {
     job: Job,
     folder: TempDir,
 }
 
 impl Site {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let site = Self { job: Job::new(), folder: TempDir::new_in("/tmp").unwrap() };
         site.sh(&format!(
             r#"chmod 755 .; chown 61001:61000 .; install "$(command -v logstep)" logstep
@@ -58,7 +58,7 @@ impl Site {
         site
     }
 
-    fn sh(&self, script: &str) -> String {
+    pub fn sh(&self, script: &str) -> String {
         self.job.sh(&format!("set -e; umask 022; cd {}; {script}", self.folder.path().display()))
     }
 
@@ -70,7 +70,7 @@ impl Site {
     }
 
     /// A line for each account that can read or write something in `folder`.
-    fn rights(&self, folder: &str) -> BTreeSet<String> {
+    pub fn rights(&self, folder: &str) -> BTreeSet<String> {
         let lines = self.sh(&format!(
             r#"for who in {OTHERS}; do
                  setpriv --reuid ${{who%:*}} --regid 61009 --groups ${{who#*:}} sh -c '
@@ -83,7 +83,7 @@ impl Site {
     }
 
     /// The rights if the analyst makes the same names as `folder` has in `twin`, by `mkdir` and `touch`.
-    fn rights_by_hand(&self, umask: &str, folder: &str, twin: &str) -> BTreeSet<String> {
+    pub fn rights_by_hand(&self, umask: &str, folder: &str, twin: &str) -> BTreeSet<String> {
         self.sh(&format!(
             "umask {umask}
             find {folder} -type d -printf '{twin}/%P\n' | {ANALYST} xargs -n 1 mkdir -p

@@ -88,7 +88,7 @@ fn a_sample_that_is_found_bad_in_the_last_of_several_waves_holds_back_nobody() {
             .assert_refused(&["have the same reads"]);
         assert_eq!(job.sh("ls -A dir"), "P0002\nP0003\n");
     }
-    job.sh("cp samples.csv sheet.csv");
+    job.sh("cp samples.csv sheet.csv; mv dir with-duplicates");
     run_afresh(&job);
     job.run("--threads 4 --overwrite").assert_success();
     assert_as_fresh(&job);

@@ -21,6 +21,7 @@ mod call;
 mod caller_version;
 mod choice_of_evidence;
 mod consortium;
+mod containers;
 mod cram;
 mod cram_round_trip;
 mod cram_top_ups;

@@ -191,3 +191,23 @@ fn an_output_with_a_project_quota_of_its_own_is_refused_before_any_work() {
         if run 'touch ran; cat'; then exit 1; fi");
     assert!(said.contains("another project quota") && !job.path("ran").exists(), "{said}");
 }
+
+#[test]
+fn a_url_is_refused_wherever_a_path_is_taken() {
+    let job = Job::new();
+    let (call, stream) = ("call --reference ref.fa --samples sheet.csv", "stream --input in0");
+    for command in [
+        format!("{stream} --output s3://bucket/out"),
+        format!("{stream} --output out --state gs:/bucket/state"),
+        format!("{stream} --input https://host.invalid/in --output out"),
+        format!("{call} --output out --deliver s3://bucket/each"),
+        format!("{call} --output out --reuse az://bucket/old"),
+        "simulate --output s3://bucket/cohort".into(),
+        "status s3://bucket/out".into(),
+    ] {
+        let said = job.sh(&format!("touch in0; ! logstep {command} 2>&1"));
+        assert!(said.contains("is a URL"), "{said}");
+    }
+    assert_eq!(job.sh("find . -name '*:' -o -name 'out*'"), "");
+    job.sh("mkdir run: && logstep stream --input in0 --output run:/out --threads 1");
+}

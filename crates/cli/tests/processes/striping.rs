@@ -1,8 +1,11 @@
-//! Striping, against a mock of Lustre.
+//! Striping, syncs and caches, against a mock of Lustre and GPFS.
 
-use crate::harness::{Exit, Job};
+use crate::{
+    delivery,
+    harness::{Exit, Job},
+};
 
-const PROGRESSIVE: &str = "-E 256M -c 1 -E 4096M -c 8 -E 65536M -c 32 -E -1 -c -1";
+const PROGRESSIVE: &str = "-E 256M -c 1 -S 64M -E 4096M -c 8 -S 64M -E -1 -c 32 -S 64M";
 
 /// The start of a command that runs on the mock, which takes the `variables`.
 fn on_lustre(job: &Job, variables: &str) -> String {
@@ -39,10 +42,9 @@ fn the_index_the_saved_work_and_the_outputs_are_striped_and_nothing_of_the_users
 }
 
 #[test]
-fn a_sites_pool_and_stripe_size_are_kept_and_so_is_its_own_striping() {
-    let in_pool =
-        "-E 258M -c 1 -p disk -E 4098M -c 8 -p disk -E 65538M -c 32 -p disk -E -1 -c -1 -p disk";
-    for (stripes, expected) in [(1, in_pool), (4, "-c 4 -p disk")] {
+fn a_sites_pool_is_kept_and_so_is_its_own_striping() {
+    let in_pool = PROGRESSIVE.replace("-S 64M", "-S 64M -p disk");
+    for (stripes, expected) in [(1, &*in_pool), (4, "-c 4 -S 3M -p disk")] {
         let job = Job::grouping(b"line\n");
         run(&job, &format!("LUSTRE_STRIPES={stripes}")).assert_success();
         assert_eq!(layouts(&job, "state/out/[0-9]"), expected);
@@ -76,4 +78,50 @@ fn a_dry_run_says_what_it_has_found() {
         let said = job.sh(&format!("{wrapper} logstep stream --input in0 --output out --dry-run"));
         assert!(said.contains(words), "{said}");
     }
+}
+
+#[test]
+fn delivered_copies_are_striped() {
+    let job = delivery::campaign_of("--patients 1 --genome-size 30k --depth 12");
+    let elsewhere = tempfile::tempdir_in(job.path("")).unwrap();
+    // Another default ACL takes copies, as another file system does.
+    job.sh(&format!(
+        "setfacl -m d:u:61001:-,d:o::r {0} && ln -s {0} dir",
+        elsewhere.path().display()
+    ));
+    let wrapper = on_lustre(&job, "");
+    job.start_under(&Vec::from_iter(wrapper.split_whitespace()), "").wait().assert_success();
+    job.sh("test ! dir/P0001/P0001.cram -ef out/samples/P0001.cram");
+    assert_eq!(layouts(&job, "deliver.logstep-.*staging/"), PROGRESSIVE);
+}
+
+#[test]
+fn a_large_file_is_synced_once_by_each_writer() {
+    // Of eight nodes, two have a half each. The first also writes what the second has of its last stripe.
+    for (nodes, most) in [(1, 1), (8, 3)] {
+        let job = Job::new().args(["appending", "--lines", "330000"]);
+        let (wrapper, options) =
+            (on_lustre(&job, ""), format!("--nodes {nodes} --threads 1 --memory 4GiB"));
+        job.start_under(&Vec::from_iter(wrapper.split_whitespace()), &options)
+            .wait()
+            .assert_success();
+        assert!(job.reported("output_bytes") > f64::from(256 << 20));
+        let syncs = job.sh(
+            r"grep '\.part$' made.synced | sort | uniq -c | sort -rn | awk 'NR == 1 { print $1 }'",
+        );
+        assert!(
+            (1..=most).contains(&syncs.trim().parse::<u32>().unwrap()),
+            "{nodes} nodes: {syncs}"
+        );
+    }
+}
+
+#[test]
+fn on_gpfs_an_output_is_read_past_the_cache() {
+    let job = delivery::campaign_of("--patients 1 --genome-size 30k --depth 12");
+    job.run("").assert_success();
+    let verify = format!("{} logstep verify out", on_lustre(&job, "GPFS=1"));
+    // A new file on a local disk is not.
+    job.sh(&format!("set -e; find out -type f -exec touch -d yesterday {{}} +; {verify}; grep out/samples/P0001.cram made"));
+    job.sh(&format!("set -e; truncate -s -1 out/qc.tsv; printf x >>out/qc.tsv; touch -d yesterday out/qc.tsv; ! {verify}"));
 }

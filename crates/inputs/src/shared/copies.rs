@@ -35,7 +35,8 @@ pub fn make(state: &Anchor, launch: u64, files: &mut [SharedFile]) -> Result<()>
         };
         let bytes = patiently(read)?;
         file.stamp.check_same(FileStamp::of(&file.path)?, &file.path)?;
-        if runs_no_programs && (bytes.starts_with(b"#!") || bytes.starts_with(b"\x7fELF")) {
+        let is_program = bytes.starts_with(b"#!") || bytes.starts_with(b"\x7fELF");
+        if runs_no_programs && is_program {
             return Ok(None);
         }
         let path = folder.join(&file.name);
@@ -47,7 +48,8 @@ pub fn make(state: &Anchor, launch: u64, files: &mut [SharedFile]) -> Result<()>
             copy.sync_all()?;
             // As for one in memory: tools compare ages, and it may be a program.
             copy.set_modified(file.stamp.modified())?;
-            copy.set_mode(0o500)
+            // Storage may refuse every `chmod`.
+            copy.set_mode(0o500).or_else(|error| if is_program { Err(error) } else { Ok(()) })
         })?;
         anyhow::Ok(Some(crc32fast::hash(&bytes)))
     };

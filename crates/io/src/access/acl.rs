@@ -1,6 +1,6 @@
 //! POSIX access control lists. A plain mode is such a list with no named entries.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 /// Read, write and search, as in one digit of a mode.
 type Rights = u32;
@@ -16,6 +16,14 @@ const MASK: u16 = 0x10;
 const OTHER: u16 = 0x20;
 
 const VERSION: u32 = 2;
+
+/// A container may map only its user's own ids. Any other then has one of these, which says nothing of who it is.
+const UNKNOWN_IDS: Range<u32> = UNKNOWN..UNKNOWN + (1 << 16);
+
+/// The first of them stands for a file's owner or group.
+pub const UNKNOWN: u32 = 0xfff0_0000;
+
+const WRITE: Rights = 0o2;
 
 /// Who may do what with a file.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,8 +49,10 @@ impl Acl {
     pub fn decode(gid: u32, bytes: &[u8]) -> Option<Self> {
         let (entries, rest) = bytes.strip_prefix(&VERSION.to_le_bytes())?.as_chunks::<8>();
         let mut acl = Self { gid, ..Self::default() };
-        for &[tag_low, tag_high, rights, _, id @ ..] in entries {
+        for (&[tag_low, tag_high, rights, _, id @ ..], unknown) in entries.iter().zip(UNKNOWN + 1..)
+        {
             let (rights, id) = (Rights::from(rights), u32::from_le_bytes(id));
+            let id = if id == u32::MAX { unknown } else { id };
             match u16::from_le_bytes([tag_low, tag_high]) {
                 OWNER => acl.owner = rights,
                 USER => _ = acl.users.insert(id, rights),
@@ -80,6 +90,43 @@ impl Acl {
     /// Whether the mode says all.
     pub fn is_plain(&self) -> bool {
         self.mask.is_none()
+    }
+
+    /// Whether a `chmod` can turn it into the `other`.
+    pub fn has_entries_of(&self, other: &Self) -> bool {
+        self.is_plain() && other.is_plain()
+            || (self.is_plain(), self.group, &self.users, &self.groups)
+                == (other.is_plain(), other.group, &other.users, &other.groups)
+    }
+
+    /// Whether its group or a named entry is [unknown](UNKNOWN_IDS).
+    pub fn has_unknown_ids(&self) -> bool {
+        self.users.keys().chain(self.groups.keys()).chain([&self.gid]).any(is_unknown)
+    }
+
+    /// Whether it takes those to say who may read.
+    pub fn has_unknown_readers(&self) -> bool {
+        let without_writing = !(WRITE << 6 | WRITE << 3 | WRITE);
+        !self.clone().limited_to(without_writing).is_within(&self.without_unknown_ids())
+    }
+
+    /// A list that grants no more, whoever the unknown ids are. It names none, and if its group is one, any will do.
+    pub fn without_unknown_ids(&self) -> Self {
+        if !self.has_unknown_ids() {
+            return self.clone();
+        }
+        let of_unknown_users = self.users.iter().filter(|(uid, _)| is_unknown(uid));
+        let of_anybody = of_unknown_users.fold(ALL, |least, (_, &it)| least & self.masked(it));
+        let of_unknown_groups = self.group_entries().filter(|(gid, _)| is_unknown(gid));
+        let mut known = self.clone();
+        known.users.retain(|uid, _| !is_unknown(uid));
+        known.groups.retain(|gid, _| !is_unknown(gid));
+        known.groups.values_mut().chain([&mut known.group]).for_each(|it| *it &= of_anybody);
+        known.other = of_unknown_groups.fold(self.other & of_anybody, |least, (_, it)| least & it);
+        if is_unknown(&self.gid) {
+            known.group = known.least_of_unnamed();
+        }
+        known.simplified()
     }
 
     /// What `chmod` leaves if it takes away the rights that are not in `mode`.
@@ -204,6 +251,10 @@ impl Acl {
     }
 }
 
+pub fn is_unknown(id: &u32) -> bool {
+    UNKNOWN_IDS.contains(id)
+}
+
 #[cfg(test)]
 mod tests {
     use fastrand::Rng;
@@ -233,6 +284,26 @@ mod tests {
 
     fn grants_no_more(narrow: &Acl, wide: &Acl) -> bool {
         all_rights(narrow).into_iter().zip(all_rights(wide)).all(|(it, wide)| it & !wide == 0)
+    }
+
+    #[test]
+    fn no_list_grants_more_for_ids_that_a_container_hides_whichever_group_it_is_given() {
+        let rng = &mut Rng::with_seed(2);
+        for _ in 0..20_000 {
+            let real = &random(rng);
+            let hide = |entries: &BTreeMap<u32, Rights>| {
+                let hidden = |id| if id == 0 { 0 } else { UNKNOWN + id };
+                entries.iter().map(|(&id, &rights)| (hidden(id), rights)).collect()
+            };
+            let (users, groups) = (hide(&real.users), hide(&real.groups));
+            let gid = if real.gid == 0 { 0 } else { UNKNOWN };
+            let mut known = Acl { gid, users, groups, ..*real }.without_unknown_ids();
+            known.gid = if gid == 0 { 0 } else { rng.u32(..4) };
+            assert!(!known.has_unknown_ids() && grants_no_more(&known, real), "{real:?} {known:?}");
+        }
+        let readers = [0o644, 0o664, 0o600, 0o640, 0o604];
+        let readers = readers.map(|mode| Acl::of_mode(UNKNOWN, mode).has_unknown_readers());
+        assert_eq!(readers, [false, false, false, true, true]);
     }
 
     #[test]

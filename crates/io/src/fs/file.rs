@@ -17,9 +17,39 @@ use crate::{
 #[derive(Debug)]
 pub struct File(Box<dyn OpenFile>);
 
+/// A file that is read past every cache of its host.
+#[derive(Debug)]
+pub struct DirectFile(Box<dyn OpenFile>);
+
 /// How to open a file, as in [`std::fs::OpenOptions`].
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OpenOptions(OpenFlags);
+
+impl DirectFile {
+    /// See [`File::read_exact_at`].
+    pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        /// GPFS uses its cache after all, unless the offset, the size and the memory are multiples of its sectors.
+        const SECTOR: usize = 4096;
+        let skipped = (offset % SECTOR as u64) as usize;
+        let (start, needed) = (offset - skipped as u64, skipped + buffer.len());
+        let mut room = vec![0; needed.next_multiple_of(SECTOR) + SECTOR];
+        let first = room.as_ptr().align_offset(SECTOR);
+        let (sectors, mut filled) = (&mut room[first..][..needed.next_multiple_of(SECTOR)], 0);
+        while filled < needed {
+            match self.0.read(&mut sectors[filled..], Some(start + filled as u64)) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+                // Only the file's last sector is partial.
+                Ok(bytes) if (bytes == 0 || bytes % SECTOR != 0) && filled + bytes < needed => {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+                Ok(bytes) => filled += bytes,
+            }
+        }
+        buffer.copy_from_slice(&sectors[skipped..needed]);
+        Ok(())
+    }
+}
 
 impl File {
     /// Reads all of a file that has just been opened.
@@ -114,6 +144,23 @@ impl File {
     /// Sets the file's permission bits.
     pub fn set_mode(&self, mode: u32) -> io::Result<()> {
         self.0.set_mode(mode)
+    }
+
+    /// See [`OpenFile::touch_metadata`].
+    pub fn touch_metadata(&self) -> io::Result<()> {
+        self.0.touch_metadata()
+    }
+
+    /// See [`OpenFile::is_striped`].
+    pub fn is_striped(&self) -> bool {
+        self.0.is_striped()
+    }
+
+    /// Has later readings come from storage, and not from this host's cache. Gives what they must go through, if
+    /// this file will not do.
+    pub fn bypass_cache(&self) -> Option<DirectFile> {
+        self.advise(None, Advice::DontNeed);
+        self.0.reopen_direct().map(DirectFile)
     }
 
     /// Tells the client's cache how some bytes will be used, or all of them. Advice that is not

@@ -25,7 +25,10 @@ use rustix::{
     io::Errno,
 };
 
-use super::{Linux, access, folders, guard, huge_pages, nfs_names};
+use super::{
+    Linux, access, folders, guard, huge_pages, nfs_names,
+    storage_kinds::{self, StorageKind},
+};
 use crate::access::Access;
 use crate::mounts::{Mount, Nature};
 use crate::traits::{
@@ -307,6 +310,25 @@ impl OpenFile for File {
 
     fn set_mode(&self, mode: u32) -> io::Result<()> {
         self.set_permissions(Permissions::from_mode(mode))
+    }
+
+    fn touch_metadata(&self) -> io::Result<()> {
+        match storage_kinds::of(self) {
+            Some(StorageKind::Lustre) => self.set_permissions(File::metadata(self)?.permissions()),
+            _ => Ok(()),
+        }
+    }
+
+    fn is_striped(&self) -> bool {
+        storage_kinds::of(self) == Some(StorageKind::Lustre)
+    }
+
+    fn reopen_direct(&self) -> Option<Box<dyn OpenFile>> {
+        storage_kinds::of(self).filter(|&kind| kind == StorageKind::Gpfs)?;
+        let direct = OFlags::DIRECT.bits() as i32;
+        Some(Box::new(
+            File::options().read(true).custom_flags(direct).open(self.lasting_path()?).ok()?,
+        ))
     }
 
     fn advise(&self, bytes: Option<Range<u64>>, advice: Advice) -> io::Result<()> {

@@ -7,19 +7,17 @@
 
 use std::{ffi::CStr, fs::File, io, os::fd::AsRawFd, path::Path};
 
-use nix::{libc, sys::statfs::fstatfs};
+use nix::libc;
 
-use crate::traits::Striping;
+use super::storage_kinds::{self, StorageKind};
+use crate::traits::{STRIPE_BYTES, Striping};
 
-/// Up to which offset a file has how many stripes. Lustre gives no more than it has targets.
-const COMPONENTS: [(u64, u16); 4] =
-    [(256 << 20, 1), (4 << 30, 8), (64 << 30, 32), (END_OF_FILE, ALL_TARGETS)];
+/// Up to which offset a file has how many stripes. Lustre gives no more than it has targets. Each sync and each
+/// `stat` goes to all of a file's, and one that is full stops it, so even the largest has a bounded number.
+const COMPONENTS: [(u64, u16); 3] = [(256 << 20, 1), (4 << 30, 8), (END_OF_FILE, 32)];
 const END_OF_FILE: u64 = u64::MAX;
-const ALL_TARGETS: u16 = u16::MAX;
 const ANY_TARGET: u16 = u16::MAX;
 
-/// What `statfs` gives as the type.
-const LUSTRE: u32 = 0x0BD0_0BD0;
 const ATTRIBUTE: &CStr = c"lustre.lov";
 const LONGEST_ATTRIBUTE: usize = 1 << 16;
 
@@ -42,11 +40,8 @@ const ENTRY_BYTES: usize = 48;
 
 /// See [`FileSystem::stripe`](crate::traits::FileSystem::stripe).
 pub fn stripe(folder: &Path, model: &Path) -> io::Result<Striping> {
-    let open = |path| {
-        let is_lustre =
-            |it: &File| fstatfs(it).is_ok_and(|it| it.filesystem_type().0 as u32 == LUSTRE);
-        File::open(path).ok().filter(is_lustre)
-    };
+    let is_lustre = |it: &File| storage_kinds::of(it) == Some(StorageKind::Lustre);
+    let open = |path| File::open(path).ok().filter(is_lustre);
     let Some(folder) = open(folder) else { return Ok(Striping::NotOffered) };
     let present = layout_of(&folder)?;
     let inherited = open(model).map_or(Ok(present.clone()), |model| layout_of(&model))?;
@@ -70,14 +65,12 @@ fn single_stripe(layout: &[u8]) -> Option<&[u8]> {
     (u16::from_le_bytes(field(plain, STRIPE_COUNT_AT)?) <= 1).then_some(plain)
 }
 
-/// The [`COMPONENTS`], each with the pool and the stripe size of a `plain` layout.
+/// The [`COMPONENTS`], each with the pool of a `plain` layout. A stripe is what one node writes, so that no two
+/// nodes want a lock on the same one.
 fn progressive(plain: &[u8]) -> Vec<u8> {
-    let stripe_size = field(plain, STRIPE_SIZE_AT).map_or(0, u32::from_le_bytes).max(1);
     let plains_at = HEADER_BYTES + COMPONENTS.len() * ENTRY_BYTES;
     let (mut entries, mut plains, mut start) = (Vec::new(), Vec::new(), 0u64);
     for (end, stripes) in COMPONENTS {
-        // A component must end where a stripe does.
-        let end = end.checked_next_multiple_of(stripe_size.into()).unwrap_or(END_OF_FILE);
         let mut entry = vec![0; 8]; // Its id and its flags.
         entry.extend(start.to_le_bytes());
         entry.extend(end.to_le_bytes());
@@ -87,6 +80,7 @@ fn progressive(plain: &[u8]) -> Vec<u8> {
         entries.extend(entry);
 
         let mut own = plain.to_vec();
+        own[STRIPE_SIZE_AT..][..4].copy_from_slice(&(STRIPE_BYTES as u32).to_le_bytes());
         own[STRIPE_COUNT_AT..][..2].copy_from_slice(&stripes.to_le_bytes());
         own[FIRST_TARGET_AT..][..2].copy_from_slice(&ANY_TARGET.to_le_bytes());
         plains.extend(own);

@@ -195,6 +195,9 @@ pub trait FileSystem: Sync {
     }
 }
 
+/// The stripes that [`FileSystem::stripe`] asks for are of this size.
+pub const STRIPE_BYTES: u64 = 64 << 20;
+
 /// The calls on an open file. Dropping it closes the file.
 pub trait OpenFile: Debug + Send + Sync {
     /// Reads at an offset, or else at the file's own position.
@@ -231,6 +234,22 @@ pub trait OpenFile: Debug + Send + Sync {
 
     /// Sets the file's permission bits.
     fn set_mode(&self, mode: u32) -> io::Result<()>;
+
+    /// Has the next sync reach the server of the file's metadata, which on Lustre takes a `chmod`. Elsewhere that
+    /// is needless, and may discard an ACL.
+    fn touch_metadata(&self) -> io::Result<()> {
+        self.set_mode(self.metadata()?.mode)
+    }
+
+    /// Whether each sync of it is a request to many servers, whichever bytes were written.
+    fn is_striped(&self) -> bool {
+        false
+    }
+
+    /// The file once more, for direct reading, if its file system has a cache that takes no [advice](Self::advise).
+    fn reopen_direct(&self) -> Option<Box<dyn OpenFile>> {
+        None
+    }
 
     /// Tells the client's cache how some bytes will be used, or all of them.
     fn advise(&self, bytes: Option<Range<u64>>, advice: Advice) -> io::Result<()>;

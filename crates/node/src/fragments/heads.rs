@@ -36,7 +36,8 @@ const MOST_UNSYNCED: usize = 16;
 /// The kernel is told to start writing out a file whenever it has grown by this much.
 const WRITEBACK_BYTES: u64 = 8 << 20;
 
-/// And it is synced, so that the last sync finds little in the caches of the server or the disk.
+/// And it is synced, so that the last sync finds little in the caches of the server or the disk. A striped file
+/// is not, since each sync would wait for all its servers.
 const SYNC_BYTES: u64 = 16 * WRITEBACK_BYTES;
 
 /// Which files start on a node.
@@ -170,7 +171,9 @@ fn write(queue: &Receiver<Append>, runtime: &JobRuntime, cx: &Context) -> Result
             let border = (start + chunk.bytes()) / WRITEBACK_BYTES * WRITEBACK_BYTES;
             if border > start {
                 file.start_writeback(border - WRITEBACK_BYTES..border);
-                border.is_multiple_of(SYNC_BYTES).then(|| file.sync()).transpose()?;
+                if border.is_multiple_of(SYNC_BYTES) && !file.is_striped() {
+                    file.sync()?;
+                }
             }
             runtime.node_state.monitor.note_progress();
         }

@@ -17,7 +17,10 @@ use tokio::sync::mpsc::{Receiver, Sender};
 use super::{Chunk, Fragments};
 use crate::runtime::JobRuntime;
 
-/// One thread writes and syncs so many chunks of a file in a row.
+// Otherwise two nodes would share one of Lustre's stripes.
+const _: () = assert!(logstep_protocol::appended::STRIPE_BYTES == logstep_io::traits::STRIPE_BYTES);
+
+/// One thread writes so many chunks of a file in a row.
 const CHUNKS_A_THREAD: usize = 512;
 
 /// One node's part in writing the files of a wave.
@@ -81,16 +84,16 @@ impl Stripes {
         drop((router, sending));
 
         let _writing = monitor.watch(Work::Store);
-        let mut shares = Vec::new();
+        let mut files = Vec::new();
         for (placement, chunks) in &self.placed {
             // Whoever starts a file makes it, even if it is empty.
             let is_theirs = |(start, chunk): &(u64, Chunk)| {
                 placement.own_from > 0 && start.saturating_add(chunk.bytes()) <= placement.own_from
             };
             let own = &chunks[chunks.partition_point(is_theirs)..];
-            shares.extend(own.chunks(CHUNKS_A_THREAD).map(|chunks| (placement, chunks)));
+            files.extend((!own.is_empty()).then_some((placement, own)));
         }
-        parallel::map(&shares, |(placement, chunks)| self.write(placement, chunks))
+        parallel::map(&files, |(placement, chunks)| self.write(placement, chunks))
             .into_iter()
             .collect()
     }
@@ -118,14 +121,23 @@ impl Stripes {
         Ok(open.values().try_for_each(Appender::sync)?)
     }
 
+    /// Opens and syncs the file once, since on Lustre either is a request to each of its targets.
     fn write(&self, placement: &Placement, chunks: &[(u64, Chunk)]) -> Result<()> {
         let file = self.open(placement)?;
-        for (start, chunk) in chunks {
-            self.cx.check_wanted()?;
-            let skipped = placement.own_from.saturating_sub(*start);
-            file.write_at(&chunk.load(&self.runtime)?[skipped as usize..], start + skipped)?;
-            self.runtime.node_state.monitor.note_progress();
-        }
+        let write_share = |share: &&[(u64, Chunk)]| {
+            for (start, chunk) in *share {
+                self.cx.check_wanted()?;
+                let skipped = placement.own_from.saturating_sub(*start);
+                file.write_at(&chunk.load(&self.runtime)?[skipped as usize..], start + skipped)?;
+                self.runtime.node_state.monitor.note_progress();
+            }
+            if let [(first, _), .., (last, _)] = share {
+                file.start_writeback(placement.own_from.max(*first)..*last);
+            }
+            anyhow::Ok(())
+        };
+        let shares = Vec::from_iter(chunks.chunks(CHUNKS_A_THREAD));
+        parallel::map(&shares, write_share).into_iter().collect::<Result<()>>()?;
         Ok(file.sync()?)
     }
 

@@ -15,7 +15,7 @@ use logstep_output::{
 use logstep_state::{JobSpec, errors::is_not_found, files, ownership, warn};
 use logstep_store::{retry::Outlast, storage::patiently};
 
-use crate::out_folder::can_rename;
+use crate::out_folder::{can_rename, cannot_stripe};
 
 /// How the name of the hidden folder starts in which copies are made ready.
 pub const HIDDEN: &str = ".deliver.logstep-";
@@ -43,6 +43,9 @@ pub fn make_destination(
     });
     // After an error the folder stays, since another host may have launched with it meanwhile.
     if !can_link? {
+        if let Err(error) = patiently(|| fs::stripe(&hidden, &destination)) {
+            warn(&[cannot_stripe(&error)]);
+        }
         return Ok(Some(hidden));
     }
     let _ = patiently(|| fs::remove_dir(&hidden));
@@ -68,7 +71,7 @@ fn can_link([from, to]: &[PathBuf; 2], destination: &Path) -> Result<bool> {
         patiently(is_as_good).with_context(|| format!("cannot write in {destination}"))?;
     if !is_as_good {
         warn(&[format!(
-            "--deliver copies each file, since {destination} or a folder in it gives its files another group or ACL than the output's"
+            "--deliver copies each file, since {destination} or a folder in it may give its files another group or ACL than the output's"
         )]);
     }
     Ok(is_as_good)

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Delivered, Delivery, EVIDENCE_MANIFEST, parallel};
 use logstep_io::fs::{File, unreadable};
 use logstep_output::{
+    access,
     checksums::LIST,
     delivery::parcel::{Occupant, REMEDY, describe_misfit, mark_of},
 };
@@ -84,7 +85,12 @@ impl Inventory {
             let (occupant, is_from_saved_work) = occupant?;
             let folder = Delivered { name, is_from_saved_work, is_saved: reduced.contains(slot) };
             match occupant {
-                Occupant::None => found.vacant.add(&slot.into()),
+                Occupant::None => {
+                    if !delivered.contains(slot) {
+                        access::check_can_be_kept(&destination.join(name), None)?;
+                    }
+                    found.vacant.add(&slot.into());
+                }
                 Occupant::Whole => listed.push(((slot, None), folder)),
                 _ if *is_as_before && delivered.contains(slot) && !spec.options.overwrite => {
                     found.vacant.add(&slot.into())

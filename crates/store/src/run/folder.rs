@@ -5,14 +5,14 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::SystemTime,
 };
 
 use logstep_io::{
-    fs::{self, Advice, File, MountId},
+    fs::{self, Advice, DirectFile, File, MountId},
     thread, time,
 };
 use logstep_timing::{OVERDUE, UNSEEN};
@@ -190,6 +190,8 @@ pub struct Reader {
     folder: Folder,
     name: String,
     file: File,
+    /// What it is read through, once its cache is [distrusted](Self::distrust_cache).
+    direct: OnceLock<DirectFile>,
 }
 
 /// A file that is deleted with its last handle, unless it has been made durable for a commit.
@@ -387,7 +389,12 @@ impl Folder {
         };
         let found = self.traffic.reading(name, || self.anchor.until_clear(&path, look));
         match found.map_err(self.failed("read", name))? {
-            Some(file) => Ok(Reader { folder: self.clone(), name: name.to_owned(), file }),
+            Some(file) => Ok(Reader {
+                folder: self.clone(),
+                name: name.to_owned(),
+                file,
+                direct: OnceLock::new(),
+            }),
             None => Err(self.damaged(name, Flaw::Missing)),
         }
     }
@@ -491,6 +498,11 @@ impl Appender {
         }
     }
 
+    /// See [`File::is_striped`].
+    pub fn is_striped(&self) -> bool {
+        self.medium.file().is_some_and(File::is_striped)
+    }
+
     /// Makes what was written durable. After a failure the file must not be used, since the kernel
     /// may have dropped the pages and a second call would succeed.
     pub fn sync(&self) -> Result<(), Error> {
@@ -535,13 +547,13 @@ impl Reader {
         let _ = self.file.set_modified(date);
     }
 
-    /// Advises the kernel to drop the file from this host's cache, which would hide damage on
+    /// Has the file read past this host's cache, which would hide damage on
     /// storage. It does nothing for a new file on a local disk, since every write to that goes
     /// through the same cache.
     pub fn distrust_cache(&self) {
         let is_new = |(_, date): (u64, SystemTime)| time::age(date) < OVERDUE;
         if !(self.size_and_date().is_ok_and(is_new) && is_local(self.folder.path())) {
-            self.file.advise(None, Advice::DontNeed);
+            _ = self.file.bypass_cache().map(|it| self.direct.set(it));
         }
     }
 
@@ -593,7 +605,10 @@ impl Reader {
         self.folder.traffic.read.fetch_add(bytes.len() as u64, Relaxed);
         let (count, mut pauses) = (bytes.len() as u64, UNSEEN.pauses().peekable());
         let flaw = loop {
-            let read = || self.file.read_exact_at(bytes, offset);
+            let read = || match self.direct.get() {
+                Some(direct) => direct.read_exact_at(bytes, offset),
+                None => self.file.read_exact_at(bytes, offset),
+            };
             let Err(cause) = self.folder.traffic.reading(&self.name, read) else { return Ok(()) };
             if cause.kind() == io::ErrorKind::UnexpectedEof {
                 break Flaw::ShorterThan(offset.saturating_add(count));

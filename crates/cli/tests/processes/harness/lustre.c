@@ -4,7 +4,9 @@
 // A folder's layout is kept in an ordinary extended attribute, and is inherited from above. The top has
 // LUSTRE_STRIPES stripes of 3 MiB in the pool `disk`, or no layout if that variable is unset. With
 // LUSTRE_OLD, composite layouts are refused. Each file that is made is noted in LUSTRE_LOG, with its
-// layout as the options of `lfs setstripe`.
+// layout as the options of `lfs setstripe`. Each sync is noted in LUSTRE_LOG.synced.
+//
+// With GPFS, they pass for that instead, and each file that is opened for direct reading is noted in LUSTRE_LOG.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -44,10 +46,23 @@ struct composite {
     struct entry entries[];
 };
 
-static ssize_t inherited(int descriptor, void *layout, size_t room) {
-    char link[32], path[PATH_MAX] = {0};
+static ssize_t name(int descriptor, char path[PATH_MAX]) {
+    char link[32];
     sprintf(link, "/proc/self/fd/%d", descriptor);
-    if (readlink(link, path, sizeof path - 1) < 0) return -1;
+    return readlink(link, path, PATH_MAX - 1);
+}
+
+static void note(int descriptor, const char *extension) {
+    char path[PATH_MAX] = {0}, log_path[PATH_MAX];
+    sprintf(log_path, "%s%s", getenv("LUSTRE_LOG"), extension);
+    FILE *log = fopen(log_path, "ae");
+    if (name(descriptor, path) > 0) fprintf(log, "%s\n", path);
+    fclose(log);
+}
+
+static ssize_t inherited(int descriptor, void *layout, size_t room) {
+    char path[PATH_MAX] = {0};
+    if (name(descriptor, path) < 0) return -1;
     for (char *slash; (slash = strrchr(path, '/')); *slash = 0) {
         ssize_t size = getxattr(path, KEPT_IN, layout, room);
         if (size > 0) return size;
@@ -80,6 +95,7 @@ static void print(FILE *log, const void *layout) {
     const struct plain *plain = layout;
     if (all->magic != COMPOSITE) {
         fprintf(log, " -c %d", plain->stripe_count);
+        if (plain->stripe_size) fprintf(log, " -S %uM", plain->stripe_size >> 20);
         if (plain->magic == V3) fprintf(log, " -p %s", plain->pool);
         return;
     }
@@ -91,7 +107,7 @@ static void print(FILE *log, const void *layout) {
 
 int fstatfs64(int descriptor, struct statfs64 *found) {
     int status = REAL(fstatfs64)(descriptor, found);
-    found->f_type = 0x0BD00BD0;
+    found->f_type = getenv("GPFS") ? 0x47504653 : 0x0BD00BD0;
     return status;
 }
 
@@ -106,13 +122,19 @@ int fsetxattr(int descriptor, const char *name, const void *value, size_t size, 
     return REAL(fsetxattr)(descriptor, is_layout ? KEPT_IN : name, value, size, flags);
 }
 
+int fsync(int descriptor) {
+    note(descriptor, ".synced");
+    return REAL(fsync)(descriptor);
+}
+
 int open64(const char *path, int flags, ...) {
     va_list rest;
     va_start(rest, flags);
     int descriptor = REAL(open64)(path, flags, va_arg(rest, mode_t));
     va_end(rest);
     uint64_t layout[512];
-    if (descriptor >= 0 && flags & O_CREAT) {
+    if (descriptor >= 0 && flags & O_DIRECT) note(descriptor, "");
+    if (descriptor >= 0 && flags & O_CREAT && !getenv("GPFS")) {
         FILE *log = fopen(getenv("LUSTRE_LOG"), "ae");
         fputs(path, log);
         if (inherited(descriptor, layout, sizeof layout) > 0) print(log, layout);

@@ -99,6 +99,7 @@ a MooseFS file server on one machine.
 - [Sample QC](sample-qc.md): contamination, sex and duplicates, from sums that any node can add to.
 - [Receipts](receipts.md): checksums of what tasks have read, in place of excerpts and excuses.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples once shared a file.
+- [Reading the inputs in doubt once](inputs-in-doubt.md): hosts that review the same saved work take shares of it.
 - [Access in containers, and under NFS 4 ACLs](containers-and-acls.md): inheriting what cannot be read, and refusing what cannot be kept.
 - [Delivering each sample](delivery.md): the output's own steps for a few groups, a fence without a seal, when to read back, and why a folder is written once.
 - [The sample as the unit of saved work](sample-as-the-unit.md): slots, and why a third stage keeps an edit of the sheet from costing the others.

@@ -407,6 +407,11 @@ impl EventLoop {
     }
 
     fn handle_node(&mut self, message: ToHost) {
+        if let ToHost::LacksRoom(cause)
+        | ToHost::Failed(Failure { origin: Origin::FullDisk, message: cause, .. }) = &message
+        {
+            self.progress_reporter.handle_full_disk(cause);
+        }
         match message {
             ToHost::LinkBroken { epoch, peer, timed_out } => {
                 tracing::debug!(%epoch, %peer, timed_out, "a node's link broke");

@@ -125,6 +125,8 @@ pub enum ToHost {
         /// Whether it is of an outage that has not lasted long yet, so that the leader tries again.
         may_pass: bool,
     },
+    /// Storage is full, by this error of the leader's.
+    LacksRoom(String),
     /// A commit has long made no progress, and might not hang on another host.
     CommitIsSilent,
     /// The node has met something else in the place of the shared storage, at this path.

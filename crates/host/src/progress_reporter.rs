@@ -8,10 +8,10 @@ use std::{
 use logstep_collective::membership::Waiting;
 use logstep_io::time::Instant;
 use logstep_protocol::{message::record::ExcludedHost, saved::progress::Progress};
-use logstep_state::{date::unix_ms, heartbeat::Heartbeat, waiting};
-use logstep_timing::{FALTERING, ROUND};
+use logstep_state::{date::unix_ms, errors::full_disk_warning, heartbeat::Heartbeat, waiting};
+use logstep_timing::{FALTERING, OUTAGE, ROUND};
 
-use super::{console::Console, epoch_log::LoggedEpoch, host_names::HostNames};
+use super::{console::Console, epoch_log::LoggedEpoch, host_names::HostNames, status::ROOM};
 
 pub(super) struct ProgressReporter {
     console: Console,
@@ -22,6 +22,8 @@ pub(super) struct ProgressReporter {
     next_heartbeat: Instant,
     announced_phases: u64,
     wait: Option<Wait>,
+    /// When storage was last found full, unless work has been saved since.
+    found_full: Option<Instant>,
 }
 
 struct Wait {
@@ -42,6 +44,7 @@ impl ProgressReporter {
             next_heartbeat,
             announced_phases: 0,
             wait: None,
+            found_full: None,
         }
     }
 
@@ -90,17 +93,30 @@ impl ProgressReporter {
                 heartbeat.progress.is_none() && log_len <= heartbeat.opening_position + 1;
             let news = if is_inherited { "going on from" } else { "saved" };
             self.console.say(format!("{news} phase {phases}: {saved} of {total} tasks"));
-            self.announced_phases = phases;
+            (self.announced_phases, self.found_full) = (phases, None);
         }
         heartbeat.log_len = heartbeat.log_len.max(log_len);
         heartbeat.progress = Some(progress.clone());
         self.console.progress(progress);
     }
 
+    /// Says that storage is full, once for as long as it stays so.
+    pub fn handle_full_disk(&mut self, cause: &str) {
+        if !self.is_disk_full() {
+            self.console.warn(full_disk_warning(cause.lines().last().unwrap_or("no room is left")));
+        }
+        self.found_full = Some(Instant::now());
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.found_full.is_some_and(|then| then.elapsed() < OUTAGE)
+    }
+
     /// Says what this host waits for, once for each kind of wait.
     pub fn handle_waiting(&mut self, waiting: Option<Waiting>, speaks_for_all: bool) {
+        let room = self.is_disk_full().then(|| ROOM.to_owned());
         if let Some(heartbeat) = &mut self.heartbeat {
-            heartbeat.waiting_for = waiting.map(|waiting| waiting.to_string());
+            heartbeat.waiting_for = room.or(waiting.map(|waiting| waiting.to_string()));
         }
         let Some(waiting) = waiting else { return self.wait = None };
         let kind = discriminant(&waiting);

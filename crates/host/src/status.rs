@@ -89,6 +89,9 @@ pub enum State {
 /// What a job waits for that was killed between its seal and the rename.
 const AWAITS_PUBLISHING: &str = "the same command, to put the output in place. The job is finished, so a change takes --overwrite";
 
+/// What a job waits for whose disk or quota is full.
+pub const ROOM: &str = "room on its storage, which is full";
+
 /// Reads a few records, however long the log is. It takes up to three seconds to tell a job that
 /// has just died from one that is out of this machine's reach.
 pub fn read(state: &Path) -> Result<Status> {

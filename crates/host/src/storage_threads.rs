@@ -31,7 +31,10 @@ use logstep_protocol::message::record::{EpochRecord, ExcludedHost, Halt, Launch}
 use logstep_state::{
     commit_log::CommitLog,
     date::unix_ms,
-    errors::{is_trouble, may_be_an_outage, may_come_of_a_mount, system_errors, wrong_mount_in},
+    errors::{
+        is_trouble, may_be_an_outage, may_come_of_a_mount, system_errors, telling_of_full_disk,
+        wrong_mount_in,
+    },
     heartbeat::{Heartbeat, HeartbeatReader},
     last_check,
     waiting::{Note, Waiting},
@@ -474,7 +477,7 @@ impl LogClient {
     fn prepare_patiently(&self, view: &mut View) -> Result<Launch> {
         let epoch = view.epoch;
         let may_pass = |error: &Error| may_be_an_outage(error) && *self.entered.lock() < epoch;
-        Outlast::Outage.errors(may_pass, || self.prepare(view))
+        Outlast::Outage.errors(may_pass, telling_of_full_disk(|| self.prepare(view)))
     }
 
     /// Plans a launch. The hosts that lack something for it are left out of the view.

@@ -4,7 +4,8 @@
 //! They are saved with its phase ([`store`]), and a later reader follows their `trail` through the log.
 //! One rule, [`Trust`], holds them against the files:
 //!
-//! - as a launch is planned, if that is quick, and when a finished job is run again ([`review`])
+//! - as a launch is planned, if that is quick, and when a finished job is run again ([`review`]). Hosts that do so
+//!   at once share the reading
 //! - on the nodes, before the output is made ([`audit`]). That settles what planning has left, and any
 //!   file that was touched while tasks were reading it.
 //!
@@ -16,6 +17,7 @@ mod long_reading;
 mod mixed;
 pub mod review;
 mod selection;
+mod shares;
 pub mod store;
 mod trail;
 
@@ -76,21 +78,25 @@ impl Seen {
     }
 }
 
-/// Holds each reading against its file. Also gives each one's receipts as they now are.
+/// Holds each reading against its file, unless the answer is `known`. Also gives each one's receipts as they now are.
 fn settle(
     job: &dyn Job,
     trust: &Trust,
-    readings: &[Reading],
+    (readings, known): (&[Reading], &[Option<Settled>]),
     progress: Progress,
 ) -> Result<(Findings, Vec<Vec<Receipt>>)> {
     // So that an outage is waited for once, and not for each reading.
     let has_failed = AtomicBool::new(false);
-    let settle_one = |Reading { file, receipt, .. }: &Reading| {
+    let settle_one = |&(at, Reading { file, receipt, .. }): &(usize, &Reading)| {
+        if let Some(Some(settled)) = known.get(at) {
+            return Some(Ok(settled.clone()));
+        }
         let look = || trust.settle_with(&job.path_of(file), &[*receipt], progress);
         (!has_failed.load(Relaxed))
             .then(|| outlast_trouble(look).inspect_err(|_| has_failed.store(true, Relaxed)))
     };
-    let settled = parallel::map_on(THREADS, readings, settle_one).into_iter().flatten();
+    let numbered = Vec::from_iter(readings.iter().enumerate());
+    let settled = parallel::map_on(THREADS, &numbered, settle_one).into_iter().flatten();
     let (mut findings, mut receipts) = (Findings::default(), Vec::new());
     let sums = BTreeSet::from_iter(readings.iter().filter_map(mixed::stretch_of));
     let is_disputed =

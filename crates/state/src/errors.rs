@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind::ReadOnlyFilesystem};
 
 use anyhow::{Error, Result};
-use logstep_api::{Damage, FullDisk, Killed, Unwritable};
+use logstep_api::{Damage, FullDisk, Killed, Unwritable, print_line};
 use logstep_protocol::message::health::Origin;
 use logstep_store::{
     anchor::WrongMount,
@@ -40,7 +40,34 @@ pub fn is_trouble(error: &Error) -> bool {
 
 /// Whether it comes of that, or of a full disk, on which there may be room again in a moment.
 pub fn may_be_an_outage(error: &Error) -> bool {
-    is_trouble(error) || system_errors(error).any(is_full)
+    is_trouble(error) || lacks_room(error)
+}
+
+/// Whether a disk or a quota is full.
+pub fn lacks_room(error: &Error) -> bool {
+    system_errors(error).any(is_full)
+}
+
+/// Tells the user that a job waits for room, as it does after this error.
+pub fn full_disk_warning(cause: &str) -> String {
+    format!(
+        "warning: storage is full: {cause}. The job tries again for a while, and then stops. Make room, and if it has \
+         stopped, run the same command again. Saved work is kept"
+    )
+}
+
+/// Passes on what each try at something gives, and tells the user of the first that finds storage full.
+pub fn telling_of_full_disk<T>(
+    mut attempt: impl FnMut() -> Result<T>,
+) -> impl FnMut() -> Result<T> {
+    let mut has_told = false;
+    move || {
+        attempt().inspect_err(|error| {
+            if lacks_room(error) && !std::mem::replace(&mut has_told, true) {
+                print_line(&format!("logstep: {}", full_disk_warning(&format!("{error:#}"))));
+            }
+        })
+    }
 }
 
 /// Repeats a `look` while storage gives errors that may pass, for as long as a starting host would wait.

@@ -3,6 +3,7 @@
 use std::{
     path::{self, Path, PathBuf},
     sync::Arc,
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +21,8 @@ pub struct JobSpec {
     pub state: PathBuf,
     /// The cluster options.
     pub options: ClusterOptions,
+    /// When this process was given the command. The user may have changed anything until then.
+    pub begun: SystemTime,
 }
 
 impl JobSpec {
@@ -36,7 +39,7 @@ impl JobSpec {
             "the state folder {} lies inside the output, which must be absent or empty until the job is done",
             state.display()
         );
-        Ok(Self { job, output, state, options: options.clone() })
+        Ok(Self { job, output, state, options: options.clone(), begun: logstep_io::time::date() })
     }
 }
 

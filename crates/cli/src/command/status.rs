@@ -99,5 +99,17 @@ fn read(state: &Path) -> Result<Status> {
             }
         }
     }
+    // A job that has no room may be unable to record that.
+    if status.state != State::Complete && is_full(state) {
+        status.waiting_for = Some(status::ROOM.to_owned());
+    }
     Ok(status)
+}
+
+/// Whether the file system of a `folder` has no room for one more small file.
+fn is_full(folder: &Path) -> bool {
+    const LEAST_BYTES: u64 = 1 << 16;
+    // Some have no figures at all.
+    rustix::fs::statvfs(folder)
+        .is_ok_and(|it| it.f_blocks > 0 && it.f_bavail.saturating_mul(it.f_frsize) < LEAST_BYTES)
 }

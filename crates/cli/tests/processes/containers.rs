@@ -90,7 +90,10 @@ fn any_other_overwrite_succeeds_and_opens_nothing() {
 fn a_job_needs_no_chmod_unless_it_has_to_close_a_file() {
     let job = Job::grouping(b"line\n");
     let preload = job.preload("no_chmod");
-    let run = |options| job.start_under(&["env", &preload], options).wait();
+    let run = |options| {
+        job.sh("echo more >>in0");
+        job.start_under(&["env", &preload], options).wait()
+    };
     for options in ["", "--overwrite"] {
         run(options).assert_success();
     }

@@ -332,6 +332,40 @@ fn a_chmod_of_lanes_costs_no_work_even_under_overwrite() {
 }
 
 #[test]
+fn hosts_that_resume_a_job_share_the_reading_of_what_is_in_doubt_and_miss_no_edit() {
+    for is_edited in [false, true] {
+        let job = Job::new()
+            .args("logstep call --reference ref.fa --samples samples.csv --threads 1".split(' '));
+        job.sh("set -e; logstep simulate --output . --patients 2 --genome-size 30k --depth 30 --task-pairs 100
+                logstep index ref.fa; mv reads/P0002/00000_R2.fq.gz late; head -c -8 late >last.gz
+                ln -s ../../last.gz reads/P0002/00000_R2.fq.gz");
+        job.run("--keep-going").assert_refused(&["truncated"]);
+        job.sh("cp late last.gz; chmod g+w reads/*/*; touch served hold");
+        if is_edited {
+            job.sh("it=reads/P0001/00009_R1.fq.gz; touch -r $it date
+                    printf '~' | dd of=$it bs=1 seek=99 conv=notrunc; touch -r date $it");
+        }
+        let (preload, hosts) = (job.preload("counted_reads"), Job::loopback_hosts(3));
+        let start =
+            |index| job.start_under(&["env", &preload], &format!("{hosts} --host-index {index}"));
+        let hosts = [0, 1, 2].map(start);
+        // One host has eight threads for it.
+        wait_until("several hosts are reading", || job.sh("cat served").lines().count() > 8);
+        job.sh("rm hold");
+        for exit in hosts.map(|it| it.wait()) {
+            match is_edited {
+                true => exit.assert_refused(&["00009_R1.fq.gz was edited"]),
+                false => exit.assert_success(),
+            }
+        }
+        let number = |script| job.sh(script).trim().parse::<f64>().unwrap();
+        let times = number("awk '{ sum += $1 } END { print sum }' served")
+            / number("cat reads/*/* | wc -c");
+        assert!(is_edited || times < 1.5, "the inputs were read {times} times");
+    }
+}
+
+#[test]
 fn a_restore_from_tar_costs_no_saved_work() {
     let job = interrupted();
     let (saved, attempts) = (job.count("saved_tasks"), job.attempts().len());

@@ -353,7 +353,9 @@ fn a_full_file_system_stops_the_job_and_it_resumes_once_there_is_room() {
     job.await_saved_over(0);
     let announced = job.count("saved_tasks");
     job.allow_all();
-    host.wait().assert_refused(&["No space left"]);
+    host.wait().assert_refused(&["warning: storage is full", "No space left"]);
+    job.sh("cat /dev/zero >small/rest || true");
+    assert_eq!(job.status()["waiting_for"], "room on its storage, which is full");
     job.assert_no_output();
 
     job.sh("mount -o remount,size=256m small");

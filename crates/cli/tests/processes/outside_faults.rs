@@ -61,6 +61,25 @@ fn a_job_outlasts_a_full_disk() {
 }
 
 #[test]
+fn a_full_quota_is_reported_while_the_job_still_waits_for_room() {
+    for path in ["*.pack", "*.manifest"] {
+        let job = Job::paced(&data::skewed(MIB), 8).unbatched();
+        job.allow(4);
+        let (calls, fault) = (Calls::all("fsync", path), Fault::Error(Errno::DQUOT));
+        let host = job.start_faulty(calls, fault, "--threads 1 --save-every 1ms");
+        wait_until("the status says so", || {
+            job.status()["waiting_for"] == "room on its storage, which is full"
+        });
+        job.write("calls-mended", "");
+        job.allow_all();
+        let exit = host.wait();
+        exit.assert_success();
+        assert!(exit.stderr.contains("warning: storage is full"), "{}", exit.stderr);
+        job.assert_answer();
+    }
+}
+
+#[test]
 fn a_full_disk_under_the_table_of_used_files_counts_against_no_task() {
     let job = Job::numbered(1, "", "");
     let writes = Calls { name: "pwrite64", path: "*/used/*.uses*", numbers: 1..=4 };

@@ -24,7 +24,13 @@ pub fn spec(stages: u8, is_edited: bool) -> JobSpec {
         (options.overwrite, options.suspect_after) = (true, Duration::from_secs(1));
     }
     let job = Arc::new(Planned { stages, is_edited });
-    JobSpec { job, output: OUTPUT.into(), state: STATE.into(), options }
+    JobSpec {
+        job,
+        output: OUTPUT.into(),
+        state: STATE.into(),
+        options,
+        begun: std::time::UNIX_EPOCH,
+    }
 }
 
 impl Job for Planned {

@@ -337,7 +337,7 @@ pub fn check(spec: &JobSpec, readings: &[Reading], progress: Progress) -> Result
     let readings =
         parallel::map_on(THREADS, readings, shorten).into_iter().collect::<Result<Vec<_>, _>>()?;
     progress(0)?;
-    Ok(settle(&*spec.job, &trust, &readings, progress)?.0)
+    Ok(settle(&*spec.job, &trust, (&readings, &[]), progress)?.0)
 }
 
 /// The whole audit of a serial run, whose tasks have made these `readings`.
@@ -351,7 +351,7 @@ pub fn at_once(job: &dyn Job, trust: &Trust, readings: Vec<Reading>) -> Result<(
     let mixed =
         Vec::from_iter(readings.chunk_by(|a, b| a.file == b.file).filter(is_mixed)).concat();
     let mixed = Vec::from_iter(mixed.into_iter().map(|it| with_recall(job, it)));
-    let (findings, _) = settle(job, &trust.for_later_changes(), &mixed, &|_| Ok(()))?;
+    let (findings, _) = settle(job, &trust.for_later_changes(), (&mixed, &[]), &|_| Ok(()))?;
     let changes = listed(differences(&findings)).join("\n  ");
     ensure!(changes.is_empty(), "an input has changed while the job ran:\n  {changes}");
     Ok(())

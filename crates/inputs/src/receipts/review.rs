@@ -18,7 +18,9 @@ use super::{
     audit::hash_of,
     format_9,
     selection::{Bookmark, MOST_READINGS, Selection},
-    settle, store,
+    settle,
+    shares::{self, Doubt},
+    store,
     trail::Trail,
 };
 use crate::listing::pages;
@@ -71,14 +73,15 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
     let mut renews = BTreeSet::from_iter(substitutes.iter().map(|it| it.file.clone()));
     let mut readings = store::merged([readings, substitutes].concat());
 
-    let in_doubt = sizes_in_doubt(spec, &readings);
+    let in_doubt = doubts_of(spec, &readings);
     let is_urgent = |it: &Reading| urgent.contains(&it.file);
     let costs = || readings.iter().zip(&in_doubt).filter(|(it, _)| !is_urgent(it));
-    let bytes: u64 = costs().map(|(_, bytes)| bytes).sum();
+    let bytes: u64 = costs().filter_map(|(_, doubt)| *doubt).map(|it| it.bytes).sum();
     let (mut deferred, deferred_bytes) = (Vec::new(), if bytes > MOST_BYTES { bytes } else { 0 });
     if deferred_bytes > 0 {
-        let mut in_doubt = in_doubt.into_iter();
-        deferred.extend(readings.extract_if(.., |it| in_doubt.next() > Some(0) && !is_urgent(it)));
+        let mut in_doubt = in_doubt.iter().map(Option::is_some);
+        deferred
+            .extend(readings.extract_if(.., |it| in_doubt.next() == Some(true) && !is_urgent(it)));
         is_complete = false;
     }
 
@@ -88,7 +91,12 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
         read_bytes.fetch_add(bytes, Relaxed);
         Ok(())
     };
-    let (findings, receipts) = settle(job, &trust, &readings, &count)?;
+    let in_doubt = match in_doubt.iter().any(Option::is_some) && in_doubt.len() != readings.len() {
+        true => doubts_of(spec, &readings),
+        false => in_doubt,
+    };
+    let known = shares::settle(spec, &readings, &in_doubt, &count);
+    let (findings, receipts) = settle(job, &trust, (&readings, &known), &count)?;
     let mut renewed = deferred;
     for (reading, receipts) in readings.into_iter().zip(receipts) {
         // A file can be renewed only as a whole.
@@ -121,7 +129,8 @@ pub fn of_finished(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Resu
         }
         seen.make_room();
         readings.retain(|it| seen.insert(it) && !trust.assumes(&spec.job.path_of(&it.file)));
-        let bytes: u64 = sizes_in_doubt(spec, &readings).into_iter().sum();
+        let in_doubt = doubts_of(spec, &readings);
+        let bytes: u64 = in_doubt.iter().flatten().map(|it| it.bytes).sum();
         if bytes > MOST_BYTES {
             warn(&[format!("{}. They are read now{SPARING}", doubt_of(bytes))]);
         }
@@ -129,7 +138,8 @@ pub fn of_finished(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Resu
             tick();
             Ok(())
         };
-        findings = findings.plus(settle(&*spec.job, &trust, &readings, &progress)?.0);
+        let known = shares::settle(spec, &readings, &in_doubt, &progress);
+        findings = findings.plus(settle(&*spec.job, &trust, (&readings, &known), &progress)?.0);
     }
     Ok(findings)
 }
@@ -203,19 +213,19 @@ fn trail_of(spec: &JobSpec, work: Work) -> Result<Option<Trail>> {
         .transpose()
 }
 
-/// How much has to be read to settle each reading. A file that cannot be stamped is left to [`settle`].
-fn sizes_in_doubt(spec: &JobSpec, readings: &[Reading]) -> Vec<u64> {
+/// What has to be read to settle each reading, if anything. A file that cannot be stamped is left to [`settle`].
+fn doubts_of(spec: &JobSpec, readings: &[Reading]) -> Vec<Option<Doubt>> {
     let (trust, files) = (spec.options.trust(), readings.chunk_by(|a, b| a.file == b.file));
-    let sizes = parallel::map_on(4 * THREADS, &Vec::from_iter(files), |readings| {
+    let doubts = parallel::map_on(4 * THREADS, &Vec::from_iter(files), |readings| {
         let path = spec.job.path_of(&readings[0].file);
         let now = FileStamp::of(&path).ok();
-        let size = |Reading { receipt: Receipt { stamp, sum, .. }, .. }: &Reading| {
-            let is_in_doubt = |now| trust.verdict(&path, *stamp, now) == Verdict::InDoubt;
-            sum.filter(|_| now.is_some_and(is_in_doubt)).map_or(0, |sum| sum.bytes)
+        let doubt = |Reading { receipt: Receipt { stamp, sum, .. }, .. }: &Reading| {
+            let now = now.filter(|&now| trust.verdict(&path, *stamp, now) == Verdict::InDoubt)?;
+            Some(Doubt { now, bytes: sum.map(|it| it.bytes).filter(|&bytes| bytes > 0)? })
         };
-        Vec::from_iter(readings.iter().map(size))
+        Vec::from_iter(readings.iter().map(doubt))
     });
-    sizes.concat()
+    doubts.concat()
 }
 
 /// A file that the user has vouched for is read whole, so once is enough for all its tasks.

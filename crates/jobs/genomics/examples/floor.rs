@@ -56,7 +56,13 @@ fn main() -> Result<()> {
     parallel::each(&fastq, inflate).into_iter().collect::<Result<()>>()?;
     (cluster.serial, cluster.threads) = (true, cluster.threads.or(Some(1)));
     let state = output.with_extension("state");
-    serial::run(&JobSpec { job: job.clone(), output, state, options: cluster })?;
+    serial::run(&JobSpec {
+        job: job.clone(),
+        output,
+        state,
+        options: cluster,
+        begun: std::time::SystemTime::now(),
+    })?;
     println!("{}", serde_json::to_string(&job.seconds)?);
     Ok(())
 }

@@ -3,7 +3,7 @@
 use anyhow::{Error, Result};
 use logstep_host::messages::ToHost;
 use logstep_io::{fs, thread};
-use logstep_state::errors::may_be_an_outage;
+use logstep_state::errors::{lacks_room, may_be_an_outage};
 use logstep_store::{log::LogError, storage::is_trouble};
 use logstep_timing::{Outages, POLL};
 
@@ -39,6 +39,9 @@ impl EpochWriter {
         }
         if is_new {
             let cause = node_state.uplink.describe(error);
+            if lacks_room(error) {
+                node_state.uplink.tell_host(ToHost::LacksRoom(cause.clone()));
+            }
             node_state.uplink.tell_host(ToHost::CannotCommit { cause, may_pass: true });
         } else {
             thread::sleep(POLL.limit);

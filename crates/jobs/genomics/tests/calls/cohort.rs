@@ -153,6 +153,7 @@ impl Cohort {
         let words = format!("test --serial --caller {caller} {options}");
         let command = Command::parse_from(words.split_whitespace());
         serial::run(&JobSpec {
+            begun: std::time::SystemTime::now(),
             job: Arc::new(Campaign::new(self.path("ref.fa"), sheet, command.campaign)),
             output: self.path("out"),
             state: self.path("out.state"),

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import json
 import random
+import re
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -11,7 +13,17 @@ from typing import Iterator
 
 from deliveries import Watcher
 from launch import ENDINGS, FAULTS, Launch, wait_until
-from project import CHORES, EDITS, JOINT_OPTIONS, Answer, Edit, Project, digests, run
+from project import (
+    CHORES,
+    EDITS,
+    JOINT_OPTIONS,
+    Answer,
+    Edit,
+    Project,
+    delivered_folders,
+    digests,
+    run,
+)
 from record import Record
 from venues import Loopback
 
@@ -92,7 +104,7 @@ class History:
         launch.note("fault", name="lack_a_mount", hosts=list(launch.hidden), folder=str(folder))
 
     def launch(self, to_the_end: bool, is_calm: bool = False, overwrite: bool = False) -> None:
-        """If the job is refused, the user does as the message says, and gives `--overwrite`."""
+        """If the job is refused, the user does as the message says."""
         project, rng = self.project, self.rng
         self.launches += 1
         overwrite |= self.is_overwriting
@@ -130,8 +142,20 @@ class History:
         self.is_finished = 0 in launch.statuses
         # An output that is being replaced takes the same command until it has been.
         self.is_overwriting = overwrite and launch.output.exists() and not self.is_finished
-        if not overwrite and 1 in launch.statuses and launch.has_said("--overwrite"):
+        if 1 in launch.statuses and (
+            self.clear_the_way(launch) or not overwrite and launch.has_said("--overwrite")
+        ):
             self.launch(to_the_end, is_calm, overwrite=True)
+
+    def clear_the_way(self, launch: Launch) -> bool:
+        """Takes away the delivered folders that a refusal names, and says whether it has."""
+        names = set(re.findall(r"/(\w+) was made from other inputs", "\n".join(launch.said)))
+        found = delivered_folders(launch.destination) if launch.destination else []
+        folders = [it for it in found if it.name in names]
+        for folder in folders:
+            launch.note("in_the_way", sample=folder.name)
+            shutil.rmtree(folder)
+        return bool(folders)
 
     def launch_release(self) -> None:
         """The last release begins the campaign. It saves whole samples only, and is killed."""

@@ -89,21 +89,24 @@ def deliveries_are_right(events: Events) -> Iterator[str]:
 
 
 def deliveries_are_final(events: Events) -> Iterator[str]:
-    """Only `--overwrite` replaces a folder, for an edit. A dropped sample's stays, and is named."""
+    """No folder changes, and only an edit puts one in the way. A dropped sample's is named."""
     for launch, own in launches(events):
         start = f"launch {launch['launch']}"
         answers = [answer["folders"] for answer in select(own, "answer")]
         for was, now in sightings(own):
             if was and was["inode"]:
-                name = now["sample"]
-                since = select(events, "folder", sample=name, files=was["files"])[0]["launch"]
-                edits = between(
-                    events, "edit", select(events, "launch", launch=since)[0]["t"], now["t"]
-                )
-                is_outdated = any(it.get(name) != comparable(was) for it in answers)
-                is_outdated |= any(it["costs"] or it["name"] == "change_sex" for it in edits)
-                if not (launch["overwrite"] and is_outdated and any(name in it for it in answers)):
-                    yield f"{start} changed or deleted the folder of {name}"
+                yield f"{start} changed or deleted the folder of {now['sample']}"
+        for refusal in select(own, "in_the_way"):
+            name = refusal["sample"]
+            was = select(own, "folder", sample=name)[-1]
+            since = select(events, "folder", sample=name, files=was["files"])[0]["launch"]
+            edits = between(
+                events, "edit", select(events, "launch", launch=since)[0]["t"], refusal["t"]
+            )
+            is_outdated = any(it.get(name) != comparable(was) for it in answers)
+            is_outdated |= any(it["costs"] or it["name"] == "change_sex" for it in edits)
+            if not is_outdated:
+                yield f"{start} refused the folder of {name}, which was right"
         said = "\n".join(line["text"] for line in select(own, "stderr"))
         for end in select(own, "exit", status=0)[: launch["is_calm"]]:
             for name in end["folders"]:
@@ -137,9 +140,7 @@ def may_be_refused(events: Events, launch: Event, end: Event) -> bool:
     # A delivered folder is as final as an output, for another job too.
     if select(events, "folder", launch=launch["launch"], when="before"):
         lines = select(events, "stderr", launch=launch["launch"], command=end["command"])
-        if not launch["overwrite"] and any(
-            "other inputs or settings" in it["text"] for it in lines
-        ):
+        if any("other inputs or settings" in it["text"] for it in lines):
             edits = between(events, "edit", delivered, end["t"])
             if any(it["costs"] or it["name"] in ("change_sex", "toggle_gvcf") for it in edits):
                 return True

@@ -15,6 +15,7 @@ import copy
 import math
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -70,12 +71,17 @@ class Folder:
         return {str(it.relative_to(self.root)): digests(it) for it in folders if it.exists()}
 
 
+def folders_in_the_way(said: str) -> list[str]:
+    return sorted(set(re.findall(r"(delivered\d/[^/\n]+?) was made from other inputs", said)))
+
+
 def breaches(call: dict[str, Any], wanted: dict[str, dict[str, str]]) -> Iterator[str]:
     """Holds the record of one call against an answer."""
     status, before, after = call["status"], call["before"], call["after"]
     for name in sorted({*before, *after, *wanted}):
         was, now = before.get(name), after.get(name)
         may_change = name in wanted and (was is None or "--overwrite" in call["line"])
+        may_change &= was is None or name in OUTPUTS
         if now != was and status and now in call["interrupted"].get(name, []):
             continue  # That launch had sealed it, and this one has put it in place.
         if now != was and not may_change:
@@ -90,7 +96,8 @@ def breaches(call: dict[str, Any], wanted: dict[str, dict[str, str]]) -> Iterato
         )
         if had and not has and not call["signal"]:
             yield f"the last copy of {donor}'s reads was deleted"
-    allowed = [0, *[1] * call["may_refuse"], *[75, -call["signal"]] * bool(call["signal"])]
+    may_refuse = call["may_refuse"] or bool(folders_in_the_way(call["said"]))
+    allowed = [0, *[1] * may_refuse, *[75, -call["signal"]] * bool(call["signal"])]
     if status not in allowed or "panicked" in call["said"]:
         yield f"status {status}: {call['said'][-600:]}"
     yield from call["flaws"]
@@ -230,10 +237,19 @@ class Revisions:
         return call.process.returncode
 
     def call(self, *options: str, may_refuse: bool = True) -> int:
+        """A delivered folder that is in the way is moved, and the command is given again."""
         start = time.monotonic()
         status = self.judge(self.start(*options), may_refuse)
-        if "saved phase" in self.record.events[-1]["said"]:
+        said = self.record.events[-1]["said"]
+        if "saved phase" in said:
             self.usual_seconds = time.monotonic() - start
+        if status and "--overwrite" in options and (names := folders_in_the_way(said)):
+            self.record.add("move", names=names)
+            aside = self.project.root / f"moved-{len(self.record.events)}"
+            aside.mkdir()
+            for name in names:
+                shutil.move(self.project.root / name, aside)
+            return self.call(*options, may_refuse=may_refuse)
         return status
 
     def start_and_wait(self) -> Call:

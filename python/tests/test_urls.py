@@ -2,9 +2,8 @@
 
 from pathlib import Path
 
-import pytest
-
 import logstep
+import pytest
 
 
 @pytest.mark.parametrize(

@@ -54,7 +54,7 @@ pub fn admit(
     let standing = delivered.minus(&found.unfamiliar).minus(&found.vacant).plus(&taken_away);
     let own = earlier.map(|it| it.own).unwrap_or_default().plus(&found.vacant);
     let warnings = found.warnings(&destination, slots, &taken_away);
-    dependencies.deliveries = Some(Deliveries { destination, own, standing, vacant: found.vacant });
+    dependencies.deliveries = Some(Deliveries { destination, own, standing });
     Ok(warnings)
 }
 

@@ -99,14 +99,10 @@ pub type EarlierMakers = Vec<(Vec<Setting>, RangeSet)>;
 pub struct Deliveries {
     /// As an absolute path.
     pub destination: PathBuf,
-    /// The slots that had no folder there when this launch or an earlier one was planned, or one that
-    /// is to be made afresh.
+    /// The slots that had no folder there when this launch or an earlier one was planned.
     pub own: RangeSet,
     /// Those that earlier launches have delivered, and that are not to be delivered again.
     pub standing: RangeSet,
-    /// Those that had no folder there when this launch was planned.
-    #[serde(default)]
-    pub vacant: RangeSet,
 }
 
 logstep_protocol::stored!(NodePlan, Dependencies);

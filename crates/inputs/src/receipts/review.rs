@@ -10,7 +10,11 @@ use anyhow::Result;
 use logstep_api::{FileStamp, Receipt, Trust, Verdict, parallel, size::format_size};
 use logstep_io::fs;
 use logstep_protocol::saved::intake::{Findings, Intake, Reading, Review};
-use logstep_state::{JobSpec, files::SCRATCH, relocation, warn};
+use logstep_state::{
+    JobSpec,
+    files::{RERUNS, SCRATCH},
+    relocation, warn,
+};
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
 use super::{
@@ -95,7 +99,7 @@ pub fn of_unfinished(spec: &JobSpec, work: Work, bad: &RangeSet) -> Result<Revie
         true => doubts_of(spec, &readings),
         false => in_doubt,
     };
-    let known = shares::settle(spec, &readings, &in_doubt, &count);
+    let known = shares::settle(spec, SCRATCH, (&readings, &in_doubt), &count);
     let (findings, receipts) = settle(job, &trust, (&readings, &known), &count)?;
     let mut renewed = deferred;
     for (reading, receipts) in readings.into_iter().zip(receipts) {
@@ -138,7 +142,8 @@ pub fn of_finished(spec: &JobSpec, work: Work, tick: &(dyn Fn() + Sync)) -> Resu
             tick();
             Ok(())
         };
-        let known = shares::settle(spec, &readings, &in_doubt, &progress);
+        // The first host to pass the job clears its scratch folder, and others then take a second look.
+        let known = shares::settle(spec, RERUNS, (&readings, &in_doubt), &progress);
         findings = findings.plus(settle(&*spec.job, &trust, (&readings, &known), &progress)?.0);
     }
     Ok(findings)

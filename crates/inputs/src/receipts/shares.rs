@@ -1,6 +1,6 @@
 //! Reading the inputs that are in doubt once, though several hosts review the same saved work.
 //!
-//! Each host cuts them into the same shares, and takes a share by making its note in the scratch folder. The note
+//! Each host cuts them into the same shares, and takes a share by making its note in the state folder. The note
 //! then shows that the reading gets on, and at last whether the files still hold what they did. Only that answer is
 //! taken from another host. A host that is told of a change reads the share itself, since work is discarded only
 //! if two have found the same. A note that is lost or cannot be written costs only time.
@@ -20,7 +20,7 @@ use logstep_io::{
     time::{self, Instant},
 };
 use logstep_protocol::saved::intake::Reading;
-use logstep_state::{JobSpec, files::SCRATCH};
+use logstep_state::JobSpec;
 use logstep_store::note;
 use logstep_timing::{HICCUP, PROGRESS, ROUND, SILENCE};
 use serde::{Deserialize, Serialize};
@@ -65,12 +65,12 @@ struct Pass<'a> {
     told: Mutex<(Instant, u32)>,
 }
 
-/// Settles those `readings` that have `doubts`, together with any other host that is at the same. What it leaves
-/// open is for the caller to read.
+/// Settles those `readings` that have `doubts`, together with any other host that keeps its notes in the same
+/// `place` of the state folder. What it leaves open is for the caller to read.
 pub fn settle(
     spec: &JobSpec,
-    readings: &[Reading],
-    doubts: &[Option<Doubt>],
+    place: &str,
+    (readings, doubts): (&[Reading], &[Option<Doubt>]),
     progress: Progress,
 ) -> Vec<Option<Settled>> {
     let doubted = readings.iter().zip(doubts).enumerate();
@@ -84,7 +84,7 @@ pub fn settle(
 
     let has_company =
         !spec.options.dry_run && logstep_launcher::host_number(&spec.options).is_some();
-    let folder = Some(spec.state.join(SCRATCH).join("shares"))
+    let folder = Some(spec.state.join(place).join("shares"))
         .filter(|it| has_company && !shares.is_empty() && make(it, &spec.state));
     let told = Mutex::new((Instant::now(), 0));
     let pass = Pass { spec, folder, progress, all_bytes, settled_bytes: 0.into(), told };
@@ -125,7 +125,8 @@ impl Pass<'_> {
             }
             // On some mounts an edit keeps a file's stamp, so what an earlier command has read says nothing.
             let is_outdated = found.is_some_and(|it| it.began < self.spec.begun);
-            match found.and_then(|it| it.stands).filter(|_| !is_outdated) {
+            match found.and_then(|it| it.stands) {
+                Some(_) if is_outdated => turn += u32::from(fs::remove_file(&path).is_err()),
                 Some(true) => return Some(self.accept(share)),
                 Some(false) => return Some(self.read(share, None)),
                 None if is_outdated || last_change.1.elapsed() > SILENCE => {

@@ -205,9 +205,9 @@ impl Courier<'_> {
 }
 
 /// What the user can do about a folder that is in the way.
-pub const REMEDY: &str = "A delivered folder is never replaced: move it elsewhere, or choose another \
-                          folder for --deliver. To keep its permissions, leave an empty one with those \
-                          in its place";
+pub const REMEDY: &str = "A delivered folder is never replaced: move it elsewhere, and give --overwrite \
+                          if this job has delivered it. To keep its permissions, leave an empty one \
+                          with those in its place. Or choose another folder for --deliver";
 
 impl Occupant {
     /// If it is `thorough`, it also finds a file that has been edited.

@@ -26,7 +26,7 @@ So if the header has several, every task reads the file's first reads, and holds
 ## UMIs in names
 
 MGI's and old Illumina names end in `/1`, and fastp and UMI-tools put the UMI after that. Some pipelines give each mate its own. Such FASTQ files were refused as out of step, and in a BAM file the mates were silently aligned alone.
-Last fields of three or more bases are now set aside, if a number is left to tell pairs apart. In a BAM file only the mark is, since the UMI may be all that makes a consensus read's name unique.
+Last fields of three or more bases are now set aside, if a number is left to tell pairs apart. In a BAM file they are only after a mark or after Illumina's seven fields, since the UMI may be all that makes a consensus read's name unique.
 
 ## Empty cells of a pedigree
 

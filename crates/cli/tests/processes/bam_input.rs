@@ -185,6 +185,33 @@ fn only_the_samples_that_have_reads_count_in_whichever_slice_those_are() {
     }
 }
 
+#[test]
+fn mates_whose_names_have_umis_are_paired_in_fastq_and_in_bam() {
+    let job = tiny_campaign();
+    job.write("fastq.csv", "patient,sample,lane,fastq_1,fastq_2\np,s,1,1.fq,2.fq\n");
+    job.sh("logstep call --reference ref.fa --samples sim/samples.csv --serial --output plain");
+    // Each name has the read's number, and then the mate's, or a UMI that is the mate's own.
+    for (name, in_cram) in [
+        (r#""V3L1R" NR "/" m "_ACGT""#, "V3L1R1_ACGT"),
+        (r#""V3L1R" NR "/" m ":UMI_" umi[m]"#, "V3L1R1:UMI_ACGT+UMI_TTAG"),
+        (r#""A7:8:HC:1:2:3:" NR ":" umi[m]"#, "A7:8:HC:1:2:3:1:ACGT+TTAG"),
+    ] {
+        job.sh(&format!(
+            r#"for m in 1 2; do gzip -dc sim/reads/*/*_R$m.fq.gz |
+                awk -v m=$m 'BEGIN {{ split("ACGT TTAG", umi) }} NR % 4 == 1 {{ $0 = "@" {name} }} 1' >$m.fq
+            done; samtools import -1 1.fq -2 2.fq -O bam -o in"#
+        ));
+        for sheet in ["fastq.csv", "sheet.csv"] {
+            job.sh(&format!(
+                "rm -rf out; logstep call --reference ref.fa --samples {sheet} --serial --cram --output out"
+            ));
+            assert_eq!(job.sh("cut -f 2- out/qc.tsv"), job.sh("cut -f 2- plain/qc.tsv"), "{name}");
+            let names = job.sh("samtools view -T ref.fa out/samples/s.cram | cut -f 1");
+            assert_eq!(names.lines().filter(|it| *it == in_cram).count(), 2, "{sheet}: {name}");
+        }
+    }
+}
+
 /// Amplicons of 240 bases overlap by 70, and the sample has a SNP under each left primer.
 const AMPLICONS: &str = r#"
 import random

@@ -25,7 +25,7 @@ pub use self::batch::Batch;
 use self::source::Source;
 pub(crate) use self::{
     lane_reads::LaneReads,
-    names::{template_name, without_mark},
+    names::{cluster_name, template_name, without_mark},
 };
 use crate::{sheet::ReadOrigin, slice::Slice};
 

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::sorter::{Merge, Sorted, Sorter};
 use crate::{
-    fastq::{Batch, LONGEST_READ, Reads, without_mark},
+    fastq::{Batch, LONGEST_READ, Reads, cluster_name, without_mark},
     sheet::{Library, ReadOrigin},
 };
 
@@ -19,7 +19,7 @@ use crate::{
 /// The bytes are a [`Mark`], the read group and the name after their lengths, the read's place in the file, its number in
 /// its pair, its origin, its bases and its qualities.
 pub struct Entry<'a> {
-    /// What mates have in common.
+    /// The [`Mark`], which mates have in common.
     key: &'a [u8],
     /// `@` and the name.
     title: &'a [u8],
@@ -95,7 +95,9 @@ impl<'a> Entry<'a> {
         );
         ensure!(read.read_group.len() <= LONGEST_READ, "the read group of `{shown}` is too long");
         bytes.clear();
-        let mut hash = xxh3_128_with_seed(name, xxh3_64(read.read_group));
+        let has_inner_mark = name.len() < read.name.len() && !read.name.starts_with(name);
+        let shared = cluster_name(name, has_inner_mark);
+        let mut hash = xxh3_128_with_seed(shared, xxh3_64(read.read_group));
         if is_aligned_by_logstep && number > 0 {
             // The first half of the mark stays, so that the file's format does not decide the order.
             hash ^= u128::from(xxh3_64(read.pair.map(u64::to_le_bytes).as_flattened())) << 16;
@@ -124,7 +126,7 @@ impl<'a> Entry<'a> {
             let (&title_bytes, rest) = rest.split_first_chunk()?;
             let rest = rest.get(u16::from_le_bytes(group_bytes).into()..)?;
             let (title, rest) = rest.split_at_checked(u16::from_le_bytes(title_bytes).into())?;
-            let key = &bytes[..bytes.len() - rest.len()];
+            let key = &bytes[..size_of::<Mark>()];
             let (&[.., number], rest) = rest.split_first_chunk::<9>()?;
             let (&library, rest) = rest.split_first_chunk()?;
             let (&group, letters) = rest.split_first_chunk()?;

@@ -39,6 +39,15 @@ pub fn without_mark(name: &[u8], number: u8) -> Cow<'_, [u8]> {
     }
 }
 
+/// What a mate's `name`, without its mark, has in common with the other's. Each may have a UMI of its own if
+/// the rest is an Illumina cluster's place, or `had_mark`. Otherwise only the UMI may tell two pairs apart.
+pub fn cluster_name(name: &[u8], had_mark: bool) -> &[u8] {
+    const ILLUMINA_COLONS: usize = 6;
+    let is_unique =
+        |stem: &&[u8]| had_mark || memchr::memchr_iter(b':', stem).count() >= ILLUMINA_COLONS;
+    split_off_umis(name).map(|(stem, _)| stem).filter(is_unique).unwrap_or(name)
+}
+
 /// What two names share, if only a last mark differs, as the Sequence Read Archive's `.1` and `.2` do.
 #[inline]
 fn without_last_marks<'n>(first: &'n [u8], second: &[u8]) -> Option<&'n [u8]> {

@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""Does a consortium's chores in a random order, and holds each command to four rules.
+"""Does a consortium's chores in a random order, and holds each command to five rules.
 
 1. No lane loses its last copy, as reads or as evidence.
-2. An output with status 0 has the newest version of each sample that its command could see.
-   It sees the folders kept beside or in those that it names, and remembers a shipped one.
-3. Whatever is kept of a replaced folder is named, and nothing stays hidden.
-4. A command is not refused if nothing is in doubt, nor is any step of docs/consortium.md.
+2. An output with status 0 has just what its sheet names: all reads in a row's folder, or the
+   evidence with a row's id. Only an unfinished job does without reads, and only if nothing is new.
+   No row passes that has lost lanes which the command's folders, or its state folder, know of.
+3. `pin` gives a sample only evidence of its name, that has all its reads which are there. It never
+   chooses between two versions.
+4. Whatever is kept of a replaced folder is named, and nothing stays hidden.
+5. A command is not refused if nothing is in doubt, nor is any step of docs/consortium.md.
 
 Needs samtools. A seed that fails keeps its folder, with all that was done and said in `record`.
 """
@@ -16,6 +19,7 @@ import argparse
 import os
 import random
 import re
+import shlex
 import shutil
 import signal
 import subprocess
@@ -25,26 +29,20 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Dict, NamedTuple, Tuple, Union
 
 import processes
-from holdings import (
-    FOLDERS,
-    MATES,
-    Held,
-    Holdings,
-    Lanes,
-    Pool,
-    file_name,
-    lanes_of_donor,
-    sheet_of,
-)
+from holdings import FOLDERS, Held, Holdings, Lanes, Pool, Row, rows_in, sheet_of
+from read_folders import Site, names_of
 
 PATIENCE_SECONDS = 600
 OUTPUTS = ["out1", "out2", "out3", "serial"]
 DESTINATION = "delivered"
-SHELVED = "_replaced/*/*"
-BAD_ROW = "bad,bad,1,bad.fq.gz,\n"
+BAD_ROW = "bad,bad,,,1,bad.fq.gz,\n"
+
+Sheet = Dict[str, Row]
+# What a launch was given for each sample: an id, or a folder of reads and the lanes in it.
+Inputs = Dict[str, Union[str, Tuple[Path, Lanes]]]
 
 
 class Breach(Exception):
@@ -54,14 +52,6 @@ class Breach(Exception):
 def require(holds: object, breach: str) -> None:
     if not holds:
         raise Breach(breach)
-
-
-def is_earlier(output: str, folder: Path) -> bool:
-    return folder.name.startswith(f"{output}.replaced-") and (folder / "qc.tsv").exists()
-
-
-def is_superseded(folder: Path) -> bool:
-    return folder.match(SHELVED) and ".undone" not in folder.parent.name
 
 
 class Command(NamedTuple):
@@ -82,6 +72,12 @@ class Command(NamedTuple):
         ]
 
 
+class Ended(NamedTuple):
+    status: int
+    printed: str
+    said: str
+
+
 class Consortium:
     """A project, and what its people know of it."""
 
@@ -89,64 +85,41 @@ class Consortium:
         self.rng, self.program, self.pool, self.root = random.Random(seed), program, pool, root
         self.holdings = Holdings(pool, root)
         self.tally: Counter[str] = Counter()
-        self.rows = {folder.upper(): folder for folder in FOLDERS[:-1]}
-        self.versions: dict[str, Lanes] = {}  # All that has come to each folder of reads.
-        self.present: dict[str, Lanes] = {}  # What is there now.
+        self.sites = [Site(self.rng, pool, root, 0), Site(self.rng, pool, root / "south", 1)]
+        self.site.recall()
+        self.rows: Sheet = {folder.upper(): Row(folder) for folder in FOLDERS[:-1]}
         self.clock = 0
-        self.last_present: dict[tuple[str, Lanes], int] = {}
-        self.ages: dict[tuple[Path, Held], int] = {}  # That, as of when the sample came there.
-        self.saved: dict[str, dict[Held, int]] = {}  # The same for each unfinished job.
-        self.shipped: dict[str, dict[Held, int]] = {}  # And for each output that is gone.
+        self.lanes_of_evidence: dict[str, Lanes] = {}
+        self.launches: dict[str, list[Inputs]] = {}  # Those of each job that is unfinished.
+        self.remembered: dict[str, list[Held]] = {}  # What each job has read for its last output.
         self.killed: set[str] = set()  # The state of these may have files that no record names.
-        self.taken: set[str] = set()  # The samples whose delivered folders have been deleted.
+        self.taken: set[str] = set()  # The samples whose delivered folders have been taken away.
         self.usual_seconds = 0.5
-        self.has_renamed = self.has_worked = False
-        for donor, folder in enumerate(FOLDERS):
-            (root / "reads" / folder).mkdir(parents=True)
-            self.versions[folder] = frozenset(lanes_of_donor(donor)[:2])
-            self.put(folder, self.versions[folder])
-        (root / "bad.fq.gz").write_bytes(pool.files[9, "R1"][:-8])
+        self.last = Ended(0, "", "")
+        for site in self.sites:
+            (site.root / "bad.fq.gz").write_bytes(pool.files[9, "R1"][:-8])
+
+    @property
+    def site(self) -> Site:
+        """The one whose sheet is called."""
+        return self.sites[0]
 
     def note(self, line: str) -> None:
         with open(self.root / "record", "a") as record:
             print(line, file=record)
 
-    def put(self, folder: str, lanes: Lanes) -> None:
-        """Leaves just these lanes in a folder of reads."""
-        before, path = self.present.get(folder, frozenset()), self.root / "reads" / folder
-        for mate in MATES:
-            for lane in before - lanes:
-                (path / file_name(lane, mate)).unlink()
-            for lane in lanes - before:
-                (path / file_name(lane, mate)).write_bytes(self.pool.files[lane, mate])
-        self.present[folder] = lanes
-
-    def any_folder(self) -> str:
-        return self.rng.choice(list(self.rows.values()))
-
-    def top_up(self) -> None:
-        folder = self.any_folder()
-        late = {lanes_of_donor(min(self.versions[folder]))[-1]}
-        self.versions[folder] |= late
-        self.put(folder, self.present[folder] | late)
-
-    def mix_up(self) -> None:
-        """Or puts one right."""
-        one, other = self.rng.sample(FOLDERS[:3], 2)
-        for old, new in [(one, "aside"), (other, one), ("aside", other)]:
-            (self.root / "reads" / old).rename(self.root / "reads" / new)
-        for lanes in self.versions, self.present:
-            lanes[one], lanes[other] = lanes[other], lanes[one]
+    # Chores. Those of the reads are a site's.
 
     def rename(self) -> None:
         name = self.rng.choice(list(self.rows))
-        self.rows[f"{name}{self.clock}"] = self.rows.pop(name)
-        self.has_renamed = True
+        row = self.rows.pop(name)
+        self.rows[f"{name}{self.clock}"] = row._replace(was=self.rng.choice([row.was or name, ""]))
 
     def swap_names(self) -> None:
         one, other = self.rng.choices(list(self.rows), k=2)
-        self.rows[one], self.rows[other] = self.rows[other], self.rows[one]
-        self.has_renamed = True
+        was = self.rng.choice([(one, other), ("", "")])
+        rows = self.rows[one]._replace(was=was[0]), self.rows[other]._replace(was=was[1])
+        self.rows[other], self.rows[one] = rows
 
     def withdraw(self) -> None:
         if len(self.rows) > 1:
@@ -154,69 +127,95 @@ class Consortium:
 
     def enrol(self) -> None:
         folder = self.rng.choice(FOLDERS)
-        if folder not in self.rows.values():
-            self.rows.setdefault(folder.upper(), folder)
+        if all(folder != it.folder for it in self.rows.values()):
+            self.rows.setdefault(folder.upper(), Row(folder))
 
-    def archive(self) -> None:
-        for folder in self.rng.choice([[self.any_folder()], list(self.rows.values())]):
-            self.put(folder, frozenset())
-
-    def purge(self) -> None:
-        folder = self.any_folder()
-        self.put(folder, self.present[folder] - {self.rng.choice(sorted(self.versions[folder]))})
-
-    def recall(self) -> None:
-        for folder, lanes in self.versions.items():
-            self.put(folder, lanes)
+    def bring_other_site(self) -> None:
+        """Its sheet has the same names and rows, and its reads may not have come."""
+        self.sites.reverse()
+        if self.rng.random() < 0.4:
+            self.site.recall()
 
     def take_delivery(self) -> None:
         """A clinic has what it wanted, and deletes the folder."""
         name = self.rng.choice(list(self.rows))
         shutil.rmtree(self.root / DESTINATION / name, ignore_errors=True)
         self.taken.add(name)
-        self.take_stock()
 
     def lose_saved_work(self) -> None:
         folder = self.rng.choice(["runs", "manifests", "listings"])
-        for output in self.saved:
+        for output in self.launches:
             shutil.rmtree(self.root / f"{output}.state" / folder, ignore_errors=True)
+            self.remembered.pop(output, None)
 
     def ship(self) -> None:
+        """The output goes, and its state folder stays."""
         output = self.root / self.rng.choice(OUTPUTS[:2])
-        if output.exists() and output.name not in self.saved:
-            own = {it: age for (path, it), age in self.ages.items() if path == output}
-            self.shipped[output.name] = own
+        if output.exists() and output.name not in self.launches:
             output.rename(self.root / f"shipped-{output.name}-{self.clock}")
-            self.take_stock()
 
-    def run(self, line: list[str], output: str, is_killed: bool = False) -> tuple[int, str]:
-        """Runs any command of a job, and holds it to rule 1."""
-        self.note(f"\n{self.rows} { {it: sorted(self.present[it]) for it in FOLDERS} }")
+    def move_output(self) -> None:
+        """It takes another job's name, with its state folder, and leaves its kept folders."""
+        old, new = self.rng.sample(OUTPUTS[:3], 2)
+        is_free = not any((self.root / it).exists() for it in (new, f"{new}.state"))
+        if is_free and (self.root / old).exists() and not {old, new} & set(self.launches):
+            for suffix in "", ".state":
+                (self.root / f"{old}{suffix}").rename(self.root / f"{new}{suffix}")
+            self.remembered[new] = self.remembered.pop(old, [])
+
+    def do_chore(self, weights: dict[str, int]) -> None:
+        [chore] = self.rng.choices(list(weights), list(weights.values()))
+        if hasattr(self.site, chore):
+            getattr(self.site, chore)(self.rng.choice([it.folder for it in self.rows.values()]))
+        else:
+            getattr(self, chore)()
+        self.note(chore)
+        self.tally["chores"] += 1
+
+    # What the folders hold.
+
+    def held_in(self, folders: list[str]) -> list[Held]:
+        """A destination stands for the folders in it."""
+        paths = [self.root / it for it in folders]
+        paths += [parcel for it in paths for parcel in it.glob("[A-Z]*")]
+        held = [it for path in paths for it in self.holdings.samples(path)]
+        self.lanes_of_evidence.update({it.evidence: it.lanes for it in held})
+        return held
+
+    def sources(self) -> list[str]:
+        """The folders that may be reused."""
+        outputs = [it.parent.name for it in sorted(self.root.glob("[!.]*/qc.tsv"))]
+        return outputs + [DESTINATION] * any((self.root / DESTINATION).glob("[A-Z]*"))
+
+    def run(self, line: list[str], output: str = "", is_killed: bool = False) -> Ended:
+        """Runs any command, and holds it to rule 1."""
+        self.note(f"\n{ {it: sorted(self.site.lanes_in(it)) for it in FOLDERS} }")
         self.note(f"$ logstep {' '.join(line)}")
         before = {path: it for path, it in self.holdings.copies().items() if self.counts(path)}
+        pipe = subprocess.PIPE
         process = subprocess.Popen(
-            [str(self.program), *line], cwd=self.root, stderr=subprocess.PIPE, text=True
+            [str(self.program), *line], cwd=self.root, stdout=pipe, stderr=pipe, text=True
         )
         patience = (
             self.rng.uniform(0.2, 1.1) * self.usual_seconds if is_killed else PATIENCE_SECONDS
         )
         try:
-            said = process.communicate(timeout=patience)[1]
+            printed, said = process.communicate(timeout=patience)
         except subprocess.TimeoutExpired:
             processes.send(processes.family(process.pid), signal.SIGKILL)
-            said = process.communicate()[1]
+            printed, said = process.communicate()
             self.killed.add(output)
         status = process.returncode
-        self.note(f"{said}status {status}")
+        self.note(f"{printed}{said}status {status}")
         require(status in (0, 1) or is_killed, f"status {status}")
         require("panicked" not in said, "it has panicked")
 
         after = self.holdings.copies().values()
+        present = [lanes for site in self.sites for lanes in site.present.values()]
         for path, (kind, lanes) in before.items():
-            others = [it for other, it in after if other == kind]
-            lost = lanes.difference(*others, *self.present.values())
+            lost = lanes.difference(*(it for other, it in after if other == kind), *present)
             require(not lost, f"lost {kind}: {path} had the last of the lanes {sorted(lost)}")
-        return status, said
+        return Ended(status, printed, said)
 
     def counts(self, copy: Path) -> bool:
         """Whether a file is more than a draft."""
@@ -224,84 +223,126 @@ class Consortium:
         is_hidden = any(part.startswith(".") for part in copy.parts)
         return not is_hidden and not (is_work and Path(copy.parts[0]).stem in self.killed)
 
-    def visible_to(self, command: Command) -> list[tuple[Path, Held, int]]:
-        """Each sample in the folders that a command names, with its age."""
-        named = [self.root / it for it in (command.output, *command.reuse)]
-        named += [kept for it in named for kept in self.root.glob(f"{it.name}.replaced-*")]
-        named += [parcel for it in command.reuse for parcel in (self.root / it).glob("[A-Z]*")]
-        named += [kept for it in command.reuse for kept in (self.root / it).glob(SHELVED)]
-        named += [self.root / command.deliver / name for name in self.rows if command.deliver]
-        return [(path, it, age) for (path, it), age in self.ages.items() if path in named]
+    def write(self, sheet: Sheet, more: str = "") -> str:
+        path = self.site.root / "sheet.csv"
+        path.write_text(sheet_of(sheet) + more)
+        self.note(f"\n{path.relative_to(self.root)}:\n{path.read_text()}".rstrip())
+        return str(path.relative_to(self.root))
 
-    def take_stock(self) -> None:
-        folders = [*self.root.iterdir(), *self.root.glob(f"{DESTINATION}*/*")]
-        folders += self.root.glob(f"{DESTINATION}*/{SHELVED}")
-        self.ages = {
-            (path, it): self.ages.get((path, it), self.last_present.get((it.folder, it.lanes), 0))
-            for path in folders
-            for it in self.holdings.samples(path)
-        }
+    # `logstep pin`
 
-    def call(self, command: Command, ending: str = "", must_succeed: bool = False) -> bool:
+    def pin(self, reuse: list[str], *options: str, must_succeed: bool = False) -> Sheet | None:
+        held = self.held_in(reuse)
+        line = ["pin", self.write(self.rows), *(f"--reuse={it}" for it in reuse), *options]
+        status, printed, _ = self.run(line)
+        must_succeed |= all(self.is_clear_to_pin(*it, held) for it in self.rows.items())
+        must_succeed &= all((self.root / it).exists() for it in reuse)
+        require(status == 0 or not must_succeed, "a needless refusal to pin")
+        require(status == 0 or not printed, "half a sheet")
+        self.tally["pins refused" if status else "pins made"] += 1
+        if status:
+            return None
+        sheet = rows_in(printed)
+        for name, row in sheet.items():
+            folder, _, was = self.rows[name]
+            left = self.site.lanes_in(folder)
+            versions = [it for it in held if it.name == was] or [
+                it for it in held if it.name == name
+            ]
+            if not row.evidence:
+                require(row.folder == folder and left, f"a wrong pin: {name} has {row}")
+                continue
+            ids = {it.evidence for it in versions}
+            require(ids == {row.evidence}, f"a wrong pin: {name} has {row}, of {ids}")
+            require(versions[0].lanes >= left, f"a wrong pin: {name} lacks reads that are there")
+        return sheet
+
+    def is_clear_to_pin(self, name: str, row: Row, held: list[Held]) -> bool:
+        versions, left = (
+            [it for it in held if it.name == (row.was or name)],
+            self.site.lanes_in(row.folder),
+        )
+        if not versions:
+            return bool(left) and not row.was
+        is_its_own = all(it.folder == row.folder and it.lanes >= left for it in versions)
+        return is_its_own and len({it.evidence for it in versions}) == 1
+
+    def pin_as_told(self, command: Command) -> tuple[Command, Sheet] | None:
+        """Follows the last refusal, if that has a `pin` command."""
+        told = re.search("`logstep pin ([^`]*) >", self.last.said)
+        if not told:
+            return None
+        reuse = [it for it in shlex.split(told[1])[2::2] if it != "OLD_OUT"]
+        reuse = reuse or self.rng.sample(self.sources(), min(1, len(self.sources())))
+        options = ["--only-gone"] * (self.rng.random() < 0.5)
+        sheet = self.pin(reuse, *options) if reuse else None
+        return (command._replace(reuse=tuple(reuse), overwrite=True), sheet) if sheet else None
+
+    def pin_by_hand(self, command: Command) -> Sheet:
+        """Gives some samples any id that there is, with or without the `was` that this takes."""
+        held, sheet = self.held_in([command.output, *command.reuse]), dict(self.rows)
+        for name in sheet:
+            namesakes = [it for it in held if it.name == name or self.rng.random() < 0.1]
+            if namesakes and self.rng.random() < 0.8:
+                chosen = self.rng.choice(namesakes)
+                sheet[name] = Row("", chosen.evidence, self.rng.choice([chosen.name, ""]))
+        return sheet
+
+    # `logstep call`
+
+    def call(
+        self,
+        command: Command,
+        sheet: Sheet | None = None,
+        ending: str = "",
+        must_succeed: bool = False,
+    ) -> bool:
         """The `ending` may be `killed`, or `unfinished` for a bad sample."""
         self.clock += 1
-        self.last_present.update(dict.fromkeys(self.present.items(), self.clock))
-        (self.root / "sheet.csv").write_text(
-            sheet_of(self.rows) + BAD_ROW * (ending == "unfinished")
-        )
-        visible = self.visible_to(command)
-        must_succeed |= not ending and self.is_beyond_doubt(command, visible)
-        saved = self.saved.get(command.output, {})
-        line = ["call", f"--reference={self.pool.reference}", "--samples=sheet.csv", "--threads=1"]
-        line += ["--assume-unchanged=reads"] * self.has_renamed
-        start = time.monotonic()
-        status, said = self.run(line + command.options(), command.output, ending == "killed")
-        while status == 1 and self.clear_the_way(said):
-            visible = self.visible_to(command)
-            must_succeed &= self.is_beyond_doubt(command, visible)
-            status, said = self.run(line + command.options(), command.output)
-        self.has_worked = "saved phase" in said
-        if status == 0 and self.has_worked and command.output not in self.killed:
+        sheet, output = sheet or self.rows, command.output
+        path = self.write(sheet, BAD_ROW * (ending == "unfinished"))
+        line = ["call", f"--reference={self.pool.reference}", f"--samples={path}", "--threads=1"]
+        while True:
+            named, own = self.held_in(list(command.reuse)), self.held_in([output])
+            is_due = (
+                must_succeed or not ending and self.is_beyond_doubt(command, sheet, named + own)
+            )
+            start = time.monotonic()
+            self.last = status, _, said = self.run(
+                line + command.options(), output, ending == "killed"
+            )
+            if status != 1 or not self.clear_the_way(said):
+                break
+        has_worked = "saved phase" in said or status == 0 and output == "serial"
+        if status == 0 and has_worked and output not in self.killed:
             self.usual_seconds = time.monotonic() - start
-        self.take_stock()
 
-        must_succeed &= not ("two patients" in said and self.has_lane_twice(visible))
-        must_succeed &= not self.names_uncounted_evidence(command, said)
-        require(status == 0 or not must_succeed, "a needless refusal")
+        inputs = self.inputs_of(sheet)
+        is_due &= not ("two patients" in said and self.has_lane_twice(inputs))
+        require(status == 0 or not is_due, "a needless refusal")
         if status == 0:
-            state = self.root / f"{command.output}.state"
-            visible += [(state, it, age) for it, age in saved.items()]
-            shipped = self.shipped.pop(command.output, {})
-            visible += [(state, it, age) for it, age in shipped.items()]
-            # An output or saved work stands, whatever is undone, or kept beside another output.
-            if command.output in self.saved or not self.has_worked:
-                others = tuple(f"{it}.replaced-" for it in command.reuse if it != command.output)
-                visible = [it for it in visible if ".undone" not in it[0].name]
-                visible = [it for it in visible if not it[0].match(SHELVED)]
-                visible = [it for it in visible if not it[0].name.startswith(others)]
-            self.judge_samples(command, visible)
-            self.judge_top_ups(command, list(shipped))
+            samples = self.held_in([output])
+            self.judge_samples(command, sheet, samples, named + own)
+            if has_worked:
+                self.judge_losses(command, sheet, named + own * command.overwrite)
+                self.judge_summary(command, sheet, said)
+                self.remembered[output] = [it for it in samples if sheet[it.name].folder]
             self.judge_what_is_kept(command, said)
-            self.saved.pop(command.output, None)
-            self.killed.discard(command.output)
-        elif status < 0:
-            self.saved[command.output] = {}
-        elif self.has_worked:
-            kept = {it: age for it, age in saved.items() if self.rows.get(it.name) == it.folder}
-            read = [
-                Held(name, it, self.present[it], command.cram) for name, it in self.rows.items()
-            ]
-            # A sample that is refused holds back no other, and has not been read.
-            refusals = "".join(it for it in said.splitlines() if "sheet.csv: " in it)
-            read = [it for it in read if f"reads/{it.folder}/" not in refusals]
-            self.saved[command.output] = {
-                **{it: age for it, age in kept.items() if not self.present[it.folder]},
-                **{it: self.clock for it in read if it.lanes},
-            }
-        outcomes = {0: "succeeded", 1: "left unfinished" if self.has_worked else "refused"}
-        self.tally[f"calls {outcomes.get(status, 'killed')}"] += 1
-        self.tally["calls that had to succeed"] += must_succeed
+            self.launches.pop(output, None)
+            self.killed.discard(output)
+        elif output != "serial" and (status < 0 or "epoch" in said):
+            self.launches.setdefault(output, []).append(inputs)
+        outcomes = {0: "succeeded", 1: "left unfinished" if has_worked else "refused"}
+        kind = "pinned calls" if any(it.evidence for it in sheet.values()) else "calls"
+        self.tally[f"{kind} {outcomes.get(status, 'killed')}"] += 1
+        self.tally["calls that had to succeed"] += is_due
         return status == 0
+
+    def inputs_of(self, sheet: Sheet) -> Inputs:
+        return {
+            name: evidence or (self.site.root / folder, self.site.lanes_in(folder))
+            for name, (folder, evidence, _) in sheet.items()
+        }
 
     def clear_the_way(self, said: str) -> bool:
         """Moves away the delivered folders that a refusal names, and says whether it has."""
@@ -310,68 +351,51 @@ class Consortium:
             (self.root / name).rename(self.root / f"moved-{Path(name).name}-{self.clock}")
             self.taken.add(Path(name).name)
             self.tally["delivered folders moved away"] += 1
-        self.take_stock()
         return bool(names)
 
-    def names_uncounted_evidence(self, command: Command, said: str) -> bool:
-        """Whether a refusal is over work beside a reused output, whose lanes nothing shows."""
-        found = re.search(r"sample (\S+) would be .* (\S+)(\.replaced-\S+) (has|may)", said)
-        if not found or Path(found[2]).name not in set(command.reuse) - {command.output}:
-            return False
-        kept = self.root / (found[2] + found[3])
-        counted = [it.folder for it in self.holdings.samples(kept)]
-        return not (kept / "qc.tsv").exists() and self.rows[found[1]] not in counted
+    def has_lane_twice(self, inputs: Inputs) -> bool:
+        """Whether two samples have one lane, as after a mix-up."""
+        known = self.lanes_of_evidence
+        each = [known[it] if isinstance(it, str) else it[1] for it in inputs.values()]
+        return len(frozenset().union(*each)) < sum(map(len, each))
 
-    def has_lane_twice(self, visible: list[tuple[Path, Held, int]]) -> bool:
-        """Whether a mix-up has left one sample's evidence with a lane that another has too."""
-        held = [(it.folder, it.lanes) for _, it, _ in visible if not self.present[it.folder]]
-        return any(
-            folder != other and lanes & others
-            for folder, lanes in held
-            for other, others in [*held, *self.present.items()]
-        )
+    def is_beyond_doubt(self, command: Command, sheet: Sheet, held: list[Held]) -> bool:
+        witnesses = held + self.remembered.get(command.output, [])
+        witnesses += self.held_in([command.deliver] * bool(command.deliver))
 
-    def is_beyond_doubt(self, command: Command, visible: list[tuple[Path, Held, int]]) -> bool:
-        def is_clear(name: str, folder: str) -> bool:
-            same = [(path, it) for path, it, _ in visible if it.folder == folder]
-            for output in {path.name for path, _ in same} & {command.output, *command.reuse}:
-                same = [(path, it) for path, it in same if not is_earlier(output, path)]
-            if any(path.parent.name in command.reuse for path, _ in same):
-                same = [(path, it) for path, it in same if not is_superseded(path)]
-            if self.present[folder]:
-                names = {file_name(lane, "") for lane in self.present[folder]}
-                return all(file_name(lane, "") in names for _, it in same for lane in it.lanes)
-            parcel, folders = self.root / command.deliver / name, self.rows.values()
-            if any(path == parcel and it.folder not in folders for path, it, _ in visible):
-                return False
-            named = (command.output, *command.reuse)
-            inputs = [(path, it) for path, it in same if not path.match(SHELVED)]
-            usable = [it for path, it in inputs if path.relative_to(self.root).parts[0] in named]
-            return len({it.lanes for _, it in same}) == 1 and (
-                any(it.has_cram and it.name == name for it in usable)
-                if command.cram
-                else bool(usable) and not any(it.has_cram for _, it in same)
+        def is_clear(name: str, row: Row) -> bool:
+            if row.evidence:
+                copies = [it for it in held if it.evidence == row.evidence]
+                if command.cram:
+                    return any(it.name == name and it.has_cram for it in copies)
+                return any(it.name in (name, row.was) for it in copies)
+            left = names_of(self.site.lanes_in(row.folder))
+            same_rows = [it for it in witnesses if it.folder == row.folder or it.name == name]
+            return bool(left) and all(names_of(it.lanes) <= left for it in same_rows)
+
+        is_free = command.overwrite and command.output not in self.launches
+        is_free &= all(self.held_in([it]) for it in command.reuse)
+        return is_free and all(is_clear(*it) for it in sheet.items())
+
+    def judge_samples(
+        self, command: Command, sheet: Sheet, samples: list[Held], given: list[Held]
+    ) -> None:
+        output, inputs = self.root / command.output, self.inputs_of(sheet)
+        require([it.name for it in samples] == list(sheet), "other samples than the sheet's")
+        pinned = {it.name: Row("", it.evidence) for it in samples}
+        require(rows_in((output / "samples.csv").read_text()) == pinned, "a wrong samples.csv")
+        made: Inputs = {}
+        for name, _, lanes, _, evidence in samples:
+            wrong, row = f"a wrong sample: {name} has {sorted(lanes)}", sheet[name]
+            made[name] = evidence if row.evidence else (self.site.root / row.folder, lanes)
+            require(
+                made[name] == inputs[name]
+                or not row.evidence
+                and not self.site.lanes_in(row.folder),
+                wrong,
             )
-
-        is_free = command.overwrite and command.output not in {*self.saved, *self.shipped}
-        is_free &= all((self.root / it).exists() for it in command.reuse)
-        return is_free and all(is_clear(*row) for row in self.rows.items())
-
-    def judge_samples(self, command: Command, visible: list[tuple[Path, Held, int]]) -> None:
-        output = self.root / command.output
-        samples = list(self.holdings.samples(output))
-        require([it.name for it in samples] == list(self.rows), "other samples than the sheet's")
-        for name, _, lanes, _ in samples:
-            folder = self.rows[name]
-            wrong, left = f"a wrong sample: {name} has {sorted(lanes)}", self.present[folder]
-            age = self.last_present.get((folder, lanes), 0)
-            require(age and lanes >= left, f"{wrong}, and its folder {sorted(left)}")
-            for path, other, others_age in visible:
-                is_better = other.lanes > lanes or not other.lanes <= lanes and others_age > age
-                is_its_own = other.folder == folder and other.lanes >= left
-                require(
-                    not (is_better and is_its_own), f"{wrong}, and {path} {sorted(other.lanes)}"
-                )
+            names = {it.name for it in given if it.evidence == row.evidence}
+            require(not names or names & {name, row.was}, f"{wrong}, which was made for {names}")
             crams = [output / "samples" / f"{name}.cram"]
             parcel = self.root / command.deliver / name
             # Only --overwrite delivers a folder again.
@@ -382,13 +406,34 @@ class Consortium:
                 crams.append(parcel / f"{name}.cram")
             for cram in crams * command.cram:
                 require(self.holdings.in_cram(cram) == lanes, f"{wrong}, unlike {cram}")
+        if made != inputs:
+            launches = self.launches.get(command.output, [])
+            is_of_a_launch = any(made.items() <= it.items() for it in launches)
+            require(is_of_a_launch, f"a wrong sample: {made} rests on reads that are gone")
+            self.tally["resumes without reads"] += 1
 
-    def judge_top_ups(self, command: Command, shipped: list[Held]) -> None:
-        """No new lane makes up for one that a shipped output had."""
-        for new in self.holdings.samples(self.root / command.output):
-            for old in shipped:
-                is_same = old.folder == new.folder and old.lanes & new.lanes
-                require(not is_same or old.lanes <= new.lanes, f"a lost lane: {new} had been {old}")
+    def judge_losses(self, command: Command, sheet: Sheet, given: list[Held]) -> None:
+        """No row passes that lacks a lane of some evidence of it, whatever new lane has come."""
+        if command.output in self.launches:
+            return
+        for name, row in sheet.items():
+            left = self.site.lanes_in(row.folder)
+            old = [it for it in given if it.name == name]
+            old += self.remembered.get(command.output, []) * (command.output != "serial")
+            for it in old:
+                is_same = it.folder == row.folder and it.lanes & left
+                require(
+                    not is_same or names_of(it.lanes) <= names_of(left),
+                    f"a lost lane: {name} had been {it}",
+                )
+
+    def judge_summary(self, command: Command, sheet: Sheet, said: str) -> None:
+        counts = re.search(r"samples: (\d+) aligned, (\d+) reused, \d+ dropped", said)
+        pinned = sum(bool(it.evidence) for it in sheet.values())
+        is_right = (
+            counts and int(counts[1]) + int(counts[2]) == len(sheet) and int(counts[2]) >= pinned
+        )
+        require(is_right, f"a wrong count: {counts and counts[0]} for {command.output}")
 
     def judge_what_is_kept(self, command: Command, said: str) -> None:
         state = f"{command.output}.state"
@@ -396,30 +441,24 @@ class Consortium:
         require(not hidden, f"unmentioned: {hidden}")
         outputs = [it.lanes for it in self.holdings.samples(self.root / command.output)]
         kept = list(self.root.glob(f"{command.output}.replaced-*"))
-        kept += self.root.glob(f"{command.deliver}/{SHELVED}") if command.deliver else []
         for folder in kept:
-            tag = folder.name if folder.parent == self.root else folder.parent.name
-            words = " ".join(it for it in said.splitlines() if tag in it and "rm -r" in it)
+            words = " ".join(it for it in said.splitlines() if folder.name in it and "rm -r" in it)
             require(words, f"unmentioned: {folder}")
             if "may have the last copy" in words:  # An earlier output has weighed it.
                 continue
-            for name, _, lanes, _ in self.holdings.samples(folder):
-                is_replaced = any(lanes <= it for it in outputs)
-                require(is_replaced or f" {name}" in words, f"unmentioned: {name} in {folder}")
+            for it in self.holdings.samples(folder):
+                is_replaced = any(it.lanes <= lanes for lanes in outputs)
+                require(
+                    is_replaced or f" {it.name}" in words, f"unmentioned: {it.name} in {folder}"
+                )
         self.tally["calls that named a kept folder"] += bool(kept)
 
-    def do_chore(self, weights: dict[str, int]) -> None:
-        [chore] = self.rng.choices(list(weights), list(weights.values()))
-        getattr(self, chore)()
-        self.note(chore)
-        self.tally["chores"] += 1
+    # Whole sequences.
 
     def draw_command(self, last: Command) -> Command:
-        rng = self.rng
+        rng, sources = self.rng, self.sources()
         if rng.random() < 0.4:
             return last._replace(overwrite=rng.random() < 0.8)
-        made = sorted({path.relative_to(self.root).parts[0] for path, _ in self.ages})
-        sources = [it for it in made if it in (*OUTPUTS, DESTINATION)]
         return Command(
             output=rng.choices(OUTPUTS, [3, 3, 1, 1])[0],
             cram=last.cram ^ (rng.random() < 0.2),
@@ -428,27 +467,47 @@ class Consortium:
             overwrite=rng.random() < 0.8,
         )
 
+    def check_stands_once_archived(self, command: Command) -> None:
+        """A finished job is refused without its reads, and is up to date with its own sheet."""
+        for folder in FOLDERS:
+            self.site.put(folder, frozenset())
+        self.call(command._replace(overwrite=self.rng.random() < 0.5))
+        require("`logstep pin " in self.last.said, "no way on")
+        own = rows_in((self.root / command.output / "samples.csv").read_text())
+        overwrite = command.output == "serial" or self.rng.random() < 0.5
+        self.call(command._replace(overwrite=overwrite), own, must_succeed=True)
+        require("saved phase" not in self.last.said, "needless work")
+
     def improvise(self, calls: int) -> None:
         rng = self.rng
         command = self.draw_command(Command(OUTPUTS[0], cram=rng.random() < 0.7))
-        of_files = {"top_up": 3, "mix_up": 3, "archive": 5, "purge": 1, "recall": 2}
+        of_files = {"top_up": 3, "mix_up": 2, "archive": 5, "purge": 2, "recall": 3}
+        of_paths = {"swap_lanes": 2, "reuse_path": 2, "bring_other_site": 1}
         of_rows = {"rename": 1, "swap_names": 1, "withdraw": 2, "enrol": 2}
-        of_results = {"take_delivery": 1, "lose_saved_work": 2, "ship": 1}
+        of_results = {"take_delivery": 1, "lose_saved_work": 2, "ship": 2, "move_output": 2}
         for _ in range(calls):
             [ending] = rng.choices(["", "unfinished", "killed"], [7, 2, 1])
-            if self.call(command, ending):
-                if rng.random() < 0.3 and self.has_worked:
-                    self.archive()
-                    self.call(command._replace(overwrite=rng.random() < 0.5), must_succeed=True)
-            elif ending and rng.random() < 0.5:
-                if self.run(["undo", f"{command.output}.state"], command.output)[0] == 0:
-                    self.saved[command.output] = {}
-                    self.take_stock()
+            sheet = self.pin_by_hand(command) if rng.random() < 0.2 else self.rows
+            if self.call(command, sheet, ending):
+                if rng.random() < 0.2 and "saved phase" in self.last.said:
+                    self.check_stands_once_archived(command)
+            elif rng.random() < 0.8 and (told := self.pin_as_told(command)):
+                command, sheet = told
+                self.call(command, sheet, ending)
+            elif ending and rng.random() < 0.4:
+                if self.run(["undo", f"{command.output}.state"], command.output).status == 0:
+                    self.launches.setdefault(command.output, [])
                     self.tally["overwrites undone"] += 1
-            elif rng.random() < 0.4:
-                self.recall()
+            elif ending and rng.random() < 0.6:
+                self.do_chore({"archive": 1})
+                self.do_chore(
+                    {"withdraw": 2, "top_up": 1, "enrol": 1, "mix_up": 1, "bring_other_site": 1}
+                )
+                self.call(command._replace(overwrite=True))
+            elif rng.random() < 0.6:
+                self.site.recall()
             for _ in range(rng.choice([0, 1, 1, 2, 3])):
-                self.do_chore({**of_files, **of_rows, **of_results})
+                self.do_chore({**of_files, **of_paths, **of_rows, **of_results})
             command = self.draw_command(command)
 
     def follow_the_guide(self) -> None:
@@ -456,28 +515,30 @@ class Consortium:
         step = partial(self.call, must_succeed=True)
         batch = Command("batch1", cram=True, deliver=f"{DESTINATION}1")
         if self.rng.random() < 0.5:
-            self.call(batch, "unfinished")
-            self.archive()
+            self.call(batch, ending="unfinished")
+            self.do_chore({"archive": 1})
             batch = batch._replace(overwrite=True)
         step(batch)
-        self.recall()
-        self.do_chore({"top_up": 1, "mix_up": 1, "archive": 1, "purge": 1, "rename": 1})
+        self.do_chore({"archive": 1, "purge": 1, "recall": 1})
         release = Command("release1", cram=False, reuse=("batch1",))
-        step(release)
-        self.archive()
-        step(release)
-        self.do_chore({"withdraw": 1, "swap_names": 1, "rename": 1})
-        step(release._replace(overwrite=True, reuse=("release1",)))
-        everybody, self.rows = self.rows, {"D": "d"}
+        first = rows_in((self.root / "batch1/samples.csv").read_text())
+        step(release, first)
+        self.do_chore({"archive": 1})
+        step(release, first)
+        everybody, self.rows = self.rows, {"D": Row("d")}
+        self.site.put("d", self.site.versions["d"])
         step(Command("batch2", cram=True, deliver=f"{DESTINATION}2"))
         self.rows.update(everybody)
-        self.archive()
-        self.withdraw()
-        step(Command("release2", cram=False, reuse=("release1", "batch2")))
+        self.do_chore({"archive": 1})
+        withdrawn = self.rng.choice(list(self.rows))
+        (self.root / "withdrawn.txt").write_text(f"{withdrawn}\n")
+        second = self.pin(["release1", "batch2"], "--without=withdrawn.txt", must_succeed=True)
+        require(set(second or {}) == set(self.rows) - {withdrawn}, "a wrong withdrawal")
+        step(Command("release2", cram=False, reuse=("release1", "batch2")), second)
+        require("0 aligned, 3 reused, 1 dropped" in self.last.said, "a wrong count")
         for folder in [*self.root.glob("release1*"), *self.root.glob("batch*")]:
             shutil.rmtree(folder)
-        self.take_stock()
-        step(Command("release3", cram=False, reuse=("release2",)))
+        step(Command("release3", cram=False, reuse=("release2",)), second)
 
 
 def run_seed(options: argparse.Namespace, pool: Pool, seed: int) -> Counter[str]:

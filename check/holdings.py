@@ -29,6 +29,7 @@ class Held(NamedTuple):
     folder: str  # That of reads which its row has named.
     lanes: Lanes
     has_cram: bool
+    evidence: str  # Its id.
 
 
 def lanes_of_donor(donor: int) -> list[int]:
@@ -44,13 +45,28 @@ def lanes_with(reads: int) -> Lanes:
     return frozenset(lane for lane in range(reads.bit_length()) if reads // 2 >> lane & 1)
 
 
-def sheet_of(rows: dict[str, str]) -> str:
-    """That of some samples, each given with its folder of reads."""
-    lines = [
-        f"{name},{name},1,reads/{folder}/*_R1.fq.gz,reads/{folder}/*_R2.fq.gz\n"
-        for name, folder in rows.items()
-    ]
-    return "".join(["patient,sample,lane,fastq_1,fastq_2\n", *lines])
+class Row(NamedTuple):
+    """What a sheet says of one sample: a folder of reads, or else the id of some evidence."""
+
+    folder: str = ""
+    evidence: str = ""
+    was: str = ""
+
+
+def sheet_of(rows: dict[str, Row]) -> str:
+    lines = ["patient,sample,evidence,was,lane,fastq_1,fastq_2"]
+    for name, (folder, evidence, was) in rows.items():
+        files = [f"reads/{folder}/*_{mate}.fq.gz" * bool(folder) for mate in MATES]
+        lines.append(",".join([name, name, evidence, was, "1" * bool(folder), *files]))
+    return "\n".join([*lines, ""])
+
+
+def rows_in(sheet: str) -> dict[str, Row]:
+    """Those of a sheet that logstep has written."""
+    return {
+        it["sample"]: Row(Path(it.get("fastq_1") or ".").parent.name, it["evidence"], it["was"])
+        for it in csv.DictReader(sheet.splitlines())
+    }
 
 
 class Pool:
@@ -71,7 +87,7 @@ class Pool:
                     self.files[lane, mate] = gzip.compress(b"".join(lines[: 4 << lane]))
                     del lines[: 4 << lane]
         # A manifest has only a digest of each sample's rows.
-        (root / "sheet.csv").write_text(sheet_of({folder: folder for folder in FOLDERS}))
+        (root / "sheet.csv").write_text(sheet_of({folder: Row(folder) for folder in FOLDERS}))
         line = ["call", "--reference=ref.fa", "--samples=sheet.csv", "--serial", "--output=all"]
         run(program, *line, cwd=root)
         entries = json.loads((root / "all/evidence/manifest.json").read_text())["samples"]
@@ -100,7 +116,7 @@ class Holdings:
             lanes = counted.get(name) or (self.in_cram(cram) if cram.is_file() else None)
             if folder and lanes and evidence.is_file():
                 self._lanes[digest(evidence)] = lanes
-                yield Held(name, folder, lanes, bool(entry["cram"]))
+                yield Held(name, folder, lanes, bool(entry["cram"]), entry["xxh128"])
 
     def in_cram(self, path: Path) -> Lanes:
         if digest(path) not in self._lanes:

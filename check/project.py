@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-NOT_COMPARED = ("evidence", "checksums.tsv")
+NOT_COMPARED = ("evidence", "checksums.tsv", "samples.csv")  # These depend on the inputs' dates.
 RELEASE_HEADER = "##logstepJointDigest=357a07be2bec0820"  # Of a VCF that 0.1.0 wrote.
 # These need only the evidence, and 0.1.0 has none of them.
 JOINT_OPTIONS = ["--cnv", "--shards=3"]

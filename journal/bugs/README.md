@@ -531,7 +531,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`undo` did not bring back a Python job's work](python-undo.md). **Open.**
 - [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md).
-- [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md). **Open.**
+- [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md).
 - [A finished job whose lanes are gone fails its rerun](rerun-fails-with-lanes-gone.md).
 - [A rerun never wrote a `provenance.json` that had had no room](rerun-leaves-provenance-missing.md).
 - [A finished job is called running, on several hosts](rerun-on-several-hosts-called-running.md).
@@ -610,7 +610,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A colleague could not reuse a destination while its job was unfinished](reuse-fails-on-hidden-folder.md)
 - [A correction was ignored if its rows were spelt otherwise](reuse-ignores-other-rows.md)
 - [A sample that was called again lost to its older evidence](reuse-older-caller-wins.md)
-- [Another patient with the same sample name got the first one's genotypes](reuse-other-patient-same-name.md). **Open.**
+- [Another patient with the same sample name got the first one's genotypes](reuse-other-patient-same-name.md).
 - [Reads that were out of sight for a moment gave superseded calls](reuse-reads-out-of-sight.md)
 - [`status` said "complete" while a last copy lay in the state folder](status-complete-over-a-last-copy.md)
 - [A gVCF that was made again did not replace the delivered one](upgrade-delivered-gvcf-stays.md)
@@ -683,9 +683,9 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A Python job cannot resume once `STATE/runs` is deleted](python-deleted-runs-bars-resume.md). **Open.**
 - [After the loss of its first host, a Python job read two versions of a file](python-successor-forgets-first-reads.md). **Open.**
 - [A step that used SymPy failed for a shared random generator](python-sympy-fails-step.md)
-- [A finished job is refused over the delivered folder of a former name](rerun-refused-for-a-stray-delivered-folder.md). **Open.**
+- [A finished job is refused over the delivered folder of a former name](rerun-refused-for-a-stray-delivered-folder.md).
 - [The restore of an older state folder cost the only CRAMs of later samples](restore-of-older-state-deletes-crams.md)
-- [A sample kept the genotypes of reads that had been moved to another patient](reuse-keeps-reads-that-were-moved.md). **Open.**
+- [A sample kept the genotypes of reads that had been moved to another patient](reuse-keeps-reads-that-were-moved.md).
 - [An output from an older backup was taken for newer than a kept folder](reuse-restored-output-taken-for-newer.md)
 - [A sealed output was deleted once its state folder was lost](sealed-output-lost-with-its-state.md)
 - [`--serial` called a sample from the lanes that an unfinished job had let go](serial-ignores-an-unfinished-job.md)

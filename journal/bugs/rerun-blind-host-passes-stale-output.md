@@ -1,5 +1,7 @@
 # A host without the reads' mount exited 0 over a stale output
 
+**Closed** by [pinned sheets](../pinned-sheets.md): rows whose files are gone are refused, and the test that was expected to fail now passes. The rest of this page is as it was before that.
+
 **Showed.** A mix-up of reads was put right, and the finished `call` was run again on two hosts. One lacked the mount of the reads. It warned that they were gone, and exited 0. The VCF kept the wrong patient.
 
 **Found by.** An independent test, at 96c0ee4b.

@@ -1,5 +1,7 @@
 # A finished job is refused over the delivered folder of a former name
 
+**Closed** by [pinned sheets](../pinned-sheets.md): rows whose files are gone are refused, and the test that was expected to fail now passes. The rest of this page is as it was before that.
+
 **Showed.** A sample that an unfinished job had delivered got a new name and other reads, with `--reuse DIR --deliver DIR`. Its old folder stayed in `DIR`, with a warning. Once the reads were archived, the same command with `--overwrite` was refused: the two folders "have evidence from different files".
 
 **Found by.** `check/chores.py`, seed 550303.

@@ -1,5 +1,7 @@
 # A sample kept the genotypes of reads that had been moved to another patient
 
+**Closed** by [pinned sheets](../pinned-sheets.md): rows whose files are gone are refused, and the test that was expected to fail now passes. The rest of this page is as it was before that.
+
 **Showed.** All of A's reads turned out to be B's, and were moved to B's folder. A's own had not come. Under `--reuse` or `--overwrite`, A counted as archived and had B's genotypes, with status 0 and a warning.
 
 **Found by.** An independent test of the operator's tools.

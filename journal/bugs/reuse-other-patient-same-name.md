@@ -1,5 +1,7 @@
 # Another patient with the same sample name got the first one's genotypes
 
+**Closed** by [pinned sheets](../pinned-sheets.md): rows whose files are gone are refused, and the test that was expected to fail now passes. The rest of this page is as it was before that.
+
 **Showed.** Two runs each had a sample `S1` in `fastq/`. The second's reads had not come, and it took the first's evidence.
 
 **Found by.** An independent test of the operator's tools, at 52e3c77f.

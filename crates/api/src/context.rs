@@ -55,6 +55,7 @@ pub struct NodeContext {
     trust: OnceLock<Trust>,
     uses: OnceLock<Arc<dyn UseTable>>,
     signs: OnceLock<Arc<dyn Signs>>,
+    receipt_writer: OnceLock<Box<ReceiptWriter>>,
     /// See [`Context::place_of_slot`].
     places: OnceLock<Vec<Option<u32>>>,
     shared_dir: PathBuf,
@@ -73,6 +74,10 @@ pub struct NodeContext {
     loans: loans::Loans,
 }
 
+/// Makes some receipts of a task durable, and gives the files that have them.
+type ReceiptWriter =
+    dyn Fn(TaskId, Vec<(PathBuf, Receipt)>) -> anyhow::Result<Vec<crate::Sum>> + Send + Sync;
+
 type Log = dyn Fn(Option<crate::TaskId>, &str) + Send + Sync;
 
 /// A turn to hold a pair larger than [`Context::scratch_bytes`]. It ends when this is dropped.
@@ -84,6 +89,8 @@ struct Call {
     counters: Mutex<Counters>,
     stand: Mutex<Stand>,
     receipts: Mutex<Vec<(PathBuf, Receipt)>>,
+    /// The files that have those which were [set aside](Context::set_receipts_aside).
+    receipt_files: Mutex<Vec<crate::Sum>>,
     has_progressed: AtomicBool,
     has_restarted_timeout: AtomicBool,
     is_trial: AtomicBool,
@@ -327,6 +334,24 @@ impl Context {
         self.call.receipts.lock().extend(receipts.iter().map(|&it| (name.to_owned(), it)));
     }
 
+    /// Moves the receipts of the map `task` out of memory, if they are many. One that reads very many files calls this as it goes.
+    pub fn set_receipts_aside(&self, task: TaskId) -> anyhow::Result<()> {
+        const MANY: usize = 2000;
+        if let Some(write) =
+            self.node.receipt_writer.get().filter(|_| self.call.receipts.lock().len() >= MANY)
+        {
+            let files = self.await_storage(|| write(task, self.take_receipts()))?;
+            self.call.receipt_files.lock().extend(files);
+        }
+        Ok(())
+    }
+
+    /// The files in which receipts have been set aside since this was last asked.
+    #[doc(hidden)]
+    pub fn take_receipt_files(&self) -> Vec<crate::Sum> {
+        std::mem::take(&mut self.call.receipt_files.lock())
+    }
+
     /// The receipts that have been noted since this was last asked.
     #[doc(hidden)]
     pub fn take_receipts(&self) -> Vec<(PathBuf, Receipt)> {
@@ -530,6 +555,7 @@ impl NodeContext {
             trust: OnceLock::new(),
             uses: OnceLock::new(),
             signs: OnceLock::new(),
+            receipt_writer: OnceLock::new(),
             places: OnceLock::new(),
             shared_dir,
             scratch_dir,
@@ -557,6 +583,12 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_use_table(&self, table: Arc<dyn UseTable>) {
         self.uses.get_or_init(|| table);
+    }
+
+    /// Sets how [`Context::set_receipts_aside`] writes. Only the first call counts.
+    #[doc(hidden)]
+    pub fn set_receipt_writer(&self, writer: Box<ReceiptWriter>) {
+        self.receipt_writer.get_or_init(|| writer);
     }
 
     /// Sets what [`Context::signs`] gives. Only the first call counts.

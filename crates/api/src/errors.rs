@@ -60,8 +60,8 @@ pub struct Unwritable(pub PathBuf);
 
 /// The error of [`Job::list`](crate::Job::list) for a source that should have files, and has none.
 ///
-/// If all the source's tasks are saved, its files may simply have been archived. The work then stands as it
-/// was read, with a warning. Otherwise the listing fails with the error in here.
+/// If all the source's tasks are saved, its files may simply have been archived. An unfinished job then goes on, with a
+/// warning, provided that no input is new. Otherwise the listing fails with the error in here.
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
 pub struct NoFiles(pub anyhow::Error);

@@ -180,33 +180,6 @@ pub trait Job: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
-    /// For such a job: the earlier outputs that it takes groups from.
-    fn reused_outputs(&self) -> &[PathBuf] {
-        &[]
-    }
-
-    /// For such a job: fails if a group of the `plan` would be made from less than a `kept` folder has of it, or
-    /// from what that may have superseded. Only the groups that are `due` count, since the others' work is saved.
-    fn check_against_kept(
-        &self,
-        _plan: &Plan,
-        _due: &(dyn Fn(u64) -> bool + Sync),
-        _kept: &[Kept],
-    ) -> Result<()> {
-        Ok(())
-    }
-
-    /// Fails if a group that is `due` would be taken from a reused `output` though it was another's there. Outputs of
-    /// release 0.2.0 do not say that, so it is given the [`Plan::data`] that one was made under.
-    fn check_against_reused(
-        &self,
-        _plan: &Plan,
-        _due: &(dyn Fn(u64) -> bool + Sync),
-        (_output, _plan_data): (&Path, &[u8]),
-    ) -> Result<()> {
-        Ok(())
-    }
-
     /// Fails unless a resume may keep groups whose first stage was the work of a build with these
     /// [makers](Setting::maker). Only a job with [`Plan::group_names`] is asked.
     fn check_maker(&self, _makers: &[Setting]) -> Result<()> {
@@ -219,27 +192,22 @@ pub trait Job: Send + Sync + 'static {
         None
     }
 
-    /// Whether such an `item` of some `new` sources is earlier work on all that some `old` items were of. If those were earlier work too,
-    /// it is enough that its own inputs are there, and lack none of theirs by name.
-    fn is_made_from(&self, (_item, _new): (&Item, &[Source]), _old: &[Item]) -> Result<bool> {
-        Ok(false)
+    /// Fails with [`NoFiles`] if a source should have files, and has none. It is asked of many sources, so it should
+    /// stop at the first file that it finds.
+    fn check_inputs_are_there(&self, _source: &Source) -> Result<()> {
+        Ok(())
     }
 
-    /// Whether the `new` sources of a group find some inputs, but not all that such an `old` item was made from.
-    fn lacks_inputs_of(&self, _new: &[Source], _old: &Item) -> Result<bool> {
-        Ok(false)
+    /// For a job with named groups, whose `old` work in a `state` folder is to be done again. Fails if the `new` sources
+    /// ask for all that an old one did, and find less. A file that they lack has then been lost, and not left out.
+    fn check_none_is_lost(&self, _new: &[Source], _old: &[Listed], _state: &Path) -> Result<()> {
+        Ok(())
     }
 
     /// What a source's data stands for, without whatever only serves messages, such as a line number. While that
     /// stays the same, the source's files may not vanish one by one, and its saved work outlives them all.
     fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {
         Ok(source.data.clone())
-    }
-
-    /// Whether a named group's `new` sources ask for all that its `old` one did. A file that they lack has then been
-    /// lost, and not left out on purpose.
-    fn asks_for_all_of(&self, new: &[Source], old: &Source) -> bool {
-        new.iter().any(|it| it.name == old.name)
     }
 
     /// Whether it cuts an item into however many tasks [`Item::tasks`] says. Where work has been saved, an item
@@ -388,17 +356,12 @@ pub trait Job: Send + Sync + 'static {
     }
 }
 
-/// A folder beside an output that is kept for its [losses](Job::losses): an earlier output, or discarded work.
-/// Or else it is a *shelf* in a reused destination, with the delivered folders that one launch has replaced.
-pub struct Kept {
-    /// Where it lies.
-    pub path: PathBuf,
-    /// The [reused output](Job::reused_outputs) that it lies beside, unless it is beside the job's own.
-    pub beside: Option<PathBuf>,
-    /// Whether its work may have been done after the output that is in that place now was made.
-    pub is_later: bool,
-    /// The folders on it, in order, if it is a shelf.
-    pub shelved: Vec<PathBuf>,
+/// A source of earlier work, and what it had then.
+pub struct Listed<'a> {
+    /// Another build of the job may have made it.
+    pub source: &'a Source,
+    /// Reads its items, in order.
+    pub items: Box<dyn Fn() -> Box<dyn Iterator<Item = Result<Item>> + 'a> + Sync + 'a>,
 }
 
 /// Numbers a job's tasks from 0. There are gaps only where nodes list the [`Source`]s.

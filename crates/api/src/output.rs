@@ -47,6 +47,8 @@ pub struct Finish {
     /// Warnings about the output. Each is printed after `logstep: warning:` once the output is in
     /// place, and kept in the report.
     pub warnings: Vec<String>,
+    /// A line that says what the job has done. It is printed after those.
+    pub summary: Option<String>,
 }
 
 /// A table of figures for the report.

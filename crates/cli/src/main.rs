@@ -9,6 +9,7 @@ mod command {
     pub mod demo;
     pub mod index;
     pub mod logs;
+    pub mod pin;
     pub mod python_folder;
     pub mod python_host;
     pub mod python_script;
@@ -45,6 +46,7 @@ struct Cli {
 enum Command {
     Demo(command::demo::Args),
     Call(command::call::Args),
+    Pin(command::pin::Args),
     Stream(command::stream::Args),
     Status(command::status::Args),
     Logs(command::logs::Args),
@@ -88,6 +90,7 @@ fn main() -> ExitCode {
     let outcome = urls::refuse_among(&arguments).and_then(|()| match command {
         Command::Demo(args) => args.run(),
         Command::Call(args) => args.run(),
+        Command::Pin(args) => args.run(),
         Command::Stream(args) => args.run(),
         Command::Status(args) => args.run(),
         Command::Logs(args) => args.run(),

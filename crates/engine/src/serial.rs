@@ -77,11 +77,8 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         warn(&[format!("--overwrite replaces {}", output.display())]);
     }
     let slots = Slots::assign(&mut plan, &Slots::default())?;
-    if !replaces {
-        planning::check_after_moved_output(spec, &plan, &slots)?;
-    }
-    planning::check_beside_unfinished_job(spec, &plan, &slots)?;
-    planning::check_against_kept(spec, &plan, None, 0)?;
+    planning::check_after_finished_job(spec, &plan)?;
+    planning::check_beside_unfinished_job(spec, &plan)?;
     let former_names = planning::deliveries::admit_serial(spec, &slots)?;
     let name = format!("{}{:016x}", replaced::serial_prefix_of(output), fastrand::u64(..));
     let scratch = output.with_file_name(name);
@@ -92,7 +89,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     let (staging, tag) = (scratch.join("output"), Tag::random());
     let done = Serial::new(spec, &former_names, plan, &slots, &scratch).and_then(|serial| {
         used::Table::of(spec, None).into_iter().for_each(|it| serial.node.set_use_table(it));
-        let warnings = serial.write(&staging)?;
+        let (warnings, summary) = serial.write(&staging)?;
         let cx = Context::new(serial.node.clone());
         deliveries::deliver(
             spec,
@@ -104,6 +101,9 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         )?;
         commit(spec, &staging, &tag.beside(output))?;
         warn(&warnings);
+        if let Some(summary) = summary.filter(|_| !spec.options.quiet) {
+            logstep_api::print_line(&format!("logstep: {summary}"));
+        }
         Ok(())
     });
     for own in ["output", "shared", "created", "attempts"].map(|name| scratch.join(name)) {
@@ -243,8 +243,8 @@ impl<'a> Serial<'a> {
         })
     }
 
-    /// Fills `staging`, and returns the job's warnings.
-    fn write(&self, staging: &Path) -> Result<Vec<String>> {
+    /// Fills `staging`, and returns the job's warnings and its summary.
+    fn write(&self, staging: &Path) -> Result<(Vec<String>, Option<String>)> {
         let pairs = self.last_stage()?;
         let cx = Context::new(self.node.clone());
         receipts::audit::at_once(self.job, cx.trust(), std::mem::take(&mut self.readings.lock()))?;
@@ -317,7 +317,7 @@ impl<'a> Serial<'a> {
         list.lock().0.append(&mut shards.lock().0);
         let list = list.lock().encode();
         write(LIST, &list)?;
-        Ok(finish.warnings)
+        Ok((finish.warnings, finish.summary))
     }
 
     /// All pairs of the last stage, sorted.

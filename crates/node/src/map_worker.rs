@@ -173,7 +173,9 @@ impl<'a> Worker<'a> {
                 }
             }
             add_counters(&mut counters, cx.take_counters());
-            receipts.extend(Some((task, cx.take_receipts())).filter(|(_, it)| !it.is_empty()));
+            let own =
+                TaskReceipts { task, loose: cx.take_receipts(), files: cx.take_receipt_files() };
+            receipts.extend(Some(own).filter(|it| !it.loose.is_empty() || !it.files.is_empty()));
             if cx.is_cancelled() || Instant::now() > deadline {
                 break;
             }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::Receipt;
+use logstep_api::{Receipt, Sum, TaskId};
 use logstep_inputs::receipts::store;
 use logstep_io::sync::Mutex;
 use logstep_protocol::{
@@ -16,8 +16,14 @@ use logstep_protocol::{
 };
 use logstep_store::{anchor::Anchor, ranges::RangeSet};
 
-/// The receipts of one task, each with its file.
-pub type TaskReceipts = (u64, Vec<(PathBuf, Receipt)>);
+/// The receipts of one attempt at a task.
+pub struct TaskReceipts {
+    pub task: u64,
+    /// Each with its input.
+    pub loose: Vec<(PathBuf, Receipt)>,
+    /// Those that it has [written aside](write_aside).
+    pub files: Vec<Sum>,
+}
 
 /// The receipts of unsaved tasks. It keeps about a file's worth in memory, and [spills](Self::spill) the rest.
 #[derive(Default)]
@@ -28,6 +34,8 @@ struct Book {
     /// Those that have no receipts are among them.
     tasks: RangeSet,
     loose: BTreeMap<u64, Vec<(PathBuf, Receipt)>>,
+    /// See [`TaskReceipts::files`].
+    aside: BTreeMap<u64, Vec<Sum>>,
     pages: Vec<Page>,
 }
 
@@ -44,7 +52,13 @@ impl ReceiptBook {
     pub fn add(&self, kept: &RangeSet, receipts: Vec<TaskReceipts>) {
         let mut book = self.0.lock();
         book.tasks.add(kept);
-        book.loose.extend(receipts.into_iter().filter(|(task, _)| kept.contains(*task)));
+        for TaskReceipts { task, loose, files } in
+            receipts.into_iter().filter(|it| kept.contains(it.task))
+        {
+            book.loose.insert(task, loose);
+            book.aside.remove(&task);
+            book.aside.extend((!files.is_empty()).then_some((task, files)));
+        }
     }
 
     pub fn forget(&self, saved: &RangeSet) {
@@ -52,6 +66,7 @@ impl ReceiptBook {
         let saved = saved.within(&book.tasks);
         book.tasks.remove(&saved);
         book.drop_loose(&saved);
+        book.aside.retain(|task, _| !saved.contains(*task));
         book.pages.iter_mut().for_each(|page| page.tasks.remove(&saved));
         book.pages.retain(|page| !page.tasks.is_empty());
     }
@@ -60,6 +75,9 @@ impl ReceiptBook {
     pub fn intake_of(&self, tasks: &RangeSet) -> Intake {
         let book = self.0.lock();
         let mut intake = book.loose_intake_of(tasks.within(&book.tasks));
+        intake.files.extend(
+            book.aside.iter().filter(|(task, _)| tasks.contains(**task)).flat_map(|it| it.1),
+        );
         for page in book.pages.iter().filter(|page| page.tasks.meets(tasks)) {
             intake.readings.extend_from_slice(&page.intake.readings);
             intake.files.extend_from_slice(&page.intake.files);
@@ -82,6 +100,17 @@ impl ReceiptBook {
             }
         }
     }
+}
+
+/// Writes some `receipts` of a `task` that is still running. They count only if its attempt does.
+pub fn write_aside(
+    TaskId(task): TaskId,
+    receipts: Vec<(PathBuf, Receipt)>,
+    state: &Anchor,
+) -> Result<Vec<Sum>> {
+    let readings =
+        receipts.into_iter().map(|(file, receipt)| Reading { file, receipt, tasks: task.into() });
+    Ok(store::save(Intake { readings: readings.collect(), ..Intake::default() }, 0, state)?.files)
 }
 
 impl Book {

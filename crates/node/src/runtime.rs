@@ -28,7 +28,7 @@ use logstep_store::{
 };
 use tokio::sync::SetOnce;
 
-use super::receipt_book::ReceiptBook;
+use super::receipt_book::{self, ReceiptBook};
 use super::{node_state::NodeState, pack::Pack, pair_memory::Purpose};
 
 /// All that a node needs to run the job. It exists once the host has loaded the shared files.
@@ -206,6 +206,9 @@ impl JobRuntime {
             runtime.node_context.set_use_table(table.clone());
             runtime.node_context.set_signs(Arc::new(signs));
         }
+        let anchor = node_state.files.anchor.clone();
+        let write = move |task, receipts| receipt_book::write_aside(task, receipts, &anchor);
+        runtime.node_context.set_receipt_writer(Box::new(write));
         let owner = node_state.clone();
         runtime.node_context.set_attempts_dir(move || {
             files::attempts_folder(&owner.spec.state, owner.files.epoch(), owner.uplink.id)

@@ -94,6 +94,8 @@ pub struct Account {
     pub tables: Vec<Table>,
     /// The job's warnings about its output.
     pub warnings: Vec<String>,
+    /// See [`Finish::summary`](logstep_api::Finish::summary).
+    pub summary: Option<String>,
     pub dates: Dates,
     /// The sum of its list of checksums.
     pub list: Sum,
@@ -243,6 +245,7 @@ pub fn stage(
         key,
         tables: finish.tables,
         warnings: finish.warnings,
+        summary: finish.summary,
         dates,
         list: Sum::default(),
         bytes: 0,

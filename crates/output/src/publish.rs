@@ -219,6 +219,7 @@ fn put_in_place(
     renamed.with_context(|| format!("cannot create {}", output.display()))?;
     // Only one process's rename succeeds, so the user is told once.
     warn(&sealed.warnings);
+    sealed.summary.iter().for_each(|it| logstep_api::print_line(&format!("logstep: {it}")));
     Ok(())
 }
 

@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{EVIDENCE_MANIFEST, FileStamp, Job, Kept, parallel};
+use logstep_api::{EVIDENCE_MANIFEST, Job, parallel};
 use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, File, FileKind, unreadable};
 use logstep_state::{files, panics, warn};
@@ -28,7 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     access,
     checksums::{LIST, List},
-    discarded::{README, unnamed},
+    discarded::unnamed,
     replacement::{MARKER, TIMESTAMP, entries_of},
     whereabouts::{is_empty, parent},
 };
@@ -151,45 +151,6 @@ fn beside(output: &Path, prefixes: &[&str]) -> Result<Vec<PathBuf>> {
         Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(Vec::new()),
         listed => listed.with_context(|| unreadable(parent(output))),
     }
-}
-
-/// The folders that are kept beside an `output`, which the job may have `reused` by some name. It may be known which epoch has `made` that.
-pub fn describe_kept(output: &Path, reused: Option<&Path>, made: Option<Tag>) -> Result<Vec<Kept>> {
-    let describe = |path: PathBuf| {
-        let is_newer = || is_older(&output.join(LIST), &path.join(LIST));
-        let is_later = match made {
-            Some(Tag { log, epoch }) => {
-                let name = name_of(&path);
-                let tag = name.strip_prefix(&prefix_of(output)).unwrap_or_default();
-                Tag::parse(tag, log).map_or_else(is_newer, |(own, _)| own > epoch)
-            }
-            None if reused.is_some() && is_older(&path.join(README.0), &output.join(LIST)) => false,
-            None => is_newer() || !matches!(is_there(&path.join(README.0)), Ok(false)),
-        };
-        Kept { path, beside: reused.map(Path::to_owned), is_later, shelved: Vec::new() }
-    };
-    let may_be_folder = |it: &PathBuf| fs::metadata(it).map_or(true, |it| it.is_dir());
-    let kept = kept_beside(output)?.into_iter().filter(|it| reused.is_none() || may_be_folder(it));
-    Ok(kept.map(describe).collect())
-}
-
-/// The shelves in a `destination` that is reused.
-pub fn describe_shelves(destination: &Path) -> Result<Vec<Kept>> {
-    let (root, mut kept) = (destination.join(SHELF), Vec::new());
-    let is_dir = |path: &Path| fs::try_is_dir(path).with_context(|| unreadable(path));
-    for path in if is_dir(&root)? { entries_in(&root)? } else { Vec::new() } {
-        let shelved = if is_dir(&path)? { entries_in(&path)? } else { Vec::new() };
-        if !shelved.is_empty() {
-            let is_later = name_of(&path).contains(UNDONE);
-            kept.push(Kept { path, beside: Some(destination.to_owned()), is_later, shelved });
-        }
-    }
-    Ok(kept)
-}
-
-fn is_older(file: &Path, other: &Path) -> bool {
-    let date = |it: &Path| fs::metadata(it).map(|it| FileStamp::from(it).modified_ns);
-    matches!((date(file), date(other)), (Ok(own), Ok(other)) if own < other)
 }
 
 fn review_folders(job: &dyn Job, output: &Path, staging: &Path, term: Term) -> Result<()> {

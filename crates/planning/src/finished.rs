@@ -32,7 +32,7 @@ use logstep_timing::OUTAGE;
 use super::{
     command::{check_can_resume, check_is_same_job},
     history::History,
-    mounts,
+    lost_inputs, mounts,
     planned::{Planned, complete, plan},
     rerun::{self, Look, Pass, Purpose, Tick, is_storage_failure, lacks_mount},
 };
@@ -169,11 +169,15 @@ fn check_visible_inputs(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<(
 /// Refuses any input that is new or edited since a finished `launch`. What keeps this host from planning
 /// or listing may be a new input too, so it then compares their names.
 fn check_has_nothing_new(spec: &JobSpec, launch: &Launch, tick: Tick) -> Result<()> {
-    // That takes files which are gone to be as they were.
-    if may_take_in_an_output(spec, launch)
-        && check_by_output(spec, launch.id, &CommitLog::open(&spec.state, "checker"))?
-    {
-        return Ok(());
+    if may_take_in_an_output(spec, launch) {
+        match check_by_output(spec, launch.id, &CommitLog::open(&spec.state, "checker")) {
+            Ok(true) => return Ok(()),
+            Err(error) if is_of_a_change(&error) || is_storage_failure(&error) => {
+                return Err(error);
+            }
+            // It may only lack some inputs.
+            Ok(false) | Err(_) => {}
+        }
     }
     if let Some(sources) = check_visible_plan(spec, launch)?
         && check_visible_items(spec, &sources, tick)?
@@ -425,12 +429,22 @@ fn check_is_unchanged(
     tick: Tick,
 ) -> Result<()> {
     if mounts::may_hide_inputs_of(launch) {
-        with_saved_work(spec, launch, |work| {
-            mounts::check_hide_no_input(spec, launch, work, tick)
-        })?;
+        let check = |work: Work| mounts::check_hide_no_input(spec, launch, work, tick);
+        if let Err(error) = with_saved_work(spec, launch, check) {
+            // The job may no longer name those inputs.
+            return matches!(check_by_output(spec, launch.id, commit_log), Ok(true))
+                .then_some(())
+                .ok_or(error);
+        }
     }
-    if may_take_in_an_output(spec, launch) && check_by_output(spec, launch.id, commit_log)? {
-        return Ok(());
+    if may_take_in_an_output(spec, launch) {
+        match check_by_output(spec, launch.id, commit_log) {
+            Ok(true) => return Ok(()),
+            Err(error) if !error.is::<NoFiles>() || !awaits_rename(spec, commit_log)? => {
+                return Err(error);
+            }
+            Ok(false) | Err(_) => {}
+        }
     }
     let checked = match plan(spec).inspect(|_| tick()) {
         Ok(planned) if planned.dependencies.digest()? == launch.basis => {
@@ -442,10 +456,16 @@ fn check_is_unchanged(
             return check_by_output(spec, launch.id, commit_log)?.then_some(()).ok_or(error);
         }
     };
-    // Once files are gone, the job may list other work in their place, or none. Only its output can be held against that.
-    let stands = || matches!(check_by_output(spec, launch.id, commit_log), Ok(true));
+    // The job may name earlier work in the place of its inputs, or the other way round. Only its output can be held against that.
     match checked {
-        Err(error) if is_of_the_inputs(&error) && stands() => Ok(()),
+        Err(error) if is_of_the_inputs(&error) => {
+            match check_by_output(spec, launch.id, commit_log) {
+                Ok(true) => Ok(()),
+                // `--overwrite` would be no way on.
+                Err(gone) if gone.is::<NoFiles>() && !awaits_rename(spec, commit_log)? => Err(gone),
+                _ => Err(error),
+            }
+        }
         checked => checked,
     }
 }
@@ -453,6 +473,13 @@ fn check_is_unchanged(
 /// Whether it comes of a changed job or of the job's own listing, and not of the state folder or of storage.
 fn is_of_the_inputs(error: &anyhow::Error) -> bool {
     system_errors(error).next().is_none() && !error.is::<LogError>()
+}
+
+/// Until its output is in place a job is only stopped, and so may do without the inputs of its saved work.
+fn awaits_rename(spec: &JobSpec, commit_log: &CommitLog) -> Result<bool> {
+    let Some(sealed) = commit_log.last_seal()? else { return Ok(false) };
+    let sealed = relocation::seal_of(&sealed, &spec.state, Some(&spec.output));
+    Ok(output::locate(commit_log.anchor(), &sealed)? == Whereabouts::Staged)
 }
 
 fn may_take_in_an_output(spec: &JobSpec, launch: &Launch) -> bool {
@@ -527,6 +554,9 @@ fn check_files(
     tick();
     // The output may not depend on what has changed. `--overwrite` would then do nothing, and so cure nothing.
     let output_stands = || check_by_output(spec, launch, commit_log).unwrap_or(false);
+    if !sources.is_empty() && !awaits_rename(spec, commit_log)? {
+        lost_inputs::check_are_there(&*spec.job, sources.iter())?;
+    }
     let differences = match checks::all(&*spec.job, sources, Some(ledger), &spec.state) {
         Err(error) if error.is::<NoFiles>() && output_stands() => return Ok(()),
         checked => differences_in(checked)?,

@@ -11,6 +11,7 @@ pub mod agreement;
 mod command;
 mod copies;
 pub mod deliveries;
+mod discarded_work;
 mod earlier_run;
 mod edits;
 mod finished;
@@ -57,7 +58,7 @@ pub use self::{
     command::{check_can_resume, check_input_options, check_settings},
     earlier_run::{check_none_is_at_stake, is_still_running},
     finished::{Doubts, Unpublished, check_completion, finish, is_late_edit, would_stand},
-    lost_inputs::{check_after_moved_output, check_against_kept, check_beside_unfinished_job},
+    lost_inputs::{check_after_finished_job, check_beside_unfinished_job},
     planned::{
         Discard, Planned, complete, name_shared_files, note_own_deliveries, plan, plan_of_job,
     },
@@ -101,7 +102,7 @@ pub fn prepare(
         )?;
     }
     warn(&survey.warnings);
-    let (withdraws, saved) = (survey.withdraws, survey.saved);
+    let withdraws = survey.withdraws;
     let Survey { planned, discard, replaces, superseded, last_mark, sealed, out, preview, .. } =
         survey;
     // One host may have a wrong mount, a stale cache, or the command of an earlier run.
@@ -150,14 +151,12 @@ pub fn prepare(
     if logstep_launcher::host_number(&spec.options).is_none() {
         logstep_inputs::names::tables::Table::own().leave(anchor, &spec.options);
     }
-    let mut has_kept = planned.dependencies.shape.has_named_groups()
-        && lost_inputs::keep_inherited(spec, &folders, outset.records)?;
-    if let Some(discard) = discard.as_ref().filter(|_| sealed.is_none()) {
-        has_kept |= lost_inputs::keep_discarded(spec, &folders, outset.records, &discard.tasks)?;
+    if planned.dependencies.shape.has_named_groups() {
+        discarded_work::keep_inherited(spec, &folders, outset.records)?;
+        logstep_output::replaced::check_none_is_forgotten(&spec.output)?;
     }
-    // Only now can the job see into that work.
-    if has_kept {
-        check_against_kept(spec, &planned.plan, saved.as_ref(), outset.records)?;
+    if let Some(discard) = discard.as_ref().filter(|_| sealed.is_none()) {
+        discarded_work::keep_discarded(spec, &folders, outset.records, &discard.tasks)?;
     }
     if let Some(discard) = &discard {
         let way_back = match superseded.last() == Some(&outset.records) {

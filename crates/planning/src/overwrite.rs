@@ -23,7 +23,7 @@ use super::{
     command::check_build,
     edits,
     finished::{check_by_output, check_finished, looks_for_edits},
-    lost_inputs::{self, Holder},
+    lost_inputs,
     {history::History, planned::Discard},
 };
 
@@ -65,11 +65,8 @@ pub fn assess(spec: &JobSpec, history: &History, planned: &Planned) -> Result<Op
         reasons.extend(spec.job.uncompared().map(|it| format!("logstep cannot compare {it}")));
     }
     if !reasons.is_empty() {
-        let is_there = output::is_output(&spec.output, sealed.list)?;
-        let holder = if is_there { Holder::Output } else { Holder::Nobody };
         let (saved, all) = (commit_log.ledger(*records)?, (0..u64::MAX).into());
-        let new = (&planned.plan, &planned.dependencies.slots);
-        saved.iter().try_for_each(|it| lost_inputs::check(spec, new, it, &all, holder))?;
+        saved.iter().try_for_each(|it| lost_inputs::check(spec, &planned.plan, it, &all, true))?;
     }
     // A finished job has no saved work left but its output. It is for the job to take in what it can of that.
     let account = format!(
@@ -129,7 +126,7 @@ fn assess_unfinished(
     )?;
     tasks.add(&edits.stale);
     reasons.extend(edits.differences);
-    lost_inputs::check(spec, (plan, &new.slots), &saved, &tasks, Holder::State)?;
+    lost_inputs::check(spec, plan, &saved, &tasks, false)?;
     let count = |ledger: &Ledger| ledger.progress(Progress::default()).saved_tasks;
     let (all, left) = (count(&saved), count(&without(&tasks)?));
     let account = format!(

@@ -38,8 +38,6 @@ const NOTHING_TO_OVERWRITE: &str = "the job is finished, and nothing has changed
 pub(super) struct Survey {
     pub planned: Planned,
     pub discard: Option<Discard>,
-    /// The work that it would go on from.
-    pub saved: Option<Ledger>,
     /// The last epoch of the launch that it would undo, if that has not ended.
     pub undoes: Option<EpochRecord>,
     pub replaces: Option<OldOutput>,
@@ -76,9 +74,6 @@ pub fn examine(
     upgrade::check_keeps_work(spec, history, planned)?;
     let discard = may_overwrite.then(|| overwrite::assess(spec, history, planned));
     let mut discard = discard.transpose()?.flatten();
-    if history.finished.is_some() {
-        check_mounts(spec, history, planned)?;
-    }
     if history.finished.is_some() && discard.is_none() {
         ensure!(!may_overwrite, NOTHING_TO_OVERWRITE);
         bail!(
@@ -97,11 +92,16 @@ pub fn examine(
         }
         gone => refuse(&spec.state, gone)?,
     }
-    lost_inputs::check_against_kept(spec, &planned.plan, saved.as_ref(), history.records)?;
+    if planned.dependencies.shape.has_named_groups() {
+        output::replaced::check_none_is_forgotten(&spec.output)?;
+    }
+    if let Some(saved) = saved.as_ref().filter(|it| it.shape().has_named_groups()) {
+        lost_inputs::check_nothing_is_new(spec, history, &planned.plan, saved)?;
+    }
     Ok((discard, saved))
 }
 
-/// Refuses to take a group's inputs for archived, where this host may lack their mount.
+/// Refuses to take a saved group's inputs for archived, where this host may lack their mount.
 fn check_mounts(
     spec: &JobSpec,
     &History { commit_log, records, .. }: &History,
@@ -204,7 +204,6 @@ pub(super) fn survey(
     Ok(Survey {
         planned,
         discard,
-        saved,
         undoes,
         replaces,
         superseded,

@@ -28,7 +28,7 @@ use logstep_store::anchor::Anchor;
 
 pub use self::refused::note_failure;
 use self::seal::Resealing;
-use crate::{lost_inputs, mounts};
+use crate::{discarded_work, lost_inputs, mounts};
 
 /// Takes back the last `--overwrite` in a state folder, and gives how many tasks are saved then.
 pub fn undo(state: &Path) -> Result<u64> {
@@ -152,7 +152,7 @@ fn keep_files(job: &dyn Job, commit_log: &CommitLog, records: u64) -> Result<()>
     if output::discarded::keep_files(job, &folders, &saved, &(0..u64::MAX).into(), &kept)? {
         warn(&[format!("what the undone run had saved is now in {}.*", kept.display())]);
     }
-    if lost_inputs::keep_forgotten(job, &output, &folders, commit_log, records)? {
+    if discarded_work::keep_forgotten(job, &output, &folders, commit_log, records)? {
         warn(&[format!(
             "files that {} has no record of are now in {}.replaced-*",
             state.display(),

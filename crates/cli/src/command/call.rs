@@ -12,6 +12,8 @@ use logstep_genomics::{Caller, Campaign, Options};
 /// its own folder. A sample may have many rows, fastq_2 may be empty, and a path may be a pattern
 /// such as p1/*_R1.fq.gz. Files are plain, gzip or BGZF, of any size: large ones are spread over
 /// the cluster. A column bam or cram may stand for the FASTQ columns: its reads are aligned afresh.
+/// Every file that a row names must be there. Once reads are archived, `logstep pin` writes a sheet
+/// that names their evidence instead.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
 pub struct Args {
@@ -23,7 +25,7 @@ pub struct Args {
     #[arg(long, value_name = "SHEET.csv")]
     samples: PathBuf,
 
-    /// The folder for cohort.vcf.gz, its index, qc.tsv, unreliable.bed and evidence/. It appears all at once, complete
+    /// The folder for cohort.vcf.gz, its index, qc.tsv, samples.csv and evidence/. It appears all at once, complete
     #[arg(long, value_name = "OUT")]
     output: PathBuf,
 
@@ -45,6 +47,7 @@ impl Args {
         let state = self.cluster.state.clone().unwrap_or(self.output.with_added_extension("state"));
         let scratch = self.cluster.overwrite.then(|| state.join("scratch"));
         let options = Options {
+            output: self.output.clone(),
             replaces,
             scratch,
             trust: self.cluster.trust(),

@@ -337,7 +337,7 @@ fn a_destination_is_reused_while_a_colleague_delivers_to_it() {
     let site = Site::new();
     site.call("022", "--output batch --deliver given");
     site.sh("mkdir -m 700 given/.deliver.logstep-0 given/lost+found");
-    site.sh("rm -r c/reads");
+    site.sh("rm -r c/reads; ./logstep pin c/samples.csv --reuse given >pinned; cat pinned >c/samples.csv");
     site.call("022", "--output out --reuse given");
     site.sh("cmp out/samples/P0001.cram given/P0001/P0001.cram");
 }

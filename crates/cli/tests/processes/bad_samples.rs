@@ -4,6 +4,7 @@ use crate::{
     delivery::{assert_as_fresh, campaign_of, run_afresh},
     harness::Job,
     last_copy::{CALL, project},
+    pinning::{GONE, pin},
 };
 
 fn failed_attempts(job: &Job) -> usize {
@@ -60,9 +61,12 @@ fn samples_may_be_dropped_and_archived_while_anothers_files_are_late() {
     job.sh("mv reads/B late; mv reads/C later; sh sheet A B C D");
     job.run("").assert_refused(&["no file matches"]);
     job.sh("rm -r reads/A; mv late reads/B");
-    job.run("").assert_refused(&["no file matches"]);
-    job.sh("mv later reads/C; sh sheet A C D");
-    job.run("--overwrite").assert_refused(&["no file matches"]);
+    // What has come may be what has gone.
+    job.run("").assert_refused(&["reads/B/00000_R1.fq.gz is new", GONE[0], GONE[1]]);
+    pin(&job, "--reuse dir --only-gone");
+    job.run("--reuse dir --overwrite").assert_refused(&["no file matches"]);
+    job.sh("mv later reads/C; sed -i /^B/d sheet.csv");
+    job.run("--reuse dir --overwrite").assert_refused(&["no file matches"]);
     assert_eq!(job.sh("ls dir"), "A\nB\nC\n");
 }
 
@@ -94,12 +98,12 @@ fn a_sample_that_is_found_bad_in_the_last_of_several_waves_holds_back_nobody() {
     assert_as_fresh(&job);
 }
 
-/// See `journal/bugs/keep-going-stops-at-missing-files.md`.
 #[test]
-#[should_panic(expected = "has vanished")]
-fn a_reused_sample_may_be_archived_while_anothers_files_are_late() {
+fn a_pinned_sample_may_be_archived_while_anothers_files_are_late() {
     let job = project().args(DELIVERING).args(["--reuse", "batch"]);
-    job.sh(&format!("sh sheet A; {CALL} --output batch; sh sheet A B; mv reads/B late"));
+    job.sh(&format!("sh sheet A; {CALL} --output batch; sh sheet A B"));
+    pin(&job, "--reuse batch");
+    job.sh("mv reads/B late");
     job.run("").assert_refused(&["no file matches"]);
     job.sh("rm -r reads/A; mv late reads/B");
     job.run("").assert_success();

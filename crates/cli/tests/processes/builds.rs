@@ -184,7 +184,7 @@ fn overwrite_aligns_the_samples_of_another_caller_version_again_unless_they_may_
 fn reuse_asks_only_for_the_code_that_made_what_it_takes() {
     let job = campaign("--cram").args(["--reuse", "serial"]);
     let [evidence, joint, cram] = ["evidence", "joint", "cram"].map(|it| OtherBuild::new(&job, it));
-    job.sh("rm -r sim/reads");
+    job.sh("rm -r sim/reads; cp serial/samples.csv sim");
     evidence.assert_does_not_mix(&job, "--nodes 1");
     cram.assert_refused(&job, "--nodes 1 --cram");
     cram.start(&job, "--nodes 1").wait().assert_success();

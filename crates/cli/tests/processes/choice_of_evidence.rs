@@ -1,9 +1,10 @@
-//! One choice among a sample's evidence, wherever that lies: the fuller wins, and rivals are refused.
+//! Where a sample has several versions of evidence and its reads are gone, the sheet says which is meant.
 
 use crate::{
     delivery::{IN_THE_WAY, clear_the_way},
     harness::Job,
     last_copy::{MEND_C, SPOIL_C, SWAP, call, project},
+    pinning::{GONE, LOST, TWO_VERSIONS, pin, refusal_to_pin, set_was},
 };
 
 const HOLD_BACK: &str = "mkdir late; mv reads/A/00002* late";
@@ -37,18 +38,12 @@ fn a_release_never_goes_back_to_the_batch_that_it_has_corrected() {
         job.run("--reuse batch").assert_success();
         job.sh("rm -r reads");
         for options in ["--reuse batch", "--reuse batch --overwrite"] {
-            job.run(options).assert_success();
+            job.run(options).assert_refused(&GONE);
         }
         job.sh("sh sheet A B");
-        let mut exit = job.run("--reuse batch --overwrite");
-        if correction.1 == SWAP {
-            exit.assert_refused(&[
-                "batch have evidence from different files",
-                "leave it out of --reuse",
-            ]);
-            exit = job.run("--overwrite");
-        }
-        exit.assert_success();
+        refusal_to_pin(&job, "--reuse batch --reuse out", &[TWO_VERSIONS, "in batch", "in out"]);
+        pin(&job, "--reuse out");
+        job.run("--reuse batch --overwrite").assert_success();
         assert_is_right(&job);
         job.sh("cmp fresh/samples/A.cram dir/A/A.cram");
     }
@@ -61,8 +56,7 @@ fn nor_does_an_unfinished_one() {
         job.sh(SPOIL_C);
         job.run("").assert_refused(&["truncated"]);
         job.sh("rm -r reads/A reads/B; sh sheet A B; cp -r batch copy");
-        job.run("--overwrite --reuse copy").assert_refused(&["files that it has read are gone"]);
-        job.run("--overwrite").assert_success();
+        job.run("--overwrite --reuse copy").assert_success();
         assert_is_right(&job);
     }
 }
@@ -70,22 +64,28 @@ fn nor_does_an_unfinished_one() {
 #[test]
 fn a_finished_release_follows_a_batch_that_has_been_topped_up() {
     let job = after((HOLD_BACK, &format!("{TOP_UP}; touch -d yesterday reads/A/*")));
-    job.sh("rm -r reads");
+    job.sh("rm -r reads; cp batch/samples.csv sheet.csv");
     job.run("--reuse batch").assert_success();
+    job.sh("cp fresh/samples.csv sheet.csv");
     job.run("--reuse fresh").assert_refused(&["--overwrite"]);
     job.run("--reuse fresh --overwrite").assert_success();
     assert_is_right(&job);
 }
 
 #[test]
-fn a_finished_release_and_a_corrected_batch_are_rivals() {
+fn a_finished_release_takes_a_corrected_batch_only_once_the_sheet_names_that() {
     let job = after((SWAP, SWAP)).args(["--overwrite"]);
     job.sh("rm -r reads");
+    pin(&job, "--reuse batch");
     job.run("--reuse batch").assert_success();
-    job.run("--reuse fresh").assert_refused(&["out and fresh have evidence from different files"]);
     job.sh("rm -r batch; cp -a fresh batch");
-    job.run("--reuse batch").assert_refused(&["out and batch have", "move it elsewhere"]);
-    job.sh("mv out wrong");
+    for reuse in ["--reuse fresh", "--reuse batch"] {
+        job.run(reuse).assert_success();
+        assert_eq!(job.count("epoch"), 1);
+    }
+    job.sh("sh sheet A B C");
+    refusal_to_pin(&job, "--reuse batch --reuse out", &[TWO_VERSIONS]);
+    pin(&job, "--reuse batch");
     job.run("--reuse batch").assert_success();
     assert_is_right(&job);
 }
@@ -100,7 +100,8 @@ fn rivals_are_told_apart_though_their_files_had_one_name_size_and_date() {
     job.sh(SWAP);
     call(&job, "--output other");
     job.sh("rm -r reads");
-    job.run("--reuse one --reuse other").assert_refused(&["evidence from different files"]);
+    job.run("--reuse one --reuse other").assert_refused(&GONE);
+    refusal_to_pin(&job, "--reuse one --reuse other", &[TWO_VERSIONS]);
 }
 
 #[test]
@@ -109,8 +110,11 @@ fn a_delivered_folder_is_not_replaced_by_less_or_by_a_rival() {
         let job = after(correction).args(["--deliver", "dir", "--overwrite"]);
         call(&job, "--cram --output other --deliver dir");
         job.sh("rm -r reads");
+        job.run("--reuse batch").assert_refused(&GONE);
+        pin(&job, "--reuse batch");
         job.run("--reuse batch").assert_refused(&["dir/A", IN_THE_WAY]);
-        job.reset();
+        job.sh("sh sheet A B C");
+        pin(&job, "--reuse dir");
         job.run("--reuse dir").assert_success();
         assert_is_right(&job);
     }
@@ -142,7 +146,12 @@ fn lost_evidence_does_not_hide_that_lanes_are_gone() {
         let job = project().args(["--cram", "--overwrite"]);
         job.run("").assert_success();
         job.sh(&format!("cp -r out fresh; {loss}; {HOLD_BACK}"));
-        job.run("").assert_refused(&["are gone", "move", "elsewhere"]);
+        job.run("").assert_refused(&LOST);
+        job.sh("mv out.state aside");
+        if loss != "rm -r out/evidence" {
+            job.run("--serial").assert_refused(&LOST);
+        }
+        job.sh("mv aside out.state");
         job.sh(TOP_UP);
         job.run("").assert_success();
         assert_is_right(&job);
@@ -160,7 +169,7 @@ fn a_saved_sample_is_not_called_again_from_some_of_its_lanes() {
     call(&job, "--cram --output least");
     job.sh("mv late/00001* reads/A");
     for options in ["--overwrite", "--overwrite --reuse least"] {
-        job.run(options).assert_refused(&["are gone, such as reads/A/00002_R1"]);
+        job.run(options).assert_refused(&LOST);
     }
     job.sh("rm reads/A/*");
     job.run("--overwrite").assert_success();
@@ -168,10 +177,12 @@ fn a_saved_sample_is_not_called_again_from_some_of_its_lanes() {
 }
 
 #[test]
-fn a_finished_job_needs_no_reuse_to_excuse_the_lanes_that_were_gone_when_it_ran() {
+fn a_finished_job_needs_no_reuse_for_the_evidence_that_it_has_taken() {
     let job = project();
     call(&job, "--output batch");
     job.sh(HOLD_BACK);
+    job.run("--reuse batch").assert_refused(&LOST);
+    pin(&job, "--reuse batch");
     for options in ["--reuse batch", "", "--overwrite"] {
         job.run(options).assert_success();
     }
@@ -188,9 +199,10 @@ fn evidence_from_fewer_lanes_than_the_sheet_counts_is_refused() {
         for options in ["", "--overwrite", "--overwrite --reuse out"] {
             job.run(options).assert_refused(&[]);
         }
-        job.run("--overwrite").assert_refused(&["`lanes`"]);
+        refusal_to_pin(&job, "--reuse out", &["`lanes`"]);
     }
     job.sh("sed -i 's/,3$/,2/' sheet.csv");
+    pin(&job, "--reuse out");
     call(&job, "--output new --reuse out");
 }
 
@@ -229,21 +241,22 @@ fn a_new_patient_does_not_inherit_the_evidence_of_one_whose_folder_is_used_again
     call(&job, "--output batch");
     for chore in ["mv reads/A reads/kept; sh sheet A=kept D=A", "sh sheet D=A"] {
         job.sh(chore);
-        job.run("").assert_refused(&[
-            "sample D are gone",
-            "that A had",
-            "--assume-unchanged reads/A",
-        ]);
+        for options in ["", "--assume-unchanged reads/A"] {
+            job.run(options).assert_refused(&GONE);
+        }
+        refusal_to_pin(&job, "--reuse batch", &["sample D are those that A had", "`was`"]);
     }
-    call(&job, "--reuse batch --output renamed --assume-unchanged reads/A");
+    set_was(&job, "D", "A");
+    pin(&job, "--reuse batch");
     call(&job, "--reuse batch --output renamed");
+    call(&job, "--output renamed");
 
-    job.sh("cp -r reads/C reads/A");
+    job.sh("cp -r reads/C reads/A; sh sheet D=A");
     call(&job, "--output later");
     job.sh("rm -r reads");
-    // A might as well be D's correction under other names.
-    job.run("--reuse later").assert_refused(&["that A had", "leave that output out of --reuse"]);
-    call(&job, "--output out --reuse later");
+    job.run("--reuse later").assert_refused(&GONE);
+    pin(&job, "--reuse batch --reuse later");
+    job.run("--reuse later").assert_success();
     job.sh("cmp later/qc.tsv out/qc.tsv");
 }
 
@@ -255,8 +268,11 @@ fn nor_does_a_patients_new_sample_inherit_that_of_their_withdrawn_one() {
     job.sh("sed -i s/^p,A/p,D/ sheet.csv");
     call(&job, "--reuse batch --output renamed");
     job.sh("rm -r reads");
-    job.run("--reuse batch").assert_refused(&["that A had", "--assume-unchanged reads/A"]);
-    job.run("--reuse batch --assume-unchanged reads/A").assert_success();
+    job.run("--reuse batch").assert_refused(&GONE);
+    refusal_to_pin(&job, "--reuse batch", &["that A had", "`was`"]);
+    set_was(&job, "D", "A");
+    pin(&job, "--reuse batch");
+    job.run("--reuse batch").assert_success();
 }
 
 #[test]
@@ -266,6 +282,7 @@ fn a_resume_needs_nothing_of_an_output_whose_samples_it_has_saved() {
     job.sh("sh sheet A B");
     call(&job, "--output batch");
     job.sh(&format!("{SPOIL_C}; rm -r reads/A reads/B; sh sheet A B C"));
+    pin(&job, "--reuse batch");
     job.run("").assert_refused(&["truncated"]);
     job.sh("rm -r batch batch.state");
     job.run("").assert_refused(&["truncated"]);
@@ -282,8 +299,11 @@ fn nor_if_their_lanes_are_still_there_or_their_crams_are_wanted() {
     job.sh("sh sheet A B");
     call(&job, "--cram --output batch");
     job.sh(&format!("{SPOIL_C}; rm -r reads/B; sh sheet B A C"));
+    pin(&job, "--reuse batch --only-gone");
     job.run("").assert_refused(&["truncated"]);
-    job.sh(&format!("{MEND_C}; rm -r batch batch.state; sh sheet A B C"));
+    job.sh(&format!("{MEND_C}; sh sheet A B C"));
+    pin(&job, "--reuse batch --only-gone");
+    job.sh("rm -r batch batch.state");
     job.sh("for it in R1 R2; do cp reads/C/00001_$it.fq.gz reads/A/late_$it.fq.gz; done");
     job.run("").assert_refused(&["batch"]);
     job.sh("rm reads/A/late*");
@@ -319,6 +339,11 @@ fn a_delivered_folder_counts_for_the_sample_that_has_its_rows_after_a_swap_of_na
     let job = after((HOLD_BACK, TOP_UP));
     call(&job, "--output other --deliver dir");
     job.sh("rm -r reads; sh sheet A=B B=A");
+    refusal_to_pin(&job, "--reuse batch", &["sample A are those that B had"]);
+    set_was(&job, "A", "B");
+    set_was(&job, "B", "A");
+    refusal_to_pin(&job, "--reuse batch --reuse dir", &[TWO_VERSIONS, "in dir/A"]);
+    pin(&job, "--reuse batch");
     let said = call(&job, "--output out --reuse batch --deliver dir --overwrite 2>&1 || true");
     assert!(said.contains("dir/A was made from other") && said.contains(IN_THE_WAY), "{said}");
 }
@@ -331,6 +356,8 @@ fn a_folder_that_was_in_a_runs_way_still_shows_that_lanes_are_gone() {
     job.sh(SPOIL_C);
     job.run("").assert_refused(&["dir/C", IN_THE_WAY]);
     job.sh("rm reads/C/00000*");
+    job.run("").assert_refused(&LOST);
+    pin(&job, "--reuse dir");
     job.run("").assert_success();
     job.sh("cmp other/cohort.vcf.gz out/cohort.vcf.gz");
 }
@@ -341,6 +368,8 @@ fn several_hosts_pass_a_finished_job_whose_reuse_has_been_dropped() {
     call(&job, "--output batch");
     job.run("--reuse batch").assert_success();
     job.sh("rm -r reads batch");
+    job.start_hosts(&[1, 1], "").into_iter().for_each(|it| it.wait().assert_refused(&GONE));
+    pin(&job, "--reuse out");
     for options in ["", "--overwrite"] {
         job.start_hosts(&[1, 1], options).into_iter().for_each(|it| it.wait().assert_success());
     }
@@ -353,6 +382,7 @@ fn another_task_size_costs_no_evidence_and_no_delivered_folder() {
     call(&job, "--gvcf --output batch --deliver dir --task-size 8KiB");
     job.run("--reuse batch --cram").assert_refused(&["--task-size was"]);
     job.sh("rm -r reads");
+    pin(&job, "--reuse batch");
     job.run("--reuse batch --deliver dir").assert_success();
     job.sh("diff -r -x evidence -x checksums.tsv fresh out");
 }
@@ -393,10 +423,12 @@ fn with_all_reads_moved() -> Job {
 #[test]
 fn a_sample_whose_reads_were_moved_to_another_patient_does_not_keep_their_genotypes() {
     let job = with_all_reads_moved().args(["--reuse", "batch"]);
+    job.run("").assert_refused(&GONE);
+    pin(&job, "--reuse batch");
     for options in ["--serial", ""] {
         job.run(options).assert_refused(&["two patients have reads of one file"]);
     }
-    job.sh("mv own reads/A");
+    job.sh("mv own reads/A; sh sheet A B");
     job.run("--overwrite").assert_success();
     call(&job, "--output fresh");
     job.sh("cmp fresh/cohort.vcf.gz out/cohort.vcf.gz");
@@ -411,32 +443,30 @@ fn a_rehearsal_with_links_may_archive_some_of_them() {
         ));
         call(&job, "--output batch");
         job.sh("rm -r reads/X");
+        pin(&job, "--reuse batch");
         job.run("--reuse batch").assert_success();
     }
 }
 
-/// See `journal/bugs/reuse-keeps-reads-that-were-moved.md`.
 #[test]
-#[should_panic(expected = "A has B's genotypes")]
 fn nor_does_a_sample_keep_them_once_the_moved_reads_are_archived() {
     let job = with_all_reads_moved();
     job.sh("sh sheet B");
     call(&job, "--output second");
     job.sh("rm -r reads/B; sh sheet A B");
-    call(&job, "--output out --reuse batch --reuse second || true");
-    assert!(!job.path("out").exists(), "A has B's genotypes");
+    job.run("--reuse batch --reuse second").assert_refused(&GONE);
+    job.assert_no_output();
 }
 
-/// See `journal/bugs/rerun-refused-for-a-stray-delivered-folder.md`.
 #[test]
-#[should_panic(expected = "have evidence from different files")]
 fn a_finished_job_stands_beside_the_delivered_folder_of_a_name_that_it_has_corrected() {
     let (job, options) = (project(), "--output out --deliver dir --reuse dir --overwrite");
     job.sh(&format!("{SPOIL_C}; sh sheet A C"));
     call(&job, &format!("{options} --keep-going || test -d dir/A"));
     job.sh(&format!("{SWAP}; sh sheet X=A"));
     call(&job, options);
-    job.sh("rm -r reads/A");
-    let said = call(&job, &format!("{options} --assume-unchanged reads 2>&1 || true"));
-    assert!(!said.contains("different files"), "{said}");
+    job.sh("rm -r reads/A; cp -r out before");
+    pin(&job, "--reuse dir --reuse out");
+    call(&job, options);
+    job.sh("diff -r before out");
 }

@@ -34,40 +34,53 @@ fn the_guide_leads_through_two_releases_and_a_withdrawal() {
     job.sh("grep -q P0002 multiqc/multiqc_report.html");
 }
 
+/// Has the guide's batches, of these patients. Each has one sample, of one read.
+fn with_batches(first: &[&str], second: &[&str], save: impl Fn(Vec<String>) -> String) -> Job {
+    let job = Job::new().args("logstep call --reference ref.fa --samples release2.csv".split(' '));
+    job.sh("logstep simulate --output . --patients 1 --genome-size 20k --depth 1; logstep index ref.fa");
+    let mut numbers = 0..;
+    for (names, sheet, output) in
+        [(first, "batch1.csv", "release1"), (second, "batch2.csv", "batch2")]
+    {
+        let mut lines = vec!["patient,sample,lane,fastq_1,fastq_2".to_owned()];
+        for (name, number) in names.iter().zip(&mut numbers) {
+            job.write(&format!("{number}.fq"), "@r\nGATTACA\n+\nFFFFFFF\n");
+            lines.push(format!("{name},{name},1,{number}.fq,"));
+        }
+        job.write(sheet, save(lines));
+        job.sh(&format!(
+            "logstep call --reference ref.fa --samples {sheet} --output {output} --serial"
+        ));
+    }
+    job
+}
+
 #[test]
 fn the_withdrawal_removes_exactly_the_people_named_however_the_files_were_saved() {
-    let job = Job::new();
     const MOTHER: &str = "\"HB-12, mother\"";
-    let sheet = |names: &[&str]| {
-        let rows = names.iter().map(|name| format!("{name},{name},1,HB-12/{name}.fq"));
-        Vec::from_iter(["patient,sample,lane,fastq_1".to_owned()].into_iter().chain(rows))
-    };
     for (start, ending, end) in [("", "\n", "\n"), ("\u{feff}", "\r\n", "\r\n\r\n"), ("", "\r", "")]
     {
-        let save =
-            |name, lines: Vec<String>| job.write(name, [start, &lines.join(ending), end].concat());
-        save("batch1.csv", sheet(&["HB-12", "HB-12-M", "HB-1", "HB-12", "007"]));
-        save("batch2.csv", sheet(&[MOTHER, "7"]));
+        let save = |lines: Vec<String>| [start, &lines.join(ending), end].concat();
+        let job = with_batches(&["HB-12", "HB-12-M", "HB-1", "HB-12", "007"], &[MOTHER, "7"], save);
         for (withdrawn, left) in [
             (&["\tHB-12 ", "\"7\""][..], &["HB-12-M", "HB-1", "007", MOTHER][..]),
-            (&[], &["HB-12", "HB-12-M", "HB-1", "HB-12", "007", MOTHER, "7"]),
+            (&["HB-12, mother", "007;;"], &["HB-12", "HB-12-M", "HB-1", "7"]),
+            (&[], &["HB-12", "HB-12-M", "HB-1", "007", MOTHER, "7"]),
         ] {
-            save("withdrawn.txt", withdrawn.iter().map(|&name| name.to_owned()).collect());
-            let made = job.sh(&format!("{} && cat release2.csv", withdrawal()));
-            assert_eq!(Vec::from_iter(made.trim_start_matches(start).lines()), sheet(left));
+            job.write(
+                "withdrawn.txt",
+                save(withdrawn.iter().map(|&name| name.to_owned()).collect()),
+            );
+            let made = job.sh(&format!("{} && sed '1d; s/,NA,.*//' release2.csv", withdrawal()));
+            assert_eq!(Vec::from_iter(made.lines()), left);
         }
     }
 }
 
 #[test]
 fn a_withdrawal_that_is_not_one_name_gives_no_release() {
-    let job = Job::new().args("logstep call --reference ref.fa --samples release2.csv".split(' '));
-    job.sh(&format!(
-        "logstep simulate --output . --patients 2 --genome-size 20k --depth 1; logstep index ref.fa
-        cp samples.csv batch1.csv; head -n 1 samples.csv >batch2.csv; echo P0001,P0002 >withdrawn.txt
-        ! {}",
-        withdrawal()
-    ));
-    assert_eq!(job.sh("tail -n 1 release2.csv"), "# no such patient: P0001,P0002\n");
+    let job = with_batches(&["P0001", "P0002"], &["P0003"], |lines| lines.join("\n"));
+    let said = job.sh(&format!("echo P0001,P0002 >withdrawn.txt; ! ({}) 2>&1", withdrawal()));
+    assert!(said.contains("no sheet has a patient \"P0001,P0002\""), "{said}");
     job.run("").assert_refused(&["release2.csv"]);
 }

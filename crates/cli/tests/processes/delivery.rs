@@ -5,13 +5,16 @@ use crate::harness::{
     file_faults::{Calls, Fault},
     machine, wait_until,
 };
-use crate::views;
+use crate::{
+    pinning::{GONE, pin},
+    views,
+};
 
 const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv --cram --gvcf";
 
 const SPOIL: &str =
-    "cp reads/P0002/00000_R2.fq.gz whole; truncate -s -8 reads/P0002/00000_R2.fq.gz";
-const MEND: &str = "cp whole reads/P0002/00000_R2.fq.gz";
+    "cp -p reads/P0002/00000_R2.fq.gz whole; truncate -s -8 reads/P0002/00000_R2.fq.gz";
+const MEND: &str = "cp -p whole reads/P0002/00000_R2.fq.gz";
 pub const MAKE_P0001_A_MAN: &str = "sed -i '1s/$/,sex/;1!s/$/,NA/;/P0001/s/NA$/XY/' sheet.csv";
 
 /// A campaign that delivers to `dir`.
@@ -186,9 +189,10 @@ fn a_row_may_be_dropped_above_a_delivered_sample_whose_reads_are_gone() {
     job.sh("sed -i /P0002/d sheet.csv");
     run_afresh(&job);
     job.sh("rm -r reads/P0003");
-    for options in ["--nodes 2 --overwrite", "--nodes 2"] {
-        job.run(options).assert_success();
-    }
+    job.run("--nodes 2 --overwrite").assert_success();
+    job.run("--nodes 2").assert_refused(&GONE);
+    pin(&job, "--reuse dir");
+    job.run("--nodes 2").assert_success();
     assert_as_fresh(&job);
 }
 
@@ -201,9 +205,10 @@ fn overwrite_may_be_added_once_a_delivered_samples_input_cram_is_gone() {
     ));
     job.run("--nodes 2 --keep-going").assert_refused(&["P0002"]);
     job.sh("test -d dir/a && rm P0001.cram && cp old/samples/P0002.cram .");
-    for options in ["--nodes 2 --overwrite", "--nodes 2"] {
-        job.run(options).assert_success();
-    }
+    job.run("--nodes 2 --overwrite").assert_success();
+    job.run("--nodes 2").assert_refused(&GONE);
+    pin(&job, "--reuse dir");
+    job.run("--nodes 2").assert_success();
     job.sh("test dir/a/a.cram -ef out/samples/a.cram && logstep verify out");
 }
 
@@ -222,7 +227,7 @@ fn a_folder_that_is_taken_away_or_edited_spoils_no_output_and_comes_back_only_on
         assert!(exit.stderr.contains("delivers them again: P0001"), "{}", exit.stderr);
         job.sh("diff -r fresh/samples out/samples && test ! -e dir/P0001 && ! logstep verify dir");
     }
-    job.sh("rm -r reads");
+    job.sh("rm -r reads; cp out/samples.csv sheet.csv");
     clear_the_way(&job, "--nodes 2 --overwrite", &["P0003"]);
     job.run("--nodes 2 --overwrite").assert_success();
     assert_as_fresh(&job);
@@ -239,6 +244,7 @@ fn deliver_may_be_added_to_an_unfinished_job_or_a_finished_one() {
     assert_eq!(job.reported("tasks_run"), 1.0);
 
     job.sh(&format!("rm -r dir out out.state; {CALL} --output out --nodes 1 && rm -r reads"));
+    pin(&job, "--reuse out");
     job.run("--nodes 1").assert_refused(&["--deliver", "--overwrite"]);
     job.run("--nodes 1 --overwrite").assert_success();
     assert_as_fresh(&job);
@@ -250,6 +256,7 @@ fn reuse_takes_a_folder_or_all_of_them_and_what_is_reused_is_delivered() {
     let job = campaign();
     run_afresh(&job);
     job.sh("rm -r reads/P0001");
+    pin(&job, "--reuse fresh-dir/P0001");
     for options in [
         "--nodes 2 --reuse fresh-dir/P0001",
         "--serial --reuse fresh-dir",
@@ -259,7 +266,7 @@ fn reuse_takes_a_folder_or_all_of_them_and_what_is_reused_is_delivered() {
         assert_as_fresh(&job);
         job.sh(&format!(
             "test dir/P0001/P0001.cram -ef fresh/samples/P0001.cram && rm -rf reads &&
-             {CALL} --reuse dir --serial --output again && rm -r dir again"
+             cp out/samples.csv sheet.csv && {CALL} --reuse dir --serial --output again && rm -r dir again"
         ));
         job.reset();
     }
@@ -270,6 +277,7 @@ fn a_job_that_reuses_its_own_destination_resumes() {
     let job = campaign().args(["--reuse", "dir"]);
     run_afresh(&job);
     job.sh(&format!("{SPOIL}; mkdir dir; cp -a fresh-dir/P0001 dir; rm -r reads/P0001"));
+    pin(&job, "--reuse dir");
     let reused = facts(&job, "dir/P0001");
     job.run("--threads 1 --keep-going").assert_refused(&["truncated"]);
     job.sh(&format!("{MEND}; test -e dir/P0003"));
@@ -289,6 +297,7 @@ fn a_job_that_reuses_its_own_destination_resumes() {
     }
 
     job.sh("rm -r out reads");
+    pin(&job, "--reuse dir");
     job.run("--nodes 1 --overwrite").assert_success();
     assert_as_fresh(&job);
 }
@@ -382,6 +391,7 @@ fn a_folder_that_is_all_there_is_of_a_sample_is_moved_and_reused_for_other_setti
     ));
     run_afresh(&job);
     job.sh("rm -r reads");
+    pin(&job, "--reuse dir");
     clear_the_way(&job, "--nodes 1 --overwrite --reuse dir", &["P0001"]);
     job.run("--nodes 1 --reuse moved").assert_success();
     assert_as_fresh(&job);
@@ -551,8 +561,10 @@ fn a_finished_job_whose_reads_are_gone_takes_no_other_jobs_folder_for_its_own() 
     ));
     run_afresh(&job);
     job.sh(&format!("{CALL} --nodes 1 --output out --deliver other && rm -r reads"));
-    job.run("--nodes 1").assert_refused(&["has not delivered", "dir/P0002"]);
-    job.run("--nodes 1 --overwrite").assert_refused(&["dir/P0002", IN_THE_WAY]);
+    pin(&job, "--reuse out");
+    for options in ["--nodes 1", "--nodes 1 --overwrite"] {
+        job.run(options).assert_refused(&["dir/P0002", IN_THE_WAY]);
+    }
     job.sh("mv dir/P0002 wrong");
     job.run("--nodes 1 --overwrite").assert_success();
     assert_as_fresh(&job);

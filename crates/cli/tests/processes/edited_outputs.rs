@@ -47,9 +47,10 @@ fn overwrite_mends_an_edited_cram_only_while_its_reads_are_there() {
     job.run("").assert_success();
     job.sh("cp out/samples/A.cram sound; mv reads/A away
         printf 'some damage' | dd of=out/samples/A.cram bs=1 seek=2000 conv=notrunc");
+    job.sh("cp out/samples.csv sheet.csv");
     job.run("").assert_refused(&EDITED);
-    job.run("--overwrite").assert_refused(&["Restore the files"]);
-    job.sh("mv away reads/A");
+    job.run("--overwrite").assert_refused(&["A.cram is damaged"]);
+    job.sh("mv away reads/A; sh sheet A B C");
     call(&job, "--cram --output out --overwrite");
     job.sh("cmp sound out/samples/A.cram");
 }

@@ -9,6 +9,7 @@ use crate::{
         machine, wait_until,
     },
     last_copy::{CALL, MEND_C, SPOIL_C, SWAP, call, project},
+    pinning::pin,
     views::ON_THE_COPY,
 };
 
@@ -67,7 +68,7 @@ fn a_job_with_another_state_folder_names_them() {
 #[test]
 fn they_outlive_a_purge_of_the_state_folder() {
     let (job, _far) = unfinished();
-    job.sh("rm -r far/state");
+    job.sh("rm -r far/state; cp fresh/samples.csv sheet.csv");
     assert!(refusal(&job, "results/out", "far/state --reuse fresh").contains("does not know of"));
     job.sh("sh sheet C");
     assert!(refusal(&job, "results/out", "far/state").contains("does not know of"));
@@ -180,6 +181,7 @@ fn what_is_left_of_a_purged_jobs_later_epochs_is_named() {
 fn a_command_that_forgets_the_state_does_not_take_the_output_of_an_unfinished_overwrite() {
     let (job, _far) = unfinished();
     assert_resumes(&job, "results/out", "far/state");
+    pin(&job, "--reuse results/out --only-gone");
     job.sh(SPOIL_C);
     assert!(refusal(&job, "results/out", "far/state --overwrite").contains("truncated"));
     let said = job.sh(&format!("{MEND_C}; ! {CALL} --cram --output results/out --overwrite 2>&1"));

@@ -1,12 +1,20 @@
-//! What a job has saved of an archived sample is kept whatever else is lost, and is weighed from then on.
+//! What a job has saved of an archived sample is kept whatever else is lost. No older evidence takes its place unasked.
 
 use crate::{
     harness::Job,
     last_copy::{MEND_C, SPOIL_C, SWAP, call, project},
+    pinning::{GONE, LOST, TWO_VERSIONS, pin, refusal_to_pin, set_was},
     superseded::{corrected, unfinished},
 };
 
-const HAS_OTHER_EVIDENCE: &str = "has evidence of it from other files";
+/// The refusal of a sample whose reads are gone, where a folder is kept.
+const NAMES_KEPT: [&str; 3] = [GONE[0], GONE[1], "may be kept in"];
+
+#[track_caller]
+fn assert_is_refused(job: &Job, options: &str, words: &[&str]) {
+    let said = call(job, &format!("{options} 2>&1 && exit 1 || true"));
+    assert!(words.iter().all(|it| said.contains(it)), "{options}: {said}");
+}
 
 #[track_caller]
 fn assert_a_is_right(job: &Job) {
@@ -14,7 +22,7 @@ fn assert_a_is_right(job: &Job) {
 }
 
 #[test]
-fn a_sample_that_was_left_out_of_one_run_is_held_against_its_kept_folder() {
+fn a_sample_that_was_left_out_of_one_run_is_pinned_from_its_kept_folder() {
     let finished = corrected().args(["--reuse", "batch"]);
     finished.run("").assert_success();
     for job in [unfinished(""), finished] {
@@ -22,10 +30,12 @@ fn a_sample_that_was_left_out_of_one_run_is_held_against_its_kept_folder() {
         job.run("--overwrite").assert_success();
         job.sh("sh sheet A B");
         for options in ["--overwrite", "--overwrite --dry-run"] {
-            job.run(options).assert_refused(&[HAS_OTHER_EVIDENCE, "add --reuse"]);
+            job.run(options).assert_refused(&NAMES_KEPT);
         }
         let serial = "--cram --output out --overwrite --serial --reuse batch";
-        assert!(call(&job, &format!("{serial} 2>&1 || true")).contains(HAS_OTHER_EVIDENCE));
+        assert_is_refused(&job, serial, &NAMES_KEPT);
+        refusal_to_pin(&job, "--reuse batch --reuse out.replaced-*", &[TWO_VERSIONS]);
+        pin(&job, "--reuse out.replaced-*");
         call(&job, "--cram --output out --overwrite --reuse out.replaced-*");
         assert_a_is_right(&job);
     }
@@ -39,11 +49,18 @@ fn so_is_one_that_had_another_name_there() {
         job.run("").assert_success();
     }
     job.sh("sh sheet A");
-    job.run("").assert_refused(&[HAS_OTHER_EVIDENCE]);
+    job.run("").assert_refused(&NAMES_KEPT);
+    set_was(&job, "A", "X");
+    pin(&job, "--reuse batch --reuse out.replaced-*");
+    call(&job, "--output new --reuse out.replaced-*");
+    assert_eq!(
+        job.sh("grep ^A new/qc.tsv | cut -f 1-6"),
+        job.sh("grep ^A fresh/qc.tsv | cut -f 1-6")
+    );
 }
 
 #[test]
-fn so_is_the_old_output_if_an_unfinished_run_has_corrected_it() {
+fn the_old_output_is_not_taken_unasked_if_an_unfinished_run_has_corrected_it() {
     let job = project().args(["--cram", "--keep-going", "--overwrite"]);
     job.run("").assert_success();
     job.sh(&format!("{SWAP}; {SPOIL_C}"));
@@ -51,20 +68,20 @@ fn so_is_the_old_output_if_an_unfinished_run_has_corrected_it() {
     job.sh("rm -r reads/A; sh sheet C");
     job.run("").assert_refused(&["truncated"]);
     job.sh(&format!("{MEND_C}; sh sheet A C"));
-    job.run("").assert_refused(&[HAS_OTHER_EVIDENCE]);
-    job.sh("mkdir aside; mv out.replaced-* aside");
+    job.run("").assert_refused(&NAMES_KEPT);
+    pin(&job, "--reuse out");
     job.run("").assert_success();
 }
 
 #[test]
-fn a_sample_that_is_put_back_is_not_called_from_what_a_purge_has_left() {
+fn a_sample_that_is_put_back_with_its_kept_folder_is_not_called_from_what_a_purge_has_left() {
     let job = project().args(["--overwrite"]);
     for chore in ["true", "sh sheet B"] {
         job.sh(chore);
         job.run("").assert_success();
     }
     job.sh("mkdir away; mv reads/A/00000* away; sh sheet A B");
-    job.run("").assert_refused(&["the files that are left", HAS_OTHER_EVIDENCE]);
+    assert_is_refused(&job, "--output out --overwrite --reuse out.replaced-*", &LOST);
     job.sh("mv away/* reads/A");
     job.run("").assert_success();
 }
@@ -78,34 +95,35 @@ fn what_a_correction_has_replaced_bars_no_later_run() {
         job.sh(&format!("{SWAP}; sh sheet A"));
         job.run("").assert_success();
         job.sh("cp -r out fresh; test -d out.replaced-*; rm -r reads/A; sh sheet A B");
+        pin(&job, "--reuse out");
         job.run("").assert_success();
         assert_a_is_right(&job);
     }
 }
 
 #[test]
-fn an_undone_correction_counts_until_an_output_is_made_after_it() {
+fn an_undone_correction_is_named_and_bars_no_later_run() {
     let job = project().args(["--keep-going", "--overwrite"]);
     job.run("").assert_success();
     job.sh(&format!("{SWAP}; {SPOIL_C}"));
     job.run("").assert_refused(&["truncated"]);
     job.sh(&format!("logstep undo out.state && {SWAP} && mv reads away && sh sheet A B"));
-    job.run("").assert_refused(&[HAS_OTHER_EVIDENCE]);
-    for chore in ["mv away reads", "rm -r reads; sh sheet A"] {
+    job.run("").assert_refused(&NAMES_KEPT);
+    for chore in ["mv away reads", "rm -r reads; grep -v ^B out/samples.csv >sheet.csv"] {
         job.sh(chore);
         job.run("").assert_success();
     }
 }
 
 #[test]
-fn a_kept_folder_that_cannot_be_read_bars_only_evidence_whose_reads_are_gone() {
+fn a_kept_folder_that_cannot_be_read_lets_in_no_older_evidence_and_bars_no_reads() {
     let job = unfinished("");
     job.sh("mv reads/A away; sh sheet B");
     job.run("--overwrite").assert_success();
     job.sh("sh sheet A B");
     for damage in ["rm out.replaced-*/evidence/*/*", "rm out.replaced-*/evidence/manifest.json"] {
         job.sh(damage);
-        job.run("--overwrite").assert_refused(&["may have a later version"]);
+        job.run("--overwrite").assert_refused(&NAMES_KEPT);
     }
     job.sh("mv away reads/A");
     job.run("--overwrite").assert_success();
@@ -143,24 +161,30 @@ fn its_bytes_outlive_the_loss_of_their_spares_too() {
 fn the_loss_of_all_listings_brings_no_superseded_evidence_back() {
     let job = unfinished("");
     job.sh("rm -r reads/A out.state/listings");
-    job.run("--overwrite").assert_refused(&[HAS_OTHER_EVIDENCE]);
+    job.run("--overwrite").assert_refused(&GONE);
+    job.sh("sh sheet B");
+    job.run("--overwrite").assert_success();
+    job.sh("sh sheet A B");
+    pin(&job, "--reuse out.replaced-*");
     call(&job, "--cram --output out --overwrite --reuse out.replaced-*");
     assert_a_is_right(&job);
 }
 
 #[test]
-fn vouching_for_a_new_name_does_not_vouch_for_older_evidence() {
+fn no_option_vouches_for_older_evidence_under_a_new_name() {
     let job = project().args(["--reuse", "batch", "--overwrite"]);
     for options in ["--output batch", "--output out --reuse batch"] {
         job.sh(&format!("{SWAP}; sh sheet A"));
         call(&job, options);
     }
     job.sh("rm -r reads/A; mv out shipped; sed -i s/^A,A/A,X/ sheet.csv");
-    for folder in ["reads/A", "."] {
-        job.run(&format!("--assume-unchanged {folder}"))
-            .assert_refused(&["--assume-unchanged ./batch"]);
+    for folder in ["reads/A", ".", "reads/A --assume-unchanged ./batch"] {
+        job.run(&format!("--assume-unchanged {folder}")).assert_refused(&GONE);
     }
-    job.run("--assume-unchanged reads/A --assume-unchanged ./batch").assert_success();
+    set_was(&job, "X", "A");
+    refusal_to_pin(&job, "--reuse batch --reuse shipped", &[TWO_VERSIONS]);
+    pin(&job, "--reuse batch");
+    job.run("").assert_success();
 }
 
 #[test]
@@ -168,18 +192,21 @@ fn a_moved_output_counts_for_a_sample_that_it_had_from_its_predecessor() {
     let job = project().args(["--reuse", "batch", "--overwrite"]);
     job.sh("mkdir late; mv reads/A/00002* late; sh sheet A");
     call(&job, "--output batch");
-    for chore in ["mv late/* reads/A", "rm -r reads/A; sh sheet A B"] {
+    for chore in [
+        "mv late/* reads/A",
+        "rm -r reads/A; sh sheet A B; logstep pin sheet.csv --reuse out >new; mv new sheet.csv",
+    ] {
         job.sh(chore);
         job.run("").assert_success();
     }
     job.sh("mv out shipped");
-    job.run("").assert_refused(&["add that to --reuse"]);
+    job.run("").assert_refused(&["no folder of --reuse has the evidence", "of sample A"]);
     call(&job, "--output out --overwrite --reuse batch --reuse shipped");
     job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz");
 }
 
 #[test]
-fn a_folder_that_is_kept_beside_a_reused_output_counts_too() {
+fn a_folder_that_is_kept_beside_a_reused_output_is_named_too() {
     let finished = corrected().args(["--reuse", "batch"]);
     finished.run("").assert_success();
     for job in [unfinished(""), finished] {
@@ -187,10 +214,10 @@ fn a_folder_that_is_kept_beside_a_reused_output_counts_too() {
         job.run("--overwrite").assert_success();
         job.sh("sh sheet A B; ln -s out latest");
         for reuse in ["out", "out/ --serial", "latest --dry-run"] {
-            let options = format!("--cram --output new --reuse batch --reuse {reuse} 2>&1 || true");
-            let said = call(&job, &options);
-            assert!(said.contains(HAS_OTHER_EVIDENCE), "{said}");
+            let options = format!("--cram --output new --reuse batch --reuse {reuse}");
+            assert_is_refused(&job, &options, &NAMES_KEPT);
         }
+        pin(&job, "--reuse out --reuse out.replaced-*");
         call(&job, "--cram --output new --reuse out --reuse out.replaced-*");
         job.sh("cmp fresh/samples/A.cram new/samples/A.cram");
     }
@@ -205,9 +232,11 @@ fn what_a_correction_has_replaced_bars_no_reuse() {
         job.sh(&format!("{SWAP}; sh sheet A"));
         job.run("").assert_success();
         job.sh("test -d out.replaced-*; rm -r reads/A; sh sheet A B");
+        pin(&job, "--reuse out");
         call(&job, "--cram --output new --reuse ./out/");
         job.sh("cmp out/samples/A.cram new/samples/A.cram");
         job.sh("rm -r out.state reads/B; touch out.replaced-1.tgz");
+        pin(&job, "--reuse out --reuse new");
         call(&job, "--cram --output newer --reuse out --reuse new");
     }
 }
@@ -226,11 +255,12 @@ fn a_moved_output_counts_for_a_sample_that_has_lost_some_lanes() {
         }
         job.sh("mv out shipped; rm reads/A/00002*");
         for reuse in ["", "--reuse less"] {
-            let said = call(&job, &format!("--output out --overwrite {reuse} 2>&1 || true"));
-            assert!(said.contains("files that it has read are gone"), "{runs:?} {reuse}: {said}");
+            assert_is_refused(&job, &format!("--output out --overwrite {reuse}"), &LOST);
         }
+        job.sh("cp sheet.csv reads.csv");
+        pin(&job, "--reuse shipped");
         call(&job, "--output out --overwrite --reuse shipped");
-        job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz; mkdir aside; mv out out.state aside");
+        job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz; mkdir aside; mv out out.state aside; mv reads.csv sheet.csv");
         call(&job, "--output out --overwrite");
     }
 }
@@ -259,9 +289,8 @@ fn a_new_lane_does_not_hide_a_lost_one_of_a_sample_that_a_moved_output_had_reuse
         job.sh("mv out shipped; mv reads/A/00000* lost; mv late/* reads/A");
         call(&job, "--output other");
         for options in ["", "--serial", "--reuse other"] {
-            let said = call(&job, &format!("--output out --overwrite {options} 2>&1 || true"));
+            assert_is_refused(&job, &format!("--output out --overwrite {options}"), &LOST);
             assert!(!job.path("out").exists(), "the lost lane goes unnoticed");
-            assert!(said.contains("files that it has read are gone"), "{said}");
         }
         job.sh("cp lost/* reads/A");
         call(&job, "--output out --overwrite");
@@ -272,7 +301,7 @@ fn a_new_lane_does_not_hide_a_lost_one_of_a_sample_that_a_moved_output_had_reuse
 const SHELVE_A: &str = "[ ! -d dir/A ] || { mkdir -p dir/_replaced/1; mv dir/A dir/_replaced/1; }";
 
 #[test]
-fn a_folder_that_is_kept_in_a_reused_destination_counts_too() {
+fn evidence_that_a_destination_has_superseded_is_not_taken_unasked() {
     let job = project();
     job.sh("sh sheet A");
     call(&job, "--output batch");
@@ -284,23 +313,26 @@ fn a_folder_that_is_kept_in_a_reused_destination_counts_too() {
     for how in ["", "--serial"] {
         let options =
             format!("--output new --reuse batch --reuse dir/ --assume-unchanged reads {how}");
-        let said = call(&job, &format!("{options} 2>&1 || true"));
+        assert_is_refused(&job, &options, &GONE);
         assert!(!job.path("new").exists(), "the superseded evidence is taken");
-        assert!(said.contains(HAS_OTHER_EVIDENCE) && said.contains("dir/_replaced/"), "{said}");
     }
     job.sh("rm dir/_replaced/*/A/evidence/manifest.json; sh sheet A");
-    let said = call(&job, "--output new --reuse batch --reuse dir 2>&1 || true");
-    assert!(said.contains("may have a later version"), "{said}");
+    assert_is_refused(&job, "--output new --reuse batch --reuse dir", &GONE);
+    refusal_to_pin(&job, "--reuse batch --reuse dir", &[TWO_VERSIONS]);
 }
 
 #[test]
 fn what_a_correction_has_replaced_in_a_destination_bars_no_reuse() {
     let (job, own) = (project(), "--output out --deliver dir --reuse dir --overwrite");
-    for chore in ["sh sheet A", &format!("{SWAP}; {SHELVE_A}"), "rm -r reads/A && sh sheet A B"] {
+    for chore in ["sh sheet A", &format!("{SWAP}; {SHELVE_A}")] {
         job.sh(chore);
         call(&job, own);
     }
+    job.sh("rm -r reads/A && sh sheet A B");
+    pin(&job, "--reuse dir");
+    call(&job, own);
     job.sh("touch dir/_replaced/note; mkdir dir/_replaced/empty; sh sheet A B C");
+    pin(&job, "--reuse dir");
     call(&job, own);
     call(&job, "--output new --reuse dir");
     job.sh("cmp out/cohort.vcf.gz new/cohort.vcf.gz");
@@ -319,12 +351,12 @@ fn a_moved_output_counts_in_a_serial_run_too() {
         call(&job, "--output out --serial");
         job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz && rm -r out reads/A/00000*");
         for options in ["", "--overwrite"] {
-            let said = call(&job, &format!("--output out --serial {options} 2>&1 || true"));
+            assert_is_refused(&job, &format!("--output out --serial {options}"), &LOST);
             assert!(!job.path("out").exists(), "the lost lane goes unnoticed");
-            assert!(said.contains("add it to --reuse"), "{said}");
         }
+        pin(&job, "--reuse shipped");
         call(&job, "--output out --serial --reuse shipped");
-        job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz && rm -r out && mv out.state aside");
+        job.sh("cmp shipped/cohort.vcf.gz out/cohort.vcf.gz && rm -r out && mv out.state aside; sh sheet A B");
         call(&job, "--output out --serial");
     }
 }
@@ -338,15 +370,14 @@ fn an_output_from_an_older_backup_does_not_speak_for_a_later_one_that_is_kept() 
         job.run("").assert_success();
     }
     job.sh("sh sheet A C");
-    // Without the log, only dates can tell.
     for (restore, options) in [
         ("cp -r backup out", "--output new --reuse out"),
         ("cp -a backup out; rm -r out.state", "--output new --reuse out"),
         ("cp -a backup out", "--output out --overwrite"),
     ] {
         job.sh(&format!("rm -r out; {restore}"));
-        let said = call(&job, &format!("{options} 2>&1 || true"));
-        assert!(said.contains(HAS_OTHER_EVIDENCE), "{restore}: {said}");
+        assert_is_refused(&job, options, &NAMES_KEPT);
     }
+    pin(&job, "--reuse out.replaced-*");
     call(&job, "--output new --reuse out.replaced-*");
 }

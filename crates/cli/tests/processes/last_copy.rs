@@ -2,6 +2,7 @@
 
 use rustix::io::Errno;
 
+use crate::pinning::{pin, set_was};
 use crate::{
     delivery::{IN_THE_WAY, clear_the_way},
     harness::{
@@ -69,8 +70,10 @@ fn what_is_kept_can_be_reused_and_stays_though_the_output_has_it_again() {
     let job = project().args(["--cram", "--overwrite"]);
     job.run("").assert_success();
     job.sh("cp -r out before; rm -r reads; sh sheet C");
+    pin(&job, "--reuse out");
     job.run("").assert_success();
     job.sh("sh sheet A B C");
+    pin(&job, "--reuse out.replaced-*");
     job.run(&format!("--reuse {}", kept(&job))).assert_success();
     job.sh("diff -r -x provenance.json -x checksums.tsv before out");
     assert_says(&call(&job, "--cram --output out"), &["may have the last copy of a sample"]);
@@ -187,6 +190,9 @@ fn delivered_crams_outlive_a_swap_of_their_names() {
     call(&job, "--cram --deliver dir --output batch");
     call(&job, "--reuse batch --output release");
     job.sh("cp -r dir before; rm -r reads batch* before/C; sh sheet A=B B=A");
+    set_was(&job, "A", "B");
+    set_was(&job, "B", "A");
+    pin(&job, "--reuse release");
     clear_the_way(&job, "--reuse release --deliver dir --overwrite", &["A", "B"]);
     job.run("--reuse release --deliver dir --overwrite").assert_success();
     job.sh("diff -r before moved");
@@ -238,6 +244,7 @@ fn a_saved_sample_of_an_unfinished_job_is_kept_when_its_row_is_dropped() {
     assert_says(&said, &["another kind of job"]);
     assert_says(&call(&job, "--cram --output out --overwrite"), &["the CRAM file of A"]);
     job.sh("logstep verify out.replaced-* && sh sheet A B C");
+    pin(&job, "--reuse out.replaced-*");
     job.run(&format!("--overwrite --reuse {}", kept(&job))).assert_success();
     job.sh("diff -r -x evidence -x checksums.tsv fresh out");
 }
@@ -257,6 +264,7 @@ fn a_discarded_cram_of_several_waves_is_kept_in_pieces() {
     job.run("--overwrite").assert_success();
     job.sh("cat out.replaced-*/samples/P0001.cram/* | cmp - fresh/samples/P0001.cram");
     job.sh("cp samples.csv sheet.csv");
+    pin(&job, "--reuse out.replaced-*");
     call(&job, "--cram --output again --reuse out.replaced-*");
     job.sh("cmp again/samples/P0001.cram fresh/samples/P0001.cram");
 }
@@ -338,6 +346,7 @@ fn a_second_patient_is_withdrawn_in_place_once_the_state_folder_has_been_deleted
     let job = project().args(["--cram"]);
     job.run("").assert_success();
     job.sh("cp -r out before; rm -r reads out.state; sh sheet A B");
+    pin(&job, "--reuse out");
     for options in ["", "--overwrite --state elsewhere"] {
         job.run(options).assert_refused(&["is not this job's output"]);
     }
@@ -354,6 +363,7 @@ fn such_an_output_comes_into_view_though_its_replacement_is_killed_and_replaced(
     let job = project().args(["--cram", "--overwrite"]);
     job.run("").assert_success();
     job.sh("cp -r out before; rm -r reads out.state; sh sheet A B");
+    pin(&job, "--reuse out");
     let first_move = Calls::first("rename", "*.replaced/*");
     assert!(!job.start_faulty(first_move, Fault::Kill, "").wait().status.success());
     assert_says(&call(&job, "--cram --gvcf --overwrite --output out"), &["is kept from"]);

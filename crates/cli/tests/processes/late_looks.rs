@@ -630,16 +630,12 @@ fn hosts_that_take_the_lanes_for_gone_do_not_keep_an_overwrite_from_an_edited_on
     let run = |blind| start(&job, 3, (blind, "data/runs"), "--overwrite");
     run(&[0, 1]).into_iter().for_each(|host| host.wait().assert_refused(&["mount"]));
     finish_without(&job, run(&[0]), &[0]);
-    // Once they are gone for all, the output stands by the user's word.
+    // Once they are gone for all, the output stands only for a sheet that names its evidence.
     run(&[0, 1, 2])
         .into_iter()
         .for_each(|host| host.wait().assert_refused(&["--assume-unchanged"]));
-    job.finish(start(
-        &job,
-        3,
-        (&[0, 1, 2], "data/runs"),
-        "--overwrite --assume-unchanged data/runs",
-    ));
+    job.sh("cp out/samples.csv data");
+    job.finish(run(&[0, 1, 2]));
 }
 
 #[test]

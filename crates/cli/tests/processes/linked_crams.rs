@@ -10,7 +10,7 @@ fn reusing() -> Job {
     job.sh(&format!(
         "logstep simulate --output . --patients 1 --genome-size 400k --depth 30 && logstep index ref.fa &&
          {CALL} --serial --output old && test $(stat -c %s old/samples/P0001.cram) -gt 1048576 &&
-         touch -d yesterday old/samples/* && rm -r reads"
+         touch -d yesterday old/samples/* && rm -r reads && cp old/samples.csv ."
     ));
     job
 }

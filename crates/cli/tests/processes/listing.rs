@@ -93,9 +93,9 @@ fn saved_work_stands_if_all_its_files_are_archived_but_not_if_only_some_are() {
     job.finish(job.start_hosts(&[1, 1], ""));
     assert_eq!(job.reported("tasks_run"), 1.0);
     job.sh("rm -r data/reads/P0002");
-    let exit = job.run("");
-    assert!(exit.stderr.contains("is gone or offline"), "{}", exit.stderr);
-    exit.assert_success();
+    job.run("").assert_refused(&crate::pinning::GONE);
+    job.sh("cp out/samples.csv data");
+    job.run("").assert_success();
 }
 
 #[test]

@@ -61,6 +61,7 @@ mod old_bugs;
 mod ordinary_use;
 mod outside_faults;
 mod overwrite;
+mod pinning;
 mod places;
 mod promises;
 mod publishing;

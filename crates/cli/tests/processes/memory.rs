@@ -14,17 +14,12 @@ const LIMIT: usize = BUDGET + 48 * MIB;
 /// mapped code and shared files too, so it is a little stricter than the promise.
 #[track_caller]
 pub fn assert_fits(job: &Job, options: &str) {
-    assert_fits_in(BUDGET, job, options);
-}
-
-#[track_caller]
-fn assert_fits_in(budget: usize, job: &Job, options: &str) {
     let measured = ["time", "--format=%M", "--output=peak", "setpriv", "--pdeathsig=KILL"];
-    job.finish([job.start_under(&measured, &format!("--memory {budget} {options}"))]);
+    job.finish([job.start_under(&measured, &format!("--memory {BUDGET} {options}"))]);
     let peak = job.sh("cat peak").trim().parse::<usize>().unwrap() << 10;
     let finding = format!("with {options}, a process held {} MiB", peak / MIB);
     println!("{finding}");
-    assert!(peak <= LIMIT - BUDGET + budget, "{finding}");
+    assert!(peak <= LIMIT, "{finding}");
     // Otherwise the nodes were not measured.
     assert!(peak as f64 >= job.reported("peak_node_memory_bytes") * 0.9, "{finding}");
 }
@@ -531,9 +526,10 @@ fn a_sample_of_very_many_lanes() {
     job.set("--samples", "sheet.csv");
     assert_fits(&job, "--nodes 1 --threads 2");
 
-    // To compare them with evidence takes more.
+    // To compare them with evidence takes no more, and nor does its id.
     job.sh("mv out old; rm -r out.state");
-    let options = "--nodes 1 --threads 2 --reuse old";
-    job.run(&format!("{options} --memory {BUDGET}")).assert_refused(&["at least --memory 238MiB"]);
-    assert_fits_in(238 * MIB, &job, options);
+    assert_fits(&job, "--nodes 1 --threads 2 --reuse old");
+    assert_eq!(job.reported("total_tasks"), 1.0);
+    job.sh("rm -r out out.state; cp old/samples.csv sheet.csv");
+    assert_fits(&job, "--nodes 1 --threads 2 --reuse old");
 }

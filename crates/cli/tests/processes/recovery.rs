@@ -6,6 +6,7 @@ use crate::{
         file_faults::{Calls, Fault},
     },
     last_copy::{CALL, MEND_C, SPOIL_C, call, project},
+    pinning::{GONE, pin},
 };
 
 const SAME_AS_BEFORE: &str = "diff -r -x evidence -x checksums.tsv before out";
@@ -20,7 +21,7 @@ fn failure(job: &Job, options: &str) -> String {
 fn a_backup_mends_a_cram_that_is_lost_or_damaged() {
     let job = project();
     call(&job, "--output out --cram");
-    job.sh("cp -a out before; rm -r reads");
+    job.sh("cp -a out before; rm -r reads; cp out/samples.csv sheet.csv");
     for harm in ["rm A.cram", "printf x | dd of=A.cram bs=1 seek=2000 conv=notrunc; rm ../qc.tsv"] {
         job.sh(&format!("cd out/samples; cp A.cram own; mv own A.cram; {harm}"));
         call(&job, "--output other --cram --reuse out --reuse before");
@@ -35,9 +36,9 @@ fn crams_that_have_been_archived_do_not_stop_a_withdrawal() {
     let job = project();
     call(&job, "--output out --cram");
     job.sh("rm -r reads out/samples/[BC].cram*; sh sheet A C");
-    assert!(failure(&job, "--output out --overwrite").contains("would delete its CRAM"));
-    job.sh("rm out/samples/A.cram");
-    call(&job, "--output out --overwrite");
+    pin(&job, "--reuse out");
+    assert!(call(&job, "--output out --overwrite").contains("the CRAM file of A,"));
+    job.sh("test -s out.replaced-*/samples/A.cram");
     assert_eq!(job.sh("cut -f1 out/qc.tsv"), "sample\nA\nC\n");
 }
 
@@ -49,7 +50,10 @@ fn a_jobs_own_delivery_stands_for_saved_work_that_is_lost() {
     failure(&job, options);
     job.sh(&format!("{MEND_C}; rm -r reads/A out.state/out"));
     // The first launch finds the loss.
-    job.sh(&format!("{CALL} {options} || {CALL} {options} --overwrite"));
+    assert!(failure(&job, options).contains("saved work is damaged"));
+    assert!(failure(&job, options).contains(GONE[1]));
+    pin(&job, "--reuse dir --only-gone");
+    call(&job, &format!("{options} --overwrite"));
     job.sh(SAME_AS_BEFORE);
 }
 
@@ -60,6 +64,7 @@ fn an_overwrite_does_without_the_old_output_once_its_samples_are_saved() {
     job.sh("sh sheet A B");
     call(&job, options);
     job.sh(&format!("rm -r reads/[AB]; sh sheet A B C; {SPOIL_C}"));
+    pin(&job, "--reuse out");
     failure(&job, options);
     job.sh(&format!("{MEND_C}; rm -r out"));
     call(&job, options);
@@ -67,15 +72,13 @@ fn an_overwrite_does_without_the_old_output_once_its_samples_are_saved() {
 }
 
 #[test]
-fn after_a_move_the_refusal_says_how_to_find_a_batch_whose_sheet_lay_elsewhere() {
+fn after_a_move_a_batch_whose_sheet_lay_elsewhere_is_pinned_by_its_names() {
     let job = project();
-    job.sh(&format!(
-        "set -e; mkdir -p old/batch; mv reads sheet.csv old/batch
+    job.sh("set -e; mkdir -p old/batch; mv reads sheet.csv old/batch
          logstep call --reference ref.fa --samples old/batch/sheet.csv --output before
-         rm -r old/batch/reads; sed s,reads/,batch/reads/,g old/batch/sheet.csv >sheet.csv; mv old new
-         {CALL} --output out --reuse before 2>&1 | grep 'the absolute paths that its files had'
-         sed -i \"s,batch/,$(pwd -P)/old/batch/,g\" sheet.csv"
-    ));
+         rm -r old/batch/reads; sed s,reads/,batch/reads/,g old/batch/sheet.csv >sheet.csv; mv old new");
+    assert!(failure(&job, "--output out --reuse before").contains(GONE[1]));
+    pin(&job, "--reuse before");
     call(&job, "--output out --reuse before");
     job.sh("cmp before/cohort.vcf.gz out/cohort.vcf.gz");
 }
@@ -102,7 +105,10 @@ fn a_delivered_folder_that_has_lost_its_manifest_is_not_passed_over() {
     job.sh("rm -r reads dir/A/evidence/manifest.json dir/B/*");
     let options = "--output out --reuse batch --reuse dir";
     assert!(failure(&job, options).contains("dir/A has lost evidence/manifest.json"));
+    let said = job.sh("! logstep pin sheet.csv --reuse batch --reuse dir 2>&1");
+    assert!(said.contains("dir/A has lost evidence/manifest.json"), "{said}");
     job.sh("mv dir/A elsewhere");
+    pin(&job, "--reuse batch --reuse dir");
     call(&job, options);
 }
 

@@ -7,6 +7,7 @@ use crate::harness::{
     file_faults::{Calls, Fault},
     machine, wait_until,
 };
+use crate::pinning::GONE;
 
 /// A finished campaign of two patients. A third's reads lie beside theirs.
 pub fn finished_campaign() -> Option<Job> {
@@ -55,10 +56,12 @@ fn nor_does_it_if_it_is_the_only_host_or_comes_just_after_an_earlier_rerun() {
     let [first, second] = [0, 1].map(|it| format!("{hosts} --host-index {it} --start-wait 5s"));
     start_without(&job, "other", &first).wait().assert_success();
     job.sh("cp reads/P0003/* reads/P0001");
-    for options in [&second, "", "--overwrite", "--dry-run", "--overwrite --gvcf"] {
+    for options in [&second, "", "--overwrite", "--dry-run"] {
         start_without(&job, "reads", options).wait().assert_refused(&["has another mount at"]);
     }
-    start_without(&job, "reads", "--assume-unchanged reads").wait().assert_success();
+    for options in ["--overwrite --gvcf", "--assume-unchanged reads"] {
+        start_without(&job, "reads", options).wait().assert_refused(&GONE);
+    }
 }
 
 #[test]
@@ -75,9 +78,9 @@ fn nor_does_it_resume_a_job_whose_saved_lanes_it_takes_for_archived() {
 }
 
 #[test]
-fn hosts_that_find_the_reads_archived_or_unchanged_speak_for_those_without_the_mount() {
+fn hosts_that_find_the_reads_pinned_or_unchanged_speak_for_those_without_the_mount() {
     let Some(job) = finished_campaign() else { return };
-    for chore in ["true", "rm -r reads/*"] {
+    for chore in ["true", "cp out/samples.csv .; rm -r reads/*"] {
         for options in ["--start-wait 10m", "--start-wait 10m --overwrite"] {
             job.sh(&format!("{chore} || true; rm -rf out.state/reruns"));
             let options = format!("{} {options} --host-index", Job::loopback_hosts(3));
@@ -102,7 +105,6 @@ fn hosts_that_find_the_reads_archived_or_unchanged_speak_for_those_without_the_m
 #[test]
 fn so_they_do_after_one_without_the_mount_was_started_alone_and_killed() {
     let Some(job) = finished_campaign() else { return };
-    job.sh("rm -r reads/*");
     let hosts = Job::loopback_hosts(2);
     let verdicts = || job.sh("ls out.state/reruns/*/*/verdict 2>/dev/null || true").lines().count();
     let start = |index: usize, hidden| {
@@ -125,9 +127,12 @@ fn a_dry_run_gives_the_verdict_of_the_real_one() {
     job.sh("logstep simulate --output . --patients 3 --genome-size 20k --depth 5 && logstep index ref.fa &&
             cp reads/P0003/00000_R1.fq.gz . && truncate -s -100 reads/P0003/00000_R1.fq.gz");
     job.run("--keep-going").assert_code(1);
-    for (change, code) in
-        [("mv 00000_R1.fq.gz reads/P0003 && rm -r reads/P0001", 0), ("true", 0), ("rm -r out", 1)]
-    {
+    for (change, code) in [
+        ("mv 00000_R1.fq.gz reads/P0003 && rm -r reads/P0001", 0),
+        ("true", 1),
+        ("cp out/samples.csv .", 0),
+        ("rm -r out", 1),
+    ] {
         job.sh(change);
         job.run("--dry-run").assert_code(code);
         job.run("").assert_code(code);
@@ -157,11 +162,18 @@ fn a_failed_automount_does_not_pass_for_archived_reads() {
     job.reset();
     run("autofs nfs", "").assert_success();
     job.sh("rm -r reads/*");
-    for options in ["", "--overwrite --gvcf"] {
-        run("autofs", options).assert_refused(&["has another mount at", "reads"]);
+    run("autofs", "").assert_refused(&["has another mount at", "reads"]);
+    for (kinds, options) in [
+        ("autofs", "--overwrite --gvcf"),
+        ("autofs", "--assume-unchanged reads"),
+        ("autofs nfs", ""),
+    ] {
+        run(kinds, options).assert_refused(&GONE);
     }
-    run("autofs", "--assume-unchanged reads").assert_success();
-    run("autofs nfs", "").assert_success();
+    job.sh("cp out/samples.csv .");
+    for kinds in ["autofs", "autofs nfs"] {
+        run(kinds, "").assert_success();
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use crate::harness::{
     file_faults::{Calls, Fault},
     machine, wait_until,
 };
+use crate::pinning::{GONE, LOST, TWO_VERSIONS};
 
 const CALL: &str = "logstep call --reference sim/ref.fa --quiet";
 
@@ -26,6 +27,14 @@ fn cohort() -> Job {
     job
 }
 
+/// Puts a pinned sheet in the place of `sim/sheet.csv`.
+#[track_caller]
+fn pin(job: &Job, options: &str) {
+    job.sh(&format!(
+        "logstep pin sim/sheet.csv {options} >sim/pinned && mv sim/pinned sim/sheet.csv"
+    ));
+}
+
 fn run_serially(job: &Job, patients: &str, output: &str, options: &str) {
     job.sh(&format!(
         "sh sheet {patients} && {CALL} --samples sim/sheet.csv --serial --output {output} {options}"
@@ -39,6 +48,7 @@ fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
     run_serially(&job, "3", "second", "");
     run_serially(&job, "4 3 1", "scratch", "--gvcf");
     job.sh("rm -r sim/reads/P0001 sim/reads/P0002 sim/reads/P0003/00001*");
+    pin(&job, "--reuse first --reuse second");
     let job = job.args("--reuse first --reuse second --gvcf".split(' '));
     let same = "diff -r -x evidence -x checksums.tsv scratch out && ! grep -r P0002 out/evidence";
 
@@ -53,7 +63,7 @@ fn two_campaigns_merge_with_one_patient_added_and_one_withdrawn() {
 
     // The new output stands on its own, even once the whole project has moved.
     job.sh("rm -r first second sim/reads && mv sim moved && ln -s moved sim");
-    run_serially(&job, "4 3 1", "again", "--gvcf --reuse out");
+    job.sh(&format!("{CALL} --samples out/samples.csv --serial --output again --gvcf --reuse out"));
     job.sh("diff -r -x evidence -x checksums.tsv scratch again");
 }
 
@@ -87,6 +97,7 @@ fn a_sample_whose_files_have_changed_is_aligned_again() {
     job.sh("mv late/* sim/reads/P0001 && cd sim/reads && cp P0004/00000* P0002");
     run_serially(&job, "1 2 3", "scratch", "--cram");
     job.sh("rm -r sim/reads/P0003");
+    pin(&job, "--reuse old --only-gone");
     let job = job.args(["--reuse", "old", "--cram"]);
     job.run("--nodes 2").assert_success();
     job.sh("diff -r -x evidence -x checksums.tsv scratch out");
@@ -105,8 +116,13 @@ fn evidence_that_covers_the_targets_gives_what_their_reads_would() {
     run_serially(&job, "2", "wide", wide);
     run_serially(&job, "1 2", "scratch", narrow);
     job.sh("rm -r sim/reads");
+    pin(&job, "--reuse genome --reuse wide");
     job.run(&format!("--nodes 2 {narrow} --reuse genome --reuse wide")).assert_success();
     job.sh("diff -r -x evidence -x checksums.tsv scratch out");
+    // Narrower evidence has another id, and still answers to the one that it was made from.
+    job.sh(&format!("{CALL} --samples sim/sheet.csv --serial --output again {narrow} --reuse out"));
+    job.run(&format!("{narrow} --overwrite")).assert_success();
+    assert_eq!(job.count("epoch"), 1);
     assert_eq!(job.sh("find genome out -name '*.evidence' -size +10k | cut -d/ -f1"), "genome\n");
 
     job.reset();
@@ -114,18 +130,20 @@ fn evidence_that_covers_the_targets_gives_what_their_reads_would() {
         .assert_refused(&["--reuse scratch", "does not cover"]);
     job.run("--reuse wide").assert_refused(&["--targets was", "is now none"]);
 
-    // The rest of the genome would be lost with the old output.
-    job.sh("sh sheet 1");
+    // The rest of the genome is kept with the old output.
+    job.sh("cp genome/samples.csv sim/sheet.csv");
     job.run("--nodes 1 --reuse genome").assert_success();
-    job.run(&format!("--overwrite {narrow}")).assert_refused(&["are gone", "beyond these targets"]);
+    job.run(&format!("--overwrite {narrow}")).assert_success();
+    job.sh("diff -r -x provenance.json genome/evidence out.replaced-*/evidence");
 }
 
 #[test]
 fn the_provenance_names_the_reads_of_a_sample_however_often_it_is_reused() {
     let job = cohort();
     run_serially(&job, "2", "old", "--task-size 16KiB");
-    job.sh("mv sim/reads/P0002 kept");
-    run_serially(&job, "3 2", "newer", "--task-size 16KiB --reuse old");
+    job.sh("mv sim/reads/P0002 kept; sh sheet 3 2");
+    pin(&job, "--reuse old");
+    keep_output_as(&job, "newer", "--task-size 16KiB --reuse old");
     job.run("--nodes 2 --task-size 16KiB --reuse newer").assert_success();
     let provenance: serde_json::Value =
         serde_json::from_str(&job.sh("cat out/evidence/provenance.json")).unwrap();
@@ -177,7 +195,7 @@ fn evidence_that_reaches_past_the_genome_is_refused() {
     let [mut forged, short] = manifests;
     forged["made_with"] = short["made_with"].clone();
     job.write("long/evidence/manifest.json", forged.to_string());
-    job.sh("rm -r sim/reads");
+    job.sh("rm -r sim/reads; cp long/samples.csv sim");
     let exit = job.run("--reuse long --serial");
     assert!(!exit.stderr.contains("panicked"), "{}", exit.stderr);
     exit.assert_refused(&["P0001", "past the genome's end"]);
@@ -202,21 +220,21 @@ fn no_file_that_is_there_is_ignored_whatever_else_is_gone() {
     let job = sample_that_comes_in_parts();
     job.sh("sh deliver 0 1");
     keep_output_as(&job, "old", "");
-    let neither = "neither is the whole sample";
     for (change, refusal) in [
-        ("rm s/*; sh deliver 2", neither),
+        ("rm s/*; sh deliver 2", LOST[0]),
         ("sh deliver 2 3; rm s/00003_R2*", "00003_R1.fq.gz has no mate"),
-        ("rm s/00000_R1*; cp sim/reads/P0002/00001_* s", neither),
+        ("rm s/00000_R1*; cp sim/reads/P0002/00001_* s", "00000_R2.fq.gz has no mate"),
         ("rm s/*; ln -s 00000_R1.fq.gz s/00000_R1.fq.gz", "symbolic links"),
     ] {
         job.sh(&format!("rm -r s; sh deliver 0 1; {change}"));
         job.run("--serial --reuse old").assert_refused(&[refusal]);
+        job.sh("! logstep pin sim/sheet.csv --reuse old");
     }
     job.sh("rm -r s; sh deliver 0 1; rm s/00000_R1* s/00001_R2*");
+    job.run("--serial --reuse old").assert_refused(&GONE);
+    pin(&job, "--reuse old");
     job.run("--serial --reuse old").assert_success();
-    // The manifest has the checksums of all the evidence. Only the files' new change times are added to that.
-    job.sh("logstep verify out && diff -r -x evidence -x checksums.tsv old out &&
-            diff -I '\"contents_' old/evidence/manifest.json out/evidence/manifest.json");
+    job.sh("logstep verify out && diff -r -x provenance.json -x checksums.tsv old out");
 }
 
 #[test]
@@ -231,7 +249,7 @@ fn a_new_run_whose_files_have_the_old_names_does_not_pass_for_the_whole_sample()
     keep_output_as(&job, "old", "");
     deliver(1);
     job.sh("mv run0 away");
-    job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
+    job.run("--serial --reuse old").assert_refused(&LOST);
     job.sh("mv away run0; touch run0/*");
     job.run("--serial --reuse old").assert_success();
 }
@@ -289,7 +307,7 @@ fn a_new_file_of_one_row_does_not_pass_for_a_lost_one_of_another() {
     keep_output_as(&job, "old", "");
     deliver("00001_R2", "b/fastq/L2");
     job.sh("mv a/fastq/L2.fq.gz away");
-    job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
+    job.run("--serial --reuse old").assert_refused(&LOST);
     job.sh("mv away a/fastq/L2.fq.gz");
     // Nor does a file seem lost because its row is spelt in another way.
     let respelt = rows.concat().replace("../a/", &format!("{}/./", job.path("a").display()));
@@ -298,18 +316,28 @@ fn a_new_file_of_one_row_does_not_pass_for_a_lost_one_of_another() {
 }
 
 #[test]
-fn of_two_outputs_the_one_with_all_of_the_sample_is_taken_or_else_neither() {
+fn of_two_outputs_only_the_one_with_the_sheets_id_is_taken() {
     let job = sample_that_comes_in_parts();
     for (name, lanes) in [("first", "0"), ("topped", "0 1"), ("other", "2")] {
         job.sh(&format!("sh deliver {lanes}"));
         keep_output_as(&job, name, "");
         job.sh("rm -r s");
     }
-    job.run("--serial --reuse first --reuse other").assert_refused(&["first", "other"]);
-    let run = job.run("--serial --reuse first --reuse topped");
-    run.assert_success();
-    assert!(run.stderr.contains("taken from") && run.stderr.contains("first"), "{}", run.stderr);
-    job.sh("diff -r -x provenance.json -x checksums.tsv topped out");
+    for second in ["other", "topped"] {
+        job.run(&format!("--serial --reuse first --reuse {second}")).assert_refused(&GONE);
+        let said =
+            job.sh(&format!("! logstep pin sim/sheet.csv --reuse first --reuse {second} 2>&1"));
+        assert!([TWO_VERSIONS, "in first", second].iter().all(|it| said.contains(it)), "{said}");
+    }
+    // With its reads there, a correction needs no pin. But a top-up that is gone is missed.
+    job.sh("sh deliver 0");
+    job.run("--serial --reuse first --reuse topped").assert_refused(&LOST);
+    keep_output_as(&job, "corrected", "--reuse other --reuse first");
+    for meant in ["first", "topped", "other"] {
+        job.sh(&format!("rm -rf out; cp {meant}/samples.csv sim/sheet.csv"));
+        job.run("--serial --reuse first --reuse topped --reuse other").assert_success();
+        job.sh(&format!("diff -r -x provenance.json -x checksums.tsv {meant} out"));
+    }
 }
 
 #[test]
@@ -326,7 +354,7 @@ fn a_cram_is_not_copied_once_its_lanes_have_swapped_names() {
     keep_output_as(&job, "scratch", "--cram");
     keep_output_as(&job, "new", "--cram --reuse old");
     job.sh("diff -r -x provenance.json -x checksums.tsv scratch new && rm s/00000*");
-    job.run("--serial --cram --reuse old").assert_refused(&["has no CRAM file", "are gone"]);
+    job.run("--serial --cram --reuse old").assert_refused(&GONE);
 }
 
 #[test]
@@ -336,12 +364,15 @@ fn a_finished_job_needs_nothing_of_the_output_that_it_reused_and_still_notices_c
     job.sh("sh sheet 1 2");
     let job = job.args(["--reuse", "old", "--cram"]);
     job.run("--nodes 1").assert_success();
-    job.sh("rm -r old sim/reads/P0001");
+    job.sh("rm -r old");
+    job.run("--nodes 1").assert_success();
+    job.sh("mv sim/reads/P0001 away");
+    pin(&job, "--reuse out");
     job.run("--nodes 1").assert_success();
     job.run("--nodes 1 --overwrite").assert_success();
     job.sh("sh sheet 2");
     job.run("--nodes 1").assert_refused(&["list of samples"]);
-    job.sh("sh sheet 1 2 && touch sim/reads/P0002/00000_R1*");
+    job.sh("mv away sim/reads/P0001 && sh sheet 1 2 && touch sim/reads/P0002/00000_R1*");
     job.run("--nodes 1").assert_success();
     job.sh("printf x | dd of=$(ls sim/reads/P0002/00000_R1*) bs=1 seek=5 conv=notrunc");
     job.run("--nodes 1").assert_refused(&["sample P0002 has changed"]);
@@ -357,7 +388,7 @@ fn a_new_file_with_the_name_size_and_date_of_a_lost_one_is_not_ignored() {
          mkdir run1 run2 && gzip -dc reads/*/*_R1.fq.gz >run1/L1.fq && {call} --serial --output old &&
          sed '2~4y/ACGT/CGTA/' run1/L1.fq >run2/L1.fq && touch -r run1/L1.fq run2/L1.fq && mv run1 away"
     ));
-    job.run("--serial --reuse old").assert_refused(&["new or changed files"]);
+    job.run("--serial --reuse old").assert_refused(&LOST);
     // In the old one's very place, it is aligned.
     job.sh("mv run2 run1");
     let said = job.sh(&format!("{call} --serial --reuse old --output changed 2>&1"));
@@ -381,7 +412,7 @@ fn other_rows_do_not_hide_that_a_pattern_has_lost_files() {
     job.sh("mv a/00000_R1.fq.gz away");
     for runs in [&["a", "b", "c"][..], &["a", "c"], &["a"]] {
         name_runs(runs);
-        job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
+        job.run("--serial --reuse old").assert_refused(&LOST);
     }
     // A file that has changed is not lost, and nor is one whose row has gone.
     job.sh("cp away a/00000_R1.fq.gz; rm -r b");
@@ -405,7 +436,7 @@ fn other_rows_do_not_hide_a_loss_from_a_pattern_that_was_respelt_at_the_last_reu
     keep_output_as(&job, "scratch", "");
     job.sh("diff -r -x provenance.json old/evidence scratch/evidence && rm moved/00000_R1.fq.gz");
     name_runs(&["moved", "b"]);
-    job.run("--serial --reuse old").assert_refused(&["neither is the whole sample"]);
+    job.run("--serial --reuse old").assert_refused(&LOST);
 }
 
 #[test]
@@ -428,7 +459,7 @@ fn no_spelling_of_its_folder_hides_that_a_pattern_has_lost_files() {
             name(&[spelling, "../b/*.fq.gz"]);
             for old in 0..spellings.len() {
                 let run = job.run(&format!("--serial --reuse old{old}"));
-                run.assert_refused(&["neither is the whole sample"]);
+                run.assert_refused(&LOST);
             }
         }
     };

@@ -1,6 +1,9 @@
 //! An edit of the sheet costs the samples that it changes, and the output is that of a run from scratch.
 
-use crate::harness::Job;
+use crate::{
+    harness::Job,
+    pinning::{GONE, LOST, pin},
+};
 
 const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv";
 
@@ -158,11 +161,12 @@ fn overwrite_needs_no_reads_of_a_finished_sample_and_resumes_like_any_job() {
     let job = &campaign.job;
     job.sh(&format!(
         "cp samples.csv sheet.csv; {CALL} --cram --serial --output fresh; rm -r reads/P0003
-            cp reads/P0008/00000_R2.fq.gz whole; truncate -s -8 reads/P0008/00000_R2.fq.gz"
+            cp -p reads/P0008/00000_R2.fq.gz whole; truncate -s -8 reads/P0008/00000_R2.fq.gz"
     ));
-    job.run("--threads 1 --overwrite --keep-going")
-        .assert_refused(&["truncated", "P0003 are gone"]);
-    job.sh("logstep verify out && cp whole reads/P0008/00000_R2.fq.gz");
+    job.run("--threads 1 --overwrite --keep-going").assert_refused(&GONE);
+    pin(job, "--reuse out");
+    job.run("--threads 1 --overwrite --keep-going").assert_refused(&["truncated"]);
+    job.sh("logstep verify out && cp -p whole reads/P0008/00000_R2.fq.gz");
     job.run("--nodes 2 --overwrite").assert_success();
     assert_eq!(campaign.tasks_run(), 1);
     job.sh("diff -r -x evidence -x checksums.tsv fresh out");
@@ -224,24 +228,27 @@ fn overwrite_deletes_nothing_that_is_all_that_is_left_of_some_reads() {
     job.run("--nodes 1 --cram").assert_success();
     job.sh("cp out/samples/s1.cram whole.cram; mkdir purged; mv reads/P0001/00000_* purged");
     write_sheet("*", &[2, 3]);
-    let refusal = ["2 files of sample s1 are gone", "--overwrite would delete"];
     for options in ["--cram", "--cram --serial", "--cram --keep-duplicates", ""] {
-        job.run(&format!("--overwrite {options}")).assert_refused(&refusal);
+        job.run(&format!("--overwrite {options}")).assert_refused(&LOST);
     }
     // A lane that comes after the purge is not the whole sample either.
     job.sh("for m in R1 R2; do cp reads/P0008/00000_$m.fq.gz reads/P0001/late_$m.fq.gz; done");
-    job.run("--overwrite --cram").assert_refused(&["neither is the whole sample"]);
+    job.run("--overwrite --cram").assert_refused(&LOST);
     job.sh("rm reads/P0001/late_*");
 
     // These are the two ways out that the refusal names.
-    job.run(&format!("--overwrite --cram --reuse {}", job.output().display())).assert_success();
+    pin(job, "--reuse out");
+    job.run("--overwrite --cram").assert_success();
     job.sh("cmp whole.cram out/samples/s1.cram && test -e out/samples/s3.cram");
     write_sheet("0*", &[2, 3]);
     campaign.finish("--overwrite --cram");
 
     job.sh("rm -r reads/P0002");
-    job.run("--overwrite").assert_refused(&["sample s2 are gone", "Give --cram"]);
-    job.sh("logstep verify out");
+    job.run("--overwrite").assert_refused(&GONE);
+    job.sh("logstep verify out && cp out/samples/s2.cram .");
+    pin(job, "--reuse out");
+    job.run("--overwrite").assert_success();
+    job.sh("for it in out.replaced-*; do cmp s2.cram $it/samples/s2.cram && exit; done");
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn a_campaign_keeps_the_samples_whose_reads_are_gone() {
         damage_all(&job, "listings manifests", damage);
         job.sh(&format!("{MEND_C}; rm -r reads/A reads/B"));
         job.run("").assert_success();
-        job.sh("diff -r -x evidence -x checksums.tsv fresh out");
+        job.sh("diff -r -x evidence -x checksums.tsv fresh out && cp out/samples.csv sheet.csv");
         damage_all(&job, "listings manifests", damage);
         job.run("").assert_success();
     });

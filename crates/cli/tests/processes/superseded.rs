@@ -10,6 +10,7 @@ use crate::{
         wait_until,
     },
     last_copy::{MEND_C, SPOIL_C, SWAP, call, project},
+    pinning::{GONE, LOST, TWO_VERSIONS, pin, refusal_to_pin, set_was},
 };
 
 /// Has a `batch` in which A and B are mixed up, and the right answer in `fresh`.
@@ -37,14 +38,17 @@ fn assert_is_right(job: &Job) {
 }
 
 #[test]
-fn a_correction_whose_rows_are_spelt_otherwise_is_a_rival_too() {
+fn a_correction_whose_rows_are_spelt_otherwise_is_a_second_version_too() {
     let job = corrected();
     job.sh("sed -i s,/A/,/A/0,g sheet.csv");
     call(&job, "--cram --output fix --deliver dir");
     job.sh("rm -r reads/A; sh sheet A");
-    job.run("--reuse batch --reuse fix")
-        .assert_refused(&["have evidence from different files", "the rows that it had"]);
+    job.run("--reuse batch --reuse fix").assert_refused(&GONE);
+    refusal_to_pin(&job, "--reuse batch --reuse fix", &[TWO_VERSIONS]);
+    pin(&job, "--reuse batch");
     job.run("--reuse batch --deliver dir --overwrite").assert_refused(&["dir/A", IN_THE_WAY]);
+    job.sh("sh sheet A");
+    pin(&job, "--reuse fresh --reuse fix");
     job.run("--reuse fresh --reuse fix").assert_success();
 }
 
@@ -63,8 +67,7 @@ fn a_saved_sample_is_not_given_up_for_a_new_name() {
     job.sh(&format!("{SWAP}; {SPOIL_C}"));
     job.run("").assert_refused(&["truncated"]);
     job.sh("rm -r reads/A; sh sheet D=A B");
-    job.run("--overwrite --assume-unchanged reads/A")
-        .assert_refused(&["names and options that it had"]);
+    job.run("--overwrite --assume-unchanged reads/A").assert_refused(&GONE);
 }
 
 #[test]
@@ -72,7 +75,7 @@ fn a_repair_keeps_what_is_left_of_a_sample_whose_reads_are_gone() {
     let job = unfinished("");
     job.sh("rm -r reads/A; find out.state/runs -name '*.pack' -exec sh -c 'printf damage 1<>$0' {} ';'");
     job.run("").assert_refused(&["What is left of it is now in"]);
-    job.run("--overwrite").assert_refused(&["add that to --reuse"]);
+    job.run("--overwrite").assert_refused(&[GONE[0], "may be kept in"]);
     job.sh(
         "for it in out.replaced-*; do cmp fresh/samples/A.cram $it/samples/A.cram && exit; done",
     );
@@ -90,7 +93,8 @@ fn a_delivery_that_was_removed_does_not_count_as_a_copy() {
 fn a_saved_sample_that_is_partly_purged_is_taken_from_its_delivered_folder() {
     let job = unfinished("--deliver dir");
     job.sh("rm reads/A/00000*");
-    job.run("--deliver dir --overwrite").assert_code(1);
+    job.run("--deliver dir --overwrite").assert_refused(&LOST);
+    pin(&job, "--reuse dir/A");
     job.run("--deliver dir --overwrite --reuse dir/A").assert_success();
     assert_is_right(&job);
 }
@@ -100,7 +104,8 @@ fn an_output_that_was_moved_away_is_not_made_again_from_what_it_has_corrected() 
     let job = corrected().args(["--reuse", "batch", "--overwrite"]);
     job.run("").assert_success();
     job.sh("rm -r reads; mv out shipped");
-    job.run("").assert_refused(&["add that to --reuse", "--assume-unchanged ./batch"]);
+    job.run("").assert_refused(&GONE);
+    pin(&job, "--reuse shipped");
     call(&job, "--cram --output out --overwrite --reuse shipped");
     assert_is_right(&job);
 }
@@ -111,12 +116,15 @@ fn a_finished_job_does_not_pass_over_a_correction_that_is_not_there() {
     call(&job, "--output batch");
     job.run("--reuse batch").assert_success();
     job.sh("rm -r reads batch");
+    pin(&job, "--reuse out");
     for options in ["", "--overwrite"] {
         job.run(&format!("--reuse ./batch {options}")).assert_success();
-        job.run(&format!("--reuse fix {options}")).assert_refused(&["--reuse fix"]);
-        job.run(&format!("--reuse batch --reuse fix/batch {options}"))
-            .assert_refused(&["it is no output"]);
     }
+    job.sh(&format!("sed -i '2s/[0-9a-f]*,$/{:032x},/' sheet.csv", 1));
+    for reuse in ["fix", "fix --overwrite", "batch --reuse fix/batch --overwrite"] {
+        job.run(&format!("--reuse {reuse}")).assert_code(1);
+    }
+    assert_eq!(job.count("epoch"), 1);
 }
 
 #[test]
@@ -124,8 +132,11 @@ fn another_patients_sample_of_the_same_name_takes_no_evidence() {
     let job = project().args(["--reuse", "batch"]);
     call(&job, "--output batch");
     job.sh("rm -r reads/A; sed -i s/^A,A/bob,A/ sheet.csv");
-    job.run("").assert_refused(&["another patient's sample", "--assume-unchanged reads/A"]);
-    job.run("--assume-unchanged reads/A").assert_success();
+    job.run("").assert_refused(&GONE);
+    refusal_to_pin(&job, "--reuse batch", &["sample A of patient A", "of patient bob", "`was`"]);
+    set_was(&job, "A", "A");
+    pin(&job, "--reuse batch");
+    job.run("").assert_success();
 }
 
 #[test]
@@ -134,7 +145,7 @@ fn a_sample_that_was_called_again_beats_its_evidence_of_an_older_caller() {
     call(&job, "--output old");
     call(&job, "--output again");
     job.sh(r#"sed -i 's/"made_by": "/&x/' old/evidence/manifest.json"#);
-    for chore in ["true", "rm -r reads"] {
+    for chore in ["true", "rm -r reads; cp again/samples.csv sheet.csv"] {
         job.sh(chore);
         job.reset();
         job.run("--reuse old --reuse again --mix-callers").assert_success();
@@ -194,6 +205,8 @@ fn a_topped_up_release_stands_after_a_partial_purge_whatever_the_options() {
     job.sh("mv late/* reads/A");
     job.run("").assert_success();
     job.sh("rm reads/A/00000*");
+    job.run("").assert_refused(&LOST);
+    pin(&job, "--reuse out");
     for options in ["", "--dry-run", "--overwrite", "--overwrite --dry-run"] {
         job.run(options).assert_success();
     }
@@ -222,8 +235,13 @@ fn verify_names_delivered_folders_whose_names_are_swapped() {
 fn a_saved_sample_does_not_go_to_another_patient() {
     let job = unfinished("");
     job.sh("rm -r reads/A; sed -i s/^A,A/bob,A/ sheet.csv");
-    job.run("").assert_refused(&["as patient A's", "--assume-unchanged reads/A"]);
-    job.run("--assume-unchanged reads/A").assert_success();
+    job.run("").assert_refused(&["as patient A's", GONE[0], GONE[1]]);
+    job.sh("sh sheet A B C");
+    job.run("").assert_success();
+    job.sh("sed s/^A,/bob,/ out/samples.csv >sheet.csv");
+    job.run("--overwrite").assert_refused(&["of patient A", "`was`"]);
+    job.sh("sed -i '/^bob/s/$/A/' sheet.csv");
+    job.run("--overwrite").assert_success();
 }
 
 #[test]
@@ -235,6 +253,7 @@ fn a_folder_that_was_corrected_from_another_path_is_not_delivered_again_from_old
     clear_the_way(&job, "", &["A"]);
     call(&job, "--cram --deliver dir --overwrite --output fix");
     job.sh("rm -r reads; sh sheet A");
+    pin(&job, "--reuse out");
     job.run("").assert_refused(&["dir/A", IN_THE_WAY]);
     job.sh("cmp fix/samples/A.cram dir/A/A.cram");
 }
@@ -244,7 +263,8 @@ fn two_new_patients_do_not_pass_for_a_swap_of_names() {
     let job = project().args(["--reuse", "batch"]);
     call(&job, "--output batch");
     job.sh("rm -r reads; sh sheet A=B B=A; sed -i s/^[AB]/new-\\&/ sheet.csv");
-    job.run("").assert_refused(&["--assume-unchanged reads/"]);
+    job.run("").assert_refused(&GONE);
+    refusal_to_pin(&job, "--reuse batch", &["of patient new-A"]);
 }
 
 #[test]
@@ -255,7 +275,12 @@ fn a_correction_under_another_name_or_patient_is_not_passed_over() {
         job.sh(&format!("{SWAP}; sh sheet A; sed -i {edit} sheet.csv"));
         call(&job, "--output fix");
         job.sh("rm -r reads; sh sheet A");
-        job.run("").assert_refused(&["had in fix", "leave that output out of --reuse"]);
+        job.run("").assert_refused(&GONE);
+        if edit.contains('X') {
+            assert!(pin(&job, "--reuse batch --reuse fix").contains("X in fix had the same rows"));
+        } else {
+            refusal_to_pin(&job, "--reuse batch --reuse fix", &[TWO_VERSIONS]);
+        }
     }
 }
 
@@ -268,6 +293,7 @@ fn a_corrected_patient_reaches_the_delivered_folder() {
     clear_the_way(&job, "", &["A"]);
     job.run("").assert_success();
     job.sh("rm -r reads");
+    pin(&job, "--reuse dir");
     call(&job, "--output release --reuse dir");
 }
 

@@ -41,6 +41,17 @@ fn an_edit_that_is_refused_leaves_the_seal_alone() {
 }
 
 #[test]
+fn a_campaign_that_only_awaits_its_rename_needs_no_reads() {
+    for options in ["", "--overwrite"] {
+        let job = project();
+        kill_at_the_rename(&job, options);
+        job.sh("cp -r out.state/out/*.staging sealed; rm -r reads");
+        job.run(options).assert_success();
+        job.sh("diff -r sealed out");
+    }
+}
+
+#[test]
 fn a_new_order_of_the_sheet_needs_no_reads_and_keeps_the_cram_files() {
     let job = project().args(["--cram"]);
     kill_at_the_rename(&job, "");
@@ -74,7 +85,7 @@ fn so_is_one_that_was_killed_between_its_renames_and_its_last_cram_is_kept() {
     kill_at_the_rename(&job, "");
     job.sh("set -e; test ! -e out; cp -r out.state/out/*.staging sealed; rm -r reads
         logstep undo out.state; diff -r before out; cmp sealed/samples/C.cram *.undone*/samples/C.cram
-        sh sheet A B");
+        cp out/samples.csv sheet.csv");
     job.run("").assert_success();
     job.sh("diff -r before out");
 }

@@ -71,6 +71,12 @@ impl Project {
         assert!(self.sh("logstep status --json done.state").contains("complete"));
     }
 
+    /// Puts a pinned sheet in the place of `samples.csv`.
+    #[track_caller]
+    fn pin(&self, options: &str) {
+        self.sh(&format!("logstep pin samples.csv {options} >pinned && mv pinned samples.csv"));
+    }
+
     /// How many tasks the launch has run that finished a job.
     fn tasks_run(&self, state: &str) -> u64 {
         let report = self.sh(&format!("cat {state}/report.json"));
@@ -186,7 +192,10 @@ fn an_unfinished_campaign_keeps_the_samples_that_it_has_reused() {
 fn a_finished_campaigns_samples_are_reused_without_their_reads() {
     let Some(project) = Project::restore("call") else { return };
     let call = format!("{CALL} --cram --gvcf --mix-callers");
-    project.sh(&format!("rm -r reads && {call} --reuse done --output new"));
+    project.sh("rm -r reads");
+    project.pin("--reuse done");
+    project.sh(&format!("{call} --output done"));
+    project.sh(&format!("{call} --reuse done --output new"));
     assert_eq!(project.genotypes("new"), project.genotypes("done"));
     project.sh(&format!("sed -i /P0001/d samples.csv && {call} --output done --overwrite"));
     assert_eq!(project.tasks_run("done.state"), 2);
@@ -211,18 +220,24 @@ fn evidence_of_format_1_is_reused_with_its_reads_or_without_and_then_again() {
     // What is left of a sample is not taken for the whole of it.
     project.sh(&format!(
         "mv reads/P0003/00001_R* . && ! {call} --reuse second --output part 2>said &&
-         grep 'made from more of them' said"
+         grep 'logstep pin' said"
     ));
     project.sh(&format!("! {call} --output third --overwrite"));
     project.sh("rm -r reads");
+    project.pin("--reuse earlier");
     assert_is_reused("earlier", "fourth");
-    assert_is_reused("third", "fifth");
+    // Its windows have been coded anew, and still answer to their first id.
+    assert_is_reused("fourth", "fifth");
+    project.sh(&format!("{call} --output fourth && cp third/samples.csv ."));
+    assert_is_reused("third", "sixth");
 }
 
 #[test]
 fn a_lane_that_has_changed_since_evidence_of_format_1_is_aligned_again() {
     let Some(project) = Project::restore("call") else { return };
     project.sh("cp reads/P0002/* reads/P0001 && mv reads/P0002 gone");
+    project.sh("! logstep pin samples.csv --reuse earlier");
+    project.pin("--reuse earlier --only-gone");
     let said = project.sh(&format!("{CALL} --mix-callers --reuse earlier --output new 2>&1"));
     assert!(said.contains("of P0002, P0003 is from caller version 1"), "{said}");
 }
@@ -300,13 +315,15 @@ fn an_unfinished_campaigns_last_cram_is_kept() {
 }
 
 #[test]
-fn a_correction_with_other_rows_is_a_rival_of_a_finished_campaigns_evidence() {
+fn a_correction_with_other_rows_is_a_second_version_of_a_finished_campaigns_evidence() {
     let Some(project) = Project::restore("call") else { return };
     project.sh("cp samples.csv was; cp reads/P0002/* reads/P0001; sed -i '/P000[23]/d; s,/00000_,/*_,g' samples.csv");
     project.sh(&format!("{CALL} --output fix && rm -r reads && mv was samples.csv"));
     let said =
         project.sh(&format!("! {CALL} --mix-callers --reuse done --reuse fix --output new 2>&1"));
-    assert!(said.contains("have evidence from different files"), "{said}");
+    assert!(said.contains("logstep pin"), "{said}");
+    let said = project.sh("! logstep pin samples.csv --reuse done --reuse fix 2>&1");
+    assert!(said.contains("sample P0001 has two versions"), "{said}");
 }
 
 /// See `journal/bugs/upgrade-two-refusals-of-old-campaigns.md`.

@@ -163,6 +163,7 @@ fn a_sealed_job_is_complete_only_once_its_output_is_in_place() {
             usage: Usage::default(),
             tables: Vec::new(),
             warnings: Vec::new(),
+            summary: None,
             unix_ms: 0,
         })],
     );

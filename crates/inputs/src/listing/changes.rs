@@ -20,7 +20,8 @@ use logstep_state::{
     refusal::{refusal, refuse},
     relocation::Relocation,
 };
-use xxhash_rust::xxh3::xxh3_64;
+use logstep_store::ranges::RangeSet;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::pages::{self, Numbered};
 
@@ -39,14 +40,6 @@ pub fn list_checked(
     let Some(Expected { listing, tasks: settled }) = expected else {
         return super::list(job, source, add);
     };
-    if settled.covers(&listing.task_range().into())
-        && digest_of(job, source.1)? == listing.source_digest
-        && are_all_gone(job, listing, state)?
-        && matches!(earlier_work(job, source), Ok(Some(_)))
-    {
-        // The job had that to choose from, and chose the files. An error comes again below.
-        return list_as_before(listing, state, add);
-    }
     let is_settled = |tasks: &Range<u64>| settled.meets(&tasks.clone().into());
     let mut old = pages::items(listing, state)
         .filter(|item| item.as_ref().map_or(true, |(tasks, _)| is_settled(tasks)));
@@ -104,8 +97,13 @@ pub fn list_checked(
         )),
         // Files may have been taken off the source on purpose.
         None if digest_of(job, source.1)? != listing.source_digest => Ok(()),
-        None if is_earlier_work && first_gone(job, listing, state)?.is_none() => Ok(()),
-        None => refuse(state, vanished(listing, &files, state)?),
+        // Earlier work takes the place of files, but not of any that are gone.
+        None if is_earlier_work => {
+            refuse(state, vanished(job, listing, state, |it| exists(job, it))?)
+        }
+        None => {
+            refuse(state, vanished(job, listing, state, |it| Ok(files.contains(&hash_of(it))))?)
+        }
     }?;
     Ok(totals)
 }
@@ -123,55 +121,71 @@ fn list_as_before(
     Ok(listing.totals)
 }
 
-/// Each file of a `listing` that its tasks have read as an input, and whether it is gone. A listing that is lost
-/// has none.
-fn look_for_files(
-    job: &dyn Job,
-    listing: &Listing,
-    state: &Path,
-) -> impl Iterator<Item = Result<(PathBuf, bool)>> {
-    let look = move |(name, _): &(PathBuf, _)| {
-        let path = job.path_of(name);
-        let found =
-            fs::unless_absent(fs::metadata(&path)).with_context(|| fs::unreadable(&path))?;
-        Ok((path, found.is_none()))
-    };
-    let items = pages::items(listing, state).take_while(|it| !it.as_ref().is_err_and(is_lost));
-    items.flat_map(move |item| match item {
-        Ok((_, item)) if job.checksum_of(&item).is_some() => Vec::new(),
-        Ok((_, item)) => item.files.iter().map(look).collect(),
-        Err(error) => vec![Err(error)],
-    })
-}
-
-/// The [earlier work](Job::checksum_of) that the job lists for a source, if any.
-pub fn earlier_work(job: &dyn Job, source: (u32, &Source)) -> Result<Option<Item>> {
-    let mut found = None;
-    super::list(job, source, |_, item| {
-        if job.checksum_of(&item).is_some() {
-            found = Some(item);
-        }
-        Ok(())
-    })?;
-    Ok(found)
+/// The items of a `listing`. One that is lost has none.
+pub fn items_left<'a>(
+    listing: &'a Listing,
+    state: &'a Path,
+) -> impl Iterator<Item = Result<Numbered>> + 'a {
+    pages::items(listing, state).take_while(|it| !it.as_ref().is_err_and(is_lost))
 }
 
 /// The first of a `listing`'s inputs that is gone, if any is.
 pub fn first_gone(job: &dyn Job, listing: &Listing, state: &Path) -> Result<Option<PathBuf>> {
-    let gone = look_for_files(job, listing, state).find(|it| !matches!(it, Ok((_, false))));
-    Ok(gone.transpose()?.map(|(path, _)| path))
+    for item in items_left(listing, state) {
+        let (_, item) = item?;
+        for (file, _) in item.files.iter().filter(|_| job.checksum_of(&item).is_none()) {
+            if !exists(job, file)? {
+                return Ok(Some(job.path_of(file)));
+            }
+        }
+    }
+    Ok(None)
 }
 
-/// Whether it has some, and all are.
-pub fn are_all_gone(job: &dyn Job, listing: &Listing, state: &Path) -> Result<bool> {
-    let mut has_files = false;
-    for file in look_for_files(job, listing, state) {
-        if let (_, false) = file? {
-            return Ok(false);
-        }
-        has_files = true;
+/// Names the first input of a source that its `old` listing lacks, or has with another size. One that a `failed` task
+/// has read may have been mended. A source that cannot be listed has none.
+pub fn first_new(
+    job: &dyn Job,
+    source: (u32, &Source),
+    old: Option<&Listing>,
+    (failed, state): (&RangeSet, &Path),
+) -> Result<Option<String>> {
+    // A project may have been moved, so folders do not count.
+    let key = |path: &Path, bytes| {
+        xxh3_64_with_seed(path.file_name().unwrap_or_default().as_encoded_bytes(), bytes)
+    };
+    let (mut known, mut has_failed) = (HashMap::<_, u32>::new(), false);
+    for item in old.into_iter().flat_map(|old| items_left(old, state)) {
+        let (tasks, item) = item?;
+        let is_bad = failed.meets(&tasks.into());
+        has_failed |= is_bad;
+        let files =
+            item.files.iter().map(|(path, it)| key(path, if is_bad { u64::MAX } else { it.bytes }));
+        files.chain(job.checksum_of(&item)).for_each(|key| *known.entry(key).or_default() += 1);
     }
-    Ok(has_files)
+    let mut take =
+        |key| known.get_mut(&key).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
+    let mut new = None;
+    let listed = super::list(job, source, |_, item| {
+        let found = match job.checksum_of(&item) {
+            Some(checksum) => (!take(checksum) && !has_failed).then(|| source.1.name.clone()),
+            None => {
+                let is_new = |(path, it): &&(PathBuf, FileStamp)| {
+                    !take(key(path, it.bytes)) && !take(key(path, u64::MAX))
+                };
+                item.files
+                    .iter()
+                    .find(is_new)
+                    .map(|(path, _)| job.path_of(path).display().to_string())
+            }
+        };
+        new = new.take().or(found);
+        Ok(())
+    });
+    match listed {
+        Err(error) if !is_lost(&error) => Err(error),
+        _ => Ok(new),
+    }
 }
 
 /// The moves of a project, which are read only once some file has another path.
@@ -248,19 +262,28 @@ pub fn digest_of(job: &dyn Job, source: &Source) -> Result<u64> {
     Ok(xxh3_64(&postcard::to_stdvec(&(&source.name, job.essence_of(source)?))?))
 }
 
-/// Names the first few files of the `old` listing that are not among `files`.
-fn vanished(old: &Listing, files: &HashSet<u64>, state: &Path) -> Result<Vec<String>> {
+/// Names the first few inputs of the `old` listing for which `is_left` does not hold. Earlier work is no input.
+fn vanished(
+    job: &dyn Job,
+    old: &Listing,
+    state: &Path,
+    is_left: impl Fn(&Path) -> Result<bool>,
+) -> Result<Vec<String>> {
     let mut gone = Vec::new();
-    for item in pages::items(old, state) {
-        let item = match item {
-            Err(error) if is_lost(&error) => break,
-            item => item?.1,
-        };
-        let paths = item.files.iter().map(|(path, _)| path);
-        let paths = paths.filter(|path| !files.contains(&hash_of(path))).take(NAMED - gone.len());
-        gone.extend(paths.map(|path| format!("{} was an input, and has vanished", path.display())));
+    for item in items_left(old, state) {
+        let (_, item) = item?;
+        for (path, _) in item.files.iter().filter(|_| job.checksum_of(&item).is_none()) {
+            if gone.len() < NAMED && !is_left(path)? {
+                gone.push(format!("{} was an input, and has vanished", path.display()));
+            }
+        }
     }
     Ok(gone)
+}
+
+fn exists(job: &dyn Job, file: &Path) -> Result<bool> {
+    let path = job.path_of(file);
+    Ok(fs::unless_absent(fs::metadata(&path)).with_context(|| fs::unreadable(&path))?.is_some())
 }
 
 /// Whether an error shows that a listing is damaged or gone, and not that storage has failed.

@@ -4,8 +4,8 @@
 //! were made from.
 
 mod catalogue;
-mod choice;
 mod chunk;
+mod comparison;
 mod contents;
 mod extent;
 pub mod format_1;
@@ -20,9 +20,9 @@ mod tests;
 
 pub use self::{
     catalogue::{Archived, Candidate, Catalogue},
-    choice::{Choice, WITHOUT_THEM, choose},
     chunk::Chunk,
-    contents::{Contents, StoredContents, excerpts_vouch_for},
+    comparison::Comparison,
+    contents::{Contents, Recogniser, Sorter, StoredContents, excerpts_vouch_for},
     extent::Extent,
     maker::Maker,
     manifest::{INDEX_DIGEST, Manifest},

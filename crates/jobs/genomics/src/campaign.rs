@@ -4,16 +4,15 @@ mod artefact;
 mod delivery;
 mod finished;
 mod finisher;
+mod gone;
 mod joint;
-mod kept;
 mod novelties;
 mod plan;
 mod proportions;
 mod relay;
-mod renames;
 mod replaced;
 mod reuse;
-mod reused_folders;
+pub(crate) mod reused_folders;
 mod twins;
 mod weigher;
 mod work;
@@ -29,13 +28,14 @@ use std::{
 use anyhow::{Context as _, anyhow, ensure};
 use logstep_align::Index;
 use logstep_api::{
-    Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Kept, Pairs, Part, Plan,
+    Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Listed, Pairs, Part, Plan,
     Proportions, Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
 };
 
 pub(crate) use self::reuse::unless_trouble;
 use self::{
     finisher::Finisher,
+    gone::Project,
     joint::Joint,
     weigher::Weigher,
     work::{Rows, Work},
@@ -43,8 +43,7 @@ use self::{
 use crate::{
     Options,
     align::{self, Router},
-    archive::Contents,
-    archive::Maker,
+    archive::{Archived, Contents, Maker, Recogniser, Sorter},
     bam, bcftools,
     cram::{Bin, Cram, Workspace},
     crew::Crew,
@@ -53,7 +52,7 @@ use crate::{
     grid::Regions,
     index::{self, Dictionary},
     pileup,
-    sheet::{self, Folders, Format, Lane, RowSet, Sheet},
+    sheet::{self, Folders, Format, Lane, Sheet},
     sieve::RegionReads,
     slice::Slice,
     study::Study,
@@ -118,19 +117,15 @@ impl Campaign {
         }
     }
 
-    fn plan_after(&self, saved: Option<&[u8]>) -> Result<Plan> {
-        self.folders.clear();
-        let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        plan::make(&self.reference, &self.sheet, &self.options, &own, saved)
+    fn project(&self) -> Project<'_> {
+        Project { sheet: &self.sheet, folders: &self.folders, options: &self.options }
     }
 
-    /// Holds the patients of a `plan` against the data of a `saved` one, unless another build has made that.
-    fn checked_against(&self, saved: Option<&[u8]>, plan: Plan) -> Result<Plan> {
-        if let Some(Ok(saved)) = saved.map(plan::study_in) {
-            let own = (&plan::study_in(&plan.data)?, &plan.sources[..]);
-            renames::check_patients(&saved, own, &self.folders, &self.options.trust)?;
-        }
-        Ok(plan)
+    /// See [`plan::make`].
+    fn plan_after(&self, saved: Option<&[u8]>, may_lack_outputs: bool) -> Result<Plan> {
+        self.folders.clear();
+        let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        plan::make(&self.reference, self.project(), &own, (saved, may_lack_outputs))
     }
 
     /// The host's copy of the index, mapped on first use.
@@ -230,6 +225,35 @@ impl Campaign {
         contents.try_for_each(|contents| relay::emit_contents(lane.sample, &contents, out))
     }
 
+    /// The map `task` of the sample in a `slot` that is taken from its evidence.
+    fn reload(
+        &self,
+        (task, slot): (TaskId, u32),
+        archived: &Archived,
+        out: &mut dyn Emit,
+        cx: &Context,
+    ) -> Result<()> {
+        let Rows { sets, sample, candidates, .. } =
+            plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(slot)?)?;
+        // A task that fails holds back no other sample, as a reducer would.
+        if archived.cram.is_some() && self.options.deliver.is_some() {
+            archived.check_is_whole(&sample, 0)?;
+        }
+        let files = self.project().files(&sample, &sets, &candidates.all)?;
+        let recogniser = Recogniser::new(archived, self.folders.root(), cx.trust(), Some(cx))?;
+        // The pairs come only once the lists of files have gone, so that the node never holds both.
+        let mut contents = Sorter::new(cx.scratch_dir());
+        let (inventory, as_stored) = recogniser.renew(&files, |it| {
+            cx.set_receipts_aside(task)?;
+            contents.add(&it.bytes()?)
+        })?;
+        drop(files);
+        contents.finish()?.for_each_part(|it| relay::emit_contents(slot, &it, out))?;
+        let (maker, extent) = (candidates.maker_of(archived)?, self.study(cx)?.extent.as_ref());
+        let taken = relay::reload(slot, archived, maker, (&inventory, as_stored), extent, out, cx);
+        replaced::Suspects::mark_unless(taken, &sample, cx)
+    }
+
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
         let (genome, study) = (self.index(cx)?.unmasked_genome(), self.study(cx)?);
         let (options, folder) = (&self.options, self.folders.root());
@@ -284,26 +308,26 @@ impl Job for Campaign {
     }
 
     fn plan(&self) -> Result<Plan> {
-        self.plan_after(None)
+        self.plan_after(None, false)
     }
 
     fn plan_again(&self, saved: &dyn Fn() -> Option<Vec<u8>>) -> Result<Plan> {
-        let (mut plan, saved) = (self.plan()?, saved());
+        let saved = saved();
         if let Some(saved) = &saved
             && plan::has_lost_own_output(saved, &self.options)?
+            && let Ok(plan) = reuse::unless_trouble(self.plan_after(Some(saved), true))?
         {
-            // Another build's plan may not decode.
-            plan = reuse::unless_trouble(self.plan_after(Some(saved)))?.unwrap_or(plan);
+            return Ok(plan);
         }
-        self.checked_against(saved.as_deref(), plan)
+        self.plan_after(saved.as_deref(), false)
     }
 
     fn plan_by_saved(&self, plan_data: &[u8]) -> Result<Option<Plan>> {
-        self.checked_against(Some(plan_data), self.plan_after(Some(plan_data))?).map(Some)
+        self.plan_after(Some(plan_data), true).map(Some)
     }
 
     fn plan_by_output(&self, output: &Path) -> Result<Option<Plan>> {
-        plan::by_output(&self.reference, &self.sheet, &self.options, output, &self.folders)
+        plan::by_output(&self.reference, output, self.project())
     }
 
     fn recognises(&self, folder: &List) -> bool {
@@ -328,31 +352,6 @@ impl Job for Campaign {
         Ok(reuse::unless_trouble(crate::archive::former_files(old, new))?.unwrap_or_default())
     }
 
-    fn reused_outputs(&self) -> &[PathBuf] {
-        &self.options.reuse
-    }
-
-    fn check_against_kept(
-        &self,
-        plan: &Plan,
-        due: &(dyn Fn(u64) -> bool + Sync),
-        kept: &[Kept],
-    ) -> Result<()> {
-        kept::check(plan, due, kept, &self.folders, &self.options)
-    }
-
-    fn check_against_reused(
-        &self,
-        plan: &Plan,
-        due: &(dyn Fn(u64) -> bool + Sync),
-        (output, plan_data): (&Path, &[u8]),
-    ) -> Result<()> {
-        // That of release 0.1.0 does not decode.
-        let Ok(earlier) = plan::study_in(plan_data) else { return Ok(()) };
-        let own = (&plan::study_in(&plan.data)?, &plan.sources[..]);
-        renames::check_reused((output, &earlier), own, due, &self.folders, &self.options.trust)
-    }
-
     fn check_maker(&self, makers: &[Setting]) -> Result<()> {
         Maker::of_settings(makers).check("the saved work of some samples", &self.options)
     }
@@ -365,84 +364,36 @@ impl Job for Campaign {
         Work::checksum_of(item)
     }
 
-    fn is_made_from(&self, (item, new): (&Item, &[Source]), old: &[Item]) -> Result<bool> {
-        let Work::Archived { archived, .. } = Work::of_item(item.clone(), 0)? else {
-            return Ok(false);
-        };
-        if let [listed] = old
-            && let Ok(Work::Archived { archived: old, .. }) = Work::of_item(listed.clone(), 0)
-        {
-            let is_there =
-                |path: &str| matches!(self.folders.root().join(path).try_exists(), Ok(true));
-            return Ok(old.receipt.reads.files == archived.receipt.reads.files
-                || archived.receipt.files() >= old.receipt.files()
-                    && archived.contents()?.inputs().iter().all(|it| is_there(&it.path))
-                    && !self.lacks_inputs_of(new, listed)?);
-        }
-        let (inventory, mut files) = (archived.inventory()?, old.iter().flat_map(|it| &it.files));
-        Ok(files.all(|file| inventory.has(sheet::Version::of(file))))
+    fn check_inputs_are_there(&self, source: &Source) -> Result<()> {
+        self.project().check_are_there(&postcard::from_bytes(&source.data)?)
     }
 
-    fn lacks_inputs_of(&self, new: &[Source], old: &Item) -> Result<bool> {
-        let (Ok(Work::Archived { archived, .. }), Some(rows)) =
-            (Work::of_item(old.clone(), 0), Rows::joined(new)?)
-        else {
-            return Ok(false);
-        };
-        let files = RowSet::files_left(&rows.sets, &self.folders)?;
-        let versions = Vec::from_iter(files.iter().map(|it| sheet::Version::of(&it.file)));
-        let left = sheet::Inventory::of(&files, &versions);
-        let copies = rows.candidates.all().map(|it| &it.archived).chain([&archived]);
-        let mut copies = copies
-            .filter(|it| it.receipt.reads == archived.receipt.reads && it.receipt.files() > 0);
-        let of_a_copy = || copies.find_map(|it| Some(it.inventory().ok()?.roll()));
-        let has_lost_one = match Work::roll_of(old).or_else(of_a_copy) {
-            Some(roll) => !left.answers(&roll),
-            // Without their names, only the very same files show that none is gone.
-            None => !archived.is_of_just(&rows.sets, &self.folders),
-        };
-        Ok(!files.is_empty() && (files.len() < archived.receipt.files() || has_lost_one))
+    fn check_none_is_lost(&self, new: &[Source], old: &[Listed], state: &Path) -> Result<()> {
+        self.project().check_none_is_lost(new, old, state)
     }
 
     fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {
         if source.is_vacant() {
             return Ok(Vec::new());
         }
-        let Rows { sets, candidates } = postcard::from_bytes(&source.data)?;
-        let candidates = candidates.essence();
-        Ok(postcard::to_stdvec(&(Vec::from_iter(sets.iter().map(RowSet::essence)), candidates))?)
-    }
-
-    fn asks_for_all_of(&self, new: &[Source], old: &Source) -> bool {
-        let rows_of = |source: &Source| {
-            let sets: Vec<RowSet> = postcard::from_bytes(&source.data).ok()?;
-            sets.iter()
-                .map(|it| postcard::to_stdvec(&it.essence()).ok())
-                .collect::<Option<Vec<_>>>()
-        };
-        let rows = Vec::from_iter(new.iter().filter_map(rows_of).flatten());
-        match rows_of(old) {
-            Some(old) => old.iter().all(|it| rows.contains(it)),
-            // Another build has planned it.
-            None => new.iter().any(|it| it.name == old.name),
-        }
+        Ok(postcard::to_stdvec(&postcard::from_bytes::<Rows>(&source.data)?.essence())?)
     }
 
     fn list(&self, source: &Source, add: &mut dyn FnMut(Item) -> Result<()>) -> Result<()> {
-        let rows: Rows = postcard::from_bytes(&source.data)?;
-        let items = rows.list(source.group.try_into()?, &self.folders, &self.options);
-        items.with_context(|| self.sheet.display().to_string())?.into_iter().try_for_each(add)
+        let (rows, mut added) = (postcard::from_bytes::<Rows>(&source.data)?, Ok(()));
+        // The engine's own errors are not the sheet's.
+        let listed = rows.list(source.group.try_into()?, self.project(), &mut |item| {
+            added = add(item);
+            ensure!(added.is_ok(), "the listing has been given up");
+            Ok(())
+        });
+        added.and(listed.with_context(|| self.sheet.display().to_string()))
     }
 
     fn find_inputs(&self, add: &(dyn Fn(Found) -> Result<()> + Sync)) -> Result<()> {
         let sheet = Sheet::read(&self.sheet)?;
-        if self.options.may_reuse() {
-            sheet.find_named(add)?;
-        }
-        let counts = sheet.find_matches(self.options.may_reuse(), add)?;
-        self.options
-            .memory_bytes
-            .map_or(Ok(()), |it| sheet.check_lists_fit(counts, self.options.may_reuse(), it))
+        let counts = sheet.find_matches(add)?;
+        self.options.memory_bytes.map_or(Ok(()), |it| sheet.check_lists_fit(counts, it))
     }
 
     fn use_names(&self, names: Arc<dyn FrozenNames>) {
@@ -482,7 +433,7 @@ impl Job for Campaign {
     }
 
     fn proportions(&self, plan: &Plan) -> Result<Option<Proportions>> {
-        proportions::estimate(&plan.sources, &self.folders, &self.options).map(Some)
+        proportions::estimate(&plan.sources, self.project()).map(Some)
     }
 
     fn group_overhead(&self, shared_dir: &Path) -> u64 {
@@ -497,29 +448,7 @@ impl Job for Campaign {
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, cx)? {
             Work::Lane(lane, slice) => self.align(&lane, slice, out, cx),
-            Work::Archived { sample, archived } => {
-                let Rows { sets, candidates } =
-                    plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(sample)?)?;
-                // A task that fails holds back no other sample, as a reducer would.
-                if archived.cram.is_some() && self.options.deliver.is_some() {
-                    archived.check_is_whole(&self.study(cx)?.in_slot(sample, cx)?.name, 0)?;
-                }
-                if candidates.is_own(&archived)
-                    && RowSet::files_left(&sets, &self.folders)?.is_empty()
-                {
-                    let (sample, output) =
-                        (&self.study(cx)?.in_slot(sample, cx)?.name, archived.output.display());
-                    print_line(&format!(
-                        "logstep: warning: the files of sample {sample} are gone, so its evidence in {output} stands for them"
-                    ));
-                }
-                let contents =
-                    archived.checked_contents(&sets, &self.folders, cx.trust(), Some(cx))?;
-                let (maker, study) = (candidates.maker_of(&archived)?, self.study(cx)?);
-                let extent = study.extent.as_ref();
-                let taken = relay::reload(sample, &archived, maker, &contents, extent, out, cx);
-                replaced::Suspects::mark_unless(taken, &study.in_slot(sample, cx)?.name, cx)
-            }
+            Work::Archived { sample, archived } => self.reload((task, sample), &archived, out, cx),
         }
     }
 
@@ -551,7 +480,7 @@ impl Job for Campaign {
 
     fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
         let settings = [self.input_options(), self.settings()].concat();
-        self.joint(cx)?.finish(whole, (&settings, &plan::editions_in(cx.plan_data())?))
+        self.joint(cx)?.finish(whole, &settings, plan::dropped_in(cx.plan_data())?)
     }
 
     fn warnings_in(&self, note: &[u8], slot: u32, cx: &Context) -> Result<Option<Vec<String>>> {

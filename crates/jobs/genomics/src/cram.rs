@@ -34,7 +34,7 @@ use logstep_cram::Version;
 pub use self::{
     bin::Bin,
     emitter::Emitter,
-    files::{ArchivedCram, Checksums, check_is_whole, checksums_in, delivered_name, is_in, names},
+    files::{ArchivedCram, Checksums, check_is_whole, checksums_in, delivered_name, names},
     tee::Workspace,
 };
 use self::{header::Header, section::Section, tee::Tee};
@@ -58,6 +58,10 @@ pub struct Cram<'a> {
 
 /// Gives each sample its read groups, and the `version` of its file.
 pub fn describe_files(sheet: &Sheet, version: Version, study: &mut Study) -> Result<()> {
+    for sample in study.samples.iter_mut().filter(|it| it.pin.is_some()) {
+        // The lanes are known only once its evidence is found.
+        (sample.cram_version, sample.lanes) = (version, vec![String::new()]);
+    }
     for row in &sheet.rows {
         let sample = &mut study.samples[row.sample as usize];
         sample.cram_version = version;

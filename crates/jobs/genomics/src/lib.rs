@@ -32,6 +32,7 @@ mod genotype;
 mod grid;
 pub mod index;
 mod options;
+pub mod pin;
 mod qc;
 mod scratch;
 pub mod sheet;

@@ -104,9 +104,9 @@ pub struct Options {
     // Gains nearly all the CPU time of the old samples: 2.4 to 2.7 s against 35 to 43, for 1,001
     // patients over 100 kb. Off, because only the user can name an earlier output, and vouch for
     // it. Give it when you add patients to a cohort. See journal/reuse.md.
-    /// Take each sample that has the same files from the evidence of this earlier output, or of what
-    /// --deliver has put here, even if the files are gone. The sheet still lists the whole cohort. May be
-    /// given more than once
+    /// Look for samples' evidence in this earlier output, or in what --deliver has put here. A sample is
+    /// taken from it if the sheet gives its id under `evidence`, or names just the files that it was made
+    /// from. May be given more than once
     #[arg(long, value_name = "OLD_OUT")]
     pub reuse: Vec<PathBuf>,
 
@@ -125,6 +125,10 @@ pub struct Options {
     /// each sample's
     #[arg(long)]
     pub mix_callers: bool,
+
+    /// The job's output, for messages.
+    #[arg(skip)]
+    pub output: PathBuf,
 
     /// The output that `--overwrite` is to replace. Samples that have not changed are taken from it.
     #[arg(skip)]

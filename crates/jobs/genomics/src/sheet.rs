@@ -1,6 +1,7 @@
 //! The sample sheet, in nf-core/sarek's format: which files hold whose reads.
 
 mod file_columns;
+mod files;
 mod headings;
 mod lane;
 mod mates;
@@ -8,12 +9,14 @@ mod origin;
 mod overlap;
 mod pattern;
 mod phenotype;
+mod pins;
 mod read_group;
 mod row_set;
 mod search;
 mod stamps;
 #[cfg(test)]
 mod tests;
+pub mod writer;
 
 use std::{
     borrow::Cow,
@@ -27,14 +30,18 @@ use anyhow::{Context, Result, bail, ensure};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use self::{file_columns::FileColumns, headings::Headings, overlap::Glob, phenotype::Phenotypes};
+use self::{
+    file_columns::FileColumns, headings::Headings, overlap::Glob, phenotype::Phenotypes, pins::Pins,
+};
 pub use logstep_reads::Library;
 
 pub use self::{
+    files::Files,
     lane::{Format, Lane},
-    origin::{Digest, Inventory, LaneFile, Paths, Roll, Version},
+    origin::{Digest, Inventory, LaneFile, Paths, Roll, Version, way_between},
     pattern::{Folders, is_absence},
     phenotype::Sex,
+    pins::{EvidenceId, Pin},
     read_group::{ReadGroup, ReadOrigin},
     row_set::RowSet,
 };
@@ -48,7 +55,9 @@ pub struct Sheet {
     pub patients: Vec<String>,
     /// Each sample's sex.
     pub sexes: Vec<Sex>,
-    /// By sample, then by path, so that their order in the sheet does not matter.
+    /// Which evidence each sample names, if any.
+    pub pins: Vec<Pin>,
+    /// Those that name reads. By sample, then by path, so that their order in the sheet does not matter.
     pub rows: Vec<Row>,
     /// Says that something which seems to give sexes is ignored.
     pub warning: Option<String>,
@@ -104,8 +113,21 @@ impl Sheet {
         RowSet::all(&self.rows, &self.folder)
     }
 
+    /// The same, for each sample. One that names evidence has none.
+    pub fn sets_by_sample(&self) -> Vec<Vec<RowSet>> {
+        let mut all = Vec::from_iter(self.samples.iter().map(|_| Vec::new()));
+        self.row_sets().into_iter().for_each(|set| all[set.sample() as usize].push(set));
+        all
+    }
+
+    /// The rows of one `sample`.
+    pub fn rows_of(&self, sample: u32) -> &[Row] {
+        let rows = &self.rows[self.rows.partition_point(|row| row.sample < sample)..];
+        &rows[..rows.partition_point(|row| row.sample == sample)]
+    }
+
     fn parse(text: &[u8], folder: &Path) -> Result<Self> {
-        let (names, phenotypes, mut rows) = read_rows(text)?;
+        let (names, phenotypes, pins, mut rows) = read_rows(text)?;
         let (sexes, warning) = phenotypes.finish();
         let (samples, patients) = names.into_iter().unzip();
         let (mut seen, root) = (HashSet::new(), overlap::Root::new(folder));
@@ -113,7 +135,15 @@ impl Sheet {
             ensure!(seen.insert(Glob::new(&root, text)), "{place}: {text} is listed twice");
         }
         rows.sort_by(|a, b| (a.sample, a.first_path()).cmp(&(b.sample, b.first_path())));
-        Ok(Self { samples, patients, sexes, rows, warning, folder: folder.to_owned() })
+        Ok(Self {
+            samples,
+            patients,
+            sexes,
+            pins: pins.all,
+            rows,
+            warning,
+            folder: folder.to_owned(),
+        })
     }
 }
 
@@ -123,6 +153,12 @@ pub fn folder_of(path: &Path) -> PathBuf {
 }
 
 impl Row {
+    /// The files that it names one by one, unless they are FASTQ. Only those can lie in an output.
+    pub fn named_results(&self) -> impl Iterator<Item = &str> {
+        let cells = self.files.iter().filter(|_| self.format != Format::Fastq);
+        cells.map(|it| &*it.text).filter(|it| !pattern::is_pattern(it))
+    }
+
     fn first_path(&self) -> &Path {
         Path::new(self.files.first().map_or("", |cell| &cell.text))
     }
@@ -171,14 +207,14 @@ impl Place {
 /// A sample's name, and its patient's.
 type Names = (String, String);
 
-fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
+fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Pins, Vec<Row>)> {
     let (headings, mut reader) = Headings::read(text)?;
     let expected = reader.byte_headers()?.len();
     let columns = [headings.require("patient")?, headings.require("sample")?];
     let file_columns = FileColumns::new(&headings)?;
 
     let (mut samples, mut rows) = (Vec::new(), Vec::new());
-    let mut phenotypes = Phenotypes::new(&headings);
+    let (mut phenotypes, mut pins) = (Phenotypes::new(&headings), Pins::new(&headings));
     let mut known: HashMap<String, (u32, Cell)> = HashMap::new();
     let mut lines = LineCounter { text, at: 0, line: 1 };
     for record in reader.byte_records() {
@@ -221,6 +257,10 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
             owner.text
         );
         phenotypes.read(&record, line, *number, &sample.text)?;
+        if pins.read(cell, line, *number)? {
+            file_columns.check_are_empty(cell)?;
+            continue;
+        }
         let (format, files) = file_columns.read(cell)?;
         let is_single = format == Format::Fastq && files.len() == 1;
         ensure!(
@@ -234,8 +274,8 @@ fn read_rows(text: &[u8]) -> Result<(Vec<Names>, Phenotypes, Vec<Row>)> {
         let lanes = headings.find("lanes").map(cell).map(|it| it.count()).transpose()?.flatten();
         rows.push(Row { sample: *number, lane: read_group.to_string(), format, files, lanes });
     }
-    ensure!(!rows.is_empty(), "line 2: the sheet lists no files");
-    Ok((samples, phenotypes, rows))
+    ensure!(!samples.is_empty(), "line 2: the sheet lists no files");
+    Ok((samples, phenotypes, pins, rows))
 }
 
 /// Whether another cell ends as `file` does, or as FASTQ files do. With a cell left out before a pair

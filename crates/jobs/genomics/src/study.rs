@@ -6,7 +6,10 @@ mod karyotype;
 mod par;
 mod pedigree;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
 use anyhow::{Context, Result};
 use logstep_align::{AltContigs, Genome, IndexKind};
@@ -22,7 +25,7 @@ use crate::{
     Options,
     archive::Extent,
     index::{Roles, Unlisted},
-    sheet::{Paths, Sex, Sheet},
+    sheet::{EvidenceId, Paths, Sex, Sheet},
 };
 
 /// The planner makes it, and every node gets it with the plan.
@@ -78,9 +81,31 @@ pub struct Sample {
     /// The names of its lanes, ascending. Only `--cram` needs them.
     pub lanes: Vec<String>,
     pub cram_version: logstep_cram::Version,
+    /// The evidence that the sheet names in place of its reads. Its paths, libraries and lanes are then those that
+    /// this was made from. A plan stores it after the study, which has the layout that earlier releases gave it.
+    #[serde(skip)]
+    pub pin: Option<EvidenceId>,
 }
 
 impl Sample {
+    /// Those of a `sheet`, as far as that alone tells.
+    pub fn all(sheet: &Sheet) -> Result<Vec<Self>> {
+        let mut people = HashMap::new();
+        let sample = |(index, paths): (usize, Paths)| Self {
+            person: *people.entry(&sheet.patients[index]).or_insert(index),
+            parents: Vec::new(),
+            name: sheet.samples[index].clone(),
+            patient: sheet.patients[index].clone(),
+            sex: sheet.sexes[index],
+            paths,
+            libraries: sheet.digest_of_libraries(index as u32),
+            lanes: Vec::new(),
+            cram_version: Default::default(),
+            pin: sheet.pins[index].id,
+        };
+        Ok(sheet.paths()?.into_iter().enumerate().map(sample).collect())
+    }
+
     /// Whether the sheet or the pedigree says how it is related to the one in an `earlier` column.
     pub fn is_declared_kin_of(&self, earlier: usize, samples: &[Self]) -> bool {
         let other = &samples[earlier];
@@ -106,19 +131,7 @@ impl Study {
         let (karyotype, doubts) = Karyotype::new(genome, roles, par.as_deref(), &sheet.sexes)?;
         warnings.extend(doubts);
 
-        let mut people = BTreeMap::new();
-        let sample = |(index, paths): (usize, Paths)| Sample {
-            person: *people.entry(&sheet.patients[index]).or_insert(index),
-            parents: Vec::new(),
-            name: sheet.samples[index].clone(),
-            patient: sheet.patients[index].clone(),
-            sex: sheet.sexes[index],
-            paths,
-            libraries: sheet.digest_of_libraries(index as u32),
-            lanes: Vec::new(),
-            cram_version: Default::default(),
-        };
-        let mut samples: Vec<_> = sheet.paths()?.into_iter().enumerate().map(sample).collect();
+        let mut samples = Sample::all(sheet)?;
         if let Some(path) = &options.ped {
             let doubts = pedigree::read(path, &mut samples);
             warnings.extend(doubts.with_context(|| format!("--ped {}", path.display()))?);

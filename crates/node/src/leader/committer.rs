@@ -410,7 +410,7 @@ impl Committer {
     }
 
     fn seal(&mut self, name: &str, staged: Staged, progress: Progress) -> Result<Sealed, Stop> {
-        let Account { list, bytes, bytes_to_read, dates, tables, warnings, .. } =
+        let Account { list, bytes, bytes_to_read, dates, tables, warnings, summary, .. } =
             staged.complete()?;
         self.runtime.folders.sync_staging()?;
         // Count the last check's reads in advance, since no record follows the seal.
@@ -426,6 +426,7 @@ impl Committer {
             progress,
             usage: mem::take(&mut self.usage),
             tables,
+            summary: summary.filter(|_| !self.runtime.node_state.spec.options.quiet),
             warnings: warnings.into_iter().chain(self.warning.take()).collect(),
             unix_ms: unix_ms(),
         };

@@ -287,6 +287,9 @@ pub struct Sealed {
     pub tables: Vec<Table>,
     /// What the job finds doubtful.
     pub warnings: Vec<String>,
+    /// What it says that it has done.
+    #[serde(default)]
+    pub summary: Option<String>,
     /// When it was sealed, in milliseconds since 1970.
     pub unix_ms: u64,
 }

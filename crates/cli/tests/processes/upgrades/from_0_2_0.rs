@@ -57,12 +57,13 @@ fn a_finished_campaign_is_still_finished_with_its_delivered_folders() {
 const GIVE_TO_BOB: &str = "rm -r reads/P0001; sed -i s/^P0001,/bob,/ samples.csv";
 
 #[test]
-fn another_patients_sample_of_the_same_name_takes_no_evidence() {
+fn another_patients_sample_of_the_same_name_takes_no_evidence_unasked() {
     let Some(project) = restore("call") else { return };
     let call = format!("{CALL} --mix-callers --reuse done --output new");
     let said = project.sh(&format!("{GIVE_TO_BOB}; ! {call} 2>&1"));
-    assert!(said.contains("done has it as patient P0001's"), "{said}");
-    project.sh(&format!("{call} --assume-unchanged reads/P0001 && {call}"));
+    assert!(said.contains("logstep pin"), "{said}");
+    project.pin("--reuse done");
+    project.sh(&format!("{call} && {call}"));
 }
 
 #[test]
@@ -78,26 +79,22 @@ fn nor_does_it_in_a_serial_run_or_during_a_top_up() {
         [format!("{own} --serial"), format!("{CALL} --mix-callers --reuse done --output new")]
     {
         let said = project.sh(&format!("! {call} 2>&1"));
-        assert!(said.contains("done has it as patient P0001's"), "{said}");
+        assert!(said.contains("logstep pin"), "{said}");
     }
 }
 
-/// See `journal/bugs/reuse-other-patient-same-name.md`.
 #[test]
-#[should_panic(expected = "the evidence is taken")]
 fn nor_does_it_once_the_state_folder_is_deleted() {
-    let project = restore("call").expect("the evidence is taken, but it takes root to show");
+    let Some(project) = restore("call") else { return };
     let call = format!("{CALL} --mix-callers --reuse done --output new");
     let status =
         project.sh(&format!("{GIVE_TO_BOB}; rm -r done.state; {call} >&2 || echo refused"));
     assert!(!status.is_empty(), "the evidence is taken");
 }
 
-/// See `journal/bugs/rerun-blind-host-passes-stale-output.md`.
 #[test]
-#[should_panic(expected = "the stale output is passed")]
 fn a_host_without_the_mount_of_the_reads_passes_no_stale_output() {
-    let project = restore("call").expect("the stale output is passed, but it takes root to show");
+    let Some(project) = restore("call") else { return };
     let call = format!("{CALL} --cram --gvcf --output done");
     project.sh(&format!(
         "mv reads/P0001 x && mv reads/P0002 reads/P0001 && mv x reads/P0002 && ! {call}"
@@ -126,6 +123,7 @@ fn an_output_and_delivered_folders_are_reused_without_their_reads() {
     let Some(project) = restore("call") else { return };
     project.sh("rm -r reads");
     for old in ["done", "all"] {
+        project.pin(&format!("--reuse {old}"));
         project.sh(&format!("{CALL} --cram --gvcf --mix-callers --reuse {old} --output of-{old}"));
         assert_eq!(project.genotypes(&format!("of-{old}")), project.genotypes("done"));
         project.sh(&format!("cmp of-{old}/samples/P0003.cram done/samples/P0003.cram"));

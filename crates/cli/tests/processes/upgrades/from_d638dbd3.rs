@@ -46,3 +46,36 @@ fn an_unfinished_campaign_keeps_its_finished_samples() {
     project.sh("logstep verify some && cmp some/P0001/P0001.cram all/P0001/P0001.cram");
     project.sh("test -s some/P0003/P0003.cram");
 }
+
+#[test]
+fn an_output_and_delivered_folders_are_pinned_and_reused_without_their_reads() {
+    let Some(project) = restore("call") else { return };
+    project.sh("rm -r reads; cp samples.csv reads.csv");
+    for old in ["done", "all"] {
+        project.sh("cp reads.csv samples.csv");
+        project.pin(&format!("--reuse {old}"));
+        project.assert_finished(&format!("{CALL} --cram --gvcf --output done"));
+        project.sh(&format!("{CALL} --cram --gvcf --mix-callers --reuse {old} --output of-{old}"));
+        assert_eq!(project.genotypes(&format!("of-{old}")), project.genotypes("done"));
+        project.sh(&format!("cmp of-{old}/samples/P0003.cram done/samples/P0003.cram"));
+    }
+}
+
+#[test]
+fn an_unfinished_campaign_resumes_without_the_reads_of_a_saved_sample() {
+    let Some(project) = restore("call") else { return };
+    project.sh(&format!("rm -r reads/P0001 && {CALL} --cram --gvcf --mix-callers --output half"));
+    assert_eq!(project.genotypes("half"), project.genotypes("done"));
+}
+
+#[test]
+fn a_saved_sample_that_is_dropped_can_be_pinned_from_its_kept_folder() {
+    let Some(project) = restore("call") else { return };
+    let call = format!("{CALL} --cram --gvcf --mix-callers --output half --overwrite");
+    project.sh(&format!(
+        "rm -r reads/P0001 && cp samples.csv all.csv && sed -i /P0001/d samples.csv && {call} && mv all.csv samples.csv"
+    ));
+    project.pin("--reuse half --reuse half.replaced-*");
+    project.sh(&format!("{call} --reuse half.replaced-*"));
+    assert_eq!(project.genotypes("half"), project.genotypes("done"));
+}

@@ -1,35 +1,27 @@
 //! What the files of a sample held, so that `--reuse` can tell an edit from a `chmod` or a restore.
 
 mod format_4;
+mod recogniser;
+mod records;
 mod stored;
 
-use std::{
-    collections::{HashMap, HashSet},
-    io, mem,
-    os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
-};
+use std::{collections::HashSet, mem, os::unix::ffi::OsStrExt, path::PathBuf};
 
-use anyhow::{Result, bail};
-use logstep_api::{Context, FileStamp, Receipt, Settled, Trust, Verdict, parallel};
+use anyhow::Result;
+use logstep_api::{FileStamp, Receipt};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use self::{format_4::excerpts_vouch_for, stored::StoredContents};
-use super::{Archived, pack, provenance::Input};
-use crate::sheet::{Folders, Inventory, LaneFile, RowSet, Version};
+pub use self::{
+    format_4::excerpts_vouch_for,
+    recogniser::Recogniser,
+    stored::{Sorter, StoredContents},
+};
+use super::provenance::Input;
+use crate::sheet::Version;
 
 /// Starts each stored [`Record`]. It is followed by the record's size, and the record in whole words.
 const MARK: [u8; 8] = *b"receipts";
-
-/// The files of a sample of this size are read as soon as they are in doubt, which takes a second or two.
-const QUICK_BYTES: u64 = 1 << 30;
-
-/// A file is held against so many records of files with its name and size. Each takes a reading.
-const MOST_NAMESAKES: usize = 8;
-
-/// Files that are looked at together. On a network file system each mostly waits.
-const THREADS: usize = 8;
 
 /// The receipts of some files.
 #[derive(Default)]
@@ -40,7 +32,7 @@ pub struct Contents {
 }
 
 /// Some receipts of one file. All of them together are for each of its bytes once.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 struct Record {
     /// As the sheet had it.
     path: String,
@@ -48,29 +40,6 @@ struct Record {
     outline: u64,
     version: Version,
     receipts: Vec<Receipt>,
-}
-
-/// Holds files against those that some evidence was made from.
-pub struct Recogniser<'a> {
-    contents: Contents,
-    inventory: Inventory,
-    /// See [`Inventory::shared_versions`].
-    shared: HashSet<Version>,
-    /// The places of the records, by their paths and by their outlines.
-    by_hash: HashMap<u64, Vec<usize>>,
-    root: &'a Path,
-    trust: &'a Trust,
-    /// The task that its reading is counted for, if any.
-    task: Option<&'a Context>,
-}
-
-/// What a file is to some evidence.
-enum Recognition {
-    /// It holds what the file of this version did. Any receipts are for the file as it is now.
-    Same(Version, Vec<Receipt>),
-    /// It has the name, the size and the date of one that the evidence was made from, and other content.
-    Edited,
-    Other,
 }
 
 impl Contents {
@@ -84,12 +53,14 @@ impl Contents {
 
     /// That of any number of others' [bytes](Self::bytes), or [pieces](Self::pieces), joined.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        StoredContents::new(bytes)?.whole()
+        let (records, old_hashes) = stored::split(bytes)?;
+        Self::joined(&records, old_hashes)
     }
 
     /// That of some `stored` records, each with its path.
     fn joined(stored: &[(&str, &[u8])], old_hashes: Vec<[u8; 8]>) -> Result<Self> {
-        let records = stored.iter().map(|(_, bytes)| postcard::from_bytes(bytes));
+        let records =
+            stored.iter().map(|(_, bytes)| postcard::from_bytes(&bytes[2 * MARK.len()..]));
         let mut records = records.collect::<Result<Vec<Record>, _>>()?;
         records.sort_unstable_by(|a, b| (a.file(), a.version).cmp(&(b.file(), b.version)));
         records.dedup_by(|next, last| {
@@ -157,20 +128,6 @@ impl Contents {
             Some((whole.map(|sum| sum.crc), records[0].path.clone(), stamp))
         })
     }
-
-    /// Gives each file one record. One that was touched while it was half read has had two versions, of
-    /// which the `inventory` has that of its first slice.
-    fn named_as_in(self, inventory: &Inventory) -> Self {
-        let (mut records, strays): (Vec<_>, _) =
-            self.records.into_iter().partition(|it| inventory.has(it.version));
-        for stray in strays {
-            if let Ok(at) = records.binary_search_by_key(&stray.file(), Record::file) {
-                let receipts = &mut records[at].receipts;
-                *receipts = Receipt::joined([&receipts[..], &stray.receipts].concat());
-            }
-        }
-        Self { records, ..self }
-    }
 }
 
 impl Record {
@@ -190,167 +147,4 @@ impl Record {
     fn file(&self) -> (&str, u64) {
         (&self.path, self.outline)
     }
-
-    /// It is found by either of these.
-    fn hashes(&self) -> [u64; 2] {
-        [xxh3_64(self.path.as_bytes()), self.outline]
-    }
-}
-
-impl<'a> Recogniser<'a> {
-    /// For files whose paths start from `root`.
-    pub fn new(archived: &Archived, root: &'a Path, trust: &'a Trust) -> Result<Self> {
-        let inventory = archived.inventory()?;
-        let contents = pack::read_contents(&archived.path(), &archived.receipt)?;
-        let contents = contents.named_as_in(&inventory);
-        let mut by_hash = HashMap::<_, Vec<_>>::new();
-        for (at, record) in contents.records.iter().enumerate() {
-            record.hashes().into_iter().for_each(|hash| by_hash.entry(hash).or_default().push(at));
-        }
-        let shared = inventory.shared_versions();
-        Ok(Self { contents, inventory, shared, by_hash, root, trust, task: None })
-    }
-
-    /// The files that the evidence was made from.
-    pub fn inventory(&self) -> &Inventory {
-        &self.inventory
-    }
-
-    /// A hash of the name, size and checksum of each of those, with its path, if all have one. Unlike a version, it outlasts a
-    /// new date, and tells apart files of one date.
-    pub fn fingerprints(&self) -> Option<HashMap<u64, String>> {
-        let (records, sums) = (&self.contents.records, self.contents.sums()?);
-        let files = records.chunk_by(|a, b| a.file() == b.file()).zip(sums);
-        let hash = |(records, (_, crc)): (&[Record], (u64, String))| {
-            (xxh3_64_with_seed(crc.as_bytes(), records[0].outline), records[0].path.clone())
-        };
-        Some(files.map(hash).collect()).filter(|_| !records.is_empty())
-    }
-
-    /// Whether each of those has a version of its own, so that a digest of versions shows how they were used.
-    pub fn tells_files_apart(&self) -> bool {
-        self.shared.is_empty()
-    }
-
-    /// The version of each of a sample's files, which is one of the inventory's only if the file holds what
-    /// that did. A large sample's files that have their old dates are left to [`Archived::checked_contents`].
-    pub fn versions(&self, files: &[LaneFile]) -> Result<Vec<Version>> {
-        let found = self.recognise_all(files, is_quick(files))?;
-        let version = |(recognition, found): (_, &LaneFile)| match recognition {
-            Recognition::Same(version, _) => version,
-            Recognition::Edited | Recognition::Other => Version::of(&found.file).edited(),
-        };
-        Ok(found.into_iter().zip(files).map(version).collect())
-    }
-
-    /// Counts some bytes as read, and fails if the task is no longer wanted.
-    fn count(&self, bytes: u64) -> io::Result<()> {
-        let Some(cx) = self.task else { return Ok(()) };
-        cx.count_read(bytes);
-        cx.restart_timeout();
-        cx.check_wanted().map_err(io::Error::other)
-    }
-
-    fn recognise_all(&self, files: &[LaneFile], is_thorough: bool) -> Result<Vec<Recognition>> {
-        // A thread takes longer to start than a small pair of files takes to read.
-        let is_tiny = files.len() <= 2 && files.iter().all(|it| it.file.1.bytes < 4 << 20);
-        let threads = if is_tiny { 1 } else { THREADS };
-        parallel::map_on(threads, files, |it| self.recognise(it, is_thorough)).into_iter().collect()
-    }
-
-    fn recognise(&self, found: &LaneFile, is_thorough: bool) -> Result<Recognition> {
-        let ((name, now), own) =
-            (&found.file, Record::new(&found.file, Version::of(&found.file), vec![]));
-        let places = own.hashes().into_iter().filter_map(|it| self.by_hash.get(&it));
-        let may_be_its_own = |record: &&Record| {
-            !self.shared.contains(&record.version) || found.is_at(record.path.as_ref(), self.root)
-        };
-        let records = places.flatten().map(|&at| &self.contents.records[at]).filter(may_be_its_own);
-        let path = self.root.join(name);
-        let is_sure = |it: &Receipt| self.trust.verdict(&path, it.stamp, *now) == Verdict::Stands;
-        let has_its_date = |record: &&Record| {
-            record.receipts.iter().all(|it| it.stamp.check_same(*now, &path).is_ok())
-        };
-
-        let sure = records.clone().find(|record| record.receipts.iter().all(is_sure));
-        let unread = sure.or_else(|| records.clone().find(has_its_date).filter(|_| !is_thorough));
-        if let Some(Record { version, receipts, .. }) = unread
-            && !(is_thorough && self.trust.assumes(&path))
-        {
-            return Ok(Recognition::Same(*version, receipts.clone()));
-        }
-        let mut tried = Vec::new();
-        for record in records.clone().filter(|it| it.receipts.iter().all(|it| it.sum.is_some())) {
-            if tried.len() == MOST_NAMESAKES || tried.contains(&&record.receipts) {
-                continue;
-            }
-            tried.push(&record.receipts);
-            match self.trust.settle_with(&path, &record.receipts, &|bytes| self.count(bytes))? {
-                Settled::Stands(receipts) => {
-                    return Ok(Recognition::Same(record.version, receipts));
-                }
-                // It is not recalled from tape.
-                Settled::Gone => {
-                    return Ok(Recognition::Same(record.version, record.receipts.clone()));
-                }
-                Settled::Changed(_) => {}
-            }
-        }
-        Ok(match &self.contents.old_hashes[..] {
-            _ if !tried.is_empty() && records.clone().any(|it| has_its_date(&it)) => {
-                Recognition::Edited
-            }
-            hashes if hashes.is_empty() || !tried.is_empty() => Recognition::Other,
-            _ => format_4::recognise(self, found, is_thorough)?,
-        })
-    }
-}
-
-impl Archived {
-    /// What its files held. It is refused if any that the `sets` of rows still find has been edited. A `task`
-    /// hands in their receipts, so that the engine can notice a later edit too.
-    pub fn checked_contents(
-        &self,
-        sets: &[RowSet],
-        folders: &Folders,
-        trust: &Trust,
-        task: Option<&Context>,
-    ) -> Result<Contents> {
-        let recogniser = Recogniser { task, ..Recogniser::new(self, folders.root(), trust)? };
-        let files = RowSet::files_left(sets, folders)?;
-        let recognitions = recogniser.recognise_all(&files, true)?;
-        let mut records = Vec::new();
-        for (LaneFile { file, .. }, recognition) in files.iter().zip(recognitions) {
-            match recognition {
-                Recognition::Same(_, receipts) if receipts.is_empty() => {}
-                Recognition::Same(version, receipts) => {
-                    // Without a checksum, the engine would take a chmod for an edit. A small sample
-                    // can do without, since each listing reads it.
-                    if receipts.iter().all(|it| it.sum.is_some()) || !is_quick(&files) {
-                        task.inspect(|cx| cx.note_receipts(&file.0, &receipts));
-                    }
-                    records.push(Record::new(file, version, receipts));
-                }
-                Recognition::Edited => bail!(
-                    "{} has other content than when {} was made, though the same size and date. If it \
-                     was edited, `touch` it, and give --overwrite. If it is damaged, move it away",
-                    folders.root().join(&file.0).display(),
-                    self.output.display()
-                ),
-                // It has changed since the listing, which a rerun will notice.
-                Recognition::Other => {}
-            }
-        }
-        let Contents { records: mut others, old_hashes } = recogniser.contents;
-        let name_of = |it: &Record| {
-            (it.version, recogniser.shared.contains(&it.version).then(|| it.path.clone()))
-        };
-        let renewed = HashSet::<_>::from_iter(records.iter().map(name_of));
-        others.retain(|old| !renewed.contains(&name_of(old)));
-        Ok(Contents { records: [records, others].concat(), old_hashes })
-    }
-}
-
-fn is_quick(files: &[LaneFile]) -> bool {
-    files.iter().map(|it| it.file.1.bytes).sum::<u64>() <= QUICK_BYTES
 }

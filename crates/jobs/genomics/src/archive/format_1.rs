@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Chunk;
 use crate::{
     evidence::Evidence,
-    sheet::{Digest, Lane},
+    sheet::{Digest, Files, Lane},
 };
 
 pub(super) const FORMAT: u32 = 1;
@@ -35,22 +35,22 @@ pub(super) fn upgrade(manifest: &mut Value) -> Option<()> {
     Some(())
 }
 
-/// Whether these are the `lanes` that some evidence was made from.
-pub(super) fn is_made_from(reads: Digest, lanes: &[Lane]) -> bool {
-    let digest_of = |lane: &Lane| {
+/// Whether these are the `files` that some evidence was made from.
+pub(super) fn is_made_from(reads: Digest, files: &Files) -> bool {
+    let digest_of = |lane: Lane| {
         let files = lane.files.iter().map(|(path, stamp)| {
             let name = path.file_name().unwrap_or_default().display();
             format!("{name}\0{} {}\0", stamp.bytes, stamp.modified_ns)
         });
         xxh3_64(files.collect::<String>().as_bytes())
     };
-    let digest = lanes.iter().map(digest_of).fold(0, u64::wrapping_add);
-    reads == Digest { files: lanes.len() as u64, read_groups: digest }
+    let digest = files.lanes().map(digest_of).fold(0, u64::wrapping_add);
+    reads == Digest { files: files.lanes().count() as u64, read_groups: digest }
 }
 
-/// Whether some evidence was made from more than these `lanes`.
-pub(super) fn has_more_than(reads: Digest, lanes: &[Lane]) -> bool {
-    reads.files > lanes.len() as u64
+/// Whether some evidence was made from more lanes than these `files` are.
+pub fn has_more_than(reads: Digest, files: &Files) -> bool {
+    reads.files > files.lanes().count() as u64
 }
 
 /// A chunk's windows, as they are coded today.

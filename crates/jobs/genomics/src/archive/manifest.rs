@@ -14,7 +14,7 @@ use crate::{
     cram::{self, Checksums},
     digests::{self, CallerVersion},
     options::TASK_SIZE,
-    sheet::{Paths, is_absence},
+    sheet::{EvidenceId, Paths, is_absence},
     study::{ALT_BY_NAME, NO_TARGETS, Provenance, Sample, Study, TARGETS},
 };
 
@@ -40,6 +40,9 @@ pub(super) struct Entry {
     /// The evidence digest of the build that aligned it. Without one, it is that in `made_with`.
     #[serde(skip_serializing_if = "Option::is_none")]
     made_by: Option<String>,
+    /// The id that the sheet gave, if narrower targets or a later format have made other evidence of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    derived_from: Option<String>,
     pub cram: Option<CramEntry>,
     #[serde(flatten)]
     pub receipt: Receipt,
@@ -64,18 +67,27 @@ pub const INDEX_DIGEST: &str = "the index's digest";
 /// frames hold is covered by the evidence's digest.
 pub(super) const FORMAT: u32 = 4;
 
+impl Entry {
+    /// The ids by which a sheet may name it.
+    pub fn ids(&self) -> impl Iterator<Item = EvidenceId> {
+        let ids = [self.receipt.checksum()].into_iter().chain(self.derived_from.as_deref());
+        ids.filter_map(|id| id.parse().ok())
+    }
+}
+
 impl Manifest {
     /// The name and the bytes of the manifest of some `samples`, each with the receipt and the maker of its file.
     pub fn write<'a>(
         study: &Study,
         samples: impl IntoIterator<Item = (&'a Sample, (Receipt, Maker))>,
     ) -> Result<(String, Vec<u8>)> {
-        let entry = |(sample, (receipt, maker)): (&Sample, (_, Maker))| Entry {
+        let entry = |(sample, (receipt, maker)): (&Sample, (Receipt, Maker))| Entry {
             sample: sample.name.clone(),
             patient: Some(sample.patient.clone()),
             paths: sample.paths,
             libraries: sample.libraries,
             made_by: Some(maker.evidence),
+            derived_from: sample.pin.map(|id| id.to_string()).filter(|id| id != receipt.checksum()),
             cram: maker.cram.map(|digest| CramEntry {
                 read_groups: sample.lanes.clone(),
                 version: sample.cram_version,
@@ -155,9 +167,8 @@ impl Manifest {
         Ok(())
     }
 
-    /// Fails unless its evidence holds all that a run from scratch would make for the `study`. Gives
-    /// whether it holds more.
-    pub(super) fn check_fits(&self, study: &Study) -> Result<bool> {
+    /// Fails unless its evidence holds all that a run from scratch would make for the `study`.
+    pub(super) fn check_fits(&self, study: &Study) -> Result<()> {
         let then = |name: &str| self.made_with.get(name).map_or("unknown", String::as_str);
         let build = digests::evidence().name;
         let difference = |(name, now): (&String, &String)| {
@@ -197,8 +208,7 @@ impl Manifest {
              call these samples from their reads",
             differences.join("; ")
         );
-        let has_other_targets = self.made_with.get(TARGETS) != study.provenance.get(TARGETS);
-        Ok(has_other_targets && self.windows != study.extent)
+        Ok(())
     }
 
     /// Whether its evidence has every window that the `other`'s has.

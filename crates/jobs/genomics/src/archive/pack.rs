@@ -8,19 +8,21 @@
 use std::{
     fs::File,
     io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write},
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
 };
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, OutputFile};
+use logstep_io::fs::unreadable;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
 use super::{Contents, FOLDER, StoredContents};
 use crate::{
     qc::Tally,
-    sheet::{Digest, Inventory},
+    sheet::{Digest, EvidenceId, Inventory},
 };
 
 /// Where a sample's section is, and what it must be to count as the one that was written.
@@ -60,16 +62,14 @@ impl Receipt {
         Ok(())
     }
 
-    /// Whether the section is followed by this inventory and these `contents`.
-    pub fn ends_with(&self, files: &Inventory, contents: &Contents) -> Result<bool> {
-        // This puts its records in the order in which they are stored.
-        let contents = Contents::from_bytes(&contents.bytes()?)?.bytes()?;
-        Ok([files.bytes(), &contents].map(xxh3_64) == [self.inventory_xxh64, self.contents_xxh64])
-    }
-
     /// The path of its file within the output.
     pub fn name(&self) -> String {
         format!("{FOLDER}/{}", self.file)
+    }
+
+    /// What a sheet names it by.
+    pub fn id(&self) -> Result<EvidenceId> {
+        self.xxh128.parse()
     }
 
     /// That of the section's windows and tally.
@@ -107,7 +107,7 @@ impl Section {
         mut self,
         tally: &Tally,
         files: &Inventory,
-        contents: &StoredContents,
+        contents: &mut StoredContents,
     ) -> Result<Receipt> {
         self.push(&[])?;
         self.push(&tally.encode()?)?;
@@ -116,12 +116,12 @@ impl Section {
         let (offset, xxh128) = (MAGIC.len() as u64, format!("{:032x}", checksum.digest128()));
         let (bytes, mut contents_bytes, mut hash) = (out.bytes_written() - offset, 0, Xxh3::new());
         out.write_all(files.bytes())?;
-        for part in contents.parts() {
-            let part = part?.bytes()?;
+        contents.for_each_part(|part| {
+            let part = part.bytes()?;
             contents_bytes += part.len() as u64;
             hash.update(&part);
-            out.write_all(&part)?;
-        }
+            Ok(out.write_all(&part)?)
+        })?;
         let receipt = Receipt {
             file,
             offset,
@@ -192,27 +192,40 @@ pub fn check(path: &Path, receipt: &Receipt) -> Result<()> {
 /// The files that a section of the file at `path` was made from.
 pub fn read_inventory(path: &Path, receipt: &Receipt) -> Result<Inventory> {
     let start = receipt.offset.saturating_add(receipt.bytes);
-    let bytes = read_checked(path, start, receipt.inventory_bytes, receipt.inventory_xxh64)?;
-    Ok(Inventory::from_bytes(&bytes))
+    let file = open_to(path, start, receipt.inventory_bytes)?;
+    Inventory::read(receipt.inventory_bytes, |bytes| {
+        file.read_exact_at(bytes, start).with_context(|| unreadable(path))?;
+        ensure!(xxh3_64(bytes) == receipt.inventory_xxh64, damaged(path, "a checksum is wrong"));
+        Ok(())
+    })
 }
 
-/// What those files held.
+/// What those files held, all in memory.
 pub fn read_contents(path: &Path, receipt: &Receipt) -> Result<Contents> {
-    let start =
-        receipt.offset.saturating_add(receipt.bytes).saturating_add(receipt.inventory_bytes);
-    let bytes = read_checked(path, start, receipt.contents_bytes, receipt.contents_xxh64)?;
+    let (file, place) = open_contents(path, receipt)?;
+    let mut bytes = vec![0; (place.end - place.start) as usize];
+    file.read_exact_at(&mut bytes, place.start).with_context(|| unreadable(path))?;
     Contents::from_bytes(&bytes)
 }
 
-fn read_checked(path: &Path, start: u64, length: u64, xxh64: u64) -> Result<Vec<u8>> {
-    let unreadable = || format!("cannot read {}", path.display());
-    let file = File::open(path).with_context(unreadable)?;
-    let size = file.metadata().with_context(unreadable)?.len();
+/// The open file, and the stretch of it that has those contents. It has their checksum.
+pub fn open_contents(path: &Path, receipt: &Receipt) -> Result<(File, Range<u64>)> {
+    let start =
+        receipt.offset.saturating_add(receipt.bytes).saturating_add(receipt.inventory_bytes);
+    let (mut file, mut checksum) = (open_to(path, start, receipt.contents_bytes)?, Xxh3::new());
+    file.seek(SeekFrom::Start(start))
+        .and_then(|_| io::copy(&mut (&file).take(receipt.contents_bytes), &mut checksum))
+        .with_context(|| unreadable(path))?;
+    ensure!(checksum.digest() == receipt.contents_xxh64, damaged(path, "a checksum is wrong"));
+    Ok((file, start..start + receipt.contents_bytes))
+}
+
+/// Opens a file that must have `length` bytes from `start` on.
+fn open_to(path: &Path, start: u64, length: u64) -> Result<File> {
+    let file = File::open(path).with_context(|| unreadable(path))?;
+    let size = file.metadata().with_context(|| unreadable(path))?.len();
     ensure!(size.saturating_sub(start) >= length, damaged(path, "it is truncated"));
-    let mut bytes = vec![0; length as usize];
-    file.read_exact_at(&mut bytes, start).with_context(unreadable)?;
-    ensure!(xxh3_64(&bytes) == xxh64, damaged(path, "a checksum is wrong"));
-    Ok(bytes)
+    Ok(file)
 }
 
 fn damaged(path: &Path, how: &str) -> String {

@@ -1,16 +1,11 @@
 //! `evidence/provenance.json`: what the output was made from. It is mostly for people.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-    path::{Component, Path, PathBuf},
-};
+use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result};
-use logstep_api::{EVIDENCE_MANIFEST, FileStamp, Setting};
+use logstep_api::Setting;
 use logstep_io::fs::{unless_absent, unreadable};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{FOLDER, Maker, StoredContents};
 use crate::{
@@ -32,8 +27,8 @@ const NAMES_A_PAIR: usize = 128;
 /// release 0.1.0 knows of none.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Inputs {
-    pub count: usize,
-    pub bytes: u64,
+    count: usize,
+    bytes: u64,
     /// By path. Where there are very many, the first.
     files: Vec<Input>,
 }
@@ -55,8 +50,6 @@ struct Provenance<'a> {
     /// The options, and the digests of the reference and of the code.
     settings: BTreeMap<&'a String, &'a String>,
     samples: Vec<Origin<'a>>,
-    /// The outputs whose evidence the job had to choose from. A rerun need not look at them again.
-    compared_with: &'a [Edition],
 }
 
 #[derive(Serialize)]
@@ -66,34 +59,18 @@ struct Origin<'a> {
     inputs: Inputs,
 }
 
-/// Tells one making of an output from any other, even with the same bytes. A move keeps it.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Edition(String);
-
 /// As much of the file as later jobs go by.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Recorded {
-    command: Vec<String>,
     settings: BTreeMap<String, String>,
     samples: Vec<RecordedSample>,
-    compared_with: BTreeSet<Edition>,
 }
 
 #[derive(Deserialize)]
 struct RecordedSample {
     sample: String,
     inputs: Inputs,
-}
-
-impl Edition {
-    pub fn of(output: &Path) -> Result<Self> {
-        let path = output.join(EVIDENCE_MANIFEST);
-        let read = logstep_io::fs::fresh_metadata(&path).and_then(|it| Ok((it, fs::read(&path)?)));
-        let (metadata, text) = read.with_context(|| unreadable(&path))?;
-        let date = FileStamp::from(metadata).modified_ns;
-        Ok(Self(format!("{:016x}", xxh3_64_with_seed(&text, date as u64))))
-    }
 }
 
 impl Recorded {
@@ -104,60 +81,29 @@ impl Recorded {
         Ok(text.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default())
     }
 
-    /// Whether the job that made it had the evidence of an `earlier` output to choose from.
-    pub fn was_compared_with(&self, earlier: &Path) -> Result<bool> {
-        Ok(self.compared_with.contains(&Edition::of(earlier)?))
-    }
-
-    /// Whether that job was given `--reuse`.
-    pub fn had_reuse(&self) -> bool {
-        let none = Setting::of_paths("--reuse", None::<&PathBuf>);
-        self.settings.get(&none.name).is_some_and(|it| *it != none.value)
-    }
-
-    /// Whether its `--reuse` may have named this `output` of `all` that are named now, which may have been spelt from another folder.
-    pub fn may_have_reused(&self, output: &Path, all: &[PathBuf]) -> bool {
-        let steps = |path: &Path| {
-            PathBuf::from_iter(path.components().filter(|it| matches!(it, Component::Normal(_))))
-        };
-        let mut named = self.command.array_windows().filter_map(|[before, word]| {
-            if before == "--reuse" { Some(&**word) } else { word.strip_prefix("--reuse=") }
-        });
-        self.command.is_empty()
-            || named.any(|it| {
-                let [then, now] = [Path::new(it), output];
-                // A project may have been moved.
-                let is_moved =
-                    then.is_absolute() && now.is_absolute() && then.file_name() == now.file_name();
-                let is_alike = is_moved || now.ends_with(steps(then)) || then.ends_with(steps(now));
-                // One that is still named stands for no other.
-                steps(now) == steps(then)
-                    || is_alike && all.iter().all(|it| steps(it) != steps(then))
-            })
-    }
-
     /// Whether it was given `--mix-callers`.
     pub fn has_mixed_callers(&self) -> bool {
         self.settings.get("--mix-callers").is_some_and(|it| it == "true")
     }
 
-    /// Each sample's name and files.
-    pub fn into_inputs(self) -> BTreeMap<String, Inputs> {
-        self.samples.into_iter().map(|it| (it.sample, it.inputs)).collect()
+    /// How many files each sample was made from.
+    pub fn counts_of_files(self) -> BTreeMap<String, usize> {
+        self.samples.into_iter().map(|it| (it.sample, it.inputs.count)).collect()
     }
 }
 
 impl Inputs {
     /// Those of one among so many `samples`, in pieces that are small enough for a pair. Each has the totals.
-    pub fn pieces(contents: &StoredContents, samples: usize) -> Result<Vec<Self>> {
+    pub fn pieces(contents: &mut StoredContents, samples: usize) -> Result<Vec<Self>> {
         let most = (MOST_NAMED / samples).clamp(LEAST_A_SAMPLE, MOST_A_SAMPLE);
         let Self { mut count, mut bytes, mut files } = Self::default();
-        for part in contents.parts() {
-            for file in part?.inputs() {
+        contents.for_each_part(|part| {
+            for file in part.inputs() {
                 (count, bytes) = (count + 1, bytes + file.bytes);
                 files.extend((count <= most).then_some(file));
             }
-        }
+            Ok(())
+        })?;
         let mut files = files.into_iter();
         let next =
             || Some(Vec::from_iter(files.by_ref().take(NAMES_A_PAIR))).filter(|it| !it.is_empty());
@@ -179,7 +125,7 @@ impl Inputs {
 /// The file's name and bytes. The `inputs` are by their place among the `samples`.
 pub fn file(
     study: &Study,
-    (options, compared_with): (&[Setting], &[Edition]),
+    options: &[Setting],
     samples: &[(&Sample, &Maker)],
     mut inputs: BTreeMap<u32, Inputs>,
 ) -> Result<(String, Vec<u8>)> {
@@ -196,7 +142,6 @@ pub fn file(
         command: words.map(|word| word.to_string_lossy().into_owned()).collect(),
         settings: options.chain(&study.provenance).collect(),
         samples: origins.collect(),
-        compared_with,
     };
     Ok((format!("{FOLDER}/{NAME}"), serde_json::to_vec_pretty(&provenance)?))
 }

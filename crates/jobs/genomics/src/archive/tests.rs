@@ -6,7 +6,7 @@ use anyhow::Result;
 use logstep_api::{AppendSink, Context, NodeContext};
 use serde_json::{Value, json};
 
-use super::{Chunk, Manifest, Section, StoredContents, manifest::FORMAT};
+use super::{Chunk, Manifest, Section, Sorter, manifest::FORMAT};
 use crate::{qc::Tally, sheet::Inventory};
 
 const INVENTORY: &[u8] = b"version place   pattern path    ";
@@ -73,10 +73,12 @@ fn file_of_one_window(window: u32, evidence: &[u8]) -> Result<Vec<u8>> {
     chunk.push(window, evidence)?;
     let mut section = Section::create("a", &cx)?;
     section.push(chunk.bytes())?;
+    let mut contents = Sorter::new("".as_ref());
+    contents.add(CONTENTS)?;
     section.finish(
         &Tally::default(),
         &Inventory::from_bytes(INVENTORY),
-        &StoredContents::new(CONTENTS)?,
+        &mut contents.finish()?,
     )?;
     Ok(file.0.lock().unwrap().clone())
 }

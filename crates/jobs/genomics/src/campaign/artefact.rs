@@ -30,6 +30,8 @@ pub enum Piece {
     Inventory,
     /// Some of the [`Contents`](crate::archive::Contents) of those files.
     Contents,
+    /// It has no bytes, and says that the sample was not aligned by this job.
+    Reused,
 }
 
 /// Where an artefact comes from.
@@ -56,11 +58,12 @@ pub struct Writer {
 
 impl Piece {
     /// Saved work has these numbers, so none may change.
-    const ORDERS: [(Self, u64); 4] = [
+    const ORDERS: [(Self, u64); 5] = [
         (Self::Counts, 1 << 32),
         (Self::ArchivedCram, (1 << 32) + 1),
         (Self::Inventory, (1 << 32) + 2),
         (Self::Contents, (1 << 32) + 5),
+        (Self::Reused, (1 << 32) + 6),
     ];
 
     pub fn of_order(order: u64) -> Result<Self> {

@@ -29,6 +29,9 @@ use crate::{
 /// The file that has a folder's [`settings`].
 const SETTINGS: &str = "evidence/settings.json";
 
+/// One of those. The id of a sample's evidence vouches for it.
+const LANES: &str = "the digest of its lanes' names and libraries";
+
 impl Delivery for Campaign {
     fn destination(&self) -> &Path {
         self.options.deliver.as_deref().unwrap_or(Path::new(""))
@@ -69,13 +72,12 @@ impl Delivery for Campaign {
         }
         let (_, sheet, study) =
             plan::without_sources(&self.reference, &self.sheet, &self.options, |_| {})?;
-        let sets = sheet.row_sets();
-        let samples = study.samples.iter().zip(sets.chunk_by(|a, b| a.sample() == b.sample()));
+        let samples = study.samples.iter().zip(sheet.sets_by_sample());
         let samples: HashMap<_, _> = samples.map(|it| (it.0.name.as_str(), it)).collect();
         let check = |folder: &Delivered| {
-            let &(sample, sets) =
+            let (sample, sets) =
                 samples.get(folder.name).context("the sheet has changed just now")?;
-            in_words(self.check_folder(*folder, sample, sets, &study))
+            self.check_folder(*folder, sample, sets, &study)
         };
         parallel::map(found, check).into_iter().collect()
     }
@@ -117,28 +119,30 @@ impl Delivery for Campaign {
 }
 
 impl Campaign {
-    /// Fails if a folder differs from what would be delivered for a `sample` that has these `sets` of rows.
+    /// How a folder differs from what would be delivered for a `sample` that has these `sets` of rows, if it does. It
+    /// fails if those have lost files, since the folder may then be all that is left.
     fn check_folder(
         &self,
         Delivered { name, is_from_saved_work, is_saved }: Delivered,
         sample: &Sample,
         sets: &[RowSet],
         study: &Study,
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         let (folder, Self { options, folders, .. }) = (self.destination().join(name), self);
-        let evidence = evidence_that_fits(&folder, sample, study, options)?;
+        let evidence = match unless_trouble(evidence_that_fits(&folder, sample, study, options))? {
+            Ok(evidence) => evidence,
+            Err(difference) => return in_words(Err(difference)),
+        };
         if is_from_saved_work {
-            return Ok(());
+            return Ok(None);
+        } else if let Some(difference) = in_words(evidence.maker.check("it", options))? {
+            return Ok(Some(difference));
         }
-        evidence.maker.check("it", options)?;
-        if is_saved && RowSet::files_left(sets, folders)?.len() < evidence.archived.receipt.files()
-        {
-            return Ok(());
+        // Saved work is compared with the folder once it is ready.
+        if is_saved && !sets.is_empty() && RowSet::are_gone(sets, folders)? {
+            return Ok(None);
         }
-        match finished::difference(&folder, sample, sets, options, folders)? {
-            Some(difference) => bail!(difference),
-            None => Ok(()),
-        }
+        finished::difference(&evidence, sample, sets, self.project())
     }
 }
 
@@ -167,10 +171,7 @@ fn settings(sample: &Sample, study: &Study, options: &Options) -> Result<Provena
     let own = [
         ("the sample", sample.name.clone()),
         ("its sex", sample.sex.to_string()),
-        (
-            "the digest of its lanes' names and libraries",
-            study::digest(&(&sample.lanes, sample.libraries))?,
-        ),
+        (LANES, study::digest(&(&sample.lanes, sample.libraries))?),
         ("--par", study.describe_par()?),
         ("--cram", options.cram.to_string()),
         ("--cram-version", options.cram_version.to_string()),
@@ -191,8 +192,10 @@ fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Optio
     let new = settings(sample, study, options)?;
     let difference = |name: &String| {
         let [then, now] = [&old, &new].map(|it| it.get(name).map_or("not set", String::as_str));
-        (then != now && (name != TASK_SIZE || options.cram))
-            .then(|| format!("{name} was {then}, and is now {now}"))
+        (then != now
+            && (name != TASK_SIZE || options.cram)
+            && (name != LANES || sample.pin.is_none()))
+        .then(|| format!("{name} was {then}, and is now {now}"))
     };
     let names = BTreeSet::from_iter(old.keys().chain(new.keys()));
     let differences = Vec::from_iter(names.into_iter().filter_map(difference));
@@ -209,7 +212,7 @@ fn evidence_that_fits(
 ) -> Result<Candidate> {
     let evidence = evidence_in(folder, sample, options)?;
     check_settings(folder, sample, study, options)?;
-    ensure!(!evidence.has_other_patient, "its patient is not the same");
+    ensure!(!evidence.has_other_patient(&sample.patient), "its patient is not the same");
     Ok(evidence)
 }
 

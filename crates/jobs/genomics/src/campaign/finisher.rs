@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{Chunk, Maker, Receipt, Section, StoredContents, provenance::Inputs},
+    archive::{Chunk, Maker, Receipt, Section, Sorter, provenance::Inputs},
     cram::ArchivedCram,
     crew::Crew,
     grid::{ArtefactKey, EvidenceKey, Kind},
@@ -43,12 +43,12 @@ pub struct Finisher<'a> {
 }
 
 /// The pieces of an artefact other than its windows.
-#[derive(Default)]
-struct Rest {
+struct Rest<'a> {
     counts: Counts,
     archived_cram: Option<ArchivedCram>,
     inventory: Vec<u8>,
-    contents: Vec<u8>,
+    contents: Sorter<'a>,
+    is_reused: bool,
 }
 
 /// A sample's file of evidence.
@@ -107,7 +107,7 @@ impl Finisher<'_> {
         let subject = Subject { sample, study, genome, is_diploid: options.diploid_gvcf };
         let gvcf = options.gvcf.then(|| Gvcf::create(subject, &maker, self.dictionary, cx));
         let mut gvcf = gvcf.transpose()?;
-        let mut rest = Rest::default();
+        let mut rest = Rest::new(cx);
         let mitochondrion = study.karyotype.mitochondrion();
         let fetch = |chunk: &mut Chunk| rest.until_chunk(values, chunk);
         let segments = Segments::new(fetch, &mut file, genome.size(), mitochondrion);
@@ -120,7 +120,10 @@ impl Finisher<'_> {
             |batch: Vec<_>| batch.into_iter().try_for_each(|it| windows.take(it, out)),
         )?;
         let mut profile = windows.finish(out)?;
-        let Rest { counts, archived_cram, inventory: marks, contents: stored } = rest;
+        let Rest { counts, archived_cram, inventory: marks, contents: stored, is_reused } = rest;
+        if is_reused {
+            self.tell(column, &SampleNote::Reused, out)?;
+        }
         let inventory = Inventory::from_bytes(&marks);
         drop(marks);
         // Releases up to 0.2.0 did not take it in the first stage.
@@ -130,15 +133,15 @@ impl Finisher<'_> {
         gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
         (profile.tally, profile.twins) = (counts.tally, counts.twins);
-        let contents = StoredContents::new(&stored)?;
-        shared_lanes::emit(&contents, column, genome.size(), out)?;
-        for inputs in Inputs::pieces(&contents, study.samples.len())? {
+        let mut contents = stored.finish()?;
+        shared_lanes::emit(&mut contents, column, genome.size(), out)?;
+        for inputs in Inputs::pieces(&mut contents, study.samples.len())? {
             self.tell(column, &SampleNote::Inputs(inputs), out)?;
         }
         let receipt = match file {
             EvidenceFile::Linked(receipt) => receipt,
             EvidenceFile::Written(section) => {
-                section.finish(&profile.tally, &inventory, &contents)?
+                section.finish(&profile.tally, &inventory, &mut contents)?
             }
         };
         let name = receipt.name();
@@ -163,7 +166,18 @@ impl EvidenceFile {
     }
 }
 
-impl Rest {
+impl<'a> Rest<'a> {
+    fn new(cx: &'a Context) -> Self {
+        let (counts, archived_cram, inventory, is_reused) = Default::default();
+        Self {
+            counts,
+            archived_cram,
+            inventory,
+            contents: Sorter::new(cx.scratch_dir()),
+            is_reused,
+        }
+    }
+
     /// Takes the `values` up to the next chunk of windows, and adds that to `chunk`. Says whether there was one.
     fn until_chunk(&mut self, values: &mut Values, chunk: &mut Chunk) -> Result<bool> {
         while let Some(pair) = values.next_pair()? {
@@ -179,7 +193,8 @@ impl Rest {
                 }
                 Piece::ArchivedCram => self.archived_cram = Some(postcard::from_bytes(pair.value)?),
                 Piece::Inventory => self.inventory.extend_from_slice(pair.value),
-                Piece::Contents => self.contents.extend_from_slice(pair.value),
+                Piece::Reused => self.is_reused = true,
+                Piece::Contents => self.contents.add(pair.value)?,
             }
         }
         Ok(false)

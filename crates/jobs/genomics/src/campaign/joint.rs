@@ -17,14 +17,15 @@ use crate::{
     annotation::Filter,
     archive::{
         Maker, Manifest, Receipt,
-        provenance::{self, Edition, Inputs},
+        provenance::{self, Inputs},
     },
     bcftools, copies,
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
     grid::EvidenceKey,
     index::Dictionary,
     qc::{Kinships, Profile, Summary},
-    study::Study,
+    sheet::writer::{self, Basis, Entry, PINNED_SHEET},
+    study::{Sample, Study},
     vcf::{
         self,
         cohort::Record,
@@ -46,6 +47,7 @@ pub struct Joint<'a> {
 pub enum SampleNote {
     Evidence(Box<(Profile, Receipt, Maker)>),
     Inputs(Inputs),
+    Reused,
 }
 
 /// What a reducer tells whoever finishes the output. Notes are merged as they are collected, so the
@@ -58,6 +60,8 @@ pub struct Note {
     receipts: BTreeMap<u32, (Receipt, Maker)>,
     inputs: BTreeMap<u32, Inputs>,
     shared_lanes: SharedLanes,
+    /// How many samples have come from evidence.
+    reused: usize,
 }
 
 impl Note {
@@ -65,7 +69,7 @@ impl Note {
     pub fn merge(parts: &[WrittenPart]) -> Result<Self> {
         let mut all = Self::default();
         for part in parts {
-            let Self { shards, unreliable, summary, receipts, inputs, shared_lanes } =
+            let Self { shards, unreliable, summary, receipts, inputs, shared_lanes, reused } =
                 postcard::from_bytes(&part.note)?;
             all.shards.append(shards, part.offset);
             all.unreliable.append(unreliable);
@@ -73,6 +77,7 @@ impl Note {
             all.receipts.extend(receipts);
             all.inputs.extend(inputs);
             all.shared_lanes.merge(shared_lanes);
+            all.reused += reused;
         }
         Ok(all)
     }
@@ -119,10 +124,12 @@ impl Joint<'_> {
         Ok(())
     }
 
+    /// The outputs that the job was given have `dropped` samples that this one has not.
     pub fn finish(
         &self,
         whole: &WrittenPart,
-        settings: (&[Setting], &[Edition]),
+        settings: &[Setting],
+        dropped: usize,
     ) -> Result<Finish> {
         let all = Note::merge(std::slice::from_ref(whole))?;
         ensure!(all.receipts.len() == self.study.samples.len(), "some samples have no evidence");
@@ -139,9 +146,35 @@ impl Joint<'_> {
             (Bed::FILE.into(), all.unreliable.text(self.genome).into_bytes()),
         ]);
         finish.files.push(provenance::file(self.study, settings, &samples, all.inputs)?);
+        finish.files.push(self.pinned_sheet(all.receipts.values().map(|(receipt, _)| receipt))?);
+        let (reused, aligned) = (all.reused, samples.len() - all.reused);
+        let summary = format!("samples: {aligned} aligned, {reused} reused, {dropped} dropped");
         let receipts = self.study.samples.iter().zip(all.receipts.into_values());
         finish.files.push(Manifest::write(self.study, receipts)?);
-        Ok(Finish { tables: report.tables, warnings: report.warnings, ..finish })
+        Ok(Finish {
+            tables: report.tables,
+            warnings: report.warnings,
+            summary: Some(summary),
+            ..finish
+        })
+    }
+
+    /// The name and the bytes of the sheet that names the evidence with these `receipts`.
+    fn pinned_sheet<'r>(
+        &self,
+        receipts: impl Iterator<Item = &'r Receipt>,
+    ) -> Result<(String, Vec<u8>)> {
+        let mut entries = Vec::new();
+        for (Sample { name, patient, sex, .. }, receipt) in self.study.samples.iter().zip(receipts)
+        {
+            entries.push(Entry {
+                patient,
+                sex: *sex,
+                sample: name,
+                basis: Basis::Evidence(receipt.id()?, ""),
+            });
+        }
+        Ok((PINNED_SHEET.into(), writer::write(&entries)?))
     }
 
     fn note_sample(&self, column: u32, values: &mut Values, note: &mut Note) -> Result<()> {
@@ -153,6 +186,7 @@ impl Joint<'_> {
                     note.summary.add_profile(column, profile);
                     note.receipts.insert(column, (receipt, maker));
                 }
+                SampleNote::Reused => note.reused += 1,
                 SampleNote::Inputs(inputs) => note.inputs.entry(column).or_default().merge(inputs),
             }
         }

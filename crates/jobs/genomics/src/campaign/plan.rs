@@ -2,53 +2,99 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use logstep_align::{AltContigs, Genome};
 use logstep_api::{Input, Layout, Plan, Setting, Source, parallel};
 use logstep_io::fs::unreadable;
+use serde::{Deserialize, Serialize};
 
-use super::{Caller, Campaign, finished, reuse, work::Rows};
+use super::{
+    Caller, Campaign, finished,
+    gone::Project,
+    reuse::{self, Candidates},
+    work::Rows,
+};
 use crate::{
     Options,
-    archive::{Catalogue, provenance::Edition},
+    archive::Catalogue,
     bam, bcftools, cram, digests, index,
-    sheet::{Folders, Format, RowSet, Sheet},
+    sheet::{EvidenceId, Folders, Format, Row, RowSet, Sheet},
     study::{self, Provenance, Study, TARGETS},
 };
 
-/// The folders that the job delivers for the samples in `own` are not reused. With the data of a `saved`
-/// plan, outputs that this has reused may be gone.
+/// What a plan's data has after its study.
+#[derive(Default, Serialize, Deserialize)]
+struct Rest {
+    /// Each sample's [pin](study::Sample::pin).
+    pins: Vec<Option<EvidenceId>>,
+    /// How many samples of the earlier outputs, or of the job's last launch, the sheet has under no name.
+    dropped: usize,
+    /// See [`Project::way_to_sheet`].
+    way_to_sheet: Option<PathBuf>,
+}
+
+/// The folders that the job delivers for the samples in `own` are not reused. `saved` is the data of the last launch's
+/// plan, if there has been one. If it `may_lack_outputs`, those that this has reused may be gone.
 pub fn make(
     reference: &Path,
-    sheet: &Path,
-    options: &Options,
+    project @ Project { options, folders, .. }: Project,
     own: &BTreeSet<String>,
-    saved: Option<&[u8]>,
+    (saved, may_lack_outputs): (Option<&[u8]>, bool),
 ) -> Result<Plan> {
-    let folders = Folders::new(crate::sheet::folder_of(sheet));
-    let (mut plan, sheet, study) = without_sources(reference, sheet, options, say)?;
+    let (mut plan, sheet, mut study) = without_sources(reference, project.sheet, options, say)?;
     // A CRAM file would pass the wrong libraries on.
     if options.cram || !options.keep_duplicates {
-        check_top_ups(&sheet, &folders)?;
+        check_top_ups(&sheet, folders)?;
     }
-    let (candidates, editions) = match saved {
-        Some(saved) => candidates_after(saved, &study, options, own)?,
-        None => {
-            let outputs = reuse::Outputs::open(&study, options, own)?;
-            (outputs.find(&study.samples)?, outputs.editions)
-        }
-    };
+    // Another build's plan may not decode.
+    let earlier = saved.and_then(|saved| decode(saved).ok());
+    let (mut left, mut gone) = (Options { reuse: Vec::new(), ..options.clone() }, Vec::new());
+    for output in &options.reuse {
+        let is_gone =
+            may_lack_outputs && !output.try_exists().with_context(|| unreadable(output))?;
+        if is_gone { &mut gone } else { &mut left.reuse }.push(output.clone());
+    }
+    let outputs = reuse::Outputs::open(&study, &left, own)?;
+    let mut candidates = outputs.find(&mut study.samples)?;
+    if let Some(saved) = saved.filter(|_| may_lack_outputs) {
+        add_saved_candidates(saved, &gone, (&mut study, &mut candidates), options)?;
+    }
+    for ((sample, pin), candidates) in study.samples.iter().zip(&sheet.pins).zip(&candidates) {
+        let place = || format!("{}: line {}", project.sheet.display(), pin.line);
+        candidates.check_pinned(sample, pin, project).with_context(place)?;
+    }
+    let mut dropped = outputs.names();
+    dropped.extend(earlier.iter().flat_map(|it| &it.0.samples).map(|it| &*it.name));
+    let former_names =
+        candidates.iter().flat_map(|it| &it.all).filter(|it| it.has_id || it.has_same_rows());
+    for name in sheet.samples.iter().chain(former_names.map(|it| &it.sample)) {
+        dropped.remove(&**name);
+    }
+    let (pins, dropped) = (study.samples.iter().map(|it| it.pin).collect(), dropped.len());
+    let rest = Rest { pins, dropped, way_to_sheet: Some(project.way_to_sheet()?) };
+
+    // No listing has the files that evidence stands for, and `--overwrite` must not delete them.
+    for (number, _) in
+        (0..).zip(&candidates).filter(|(_, it)| !it.all.is_empty() && options.replaces.is_some())
+    {
+        let named = sheet.rows_of(number).iter().flat_map(Row::named_results);
+        plan.scripts.extend(named.map(|it| folders.root().join(it)));
+    }
     plan.sources = sources(&sheet, &study, options, candidates)?;
+    if let Some((earlier, Rest { way_to_sheet, .. })) = &earlier {
+        let is_another_sheet = way_to_sheet.is_some() && *way_to_sheet != rest.way_to_sheet;
+        project.check_samples_are_the_same((earlier, is_another_sheet), &study, &plan.sources)?;
+    }
     plan.group_names.clone_from(&sheet.samples);
     let (mut offsets, mut rows) = (Vec::new(), Vec::new());
     for own in plan.sources.chunk_by(|a, b| a.group == b.group).filter(|_| options.may_reuse()) {
         offsets.extend((rows.len() as u64).to_le_bytes());
         rows.extend_from_slice(&own[0].data);
     }
-    plan.data = postcard::to_stdvec(&(offsets, rows, &study, &editions))?;
+    plan.data = postcard::to_stdvec(&(offsets, rows, &study, rest))?;
     if options.cram {
         plan.inputs.extend(lane_names(&study, &plan.sources)?);
     }
@@ -72,41 +118,36 @@ fn check_top_ups(sheet: &Sheet, folders: &Folders) -> Result<()> {
     parallel::map_on(8, &mixed, check).into_iter().collect()
 }
 
-/// Takes what the outputs that are gone had for each sample from a `saved` plan. A saved sample is then unchanged.
-/// Any other that needs such an output fails as it is listed.
-fn candidates_after(
+/// Takes what the outputs that are `gone`, and the job's own if that is, had for each sample from a `saved` plan. A saved
+/// sample is then unchanged. Any other that needs such an output fails as it is listed.
+fn add_saved_candidates(
     saved: &[u8],
-    study: &Study,
+    gone: &[PathBuf],
+    (study, all): (&mut Study, &mut [Candidates]),
     options: &Options,
-    own: &BTreeSet<String>,
-) -> Result<(Vec<reuse::Candidates>, Vec<Edition>)> {
-    let (mut left, mut gone) = (Options { reuse: Vec::new(), ..options.clone() }, Vec::new());
-    for output in &options.reuse {
-        let is_there = output.try_exists().with_context(|| unreadable(output))?;
-        if is_there { &mut left.reuse } else { &mut gone }.push(output.clone());
-    }
-    let outputs = reuse::Outputs::open(study, &left, own)?;
-    let (mut all, mut unknown) = (outputs.find(&study.samples)?, gone.clone());
+) -> Result<()> {
     let (earlier, is_own_gone) = (study_in(saved)?, has_lost_own_output(saved, options)?);
     let earlier =
         HashMap::<_, _>::from_iter(earlier.samples.iter().zip(0..).map(|it| (&it.0.name, it)));
-    for (sample, candidates) in study.samples.iter().zip(&mut all) {
+    let mut unknown = gone.to_vec();
+    for (sample, candidates) in study.samples.iter_mut().zip(all) {
         let Some(&(then, column)) = earlier.get(&sample.name) else { continue };
-        let reuse::Candidates { mut named, own, .. } = rows_to_reuse(saved, column)?.candidates;
-        named.retain(|it| gone.iter().any(|gone| it.archived.output.starts_with(gone)));
-        unknown.retain(|gone| !named.iter().any(|it| it.archived.output.starts_with(gone)));
-        let is_as_before = (then.paths, then.libraries) == (sample.paths, sample.libraries);
-        ensure!(named.is_empty() || is_as_before, "sample {} has other rows", sample.name);
-        // Other evidence is weighed as if the job's own had never been there.
-        if is_own_gone && is_as_before && candidates.is_empty() {
-            candidates.own = own;
+        let had = rows_to_reuse(saved, column)?.candidates.all;
+        unknown.retain(|gone| !had.iter().any(|it| it.archived.output.starts_with(gone)));
+        if sample.pin.is_some() && sample.pin == then.pin && candidates.all.is_empty() {
+            (sample.paths, sample.libraries, sample.lanes) =
+                (then.paths, then.libraries, then.lanes.clone());
         }
-        candidates.named.extend(named);
-        let place_of = |output: &Path| options.reuse.iter().position(|it| output.starts_with(it));
-        candidates.named.sort_by_key(|it| place_of(&it.archived.output));
+        if (then.pin, then.paths, then.libraries) == (sample.pin, sample.paths, sample.libraries) {
+            let takes_own = is_own_gone && candidates.all.is_empty();
+            candidates.all.extend(had.into_iter().filter(|it| match it.is_own {
+                true => takes_own,
+                false => gone.iter().any(|gone| it.archived.output.starts_with(gone)),
+            }));
+        }
     }
     ensure!(unknown.is_empty(), "the saved work has reused nothing of {unknown:?}");
-    Ok((all, [outputs.editions, editions_in(saved)?].concat()))
+    Ok(())
 }
 
 /// Whether a `saved` plan has evidence from the output that it was to replace, and that is gone.
@@ -114,17 +155,25 @@ pub fn has_lost_own_output(saved: &[u8], options: &Options) -> Result<bool> {
     let Some(output) = &options.replaces else { return Ok(false) };
     let mut all = (0..).map_while(|column| rows_to_reuse(saved, column).ok());
     Ok(!output.try_exists().with_context(|| unreadable(output))?
-        && all.any(|it| !it.candidates.own.candidates.is_empty()))
+        && all.any(|rows| rows.candidates.all.iter().any(|it| it.is_own)))
 }
 
 /// The study in a plan's `data`.
 pub fn study_in(data: &[u8]) -> Result<Study> {
-    Ok(postcard::from_bytes::<(&[u8], &[u8], _)>(data)?.2)
+    let (mut study, Rest { pins, .. }) = decode(data)?;
+    study.samples.iter_mut().zip(pins).for_each(|(sample, pin)| sample.pin = pin);
+    Ok(study)
 }
 
-/// Those of the outputs that `--reuse` names, as the plan has found them.
-pub fn editions_in(data: &[u8]) -> Result<Vec<Edition>> {
-    Ok(postcard::from_bytes::<(&[u8], &[u8], Study, _)>(data)?.3)
+/// How many samples the sheet of a plan's `data` has dropped.
+pub fn dropped_in(data: &[u8]) -> Result<usize> {
+    Ok(decode(data)?.1.dropped)
+}
+
+fn decode(data: &[u8]) -> Result<(Study, Rest)> {
+    let ((_, _, study), rest) = postcard::take_from_bytes::<(&[u8], &[u8], _)>(data)?;
+    // The plans of earlier releases have no pins.
+    Ok((study, postcard::from_bytes(rest).unwrap_or_default()))
 }
 
 /// The rows of a `sample` that may be reused. Its item does without them, since an edit of the sheet may
@@ -138,18 +187,12 @@ pub fn rows_to_reuse(data: &[u8], sample: u32) -> Result<Rows> {
 }
 
 /// See [`Job::plan_by_output`](logstep_api::Job::plan_by_output).
-pub fn by_output(
-    reference: &Path,
-    sheet: &Path,
-    options: &Options,
-    output: &Path,
-    folders: &Folders,
-) -> Result<Option<Plan>> {
+pub fn by_output(reference: &Path, output: &Path, project: Project) -> Result<Option<Plan>> {
     if Catalogue::is_gone(output)? {
         return Ok(None);
     }
-    let (plan, sheet, study) = without_sources(reference, sheet, options, say)?;
-    finished::check_samples((&sheet, &study), options, output, folders)?;
+    let (plan, sheet, study) = without_sources(reference, project.sheet, project.options, say)?;
+    finished::check_samples((&sheet, &study), output, project)?;
     Ok(Some(plan))
 }
 
@@ -243,19 +286,15 @@ fn sources(
     sheet: &Sheet,
     study: &Study,
     options: &Options,
-    candidates: Vec<reuse::Candidates>,
+    candidates: Vec<Candidates>,
 ) -> Result<Vec<Source>> {
     let replaces_its_input =
         options.reuse.iter().any(|it| super::reused_folders::is_destination(it, options));
-    let (mut sets, mut sources) = (sheet.row_sets().into_iter().peekable(), Vec::new());
-    for ((number, sample), candidates) in (0..).zip(&study.samples).zip(candidates) {
-        let sets = std::iter::from_fn(|| sets.next_if(|set| set.sample() == number)).collect();
-        sources.extend(Rows::sources(
-            &sample.name,
-            sets,
-            (candidates, replaces_its_input),
-            options,
-        )?);
+    let mut sources = Vec::new();
+    for ((sample, sets), candidates) in
+        (0..).zip(&study.samples).zip(sheet.sets_by_sample()).zip(candidates)
+    {
+        sources.extend(Rows::sources(sample, sets, (candidates, replaces_its_input), options)?);
     }
     Ok(sources)
 }

@@ -13,11 +13,11 @@ use anyhow::{Context as _, Result};
 use flate2::bufread::MultiGzDecoder;
 use logstep_api::{Item, NoFiles, Proportions, Source};
 
-use super::work::{Rows, Work};
-use crate::{
-    Options,
-    sheet::{Folders, Format},
+use super::{
+    gone::Project,
+    work::{Rows, Work},
 };
+use crate::{Options, sheet::Format};
 
 const LANES: usize = 8;
 
@@ -41,18 +41,23 @@ const ALIGNED_READ: Reads =
     Reads { file_bytes: 80.0, count: 1.0, bases: 150.0, name_bytes: 37.0, quality_bytes: 25.0 };
 
 /// The mean over lanes from all through the sheet, weighted by their sizes.
-pub fn estimate(sources: &[Source], folders: &Folders, options: &Options) -> Result<Proportions> {
+pub fn estimate(sources: &[Source], project: Project) -> Result<Proportions> {
     let mut lanes = Vec::new();
     for source in sources.iter().step_by(sources.len().div_ceil(LANES).max(1)) {
         let rows: Rows = postcard::from_bytes(&source.data)?;
-        let items = match rows.list(0, folders, options) {
+        let (mut bytes, mut first) = (0.0, None);
+        let listed = rows.list(0, project, &mut |item| {
+            bytes += item.bytes() as f64;
+            first.get_or_insert(item);
+            Ok(())
+        });
+        match listed {
             // Its sample may be saved. That is for the listing to judge.
             Err(error) if error.is::<NoFiles>() => continue,
-            items => items?,
-        };
-        let bytes = items.iter().map(Item::bytes).sum::<u64>() as f64;
-        if let Some(first) = items.into_iter().next() {
-            lanes.push((bytes, of_item(first, folders.root(), options)?));
+            listed => listed?,
+        }
+        if let Some(first) = first {
+            lanes.push((bytes, of_item(first, project.folders.root(), project.options)?));
         }
     }
     let total = lanes.iter().map(|(bytes, _)| bytes).sum::<f64>().max(1.0);

@@ -82,19 +82,18 @@ fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit)
     files.pieces().try_for_each(|piece| out.emit_ordered(&key, INVENTORY, piece))
 }
 
-/// The map task of a sample that is reused, for the whole genome or an `extent` of it. Its files now have
-/// these `contents`.
+/// The map task of a sample that is reused, for the whole genome or an `extent` of it. It has emitted the contents of
+/// its `files`. Those and their inventory may be `as_stored`.
 pub fn reload(
     sample: u32,
     archived: &Archived,
     maker: &Maker,
-    contents: &Contents,
+    (files, as_stored): (&Inventory, bool),
     extent: Option<&Extent>,
     out: &mut dyn Emit,
     cx: &Context,
 ) -> Result<()> {
-    let files = archived.inventory()?;
-    let mut is_unchanged = !maker.has_format_1 && archived.receipt.ends_with(&files, contents)?;
+    let mut is_unchanged = !maker.has_format_1 && as_stored;
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
         let recoded = maker.has_format_1.then(|| archive::format_1::recode(chunk)).transpose()?;
         let chunk = recoded.as_ref().map_or(chunk, Chunk::bytes);
@@ -108,12 +107,11 @@ pub fn reload(
         Origin { maker: maker.clone(), original: is_unchanged.then(|| archived.receipt.clone()) };
     let key = ReadKey::Tally { sample }.encode();
     out.emit_ordered(&key, ORIGIN, &postcard::to_stdvec(&origin)?)?;
-    emit_contents(sample, contents, out)?;
     if let Some(checksums) = archived.cram {
         let cram = ArchivedCram { output: archived.output.clone(), checksums };
         out.emit_ordered(&key, CRAM, &postcard::to_stdvec(&cram)?)?;
     }
-    emit_tally(sample, &tally, &files, out)
+    emit_tally(sample, &tally, files, out)
 }
 
 /// Adds up the tallies of the `sample` of this slot and name, and passes on what comes with them. Unless
@@ -133,7 +131,10 @@ pub fn sum_tallies(
             INVENTORY => artefact.add(Piece::Inventory, pair.value, out)?,
             CONTENTS => artefact.add(Piece::Contents, pair.value, out)?,
             CRAM => cram = Some(postcard::from_bytes(pair.value)?),
-            ORIGIN => origin = postcard::from_bytes(pair.value)?,
+            ORIGIN => {
+                origin = postcard::from_bytes(pair.value)?;
+                artefact.add(Piece::Reused, &[], out)?;
+            }
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
             NOTE => lanes.add(postcard::from_bytes(pair.value)?),
             _ => tally += postcard::from_bytes(pair.value)?,

@@ -1,26 +1,28 @@
 //! The evidence that may take the place of a sample's reads: that of `--reuse`, and that of the output
 //! which `--overwrite` is to replace.
+//!
+//! A folder supplies a sample if it has the id that the sheet gives, or was made from just the files that the sheet
+//! names. All that do so are copies of each other, so nothing depends on which is taken.
 
-use std::{collections::BTreeSet, io};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashSet},
+    io,
+    path::PathBuf,
+};
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{BadGroup, Context, Damage, Trust, parallel, print_line};
+use logstep_api::{BadGroup, Context, Damage, Trust, print_line};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    plan,
-    renames::Strangers,
-    replaced::{self, Replaced, Suspects, Unreadable},
-    reused_folders,
-};
+use super::{gone::Project, plan, replaced::Suspects, reused_folders, work::Rows};
 use crate::{
     Options,
     archive::{
-        self, Archived, Candidate, Catalogue, Choice, Maker, Receipt, Section, WITHOUT_THEM,
-        provenance::{Edition, Recorded},
+        Archived, Candidate, Catalogue, Comparison, Maker, Receipt, Section, provenance::Recorded,
     },
     cram::ArchivedCram,
-    sheet::{Digest, Folders, RowSet, is_absence},
+    sheet::{Digest, Files, Pin, is_absence},
     study::{Sample, Study},
 };
 
@@ -31,71 +33,64 @@ pub struct Outputs<'a> {
     replaced: Option<Catalogue>,
     /// How the options or the reference differ from those of that one, if they do.
     misfit: Option<String>,
-    /// The samples of that one, if it has lost its manifest.
-    unlisted: BTreeSet<String>,
-    /// Those of the named ones.
-    pub editions: Vec<Edition>,
+    /// How many files each sample of that one had, if it has lost its manifest.
+    unlisted: BTreeMap<String, usize>,
 }
 
 /// What those have for one sample.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Candidates {
-    /// From `--reuse`.
-    pub named: Vec<Candidate>,
-    /// From the job's own output.
-    pub own: Replaced,
-    /// Those of both that may be somebody else's.
-    pub strangers: Strangers,
+    /// Those of the newest caller come first, and among equals those of the job's own output.
+    pub all: Vec<Candidate>,
+    /// Files of that output of up to so many bytes are read before they are taken, in case they are damaged.
+    pub most_read: u64,
+    /// How many files the sample had there, if that output has lost its manifest.
+    pub unlisted_files: usize,
 }
 
 impl<'a> Outputs<'a> {
     /// An output that the user has named must fit. The one that is replaced need not.
     pub fn open(study: &Study, options: &'a Options, own: &BTreeSet<String>) -> Result<Self> {
         let outputs = reused_folders::outputs_to_reuse(study, options, own)?;
-        // These come first, so that an output which is replaced meanwhile does not count as compared.
-        let editions = parallel::map(&outputs, |it| Edition::of(it));
         let named = Catalogue::open(&outputs, Some(study))?;
-        let editions = editions.into_iter().collect::<Result<_>>()?;
         let open = |study| unless_trouble(Catalogue::open(options.replaces.as_slice(), study));
         let (replaced, misfit) = match open(Some(study))? {
             Ok(replaced) => (Some(replaced), None),
             Err(why) => (open(None)?.ok(), Some(why.root_cause().to_string())),
         };
         let unlisted = match (&options.replaces, &replaced) {
-            (Some(output), None) => Recorded::read(output)?.into_inputs().into_keys().collect(),
-            _ => BTreeSet::new(),
+            (Some(output), None) => Recorded::read(output)?.counts_of_files(),
+            _ => BTreeMap::new(),
         };
-        Ok(Self { options, named, replaced, misfit, unlisted, editions })
+        Ok(Self { options, named, replaced, misfit, unlisted })
     }
 
-    /// The candidates of each sample.
-    pub fn find(&self, samples: &[Sample]) -> Result<Vec<Candidates>> {
+    /// The candidates of each sample. One that names its evidence gets the paths, libraries and lanes of that.
+    pub fn find(&self, samples: &mut [Sample]) -> Result<Vec<Candidates>> {
         let Options { cram, ref reuse, .. } = *self.options;
         let (mut all, mut unused, mut passed_over) = (Vec::new(), Vec::from_iter(reuse), None);
         let suspects = Suspects::read(self.options);
         for sample in samples {
+            Catalogue::describe_pinned(self.replaced.iter().chain([&self.named]), sample, cram);
             let named = self.named.find(sample, cram);
             for candidate in named.iter().filter(|it| !it.lacks_cram) {
                 self.check_maker(sample, candidate)?;
                 unused.retain(|&output| !candidate.archived.output.starts_with(output));
             }
-            let candidates = self.replaced.as_ref().map_or(Vec::new(), |it| it.find(sample, cram));
-            let other_maker = candidates.iter().find_map(|it| self.check_maker(sample, it).err());
+            let mut own = self.replaced.as_ref().map_or(Vec::new(), |it| it.find(sample, cram));
+            let other_maker = own.iter().find_map(|it| self.check_maker(sample, it).err());
             let other_maker = other_maker.map(|why| why.to_string());
-            passed_over = passed_over.or(other_maker.clone());
+            passed_over = passed_over.or(other_maker.clone().filter(|_| sample.pin.is_none()));
             let unfit = self.misfit.clone().or(other_maker);
-            let unlisted =
-                self.options.replaces.clone().zip(self.unlisted.get(&sample.name).cloned());
-            let unlisted = unlisted.map(|(output, sample)| Unreadable { output, sample });
-            let own = Replaced {
-                candidates,
-                unfit,
+            own.iter_mut().for_each(|it| (it.is_own, it.unfit) = (true, unfit.clone()));
+            let mut found = [own, named].concat();
+            found.sort_by_cached_key(|it| it.maker.other_version().map(Reverse));
+            all.push(Candidates {
+                all: found,
                 most_read: suspects.most_read(&sample.name),
-                unlisted,
-            };
-            all.push(Candidates { named, own, ..Candidates::default() });
+                unlisted_files: self.unlisted.get(&sample.name).copied().unwrap_or(0),
+            });
         }
-        Strangers::mark(samples, &mut all);
         if let Some(why) = passed_over {
             print_line(&format!("logstep: warning: --overwrite aligns samples again, since {why}"));
         }
@@ -108,6 +103,11 @@ impl<'a> Outputs<'a> {
         Ok(all)
     }
 
+    /// The names of the samples that they have.
+    pub fn names(&self) -> HashSet<&str> {
+        self.replaced.iter().chain([&self.named]).flat_map(Catalogue::names).collect()
+    }
+
     fn check_maker(&self, sample: &Sample, candidate: &Candidate) -> Result<()> {
         let output = candidate.archived.output.display();
         candidate.maker.check(&format!("the evidence of {} in {output}", sample.name), self.options)
@@ -115,98 +115,130 @@ impl<'a> Outputs<'a> {
 }
 
 impl Candidates {
-    pub fn is_empty(&self) -> bool {
-        self.named.is_empty() && self.own.candidates.is_empty()
-    }
-
-    /// What saved work depends on. Digests of this are stored.
-    pub fn essence(&self) -> Option<impl Serialize> {
-        let Self { named, own: Replaced { candidates, unfit, most_read, .. }, .. } = self;
-        // Even an empty set says why the output that `--overwrite` would replace does not fit.
-        let unfit = unfit.as_ref().filter(|_| !candidates.is_empty());
-        (!self.is_empty()).then_some((named, candidates, unfit, most_read))
-    }
-
-    /// The one choice, for the sample that has these `sets` of rows. Among equals it takes the job's own.
-    pub fn choose(&self, sets: &[RowSet], folders: &Folders, trust: &Trust) -> Result<Choice> {
-        let (own, unreadable) = self.own.examine()?;
-        if own.is_empty() && unreadable.is_empty() {
-            return archive::choose(&self.named, sets, folders, trust);
-        }
-        let left = RowSet::files_left(sets, folders)?.len();
-        own.iter().try_for_each(|it| replaced::check_nothing_is_dropped(it, left))?;
-        let choice = archive::choose(&[&own[..], &self.named].concat(), sets, folders, trust)?;
-        unreadable.iter().try_for_each(|it| it.check_yields_to(&choice, left))?;
-        if let Choice::Evidence(chosen) = &choice {
-            self.check_loss_is_accepted(chosen, left, sets, folders)?;
-        }
-        Ok(choice)
-    }
-
-    /// A purge or a missing mount looks just like the deletion of a bad lane. So if the files that are `left`
-    /// could be called by themselves, evidence from more of them takes `--reuse`.
-    fn check_loss_is_accepted(
-        &self,
-        chosen: &Archived,
-        left: usize,
-        sets: &[RowSet],
-        folders: &Folders,
-    ) -> Result<()> {
-        let files = chosen.inventory()?.files();
-        let mut accepted = left;
-        for named in self.named.iter().filter(|it| files > left && it.has_same_rows()) {
-            accepted = accepted.max(named.archived.inventory()?.files());
-        }
-        let lanes = || unless_trouble(sets.iter().try_for_each(|set| set.lanes(folders).map(drop)));
-        let (sample, output) = (&self.find(chosen)?.sample, chosen.output.display());
+    /// Refuses the row of a `sample` that has this `pin`, unless they have its evidence, with all that is wanted of it.
+    pub fn check_pinned(&self, sample: &Sample, pin: &Pin, project: Project) -> Result<()> {
+        let (Some(id), name) = (pin.id, &sample.name) else { return Ok(()) };
+        let first = self.all.first().ok_or_else(|| project.lacks_evidence(name, id))?;
+        let output = first.archived.output.display();
+        Candidate::check_one_is_meant_for(&self.all, sample, &pin.was)?;
+        let mut fit = self.all.iter().filter(|it| it.unfit.is_none()).peekable();
+        let why = first.unfit.as_deref().unwrap_or_default();
         ensure!(
-            files <= accepted || lanes()?.is_err(),
-            "{} files of sample {sample} are gone, and --overwrite would delete what {output} has of \
-             them. Restore them, or keep the sample as it is with --reuse {output}. {WITHOUT_THEM}",
-            files - left
+            fit.peek().is_some(),
+            "the evidence of sample {name} in {output} cannot be reused, since {why}"
+        );
+        ensure!(
+            fit.any(|it| !it.lacks_cram),
+            "{output} has no CRAM file of this version for sample {name} under that name, or has lost its \
+             checksums.tsv. Add a folder that has to --reuse, name the sample's reads, or leave out --cram"
         );
         Ok(())
     }
 
-    /// Whether some evidence is gone that was made from just the files of these `sets`, by their names, sizes and
-    /// dates. Saved work may then stand for it, and its receipts show any other edit.
-    pub fn has_lost_that_of(&self, sets: &[RowSet], folders: &Folders) -> bool {
-        let mut named = self.named.iter().map(|it| &it.archived);
-        named.any(|it| matches!(it.path().try_exists(), Ok(false)) && it.is_of_just(sets, folders))
+    /// The copy to take of the evidence that the sheet names.
+    pub fn pinned(&self) -> Result<&Candidate> {
+        let copies = self.all.iter().filter(|it| it.unfit.is_none() && !it.lacks_cram);
+        let copy = self.soundest(copies).context("the plan lacks a sample's evidence")?;
+        copy.archived.check_is_whole(&copy.sample, 0).map(|()| copy)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Candidate> {
-        self.own.candidates.iter().chain(&self.named)
+    /// The evidence that was made from just the `files` of the sample that has these `rows`, if any was. It refuses
+    /// them if some evidence shows that they are only a part of the sample.
+    pub fn made_from(
+        &self,
+        rows: &Rows,
+        files: &Files,
+        project: Project,
+    ) -> Result<Option<&Candidate>> {
+        let Project { folders, options, .. } = project;
+        let (sample, mut compared) = (&rows.sample, Vec::new());
+        for candidate in &self.all {
+            // Files need not be read only to be aligned in any case.
+            let trust = Trust {
+                dates: options.trust.dates || candidate.unfit.is_some(),
+                ..options.trust.clone()
+            };
+            let readable = candidate.archived.check_names_its_files();
+            // The user has not named the job's own output, so whatever is wrong with that costs only an alignment.
+            let comparison =
+                if candidate.is_own && unless_trouble(readable)?.is_err() {
+                    let has_lost = candidate.has_same_rows()
+                        && files.count() < candidate.archived.receipt.files();
+                    if has_lost { Comparison::Lost { has_some: true } } else { Comparison::Other }
+                } else {
+                    candidate.compare((&rows.sets, files), folders, &trust, false).with_context(|| {
+                    format!("--reuse must compare the files of sample {sample} with its evidence")
+                })?
+                };
+            compared.push((candidate, comparison));
+        }
+        let loss = Comparison::first_loss(&Vec::from_iter(compared.iter().map(|it| it.1)));
+        let witness = loss.map(|place| &compared[place].0.archived.output);
+        let unlisted: Option<&PathBuf> =
+            options.replaces.as_ref().filter(|_| files.count() < self.unlisted_files);
+        if let Some(witness) = witness.or(unlisted) {
+            return Err(project.has_lost_files(sample, witness));
+        }
+
+        for &(it, comparison) in compared.iter().filter(|(it, _)| it.unfit.is_none()) {
+            let is_whole =
+                || unless_trouble(it.archived.check_is_whole(&it.sample, self.most_read));
+            if it.stands_for(comparison) && (!it.is_own || is_whole()?.is_ok()) {
+                return Ok(Some(it));
+            }
+        }
+        warn_of_unused(sample, &compared);
+        Ok(None)
     }
 
-    /// The first copy of some evidence whose files are whole, or else the last. The one that was chosen may have
-    /// moved with the project, or have lost a file that a backup has.
-    fn soundest(&self, is_a_copy: impl Fn(&Archived) -> bool) -> Option<&Archived> {
-        let copies = Vec::from_iter(self.all().filter(|it| is_a_copy(&it.archived)));
+    /// Whether some evidence is gone that was made from just these `files`, by their names, sizes and dates. Saved work
+    /// may then stand for it, and its receipts show any other edit.
+    pub fn has_lost_that_of(&self, files: &Files) -> bool {
+        let mut named = self.all.iter().filter(|it| !it.is_own).map(|it| &it.archived);
+        named.any(|it| it.is_gone() && it.is_of_just(files))
+    }
+
+    /// The first of some `copies` whose files are whole, or else the last.
+    fn soundest<'a>(&self, copies: impl Iterator<Item = &'a Candidate>) -> Option<&'a Candidate> {
+        let copies = Vec::from_iter(copies);
         let (last, others) = copies.split_last()?;
         let is_whole =
-            |it: &&&Candidate| it.archived.check_is_whole(&it.sample, self.own.most_read).is_ok();
-        Some(&others.iter().find(is_whole).unwrap_or(last).archived)
+            |it: &&&Candidate| it.archived.check_is_whole(&it.sample, self.most_read).is_ok();
+        Some(others.iter().find(is_whole).unwrap_or(last))
     }
 
-    /// Whether the evidence that has been chosen is that of the job's own output.
-    pub fn is_own(&self, chosen: &Archived) -> bool {
-        self.own.candidates.iter().any(|it| it.archived.output == chosen.output)
+    /// The soundest copy of some evidence. The one that was listed may have moved with the project, or have lost a
+    /// file that a backup has.
+    fn copy_of(&self, is_a_copy: impl Fn(&Archived) -> bool) -> Option<&Archived> {
+        self.soundest(self.all.iter().filter(|it| is_a_copy(&it.archived))).map(|it| &it.archived)
     }
 
-    /// The maker of the evidence that has been chosen.
-    pub fn maker_of(&self, chosen: &Archived) -> Result<&Maker> {
-        Ok(&self.find(chosen)?.maker)
-    }
-
-    /// The candidate that has been chosen.
-    pub fn find(&self, chosen: &Archived) -> Result<&Candidate> {
-        let is_chosen = |Candidate { archived, .. }: &&Candidate| {
-            (&archived.output, &archived.receipt) == (&chosen.output, &chosen.receipt)
+    /// The maker of the evidence that has been `listed`.
+    pub fn maker_of(&self, listed: &Archived) -> Result<&Maker> {
+        let is_listed = |Candidate { archived, .. }: &&Candidate| {
+            (&archived.output, &archived.receipt) == (&listed.output, &listed.receipt)
         };
-        let found = self.all().find(is_chosen);
-        found.context("the plan lacks the evidence that was listed")
+        let found = self.all.iter().find(is_listed);
+        Ok(&found.context("the plan lacks the evidence that was listed")?.maker)
     }
+}
+
+/// Says why a `sample` is aligned though it has been `compared` with some evidence.
+fn warn_of_unused(sample: &str, compared: &[(&Candidate, Comparison)]) {
+    let same = compared.iter().find(|(_, it)| matches!(it, Comparison::Same { .. }));
+    let Some((candidate, comparison)) = same.or(compared.first()) else { return };
+    let why = match comparison {
+        // `--overwrite` has said why, once for all samples.
+        Comparison::Same { .. } if candidate.unfit.is_some() => return,
+        Comparison::Same { has_same_libraries: false, .. } => "that was made with other libraries",
+        _ if candidate.stands_for(*comparison) => "its files there are lost or damaged",
+        Comparison::Same { .. } => {
+            "that has no CRAM file with its names for the sample and the lanes, or has lost its checksums.tsv"
+        }
+        _ => "its files are not the same, or have changed",
+    };
+    let output = candidate.archived.output.display();
+    print_line(&format!("logstep: warning: sample {sample} is not taken from {output}: {why}"));
 }
 
 /// Puts the `cram` file in the output that comes with the evidence of some `reads`, for the `sample` in a `slot`.
@@ -220,8 +252,8 @@ pub fn take_cram(
     let has_reads = |it: &Archived| it.receipt.reads == reads && it.cram.is_some();
     // Work that release 0.1.0 has saved has another kind of checksums.
     let found = all
-        .soundest(|it| has_reads(it) && it.cram == Some(cram.checksums))
-        .or_else(|| all.soundest(has_reads))
+        .copy_of(|it| has_reads(it) && it.cram == Some(cram.checksums))
+        .or_else(|| all.copy_of(has_reads))
         .and_then(|it| Some(ArchivedCram { checksums: it.cram?, output: it.output.clone() }))
         .context("no output that --reuse names has the CRAM file that was reused")?;
     Suspects::mark_unless(found.take(sample, cx), sample, cx).map_err(|error| {
@@ -241,9 +273,11 @@ pub fn link_evidence(receipt: &Receipt, column: u32, sample: &str, cx: &Context)
         return Ok(false);
     }
     let all = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
-    match all.soundest(|it| it.receipt == *receipt) {
+    match all.copy_of(|it| it.receipt == *receipt) {
         // The link is as its output's list has it. Its end shows that the output has not been replaced.
-        Some(it) if cx.link_output(&receipt.name(), &it.output)? => it.contents().map(|_| true),
+        Some(it) if cx.link_output(&receipt.name(), &it.output)? => {
+            it.check_names_its_files().map(|()| true)
+        }
         _ => Ok(false),
     }
 }

@@ -15,7 +15,7 @@ use crate::{
     Options,
     archive::{self, Catalogue, Manifest},
     sheet::is_absence,
-    study::Study,
+    study::{Sample, Study},
 };
 
 /// The outputs that `--reuse` names. A destination of `--deliver` stands for the folders in it, apart from
@@ -26,41 +26,15 @@ pub fn outputs_to_reuse(
     own: &BTreeSet<String>,
 ) -> Result<Vec<PathBuf>> {
     let samples = HashSet::<_>::from_iter(study.samples.iter().map(|it| it.name.as_str()));
+    // The sheet may name the evidence in such a folder, though.
+    let is_read = |it: &&Sample| it.pin.is_none() && own.contains(&it.name);
+    let own =
+        HashSet::<_>::from_iter(study.samples.iter().filter(is_read).map(|it| it.name.as_str()));
     let mut outputs = Vec::new();
     for named in &options.reuse {
         let is_destination = is_destination(named, options);
-        let names = match Manifest::is_in(named)? {
-            true => Vec::new(),
-            false => names_in(named)
-                .with_context(|| format!("--reuse cannot read {}", named.display()))?,
-        };
-        let is_wanted = |name: &String| {
-            let folder = [named.join(name)];
-            // One that the sheet does not name may be of a sample that has been renamed.
-            let may_serve = || {
-                let fits = || unless_trouble(Catalogue::open(&folder, Some(study)));
-                anyhow::Ok(samples.contains(&**name) || fits()?.is_ok())
-            };
-            let is_own = is_destination && own.contains(name);
-            // A job that is delivering here has a hidden folder, which nobody else may read.
-            let is_no_sample = name.starts_with('.') || name == "lost+found";
-            if is_own || is_no_sample && !samples.contains(&**name) {
-                return Ok(None);
-            }
-            let is_delivered = Manifest::is_in(&folder[0]).with_context(|| {
-                format!(
-                    "--reuse cannot tell whose evidence {} has. If it is nobody's in the sheet, give \
-                     --reuse the other folders instead",
-                    folder[0].display()
-                )
-            })?;
-            if !is_delivered && samples.contains(&**name) {
-                check_is_no_remnant(&folder[0])?;
-            }
-            anyhow::Ok((is_delivered && may_serve()?).then(|| named.join(name)))
-        };
-        let folders = parallel::map(&names, is_wanted).into_iter().filter_map(Result::transpose);
-        match folders.collect::<Result<Vec<_>>>()? {
+        let is_own = |name: &str| is_destination && own.contains(name);
+        match delivered_in(named, &samples, Some(study), &is_own)? {
             folders if folders.is_empty() && !is_destination => outputs.push(named.clone()),
             folders => outputs.extend(folders),
         }
@@ -68,7 +42,58 @@ pub fn outputs_to_reuse(
     Ok(outputs)
 }
 
-/// Refuses a `folder` without a manifest, if it once had one. Lesser evidence would win in its place.
+/// The same for `logstep pin`, which looks for the `samples` of these names.
+pub fn all_in(reuse: &[PathBuf], samples: &HashSet<&str>) -> Result<Vec<PathBuf>> {
+    let mut outputs = Vec::new();
+    for named in reuse {
+        let folders = delivered_in(named, samples, None, &|_| false)?;
+        // A job may have made its destination, and delivered nothing yet.
+        let is_empty = matches!(named.try_exists(), Ok(true))
+            && names_in(named).is_ok_and(|all| all.iter().all(|it| it.starts_with('.')));
+        outputs.extend(
+            (folders.is_empty() && !is_empty).then(|| named.clone()).into_iter().chain(folders),
+        );
+    }
+    Ok(outputs)
+}
+
+/// The delivered folders in one that is `named`, unless that is an output. One that has the name of none of the `samples`
+/// may be of one that has been renamed, and counts if it fits the `study`.
+fn delivered_in(
+    named: &Path,
+    samples: &HashSet<&str>,
+    study: Option<&Study>,
+    is_own: &(dyn Fn(&str) -> bool + Sync),
+) -> Result<Vec<PathBuf>> {
+    if Manifest::is_in(named)? {
+        return Ok(Vec::new());
+    }
+    let names =
+        names_in(named).with_context(|| format!("--reuse cannot read {}", named.display()))?;
+    let if_wanted = |name: &String| {
+        let (folder, is_in_sheet) = (named.join(name), samples.contains(&**name));
+        // A job that is delivering here has a hidden folder, which nobody else may read.
+        let is_no_sample = name.starts_with('.') || name == "lost+found";
+        if is_own(name) || is_no_sample && !is_in_sheet {
+            return Ok(None);
+        }
+        let is_delivered = Manifest::is_in(&folder).with_context(|| {
+            format!(
+                "--reuse cannot tell whose evidence {} has. If it is nobody's in the sheet, give \
+                 --reuse the other folders instead",
+                folder.display()
+            )
+        })?;
+        if !is_delivered && is_in_sheet {
+            check_is_no_remnant(&folder)?;
+        }
+        let fits = || unless_trouble(Catalogue::open(std::slice::from_ref(&folder), study));
+        anyhow::Ok((is_delivered && (is_in_sheet || fits()?.is_ok())).then_some(folder))
+    };
+    parallel::map(&names, if_wanted).into_iter().filter_map(Result::transpose).collect()
+}
+
+/// Refuses a `folder` without a manifest, if it once had one. It may be all that shows a sample to have lost files.
 fn check_is_no_remnant(folder: &Path) -> Result<()> {
     for sign in [LIST, archive::FOLDER].map(|name| folder.join(name)) {
         ensure!(

@@ -1,24 +1,29 @@
 //! What the map tasks read: a sample's lanes, or else its evidence in an earlier output.
 
 use anyhow::{Context as _, bail};
-use logstep_api::{Context, Item, NoFiles, Result, Source, TaskId, Trust};
+use logstep_api::{Context, Item, NoFiles, Result, Source, TaskId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{renames, reuse::Candidates};
+use super::{gone::Project, reuse::Candidates};
 use crate::{
     Options,
-    archive::{Archived, Choice},
+    archive::{Archived, Candidate},
     bam,
-    sheet::{Folders, Lane, Roll, RowSet},
+    sheet::{EvidenceId, Lane, Roll, RowSet},
     slice::Slice,
+    study::Sample,
 };
 
 /// What one of the plan's sources stands for.
 #[derive(Serialize, Deserialize)]
 pub struct Rows {
-    /// Some of one sample's rows, or all of them if it may be reused or has read groups to number.
+    /// Some of one sample's rows, or all of them if it may be reused or has read groups to number. They come first, so
+    /// that later builds can read them.
     pub sets: Vec<RowSet>,
+    /// The evidence that the sheet names in their place.
+    pub pin: Option<EvidenceId>,
+    pub sample: String,
     pub candidates: Candidates,
 }
 
@@ -28,34 +33,37 @@ pub enum Work {
     Archived { sample: u32, archived: Archived },
 }
 
+/// The data of an item for evidence: the slot, the evidence, bytes that only earlier releases have used, and its files.
+type StoredEvidence = (u32, Archived, Option<Vec<u8>>, Roll);
+
 /// The last byte of an item's data.
 const LANE: u8 = 0;
 const ARCHIVED: u8 = 1;
 
 impl Rows {
-    /// The sources of the sample `name`, which has these `sets` of rows. It has only one if it `may_change_candidates`,
-    /// so that its tasks keep their numbers.
+    /// The sources of the `sample` of this number, which has these `sets` of rows. It has only one if it
+    /// `may_change_candidates`, so that its tasks keep their numbers.
     pub fn sources(
-        name: &str,
+        (number, sample): (u64, &Sample),
         sets: Vec<RowSet>,
         (candidates, may_change_candidates): (Candidates, bool),
         options: &Options,
     ) -> Result<Vec<Source>> {
+        let source = |sets: Vec<RowSet>, candidates| {
+            let first = match sample.pin {
+                Some(id) => format!("evidence {id}"),
+                None => sets.first().context("a sample has no rows")?.name().display().to_string(),
+            };
+            let rows = Self { sets, pin: sample.pin, sample: sample.name.clone(), candidates };
+            let name = format!("{first} of {}", sample.name);
+            Ok(Source { name, group: number, data: postcard::to_stdvec(&rows)? })
+        };
         let numbers_groups = options.cram && sets.iter().any(RowSet::has_bam);
-        let all = match candidates.is_empty() && !numbers_groups && !may_change_candidates {
-            false => vec![Self { sets, candidates }],
-            true => sets
-                .into_iter()
-                .map(|set| Self { sets: vec![set], candidates: Candidates::default() })
-                .collect(),
-        };
-        let source = |rows: Self| {
-            let first = rows.sets.first().context("a sample has no rows")?;
-            let (name, group) =
-                (format!("{} of {name}", first.name().display()), first.sample().into());
-            Ok(Source { name, group, data: postcard::to_stdvec(&rows)? })
-        };
-        all.into_iter().map(source).collect()
+        let has_candidates = !candidates.all.is_empty() || candidates.unlisted_files > 0;
+        match has_candidates || numbers_groups || may_change_candidates {
+            true => Ok(vec![source(sets, candidates)?]),
+            false => sets.into_iter().map(|set| source(vec![set], Candidates::default())).collect(),
+        }
     }
 
     /// All rows of the sample that has these `sources`, unless its slot is vacant.
@@ -71,42 +79,62 @@ impl Rows {
         Ok(all)
     }
 
-    /// What the sample is made from.
-    pub fn choose(&mut self, folders: &Folders, trust: &Trust) -> Result<Choice> {
-        renames::choose(&mut self.candidates, &self.sets, folders, trust)
+    /// See [`Job::essence_of`](logstep_api::Job::essence_of). Digests of this are stored.
+    pub fn essence(&self) -> impl Serialize {
+        (Vec::from_iter(self.sets.iter().map(RowSet::essence)), self.pin)
     }
 
-    /// Finds the files of the sample in `slot`. An item for the evidence takes their place, if it can.
-    pub fn list(mut self, slot: u32, folders: &Folders, options: &Options) -> Result<Vec<Item>> {
-        let choice = self.choose(folders, &options.trust);
-        let mark = |error| match RowSet::are_gone(&self.sets, folders) {
-            Ok(true) => NoFiles(error).into(),
-            _ if self.candidates.has_lost_that_of(&self.sets, folders) => NoFiles(error).into(),
-            _ => error,
-        };
-        let mut lanes = match choice.map_err(mark)? {
-            Choice::Reads(lanes) => lanes,
-            Choice::Evidence(archived) => {
-                let roll = archived.inventory()?.roll();
-                let data = postcard::to_stdvec(&(slot, &archived, roll, ARCHIVED))?;
-                let mut item = Item { data, ..Item::file(archived.path())? };
-                // The task reads only its own sample's section of the file.
-                item.files[0].1.bytes = archived.receipt.bytes;
-                // That of the job's own output is no input: it is meant to be deleted with that.
-                item.files.retain(|_| !self.candidates.is_own(&archived));
-                return Ok(vec![item]);
+    /// Gives `add` an item for each lane of the sample in `slot`, or else one for its evidence.
+    pub fn list(
+        &self,
+        slot: u32,
+        project: Project,
+        add: &mut dyn FnMut(Item) -> Result<()>,
+    ) -> Result<()> {
+        let Self { sets, pin, sample, candidates } = self;
+        let Project { folders, options, .. } = project;
+        // Saved work needs the output that it has reused no more than it needs reads.
+        let mark = |error, is_gone| if is_gone { NoFiles(error).into() } else { error };
+        if let Some(id) = *pin {
+            let is_gone = |it: &Candidate| matches!(it.archived.output.try_exists(), Ok(false));
+            if candidates.all.iter().all(is_gone) {
+                return Err(mark(project.lacks_evidence(sample, id), true));
             }
-        };
-        if options.cram {
-            bam::number_read_groups(&mut lanes, folders.root())?;
+            let is_gone = || candidates.all.iter().all(|it| it.archived.is_gone());
+            return add(item_of(slot, candidates.pinned().map_err(|it| mark(it, is_gone()))?)?);
         }
-        let item = |lane: Lane| {
+        let files = project.files(sample, sets, &candidates.all)?;
+        let evidence = candidates.made_from(self, &files, project);
+        if let Some(evidence) =
+            evidence.map_err(|it| mark(it, candidates.has_lost_that_of(&files)))?
+        {
+            drop(files);
+            return add(item_of(slot, evidence)?);
+        }
+        let add_lane = |lane: Lane| {
             let mut item = Lane { sample: slot, ..lane }.into_item(options.task_size)?;
             item.data.push(LANE);
-            Ok(item)
+            add(item)
         };
-        lanes.into_iter().map(item).collect()
+        if !options.cram || !sets.iter().any(RowSet::has_bam) {
+            return files.lanes().try_for_each(add_lane);
+        }
+        let mut lanes = Vec::from_iter(files.lanes());
+        bam::number_read_groups(&mut lanes, folders.root())?;
+        lanes.into_iter().try_for_each(add_lane)
     }
+}
+
+/// The item that takes the evidence of the sample in `slot`.
+fn item_of(slot: u32, Candidate { archived, is_own, .. }: &Candidate) -> Result<Item> {
+    let stored: StoredEvidence = (slot, archived.clone(), None, archived.inventory()?.roll());
+    let data = postcard::to_stdvec(&(stored, ARCHIVED))?;
+    let mut item = Item { data, ..Item::file(archived.path())? };
+    // The task reads only its own sample's section of the file.
+    item.files[0].1.bytes = archived.receipt.bytes;
+    // That of the job's own output is no input: it is meant to be deleted with that.
+    item.files.retain(|_| !is_own);
+    Ok(item)
 }
 
 impl Work {
@@ -126,7 +154,7 @@ impl Work {
     /// and evidence of format 1 names none.
     pub fn roll_of(item: &Item) -> Option<Roll> {
         let (_, data) = item.data.split_last().filter(|(kind, _)| **kind == ARCHIVED)?;
-        let (_, archived, roll) = postcard::from_bytes::<(u32, Archived, Roll)>(data).ok()?;
+        let (_, archived, _, roll) = postcard::from_bytes::<StoredEvidence>(data).ok()?;
         (archived.receipt.files() > 0).then_some(roll)
     }
 

@@ -64,12 +64,6 @@ fn pieces_of(path: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(pieces)
 }
 
-/// Whether an `output` still has a `sample`'s CRAM file.
-pub fn is_in(output: &Path, sample: &str) -> Result<bool> {
-    let path = path_in(output, &names(sample)[0])?;
-    path.try_exists().with_context(|| format!("cannot read {}", path.display()))
-}
-
 /// Fails if a `sample`'s CRAM file in an `output` is gone or cut short, or has lost its index. Either must
 /// have its checksum, unless it is over `most_read` bytes.
 pub fn check_is_whole(output: &Path, sample: &str, sums: Checksums, most_read: u64) -> Result<()> {

@@ -8,29 +8,40 @@ use super::{
 };
 
 pub(super) struct FileColumns {
-    /// Those of `fastq_1`, `bam` and `cram` that the sheet has. There is at least one.
+    /// Those of `fastq_1`, `bam` and `cram` that the sheet has.
     firsts: Vec<Column>,
     second: Option<Column>,
+    /// The cell that is blamed in a row that names nothing.
+    blamed: Column,
 }
 
 impl FileColumns {
     pub(super) fn new(headings: &Headings) -> Result<Self> {
         let column = |heading| headings.require(heading);
         let mut firsts: Vec<_> = ["bam", "cram"].into_iter().flat_map(&column).collect();
-        if !firsts.is_empty() && column("fastq_1").is_err() && column("fastq_2").is_err() {
-            return Ok(Self { firsts, second: None });
+        if let Some(blamed) = firsts.first().copied().or(headings.find("evidence"))
+            && column("fastq_1").is_err()
+            && column("fastq_2").is_err()
+        {
+            return Ok(Self { firsts, second: None, blamed });
         }
         firsts.insert(0, column("fastq_1")?);
-        Ok(Self { firsts, second: Some(column("fastq_2")?) })
+        Ok(Self { blamed: firsts[0], firsts, second: Some(column("fastq_2")?) })
+    }
+
+    /// For a row that names evidence.
+    pub(super) fn check_are_empty(&self, cell: impl Fn(Column) -> Cell) -> Result<()> {
+        for Cell { text, place } in self.firsts.iter().chain(&self.second).map(|it| cell(*it)) {
+            ensure!(text.is_empty(), "{place}: the row has `evidence` already: empty one of them");
+        }
+        Ok(())
     }
 
     /// The files of the row whose cells `cell` gives.
     pub(super) fn read(&self, cell: impl Fn(Column) -> Cell) -> Result<(Format, Vec<Cell>)> {
         let filled = |&column: &Column| Some(cell(column)).filter(|cell| !cell.text.is_empty());
         let mut files: Vec<_> = self.firsts.iter().filter_map(filled).collect();
-        let Some(first) = files.first() else {
-            bail!("{}: it is empty", cell(self.firsts[0]).place)
-        };
+        let Some(first) = files.first() else { bail!("{}: it is empty", cell(self.blamed).place) };
         let heading = first.place.heading.clone();
         let format = if heading == "fastq_1" { Format::Fastq } else { Format::Bam };
         let second = self.second.as_ref().and_then(filled);

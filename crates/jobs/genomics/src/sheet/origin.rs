@@ -117,12 +117,7 @@ impl Row {
     /// Its pattern as it is, from the root of the file system, and from the sheet's canonical `folder`.
     pub(super) fn aliases(&self, folder: &Path) -> [Alias; 3] {
         let absolute = |path: &Path| tidy(&folder.join(path));
-        let relative = |path: &Path| {
-            let path = absolute(path);
-            let shared = folder.iter().zip(&path).take_while(|(a, b)| a == b).count();
-            let up = iter::repeat_n("..".as_ref(), folder.iter().count() - shared);
-            up.chain(path.iter().skip(shared)).collect()
-        };
+        let relative = |path: &Path| way_between(folder, &absolute(path));
         let own = self.digest(Path::to_owned);
         [own, self.digest(absolute), self.digest(relative)].map(|it| [it.files, own.files])
     }
@@ -164,6 +159,29 @@ impl Inventory {
         Self::sorted(
             files.iter().zip(versions).map(|(file, &version)| file.mark(version)).collect(),
         )
+    }
+
+    /// That of `count` files, which `fill` gives one by one, each with its version.
+    pub fn collect(
+        count: usize,
+        fill: impl FnOnce(&mut dyn FnMut(&LaneFile, Version)) -> Result<()>,
+    ) -> Result<Self> {
+        let mut marks = Vec::with_capacity(count);
+        fill(&mut |file, version| marks.push(file.mark(version)))?;
+        Ok(Self::sorted(marks))
+    }
+
+    /// That of some `lanes` as they were listed.
+    pub fn of_lanes(lanes: impl Iterator<Item = Lane>) -> Self {
+        let files = lanes.flat_map(|lane| lane.found());
+        Self::sorted(files.map(|it| it.mark(Version::of(&it.file))).collect())
+    }
+
+    /// That whose bytes `read` fills in, of which there are `length`.
+    pub fn read(length: u64, read: impl FnOnce(&mut [u8]) -> Result<()>) -> Result<Self> {
+        let mut marks = vec![Mark::default(); Self::files_in(length)];
+        read(marks.as_flattened_mut().as_flattened_mut())?;
+        Ok(Self::sorted(marks))
     }
 
     /// The versions of its files that had the place of this one among the sample's.
@@ -212,9 +230,20 @@ impl Inventory {
 
     /// Whether it has each file of `other`, changed or not.
     pub fn includes_names_of(&self, other: &Self) -> bool {
-        let by_place =
-            |files: &Self| Self::sorted(files.0.iter().map(|&[_, place, ..]| [place; 4]).collect());
-        by_place(self).includes(&by_place(other))
+        let (ours, theirs) = (self.places(), other.places());
+        let mut ours = ours.iter();
+        theirs.iter().all(|place| ours.any(|it| it == place))
+    }
+
+    /// Whether it has any file of a `roll`, unchanged.
+    pub fn meets(&self, Roll(roll): &Roll) -> bool {
+        roll.iter().any(|&[version, _]| self.has(Version(version)))
+    }
+
+    fn places(&self) -> Vec<[u8; 8]> {
+        let mut places = Vec::from_iter(self.0.iter().map(|mark| mark[1]));
+        places.sort_unstable();
+        places
     }
 
     /// What a listing keeps of it.
@@ -224,15 +253,18 @@ impl Inventory {
 
     /// Whether it has each file of a `roll`, though that may have changed or moved.
     pub fn answers(&self, Roll(roll): &Roll) -> bool {
-        let places: HashSet<_> = self.0.iter().map(|[_, place, ..]| place).collect();
-        roll.iter().all(|[version, place]| self.has(Version(*version)) || places.contains(place))
+        let places = self.places();
+        let has_place = |place| places.binary_search(place).is_ok();
+        roll.iter().all(|[version, place]| self.has(Version(*version)) || has_place(place))
     }
 
     /// Whether a pattern that both have has lost a file of `old`: it has neither changed nor moved.
     ///
     /// Two patterns are the same if they are `aliases`, or have the same tail and a file in common.
     pub fn has_pattern_that_lost_files_of(&self, old: &Self, aliases: &[Alias]) -> bool {
-        let versions: HashSet<_> = self.0.iter().map(|[version, ..]| version).collect();
+        if self.includes(old) {
+            return false;
+        }
         let (mut finders, mut matches) = (HashMap::new(), HashSet::new());
         for [version, _, pattern, matched] in self.of_patterns() {
             finders.insert([version, matched], pattern);
@@ -246,7 +278,7 @@ impl Inventory {
         for [then, now] in aliases.iter().map(|it| it.map(u64::to_le_bytes)).chain(by_files) {
             heirs.entry(then).or_default().insert(now);
         }
-        let mut unseen = old.of_patterns().filter(|[version, ..]| !versions.contains(version));
+        let mut unseen = old.of_patterns().filter(|[version, ..]| !self.has(Version(*version)));
         unseen.any(|[_, _, pattern, matched]| {
             let has_changed = |&heir: &[u8; 8]| matches.contains(&[heir, matched]);
             heirs.get(&pattern).is_some_and(|heirs| !heirs.iter().any(has_changed))
@@ -308,6 +340,13 @@ impl Version {
 pub(super) fn canonical(folder: &Path) -> Result<PathBuf> {
     let folder = folder.join(".");
     folder.canonicalize().with_context(|| format!("cannot find {}", folder.display()))
+}
+
+/// The relative path `from` a folder `to` a path. Both start from the root of the file system.
+pub fn way_between(from: &Path, to: &Path) -> PathBuf {
+    let shared = from.iter().zip(to).take_while(|(a, b)| a == b).count();
+    let up = iter::repeat_n("..".as_ref(), from.iter().count() - shared);
+    up.chain(to.iter().skip(shared)).collect()
 }
 
 /// Takes out `.` and `..` without asking the file system.

@@ -1,7 +1,7 @@
 //! Shell patterns in a sheet, matched with one listing of each folder however many rows share it.
 
 use std::{
-    collections::{HashMap, HashSet, VecDeque},
+    collections::VecDeque,
     fs, io, mem,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -71,36 +71,6 @@ impl Folders {
         let frozen = self.frozen.lock().clone();
         let frozen = frozen.filter(|_| is_pattern(pattern)).map(|names| names.of(pattern));
         Ok(frozen.transpose()?.flatten().unwrap_or(found))
-    }
-
-    /// The files that the launch has found for a `cell`, as far as this process knows. Those of cells without
-    /// wildcards are read once for each folder, and are kept in `named`.
-    pub fn at_launch(
-        &self,
-        cell: &str,
-        named: &mut HashMap<PathBuf, HashSet<PathBuf>>,
-    ) -> Result<Vec<PathBuf>> {
-        let Some(frozen) = self.frozen.lock().clone() else { return Ok(Vec::new()) };
-        let path = Path::new(cell);
-        let Some((folder, name)) =
-            path.parent().zip(path.file_name()).filter(|_| !is_pattern(cell))
-        else {
-            return Ok(frozen.of(cell)?.unwrap_or_default());
-        };
-        if !named.contains_key(folder) {
-            let names = frozen.of(&of_named_files(folder))?.unwrap_or_default();
-            named.insert(folder.to_owned(), names.into_iter().collect());
-        }
-        Ok(Vec::from_iter(named[folder].contains(Path::new(name)).then(|| path.to_owned())))
-    }
-
-    /// Whether one of those has surely been a file. A pattern also matches a link that leads nowhere.
-    pub fn was_file_at_launch(&self, cell: &str, path: &PathBuf) -> Result<bool> {
-        let frozen = self.frozen.lock().clone();
-        let live = || frozen.map_or(Ok(None), |names| names.of(&of_live_links(cell)));
-        Ok(!is_pattern(cell)
-            || !self.is_dead_link(path)?
-            || live()?.is_some_and(|it| it.contains(path)))
     }
 
     /// Whether one of the sheet's paths is a link that leads nowhere.
@@ -187,16 +157,6 @@ impl Folders {
         listings.push_front((path, listing.clone()));
         listing
     }
-}
-
-/// What stands for a pattern among a launch's names, for the files in a `folder` that the sheet names one by one.
-pub fn of_named_files(folder: &Path) -> String {
-    format!("the sheet's files in {}/", Path::new(".").join(folder).display())
-}
-
-/// The same for some links that a `pattern` matches, and that lead to files.
-pub fn of_live_links(pattern: &str) -> String {
-    format!("the files behind the links {pattern}")
 }
 
 /// Whether a cell may stand for several files.

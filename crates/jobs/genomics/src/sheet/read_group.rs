@@ -95,8 +95,7 @@ impl fmt::Display for ReadGroup<'_> {
 impl Sheet {
     /// A hash of which rows of a `sample` have which library, unless that changes no duplicate.
     pub fn digest_of_libraries(&self, sample: u32) -> Option<u64> {
-        let rows = &self.rows[self.rows.partition_point(|row| row.sample < sample)..];
-        let rows = &rows[..rows.partition_point(|row| row.sample == sample)];
+        let rows = self.rows_of(sample);
         let library = |row: &Row| Library::named(ReadGroup::parse(&row.lane).library.as_bytes());
         if rows.iter().all(|row| row.format == Format::Fastq && library(row) == library(&rows[0])) {
             return None;

@@ -2,9 +2,9 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    fs, io, iter,
+    fs, iter,
     os::unix::fs::MetadataExt,
-    path::{Component, Path, PathBuf},
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -13,10 +13,12 @@ use logstep_api::{FileStamp, print_line};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cell, Format, Lane, Place, Row, mates,
+    Cell, Files, Format, Lane, Place, Row,
+    files::OfSet,
+    mates,
     origin::{self, Alias, LaneFile, Source},
     overlap::{self, Glob, Root},
-    pattern::{DeadLinks, Folders, is_pattern, options},
+    pattern::{DeadLinks, Folders, is_file, is_pattern, options},
     stamps,
 };
 
@@ -89,26 +91,25 @@ impl RowSet {
 
     /// Finds and stamps its files, in order.
     pub fn lanes(&self, folders: &Folders) -> Result<Vec<Lane>> {
+        Ok(Files::find(std::slice::from_ref(self), folders)?.lanes().collect())
+    }
+
+    pub(super) fn find(&self, folders: &Folders) -> Result<OfSet<'_>> {
         let mut matches = self.matches(folders, DeadLinks::Refuse)?.into_iter();
-        let mut found = Vec::new();
+        let (mut rows, mut paths) = (Vec::new(), Vec::new());
         for row in &self.rows {
             let own = matches.by_ref().take(row.files.len()).collect();
-            found.extend(iter::repeat(row).zip(lanes_of(row, own, folders.root())?));
+            let own = lane_by_lane(row, own, folders.root())?;
+            rows.push((row, own.len() / row.files.len()));
+            if paths.is_empty() { paths = own } else { paths.extend(own) }
         }
-        let files = found.iter().flat_map(|(row, paths)| paths.iter().zip(&row.files));
-        let files: Vec<_> = files.map(|(path, cell)| (path.as_path(), &cell.place)).collect();
+        let cells =
+            rows.iter().flat_map(|&(row, lanes)| iter::repeat_n(&row.files, lanes).flatten());
+        let mut files = Vec::with_capacity(paths.len());
+        files.extend(paths.iter().zip(cells).map(|(path, cell)| (path.as_path(), &cell.place)));
         let stamps = stamps::of_all(&files, folders.root())?;
         warn_of_aliases(&files, &stamps, folders.root())?;
-        drop(files);
-        let mut stamps = stamps.into_iter();
-        let lane = |(row, paths): (&Row, Vec<_>)| {
-            // Left to itself, it would have room for four.
-            let mut files = Vec::with_capacity(paths.len());
-            files.extend(paths.into_iter().zip(&mut stamps));
-            let (name, source) = (row.lane.clone(), self.source);
-            Lane { sample: row.sample, name, format: row.format, files, source, numbering: None }
-        };
-        Ok(found.into_iter().map(lane).collect())
+        Ok(OfSet { source: self.source, rows, paths, stamps })
     }
 
     /// Those files of some `sets` that are there, with or without their mates.
@@ -134,43 +135,33 @@ impl RowSet {
                 }
             }
         }
-        Ok(Self::files_left(sets, folders)?.is_empty())
-    }
-
-    /// Fails if the launch has found a file of some `sets` that is not among those that are `left`. It may be out
-    /// of sight only for a moment, so no evidence may take its place.
-    pub fn check_none_has_gone_since_launch(
-        sets: &[Self],
-        left: &[LaneFile],
-        folders: &Folders,
-    ) -> Result<()> {
-        let left = HashSet::<_>::from_iter(left.iter().map(|it| &it.file.0));
-        let mut named = HashMap::new();
-        for Cell { text, place } in sets.iter().flat_map(Self::cells) {
-            for path in folders.at_launch(text, &mut named)? {
-                if !left.contains(&path) && folders.was_file_at_launch(text, &path)? {
-                    let path = folders.root().join(path);
-                    return Err(io::Error::from(io::ErrorKind::NotFound))
-                        .with_context(|| format!("{place}: cannot read {}", path.display()))
-                        .context("reads have gone since the launch, before they could be compared with their evidence. If you have archived them, run the same command again");
-                }
+        let named = sets.iter().flat_map(Self::cells);
+        for Cell { text, place } in named {
+            if is_file(&folders.root().join(text)).with_context(|| place.to_string())? {
+                return Ok(false);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
-    /// Whether one of its cells ends as a `path` does. Another sheet may have spelt that from another folder.
-    pub fn may_name(&self, path: &Path) -> bool {
-        fn backwards(path: &Path) -> impl Iterator<Item = &str> {
-            path.components().rev().map_while(|step| match step {
-                Component::Normal(name) => name.to_str(),
-                _ => None,
-            })
-        }
-        let agree = |(step, name): (&str, &str)| {
-            step == name || Pattern::new(step).is_ok_and(|it| it.matches_with(name, options()))
+    /// A cell of some `sets` that fits none of these `names` of files, or else a name that fits no cell. Folders do not
+    /// count, since they may have been moved.
+    pub fn first_misfit<'a>(sets: &'a [Self], names: &[&'a str]) -> Option<&'a str> {
+        let last_step = |path: &'a str| path.rsplit('/').next().unwrap_or(path);
+        let cells = Vec::from_iter(sets.iter().flat_map(Self::cells).map(|it| &*it.text));
+        let plain = HashSet::<_>::from_iter(cells.iter().copied().map(last_step));
+        let found = HashSet::<_>::from_iter(names.iter().copied().map(last_step));
+        let pattern_of = |cell| Pattern::new(last_step(cell)).ok().filter(|_| is_pattern(cell));
+        let fits = |pattern: &Pattern, name| pattern.matches_with(name, options());
+        let patterns = Vec::from_iter(cells.iter().copied().filter_map(pattern_of));
+        let finds_none = |&cell: &&'a str| {
+            !found.contains(last_step(cell))
+                && !pattern_of(cell).is_some_and(|it| found.iter().any(|name| fits(&it, name)))
         };
-        self.cells().any(|cell| backwards(cell.text.as_ref()).zip(backwards(path)).all(agree))
+        let is_not_named = |&name: &&'a str| {
+            !plain.contains(last_step(name)) && !patterns.iter().any(|it| fits(it, last_step(name)))
+        };
+        cells.iter().copied().find(finds_none).or_else(|| names.iter().copied().find(is_not_named))
     }
 
     /// Refuses to let `what` stand for some `sets`, if its count of `files` contradicts their `lanes` cells.
@@ -196,18 +187,6 @@ impl RowSet {
             what.display()
         );
         Ok(())
-    }
-
-    /// The deepest folder that has all files of some `sets`, from the sheet's.
-    pub fn common_folder(sets: &[Self]) -> PathBuf {
-        let folder_of = |cell: &Cell| {
-            let steps = Path::new(&cell.text).parent().into_iter().flatten();
-            PathBuf::from_iter(steps.take_while(|it| !is_pattern(&it.to_string_lossy())))
-        };
-        let common = |a: PathBuf, b: PathBuf| {
-            a.iter().zip(&b).take_while(|(a, b)| a == b).map(|it| it.0).collect()
-        };
-        sets.iter().flat_map(Self::cells).map(folder_of).reduce(common).unwrap_or_default()
     }
 
     /// The ways to spell each pattern of `sets`.
@@ -253,8 +232,8 @@ impl RowSet {
     }
 }
 
-/// The paths of each lane that a row stands for, given the `matches` of each of its cells.
-fn lanes_of(row: &Row, matches: Vec<Vec<PathBuf>>, root: &Path) -> Result<Vec<Vec<PathBuf>>> {
+/// The paths that a row stands for, with mates side by side, given the `matches` of each of its cells.
+fn lane_by_lane(row: &Row, matches: Vec<Vec<PathBuf>>, root: &Path) -> Result<Vec<PathBuf>> {
     for (Cell { text, place }, paths) in row.files.iter().zip(&matches) {
         ensure!(!paths.is_empty(), "{place}: no file matches {}", root.join(text).display());
     }
@@ -271,8 +250,9 @@ fn lanes_of(row: &Row, matches: Vec<Vec<PathBuf>>, root: &Path) -> Result<Vec<Ve
     }
     match <[_; 2]>::try_from(matches) {
         Ok(both) => mates::pair([0, 1].map(|mate| &*row.files[mate].text), both)
+            .map(|pairs| pairs.into_iter().flatten().collect())
             .with_context(|| row.files[1].place.to_string()),
-        Err(singles) => Ok(singles.into_iter().flatten().map(|path| vec![path]).collect()),
+        Err(mut singles) => Ok(singles.pop().unwrap_or_default()),
     }
 }
 

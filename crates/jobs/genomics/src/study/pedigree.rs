@@ -134,6 +134,7 @@ mod tests {
             libraries: None,
             lanes: Vec::new(),
             cram_version: Default::default(),
+            pin: None,
         };
         ["kid", "dad", "mum"].into_iter().enumerate().map(sample).collect()
     }

@@ -16,7 +16,7 @@ use logstep_api::{Damage, FileStamp, Receipt, Sum, Summer, excerpts};
 use logstep_compressed::{Format, Reader};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64_with_seed};
 
-use super::{MOST_NAMESAKES, Recogniser, Recognition};
+use super::recogniser::{MOST_NAMESAKES, Recogniser, Recognition};
 use crate::{
     fastq::source::unreadable,
     sheet::{LaneFile, Version},
@@ -31,12 +31,12 @@ pub(super) fn recognise(
     is_thorough: bool,
 ) -> Result<Recognition> {
     let (path, stamp) = (evidence.root.join(&found.file.0), found.file.1);
-    let same = |version, sum| Recognition::Same(version, vec![Receipt { stamp, offset: 0, sum }]);
+    let same = |version, sum| Recognition::same(version, vec![Receipt { stamp, offset: 0, sum }]);
     let mut namesakes = evidence.inventory.versions_in_place_of(found).take(MOST_NAMESAKES);
     if evidence.trust.assumes(&path)
         && let Some(version) = namesakes.next()
     {
-        return Ok(Recognition::Same(version, vec![Receipt::of_file(&path)?]));
+        return Ok(Recognition::same(version, vec![Receipt::of_file(&path)?]));
     }
     let read = || {
         let file = File::open(&path)?;
@@ -47,7 +47,7 @@ pub(super) fn recognise(
                 {
                     same(version, None)
                 } else if !is_thorough || evidence.trust.dates {
-                    Recognition::Same(version, Vec::new())
+                    Recognition::same(version, Vec::new())
                 } else {
                     let sum = sum_if_known(&file, stamp.bytes, version, evidence)?;
                     sum.map_or(Recognition::Edited, |sum| same(version, Some(sum)))
@@ -137,7 +137,7 @@ fn sum_if_known(
 }
 
 fn is_known(hash: u64, evidence: &Recogniser) -> bool {
-    evidence.contents.old_hashes.binary_search(&hash.to_le_bytes()).is_ok()
+    evidence.records.old_hashes.binary_search(&hash.to_le_bytes()).is_ok()
 }
 
 #[cfg(test)]

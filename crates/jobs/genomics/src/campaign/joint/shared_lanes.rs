@@ -41,7 +41,7 @@ pub struct SharedLanes {
 
 /// Sends the files of the sample in a `column`.
 pub fn emit(
-    contents: &StoredContents,
+    contents: &mut StoredContents,
     column: u32,
     genome_size: u64,
     out: &mut dyn Emit,
@@ -67,12 +67,11 @@ pub fn emit(
 
 /// Gives `take` the number of each file that may have reads, with its checksum, its path and its stamp.
 fn for_each_file(
-    contents: &StoredContents,
+    contents: &mut StoredContents,
     mut take: impl FnMut(usize, (u64, String, FileStamp)) -> Result<()>,
 ) -> Result<()> {
     let mut numbers = 0..;
-    contents.parts().try_for_each(|part| {
-        let part = part?;
+    contents.for_each_part(|part| {
         let files = part.whole_files().filter(|(.., stamp)| stamp.bytes >= LEAST_BYTES);
         files.zip(&mut numbers).try_for_each(|(file, number)| take(number, file))
     })

@@ -1,0 +1,269 @@
+//! A row names reads that are all there, or evidence by its id, and `logstep pin` turns the first into the second.
+
+use crate::{
+    harness::Job,
+    last_copy::{CALL, MEND_C, SPOIL_C, SWAP, call, project},
+};
+
+/// The refusal of a row whose files are not all there.
+pub const GONE: [&str; 2] = ["are gone, have not come", "`logstep pin "];
+
+/// That of a pattern which has lost some.
+pub const LOST: [&str; 2] = ["its rows once found others too", "`logstep pin "];
+
+/// `pin` does not choose.
+pub const TWO_VERSIONS: &str = "has two versions";
+
+const SAME_AS_FRESH: &str = "diff -r -x evidence -x checksums.tsv fresh out";
+
+/// Puts a pinned sheet in the place of `sheet.csv`, and gives what `pin` says.
+#[track_caller]
+pub fn pin(job: &Job, options: &str) -> String {
+    job.sh(&format!("logstep pin sheet.csv {options} 2>&1 >pinned && mv pinned sheet.csv"))
+}
+
+/// Checks that `pin` fails with these `words`, and prints no row.
+#[track_caller]
+pub fn refusal_to_pin(job: &Job, options: &str, words: &[&str]) {
+    let said =
+        job.sh(&format!("! logstep pin sheet.csv {options} 2>&1 >pinned && test ! -s pinned"));
+    assert!(words.iter().all(|it| said.contains(it)), "no {words:?} in:\n{said}");
+}
+
+/// Gives a `sample` of `sheet.csv` its `old` name, in a last column that is added if need be.
+pub fn set_was(job: &Job, sample: &str, old: &str) {
+    job.sh(&format!(
+        "grep -q ',was$' sheet.csv || sed -i '1s/$/,was/; 1!s/$/,/' sheet.csv
+         sed -i '/^[^,]*,{sample},/s/$/{old}/' sheet.csv"
+    ));
+}
+
+/// The `pin` command in a refusal.
+fn command_in(refusal: &str) -> &str {
+    refusal.split('`').find(|it| it.starts_with("logstep pin ")).unwrap()
+}
+
+#[test]
+fn the_command_in_the_refusal_leads_to_the_answer_of_a_run_from_scratch() {
+    let mut job = project().args(["--cram", "--gvcf", "--reuse", "first batch", "--reuse", "dir"]);
+    call(&job, "--cram --gvcf --serial --output fresh");
+    job.sh("sh sheet A");
+    call(&job, "--cram --output 'first batch'");
+    job.sh("sh sheet B");
+    call(&job, "--cram --output second --deliver dir");
+    job.sh("sh sheet A B C; rm -r reads/A reads/B/00001_R2*");
+    let exit = job.run("");
+    exit.assert_refused(&[
+        "sheet.csv: line 2",
+        "first batch has a sample of that name",
+        "00002_R2.fq.gz",
+    ]);
+
+    let said = job.sh(&format!("({}) 2>&1", command_in(&exit.stderr)));
+    let reads = job.sh("grep ^B fresh/qc.tsv | cut -f 2");
+    for words in [
+        &format!("in dir/B, with {} reads, from reads/B/00000_R1.fq.gz, ", reads.trim()),
+        "C: left as reads",
+        "samples: 2 pinned, 1 left as reads, 0 left out",
+    ] {
+        assert!(said.contains(words), "{said}");
+    }
+    job.set("--samples", "sheet.pinned.csv");
+    let exit = job.run("--nodes 2");
+    exit.assert_success();
+    assert!(exit.stderr.contains("samples: 1 aligned, 2 reused, 0 dropped"), "{}", exit.stderr);
+    job.sh(SAME_AS_FRESH);
+}
+
+#[test]
+fn an_id_is_the_same_however_the_sample_was_called() {
+    let job = project();
+    call(&job, "--serial --output fresh");
+    for options in ["--nodes 3 --cram", "--task-size 8KiB", "--reuse fresh --gvcf"] {
+        job.reset();
+        job.run(options).assert_success();
+        job.sh("cmp fresh/samples.csv out/samples.csv");
+    }
+    job.sh("logstep pin sheet.csv --reuse fresh --reuse out | cmp - out/samples.csv");
+    assert!(job.sh("cat out/samples.csv").starts_with("patient,sex,sample,evidence,was\nA,NA,A,"));
+}
+
+#[test]
+fn a_column_that_is_sorted_alone_gives_nobody_anothers_genotypes() {
+    let job = project().args(["--reuse", "batch"]);
+    call(&job, "--output batch");
+    job.sh("sh sheet A=B B=A C");
+    call(&job, "--output fresh");
+    job.sh("rm -r reads; sed 's/^A,NA,A/x/; s/^B,NA,B/A,NA,A/; s/^x/B,NA,B/' batch/samples.csv >swapped
+            (sed 1q swapped; sed 1d swapped | sort) >sheet.csv");
+    job.run("").assert_refused(&[
+        "line 2",
+        "made for sample B of patient B, not for sample A",
+        "`was`",
+    ]);
+    job.sh("sed -i '2s/$/C/; 3s/$/A/' sheet.csv");
+    job.run("").assert_refused(&["line 2", "give B in a column `was`"]);
+    job.sh("sed -i '2s/C$/B/' sheet.csv");
+    job.run("--cram").assert_refused(&["no CRAM file", "under that name"]);
+    job.run("").assert_success();
+    job.sh(SAME_AS_FRESH);
+}
+
+#[test]
+fn a_row_names_reads_or_evidence_and_never_both() {
+    let job = project().args(["--reuse", "batch"]);
+    call(&job, "--output batch");
+    let id = job.sh("sed -n 2p batch/samples.csv | cut -d, -f4").trim().to_owned();
+    let reads = "reads/A/00000_R1.fq.gz,";
+    for (rows, refusal) in [
+        (format!("A,A,{id},{reads}"), "line 2, column 4 (fastq_1): the row has `evidence` already"),
+        (format!("A,A,{id},,\nA,A,,{reads}"), "line 3: line 2 has this sample too"),
+        (format!("A,A,,{reads}\nA,A,{id},,"), "line 3: line 2 has this sample too"),
+        (format!("A,A,{},,", &id[..12]), "line 2, column 3 (evidence): "),
+        (format!("A,A,{:032x},,", 7), "no folder of --reuse has the evidence 0000"),
+        ("A,A,,,".into(), "it is empty"),
+    ] {
+        job.write("sheet.csv", format!("patient,sample,evidence,fastq_1,fastq_2\n{rows}\n"));
+        job.run("").assert_refused(&[refusal]);
+    }
+    job.write(
+        "sheet.csv",
+        format!("\u{feff}Sample;Patient;Evidence\r\nA;A;{}\r\n", id.to_uppercase()),
+    );
+    job.run("").assert_success();
+}
+
+#[test]
+fn pin_refuses_evidence_that_the_files_or_the_rows_speak_against() {
+    let job = project();
+    job.sh("mkdir late; mv reads/A/00002* late; sh sheet A B");
+    call(&job, "--output batch");
+    for (chore, undo, refusal) in [
+        (
+            "mv late/* reads/A",
+            "mv reads/A/00002* late",
+            "reads/A/00002_R1.fq.gz is new or has changed",
+        ),
+        (SWAP, SWAP, "reads/A/00000_R1.fq.gz is new or has changed"),
+        (
+            "mv reads away; echo A,A,2,run2/x.fq, >>sheet.csv",
+            "sh sheet A B",
+            "differ from that in run2/x.fq",
+        ),
+        (
+            "sed -i '2s/[*]/00000/g' sheet.csv",
+            "sh sheet A B",
+            "differ from that in reads/A/00001_R1",
+        ),
+        ("sh sheet A B C", "true", "no folder of --reuse has a sample of that name"),
+    ] {
+        job.sh(chore);
+        refusal_to_pin(&job, "--reuse batch", &[refusal]);
+        job.sh(undo);
+    }
+    refusal_to_pin(&job, "--reuse misspelt", &["--reuse misspelt"]);
+}
+
+#[test]
+fn rows_of_reads_still_find_their_files_wherever_the_pinned_sheet_is_saved() {
+    let job = project();
+    job.sh("sed -i '1s/$/,library,lanes,sex/; 1!s/$/,x,3,XX/' sheet.csv");
+    call(&job, "--output fresh --cram");
+    job.sh("sed -i /^C/d sheet.csv; cp sheet.csv first.csv");
+    call(&job, "--output batch --cram");
+    job.sh("mkdir 'site [1]' elsewhere; mv reads 'site [1]'; sed '/^B/d; s/A/C/g' first.csv >'site [1]/second.csv'");
+    for pinned in ["'site [1]/all.csv'", "elsewhere/all.csv", "all.csv"] {
+        job.reset();
+        job.sh(&format!(
+            "logstep pin first.csv 'site [1]/second.csv' first.csv --reuse batch >{pinned} &&
+             {} --output out --cram --reuse batch && {SAME_AS_FRESH}",
+            CALL.replace("sheet.csv", pinned)
+        ));
+    }
+    job.sh("grep ,reads/C/ 'site [1]/all.csv'");
+}
+
+#[test]
+fn nothing_of_a_withdrawn_patient_is_left_in_the_new_output() {
+    let job = project().args(["--cnv", "--overwrite"]);
+    // The twin has a row of kinship with A, and C has alleles that nobody else does.
+    job.sh("set -e; rm -r re[af]*; logstep simulate --output sim --patients 3 --genome-size 300k --depth 30; mv sim/re* .
+            logstep index ref.fa; cd reads; mv P0001 A; mv P0002 B; mv P0003 C; cp -r A Twin; cd ..; sh sheet A B");
+    call(&job, "--cnv --serial --output fresh");
+    job.sh("sh sheet A Twin B C; printf 'Twin\\nC\\n' >withdrawn.txt");
+    job.run("").assert_success();
+    job.sh("grep Twin out/kinship.tsv && rm -r reads");
+    assert!(
+        pin(&job, "--reuse out --without withdrawn.txt")
+            .contains("2 pinned, 0 left as reads, 2 left out")
+    );
+    let exit = job.run("");
+    exit.assert_success();
+    assert!(exit.stderr.contains("samples: 0 aligned, 2 reused, 2 dropped"), "{}", exit.stderr);
+    job.sh(&format!(
+        "{SAME_AS_FRESH} && ! grep -r Twin out && test $(ls out/evidence/*/* | wc -l) = 2"
+    ));
+}
+
+/// A job that has saved A and B, and whose A has been archived since.
+fn unfinished_without_a() -> Job {
+    let job = project().args(["--keep-going"]);
+    call(&job, "--output fresh");
+    job.sh(SPOIL_C);
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("{MEND_C}; mv reads/A away"));
+    job
+}
+
+#[test]
+fn an_unfinished_job_does_without_reads_only_while_nothing_is_new() {
+    let job = unfinished_without_a();
+    for (chore, undo) in [
+        ("cp -r away reads/D; sh sheet A B C D", "sh sheet A B C"),
+        (
+            "for it in 1 2; do cp away/00000_R$it.fq.gz reads/C/late_R$it.fq.gz; done",
+            "rm reads/C/late*",
+        ),
+        ("mv reads/B own; cp -r away reads/B", "rm -r reads/B; mv own reads/B"),
+    ] {
+        job.sh(chore);
+        job.run("").assert_code(1);
+        job.run("--overwrite").assert_refused(&["is new or has changed", GONE[0], GONE[1]]);
+        job.sh(undo);
+    }
+    job.run("").assert_success();
+    job.sh(SAME_AS_FRESH);
+}
+
+#[test]
+fn nor_does_another_sites_sheet_get_its_saved_samples_though_the_project_may_move() {
+    let job = unfinished_without_a();
+    job.sh("mkdir south; cp -a sheet.csv reads south");
+    let said =
+        job.sh(&format!("! {} --output out 2>&1", CALL.replace("sheet.csv", "south/sheet.csv")));
+    assert!(said.contains("has had sample A from other paths") && said.contains(GONE[1]), "{said}");
+    job.sh(&format!("mkdir moved; mv ref.* sheet.csv reads out.state fresh moved; cd moved; {CALL} --output out && {SAME_AS_FRESH}"));
+}
+
+#[test]
+fn a_state_folder_knows_of_a_lost_lane_after_its_output_has_moved() {
+    let job = project().args(["--cram", "--overwrite"]);
+    job.run("").assert_success();
+    job.sh("mv out shipped; rm reads/A/0000[01]_*");
+    for sheet in ["A B C", "X=A"] {
+        job.sh(&format!("sh sheet {sheet}"));
+        job.run("").assert_refused(&LOST);
+    }
+}
+
+#[test]
+fn a_sheet_of_reads_finds_evidence_that_has_been_pinned_since() {
+    let job = project();
+    call(&job, "--output fresh --cram");
+    job.sh("cp fresh/samples.csv sheet.csv");
+    call(&job, "--output pinned --cram --reuse fresh");
+    job.sh("sh sheet A B C");
+    assert!(call(&job, "--output out --cram --reuse pinned").contains("0 aligned, 3 reused"));
+    job.sh(&format!("{SAME_AS_FRESH} && rm -r out* reads/A/00000*"));
+    job.run("--reuse pinned").assert_refused(&LOST);
+}

@@ -7,8 +7,8 @@ reference=$LOGSTEP_SHARED/$1
   cut -f 1,2 "$reference.fai" | LC_ALL=C sort | awk '{ print "@SQ\tSN:" $1 "\tLN:" $2 }'
   cut -f 2-
 } |
-  # What does not fit in memory goes to the working folder, since nodes have no disks.
-  samtools sort -u -T "$PWD/sort.$HOSTNAME.$$" - |
+  # What does not fit in memory goes to shared storage, since nodes have no disks. samtools removes it again.
+  samtools sort -u -T "$LOGSTEP_OUT/sort" - |
   bcftools mpileup -Ou -f "$reference" - |
   bcftools call -mv -Ou |
   bcftools view --no-header

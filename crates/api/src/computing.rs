@@ -31,15 +31,21 @@ impl CpuWatch {
 
     /// Call this often. It calls [`Context::note_progress`] for as long as they use a processor.
     pub fn poll(&mut self, cx: &Context) {
-        if self.looked.elapsed() >= OVERDUE {
-            let before = std::mem::replace(&mut self.ticks, ticks_of_tree(self.pid));
-            self.looked = Instant::now();
-            if self.ticks.abs_diff(before) >= LEAST_TICKS {
-                cx.note_progress();
-            } else {
-                cx.note_idleness(OVERDUE);
-            }
+        let pid = self.pid;
+        match self.are_at_work(|| vec![pid]) {
+            Some(true) => cx.note_progress(),
+            Some(false) => cx.note_idleness(OVERDUE),
+            None => {}
         }
+    }
+
+    /// Every few seconds, says whether some `processes` or their descendants have used a processor since the last time.
+    pub fn are_at_work(&mut self, processes: impl FnOnce() -> Vec<u32>) -> Option<bool> {
+        (self.looked.elapsed() >= OVERDUE).then(|| {
+            let ticks = processes().into_iter().map(ticks_of_tree).sum();
+            self.looked = Instant::now();
+            std::mem::replace(&mut self.ticks, ticks).abs_diff(ticks) >= LEAST_TICKS
+        })
     }
 }
 

@@ -37,6 +37,14 @@ pub enum Fault {
         /// How it ended.
         status: ExitStatus,
     },
+    /// It has tried to change something outside its own folders, and has been kept from that.
+    #[error("`{program}` {refusal}")]
+    Fenced {
+        /// Its name.
+        program: String,
+        /// What it may not do, and what to do instead.
+        refusal: String,
+    },
     /// The watcher cannot see what it does, or would change that.
     #[error(
         "cannot watch the job's processes: {0}. To run without watching, give --unwatched, which is \

@@ -16,15 +16,31 @@ use logstep_io::fs::TempFolder;
 /// The system's programs, settings and state.
 #[rustfmt::skip]
 const SYSTEM: &[&str] = &[
-    "/proc", "/sys", "/dev", "/run", "/etc", "/usr", "/lib", "/lib32", "/lib64", "/bin", "/sbin",
+    "/dev", "/run", "/etc", "/usr", "/lib", "/lib32", "/lib64", "/bin", "/sbin",
     "/var/cache", "/var/db", "/var/lib/dbus", "/var/lib/sss", "/var/lock", "/var/log", "/var/run",
     "/var/spool", "/var/yp",
 ];
+/// What of that any program may write in.
+const SYSTEM_FOR_ALL: &[&str] = &["/proc", "/sys", "/run/user", "/var/cache/fontconfig"];
+/// Where all programs make names.
+const COMMON: &[&str] = &["/tmp", "/var/tmp", "/dev/shm"];
 /// Where users keep their own files on one host.
 const LOCAL: &[&str] = &["/tmp", "/var", "/dev/shm", "/usr/local"];
 
 /// The variables that name a user's credentials, which are renewed as a job runs.
 const CREDENTIALS: &[&str] = &["KRB5CCNAME", "X509_USER_PROXY", "XAUTHORITY"];
+
+/// How the paths end of caches that programs fill by themselves, and check before use.
+const CACHES: &[&str] = &[
+    ".cache/fontconfig",
+    ".cache/hts-ref",
+    ".cache/matplotlib",
+    ".cache/numba",
+    ".nv/ComputeCache",
+    ".parallel/tmp",
+];
+/// The same for the folders that they make on the way. What else those hold is compared.
+const FOLDERS_OF_CACHES: &[&str] = &[".cache", ".config", ".config/matplotlib", ".nv", ".parallel"];
 
 /// How the names start of Python's cache, of credentials in their usual places, and of Java's counters.
 const HOUSEKEEPING: &[&str] = &["__pycache__", "krb5cc_", "x509up_u", "hsperfdata_"];
@@ -35,7 +51,7 @@ const TEMPORARY: &[&str] = &[
     ".", "dask-", "joblib_", "matplotlib-", "ompi.", "openmpi-", "pmix", "pymp-", "sh-thd", "torchinductor_",
 ];
 
-/// Sorts paths by the innermost of some folders that holds them.
+/// Sorts paths by the innermost of some folders that holds them. A host path covers all of the user's below it.
 #[derive(Clone, Debug)]
 pub struct Folders {
     /// By their real paths.
@@ -57,7 +73,12 @@ pub(crate) enum Kind {
     Local,
     /// Only what its links lead to counts.
     Links,
+    /// It is not compared, and tasks may change it.
     Ignored,
+    /// The same on the user's word, so a change may matter.
+    HostPath,
+    /// It is not compared, and tasks may change it only if it lies in a host path.
+    System,
     /// It is not compared, and may not be changed.
     Sealed,
 }
@@ -75,8 +96,12 @@ impl Folders {
             inputs: Arc::default(),
             has_patterns: false,
         };
-        SYSTEM.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Ignored)));
-        LOCAL.iter().for_each(|folder| folders.known.push((folder.into(), Kind::Local)));
+        for (list, kind) in
+            [(SYSTEM, Kind::System), (SYSTEM_FOR_ALL, Kind::Ignored), (LOCAL, Kind::Local)]
+        {
+            folders.known.extend(list.iter().map(|folder| (folder.into(), kind)));
+        }
+        folders.add_caches();
         if let Some(folder) = env::var_os("TMPDIR").filter(|it| !it.is_empty()) {
             folders.add(folder.as_ref(), Kind::Local);
         }
@@ -86,7 +111,16 @@ impl Folders {
             path.into_iter().for_each(|path| folders.add(path.as_ref(), Kind::Ignored));
         }
         folders.known.push((folders.working.clone(), Kind::Shared));
-        Ok(host_paths.iter().fold(folders, |folders, path| folders.ignoring(path)))
+        host_paths.iter().for_each(|path| folders.add(path, Kind::HostPath));
+        Ok(folders)
+    }
+
+    /// Those that the user has moved from their usual places.
+    fn add_caches(&mut self) {
+        let given = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
+        let names = CACHES.iter().filter_map(|it| it.strip_prefix(".cache/"));
+        let moved = names.filter_map(|name| Some(given("XDG_CACHE_HOME")?.join(name)));
+        moved.chain(given("NUMBA_CACHE_DIR")).for_each(|it| self.add(&it, Kind::Ignored));
     }
 
     /// The same, with a folder that is shared wherever it lies, unless it is the host's own by name.
@@ -118,7 +152,14 @@ impl Folders {
         self
     }
 
-    /// The same, without a file, or a folder and all below it.
+    /// The same, without a folder that tasks have no business to change, as the system's.
+    #[must_use]
+    pub fn with_system(mut self, folder: &Path) -> Self {
+        self.add(folder, Kind::System);
+        self
+    }
+
+    /// The same, without a file, or a folder and all below it. Tasks may change that.
     #[must_use]
     pub fn ignoring(mut self, path: &Path) -> Self {
         self.add(path, Kind::Ignored);
@@ -173,13 +214,25 @@ impl Folders {
         match self.kind_of(&self.working.join(path)) {
             Kind::Shared => Place::Shared,
             Kind::Local => Place::Local,
-            Kind::Links | Kind::Ignored | Kind::Sealed => Place::Excused,
+            _ => Place::Excused,
         }
     }
 
     /// Whether a folder of the host's own is one that all programs fill, as `/tmp` is.
     pub(crate) fn is_common(&self, folder: &Path) -> bool {
         folder == "/var/tmp" || self.known.iter().any(|(known, _)| known == folder)
+    }
+
+    /// The name directly in the likes of `/tmp` that an absolute path starts with, if that is the host's own.
+    pub(crate) fn name_in_common_folder<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+        let is_common = |folder: &Path| COMMON.iter().any(|it| folder == Path::new(it));
+        let name = path.ancestors().find(|it| it.parent().is_some_and(is_common))?;
+        (self.kind_of(path) == Kind::Local).then_some(name)
+    }
+
+    /// How records and messages name a real path.
+    pub(crate) fn name_of<'a>(&self, real: &'a Path) -> &'a Path {
+        real.strip_prefix(&self.working).unwrap_or(real)
     }
 
     pub(crate) fn skips(&self, path: &Path) -> bool {
@@ -200,14 +253,19 @@ impl Folders {
     /// That of an absolute path.
     pub(crate) fn kind_of(&self, path: &Path) -> Kind {
         let path = without_dots(path);
-        if is_housekeeping(&path) {
+        if is_housekeeping(&path) || is_folder_of_caches(&path) {
             return Kind::Ignored;
         }
-        if path.iter().any(|it| it.as_encoded_bytes().starts_with(TempFolder::PREFIX.as_bytes())) {
+        if path.iter().any(TempFolder::may_have_name) {
             return Kind::Links;
         }
-        let holders = self.known.iter().filter(|(folder, _)| path.starts_with(folder));
-        match holders.max_by_key(|(folder, _)| folder.as_os_str().len()) {
+        let mut holders = self.known.iter().filter(|(folder, _)| path.starts_with(folder));
+        match holders.clone().max_by_key(|(folder, _)| folder.as_os_str().len()) {
+            Some((_, Kind::Shared | Kind::Local | Kind::System))
+                if holders.any(|it| it.1 == Kind::HostPath) =>
+            {
+                Kind::HostPath
+            }
             Some((folder, Kind::Shared))
                 if self.scratch.contains(folder) && is_temporary(&path, folder) =>
             {
@@ -237,10 +295,19 @@ pub(crate) fn is_housekeeping(path: &Path) -> bool {
     let is_listed = |name: &OsStr| {
         HOUSEKEEPING.iter().any(|it| name.as_encoded_bytes().starts_with(it.as_bytes()))
     };
+    let is_cache = |folder: &Path| CACHES.iter().any(|it| folder.ends_with(it));
+    let is_hidden = |name: &OsStr| name.as_encoded_bytes().starts_with(b".");
     is_numbas
         || is_matplotlibs
         || path.iter().any(is_listed)
+        || path.iter().any(is_hidden) && path.ancestors().any(is_cache)
         || name.strip_suffix("-shm").is_some_and(|it| is_database(&path.with_file_name(it)))
+}
+
+/// Whether a path is one of the [`FOLDERS_OF_CACHES`], or may become one.
+pub(crate) fn is_folder_of_caches(path: &Path) -> bool {
+    FOLDERS_OF_CACHES.iter().any(|it| path.ends_with(it))
+        && !fs::metadata(path).is_ok_and(|it| it.is_file())
 }
 
 /// Whether a file is known to be SQLite's.
@@ -278,7 +345,7 @@ mod tests {
         let folders = folders.sharing("/var/project".as_ref()).sharing("/tmp".as_ref());
         for (path, kind) in [
             ("/data/table", Kind::Shared),
-            ("/data/cache/a", Kind::Ignored),
+            ("/data/cache/a", Kind::HostPath),
             ("/data/cached", Kind::Shared),
             ("/data/cache/../table", Kind::Shared),
             ("/data/__pycache__/m.pyc", Kind::Ignored),
@@ -287,7 +354,7 @@ mod tests {
             ("/data/m.f-2.py311.1.nbc", Kind::Ignored),
             ("/tmp/krb5cc_1000", Kind::Ignored),
             ("/usr/local/bin/tool", Kind::Local),
-            ("/usr/bin/sort", Kind::Ignored),
+            ("/usr/bin/sort", Kind::System),
             ("/var/project/m.sh", Kind::Shared),
             ("/tmp/sort123", Kind::Local),
             ("/dev/shm/a", Kind::Local),

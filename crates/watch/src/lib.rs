@@ -13,6 +13,7 @@
 #![cfg_attr(not(target_arch = "x86_64"), expect(dead_code))]
 
 mod fault;
+mod fence;
 mod folders;
 mod halves;
 mod interim;
@@ -41,12 +42,13 @@ use logstep_api::{Change, Context, TaskId, Use};
 
 pub use crate::{
     fault::Fault,
+    fence::Wording,
     folders::{Folders, is_database},
     interim::Interim,
     mark::{Fate, Mark, Marker, Role},
     paths::observer::{Act, Brink, Observer, Touch, interrupt},
 };
-use crate::{halves::Halves, paths::Paths, tree::Tree};
+use crate::{fence::Fence, halves::Halves, paths::Paths, tree::Tree};
 
 /// A watched process that looks for this path is let go, so that another watcher can attach to it.
 /// Until one has, each call of the process that the filter stops fails with `ENOSYS`.
@@ -71,7 +73,8 @@ pub struct Options {
     // look at very many paths run up to ten times as fast. Off, because an edited file or a killed
     // process can then go unnoticed. Turn it on if the job asks for it. See journal/watching-jobs.md.
     /// Do not watch the job's processes, where they cannot be traced. Only the inputs, the shared files
-    /// and the commands themselves are then compared: this is your word that nothing else changes
+    /// and the commands themselves are then compared: this is your word that nothing else changes, and
+    /// that tasks write only in their own folders
     #[arg(long)]
     pub unwatched: bool,
 
@@ -80,7 +83,8 @@ pub struct Options {
     #[arg(long, value_name = "NAME")]
     pub host_var: Vec<String>,
 
-    /// A file or folder that may differ between hosts and launches, as /tmp and /usr may
+    /// A file or folder that tasks may change, and that may differ between hosts and launches. Nothing
+    /// there is compared or promised: a task may run twice, or be killed half-way
     #[arg(long, value_name = "PATH")]
     pub host_path: Vec<PathBuf>,
 }
@@ -100,6 +104,8 @@ pub struct Rules {
     pub job: Option<Context>,
     /// That of the first such call, if it maps.
     pub task: Option<TaskId>,
+    /// Set if the processes may change nothing but their attempt's own folders.
+    pub fence: Option<Wording>,
 }
 
 /// Watches a process and all that it starts, on a thread of its own.
@@ -112,6 +118,16 @@ pub struct Watcher {
 }
 
 impl Rules {
+    /// For processes that may change anything.
+    pub fn new(folders: Folders) -> Self {
+        Self { folders, gate: None, job: None, task: None, fence: None }
+    }
+
+    /// For processes that work for calls of a job. See [`Watcher::begin_attempt`].
+    pub fn fenced(folders: Folders, wording: Wording) -> Self {
+        Self { fence: Some(wording), ..Self::new(folders) }
+    }
+
     /// For processes that work for calls of a job, whose changes the engine is told of.
     pub fn for_calls(folders: Folders, cx: &Context) -> Self {
         let (job, cx) = (Some(cx.clone()), cx.clone());
@@ -119,7 +135,7 @@ impl Rules {
             let noted = if change.is_sure() { cx.note_change(path, change) } else { Ok(()) };
             noted.map_err(|error| io::Error::other(format!("{error:#}")))
         };
-        Self { folders, gate: Some(Box::new(gate)), job, task: None }
+        Self { gate: Some(Box::new(gate)), job, ..Self::new(folders) }
     }
 }
 
@@ -130,7 +146,8 @@ impl Watcher {
     /// watcher reaps it.
     pub fn attach(pid: u32, rules: Rules) -> Result<Self> {
         let halves = rules.job.as_ref().and_then(|cx| Halves::new(cx, rules.task));
-        let tree = Arc::new(Tree::new(Paths::new(rules)));
+        let fence = rules.fence.map(|wording| Fence::new(rules.folders.clone(), wording));
+        let tree = Arc::new(Tree::new(Paths::new(rules), fence));
         tree.set_halves(halves);
         let (theirs, (report, outcome)) = (Arc::clone(&tree), mpsc::channel());
         thread::Builder::new()
@@ -243,8 +260,27 @@ impl Watcher {
     }
 
     /// Says that the processes now work for another call, of a map `task` or of a reducer.
-    pub fn begin_attempt(&self, cx: &Context, task: Option<TaskId>) {
-        self.tree.set_halves(Halves::new(cx, task));
+    pub fn begin_attempt(&self, cx: &Context, task: Option<TaskId>) -> Result<()> {
+        let Some(mut fence) = self.tree.fence() else {
+            self.tree.set_halves(Halves::new(cx, task));
+            return Ok(());
+        };
+        fence.begin_attempt(cx)
+    }
+
+    /// What may explain why an attempt has failed by itself, in a sentence or two.
+    pub fn hint(&self) -> Option<String> {
+        self.tree.fence.as_ref()?.try_lock().ok()?.hint()
+    }
+
+    /// All the processes but the first, each with its name.
+    pub fn other_processes(&self) -> Vec<(u32, String)> {
+        self.tree.processes().into_iter().filter(|it| it.0 != self.pid).collect()
+    }
+
+    /// Whether all the processes have ended.
+    pub fn has_ended(&self) -> bool {
+        self.tree.state().threads.is_empty()
     }
 
     /// To be called several times a second during an attempt. It may wait for storage.
@@ -254,7 +290,7 @@ impl Watcher {
 
     /// Says that an attempt has ended, and does not count unless it has been [taken](Self::take).
     pub fn end_attempt(&self) {
-        self.tree.abandon();
+        self.tree.end_attempt();
     }
 
     /// What an attempt has used, unless it does not count. It may wait for storage.
@@ -262,7 +298,8 @@ impl Watcher {
         self.fault().map_or(Ok(()), Err)?;
         self.tree.halves().as_mut().map_or(Ok(()), Halves::finish)?;
         self.tree.set_halves(None);
-        self.take_uses()
+        let uses = self.take_uses()?;
+        self.tree.handle_success().map(|()| uses)
     }
 
     /// The versions of all shared paths that have been used since this was last asked, and of the files
@@ -320,8 +357,13 @@ impl Watcher {
 }
 
 /// The variables that name the folders of a call's attempt.
-pub fn variables(cx: &Context, _is_watched: bool) -> Result<[(&'static str, PathBuf); 2]> {
-    Ok([("LOGSTEP_OUT", cx.out_dir()?), ("TMPDIR", cx.temp_dir()?)])
+pub fn variables(cx: &Context, is_watched: bool) -> Result<[(&'static str, PathBuf); 2]> {
+    Ok([("LOGSTEP_OUT", out_dir(cx, is_watched)?), ("TMPDIR", cx.temp_dir()?)])
+}
+
+/// The first of those. If the attempt `is_watched`, the fence makes it once it is used.
+pub fn out_dir(cx: &Context, is_watched: bool) -> Result<PathBuf> {
+    if is_watched { Ok(cx.folders()?.name_of_out().to_owned()) } else { cx.out_dir() }
 }
 
 /// Fails if processes cannot be watched on this host.
@@ -333,7 +375,7 @@ pub fn check() -> Result<()> {
 fn try_watching() -> Result<()> {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", ":"]).env_clear();
-    let rules = Rules { folders: Folders::new(&[])?, gate: None, job: None, task: None };
+    let rules = Rules::new(Folders::new(&[])?);
     let watcher = Watcher::spawn(command, [None, None, None], rules)?;
     watcher.await_end(Duration::MAX);
     watcher.fault().map_or(Ok(()), |fault| Err(fault.into()))

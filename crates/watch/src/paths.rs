@@ -50,6 +50,16 @@ pub enum Access {
     Name { present: Option<Change>, absent: Option<Change> },
 }
 
+impl Access {
+    /// It makes a folder or a link, unless the name is taken.
+    pub const CREATE: Self = Self::Name { present: None, absent: Some(Change::Append) };
+
+    /// Whether it changes the path, if that is there or if it is not.
+    pub fn may_change(self) -> bool {
+        matches!(self, Self::Open { .. } | Self::SetAttributes | Self::Unlink | Self::Name { .. })
+    }
+}
+
 /// When a process is taken to go by the answer to a [`Question`].
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Heed {
@@ -61,6 +71,7 @@ pub enum Heed {
 }
 
 /// A path as a process has named it.
+#[derive(Clone)]
 pub struct Named {
     pub absolute: PathBuf,
     pub was_relative: bool,
@@ -123,8 +134,6 @@ pub struct Paths {
     scratch: HashSet<PathBuf>,
     /// See [`ignore_log`](Self::ignore_log).
     logs: HashSet<PathBuf>,
-    /// Those of them that no other attempt can know of.
-    temporary: HashSet<PathBuf>,
     /// See [`note_code`](Self::note_code).
     uncompared_code: HashSet<PathBuf>,
     /// The folders that the client has checked with its server since the latest pause.
@@ -152,7 +161,6 @@ impl Paths {
             presumed: HashSet::new(),
             scratch: HashSet::new(),
             logs: HashSet::new(),
-            temporary: HashSet::new(),
             uncompared_code: HashSet::new(),
             refreshed: HashSet::new(),
         }
@@ -498,7 +506,7 @@ impl Paths {
 
     /// The record's name for a real path.
     fn name_of(&self, real: &Path) -> PathBuf {
-        real.strip_prefix(self.folders.working()).unwrap_or(real).to_owned()
+        self.folders.name_of(real).to_owned()
     }
 
     fn is_local(&self, path: &Path) -> bool {
@@ -642,7 +650,7 @@ impl Paths {
 }
 
 /// What is at a real path. Where there is none, a process's own call fails too.
-fn entry_at(real: &Path) -> Result<Option<fs::Metadata>> {
+pub fn entry_at(real: &Path) -> Result<Option<fs::Metadata>> {
     const OUT_OF_REACH: [Errno; 5] =
         [Errno::NOENT, Errno::NOTDIR, Errno::ACCESS, Errno::LOOP, Errno::NAMETOOLONG];
     match fs::symlink_metadata(real) {

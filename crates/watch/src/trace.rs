@@ -1,6 +1,7 @@
 //! The thread that traces a tree of processes.
 
 mod calls;
+mod fencing;
 mod following;
 mod habits;
 mod interpreters;
@@ -229,6 +230,9 @@ impl Tracer<'_> {
             Call::Paths(targets) => {
                 targets.into_iter().flatten().try_for_each(|it| self.handle_path(tracee, it))
             }
+            Call::Fenced(Some(target)) if self.tree.fence.is_some() => {
+                self.handle_path(tracee, target)
+            }
             Call::Write { descriptor } if self.tree.paths().has_updatable() => {
                 let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
                 file.map_or(Ok(()), |file| self.tree.paths().note_write(file))
@@ -237,7 +241,7 @@ impl Tracer<'_> {
                 let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
                 file.map_or(Ok(()), |file| Ok(self.tree.paths().note_rewind(&file)?))
             }
-            Call::Write { .. } | Call::Harmless => Ok(()),
+            Call::Write { .. } | Call::Fenced(_) | Call::Harmless => Ok(()),
             Call::CloseInput => return self.handle_new_input(tracee, None),
             Call::Duplicate { from, to } => {
                 if to == 0 {
@@ -345,7 +349,8 @@ impl Tracer<'_> {
             self.threads.entry(tracee.0).and_modify(|thread| thread._sourced = text);
             return Ok(());
         }
-        let Some(named) = self.locate(tracee, target.folder, OsStr::from_bytes(&name).as_ref())
+        let Some((named, access)) =
+            self.admit(tracee, &target, OsStr::from_bytes(&name).as_ref())?
         else {
             return Ok(());
         };
@@ -363,7 +368,7 @@ impl Tracer<'_> {
             self.tree.note_fault(Fault::Unwatchable(why));
         }
         let mut paths = self.tree.paths();
-        let access = match target.access {
+        let access = match access {
             // Tasks lock the very log that they add to.
             Access::Open { present, absent, .. }
                 if &*self.threads[&tracee.0].program == "flock" =>
@@ -372,13 +377,6 @@ impl Tracer<'_> {
             }
             access => access,
         };
-        // These remove their own. Any other may have chosen the name, for others to find.
-        let program = &*self.threads[&tracee.0].program;
-        let makes_temporary = target.is_private && ["sort", "tac", "bash"].contains(&program);
-        let is_of_command = self.tree.mark_sourced.get().is_some();
-        if is_of_command && paths.may_last(&named, access, makes_temporary) {
-            self.tree.state().is_unrepeatable = true;
-        }
         if paths.is_idle_write_of_a_trial(&named, access) && tracee.open_scratch_instead().is_ok() {
             return Ok(());
         }
@@ -411,7 +409,7 @@ impl Tracer<'_> {
         } else if !thread.is_importing && paths.is_working_folder(&named) {
             paths.note_full_listing(thread.is_shell);
         }
-        let followed = paths.presumed_read(&named, target.access).map(Following::new);
+        let followed = paths.presumed_read(&named, access).map(Following::new);
         thread.following.extend(followed.filter(|_| thread.container.is_none()));
         let Some((mark, start_up)) = self.tree.mark_sourced.get() else { return Ok(()) };
         let is_starting =
@@ -537,11 +535,13 @@ impl Tracer<'_> {
             if name == "1" || name == "2" || tracee.appends_to(&name) {
                 // A log grows by no call that is seen.
                 let log = fs::read_link(link.path()).ok().filter(|it| it.is_absolute());
-                log.inspect(|log| self.tree.paths().ignore_log(log));
+                log.inspect(|log| self.tree.ignore_log(log));
                 continue;
             }
             let access = match link.metadata().map(|it| it.mode() & 0o600) {
                 Ok(0o400) => Access::Read,
+                // Whoever writes to it makes a second version of it.
+                Ok(0o600) if self.tree.fence.is_some() => Access::Read,
                 Ok(0o600) => update,
                 _ => continue,
             };

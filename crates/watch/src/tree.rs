@@ -3,16 +3,18 @@
 use std::{
     collections::{BTreeSet, HashSet},
     ffi::OsString,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
     process::ExitStatus,
     sync::{Condvar, Mutex, MutexGuard, OnceLock, PoisonError},
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use logstep_api::Use;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Brink, Fault, Marker, Observer, halves::Halves, paths::Paths};
+use crate::{Brink, Fault, Marker, Observer, fence::Fence, halves::Halves, paths::Paths};
 
 pub struct Tree {
     state: Mutex<State>,
@@ -21,6 +23,8 @@ pub struct Tree {
     paths: Mutex<Paths>,
     /// So may this one's. It is there during an attempt.
     halves: Mutex<Option<Halves>>,
+    /// So may this one's.
+    pub fence: Option<Mutex<Fence>>,
     /// With the name of the file that the first shell reads as it starts.
     pub mark_sourced: OnceLock<(Marker, Option<OsString>)>,
     /// See [`Watcher::pause`](crate::Watcher::pause).
@@ -52,12 +56,13 @@ pub struct RunningStage {
 }
 
 impl Tree {
-    pub fn new(paths: Paths) -> Self {
+    pub fn new(paths: Paths, fence: Option<Fence>) -> Self {
         Self {
             state: Mutex::default(),
             changed: Condvar::new(),
             paths: Mutex::new(paths),
             halves: Mutex::default(),
+            fence: fence.map(Mutex::new),
             mark_sourced: OnceLock::new(),
             paused: Mutex::default(),
             observer: OnceLock::new(),
@@ -71,6 +76,52 @@ impl Tree {
 
     pub fn paths(&self) -> MutexGuard<'_, Paths> {
         self.paths.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn fence(&self) -> Option<MutexGuard<'_, Fence>> {
+        self.fence.as_ref().map(|it| it.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    /// For a file that the first process has open for appending, or as its output.
+    pub fn ignore_log(&self, real: &Path) {
+        self.paths().ignore_log(real);
+        self.fence().iter_mut().for_each(|fence| fence.ignore(real));
+    }
+
+    /// It does not wait long for a tracer that storage holds up.
+    pub fn end_attempt(&self) {
+        let Some(fence) = &self.fence else { return self.abandon() };
+        for _ in 0..1000 {
+            if let Ok(mut fence) = fence.try_lock() {
+                return fence.end_attempt();
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    /// Fails unless the attempt's files are whole, and says that it counts.
+    pub fn handle_success(&self) -> Result<()> {
+        let threads = Vec::from_iter(self.state().threads.iter().copied());
+        let Some(mut fence) = self.fence() else { return Ok(()) };
+        if let Some(out) = fence.out()
+            && let Some(open) = files_written_by(&threads).find(|it| it.starts_with(out))
+        {
+            let name = open.strip_prefix(out)?.display();
+            bail!("its file {name} is still open for writing: close it before the task ends");
+        }
+        fence.handle_success()
+    }
+
+    /// Each process, with its name.
+    pub fn processes(&self) -> Vec<(u32, String)> {
+        let threads = BTreeSet::from_iter(self.state().threads.iter().copied());
+        let describe = |thread: i32| {
+            let status = std::fs::read_to_string(format!("/proc/{thread}/status")).ok()?;
+            let field = |name| status.lines().find_map(|it| it.strip_prefix(name)).map(str::trim);
+            (field("Tgid:")?.parse() == Ok(thread))
+                .then_some((thread.cast_unsigned(), field("Name:")?.to_owned()))
+        };
+        threads.into_iter().filter_map(describe).collect()
     }
 
     pub fn halves(&self) -> MutexGuard<'_, Option<Halves>> {
@@ -96,7 +147,7 @@ impl Tree {
     }
 
     /// It does not wait long for a tracer that storage holds up.
-    pub fn abandon(&self) {
+    fn abandon(&self) {
         for _ in 0..1000 {
             if let Ok(mut halves) = self.halves.try_lock() {
                 return halves.take().iter_mut().for_each(Halves::abandon);
@@ -154,7 +205,9 @@ impl Tree {
 
     pub fn take_uses(&self) -> Result<Vec<Use>> {
         let threads = Vec::from_iter(self.state().threads.iter().copied());
-        let uses = self.paths().take(&threads)?;
+        let mut uses = self.paths().take(&threads)?;
+        // It may have looked for a name before it made that.
+        self.fence().inspect(|fence| uses.retain(|it| !fence.owns(&it.path)));
         match self.state().fault.clone() {
             Some(fault @ (Fault::Unwatchable(_) | Fault::Storage(_))) => Err(fault.into()),
             _ => Ok(uses),
@@ -167,16 +220,7 @@ impl State {
         if self.is_unrepeatable {
             return false;
         }
-        self.is_killed = true;
-        let is_sort =
-            |it: &i32| std::fs::read(format!("/proc/{it}/comm")).is_ok_and(|it| it == b"sort\n");
-        let (sorts, others): (Vec<_>, Vec<_>) = self.threads.iter().copied().partition(is_sort);
-        // It then removes its temporary files.
-        sorts
-            .into_iter()
-            .filter_map(Pid::from_raw)
-            .for_each(|it| _ = kill_process(it, Signal::TERM));
-        others.into_iter().for_each(kill);
+        self.kill();
         true
     }
 
@@ -200,6 +244,16 @@ impl RunningStage {
             |process, entry| std::fs::read_link(format!("/proc/{process}/{entry}")).is_err();
         lacks(self.process, "fd/1") || self.partner.is_some_and(|it| lacks(it, "exe"))
     }
+}
+
+/// The real paths of what some threads have open for writing.
+fn files_written_by(threads: &[i32]) -> impl Iterator<Item = PathBuf> {
+    let links = threads.iter().flat_map(|it| std::fs::read_dir(format!("/proc/{it}/fd")));
+    let is_written = |link: &std::fs::DirEntry| {
+        link.metadata().is_ok_and(|it| it.mode() & 0o200 != 0)
+            && std::fs::metadata(link.path()).is_ok_and(|it| it.nlink() > 0)
+    };
+    links.flatten().flatten().filter(is_written).flat_map(|it| std::fs::read_link(it.path()))
 }
 
 /// Kills a thread's whole process.

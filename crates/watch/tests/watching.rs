@@ -52,7 +52,7 @@ impl Shell {
         #[allow(clippy::zombie_processes, reason = "the watcher reaps it")]
         let child = command.stdin(their_input).stdout(their_output).stderr(errors).spawn().unwrap();
         drop(command);
-        let rules = Rules { folders: shared(folder.path()), gate, job: None, task: None };
+        let rules = Rules { gate, ..Rules::new(shared(folder.path())) };
         let watcher = Watcher::attach(child.id(), rules).unwrap();
         input.write_all(b"\n").unwrap();
         Self { folder, watcher, input, output: BufReader::new(output) }
@@ -297,7 +297,7 @@ fn killing_reaches_processes_that_have_left_their_parents() {
 fn a_process_that_is_released_can_be_watched_by_another() {
     let script = format!("(test -e {RELEASE}; echo $BASHPID; read; cat t)");
     let mut shell = Shell::start("echo 1 >t", &script);
-    let rules = Rules { folders: shared(shell.folder.path()), gate: None, job: None, task: None };
+    let rules = Rules::new(shared(shell.folder.path()));
     let second = Watcher::attach(shell.line().parse().unwrap(), rules).unwrap();
     shell.go_on();
     assert!(shell.counts() && second.wait(PATIENCE).unwrap().success());
@@ -308,7 +308,7 @@ fn a_process_that_is_released_can_be_watched_by_another() {
 #[test]
 fn a_process_that_cannot_be_traced_is_refused_with_the_way_out() {
     let shell = Shell::start("", "read");
-    let rules = Rules { folders: shared(shell.folder.path()), gate: None, job: None, task: None };
+    let rules = Rules::new(shared(shell.folder.path()));
     let refusal = Watcher::attach(shell.watcher.pid(), rules).err().unwrap();
     assert!(refusal.to_string().contains("--unwatched"), "{refusal}");
 }
@@ -316,7 +316,7 @@ fn a_process_that_cannot_be_traced_is_refused_with_the_way_out() {
 #[test]
 fn a_command_can_be_started_under_watch() {
     logstep_watch::check().unwrap();
-    let rules = Rules { folders: Folders::new(&[]).unwrap(), gate: None, job: None, task: None };
+    let rules = Rules::new(Folders::new(&[]).unwrap());
     let watcher =
         Watcher::spawn(Command::new("/no/such/program"), [None, None, None], rules).unwrap();
     assert_eq!(watcher.wait(PATIENCE).unwrap().code(), Some(127));

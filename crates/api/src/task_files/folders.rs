@@ -84,6 +84,12 @@ impl TaskFolders {
         &self.out
     }
 
+    /// A path that is the same for all attempts of the job, and for no other job's.
+    #[doc(hidden)]
+    pub fn place_of_job(&self) -> &Path {
+        self.out.ancestors().nth(2).unwrap_or(&self.out)
+    }
+
     /// The folder that is thrown away. It lies in the host's own `$TMPDIR`.
     pub fn temp(&self) -> Result<PathBuf> {
         let made = &mut *self.made.lock();

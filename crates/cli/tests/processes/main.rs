@@ -32,6 +32,7 @@ mod edited_outputs;
 mod edits;
 mod examples;
 mod faults;
+mod fence;
 mod file_sweep;
 mod file_systems;
 mod gateways;

@@ -27,8 +27,8 @@ fn assert_races_and_resumes(set_up: &str, uses: &str) {
 }
 
 #[test]
-fn tasks_race_to_index_a_reference() {
-    let set_up = "{ echo '>c'; yes ACGT | head -n 100000; } >ref.fa";
+fn tasks_use_a_reference_that_has_been_indexed() {
+    let set_up = "{ echo '>c'; yes ACGT | head -n 100000; } >ref.fa; samtools faidx ref.fa";
     assert_races_and_resumes(set_up, "REF_PATH=/nonexistent samtools faidx ref.fa c:1-4");
 }
 
@@ -41,7 +41,7 @@ fn tasks_race_to_fill_pythons_cache() {
 fn tasks_add_to_numbas_cache() {
     let set_up = r"printf '%s\n' 'import numba, sys' '@numba.njit(cache=True)' 'def f(x): return x' \
         'f((1,) * (1 + int(sys.argv[1]) // 4))' >m.py";
-    assert_races_and_resumes(set_up, &format!("NUMBA_CACHE_DIR=cache {PYTHON} m.py $LOGSTEP_TASK"));
+    assert_races_and_resumes(set_up, &format!("{PYTHON} m.py $LOGSTEP_TASK"));
 }
 
 #[test]
@@ -52,11 +52,11 @@ fn tasks_race_to_make_matplotlibs_list_of_fonts() {
 
 #[test]
 fn tasks_only_read_a_database() {
-    for mode in ["delete", "wal"] {
+    for (mode, name) in [("delete", "d/db"), ("wal", "file:d/db?immutable=1")] {
         let set_up =
             format!("mkdir d; sqlite3 d/db 'pragma journal_mode={mode}; create table t(x)'");
-        let uses = "sqlite3 -cmd '.timeout 60000' d/db 'select * from t' '.system ls d; sleep 0.1'";
-        assert_races_and_resumes(&set_up, uses);
+        let uses = format!("sqlite3 '{name}' 'select * from t' '.system ls d; sleep 0.1'");
+        assert_races_and_resumes(&set_up, &uses);
     }
 }
 
@@ -92,7 +92,8 @@ fn a_requeue_brings_another_log_other_variables_and_another_folder_for_staged_fi
             scratch.path().display()
         )
     };
-    let map = "python3 -c 'import json'; : $TMP $SLURM_JOB_ID $MKL_NUM_THREADS; grep -f $TMP/table";
+    let map =
+        "python3 -c 'import json'; : $TMP $SLURM_JOB_ID $MKL_NUM_THREADS; grep -f $TMPDIR/table";
     let job = partly_saved(map, ":", &["bash", "-c", &launch(1), "bash"]);
     assert_resumes(&job, &["bash", "-c", &launch(2), "bash"], "--overwrite");
 }
@@ -101,7 +102,7 @@ fn a_requeue_brings_another_log_other_variables_and_another_folder_for_staged_fi
 fn a_moved_project_goes_on_with_its_own_programs() {
     Job::new().sh(r#"mkdir -p a/bin; cd a; seq 4 >in; touch fail-3; cp $(which cat) bin/nl
         run() { PATH=$PWD/bin:$PATH logstep stream --input in --output out --task-lines 1 --threads 1 \
-            --keep-going --overwrite --map '[ ! -e fail-$LOGSTEP_TASK ] && nl | tee -a log'; }
+            --keep-going --overwrite --map '[ ! -e fail-$LOGSTEP_TASK ] && nl | tee -a log' --host-path log; }
         ! run && cd .. && mv a b && cd b && ! run && rm fail-3 && run && cmp in log"#);
 }
 
@@ -118,7 +119,7 @@ fn a_sites_functions_and_start_up_file_have_pipelines_that_may_fail() {
 fn a_moved_job_of_many_small_files_keeps_its_work() {
     Job::new().sh(r#"mkdir -p a/in; cd a; seq 1000 1999 | split -l 10 - in/; touch fail-3
         run() { logstep stream --input in --output out --task-size 1KiB --threads 1 --keep-going \
-            --map '[ ! -e fail-$LOGSTEP_TASK ] && tee -a log'; }
+            --map '[ ! -e fail-$LOGSTEP_TASK ] && tee -a log' --host-path log; }
         ! run && cd .. && mv a b && cd b && rm fail-3 && run && sort log | cmp - out/part-*"#);
 }
 
@@ -170,9 +171,9 @@ fn a_large_file_that_all_tasks_read_gets_another_mode() {
 
 #[test]
 fn tasks_clear_up_their_temporary_files_by_a_pattern() {
-    let folder = tempfile::tempdir_in("/tmp").unwrap();
-    let uses = format!("f={}/$$; touch $f.a $f.b; sleep 0.2; rm $f.*", folder.path().display());
-    assert_races_and_resumes(":", &uses);
+    for start in ["$TMPDIR/t", "/tmp/t$RANDOM$RANDOM"] {
+        assert_races_and_resumes(":", &format!("f={start}; touch $f.a $f.b; sleep 0.2; rm $f.*"));
+    }
 }
 
 #[test]

@@ -99,40 +99,31 @@ fn behind_sort(command: &str, rest: &str) -> Job {
 
 #[test]
 fn such_a_reducer_is_started_again_with_fewer_keys() {
-    let tmp = tempfile::tempdir_in("/tmp").unwrap();
-    let folder = tmp.path().display();
     let mut job = behind_sort(":", "");
-    let spilling = format!("sed 'p;p;p;p;p;p;p;p;p' | sort -S 1K -T {folder}");
+    let spilling = "sed 'p;p;p;p;p;p;p;p;p' | sort -S 1K";
     let padding = r#"awk '{ printf "%s %999s\n", $0, "" }'"#;
     job.set(
         "--reduce",
         &format!(
-            "{padding} | {spilling} | while read -r key; do sleep 0.01; echo $key; done | uniq"
+            "{padding} | {spilling} | while read -r key; do sleep 0.01; echo $key; done | uniq |
+             while read -r key; do echo $key | tee -a $LOGSTEP_OUT/$key; done"
         ),
     );
     job.finish([job.start("")]);
     assert!(job.sh("ls out/part-*").lines().count() > 1);
-    assert_eq!(job.sh(&format!("ls {folder}")), "");
+    job.sh("cat out/files/* | cmp - in0");
 }
 
 #[test]
-fn but_not_once_it_has_changed_a_file_or_called_a_server() {
+fn but_not_once_it_has_changed_a_host_path_or_called_a_server() {
     let job = behind_sort("echo $key | tee -a results", "");
-    job.finish([job.start("")]);
+    job.finish([job.start("--host-path results")]);
     job.sh("cmp results in0");
 
     // Another call would take half of such a cache for the whole.
-    let tmp = tempfile::tempdir_in("/tmp").unwrap();
-    for cache in [tmp.path().join("cache"), "own/cache".into()] {
-        let job = behind_sort(&format!("echo $key | tee -a {}", cache.display()), "");
-        job.sh("mkdir own");
-        job.finish([job.start("--host-path own")]);
-        assert_eq!(job.sh("ls out/part-*").lines().count(), 1);
-    }
-
-    let job =
-        behind_sort(&format!("mkdir -pm 700 {}/private; echo $key", tmp.path().display()), "");
-    job.finish([job.start("")]);
+    let job = behind_sort("echo $key | tee -a own/cache", "");
+    job.sh("mkdir own");
+    job.finish([job.start("--host-path own")]);
     assert_eq!(job.sh("ls out/part-*").lines().count(), 1);
 
     let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

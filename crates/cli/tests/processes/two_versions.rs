@@ -6,7 +6,7 @@ use crate::{
 };
 
 #[test]
-fn a_task_that_rewrites_what_others_read_stops_the_job() {
+fn a_task_that_would_rewrite_what_others_read_stops_the_job() {
     let uses = [
         "cat word; [ $LOGSTEP_TASK != 1 ] || echo new >word",
         "cat word; [ $LOGSTEP_TASK != 0 ] || sed -i s/old/new/ word",
@@ -18,26 +18,27 @@ fn a_task_that_rewrites_what_others_read_stops_the_job() {
         "sqlite3 word.db \"create table t$LOGSTEP_TASK(x)\"",
     ];
     side_by_side(&uses, |uses| {
-        let job = four_tasks(&format!("{{ {uses}; }} >&2 </dev/null; cat"), "echo old >word");
-        job.run("--threads 1").assert_refused(&["word", "changed while the job ran"]);
+        let mut job = four_tasks(&format!("{{ {uses}; }} >&2 </dev/null && cat"), "echo old >word");
+        job.run("--threads 1").assert_refused(&["--map", "--host-path"]);
         job.assert_no_output();
-        job.finish([job.start("--threads 1 --host-path word --host-path word.db")]);
+        assert_eq!(job.sh("cat word*"), "old\n");
+        job.set("--map", &format!("{{ {uses}; }} >&2 </dev/null; cat"));
+        job.finish([job.start("--threads 1 --overwrite --host-path .")]);
     });
 }
 
 #[test]
 fn an_edit_does_not_hide_behind_an_open_for_writing() {
-    let wait = "touch waiting; until [ -e go ]; do sleep 0.1; done";
-    let job = four_tasks(&format!("exec 3<>word; cat <&3; {wait}"), "echo old >word");
-    let host = job.start("--threads 1");
-    wait_until("the first task waits", || job.path("waiting").exists());
-    job.sh("echo new 1<>word; touch go");
-    host.wait().assert_refused(&["word was written while a task had it open"]);
+    let map = "cat 0<>word || cat word";
+    let (job, exit) = edited_as_it_runs(map, "echo old >word", "echo new 1<>word");
+    exit.assert_refused(&["word was", "changed while the job ran"]);
+    job.assert_no_output();
 }
 
 #[test]
 fn nor_in_the_log_of_a_database() {
-    let set_up = "sqlite3 db 'pragma journal_mode=wal; create table t(x)'";
+    let set_up =
+        "sqlite3 db '.dbconfig no_ckpt_on_close on' 'pragma journal_mode=wal; create table t(x)'";
     let edit =
         "sqlite3 db '.dbconfig no_ckpt_on_close on' 'insert into t values(1)'; test -s db-wal";
     let map = "sqlite3 db 'select * from t'";
@@ -80,13 +81,12 @@ fn so_is_a_cached_module_there_and_a_link_to_a_shared_file() {
 }
 
 #[test]
-fn so_are_a_listing_and_a_flag_there_unless_tasks_have_made_the_difference() {
+fn so_are_a_listing_and_a_flag_there() {
     let cases = [
         ["ls $T", ": >$T/new", "now has the entry new"],
         ["[ -e $T/flag ]", ": >$T/flag", "flag was absent"],
         ["[ -e $T/old ]", "rm $T/old", "old was present"],
         ["[ -e $T/old ]", "echo more >$T/old", ""],
-        ["ls $T; [ -e $T/0 -o -e $T/2 ]; : >$T/$LOGSTEP_TASK", ":", ""],
     ];
     side_by_side(&cases, |[uses, edit, said]| {
         let folder = tempfile::tempdir_in("/tmp").unwrap();
@@ -100,15 +100,6 @@ fn so_are_a_listing_and_a_flag_there_unless_tasks_have_made_the_difference() {
         job.run("").assert_refused(&[said]);
         job.finish([job.start("--overwrite")]);
     });
-}
-
-#[test]
-fn a_tasks_listing_of_a_folder_that_it_has_made_is_compared() {
-    let job =
-        partly_saved("case $LOGSTEP_TASK in 0 | 3) mkdir -p d; ls d >&2; esac; cat", ":", &[]);
-    job.sh(": >d/new");
-    job.run("").assert_refused(&["d now has the entry new"]);
-    job.finish([job.start("--overwrite")]);
 }
 
 #[test]
@@ -215,12 +206,13 @@ fn inputs_that_are_all_edited_as_the_job_runs_and_keep_their_dates_give_no_outpu
 #[test]
 fn a_shared_file_that_is_damaged_or_swept_away_as_the_job_runs_gives_no_output() {
     let damage = "f=$(echo out.state/used/*/shared/word); chmod u+w $f; echo new 1<>$f";
-    for (fault, said) in [(damage, "is damaged"), ("rm -r $(cat where)", "has been removed")] {
-        let map = "echo $LOGSTEP_SHARED >draft; mv draft where; until [ -e go ]; do sleep 0.1; done
+    for (fault, said) in [(damage, "is damaged"), ("rm -r $(cat at/where)", "has been removed")] {
+        let map = "echo $LOGSTEP_SHARED >at/draft; mv at/draft at/where; until [ -e go ]; do sleep 0.1; done
             cat $LOGSTEP_SHARED/word >&2; cat";
-        let job = four_tasks(map, "echo old >word").args(["--share", "word"]);
+        let job = four_tasks(map, "mkdir at; echo old >word");
+        let job = job.args(["--share", "word", "--host-path", "at"]);
         let host = job.start("--threads 1");
-        wait_until("the first task waits", || job.path("where").exists());
+        wait_until("the first task waits", || job.path("at/where").exists());
         job.sh(&format!("{fault}; touch go"));
         host.wait().assert_refused(&["word", said]);
         job.finish([job.start("--threads 1")]);

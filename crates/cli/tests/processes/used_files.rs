@@ -2,8 +2,6 @@
 
 use std::thread;
 
-use rustix::process::Signal;
-
 use crate::harness::{Exit, Host, Job, machine, wait_until};
 
 const WITH_PATH: [&str; 4] = ["sh", "-c", r#"PATH=$PWD/bin:$PATH exec "$@""#, "sh"];
@@ -66,8 +64,9 @@ const CHANGES: &[[&str; 4]] = &[
     ["mkdir steps; echo : >steps/1.sh", "for s in steps/*.sh; do sh $s; done", ": >steps/2.sh", "2.sh"],
     ["mkdir v1 v2; echo 1 >v1/t; echo 2 >v2/t; ln -s v1 now", "(cd now; cat t)", "ln -sfn v2 now", "now was a link"],
     ["echo old >word", "t=$(mktemp -d); ln -s $PWD/word $t; cat $t/word; rm -r $t", "echo new >word", "word was"],
-    ["mkdir w; echo old >word", "mkdir w/$$; ln -s ../../word w/$$/l; cat w/$$/l; rm -r w/$$", "echo new >word", "word was"],
-    ["echo old >word", "[ -e l ] && cat l || ln -s word l", "echo new >word", " was 4 bytes"],
+    ["echo old >word", "l=$LOGSTEP_OUT/l; ln -s $PWD/word $l; cat $l; rm $l", "echo new >word", "word was"],
+    ["echo old >word", "l=/tmp/l$RANDOM$RANDOM; ln -s $PWD/word $l; cat $l; rm $l", "echo new >word", "word was 4 bytes"],
+    [":", "ln -s $PWD/d $TMPDIR; cat $TMPDIR/d/word", "mkdir d; : >d/word", "d/word was absent"],
     ["mkdir d; echo old >d/t", "cat /dev/fd/7/t 7<d", "echo new >d/t", "d/t was"],
     ["echo old >word", "cat /proc/self/cwd/word", "echo new >word", "word was"],
     ["cp $(which true) tool", "env -i ./tool", "cp $(which echo) tool", "tool was"],
@@ -92,13 +91,8 @@ const CHANGES: &[[&str; 4]] = &[
     ["echo K=1 >start", ":", "echo K=22 >start", "start was"],
     ["echo K=1 >start", ":", "rm start", "start was"],
     [":", ":", "echo K=1 >start", "start was absent"],
-    ["touch -d yesterday word", "touch word; cat word", "echo new >word", "word was"],
-    ["echo old >word", ": >>word; cat word", "echo new >word", "word was"],
-    ["echo old >word", "python3 -c 'f = open(\"word\", \"a+\"); f.seek(0); f.read()'", "echo more >>word", "word was"],
-    [":", "[ -e cache ] || { echo old >c.$$; mv c.$$ cache; }; cat cache", "echo new >cache", "cache was"],
-    [":", "[ -e d ] || { mkdir t; echo old >t/word; mv t d; }; cat d/word", "echo new >d/word", "d/word was"],
-    [":", "mkdir -p d; cat d/word", ": >d/word", "d/word was absent"],
-    [":", "mkdir -p d; ls d", ": >d/new", "d now has the entry new"],
+    ["mkdir d", "mkdir -p d; cat d/word", ": >d/word", "d/word was absent"],
+    ["mkdir d", "mkdir -p d; ls d", ": >d/new", "d now has the entry new"],
     ["mkdir d; : >d/a", "find d -type f", "ln -sf ../in d/a", "another type of file as the entry a"],
     ["touch -d 2020-01-01 word", "[ word -nt in ]", "touch word", "word was dated 2020"],
     ["touch -d 2020-01-01 word; echo 'import os; os.path.getmtime(\"word\")' >m.py", "python3 m.py", "touch word", "word was dated"],
@@ -113,7 +107,6 @@ const CHANGES: &[[&str; 4]] = &[
     [": >word", "[ -x word ]", "chmod +x word", "word was not executable"],
     [": >word", "python3 -c 'import os; os.getxattr(\"word\", \"user.a\")'",
         "python3 -c 'import os; os.setxattr(\"word\", \"user.a\", b\"1\")'", "word was without the attribute user.a"],
-    ["mkdir d; : >d/t", "rmdir d; cat d/t", "echo new >d/t", "d/t was"],
     ["echo old >\"$(printf 'a \\351')\"", "cat a\\ *", "echo newer >\"$(printf 'a \\351')\"", " was 4 bytes"],
 ];
 
@@ -136,37 +129,20 @@ fn such_a_change_stops_a_running_job() {
     });
 }
 
-/// The same for what no task uses, or only the job's own tasks change.
+/// The same for what no task uses.
 #[rustfmt::skip]
 const HARMLESS: &[[&str; 3]] = &[
     ["echo : | tee plot.sh >m.sh", "for x in m; do sh $x.sh; done", "echo true >plot.sh; : >new.sh"],
-    ["echo started >notes", "L=notes; true 2>>$L", "echo again >>notes"],
-    [":", "L=notes; echo >>$L", "echo again >>notes"],
-    [": >notes", "dd status=none of=notes oflag=append conv=notrunc if=in", ":"],
     [": >log", "sed s/log/ln/ </dev/null", "echo message >>log"],
     ["mkdir lib; : >lib/own.py; : >lib/plot.py", "python3 -c 'import own; plot = 1'", "echo 1 >lib/plot.py; rm -r lib/__pycache__"],
     [":", "python3 -c 'import json'", ": >slurm-2.out"],
-    ["mkdir work", "echo : $LOGSTEP_TASK >work/plot.R; sh work/plot.R; ls work", ":"],
-    [":", "[ -e cache/t ] || { mkdir -p cache; echo 1 >cache/t.$$; mv cache/t.$$ cache/t; }; cat cache/t", ":"],
     [":", "python3 -c 'import json'", ": >notes.txt"],
     ["echo old >word", "[ -s word ]; find word -type f", "touch -d tomorrow word; chmod g+w word"],
     ["echo old >word", "python3 -c 'import os; os.stat(\"word\"); open(\"word\")'", "touch -d tomorrow word; chmod g+w word"],
     [":", "t=$(mktemp -d); cp in $t; ls $t /tmp; [ -e $t/in ]; rm -r $t", ":"],
-    [":", "t=$(mktemp -p .); cat in >$t; rm $t", ":"],
     ["truncate -s 20M table", "head -c 1 table", "cp table new; mv new table"],
-    ["truncate -s 4 out.bin", "echo | dd status=none of=out.bin bs=1 seek=$LOGSTEP_TASK conv=notrunc", ":"],
-    ["echo : >m.sh", "chmod +x m.sh; ./m.sh", "touch m.sh"],
-    ["echo : >m.sh", "[ -x m.sh ] || chmod +x m.sh; ./m.sh", ":"],
     ["echo : >m.sh; chmod 755 m.sh", "[ -r m.sh ] && ./m.sh; ls m.sh", "chmod g+w,o-rx m.sh"],
-    ["echo old >word", ": >>word; cat word", "tar cf t word; rm word; tar xf t"],
-    [":", "echo $LOGSTEP_TASK >last; cat last", "cp last new; mv new last"],
-    ["mkdir d; ln -s d link", "echo $LOGSTEP_TASK >link/t; cat link/t; rm link/t", ":"],
-    [":", "flock notes sh -c 'echo done >>notes'", ":"],
     [":", "python3 -c 'import json'; expr 2 '*' 3", ": >slurm-2.out"],
-    ["touch 0 1 2 3", "cat $LOGSTEP_TASK; rm $LOGSTEP_TASK", ":"],
-    ["echo a | tee 0 1 2 >3", "sed -i s/a/b/ $LOGSTEP_TASK", ":"],
-    [":", "python3 -c 'print(1, file=open(\"notes\", \"a+\"))'", ":"],
-    [":", "[ -e notes ] || echo head >>notes; echo >>notes", "echo again >notes"],
 ];
 
 #[test]
@@ -185,12 +161,12 @@ fn a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming() {
 
 #[test]
 fn an_edited_script_gives_neither_a_mix_nor_a_stale_output() {
-    let job = partly_saved("sh m.sh | tee -a log", "echo cat >m.sh", &[]);
+    let job = partly_saved("sh m.sh", "echo cat >m.sh", &[]);
     job.write("m.sh", "tac\n");
     job.run("").assert_refused(&["m.sh", "cannot resume"]);
     job.write("m.sh", "cat\n");
     assert_resumes(&job, &[], "");
-    job.sh("echo more >>log; touch m.sh");
+    job.sh("touch m.sh");
     job.finish([job.start("")]);
     job.write("m.sh", "tac\n");
     job.run("").assert_refused(&["m.sh"]);
@@ -209,12 +185,12 @@ fn an_attempt_does_not_count_if_a_file_changes_under_it() {
 
 #[test]
 fn nor_does_it_if_that_change_is_undone_before_it_ends() {
-    let wait = |file| format!("touch at-{file}; until [ -e go/{file} ]; do sleep 0.1; done");
+    let wait = |file| format!("touch go/at-{file}; until [ -e go/{file} ]; do sleep 0.1; done");
     let map = format!("cat word; {}; cat word; {}", wait(1), wait(2));
     let job = four_tasks(&map, "mkdir go; echo old >word; yes old | head -n 8 >expected");
     let host = job.start("--threads 1");
     for (step, word) in [(1, "new"), (2, "old")] {
-        wait_until("the first task waits", || job.path(&format!("at-{step}")).exists());
+        wait_until("the first task waits", || job.path(&format!("go/at-{step}")).exists());
         job.sh(&format!("echo {word} >word; touch go/{step}"));
     }
     job.finish([host]);
@@ -290,62 +266,12 @@ fn the_users_word_covers_no_later_edit() {
 
 #[test]
 fn a_file_that_discarded_work_has_changed_is_compared_again() {
-    let mut job = partly_saved(r#"cp in word; cat"#, "touch word", &[]);
-    job.sh("touch fail-3");
+    let mut job = four_tasks("cp in word; cat", "touch word fail-3");
+    job.run("--threads 1 --keep-going --host-path word").assert_refused(&["task 3"]);
     job.set("--map", r#"[ ! -e fail-$LOGSTEP_TASK ] && sed "s/^/$(head -1 word)/""#);
     job.run("--threads 1 --keep-going --overwrite").assert_refused(&["task 3"]);
     job.sh("rm fail-3; echo new >word");
     job.run("--threads 1").assert_refused(&["word was"]);
-}
-
-#[test]
-fn what_a_killed_attempt_has_written_does_not_keep_a_job_from_resuming() {
-    let cache = "[ -e cache ] || [ $LOGSTEP_TASK != 3 ] || { echo >cache; until [ -e go ]; do sleep 0.1; done; }";
-    let job = partly_saved(&format!("{cache}; cat"), ":", &[]);
-    let host = job.start("--threads 1");
-    wait_until("the cache is made", || job.path("cache").exists());
-    host.kill();
-    job.sh("rm ran");
-    assert_resumes(&job, &[], "");
-}
-
-#[test]
-fn an_edit_of_what_a_killed_attempt_was_changing_is_refused() {
-    let wait = "[ $LOGSTEP_TASK != 3 ] || { exec 3>>word; touch waiting; until [ -e go ]; do sleep 0.1; done; }";
-    let job = partly_saved(&format!("cat word >&2; {wait}; cat"), "echo old >word", &[]);
-    let host = job.start("--threads 1");
-    wait_until("the last task has opened it", || job.path("waiting").exists());
-    host.kill();
-    for edit in ["echo more >>word", "echo new >word"] {
-        job.sh(edit);
-        job.run("--threads 1").assert_refused(&["cannot resume", "word was"]);
-    }
-    job.sh("echo old >word; touch go; rm ran");
-    assert_resumes(&job, &[], "");
-}
-
-#[test]
-fn what_a_stopped_attempt_was_changing_is_compared_at_a_resume() {
-    let wait = "[ $LOGSTEP_TASK != 3 ] || { touch waiting; until [ -e go ]; do sleep 0.1; done; }";
-    let job = partly_saved(&format!("sed -i s/a/b/ word; {wait}; cat"), "echo old >word", &[]);
-    let host = job.start("--threads 1");
-    wait_until("the last task waits", || job.path("waiting").exists());
-    host.signal(Signal::INT);
-    host.wait().assert_code(75);
-    job.sh("echo new >word; touch go");
-    job.run("--threads 1").assert_refused(&["cannot resume", "word was"]);
-}
-
-#[test]
-fn a_file_that_a_saved_task_has_written_must_still_be_there() {
-    let job = partly_saved("tee result-$LOGSTEP_TASK", ":", &[]);
-    job.sh("mv result-1 kept; : >result-2");
-    job.run("").assert_refused(&["result-1 was written by a task", "result-2 was written"]);
-    job.sh("mv kept result-1; echo 3 >result-2");
-    assert_resumes(&job, &[], "");
-    assert!(job.sh("cat host-2.log").contains("warning: ran was written by a task"));
-    job.sh("rm result-*");
-    job.finish([job.start("")]);
 }
 
 #[test]
@@ -386,7 +312,7 @@ fn a_moved_project_resumes_and_a_copy_is_compared_by_its_own_files() {
     let said =
         job.sh(r#"mkdir a; cd a; seq 4 >in; touch fail-3; : >own.py; echo 'import own' >m.py
         run() { logstep stream --input in --output out --task-lines 1 --threads 1 --keep-going \
-            --map '[ ! -e fail-$LOGSTEP_TASK ] && python3 m.py && tee -a log' 2>&1; }
+            --map '[ ! -e fail-$LOGSTEP_TASK ] && python3 m.py && tee -a log' --host-path log 2>&1; }
         run >/dev/null; rm fail-3; cd ..; cp -a a copy; echo 1 >copy/own.py
         (cd copy; ! run) && mv a b && cd b && run >/dev/null && cmp in log"#);
     assert!(said.contains("copy/own.py was"), "{said}");
@@ -453,9 +379,9 @@ fn start_with_own_site(job: &Job, hosts: &str, index: usize, options: &str) -> H
 }
 
 fn with_two_sites(second: &str) -> Job {
-    let job = Job::numbered(400, "sh site/m.sh; touch at-$HOST; [ -e go ] || sleep 0.2", "");
-    job.sh(&format!("mkdir site 0 1; echo : >0/m.sh; echo '{second}' >1/m.sh"));
-    job.args(["--host-path", "go"]).comparing()
+    let job = Job::numbered(400, "sh site/m.sh; touch at/$HOST; [ -e go ] || sleep 0.2", "");
+    job.sh(&format!("mkdir site at 0 1; echo : >0/m.sh; echo '{second}' >1/m.sh"));
+    job.args(["--host-path", "go", "--host-path", "at"]).comparing()
 }
 
 #[test]
@@ -466,7 +392,7 @@ fn hosts_work_together_with_their_own_copies_of_a_file() {
     for (second, options) in [(":", ""), (": other", "--host-path site")] {
         let (job, hosts) = (with_two_sites(second), Job::loopback_hosts(2));
         let hosts = [0, 1].map(|index| start_with_own_site(&job, &hosts, index, options));
-        wait_until("both are at work", || job.path("at-0").exists() && job.path("at-1").exists());
+        wait_until("both are at work", || job.path("at/0").exists() && job.path("at/1").exists());
         job.write("go", "");
         job.finish(hosts);
         assert!(!job.sh("logstep logs out.state").contains("does not count"));
@@ -517,10 +443,12 @@ fn small_shared_files_have_real_paths() {
 
 #[test]
 fn a_shared_file_cannot_be_changed_by_a_task() {
-    let map = r#"(echo stray >>"$LOGSTEP_SHARED/tag"); sed "s/^/$(cat "$LOGSTEP_SHARED/tag")/""#;
-    let job = four_tasks(map, "echo old >tag; sed -i s/^/old/ expected").args(["--share", "tag"]);
-    job.finish([job.start("--threads 1")]);
-    assert!(!job.sh("cat tag").contains("stray"));
+    let job = four_tasks(r#"echo stray >>"$LOGSTEP_SHARED/tag"; cat"#, "echo old >tag");
+    let job = job.args(["--share", "tag"]);
+    for options in ["--serial", "--threads 1", "--threads 1 --host-path ."] {
+        job.run(options).assert_refused(&["may not change", "tag"]);
+    }
+    assert_eq!(job.sh("cat tag out.state/used/*/shared/tag | uniq"), "old\n");
 }
 
 #[test]
@@ -594,7 +522,7 @@ fn a_copy_in_a_folder_that_is_named_after_the_allocation_is_compared() {
     let local = tempfile::tempdir_in("/tmp").unwrap();
     let local = local.path().display();
     for (folder, export, remedy) in [
-        ("$SLURM_TMPDIR".into(), "export", "--overwrite".into()),
+        ("$TMPDIR".into(), "export", "--overwrite".into()),
         (
             format!("{local}/job$SLURM_JOB_ID"),
             ":",
@@ -603,7 +531,7 @@ fn a_copy_in_a_folder_that_is_named_after_the_allocation_is_compared() {
     ] {
         let allocation = |number| {
             format!(
-                r#"export SLURM_JOB_ID={number}; own={local}/job{number}; {export} SLURM_TMPDIR=$own; mkdir $own; cp table $own
+                r#"export SLURM_JOB_ID={number}; own={local}/job{number}; {export} TMPDIR=$own; mkdir $own; cp table $own
                 "$@"; status=$?; rm -r $own; exit $status"#
             )
         };
@@ -622,15 +550,15 @@ fn so_is_a_name_that_only_the_later_allocation_has_there() {
     let local = tempfile::tempdir_in("/tmp").unwrap();
     let allocation = |number, set_up| {
         format!(
-            r#"export SLURM_TMPDIR={0}/link/{number}; ln -sfn . {0}/link; mkdir -p $SLURM_TMPDIR/d; (cd $SLURM_TMPDIR/d; {set_up})
-            "$@"; status=$?; rm -r $SLURM_TMPDIR; exit $status"#,
+            r#"export TMPDIR={0}/link/{number}; ln -sfn . {0}/link; mkdir -p $TMPDIR/d; (cd $TMPDIR/d; {set_up})
+            "$@"; status=$?; rm -r $TMPDIR; exit $status"#,
             local.path().display()
         )
     };
     for (uses, named) in [
-        ("ls $SLURM_TMPDIR/d", "entry b"),
-        ("cat $SLURM_TMPDIR/d/b || :", "d/b was"),
-        ("(cd $SLURM_TMPDIR; cat d/a)", "d/a was"),
+        ("ls $TMPDIR/d", "entry b"),
+        ("cat $TMPDIR/d/b || :", "d/b was"),
+        ("(cd $TMPDIR; cat d/a)", "d/a was"),
     ] {
         let job = partly_saved(
             &format!("{uses}; cat"),
@@ -640,14 +568,4 @@ fn so_is_a_name_that_only_the_later_allocation_has_there() {
         let host = job.start_under(&["sh", "-c", &allocation(2, "echo | tee a b"), "sh"], "");
         host.wait().assert_refused(&[named]);
     }
-}
-
-#[test]
-fn a_file_in_a_folder_that_its_task_has_renamed_must_still_be_there() {
-    let job =
-        partly_saved("mkdir d/t$$; echo a >d/t$$/f; mv d/t$$ d/$LOGSTEP_TASK; cat", "mkdir d", &[]);
-    job.sh("mv d/0/f kept");
-    job.run("").assert_refused(&["d/0/f was"]);
-    job.sh("mv kept d/0/f");
-    assert_resumes(&job, &[], "");
 }

@@ -24,8 +24,8 @@ fn no_task_is_saved_before_what_it_has_used_is_durable() {
 #[test]
 fn kills_and_pauses_neither_lose_an_entry_nor_get_a_sound_job_refused() {
     let map = "cat common own/$LOGSTEP_TASK; ls own >/dev/null
-        [ -e cache ] || { : >cache.$$; mv cache.$$ cache; }; cat cache
-        date +%N >made-$LOGSTEP_TASK; cat made-$LOGSTEP_TASK >/dev/null; [ -e go ] || sleep 0.2";
+        [ -e $TMPDIR/cache ] || : >$TMPDIR/cache; cat $TMPDIR/cache
+        f=$LOGSTEP_OUT/$LOGSTEP_TASK; date +%N >$f; cat $f >/dev/null; [ -e go ] || sleep 0.2";
     let job = Job::numbered(300, map, "until [ -e go ]; do sleep 0.1; done");
     let job = job.args(["--host-path", "go"]).comparing();
     job.sh("touch common; mkdir own; cd own; seq 0 299 | xargs touch");

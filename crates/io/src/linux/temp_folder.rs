@@ -5,6 +5,7 @@
 
 use std::{
     env,
+    ffi::OsStr,
     fs::{self, DirBuilder, File, Permissions},
     io::{self, ErrorKind},
     os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt},
@@ -16,10 +17,12 @@ use rustix::{fs::FlockOperation, process::geteuid};
 
 use super::local_dir::lock;
 
+const PREFIX: &str = "logstep-tmp-";
+
 /// Names are short, since programs put sockets in here, whose paths have at most 107 bytes.
 static OWN_PREFIX: LazyLock<String> = LazyLock::new(|| {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-    format!("{}{}-", TempFolder::PREFIX, boot.get(..8).unwrap_or_default())
+    format!("{PREFIX}{}-", boot.get(..8).unwrap_or_default())
 });
 
 /// A private folder, which is deleted with all that it holds when this is dropped.
@@ -29,8 +32,10 @@ pub struct TempFolder {
 }
 
 impl TempFolder {
-    /// How their names start.
-    pub const PREFIX: &str = "logstep-tmp-";
+    /// Whether a name is such as theirs are.
+    pub fn may_have_name(name: &OsStr) -> bool {
+        name.as_encoded_bytes().starts_with(PREFIX.as_bytes())
+    }
 
     /// Makes one in `$TMPDIR` or, if this host cannot write there, in `/tmp` or `/dev/shm`.
     pub fn new() -> io::Result<Self> {

@@ -66,6 +66,13 @@ impl Bash {
         Ok(Self { program, variables, start_up, shared, folders })
     }
 
+    /// The variables that name the same folder as the host's `$TMPDIR`.
+    pub fn aliases_of_tmpdir(&self) -> impl Iterator<Item = &str> {
+        let value = |name: &str| self.variables.get(OsStr::new(name));
+        let is_alias = move |name: &&str| value(name).is_some() && value(name) == value("TMPDIR");
+        ["TMP", "TEMP", "TEMPDIR"].into_iter().filter(is_alias)
+    }
+
     /// It waits at the [`GATE`], and then runs `script`.
     pub fn command(&self, script: &str) -> Command {
         let mut command = Command::new(&self.program);

@@ -124,7 +124,7 @@ impl Stream {
             // Even in `/tmp`, all hosts share the folder that has the output.
             folders = folders.sharing(output.parent().unwrap_or(output));
             // The copies of shared files lie in there.
-            folders = folders.ignoring(state).sealing(&state.join("used"));
+            folders = folders.with_system(state).sealing(&state.join("used"));
         }
         Ok(self.folders.get_or_init(|| folders))
     }

@@ -3,6 +3,7 @@
 //! One thread polls all three of its pipes, so neither side can wait for the other for ever, and a
 //! cancellation is seen even while the command is silent.
 
+mod lingering;
 mod reducing;
 
 use std::{
@@ -17,14 +18,14 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{Context, CpuWatch, Killed, TaskId};
 use logstep_io::process::{has_had_stop_signal, spawn};
-use logstep_watch::{Fault, Interim, Rules, Watcher};
+use logstep_watch::{Fault, Interim, Rules, Watcher, Wording};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
     pipe::fcntl_setpipe_size,
 };
 
-use self::reducing::Intake;
+use self::{lingering::Lingering, reducing::Intake};
 use crate::{Sink, bash::Bash, buffer_bytes, marks::marked, memory::Sampler, warden::Ward};
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
@@ -81,7 +82,7 @@ impl<'a> Shell<'a> {
     }
 
     /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it has
-    /// exited with 0 and its output has ended, whether or not it has read its input, unless the watcher
+    /// exited with 0 and its last process has ended, whether or not it has read its input, unless the watcher
     /// has found a fault or the engine a second version of a path. The source goes on to its end in any
     /// case.
     pub fn filter(self, source: impl FnOnce(Sink) -> Result<()>, sink: Sink) -> Result<()> {
@@ -95,6 +96,7 @@ impl<'a> Shell<'a> {
         let mut running =
             self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
         if let Some(watcher) = running.child.watcher() {
+            watcher.begin_attempt(running.shell.cx, None)?;
             watcher.mark_sourced_files_with(marked, running.shell.bash.start_up.clone());
         }
         running.feed(b"\n")?;
@@ -113,18 +115,20 @@ impl<'a> Shell<'a> {
         let _ = fcntl_setpipe_size(&stdout, PIPE_BYTES);
 
         let mut command = self.bash.command(self.script);
-        command.envs(logstep_watch::variables(self.cx, self.bash.folders.is_some())?);
+        let own @ [_, (_, temp)] = &logstep_watch::variables(self.cx, self.bash.folders.is_some())?;
+        command.envs(own.clone()).envs(self.bash.aliases_of_tmpdir().map(|name| (name, temp)));
         command.envs(self.task.map(|task| ("LOGSTEP_TASK", task.to_string())));
         command.envs(self.input.map(|path| ("LOGSTEP_INPUT", path)));
         // The engine has its own record of the input.
         let folders = self.bash.folders.clone().map(|folders| folders.skipping(self.input));
-        let rules = folders.map(|it| Rules { task: self.task, ..Rules::for_calls(it, self.cx) });
+        let rules = folders.map(|it| Rules::fenced(it, Wording::default()));
         let streams = [their_stdin.into(), their_stdout.into(), their_stderr.into()];
         let child = self.cx.await_storage(|| spawn(command, streams.map(Some)))?;
         Ok(Running {
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),
             child: Ward::new(child, rules, self.cx)?,
+            lingering: None,
             interim: Interim::default(),
             started: Instant::now(),
             exited: false,
@@ -143,14 +147,15 @@ impl<'a> Shell<'a> {
     }
 }
 
-/// A started command. Each pipe is dropped when it ends. Dropping the whole kills the command, unless
-/// that has succeeded: it may leave a daemon behind.
+/// A started command. Each pipe is dropped when it ends. Dropping the whole kills what is left of it.
 struct Running<'a> {
     shell: Shell<'a>,
     sink: Sink<'a>,
     child: Arc<Ward>,
     memory: Sampler,
     cpu: CpuWatch,
+    /// Once the shell has exited, unless it was the last process.
+    lingering: Option<Lingering>,
     interim: Interim,
     started: Instant,
     exited: bool,
@@ -253,7 +258,9 @@ impl Running<'_> {
     }
 
     fn is_done(&self) -> bool {
-        self.exited && self.stdout.is_none()
+        // Without a watcher, only a copy of its stderr shows the processes that it has left.
+        let has_ended = || self.child.watcher().map_or(self.stderr.is_none(), Watcher::has_ended);
+        self.exited && self.stdout.is_none() && has_ended()
     }
 
     /// Waits a short while for something to happen, and deals with it.
@@ -261,14 +268,17 @@ impl Running<'_> {
         self.wait(awaited).context("cannot wait for a command")?;
         ensure!(!self.shell.cx.is_cancelled(), "cancelled");
         let output = read(&mut self.stdout, &mut self.buffer)?;
-        self.intake.has_written |= !output.is_empty();
+        let has_written = !output.is_empty();
+        self.intake.has_written |= has_written;
         (self.sink)(output)?;
         self.read_stderr()?;
         self.check_for_fault()?;
         self.note_reading()?;
-        self.cpu.poll(self.shell.cx);
+        match self.exited {
+            true => self.check_lingering(has_written)?,
+            false => self.cpu.poll(self.shell.cx),
+        }
         self.interim.poll(self.child.watcher(), self.shell.cx);
-        self.child.watcher().inspect(|it| it.note_closed_files());
         if let Some(bytes) = self.memory.poll().filter(|_| !self.exited) {
             self.shell.cx.note_command_memory(bytes);
         }
@@ -297,7 +307,11 @@ impl Running<'_> {
             .watcher()
             .filter(|_| self.stdin.is_none() && self.stdout.is_none() && self.stderr.is_none())
         {
-            watcher.wait(LONGEST_WAIT);
+            if self.exited {
+                watcher.await_end(LONGEST_WAIT)
+            } else {
+                _ = watcher.wait(LONGEST_WAIT)
+            }
             return Ok(());
         }
         let outputs = [&self.stdout, &self.stderr].into_iter().flatten();
@@ -356,6 +370,8 @@ impl Running<'_> {
             Some(1) if is_of_stage && script.contains("&&") => AND_HINT,
             _ => "",
         };
+        let of_fence = self.child.watcher().and_then(Watcher::hint).map(|it| format!("\n{it}"));
+        let hint = of_fence.as_deref().unwrap_or(hint);
         match String::from_utf8_lossy(shown).trim_end() {
             "" => bail!("{failed}, with nothing on its stderr{hint}"),
             stderr => bail!("{failed}. The end of its stderr:\n{stderr}{hint}"),
@@ -369,9 +385,10 @@ impl Drop for Running<'_> {
             self.shell.cx.log(self.shell.task, &String::from_utf8_lossy(&self.stderr_end));
         }
         if !self.has_succeeded {
+            self.end_lingering();
             self.child.end();
-            self.child.watcher().inspect(|it| it.end_attempt());
         }
+        self.child.watcher().inspect(|it| it.end_attempt());
     }
 }
 

@@ -25,6 +25,7 @@ _logstep_check() {
   };
 };
 
+# Every process inherits this copy, so its end shows that of the last.
 exec 197>&2;
 builtin set -ET;
 builtin trap '_logstep_check 0 "${PIPESTATUS[@]}" "$_"' ERR;

@@ -10,7 +10,7 @@ use crate::{mark::SECOND_DESCRIPTOR, paths::Access};
 
 /// The calls that are always stopped.
 #[rustfmt::skip]
-const STOPPED: [c_long; 67] = [
+const STOPPED: [c_long; 79] = [
     SYS_openat, SYS_open, SYS_openat2, SYS_creat, SYS_execve, SYS_execveat, SYS_stat, SYS_lstat,
     SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_chdir, SYS_getdents,
     SYS_getdents64, SYS_truncate, SYS_ftruncate, SYS_pwrite64, SYS_mkdir, SYS_mkdirat, SYS_mknod,
@@ -21,24 +21,29 @@ const STOPPED: [c_long; 67] = [
     SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr,
     SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
     SYS_newfstatat, SYS_statx, SYS_open_tree, SYS_name_to_handle_at, SYS_GETXATTRAT, SYS_LISTXATTRAT,
-    SYS_connect,
+    SYS_connect, SYS_utime, SYS_utimes, SYS_futimesat, SYS_utimensat, SYS_chown, SYS_lchown, SYS_fchown,
+    SYS_fchownat, SYS_SETXATTRAT, SYS_REMOVEXATTRAT, SYS_bind, SYS_statfs,
 ];
 
 /// Linux has had these since 6.13.
+const SYS_SETXATTRAT: c_long = 463;
 const SYS_GETXATTRAT: c_long = 464;
 const SYS_LISTXATTRAT: c_long = 465;
+const SYS_REMOVEXATTRAT: c_long = 466;
 
 const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
 /// The calls of x32 programs have this bit in their numbers.
 const X32: u32 = 0x4000_0000;
 
-const CREATE: Access = Access::Name { present: None, absent: Some(Change::Append) };
+const CREATE: Access = Access::CREATE;
 const REPLACE: Access = Access::Name { present: Some(Change::Write), absent: Some(Change::Write) };
 pub const REMOVE: Access = Access::Name { present: Some(Change::Remove), absent: None };
 
 /// What a stopped call is about to do.
 pub enum Call {
     Paths([Option<Target>; 2]),
+    /// The same for a call that matters only behind a fence.
+    Fenced(Option<Target>),
     /// It changes an open file, in the ways that databases do.
     Write {
         descriptor: i32,
@@ -82,6 +87,10 @@ pub struct Target {
     pub is_run: bool,
     /// It makes a new file for its owner alone, as `mkstemp` does.
     pub is_private: bool,
+    /// It acts on a link itself, though its kind of access follows one.
+    pub spares_link: bool,
+    /// It gives the file a further name.
+    pub is_linked: bool,
     /// Even a name that starts with `/` starts from the descriptor.
     pub is_rooted: bool,
     /// What the call finds out, besides what is there.
@@ -153,6 +162,8 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
             access,
             is_run: false,
             is_private,
+            spares_link: false,
+            is_linked: false,
             is_rooted: false,
             questions: Vec::new(),
         })
@@ -174,6 +185,18 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         0 => Access::Look,
         _ => Access::LookAtLink,
     };
+    let with_flags = |target: Option<Target>, flags: i32| {
+        target.map(|it| Target { spares_link: flags & AT_SYMLINK_NOFOLLOW != 0, ..it })
+    };
+    let of_link = |target| with_flags(target, AT_SYMLINK_NOFOLLOW);
+    let linked = |target: Option<Target>, flags: i32| {
+        target.map(|it| Target {
+            is_linked: true,
+            spares_link: flags & AT_SYMLINK_FOLLOW == 0,
+            ..it
+        })
+    };
+    let attributes = Access::SetAttributes;
     match number {
         SYS_open => one(path(0, opening(int(1)))),
         SYS_openat => one(path_at(0, opening(int(2)))),
@@ -203,11 +226,23 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
             ask(path(0, Access::Look), vec![Question::AttributeNames])
         }
         SYS_flistxattr => ask(open_file(Access::Ask), vec![Question::AttributeNames]),
-        SYS_chmod | SYS_setxattr | SYS_lsetxattr | SYS_removexattr | SYS_lremovexattr => {
-            one(path(0, Access::SetAttributes))
-        }
-        SYS_fchmodat | SYS_fchmodat2 => one(path_at(0, Access::SetAttributes)),
-        SYS_fchmod | SYS_fsetxattr | SYS_fremovexattr => one(open_file(Access::SetAttributes)),
+        SYS_chmod | SYS_setxattr | SYS_removexattr => one(path(0, attributes)),
+        SYS_lsetxattr | SYS_lremovexattr => one(of_link(path(0, attributes))),
+        SYS_fchmodat => one(path_at(0, attributes)),
+        SYS_fchmodat2 => one(with_flags(path_at(0, attributes), int(3))),
+        SYS_fchmod | SYS_fsetxattr | SYS_fremovexattr => one(open_file(attributes)),
+        SYS_SETXATTRAT | SYS_REMOVEXATTRAT => one(with_flags(path_at(0, attributes), int(2))),
+        SYS_utime | SYS_utimes | SYS_chown => Call::Fenced(path(0, attributes)),
+        SYS_lchown => Call::Fenced(of_link(path(0, attributes))),
+        SYS_utimensat | SYS_futimesat if arguments[1] == 0 => Call::Fenced(open_file(attributes)),
+        SYS_fchown => Call::Fenced(open_file(attributes)),
+        SYS_futimesat => Call::Fenced(path_at(0, attributes)),
+        SYS_utimensat => Call::Fenced(with_flags(path_at(0, attributes), int(3))),
+        SYS_fchownat => Call::Fenced(with_flags(path_at(0, attributes), int(4))),
+        SYS_bind => Call::Fenced(
+            socket_name(tracee, arguments[1]).and_then(|it| target(AT_FDCWD, Some(it), CREATE)),
+        ),
+        SYS_statfs => Call::Fenced(path(0, Access::Ask)),
         SYS_readlink => one(path(0, Access::LookAtLink)),
         SYS_readlinkat => one(path_at(0, Access::LookAtLink)),
         SYS_newfstatat => stat(path_at(0, look(int(3)))),
@@ -217,8 +252,8 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_mkdirat | SYS_mknodat => one(path_at(0, CREATE)),
         SYS_symlink => one(path(1, CREATE)),
         SYS_symlinkat => one(path_at(1, CREATE)),
-        SYS_link => Call::Paths([path(0, Access::Read), path(1, CREATE)]),
-        SYS_linkat => Call::Paths([path_at(0, Access::Read), path_at(2, CREATE)]),
+        SYS_link => Call::Paths([linked(path(0, Access::Read), 0), path(1, CREATE)]),
+        SYS_linkat => Call::Paths([linked(path_at(0, Access::Read), int(4)), path_at(2, CREATE)]),
         SYS_rename => Call::Paths([path(0, REMOVE), path(1, REPLACE)]),
         SYS_renameat | SYS_renameat2 => Call::Paths([path_at(0, REMOVE), path_at(2, REPLACE)]),
         SYS_unlink | SYS_rmdir => one(path(0, Access::Unlink)),
@@ -247,6 +282,14 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         }
         _ => Call::Harmless,
     }
+}
+
+/// Where the path is in the socket address at a place, if that has one.
+fn socket_name(tracee: Tracee, place: u64) -> Option<u64> {
+    let mut family = [0; size_of::<sa_family_t>()];
+    tracee.read(place, &mut family).ok()?;
+    (c_int::from(sa_family_t::from_ne_bytes(family)) == AF_UNIX)
+        .then_some(place + family.len() as u64)
 }
 
 /// Whether the socket address at a place is one at which the C library looks up users.

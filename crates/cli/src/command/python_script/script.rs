@@ -91,8 +91,7 @@ impl Script {
             script.note_change(path, change);
             Ok(())
         });
-        let watcher =
-            Watcher::attach(thread, Rules { folders, gate: Some(gate), job: None, task: None })?;
+        let watcher = Watcher::attach(thread, Rules { gate: Some(gate), ..Rules::new(folders) })?;
         watcher.take_for_script();
         let script = Arc::clone(self);
         watcher.observe(Box::new(move |touch| script.guard.admit(&touch, &script)));

@@ -133,7 +133,8 @@ impl Job {
     }
 
     /// Holds the commands of a `stream` job to one version of each file in its folder. By default they are
-    /// watched, but that folder is the host's own, so that a test can steer them by files such as `go`.
+    /// watched, but that folder is a host path, so that a test can steer and follow them by files such as `go`. With
+    /// this, they may change only `ran` and `waiting` there.
     pub fn comparing(mut self) -> Self {
         self.compares = true;
         self
@@ -200,9 +201,10 @@ impl Job {
         command.args(["/usr/bin/setpriv", "--pdeathsig", "KILL"]).args(wrapper).args(&self.command);
         command.arg("--output").arg(&self.output).args(options.split_whitespace());
         if self.command.get(1).is_some_and(|it| it == "stream") {
-            if !self.compares {
-                command.arg("--host-path").arg(self.dir.path());
-            }
+            match self.compares {
+                true => command.args(["--host-path", "ran", "--host-path", "waiting"]),
+                false => command.arg("--host-path").arg(self.dir.path()),
+            };
             // What injects a fault is no change of the job, for which `--overwrite` would do its work again.
             let names = wrapper.iter().filter_map(|it| Some(it.split_once('=')?.0));
             let is_of_fault = |name: &&str| {

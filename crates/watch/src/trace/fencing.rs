@@ -1,0 +1,57 @@
+//! Puts a stopped call to the [fence](crate::fence), and does as that says.
+
+use std::{io, path::Path, rc::Rc};
+
+use rustix::io::Errno;
+
+use super::{Tracer, calls::Target, mounts::Container, tracee::Tracee};
+use crate::{
+    Fault,
+    fence::{Request, Ruling},
+    paths::{Access, Named, Trouble},
+};
+
+impl Tracer<'_> {
+    /// Gives what the call then uses, if that may be of note.
+    pub(super) fn admit(
+        &mut self,
+        tracee: Tracee,
+        target: &Target,
+        name: &Path,
+    ) -> Result<Option<(Named, Access)>, Trouble> {
+        let Some(named) = self.locate(tracee, target.folder, name) else { return Ok(None) };
+        let &Target { access, spares_link, is_linked, .. } = target;
+        let Some(mut fence) = self.tree.fence() else { return Ok(Some((named, access))) };
+        let request = Request { named: &named, access, spares_link, is_linked, thread: tracee.0 };
+        let mut ruling = fence.judge(&request).map_err(refusal)?;
+        // A program that sets up a container changes its mounts without running another.
+        if matches!(ruling, Ruling::Refused(_) | Ruling::Declined(_))
+            && let Ok(Some(container)) = Container::of(tracee)
+        {
+            self.threads.entry(tracee.0).and_modify(|it| it.container = Some(Rc::new(container)));
+            let Some(named) = &self.locate(tracee, target.folder, name) else { return Ok(None) };
+            ruling = fence.judge(&Request { named, ..request }).map_err(refusal)?;
+        }
+        match ruling {
+            Ruling::Uses(named, access) => Ok(Some((named, access))),
+            // Its interpreter counts, and a shell's file needs its marks.
+            Ruling::Free => Ok((access == Access::Read).then_some((named, Access::Ask))),
+            Ruling::HasEffect => {
+                fence.call().map_or(Ok(()), |cx| cx.check_may_have_effects()).map_err(refusal)?;
+                self.tree.state().is_unrepeatable = true;
+                Ok(None)
+            }
+            Ruling::Declined(errno) => Err(Trouble::Refused(errno.into())),
+            Ruling::Refused(refusal) => {
+                let program = self.threads[&tracee.0].program.to_string();
+                self.tree.note_fault(Fault::Fenced { program, refusal });
+                Err(Trouble::Refused(Errno::ROFS.into()))
+            }
+        }
+    }
+}
+
+/// A call that could not be judged does not go on.
+fn refusal(error: anyhow::Error) -> Trouble {
+    Trouble::Refused(io::Error::other(format!("{error:#}")))
+}

@@ -108,17 +108,9 @@ class Trial:
         self.lines = [f"{self.rng.randrange(999):03}\t{i}\n" for i in range(6000)]
         (self.folder / "input").write_text("".join(self.lines))
         mapper = f"echo $LOGSTEP_TASK >>starts; sleep 0.3; {mapper}; cat"
-        return [
-            "stream",
-            "--input",
-            "input",
-            "--task-lines",
-            100,
-            "--map",
-            mapper,
-            "--reduce",
-            reducer,
-        ]
+        job = ["stream", "--input", "input", "--task-lines", 100]
+        job += ["--host-path", "starts", "--host-path", "hosts"]
+        return [*job, "--map", mapper, "--reduce", reducer]
 
     def check_stream(self):
         found = "".join(part.read_text() for part in sorted(self.output.glob("part-*")))
@@ -174,7 +166,7 @@ def bad_tasks(trial):
 def bad_reducer(trial):
     """A reducer that always fails ends the job. A new one keeps only the work of the map."""
     harm = trial.rng.choice(["exit 1", "kill -9 $PPID; exit 1", "sleep 1000"])
-    reducer = f"sed s/^/old/ >part$$; if grep -q ^old50 part$$; then {harm}; fi; cat part$$"
+    reducer = f"cd $TMPDIR; sed s/^/old/ >part; if grep -q ^old50 part; then {harm}; fi; cat part"
     job = trial.stream(reducer=reducer)
     trial.fail([*job, "--task-timeout", "5s", *trial.rng.choice([[], ["--keep-going"]])])
     saved = trial.status()["saved_tasks"]

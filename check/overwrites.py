@@ -109,6 +109,7 @@ class ChangingStream(Changing, Stream):
         self.arguments = ["stream", "--overwrite", "--input", *self.inputs]
         self.arguments += ["--task-size", self.size // 40, "--reduce", self.reducer]
         self.arguments += ["--map", logged(self.mapper, 0.4, self.mapper_log)]
+        self.arguments += ["--host-path", self.mapper_log]
         files = shlex.join(map(str, self.inputs))
         pipeline = f"export LC_ALL=C; cat {files} | {self.mapper} | {SORT} | {self.reducer}"
         self.answer = digest(subprocess.check_output(pipeline, shell=True))

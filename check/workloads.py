@@ -85,6 +85,7 @@ class Stream(Workload):
         command = logged(mapper, rng.choice(self.task_seconds), mapper_log)
         self.arguments = ["stream", "--input", *inputs, "--share", folder / "letters"]
         self.arguments += ["--task-size", size // rng.choice(self.task_counts), "--map", command]
+        self.arguments += ["--host-path", mapper_log]
         for option, command in ("--combine", combiner), ("--reduce", reducer):
             if command:
                 self.arguments += [option, command]
@@ -114,7 +115,8 @@ class Small(Stream):
 class Attempts(Stream):
     """No two attempts at a task give the same keys, so a mix of attempts loses or doubles lines.
 
-    The answer has every line of the input once, in key order, and one attempt for each task.
+    The answer has every line of the input once, in key order, and one attempt for each task. Each
+    task has a file from that same attempt, whose second half was written in the background.
     """
 
     def __init__(self, rng, binary, folder, mapper_log):
@@ -123,10 +125,13 @@ class Attempts(Stream):
         lines = [f"{number:06}{padding}\n" for number in range(count)]
         (folder / "input").write_text("".join(lines))
         program = 'BEGIN { srand(id) } { print int(rand() * 1e6) "\\t" task "\\t" id "\\t" $0 }'
-        mapper = f"awk -v task=$LOGSTEP_TASK -v id=$((RANDOM << 15 | RANDOM)) '{program}'"
+        mapper = "id=$((RANDOM << 15 | RANDOM)) file=$LOGSTEP_OUT/$LOGSTEP_TASK; "
+        mapper += "half() { yes $id | head -n 9999; }; half >>$file; { sleep 0.1; half; } >>$file & "
+        mapper += f"awk -v task=$LOGSTEP_TASK -v id=$id '{program}'"
         self.arguments = ["stream", "--input", folder / "input", "--task-lines", count // 80]
         self.arguments += ["--map", logged(mapper, rng.choice(self.task_seconds), mapper_log)]
         self.arguments += ["--reduce", rng.choice(["cat", *2 * ["sleep $((RANDOM % 4)); cat"]])]
+        self.arguments += ["--host-path", mapper_log]
         self.answer = digest("".join(lines).encode())
 
     @staticmethod
@@ -137,6 +142,10 @@ class Attempts(Stream):
             return "garbled or out of order"
         if len({(row[1], row[2]) for row in rows}) > len({row[1] for row in rows}):
             return "a mix of attempts"
+        files = {path.name.encode(): path.read_bytes() for path in output.glob("files/*")}
+        attempts = {row[1]: row[2] for row in rows}
+        if files != {task: (attempt + b"\n") * 2 * 9999 for task, attempt in attempts.items()}:
+            return "a file is missing, cut short or of another attempt"
         return digest(b"".join(sorted(row[3] for row in rows)))
 
 
@@ -186,6 +195,7 @@ class Files(Stream):
         self.arguments = ["stream", "--input", folder / "tree", f"@{folder / 'list'}"]
         self.arguments += ["--whole-files"] if whole else ["--task-size", size // 60]
         self.arguments += ["--map", logged(mapper, 0.4, mapper_log), "--reduce", reducer]
+        self.arguments += ["--host-path", mapper_log, "--host-path", marks]
         self.arguments += rng.choice([[], ["--keep-going"]])
 
         # Under --whole-files, a file's last line ends with the file.

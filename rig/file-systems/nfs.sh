@@ -35,29 +35,25 @@ edits_are_seen() {
   "${run[@]}" && [[ $(cat "$shared"/sorted/part-*) == $'more\nnew' ]] && say "the edited job is right"
 }
 
-# HOST: each host's task writes its part of one file, and appends to another. Neither closes them until both have.
-tasks_write_one_file() {
+# HOST: each host's task writes a file of its own, and neither closes that until both have. Its part of one file is declined.
+tasks_write_files() {
   local code='$n = $ENV{LOGSTEP_TASK}; ($shared, $signals) = @ARGV;
     sub meet { open SIGN, ">", "$signals/@_.$n"; sleep 1 until -e "$signals/@_." . (1 - $n) }
-    meet "ready"; sleep 3 if $n;
-    open PARTS, "+<", "$shared/parts"; sysseek PARTS, $n, 0; syswrite PARTS, "x" or die;
-    use Fcntl; sysopen NEW, "$shared/new", O_WRONLY | O_CREAT; sysseek NEW, 1 - $n, 0; syswrite NEW, "x" or die;
-    open LINES, ">>", "$shared/lines"; syswrite LINES, "x" or die;
-    meet "written"; sleep 3 unless $n'
+    meet "ready";
+    open PARTS, "+<", "$shared/parts" and die;
+    open OWN, ">>", "$ENV{LOGSTEP_OUT}/$n" or die; syswrite OWN, "x" or die;
+    meet "written"; syswrite OWN, $n or die'
   local map="perl -e '$code' $shared $signals"
   "$logstep" stream --input "$shared/two.txt" --task-lines 1 --output "$shared/written" --map "$map" --host-path "$signals" \
     --hosts "$hosts" --host-index "$1" --nodes 1 --threads 1 --memory 128MiB --start-wait 5m --quiet || return
-  [[ $(for it in parts new; do dd if=$shared/$it iflag=direct status=none; done) == xxxx ]] &&
-    say "the file of two hosts is right" || return
-  # Expected to fail: see journal/bugs/used-nfs-hosts-write-one-file.md.
-  [[ $(dd if=$shared/lines iflag=direct status=none) != xx ]]
+  [[ $(cat "$shared"/written/files/{0,1}) == x0x1 ]] && say "the folder with the files of two hosts is right"
 }
 
 be_host() {
   modprobe -a nfsv4 nfsv3; cp "$WORK/logstep" $logstep; mkdir -p $shared /run/rpcbind; rpcbind; rpc.statd
   await serving
   mount -t nfs -o "vers=$version" "$server:$folder" $shared && scenario "$1" "v$version" && edits_are_seen "$1" &&
-    tasks_write_one_file "$1" && touch "$signals/passed.$1"
+    tasks_write_files "$1" && touch "$signals/passed.$1"
   touch "$signals/done.$1"
 }
 

@@ -15,6 +15,7 @@ const MAKERS: &[&str] = &[
     "mkdir -p d; ls d | grep -qx f || @ >d/f; cat d/f",
     "[ -e g ] || { [ -e f ] || @ >f; sort f >t; mv t g; }; cat g",
     "n=0; while [ -e t$n ]; do n=$((n+1)); done; @ >t$n; mv t$n f; cat f",
+    "[ -e f ] || { echo a >f; @ >/dev/null; echo b >>f; }; cat f",
     "grep -qs b f || @ >f; cat f",
     "if [ -e f ]; then echo b >>f; else @ >f; fi; cat f",
     "[ -e lock ]; exec 9>lock; flock 9; @",

@@ -36,12 +36,13 @@ fn a_host_that_lacks_the_files_which_only_its_own_tasks_use_gives_no_output() {
         return;
     }
     for blind in [0, 1] {
-        let map = "cat notes/$LOGSTEP_TASK; touch at-$PPID; until [ -e go ]; do sleep 0.1; done";
+        let map =
+            "cat notes/$LOGSTEP_TASK; touch go/at-$PPID; until [ -e go/on ]; do sleep 0.1; done";
         let job = Job::numbered(40, map, "").args(["--host-path", "go"]).comparing();
-        job.sh("mkdir notes; cd notes; seq 0 39 | xargs touch");
+        job.sh("mkdir go notes; cd notes; seq 0 39 | xargs touch");
         let hosts = start(&job, 2, (&[blind], "notes"), "");
-        wait_until("both are at work", || job.sh("echo at-*").contains(' '));
-        job.write("go", "");
+        wait_until("both are at work", || job.sh("echo go/at-*").contains(' '));
+        job.write("go/on", "");
         hosts.into_iter().for_each(|host| host.wait().assert_refused(&["notes/"]));
         job.assert_no_output();
     }

@@ -13,7 +13,7 @@ const MAP: &str = r#"echo $LOGSTEP_TASK >>ran
 while [ $LOGSTEP_TASK -ge 5 ] && [ "$(uname -n)" = held ]; do sleep 0.05; done; sh "$LOGSTEP_SHARED/tag.sh""#;
 
 const STREAM: &str = r#"logstep stream --input in --task-lines 1 --share tag.sh --map "$(cat map)" \
-    --output out --threads 1 --save-every 10ms --suspect-after 1s"#;
+    --output out --host-path ran --threads 1 --save-every 10ms --suspect-after 1s"#;
 
 /// Each takes the project from `old` to `new`.
 const MOVES: [&str; 4] = [

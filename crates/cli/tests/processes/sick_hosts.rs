@@ -125,12 +125,9 @@ fn an_excluded_host_stays_out_while_its_tasks_fail_and_returns_once_they_succeed
 fn no_trial_changes_the_files_of_a_task_that_has_succeeded() {
     // A task that only appends can be tried, so its host stays out.
     let (back, out) = ("will rejoin", "until it is mended");
-    for (write, options, end) in [
-        (">", "", back),
-        (">>", "", out),
-        (">", "--unwatched", back),
-        (">", "--host-path res", back),
-    ] {
+    for (write, options, end) in
+        [(">", "--host-path res", back), (">>", "--host-path res", out), (">", "--unwatched", back)]
+    {
         // Host 1 leaves its mark only in the file of a task that has been done elsewhere.
         let sick = on_host(1, &format!("[ -e $own ] && echo spoilt {write}$own; exit 1"));
         let map = format!("own=res/$LOGSTEP_TASK; {sick}; echo sound {write}$own; sleep 1");
@@ -146,17 +143,29 @@ fn no_trial_changes_the_files_of_a_task_that_has_succeeded() {
 
 #[test]
 fn no_trial_writes_in_place() {
-    for options in ["", "--host-path res"] {
-        let write = "dd of=$own conv=notrunc status=none";
-        let sick = on_host(1, &format!("[ -e $own ] && echo spoilt | {write}; exit 1"));
-        let map = format!("own=res/$LOGSTEP_TASK; {sick}; echo sound | {write}; sleep 1");
-        let job = Job::numbered(600, &map, "").comparing();
-        job.sh("mkdir res");
-        let hosts = job.start_numbered(3, &format!("--threads 1 {options}"));
-        wait_until("it has been tried", || hosts[1].stderr().contains("until it is mended"));
-        assert_eq!(job.sh("grep -rl spoilt res || true"), "", "{options}");
-        hosts.into_iter().for_each(Host::kill);
-    }
+    let write = "dd of=$own conv=notrunc status=none";
+    let sick = on_host(1, &format!("[ -e $own ] && echo spoilt | {write}; exit 1"));
+    let map = format!("own=res/$LOGSTEP_TASK; {sick}; echo sound | {write}; sleep 1");
+    let job = Job::numbered(600, &map, "").comparing();
+    job.sh("mkdir res");
+    let hosts = job.start_numbered(3, "--threads 1 --host-path res");
+    wait_until("it has been tried", || hosts[1].stderr().contains("will rejoin"));
+    assert_eq!(job.sh("grep -rl spoilt res || true"), "");
+    hosts.into_iter().for_each(Host::kill);
+}
+
+#[test]
+fn a_task_that_leaves_files_can_be_tried_and_the_trials_files_do_not_count() {
+    let own = "$LOGSTEP_OUT/$LOGSTEP_TASK";
+    let sick = on_host(1, &format!("echo spoilt >{own}; exit 1"));
+    let map = format!("{sick}; echo sound >{own}; [ -e go ] || sleep 1");
+    let job = Job::numbered(600, &map, "").args(["--host-path", "go"]).comparing();
+    let mut hosts = job.start_numbered(3, "--threads 1");
+    wait_until("it has been tried", || hosts[1].stderr().contains("until it is mended"));
+    job.write("go", "");
+    let _sick = hosts.remove(1);
+    job.finish(hosts);
+    assert_eq!(job.sh("cat out/files/* | uniq -c"), "    600 sound\n");
 }
 
 #[test]
@@ -165,7 +174,7 @@ fn a_trial_may_sync_the_log_that_it_appends_to() {
         echo line | dd of=log oflag=append conv=notrunc,fsync status=none || exit 1; sleep 1";
     let job = Job::numbered(600, map, "").comparing();
     job.sh("mkdir own");
-    let hosts = job.start_numbered(3, "--threads 1 --host-path own");
+    let hosts = job.start_numbered(3, "--threads 1 --host-path own --host-path log");
     wait_until("it is excluded", || hosts[1].stderr().contains("until it is mended"));
     job.write("own/mended", "");
     wait_until("it has passed", || hosts[1].stderr().contains("will rejoin"));

@@ -2,6 +2,7 @@
 
 use std::{io, path::Path, rc::Rc};
 
+use logstep_api::{Change, Context};
 use rustix::io::Errno;
 
 use super::{Tracer, calls::Target, mounts::Container, tracee::Tracee};
@@ -36,6 +37,16 @@ impl Tracer<'_> {
             Ruling::Uses(named, access) => Ok(Some((named, access))),
             // Its interpreter counts, and a shell's file needs its marks.
             Ruling::Free => Ok((access == Access::Read).then_some((named, Access::Ask))),
+            // A trial can do without its lines in a log.
+            Ruling::HasEffect
+                if matches!(
+                    access,
+                    Access::Open { present: Some(Change::Append), may_read: false, .. }
+                ) && fence.call().is_some_and(Context::is_trial)
+                    && tracee.open_scratch_instead().is_ok() =>
+            {
+                Ok(None)
+            }
             Ruling::HasEffect => {
                 fence.call().map_or(Ok(()), |cx| cx.check_may_have_effects()).map_err(refusal)?;
                 self.tree.state().is_unrepeatable = true;

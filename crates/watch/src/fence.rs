@@ -175,6 +175,8 @@ impl Fence {
             (Access::Open { present, .. }, Some(entry)) => present.filter(|_| entry.is_file()),
             (Access::Name { present, .. }, _) => present,
             (Access::Unlink, _) => Some(Change::Remove),
+            // No folder can be linked.
+            (Access::Read, Some(entry)) if entry.is_dir() => None,
             _ => Some(Change::WriteInPlace),
         };
         let Some(change) = change else { return Ok(self.only_uses(named, Some(real), access)) };

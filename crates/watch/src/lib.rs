@@ -270,7 +270,8 @@ impl Watcher {
 
     /// What may explain why an attempt has failed by itself, in a sentence or two.
     pub fn hint(&self) -> Option<String> {
-        self.tree.fence.as_ref()?.try_lock().ok()?.hint()
+        let hint = self.tree.fence.as_ref()?.try_lock().ok()?.hint();
+        hint.filter(|_| !matches!(self.fault(), Some(Fault::Fenced { .. })))
     }
 
     /// All the processes but the first, each with its name.

@@ -10,7 +10,8 @@ const UNHEARD: &str = "has not said what it finds there";
 /// Starts the last of a `list` of hosts, and pauses it before it has met another.
 fn paused(job: &Job, list: &str, last: usize, hidden: &str) -> Host {
     let host = start_without(job, hidden, &format!("{list} --host-index {last} --start-wait 5m"));
-    wait_until("it has started", || !host.nodes().is_empty());
+    let table = format!("ls {}/mounts/host-{last}-of-? 2>&- | cat", job.state().display());
+    wait_until("it has started", || !job.sh(&table).is_empty() && !host.nodes().is_empty());
     host.signal_all(Signal::STOP);
     host
 }

@@ -141,6 +141,7 @@ const HARMLESS: &[[&str; 3]] = &[
     ["echo old >word", "python3 -c 'import os; os.stat(\"word\"); open(\"word\")'", "touch -d tomorrow word; chmod g+w word"],
     [":", "t=$(mktemp -d); cp in $t; ls $t /tmp; [ -e $t/in ]; rm -r $t", ":"],
     ["truncate -s 20M table", "head -c 1 table", "cp table new; mv new table"],
+    ["echo : >m.sh; chmod 755 m.sh", "chmod +x m.sh; ./m.sh", "touch m.sh"],
     ["echo : >m.sh; chmod 755 m.sh", "[ -r m.sh ] && ./m.sh; ls m.sh", "chmod g+w,o-rx m.sh"],
     [":", "python3 -c 'import json'; expr 2 '*' 3", ": >slurm-2.out"],
 ];

@@ -128,7 +128,7 @@ fn overwrite_takes_the_new_variables_and_does_the_work_again() {
 #[test]
 fn the_hosts_own_variables_may_differ_and_are_not_frozen() {
     let map = "echo $SLURM_JOB_ID $TOKEN >seen; cat";
-    let job = four_tasks(map, "touch fail-3").args(["--host-var", "TOKEN"]);
+    let job = four_tasks(map, "touch fail-3").args(["--host-var", "TOKEN", "--host-path", "seen"]);
     let first = job.start_under(&["env", "SLURM_JOB_ID=1", "TOKEN=a"], "--threads 1 --keep-going");
     first.wait().assert_refused(&["task 3"]);
     job.sh("rm fail-3 ran");

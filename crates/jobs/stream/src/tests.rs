@@ -41,7 +41,8 @@ impl Fixture {
         let inputs: Vec<_> = (0..files.len()).map(|i| dir.path().join(i.to_string())).collect();
         inputs.iter().zip(files).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
         let map = map.map(|script| format!("cd {}; {script}", dir.path().display()));
-        let job = Stream::new(Options { inputs, task_size, map, ..Options::default() });
+        let watch = logstep_watch::Options { host_path: vec![dir.path().into()], ..<_>::default() };
+        let job = Stream::new(Options { inputs, task_size, map, watch, ..Options::default() });
         let plan = job.plan().unwrap();
         let cx = context(&plan, &dir);
         Self { job, plan, cx, dir }
@@ -71,7 +72,7 @@ impl Fixture {
 }
 
 fn context(plan: &Plan, dir: &TempDir) -> Context {
-    Context::new(NodeContext::new(plan.data.clone(), dir.path().into(), 1, MEMORY_BYTES))
+    Context::new(NodeContext::new(plan.data.clone(), dir.path().join("shared"), 1, MEMORY_BYTES))
 }
 
 /// `text` as it is, or in gzip members or zstd frames of `member_bytes`.
@@ -247,6 +248,7 @@ fn a_command_that_was_called_off_before_it_had_started_never_runs() {
         wait_until(|| ran.exists());
         Ok(())
     };
+    let _attempt = Attempt::begin(&cx);
     let error =
         job.shell("--map", &script, &cx).unwrap().filter(source, &mut |_| Ok(())).unwrap_err();
     assert_eq!(error.to_string(), "cancelled");
@@ -264,6 +266,7 @@ fn a_command_that_was_called_off_while_storage_hung_never_sees_its_input_end() {
         cx.cancel();
         Ok(())
     };
+    let _attempt = Attempt::begin(&cx);
     let error =
         job.shell("--map", &script, &cx).unwrap().filter(source, &mut |_| Ok(())).unwrap_err();
     assert_eq!(error.to_string(), "cancelled");
@@ -282,6 +285,7 @@ fn a_command_that_is_called_off_is_killed_while_storage_still_hangs() {
         wait_until(|| !fs::read_to_string(&stat).is_ok_and(|stat| !stat.contains(") Z")));
         Ok(())
     };
+    let _attempt = Attempt::begin(&cx);
     let error =
         job.shell("--map", &script, &cx).unwrap().filter(source, &mut |_| Ok(())).unwrap_err();
     assert_eq!(error.to_string(), "cancelled");

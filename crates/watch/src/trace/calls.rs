@@ -91,10 +91,19 @@ pub struct Target {
     pub spares_link: bool,
     /// It gives the file a further name.
     pub is_linked: bool,
+    /// What it is about to set, if that may be so already.
+    pub setting: Option<Setting>,
     /// Even a name that starts with `/` starts from the descriptor.
     pub is_rooted: bool,
     /// What the call finds out, besides what is there.
     pub questions: Vec<Question>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Setting {
+    Mode(u32),
+    /// The user and the group. `u32::MAX` leaves one as it is.
+    Owner([u32; 2]),
 }
 
 /// To whom a signal is sent.
@@ -164,6 +173,7 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
             is_private,
             spares_link: false,
             is_linked: false,
+            setting: None,
             is_rooted: false,
             questions: Vec::new(),
         })
@@ -197,6 +207,9 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         })
     };
     let attributes = Access::SetAttributes;
+    let set = |target: Option<Target>, to| target.map(|it| Target { setting: Some(to), ..it });
+    let mode = |place: usize| Setting::Mode(arguments[place] as u32);
+    let owner = |place: usize| Setting::Owner([place, place + 1].map(|it| arguments[it] as u32));
     match number {
         SYS_open => one(path(0, opening(int(1)))),
         SYS_openat => one(path_at(0, opening(int(2)))),
@@ -226,16 +239,18 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
             ask(path(0, Access::Look), vec![Question::AttributeNames])
         }
         SYS_flistxattr => ask(open_file(Access::Ask), vec![Question::AttributeNames]),
-        SYS_chmod | SYS_setxattr | SYS_removexattr => one(path(0, attributes)),
+        SYS_chmod => one(set(path(0, attributes), mode(1))),
+        SYS_setxattr | SYS_removexattr => one(path(0, attributes)),
         SYS_lsetxattr | SYS_lremovexattr => one(of_link(path(0, attributes))),
-        SYS_fchmodat => one(path_at(0, attributes)),
+        SYS_fchmodat => one(set(path_at(0, attributes), mode(2))),
         SYS_fchmodat2 => one(with_flags(path_at(0, attributes), int(3))),
-        SYS_fchmod | SYS_fsetxattr | SYS_fremovexattr => one(open_file(attributes)),
+        SYS_fchmod => one(set(open_file(attributes), mode(1))),
+        SYS_fsetxattr | SYS_fremovexattr => one(open_file(attributes)),
         SYS_SETXATTRAT | SYS_REMOVEXATTRAT => one(with_flags(path_at(0, attributes), int(2))),
         SYS_utime | SYS_utimes | SYS_chown => Call::Fenced(path(0, attributes)),
         SYS_lchown => Call::Fenced(of_link(path(0, attributes))),
         SYS_utimensat | SYS_futimesat if arguments[1] == 0 => Call::Fenced(open_file(attributes)),
-        SYS_fchown => Call::Fenced(open_file(attributes)),
+        SYS_fchown => Call::Fenced(set(open_file(attributes), owner(1))),
         SYS_futimesat => Call::Fenced(path_at(0, attributes)),
         SYS_utimensat => Call::Fenced(with_flags(path_at(0, attributes), int(3))),
         SYS_fchownat => Call::Fenced(with_flags(path_at(0, attributes), int(4))),

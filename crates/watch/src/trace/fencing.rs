@@ -1,11 +1,16 @@
 //! Puts a stopped call to the [fence](crate::fence), and does as that says.
 
-use std::{io, path::Path, rc::Rc};
+use std::{fs, io, os::unix::fs::MetadataExt, path::Path, rc::Rc};
 
 use logstep_api::{Change, Context};
 use rustix::io::Errno;
 
-use super::{Tracer, calls::Target, mounts::Container, tracee::Tracee};
+use super::{
+    Tracer,
+    calls::{Setting, Target},
+    mounts::Container,
+    tracee::Tracee,
+};
 use crate::{
     Fault,
     fence::{Request, Ruling},
@@ -52,6 +57,11 @@ impl Tracer<'_> {
                 self.tree.state().is_unrepeatable = true;
                 Ok(None)
             }
+            // It would change nothing, as `chmod +x` of a script often does not. The call itself would move the file's change time.
+            Ruling::Refused(_) if target.setting.is_some_and(|it| is_so(it, &named.absolute)) => {
+                tracee.fail_call(0);
+                Ok(None)
+            }
             Ruling::Declined(errno) => Err(Trouble::Refused(errno.into())),
             Ruling::Refused(refusal) => {
                 let program = self.threads[&tracee.0].program.to_string();
@@ -60,6 +70,16 @@ impl Tracer<'_> {
             }
         }
     }
+}
+
+fn is_so(setting: Setting, path: &Path) -> bool {
+    // That of an open file ends in a slash.
+    fs::metadata(path.components().as_path()).is_ok_and(|found| match setting {
+        Setting::Mode(mode) => (mode ^ found.mode()) & 0o7777 == 0,
+        Setting::Owner([user, group]) => {
+            [found.uid(), u32::MAX].contains(&user) && [found.gid(), u32::MAX].contains(&group)
+        }
+    })
 }
 
 /// A call that could not be judged does not go on.

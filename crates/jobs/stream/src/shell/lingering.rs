@@ -31,7 +31,8 @@ impl Running<'_> {
         if idle < STALL.first || self.is_done() {
             return Ok(());
         }
-        let name = self.left_running().pop().map_or("a process".into(), |it| format!("`{}`", it.1));
+        let name =
+            self.left_running().first().map_or("a process".into(), |it| format!("`{}`", it.1));
         let how = format!(
             "it has left {name} running, and idle for {} s: `wait` for that, or kill it at the end",
             idle.as_secs()
@@ -42,7 +43,7 @@ impl Running<'_> {
     /// A watcher kills them by itself.
     pub(super) fn end_lingering(&self) {
         if self.lingering.is_some() && self.child.watcher().is_none() {
-            self.left_running().into_iter().for_each(|(process, _)| _ = kill_tree(process));
+            self.left_running().into_iter().for_each(|(process, _)| kill_tree(process));
         }
     }
 

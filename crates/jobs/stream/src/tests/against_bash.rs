@@ -427,19 +427,15 @@ fn odd_commands_give_bashs_answer() {
 }
 
 #[test]
-fn a_background_job_that_has_let_go_of_the_output_does_not_hold_up_the_task() {
-    // It lives until the folder is deleted, so a task that waits for it never ends.
-    let daemon = "sh -c 'while [ -e 0 ]; do sleep 0.1; done'";
+fn a_background_job_that_has_let_go_of_the_output_is_awaited() {
+    let late = "sh -c 'while kill -0 $0; do sleep 0.1; done; sleep 0.2; : >done' $$";
     for script in [
-        format!("{daemon} >/dev/null 2>&1 & cat; sleep 0 & wait $!"),
-        format!("{daemon} 2>&1 | cat &>/dev/null & cat"),
+        format!("{late} >/dev/null 2>&1 & cat; sleep 0 & wait $!"),
+        format!("{late} 2>&1 | cat &>/dev/null & cat"),
     ] {
         let fixture = Fixture::one_task(b"y\n", Some(&script));
-        thread::scope(|scope| {
-            let task = scope.spawn(|| fixture.map(0).unwrap());
-            wait_until(|| task.is_finished());
-            assert_eq!(task.join().unwrap(), pairs(&[("y", "")]));
-        });
+        assert_eq!(fixture.map(0).unwrap(), pairs(&[("y", "")]));
+        assert!(fs::exists(fixture.dir.path().join("done")).unwrap());
     }
 }
 

@@ -46,8 +46,8 @@ pub(super) struct Conduct {
     launched_before: Option<u64>,
     /// Whether that is unknown, since it could not read the log.
     is_blind: bool,
-    /// When it last had a member within reach while it could not use the log.
-    last_reached: Duration,
+    /// Since when it has neither been able to use the log, nor had a member within reach.
+    cut_off_since: Option<Duration>,
     log_outages: Outages,
     /// When it first failed to publish, as an outsider.
     unpublished_since: Option<Duration>,
@@ -121,7 +121,7 @@ impl Conduct {
             entered: None,
             launched_before: first_look.opening.as_ref().map(|it| it.opening.launch.id),
             is_blind,
-            last_reached: Duration::ZERO,
+            cut_off_since: None,
             log_outages: Outages::default(),
             unpublished_since: None,
             stop: None,
@@ -216,7 +216,7 @@ impl Conduct {
 
     /// This host is in a new epoch. If it `loads_again` what it has failed to, a real error will come again.
     pub fn handle_entry(&mut self, opened: LoggedEpoch, loads_again: bool) {
-        (self.entered, self.unpublished_since) = (Some(opened), None);
+        (self.entered, self.unpublished_since, self.cut_off_since) = (Some(opened), None, None);
         self.stop.inspect(|&stop| self.heed(stop));
         self.probation.handle_member();
         self.tell(Local::Probation(false));
@@ -360,6 +360,7 @@ impl Conduct {
     }
 
     fn handle_members_trouble(&mut self, trouble: Trouble) {
+        self.cut_off_since.take_if(|_| self.membership.reaches_a_member());
         if let Trouble::Log { .. } | Trouble::Publishing(_) = trouble {
             self.handle_reply(Reply::Looked(None));
         }
@@ -389,8 +390,11 @@ impl Conduct {
                 self.check_mount(Some(Local::Ended(ending)), None);
             }
             Trouble::Publishing(error) => self.tell(Local::StepDown(failure(&error))),
+            // The others may be changing their links, for the very epoch that it cannot read.
             Trouble::Log { error, .. } if !self.membership.reaches_a_member() => {
-                self.exit(Err(error))
+                if self.was_alone() || !self.may_yet_hear() {
+                    self.exit(Err(error));
+                }
             }
             Trouble::Log { error, .. } | Trouble::Loading(error, _)
                 if wrong_mount_in(&error).is_some() =>
@@ -413,12 +417,12 @@ impl Conduct {
 
     /// An outsider that cannot use the log stays for as long as others can tell it how the job ends.
     fn wait_for_word(&mut self, error: Error, is_proposal: bool) {
-        let is_patient = self.has_company && self.now < self.last_reached + OUTAGE;
+        let is_patient = self.has_company && self.may_yet_hear();
         let has_stand_in = self.membership.can_leave_it_to_another();
         // An outage that strikes all hosts as they start may be over in a moment.
         let may_pass = is_patient && is_trouble(&error);
         if self.membership.reaches_a_member() {
-            self.last_reached = self.now;
+            self.cut_off_since = None;
         } else if has_stand_in && is_proposal && !may_pass {
             return self
                 .handle_reply(Reply::CannotLaunch(failure(&error), Some(format!("{error:#}"))));
@@ -426,6 +430,11 @@ impl Conduct {
             return self.exit(Err(error));
         }
         self.handle_reply(Reply::Looked(None));
+    }
+
+    /// Whether a host that cannot use the log has been without a member for less than an outage.
+    fn may_yet_hear(&mut self) -> bool {
+        self.now < *self.cut_off_since.get_or_insert(self.now) + OUTAGE
     }
 
     /// One check serves all trouble that comes meanwhile, and the first `stake` stands.

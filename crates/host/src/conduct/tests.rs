@@ -118,6 +118,20 @@ fn an_outsider_waits_out_an_outage_of_the_log_unless_it_is_alone() {
 }
 
 #[test]
+fn a_member_that_cannot_read_the_log_gives_the_others_an_outage_to_link_again() {
+    for (hosts, waits) in [(1, Duration::ZERO), (3, OUTAGE)] {
+        let (mut conduct, start) = (member(hosts), 10 * OUTAGE);
+        let fails = |&waited: &Duration| {
+            conduct.advance(start + waited);
+            let error = io::Error::from(io::ErrorKind::PermissionDenied).into();
+            conduct.handle_trouble(Trouble::Log { error, is_proposal: false });
+            decisions(&mut conduct) == ["fail"]
+        };
+        assert_eq!((0..100).map(|rounds| rounds * ROUND).find(fails), Some(waits));
+    }
+}
+
+#[test]
 fn an_excluded_host_returns_once_it_has_served_its_time_and_passes_its_trials() {
     let mut view = View::new(Epoch(2), vec![host(1)]);
     view.excluded.push(Exclusion::for_setup(&host(0), "a wrong mount".into()));

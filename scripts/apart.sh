@@ -27,5 +27,5 @@ mount --rbind "$own" /tmp
 mount -t tmpfs tmpfs /dev/shm
 cd "$PWD"
 # This shell stays, as the first process, to reap orphans.
-TMPDIR=/tmp "$@"
+env --unset TMPDIR "$@"
 exit

@@ -71,7 +71,7 @@ def main(folder, log, *words):
     options = {flag[2:].replace("-", "_"): value for flag, value in zip(words[::2], words[1::2])}
     options["overwrite"] = "overwrite" in options
     tasks = sorted(map(str, Path(folder).iterdir()))
-    with logstep.Job(**options, host_var=["CHECK_COMMAND", "CHECK_ERRORS", "PATH"]) as job:
+    with logstep.Job(**options, host_var=["CHECK_COMMAND", "CHECK_ERRORS", "PATH"], host_path=log or None) as job:
         for number, step in enumerate(STEPS, 1):
             tasks = job.run(tasks, shared=log, **step)
             print(f"step {number} has returned", file=sys.stderr, flush=True)

@@ -1,7 +1,6 @@
 # The files of a Python script
 
-Code: `guard`, `history`, `made` and `pass` in `crates/cli/src/command/python_script`, `crates/watch/src/paths/observer.rs`, and `_guard` and `_lead` in `python/logstep`.
-The contract is in [docs/python.md](../docs/python.md#the-scripts-own-files).
+This is about d638dbd3, which has the code. [Pure steps and one driver](python-one-driver.md) have replaced it.
 
 ## The problem
 In 0.2.0 a script could exit 0 with emptied, doubled or missing files. There were two causes.

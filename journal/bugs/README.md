@@ -525,10 +525,10 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A reducer that was done again found its own earlier change](python-reducer-adds-twice.md).
 - [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md).
 - [On NFS, a script missed the files that other hosts' tasks had made](python-script-misses-files-on-nfs.md).
-- [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md). **Open.**
+- [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md).
 - [Workers each went through what the script had opened](python-scripts-open-objects.md). **Open.**
 - [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md).
-- [`undo` did not bring back a Python job's work](python-undo.md). **Open.**
+- [`undo` did not bring back a Python job's work](python-undo.md).
 - [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
 - [A call that NFS repeats failed the job on every host](repeated-call-fails-all-hosts.md).
 - [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md).
@@ -597,10 +597,10 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A host that stood by took the sound first host's place in any step of over 30 s](python-idle-host-deposes-the-first.md)
 - [Hosts that stood by exited 0 after the first host's `raise SystemExit(3)`](python-idle-hosts-miss-the-status.md)
 - [Under MPICH, a `print` in one rank failed the next rank of that host](python-mpich-leaks-pipes.md)
-- [A script that asked for its own file decided otherwise in a resume](python-script-asks-for-its-own-file.md). **Open.**
-- [On GlusterFS, a script read a stale copy of what other hosts' tasks had written](python-script-reads-stale-file.md). **Open.**
+- [A script that asked for its own file decided otherwise in a resume](python-script-asks-for-its-own-file.md).
+- [On GlusterFS, a script read a stale copy of what other hosts' tasks had written](python-script-reads-stale-file.md).
 - [A Python job stood still while one host's script was suspended](python-suspended-script-holds-up-all.md)
-- [A task that woke from a pause put an old round's file over a newer one](python-woken-task-writes-an-old-round.md). **Open.**
+- [A task that woke from a pause put an old round's file over a newer one](python-woken-task-writes-an-old-round.md).
 - [An unfinished job deleted a sample's only CRAM](repair-deletes-the-only-cram.md)
 - [A finished release got different verdicts after a partial purge](rerun-after-partial-purge.md)
 - [After a restore, `--overwrite` renamed its VCF over that of a kept release](restore-spoils-kept-folder.md)
@@ -664,12 +664,12 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Better evidence in a folder that the command does not name is overlooked](reuse-sees-only-the-folders-that-it-is-given.md)
 - [A hidden folder with CRAMs went unmentioned under another `--state`](hidden-folder-of-another-state-unmentioned.md)
 - [`overwrite=True` is refused for a launch that has exited](python-ended-launch-bars-overwrite.md)
-- [A script that writes a Makefile and runs `make` cannot be resumed](python-make-bars-resume.md). **Open.**
+- [A script that writes a Makefile and runs `make` cannot be resumed](python-make-bars-resume.md).
 - [A script that points a link elsewhere between steps fails](python-moved-link-fails-job.md). **Open.**
-- [A resume erases what saved tasks have printed to the script's file](python-resume-erases-what-tasks-printed.md). **Open.**
+- [A resume erases what saved tasks have printed to the script's file](python-resume-erases-what-tasks-printed.md).
 - [A resume misses an edit of a file that the first launch has made](python-resume-misses-edit-of-its-own-file.md). **Open.**
 - [After a caught failure, every later step seems to fail](python-steps-after-a-caught-failure.md). **Open.**
-- [A task's thread or program is killed while it still writes](python-task-leaves-work-running.md). **Open.**
+- [A task's thread or program is killed while it still writes](python-task-leaves-work-running.md).
 - [A rerun passes an output that was edited](rerun-passes-an-edited-output.md)
 - [A swap of two names opens a file that the user had closed](swap-of-names-opens-a-closed-file.md)
 - [Files that are used through `ssh`, `srun` or `docker` are not compared](used-through-a-server.md). **Open.**
@@ -681,7 +681,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`--ped` misread a `.psam` file without families](ped-misreads-psam.md)
 - [A withdrawn patient's CRAM stayed in the hidden folder, unmentioned](purged-jobs-epochs-unmentioned.md)
 - [A Python job cannot resume once `STATE/runs` is deleted](python-deleted-runs-bars-resume.md). **Open.**
-- [After the loss of its first host, a Python job read two versions of a file](python-successor-forgets-first-reads.md). **Open.**
+- [After the loss of its first host, a Python job read two versions of a file](python-successor-forgets-first-reads.md).
 - [A step that used SymPy failed for a shared random generator](python-sympy-fails-step.md)
 - [A finished job is refused over the delivered folder of a former name](rerun-refused-for-a-stray-delivered-folder.md).
 - [The restore of an older state folder cost the only CRAMs of later samples](restore-of-older-state-deletes-crams.md)

@@ -1,5 +1,7 @@
 # A script that asked for its own file decided otherwise in a resume
 
+**Closed** with [the contract for tasks and scripts](../python-one-driver.md). These rules are deleted, and the promise is narrower: such a script does what plain Python does when it is run again. The cases are the table `ASKING` in `python/tests/test_script_files.py`. The rest of this page is about d638dbd3.
+
 **Showed.** With status 0, a resumed script left out a header, chose `run1` beside its `run0`, or skipped a result that a kill had cut short.
 
 **Found by.** An independent test of the guard on a script's files.
@@ -23,7 +25,7 @@ So it does if a small file for which it has asked comes out otherwise before a s
 | Once it has asked for its own file and read that, compare the small files that it writes again before a saved step | Built, and not kept. It refused the test's script, but also a sound cache beside a file of timings, or beside one from `gzip.open`, which holds the time. And it missed the wrong answer if the first launch had stopped before it wrote that file. |
 | Compare all that each launch writes | Not built. A PDF or a table of timings differs in each. |
 
-**Open,** short of refusing every cache, for an `if` whose branches compute different things. Take `x = load() if exists(cache) else train()`, where `train` writes the cache and `x` goes into a later file.
+**Was open,** short of refusing every cache, for an `if` whose branches compute different things. Take `x = load() if exists(cache) else train()`, where `train` writes the cache and `x` goes into a later file.
 If both give the same `x`, this is a cache, which the guide allows, and the job must resume. If not, it must be refused. Only to run `train` again would tell, and that writes over what saved steps have used. Plain Python, stopped and run again, takes the same branch.
 
 Nor can a marker be told from a file whose host was lost within 40 ms of making it, before anything was written. Both are empty, and neither was seen open.

@@ -1,5 +1,7 @@
 # The first guard on a script's files missed some cases
 
+**Closed** with [the contract for tasks and scripts](../python-one-driver.md). Tasks' files now lie in the state folder, so a script clears nothing of a saved step, and the put-back is deleted. The cases are the table `CLEARING` in `python/tests/test_script_files.py`. The rest of this page is about d638dbd3.
+
 **Showed.** With status 0:
 
 1. A result under `if job.is_first_host:` after the last step was cut short, once that host was lost.
@@ -31,7 +33,7 @@ A file that is emptied is copied, if it has up to 1 GiB. To give it a new inode 
 | A list of jobs in the home folder | Taken out. logstep promises to write only to the output and the state folder, and a check of that failed. |
 | **Search for state folders with a note of this script** | Chosen (`python_script/known`). It looks near the cleared path, the working folder, and each word of the code and the command. A wrong guess costs only a link. |
 
-**Open.** A cleared file is still lost if no word of the script leads near its state folder, if it is emptied and had over 1 GiB, or if storage has no hard links. The resume is then refused.
+**Was open.** A cleared file is still lost if no word of the script leads near its state folder, if it is emptied and had over 1 GiB, or if storage has no hard links. The resume is then refused.
 Nor is one of the script's own put back if the refusal comes only at a step, though the earlier command makes that again.
 
 **No fix is possible** for a script that drops a table in its SQLite database and makes it again, which is refused on a rerun. Up to its first write, it has made the same calls as one that adds its rows a second time, and a refusal must come before that write. To remove the file first works.

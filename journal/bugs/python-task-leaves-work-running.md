@@ -1,5 +1,7 @@
 # A task's thread or program is killed while it still writes
 
+**Closed** with [the contract for tasks and scripts](../python-one-driver.md). Any program that outlives its call now fails that by name, whether or not it looks idle, and so does work in a `multiprocessing.Pool`. Only pools' own processes and daemons stay. What is still unseen is in [the limits](../../docs/limits.md#python). The rest of this page is about d638dbd3.
+
 **Showed.** A function started `sort | xz >out`, or a thread that saved a file, and returned without waiting. The file was empty or cut short, with status 0 and no fault. Plain Python leaves it whole.
 
 **Found by.** An independent test of the clients. Another found the first fix wrong both ways:
@@ -25,7 +27,7 @@ Orphans are known by a resource limit that Linux does not use, and that they inh
 
 To judge only where workers are killed was considered, and not built. The tasks are saved by then, so a rerun would take them, and a lost host judges nothing.
 
-**Open.** These are still killed in silence:
+**Was open.** These are still killed in silence:
 
 - A program that sleeps or waits for the network before it opens its file, or that updates it or writes it as a log. It looks like a server that the worker keeps. That holds for a `multiprocessing.Process` too: Python waits for one that is no daemon, but those of executors and managers are none either, and stay. To refuse every process that outlives a call would refuse those, and joblib.
 - Work that is handed to a `multiprocessing.Pool`, or to an earlier call's program, and never waited for.

@@ -1,5 +1,7 @@
 # `undo` did not bring back a Python job's work
 
+**Closed** with [the contract for tasks and scripts](../python-one-driver.md). Tasks' files are now part of their step's folder, which is kept by hard links, whatever its size. The copies are deleted. The rest of this page is about d638dbd3.
+
 **Showed.** `undo out.state` said that nothing had been discarded. On the step's folder it succeeded, but the earlier script was then refused.
 
 **Found by.** An independent test of the operator's tools.
@@ -13,7 +15,7 @@ After an `undo`, the earlier command knows them by their settings, and puts all 
 
 At first each step was kept by itself, as its turn came. By then an earlier step had written over its files, so that served only jobs that change none.
 
-**Open.** Bytes that a task writes over are gone, and to keep all would take room for a job's files twice. So only the smallest 1,000 files are copied, up to 1 GiB. Up to 10,000 get a hard link, which serves if tasks rename theirs into place.
+**Was open.** Bytes that a task writes over are gone, and to keep all would take room for a job's files twice. So only the smallest 1,000 files are copied, up to 1 GiB. Up to 10,000 get a hard link, which serves if tasks rename theirs into place.
 If another has changed, or the script has cleared it, the earlier command is refused, and `overwrite=True` does the step again.
 Files that the script itself has made are not brought back. If it has read one, such as a cache, and the undone run has left another, the earlier command is refused until that is removed.
 

@@ -17,15 +17,14 @@ from . import _restart
 
 _restart.at_import()
 
-from . import _known_jobs
 from ._errors import JobFailed
 from ._job import Job
 from ._keys import Key
 from ._lead import guard_script, is_first_host
 from ._result import Result, read
+from ._task_files import out
 
-_known_jobs.expect()
 guard_script()
 del guard_script
 
-__all__ = ["Job", "JobFailed", "Key", "Result", "is_first_host", "read"]
+__all__ = ["Job", "JobFailed", "Key", "Result", "is_first_host", "out", "read"]

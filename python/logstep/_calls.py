@@ -11,7 +11,7 @@ import traceback
 from itertools import islice
 from typing import Any, Callable, Iterable, Iterator
 
-from . import _classes, _keys
+from . import _classes, _keys, _task_files
 from ._result import Result
 from ._trail import Trail
 
@@ -75,6 +75,7 @@ class Step:
         room = _BATCH_BYTES
         for index, task in enumerate(self._tasks(number)):
             trail.at_item(number, index)
+            _task_files.begin_item()
             try:
                 pairs = (task,) if self._map is None else self._map(task, *self._shared)
                 if isinstance(pairs, dict) and pairs:
@@ -154,6 +155,7 @@ class Step:
         if self._reduce is None:
             return _dumps([(key, value) for value in values])
         trail.at_key(key)
+        _task_files.begin_item()
         return _dumps([(key, self._call("reduce", self._reduce, key, values))])
 
     def _call(self, name: str, function: Function, key: Any, values: list[Any]) -> Any:

@@ -156,7 +156,7 @@ def clear_up_after(step: str) -> None:
 
 
 def remove(folder: Path, names: Iterable[str]) -> None:
-    """Those that are plain files. It follows no link."""
+    """Those that are plain files, and the folders that this empties. It follows no link."""
     _ask("python-folder", "remove", folder, lines=names)
 
 
@@ -248,12 +248,14 @@ def _start(arguments: list[str]) -> socket.socket:
     def letters(text: str | bytes) -> str:
         return os.fsencode(text).decode("latin-1")
 
+    # Only the script leaves its status there.
+    variables = {name: it for name, it in os.environb.items() if name != b"LOGSTEP_EXITS"}
     umask = Path("/proc/self/status").read_bytes().partition(b"Umask:")[2].split()[:1]
     return _watcher.send(
         "run_engine",
         program=letters(program()),
         arguments=list(map(letters, arguments)),
-        environment={letters(name): letters(value) for name, value in os.environb.items()},
+        environment={letters(name): letters(value) for name, value in variables.items()},
         folder=letters(os.getcwd()),
         umask=int(umask[0], 8) if umask else 0o077,
     )

@@ -6,6 +6,9 @@ import sys
 from contextlib import contextmanager, suppress
 from typing import Iterator
 
+# The status of a job that has saved its work and stopped.
+STOPPED = 75
+
 
 class JobFailed(RuntimeError):
     """A step failed or was refused. Its saved work is kept.

@@ -15,9 +15,6 @@ from typing import NoReturn
 
 from ._watcher import WATCHER, ask
 
-# That of a job that has saved its work and stopped.
-STOPPED = 75
-
 
 class _Exit:
     folder: Path | None = None

@@ -98,12 +98,17 @@ class Frozen:
         cause = f"the environment differs in {_listed(differing)}"
         # Two unfinished jobs of one script may have begun in two environments.
         is_first_try = _ENTERED not in self._launched
+        if path := _lead.changed_path():
+            raise JobFailed(
+                f"{cause}, and this script is not started again, since it has changed {path}. "
+                + _REMEDY
+            )
         if is_first_try and not _descriptors.versions_read() and not _salt.has_started_mpi():
             warn(
                 f"{cause}, so the script starts again in the one that the job began with. Name in "
                 "host_var= what may differ"
             )
-            _lead.replay({**differing, _ENTERED: "1"}, prints_again=False)
+            _lead.replay({**differing, _ENTERED: "1"})
         raise JobFailed(f"{cause}, and this script cannot start again by itself. {_REMEDY}")
 
     def changed_variables(self, words: dict[str, set[str]], record: Path) -> dict[str, str]:

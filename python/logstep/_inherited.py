@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import ctypes
+import errno
 import fcntl
 import os
 import re
@@ -152,7 +153,13 @@ def separate(descriptors: set[int]) -> None:
     for descriptor in descriptors:
         path, mode = f"/proc/self/fd/{descriptor}", os.fstat(descriptor).st_mode
         if stat.S_ISREG(mode):
-            private = os.open(path, _flags(descriptor) & (os.O_ACCMODE | os.O_APPEND))
+            try:
+                private = os.open(path, _flags(descriptor) & (os.O_ACCMODE | os.O_APPEND))
+            except OSError as error:
+                # The fence lets it only read a shared file.
+                if error.errno != errno.EROFS:
+                    raise
+                private = os.open(path, os.O_RDONLY)
             os.lseek(private, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
         elif stat.S_ISSOCK(mode) or stat.S_ISFIFO(mode):
             private = os.open("/", os.O_PATH)

@@ -8,12 +8,12 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine, _exits, _frozen, _known_jobs, _lead, _salt, _stops, _watcher
+from . import _engine, _exits, _frozen, _lead, _salt, _stops, _watcher
 from ._calls import Step
 from ._causes import Causes
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
-from ._files import Files, input_places, named_inputs, open_logs
+from ._files import input_places, named_inputs
 from ._identity import EARLIER, RESTARTS, RUN, Identity
 from ._inherited import refuse_lost_pools
 from ._keys import Key
@@ -24,7 +24,7 @@ from ._own_code import read_sources, source_of
 from ._result import LIST, REPAIR, Result
 from ._runs import Runs
 from ._saved import CACHE_SECONDS, UNHEARD, SavedStep, Verdict, has_work, refuse_if_unheard
-from ._script_inputs import Role, ScriptInputs
+from ._script_inputs import ScriptInputs
 from ._storage import (
     digest,
     exists,
@@ -44,13 +44,17 @@ _NOTHING: Any = object()
 _TABLES = "pandas.DataFrame", "polars.DataFrame", "dask.dataframe.DataFrame"
 # The outputs that this script has put in place, and so may read and replace again.
 _PUBLISHED: set[str] = set()
+# In `assume_unchanged`: the user's word that what unwatched tasks have read and written is as it was.
+_UNWATCHED_FILES = "unwatched files"
 
 
 class Job:
     """Runs steps on this machine, or on every host that runs the same script.
 
     Use it in a `with` block. When that ends without an error, the folder `output` appears, with the
-    last step's pairs for `logstep.read`. Each step is saved in `state`, by default `output.state`,
+    last step's pairs for `logstep.read`, and with its tasks' files (see `logstep.out`) in `files`.
+    A task may change no other file, apart from those in `$TMPDIR` and in `host_path`.
+    Each step is saved in `state`, by default `output.state`,
     so the same script goes on after the last step that finished.
 
     The other keywords are the command's cluster options, such as `nodes=4`, `memory="2GiB"` or
@@ -79,8 +83,6 @@ class Job:
         self._has_worked = False
         # How much of what the script has seen has counted for a step.
         self._seen_counted = 0
-        # Whether the latest step's tasks have changed files.
-        self._has_written = False
         # A step that was reused though it may have gone through a set in another order.
         self._step_of_other_salt: int | None = None
         # The latest step, if it has failed for this one of several hosts.
@@ -92,7 +94,7 @@ class Job:
     def is_first_host(self) -> bool:
         """True in just one of the scripts that were started together, so as to print or write once.
 
-        If that script is lost, another takes its place.
+        If that script is lost from then on, all exit with status 75. Run them again to go on.
         """
         return _lead.answer_is_first(lambda: self._place)
 
@@ -103,7 +105,7 @@ class Job:
     @reporting_storage()
     def __enter__(self) -> Job:
         _stops.heed()
-        with _watcher.paused(), _known_jobs.putting_back_if_refused():
+        with _watcher.paused():
             if not self._options.get("unwatched") and (
                 self._place.launch or not _watcher.is_a_session()
             ):
@@ -111,22 +113,21 @@ class Job:
             _lead.guard_script()
             _exits.prepare()
             _watcher.ask("exempt", state=self._state, output=self._output)
-            self._lead = _lead.Lead(self._place, lambda: self._end(None), self._outset)
+            self._lead = _lead.Lead(self._place, lambda: self._end(None))
             if _lead.is_alone():
                 self._place = self._place.alone()
             insist = outlasting if self._place.launch else patiently
             insist(self._begin)
             self._series = _engine.Series(self._options, self._lead.earlier_series)
             ignored = [self._state, *map(os.path.abspath, self._listed("host_path"))]
-            paths = {"state": self._state, "output": self._output, "ignored": ignored}
             assumed = list(map(os.path.abspath, self._listed("assume_unchanged")))
             self._script_inputs = ScriptInputs(
                 self._as_given, assumed, self._listed("host_path"), bool(self._place.launch)
             )
             command = digest([_code_digest(), self._script_inputs.arguments()])
-            paths["assumed"] = assumed + open_logs()
-            insist(lambda: self._lead.enter(self._run, self._series, command, **paths))
-            self._files = Files(self._lead.number, bool(self._options.get("trust_dates")), assumed)
+            job = {"state": self._state, "output": self._output, "ignored": ignored}
+            job.update(assumed=assumed, trusts_dates=bool(self._options.get("trust_dates")))
+            insist(lambda: self._lead.enter(self._run, self._series, command, **job))
             patiently(self._set_out)
             self._lead.stand_by_if_it_may_write()
         salt, host_vars = self._runs.id, self._listed("host_var")
@@ -137,38 +138,25 @@ class Job:
         self._is_open, self._script = True, os.getpid()
         return self
 
-    def _outset(self, has_taken_over: bool) -> dict[str, Any]:
-        """A lost lead has judged the steps already, and its engine may yet wake and save more."""
-        steps = 0
-        while exists(f"{self._folder_of(steps + 1)}.state"):
-            steps += 1
-        is_last_saved = has_taken_over or not steps or has_work(self._folder_of(steps))
-        return {
-            "last_saved": steps if is_last_saved else steps - 1,
-            "overwrites": self._overwrites and not has_taken_over,
-            "takes_over": has_taken_over,
-            "trusts_dates": bool(self._options.get("trust_dates")),
-            "code": _code_digest(),
-            "assumed": list(map(os.path.realpath, self._listed("assume_unchanged"))),
-        }
-
     def _set_out(self) -> None:
-        """With `overwrite`, a job whose script cannot go through its saved steps begins again."""
-        bar = self._lead.set_out()
-        if bar and bar.kind == "moved_on":
-            refuse_if_unheard(self._state)
-            warn(f"the job begins again, since it has changed {bar.path}, which the script has used")
-            revise(self._restarts_record(), self._restarts() + 1)
-            self._files.begin(0, is_new=True)
-        if self._lead.leads():
-            _known_jobs.note(self._state, self._output, self._run, self._runs.id)
-        elif cleared := self._files.undone(None):
+        """Nothing shows whether an unwatched script has just cleared what saved tasks have written."""
+        self._lead.set_out()
+        is_vouched = _UNWATCHED_FILES in self._listed("assume_unchanged")
+        if not self._options.get("unwatched") or is_vouched or self._lead.earlier_run:
+            return
+        if not (self._lead.leads() and has_work(self._folder_of(1))):
+            return
+        if not self._overwrites:
             self._lead.fail_all(
-                f"a script that joined the job in {self._state} has cleared {cleared} above its "
-                "`with` block, so tasks may have missed that. Run the script again. To avoid this, "
-                "do not clear a step's files before the step"
+                f"the job in {self._state} has saved work, but with unwatched=True nothing shows "
+                "whether the files that its tasks have read and written are as they were. Pass "
+                "overwrite=True to do that work again. If they are, and the script does not clear "
+                f'them, pass assume_unchanged="{_UNWATCHED_FILES}"'
             )
-        _watcher.ask_of(self._lead.number, "take_prelude")
+        refuse_if_unheard(self._state)
+        if not self._runs.last_finished() or self._first_steps_run() in (0, self._run):
+            warn(f'the job begins again. To resume it, pass assume_unchanged="{_UNWATCHED_FILES}"')
+        revise(self._restarts_record(), self._restarts() + 1)
 
     def _restarts_record(self) -> Path:
         return Path(self._state, "runs", f"{self._run}.restarts")
@@ -311,8 +299,10 @@ class Job:
         """If the script has caught a step's failure, and other hosts have then finished that step."""
         failed, self._failed = self._failed, None
         if failed and patiently(failed.holds):
-            warn(f"other hosts have finished step {failed.number}, so this script starts again")
-            _lead.replay({}, prints_again=False)
+            warn(f"other hosts have finished step {failed.number}, so this script has to start again")
+            _lead.replay({})
+            if _lead.changed_path():
+                _stops.stop()
 
     def _run_step(self, step: Step, parts: dict[str, Any], chunksize: int | None) -> Result:
         items, number = parts["tasks"], len(self._results) + 1
@@ -326,22 +316,20 @@ class Job:
         )
         ignored = [self._state, self._output, *identity.outputs, *self._listed("host_path")]
         listed = [] if isinstance(items, Result) else items
-        self._files.places, self._files.inputs = input_places(listed, ignored), named_inputs(listed)
+        places = input_places(listed, ignored)
         seen = _watcher.WATCHER.seen[self._seen_counted :]
         self._spare_old_output(identity, seen)
-        saved = SavedStep(folder, number, identity, self._files, self._runs.state, self._overwrites)
-        written = _watcher.ask("newly_written") if self._place.launch else []
+        saved = SavedStep(
+            folder, number, identity, self._lead.number, places, self._runs.state, self._overwrites
+        )
         verdict = self._lead.meet(number, lambda: patiently(lambda: self._judge(saved, seen)))
         if number == 1:
             patiently(lambda: self._frozen.enter(identity.words))
         verdict = patiently(lambda: saved.adopt(Verdict(*verdict), self._lead.is_guest))
-        # A new lead has written them again.
-        verdict = verdict._replace(written=written or verdict.written)
         if not saved.is_the_leads(verdict):
             self._lead.stand_by_if_behind()
         if not (saved.is_judged_here or self._options.get("unwatched")):
-            role = Role.GUEST if self._lead.is_guest else Role.FOLLOWER
-            patiently(lambda: saved.check_script_inputs(self._script_inputs, seen, verdict, role))
+            patiently(lambda: self._check_inputs(saved, seen, verdict))
         self._seen_counted += len(seen)
         self._script_inputs.pass_step()
         is_saved = patiently(saved.is_reusable) and not verdict.is_damaged
@@ -351,10 +339,9 @@ class Job:
             self._series.go_on_alone()
         elif _lead.has_waited_in_vain():
             self._series.wait_no_longer()
-        is_new = not is_saved and not verdict.is_damaged
-        patiently(lambda: self._files.begin(number, is_new=is_new))
+        _watcher.ask_of(self._lead.number, "begin_step", step=number)
         if self._series.must_run(is_saved):
-            self._launch(step, identity, saved, verdict, is_saved)
+            self._launch(step, saved, verdict, is_saved, named_inputs(listed))
             # A client may remember the folder that has just been replaced.
             patiently(lambda: wait_for(lambda: exists(os.path.join(folder, LIST)), CACHE_SECONDS))
         try:
@@ -376,8 +363,6 @@ class Job:
                 "back any files that it used as they were. Then remove the folders of this and all "
                 f"later steps from {self._state}, and run the script again"
             )
-        if self._place.launch and not verdict.was_saved:
-            patiently(lambda: self._files.refresh_after(number))
         patiently(identity.draws.check)
         if identity.changes_from(result):
             self._step_of_other_salt = number
@@ -387,17 +372,23 @@ class Job:
                 _engine.clear_up_after(folder)
         result._notes_reading = saved.is_judged_here
         self._results.append(result)
-        self._has_written = verdict.has_written
         return result
 
+    def _check_inputs(self, saved: SavedStep, seen: list[_watcher.Seen], verdict: Verdict) -> None:
+        """In a follower."""
+        if names := saved.inputs_unlike_the_leads(self._script_inputs, seen, verdict):
+            self._lead.stand_by_if_behind()
+            raise JobFailed(
+                f"this script and the first host's have seen different versions of "
+                f"{', '.join(names)}: run it again, or name in host_path= what may differ"
+            )
+
     def _context(self, chunksize: int | None) -> dict[str, str]:
-        """A step may use files that the one before wrote, so equal pairs do not show that it holds."""
+        """A step may use what is in `host_path`, so equal pairs before it do not show that it holds."""
         context = {RUN: str(self._run)}
         for last in self._results[-1:]:
-            # A repair has written its files again, and may have undone this step's work on them.
-            repair = last._repair if self._has_written else None
             settings = sorted(last._settings.items())
-            context[EARLIER] = digest([settings, last._inputs, last._content, repair])
+            context[EARLIER] = digest([settings, last._inputs, last._content, None])
         if chunksize:
             context["tasks: chunksize"] = str(chunksize)
         return context
@@ -430,20 +421,19 @@ class Job:
             settings.update({RESTARTS: str(times)} if (times := self._restarts()) else {})
         if not self._options.get("unwatched"):
             settings.update(saved.changed_script_inputs(self._script_inputs, seen))
-            settings.update(saved.undone_work())
         vouched = {f"${name}" for name in self._listed("host_var")}
         for path in self._listed("assume_unchanged"):
             vouched.update([os.path.relpath(path), os.path.abspath(path)])
-        changed = dict(saved.earlier_release_changes())
-        settings.update({f"map: {it}": changed[it] for it in changed.keys() - vouched})
+        changed = saved.earlier_release_changes()
+        settings.update({it: changed[it] for it in changed.keys() - {f"map: {it}" for it in vouched}})
         settings.update(saved.vouched_for(settings, vouched))
-        if saved.bring_back_if_undone(settings):
-            self._lead.read_history_again()
+        saved.bring_back_if_undone(settings)
         return saved.judge(settings, has_others=bool(self._place.launch))
 
     def _launch(
-        self, step: Step, identity: Identity, saved: SavedStep, verdict: Verdict, is_saved: bool
+        self, step: Step, saved: SavedStep, verdict: Verdict, is_saved: bool, inputs: list[str]
     ) -> None:
+        identity, ask = saved.identity, partial(_watcher.ask_of, self._lead.number)
         if self._step_of_other_salt and identity.uses_sets():
             raise JobFailed(
                 f"step {self._step_of_other_salt} saw sets in another order than this one would: "
@@ -460,19 +450,21 @@ class Job:
         if not is_saved:
             self._has_worked = True
             patiently(self._destination.note_unfinished)
-            patiently(lambda: self._files.note_working(saved.number))
+            patiently(lambda: ask("note_working", step=saved.number, working=os.getcwd()))
         arguments = [f"--output={folder}", f"--tasks={step.task_count()}"]
         arguments += [f"--setting={name}={value}" for name, value in identity.settings.items()]
         arguments += [f"--setting={REPAIR}={verdict.repair}"] if verdict.repair else []
-        # Another job's output counts by its pairs, and not by how those lie in files.
-        arguments += [f"--host-path={it}" for it in (self._state, *identity.outputs)]
-        arguments += [f"--input-place={it}" for it in self._files.places]
+        arguments += [f"--script-state={self._state}"]
+        # Each counts by its pairs and its files, and not by how those lie in its folder.
+        results = [*identity.outputs, *(it._folder for it in self._results if it._file_names())]
+        arguments += [f"--result={it}" for it in results]
+        arguments += [f"--input-place={it}" for it in saved.places]
         arguments += [f"--published={self._output}"]
         arguments += ["--replaces"] * bool(patiently(self._destination.spare_from_step))
-        lists = {"written": verdict.written, "named-inputs": self._files.inputs}
+        lists = {"written": verdict.written, "named-inputs": inputs}
         causes = Causes(folder)
         try:
-            work = partial(serve, step, watch, identity.draws, causes, self._state)
+            work = partial(serve, step, watch, identity.draws, causes, self._state, ask("open_changed"))
             with workers(prepare, work, identity.locks, not self._options.get("unwatched")) as at:
                 self._series.run_step(
                     [*arguments, f"--workers={at}"], lists, overwrites=verdict.is_damaged
@@ -498,10 +490,8 @@ class Job:
                         f"or pass overwrite=True to discard those tasks.\n{error}"
                     ) from None
                 raise error from causes.find(str(error))
-        # Without it, a resume allows any version of the files that the step has changed.
-        with suppress(OSError, JobFailed):
-            self._files.settle(saved.number)
-            if saved.is_judged_here:
+        if saved.is_judged_here:
+            with suppress(OSError):
                 Path(self._state, UNHEARD).unlink(missing_ok=True)
 
 

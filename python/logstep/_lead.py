@@ -1,9 +1,9 @@
-"""The script's side of leading and following. `python_script/lead.rs` has the rules.
+"""The script's side of leading and following. `script/lead.rs` has the rules.
 
-One of a job's scripts leads: only it changes shared files, and it decides whether each saved step
-holds. Another that comes to such a change *stands by*: it takes no further part, and ends as the
-lead does. If the lead is lost, another takes over. Should that one have stood by, or skipped some
-`if job.is_first_host:`, it starts again from its first line, and comes back by the saved steps.
+One of a job's scripts leads: it decides whether each saved step holds. Once any script changes a
+shared file, or asks whether it is the first host, the lead is the *driver*, and is never replaced.
+Another script that comes to such a change *stands by*: it takes no further part, and ends as the
+driver does. If the driver is lost, all exit with status 75.
 """
 
 from __future__ import annotations
@@ -20,11 +20,11 @@ from functools import partial
 from typing import Any, Callable, Dict, Iterator, NoReturn, Union
 
 from . import _engine, _exits, _guard, _restart, _stops
-from ._errors import JobFailed, warn
+from ._errors import STOPPED, JobFailed, warn
 from ._guard import Bar
 from ._own_code import is_installed_file, is_own_file, read_sources
 from ._storage import is_trouble, outlasting, patiently
-from ._watcher import WATCHER, ask, ask_of, paused
+from ._watcher import WATCHER, ask, ask_of, paused, stop_without_driver
 
 _STOP_SIGNALS = signal.SIGHUP, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
 _WAIT_SECONDS = 2
@@ -38,7 +38,8 @@ class _Script:
     def __init__(self) -> None:
         # None until its first job.
         self.leads: bool | None = _restart.PASSED_ON.get("leads")
-        self.has_left_work_to_another = False
+        # Whether it is the first host.
+        self.has_asked = False
         self.has_taken_over: bool = _restart.PASSED_ON.get("has_taken_over", False)
         self.jobs: list[Lead] = []
         self.has_waited_in_vain = False
@@ -62,9 +63,12 @@ def is_first_host() -> bool:
 
 
 def answer_is_first(place: Callable[[], _engine.Place]) -> bool:
-    leads = place().is_first if _SCRIPT.leads is None else _SCRIPT.leads
-    _SCRIPT.has_left_work_to_another |= not leads
-    return leads
+    """The answer holds for the rest of the launch."""
+    if not _SCRIPT.has_asked and _SCRIPT.jobs and _SCRIPT.jobs[-1]._caller[0] == os.getpid():
+        job = _SCRIPT.jobs[-1].outermost()
+        job._heed(patiently(lambda: ask_of(job.number, "settle_driver")))
+    _SCRIPT.has_asked = True
+    return place().is_first if _SCRIPT.leads is None else _SCRIPT.leads
 
 
 def is_alone() -> bool:
@@ -89,9 +93,8 @@ def _leave_own_code(bar: Bar) -> NoReturn:
     """In place of a change that the guard has refused."""
     job, leaving = _SCRIPT.jobs[-1].outermost(), sys.exc_info()[1]
     with paused():
-        if bar.why == "stopping":
-            warn(bar.in_words())
-            raise SystemExit(_exits.STOPPED)
+        if bar.why == "driver_lost":
+            stop_without_driver()
         if bar.why != "not_first":
             job.fail_all(bar.in_words())
         if isinstance(leaving, (SystemExit, KeyboardInterrupt, JobFailed)) and not _is_well(
@@ -112,14 +115,8 @@ def _is_well(leaving: BaseException) -> bool:
 class Lead:
     """One job's part in that. A job within another's `with` block goes by the outer one's notes."""
 
-    def __init__(
-        self,
-        place: _engine.Place,
-        publish: Callable[[], None],
-        outset: Callable[[bool], dict[str, Any]],
-    ) -> None:
-        """`outset` gives the job's `Outset`, as in pass.rs."""
-        self._publish, self._outset = publish, outset
+    def __init__(self, place: _engine.Place, publish: Callable[[], None]) -> None:
+        self._publish = publish
         self._place, self._caller = place, (os.getpid(), threading.get_ident())
         self._is_open = self._has_ended = False
         mine = [it for it in _SCRIPT.jobs if it._caller == self._caller]
@@ -138,19 +135,19 @@ class Lead:
         if len(_SCRIPT.jobs) < len(_SCRIPT.replayed):
             self.number, self.earlier_run, self.earlier_series = _SCRIPT.replayed[len(_SCRIPT.jobs)]
 
-    def enter(
-        self, run: int, series: _engine.Series, command: str, **paths: str | list[str]
-    ) -> None:
-        """The `paths` are its `state` and `output`, and those that are `ignored` from now on."""
+    def enter(self, run: int, series: _engine.Series, command: str, **job: Any) -> None:
+        """The keywords are fields of `Description` in job.rs."""
         if self.earlier_run is None:
             place = {**self._place._asdict(), "command": command}
             if self._place.launch and _SCRIPT.leads is not None:
                 place["is_first"] = _SCRIPT.leads
-            may_lead = not _SCRIPT.has_left_work_to_another or self._place.launch is None
-            fields: dict[str, Any] = {"run": run, "process": os.getpid(), "may_lead": may_lead}
-            fields.update(paths, place=None if self._outer else place, working=os.getcwd())
+            fields = {
+                "job": {**job, "run": run, "process": os.getpid(), "working": os.getcwd()},
+                "place": None if self._outer else place,
+                "has_asked": _SCRIPT.has_asked,
+            }
             if (number := ask("enter", has_waited=False, **fields)) is None:
-                warn(f"the same command is still running in {paths['state']}, so this one waits")
+                warn(f"the same command is still running in {job['state']}, so this one waits")
             while number is None:
                 time.sleep(_WAIT_SECONDS)
                 number = ask("enter", has_waited=True, **fields)
@@ -187,7 +184,7 @@ class Lead:
 
     @contextmanager
     def standing_by_if_storage_fails(self) -> Iterator[None]:
-        """The others can do without a follower, and it may yet have to take the lead's place."""
+        """The others can do without a follower. To exit would have a launcher end them too."""
         try:
             yield
         except OSError as error:
@@ -201,25 +198,14 @@ class Lead:
         ask_of(self.outermost().number, "fail_all", message=message)
         raise JobFailed(message)
 
-    def set_out(self) -> Bar | None:
-        """Says what keeps a lead's script from going through the job as the earlier ones did."""
-        return self._set_out(replays=True) if WATCHER.is_watching and self.leads() else None
-
-    def read_history_again(self) -> None:
-        """In the lead, once an earlier one is back."""
-        self._set_out(replays=False)
+    def set_out(self) -> None:
+        """In the lead, refuses a script that has taken up a file of an earlier launch's."""
+        if path := ask_of(self.number, "set_out"):
+            self.fail_all(Bar("written", path).in_words())
 
     def leads(self) -> bool:
         """Fails if the job has, or if another command's script has taken it over."""
         return bool(ask_of(self.outermost().number, "role")["leads"])
-
-    def _set_out(self, replays: bool) -> Bar | None:
-        outset = self._outset(_SCRIPT.has_taken_over)
-        found = ask_of(self.number, "set_out", outset=outset, replays=replays)
-        bar = found and Bar(**found)
-        if bar and not (outset["overwrites"] and bar.kind != "spent"):
-            _SCRIPT.jobs[-1].fail_all(bar.in_words())
-        return bar
 
     def keep_company(self, patience: float) -> None:
         """After a note. If the other scripts have stopped at a change, the lead goes on alone."""
@@ -241,11 +227,10 @@ class Lead:
     def stand_by(
         self, cause: str, *, stopped_at: str | None = None, has_missed_work: bool = False
     ) -> NoReturn:
-        """Follows the lead's notes to its end, unless this script has to take its place."""
-        _SCRIPT.has_left_work_to_another = True
+        """Follows the lead's notes to its end. It has not changed the path `stopped_at`."""
         while True:
-            wait = partial(ask_of, self.number, "await_note", is_past_step=not has_missed_work)
-            role = outlasting(wait)
+            fields = {"is_past_step": not has_missed_work, "may_lead": False}
+            role = outlasting(partial(ask_of, self.number, "await_note", **fields))
             self._heed(role)
             if "exit" in role["reached"]:
                 raise SystemExit(role["reached"]["exit"])
@@ -272,10 +257,11 @@ class Lead:
             _restore_stdout()
         self._end_stretch()
         job, has_followed = self.outermost().number, _SCRIPT.leads is False
-        role = ask_of(job, "await_note", is_past_step=True)
+        role = ask_of(job, "await_note", is_past_step=True, may_lead=True)
         self.outermost()._heed(role)
         if has_followed and _SCRIPT.leads:
             # Only a lead records what the step's reads are held against.
+            patiently(self.set_out)
             self._end_stretch()
         reached = role["reached"] or ask_of(job, "leave_note", reached={"step": decide()})
         if "step" not in _unless_failed(reached):
@@ -285,21 +271,36 @@ class Lead:
     def _end_stretch(self) -> None:
         """Before a step, or as the script exits."""
         try:
-            bar = patiently(lambda: ask_of(self.number, "end_stretch", imports=_imports()))
+            patiently(lambda: ask_of(self.number, "end_stretch", imports=_imports()))
         except JobFailed as error:
             _SCRIPT.jobs[-1].fail_all(str(error))
-        if bar:
-            _SCRIPT.jobs[-1].fail_all(Bar(**bar).in_words())
 
     def leave(self, error: BaseException | None) -> None:
         """At the end of the `with` block."""
         self._spare_follower(error)
-        self._is_open, self._left_with = False, _reached_by(error)
-        if error:
-            ask("expect", intent="break")
-            ask_of(self.number, "fail", has_tidied=_guard.has_tidied_for(error))
+        self._is_open, self._left_with = False, self._reached_by(error)
         if not self._outer:
             ask_of(self.number, "leave_block", reached=self._left_with)
+
+    def _reached_by(self, error: BaseException | None) -> _Reached:
+        """What the lead tells the others as it leaves. With None, they take it for lost."""
+        if isinstance(error, SystemExit):
+            # A signal's handler exits with 128 and its number, and may have removed itself first.
+            signals = [it for it in _STOP_SIGNALS if error.code == 128 + it]
+            is_handled = any(map(_stops.is_handled_by_script, signals))
+            if error.code == STOPPED or is_handled or signals and not _SCRIPT.has_taken_over:
+                return None
+            return {"exit": _exits.status_of(error)} if error.code else "end"
+        if error is None:
+            return "end"
+        if not isinstance(error, Exception):
+            return None
+        # Another host may do better. But what has ended two leads in a row would end all.
+        if isinstance(error, (OSError, MemoryError, JobFailed)) and not _SCRIPT.has_taken_over:
+            with suppress(OSError, JobFailed):
+                if not ask_of(self.outermost().number, "has_driver"):
+                    return None
+        return {"failure": f"{type(error).__name__}: {error}".encode(errors="replace").decode()}
 
     def _spare_follower(self, error: BaseException | None) -> None:
         """Its error may come of files that the lead was changing. If not, the lead has it too."""
@@ -310,6 +311,8 @@ class Lead:
         if bar and bar.why == "not_first":
             job = self.outermost()
             _guard.end_after(lambda: job.stand_by(bar.in_words(), stopped_at=bar.path))
+        if bar and bar.why == "driver_lost":
+            stop_without_driver()
         if bar:
             warn(bar.in_words())
         if _SCRIPT.leads is False and WATCHER.is_watching and self._has_lead_changed_files():
@@ -320,7 +323,7 @@ class Lead:
         return bool(ask_of(self.outermost().number, "has_changed_files"))
 
     def stand_by_if_behind(self) -> None:
-        """For a follower whose step differs from the lead's."""
+        """For a follower whose step, or what it has read for that, differs from the lead's."""
         if not self.is_guest and _SCRIPT.leads is False and self._has_lead_changed_files():
             cause = "its step differs from the first host's, perhaps for files that have changed"
             warn(f"{self._place.name} stands idle, since {cause}")
@@ -340,13 +343,13 @@ class Lead:
                     self.keep_company(self._place.start_wait)
 
     def _end_well(self) -> None:
-        """At the exit. The lead may yet be lost in what this script has left to it."""
+        """At the exit. The driver may yet be lost in what this script has left to it."""
         try:
             with paused():
                 # The script may have removed the state folder by now.
                 with suppress(OSError):
                     self._end_stretch()
-                if _SCRIPT.has_left_work_to_another:
+                if _SCRIPT.has_asked and _SCRIPT.leads is False:
                     self._end(waits=True)
         except (JobFailed, OSError, SystemExit, KeyboardInterrupt):
             # Python would drop it, and exit with 0.
@@ -358,22 +361,12 @@ class Lead:
             return
         if role["leads"] and _SCRIPT.leads is False:
             warn(f"the first host is lost, so {self._place.name} takes its place")
-            _SCRIPT.leads = _SCRIPT.has_taken_over = True
-            for job in _SCRIPT.jobs if WATCHER.is_watching else ():
-                job._set_out(replays=_SCRIPT.has_left_work_to_another)
-        _SCRIPT.leads = role["leads"]
-        if role["leads"] and _SCRIPT.has_left_work_to_another:
-            warn("this host's script starts again, to do what it had left to the first host")
             _SCRIPT.has_taken_over = True
-            replay({}, prints_again=True)
-            raise JobFailed(
-                "the first host is lost, and this script cannot start again by itself to do that "
-                "host's work: run it again. Its steps are saved"
-            )
+        _SCRIPT.leads = role["leads"]
 
 
 def _imports() -> dict[str, list[str]]:
-    """As `Imports` in firsts.rs."""
+    """As `Imports` in first_versions.rs."""
     folders = [it for it in (*sys.path, *sys.path_importer_cache) if isinstance(it, str)]
     imports = {
         "sources": list(read_sources().values()),
@@ -399,7 +392,6 @@ def _end_jobs() -> None:
         and _SCRIPT.jobs[-1]._left_with == "end"
     ):
         with suppress(JobFailed, OSError), paused():
-            ask("expect", intent="break")
             _SCRIPT.jobs[-1]._spare_follower(error)
     for job in _SCRIPT.jobs:
         if job._caller[0] == os.getpid():
@@ -408,7 +400,7 @@ def _end_jobs() -> None:
                 if job is _SCRIPT.jobs[-1].outermost() and _is_exit_told():
                     continue
             with suppress(JobFailed, OSError):
-                job._end(waits=False, reached=_reached_by(error) if error else job._left_with)
+                job._end(waits=False, reached=job._reached_by(error) if error else job._left_with)
 
 
 def _is_exit_told() -> bool:
@@ -424,32 +416,20 @@ def _unless_failed(reached: Any) -> Any:
     return reached
 
 
-def _reached_by(error: BaseException | None) -> _Reached:
-    """What the lead tells the others as it leaves. None if another may do better in its place."""
-    if isinstance(error, SystemExit):
-        # A handler of a signal exits with 128 and its number, and may have removed itself first.
-        signals = [it for it in _STOP_SIGNALS if error.code == 128 + it]
-        is_handled = any(map(_stops.is_handled_by_script, signals))
-        if error.code == _exits.STOPPED or is_handled or signals and not _SCRIPT.has_taken_over:
-            return None
-        return {"exit": _exits.status_of(error)} if error.code else "end"
-    if error is None:
-        return "end"
-    # What has ended two leads in a row would end all.
-    may_be_the_hosts = isinstance(error, (OSError, MemoryError, JobFailed))
-    if not isinstance(error, Exception) or may_be_the_hosts and not _SCRIPT.has_taken_over:
-        return None
-    return {"failure": f"{type(error).__name__}: {error}".encode(errors="replace").decode()}
+def changed_path() -> str | None:
+    """The first shared path that this script has changed."""
+    paths = (ask_of(job.number, "first_change") for job in _SCRIPT.jobs)
+    return next(filter(None, paths), None)
 
 
-def replay(variables: dict[str, str | None], *, prints_again: bool) -> None:
+def replay(variables: dict[str, str | None]) -> None:
     """Starts the script again, to come back by the saved steps. Returns only if it cannot."""
-    if _restart.is_possible():
+    if _restart.is_possible() and not changed_path():
         jobs = [(it.number, it._run, it._series and it._series.keep()) for it in _SCRIPT.jobs]
-        ask("restart", takes_over=prints_again)
+        ask("restart")
         _restore_stdout()
         sys.stdout.flush()
-        if not prints_again and not os.isatty(1):
+        if not os.isatty(1):
             _silence_stdout()
         role = {"leads": _SCRIPT.leads, "has_taken_over": _SCRIPT.has_taken_over}
         _restart.start_again(variables, jobs=jobs, stdout=_SCRIPT.stdout, **role)

@@ -108,7 +108,7 @@ class LeftOpen:
         # Compiled code may have opened the same file again. Python's own descriptors close on `exec`.
         may_be_pythons = descriptor <= 2 or not os.get_inheritable(descriptor)
         is_pythons = may_be_pythons and os.path.basename(path) in self._opened_by_python
-        if is_scratch(path) or not status.st_nlink or is_pythons:
+        if _is_scratch(path) or not status.st_nlink or is_pythons:
             return False
         with suppress(OSError):
             if path.endswith(("-wal", "-shm")) or os.pread(descriptor, 6, 0) == b"SQLite":
@@ -126,7 +126,7 @@ class LeftOpen:
             descriptors = descriptors - found
 
 
-def is_scratch(path: str) -> bool:
+def _is_scratch(path: str) -> bool:
     return path.startswith(_TEMPORARY) and not path.startswith(os.getcwd() + "/")
 
 

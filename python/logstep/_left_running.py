@@ -1,7 +1,7 @@
 """Threads and programs that a worker's call starts, and does not wait for.
 
 A worker is killed with all of them at the end of its step. So a call counts only once they have
-ended or stand idle, as a pool or a server does. If they go on working for long, the call fails.
+ended. If that takes long, it fails. Only pools without work, and daemons, may stay for later calls.
 """
 
 from __future__ import annotations
@@ -15,23 +15,22 @@ import time
 import traceback
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 from ._errors import JobFailed, warn
-from ._left_open import is_scratch
 
 _WAIT_SECONDS = 10.0
 _POLL_SECONDS = 0.01
-# In `/proc/PID/stat`: running, waiting for storage, and waiting for the tracer.
-_BUSY = b"R", b"D", b"t"
 # Linux no longer enforces this limit. Set to a worker's id, it marks all its descendants, even
 # orphans in sessions of their own. To adopt those would show them to a function's `os.wait()`.
 _RLIMIT_LOCKS = 10
-
-
-class _Written(NamedTuple):
-    path: str
-    closes_on_exec: bool
+# The helpers that pools start once: each one's module, its variable, and the attribute with its id.
+_HELPERS = [
+    ("multiprocessing.resource_tracker", "_resource_tracker", "_pid"),
+    ("multiprocessing.forkserver", "_forkserver", "_forkserver_pid"),
+    ("joblib.externals.loky.backend.resource_tracker", "_resource_tracker", "_pid"),
+    ("loky.backend.resource_tracker", "_resource_tracker", "_pid"),
+]
 
 
 class LeftRunning:
@@ -70,24 +69,22 @@ class LeftRunning:
                 self._has_warned = True
                 warn(
                     "a function has returned, but its task waits for work that it has left in an "
-                    "executor. To give work up, run it in a daemon thread or a multiprocessing.Pool"
+                    "executor. To give work up, run it in a daemon thread, or terminate a Pool"
                 )
             time.sleep(_POLL_SECONDS)
 
     def _unfinished_program(self) -> str | None:
-        """It looks only if the worker's children have changed since all last stood idle."""
+        """It looks only if the worker's children have changed since none was left."""
         if (children := _children_so_far()) == self._children:
             return None
         processes = self._descendants()
-        workers_own = _files_written_by(os.getpid()) if processes else {}
-        for process in processes:
-            if file := _unfinished_file(process, workers_own):
-                return f"a program that still writes {file} (if that is a log, append to it)"
-            if _is_busy(process):
-                return "a program that is still at work"
+        staying = _may_stay() if processes else set()
+        for process in (it for it in processes if it not in staying):
+            if command := _command_of(process):
+                return f"`{command:.100}`, which is still running"
         # One may have handed its work to a new one meanwhile.
         if processes and processes != self._descendants():
-            return "a program that is still at work"
+            return "a program that is still running"
         self._children = children
         return None
 
@@ -118,6 +115,34 @@ def _unfinished_thread() -> str | None:
     for thread in _awaited_threads():
         if _is_busy_pool(thread) is not False:
             return f"the thread {thread.name}, which is no daemon (if it is to stay, make it one)"
+    for thread in threading.enumerate():
+        # A `multiprocessing.Pool` gives this thread its table of unfinished work.
+        if getattr(getattr(thread, "_target", None), "__name__", "") == "_handle_results":
+            if any(isinstance(it, dict) and it for it in getattr(thread, "_args", ())):
+                return "work in a multiprocessing.Pool"
+    return None
+
+
+def _may_stay() -> set[int]:
+    """Pools' processes and helpers, and the daemons of `multiprocessing`, with all below them."""
+    staying = [it.pid for it in _multiprocessings_children() if it.daemon]
+    for thread in _awaited_threads():
+        staying += list(getattr(thread, "processes", None) or ())
+    helpers = (getattr(getattr(sys.modules.get(a), b, None), c, None) for a, b, c in _HELPERS)
+    return {*_with_descendants(staying), *filter(None, helpers)}
+
+
+def _multiprocessings_children() -> list[Any]:
+    return list(getattr(sys.modules.get("multiprocessing.process"), "_children", ()))
+
+
+def _command_of(process: int) -> str | None:
+    """None once it has ended. In the middle of an `exec`, it has only a name."""
+    with suppress(OSError):
+        name, _, about = Path(f"/proc/{process}/stat").read_bytes().rpartition(b") ")
+        if not about.startswith((b"Z", b"X")) or len(_names_in(f"/proc/{process}/task")) > 1:
+            words = Path(f"/proc/{process}/cmdline").read_bytes() or name.partition(b"(")[2]
+            return words.replace(b"\0", b" ").decode(errors="replace").strip() or "?"
     return None
 
 
@@ -148,18 +173,8 @@ def _children_so_far() -> tuple[list[int], resource.struct_rusage]:
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         children = _children_of(os.getpid())
         # Those of `multiprocessing` may be a fork server's.
-        started = getattr(sys.modules.get("multiprocessing.process"), "_children", ())
-        children += sorted(it.pid for it in list(started))
+        children += sorted(it.pid for it in _multiprocessings_children())
     return children, resource.getrusage(resource.RUSAGE_CHILDREN)
-
-
-def _is_busy(process: int) -> bool:
-    for thread in _names_in(f"/proc/{process}/task"):
-        with suppress(OSError, IndexError):
-            about = Path(f"/proc/{process}/task/{thread}/stat").read_bytes()
-            if about.rpartition(b")")[2].split()[0] in _BUSY:
-                return True
-    return False
 
 
 def _with_descendants(processes: list[int]) -> list[int]:
@@ -175,33 +190,6 @@ def _children_of(process: int) -> list[int]:
             listed = Path(f"/proc/{process}/task/{thread}/children").read_text()
             children += map(int, listed.split())
     return children
-
-
-def _unfinished_file(process: int, workers_own: dict[str, _Written]) -> str | None:
-    """Apart from logs, and the worker's files that it has merely inherited."""
-    files = _files_written_by(process)
-    logs = {it.path for it in files.values() if it.path.endswith(".log") or it == files.get("2")}
-    for path, closes_on_exec in files.values():
-        # If `exec` would have closed the worker's and has not closed this, it was handed over.
-        copies = (it for it in workers_own.values() if it.path == path)
-        is_inherited = any(closes_on_exec or not it.closes_on_exec for it in copies)
-        if not (is_inherited or path in logs or is_scratch(path)):
-            return path
-    return None
-
-
-def _files_written_by(process: int) -> dict[str, _Written]:
-    """By descriptor. Apart from those that it appends to or updates, as an idle server does."""
-    files = {}
-    for descriptor in _names_in(f"/proc/{process}/fdinfo"):
-        with suppress(OSError, IndexError):
-            about = Path(f"/proc/{process}/fdinfo/{descriptor}").read_text()
-            flags = int(about.partition("flags:")[2].split()[0], 8)
-            if flags & (os.O_ACCMODE | os.O_APPEND) == os.O_WRONLY:
-                path = os.readlink(f"/proc/{process}/fd/{descriptor}")
-                if path.startswith("/") and not path.endswith(" (deleted)"):
-                    files[descriptor] = _Written(path, bool(flags & os.O_CLOEXEC))
-    return files
 
 
 def _names_in(folder: str) -> list[str]:

@@ -16,7 +16,7 @@ from typing import Callable, Iterator
 
 from . import _engine
 from ._errors import JobFailed, warn
-from ._result import LIST, Result, read_list
+from ._result import FILES, LIST, Result, read_list
 from ._runs import Runs
 from ._storage import (
     exists,
@@ -135,6 +135,7 @@ class Output:
             return None
         output = os.path.realpath(self._path)
 
+        @lru_cache(maxsize=_PATHS_KEPT)
         def is_output(path: str) -> bool:
             """Another mount of it has another path, and may have another device."""
             if path == output:
@@ -150,7 +151,7 @@ class Output:
                 return
             # Not by the file itself: a hard link elsewhere outlives the output.
             real = os.path.realpath(path)
-            if is_output(real) or is_output(os.path.dirname(real)):
+            if any(is_output(str(it)) for it in (real, *Path(real).parents)):
                 raise JobFailed(
                     f"overwrite=True would delete the input {path} with the old output "
                     f"{self._path}: copy it elsewhere first, or choose another output. If it is "
@@ -194,6 +195,11 @@ class Output:
         files = [*last._sizes, LIST]
         try:
             draft.mkdir()
+            if missing := last._incomplete_file():
+                raise last._damage(f"{missing} is missing or of the wrong size")
+            folders = {it for name in files for it in Path(name).parents} - {Path()}
+            for folder in sorted(folders):
+                (draft / folder).mkdir()
             for name in files:
                 # With links, whatever wrote in the one folder would change the other.
                 shutil.copyfile(Path(last._folder, name), draft / name)
@@ -205,7 +211,8 @@ class Output:
             except JobFailed as error:
                 raise last._damage(f"{error}\n{last._folder} has been damaged") from None
             self._inherit_access(draft)
-            sync(draft)
+            for folder in (*folders, Path()):
+                sync(draft / folder)
             if self._overwrites:
                 # If all were killed after the rename, all of the next launch would seem late.
                 self._runs.note_leaving(run, place)
@@ -288,7 +295,7 @@ class Output:
         """Deletes the files that an old output's own list names, and names what else is there."""
         for name in self._own_graves():
             grave = self._graves / name
-            held = set(names_in(grave)) - {LIST}
+            held = _names_below(grave) - {LIST}
             if held and name.startswith(_digest(listed := _list_of(grave))):
                 own = held & {*read_list(listed), _TIMESTAMP}
                 _engine.remove(grave, sorted(own))
@@ -296,7 +303,7 @@ class Output:
                     warn(f"{grave / extra} is kept, since the job did not write it")
 
     def _check_has_only_its_own(self) -> None:
-        extra = set(names_in(self._path)) - {*read_list(self._found), LIST, _TIMESTAMP}
+        extra = _names_below(self._path) - {*read_list(self._found), LIST, _TIMESTAMP}
         if extra and self._list() == self._found:
             raise JobFailed(
                 f"overwrite=True would replace {self._path}, but the job did not write "
@@ -324,9 +331,21 @@ def _remove_draft(holder: Path) -> None:
             with suppress(FileNotFoundError):
                 os.rename(holder / "draft", unwanted)
             if exists(unwanted):
-                _engine.remove(unwanted, names_in(unwanted))
-                unwanted.rmdir()
+                _engine.remove(unwanted, _names_below(unwanted))
+                for below, _, _ in os.walk(unwanted, topdown=False):
+                    os.rmdir(below)
             holder.rmdir()
+
+
+def _names_below(folder: Path) -> set[str]:
+    """Its entries, with all but the folders within its `files` in the place of that."""
+    names, unread = set(), [(it, it == FILES) for it in names_in(folder)]
+    for name, may_hold_files in unread:
+        if may_hold_files and not (folder / name).is_symlink() and (folder / name).is_dir():
+            unread += [(f"{name}/{it}", True) for it in names_in(folder / name)]
+        else:
+            names.add(name)
+    return names
 
 
 def _list_of(folder: Path) -> bytes:

@@ -5,7 +5,9 @@ That is done for three reasons:
 - by `import logstep`, if the script has only imported so far. It is then watched from its start,
   and has the same hashes in every process (see `_salt`);
 - at its first step, if the job began in another environment (see `_frozen`);
-- when it takes the place of a lost lead (see `_lead`).
+- if it has caught the failure of a step that other hosts have then finished (see `_job`).
+
+A script that has changed a shared file is not started again.
 """
 
 from __future__ import annotations

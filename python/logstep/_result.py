@@ -2,7 +2,8 @@
 
 The folder's parts, laid end to end, are a row of records. Each is a length and a CRC-32, of four
 bytes each, and the pickled list of one key's pairs. `index.json` says where the next step's
-tasks start, and what the CRCs of each one's records add up to.
+tasks start, and what the CRCs of each one's records add up to. The tasks' own files lie in
+the folder `files`.
 """
 
 from __future__ import annotations
@@ -22,9 +23,20 @@ from typing import Any, Iterable, Iterator
 from . import _engine
 from ._errors import JobFailed, reporting_storage
 from ._keys import Key
-from ._storage import OwnFolder, digest, exists, forget, is_recorded, recall, refresh_name, remember
+from ._storage import (
+    OwnFolder,
+    digest,
+    exists,
+    forget,
+    is_recorded,
+    is_trouble,
+    recall,
+    refresh_name,
+    remember,
+)
 
 LIST = "checksums.tsv"
+FILES = "files"
 # A setting that has the engine do a damaged step again. It is no part of what the step is.
 REPAIR = "the repair"
 _HEAD = struct.Struct("<II")
@@ -56,6 +68,9 @@ class Result:
         # In a step of logstep 0.1.0, the digest of the files that its tasks named.
         self._inputs: str | None = index.get("inputs")
         self._content: str = index["content"]
+        if self._file_names():
+            rows = self._list.split(b"\n")
+            self._content += "-" + digest(sorted(it for it in rows if b"\tfiles/" in it))
         # The user's own classes, of which its values may be.
         self._classes = list(classes)
         self._part_starts: list[int] = [0, *accumulate(part_bytes)]
@@ -71,8 +86,19 @@ class Result:
             with suppress(OSError):
                 os.mkdir(f"{self._folder}.read")
 
+    @property
+    def files(self) -> Path:
+        """The folder with all that the step's functions have left in `logstep.out()`, if anything.
+
+        The script and later steps may read these files, but must not change them.
+        """
+        return Path(self._folder, FILES)
+
     def __repr__(self) -> str:
         return f"logstep.read({self._folder!r})"
+
+    def _file_names(self) -> list[str]:
+        return [it for it in self._sizes if it.startswith(f"{FILES}/")]
 
     def _read(self, name: str) -> bytes:
         with open(os.path.join(self._folder, name), "rb") as file:
@@ -121,6 +147,18 @@ class Result:
         with suppress(JobFailed):
             for task in range(self._task_count()):
                 self._records(task)
+
+    def _look_for_damaged_files(self, *, reads_them: bool) -> None:
+        """Leaves a sign of any. Whoever reads one checks nothing."""
+        if self._file_names() and self._incomplete_file():
+            self._damage("")
+        elif self._file_names() and reads_them:
+            try:
+                _engine.verify(Path(self._folder))
+            except JobFailed as error:
+                if is_trouble(error):
+                    raise
+                self._damage("")
 
     def _confirm_damage(self) -> bool:
         """Of which there is a sign. Whoever left that may have read wrongly."""
@@ -202,9 +240,10 @@ def _crc64(data: bytes) -> int:
 
 def read_list(checksums: bytes) -> dict[str, int]:
     """The size of each file that a `checksums.tsv` names."""
-    rows = [line.split("\t") for line in checksums.decode().splitlines() if line[:1] != "#"]
-    if any("/" in name or name in ("", ".", "..") for _, _, name in rows):
-        raise ValueError(f"its {LIST} is not that of a step's result")
+    rows = [it.split("\t", 2) for it in checksums.decode().split("\n") if it[:1] not in ("", "#")]
+    for parts in (name.split("/") for _, _, name in rows):
+        if len(parts) > 1 and parts[0] != FILES or {"", ".", ".."} & {*parts}:
+            raise ValueError(f"its {LIST} is not that of a step's result")
     return {name: int(size) for _, size, name in rows}
 
 

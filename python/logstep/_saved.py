@@ -1,7 +1,8 @@
 """Whether a step's saved result holds, is to be repaired, or is to be made again.
 
-The lead judges that, since only it knows that the shared files are those of this step's round. The
-others take its word, unless that would discard work.
+The lead judges that, since only it knows that the shared files are those of this step's round. A
+saved step holds only if all that it has used is the same at that moment. The others take the lead's
+word, unless that would discard work.
 """
 
 from __future__ import annotations
@@ -15,13 +16,13 @@ from typing import Any, NamedTuple
 
 from . import _engine
 from ._errors import JobFailed, warn
-from ._files import FILES, Files, Findings
-from ._identity import RUN, Identity
+from ._files import FILES
+from ._identity import Identity
 from ._result import LIST, Result
-from ._script_inputs import IF_ITS_OWN, Role, ScriptInputs
+from ._script_inputs import IF_ITS_OWN, ScriptInputs
 from ._storage import OwnFolder, digest, exists, is_recorded, recall, refresh_name, revise, wait_for
 from ._superseded import Superseded
-from ._watcher import WATCHER, Seen, ask
+from ._watcher import WATCHER, Seen, ask, ask_of
 
 # For a client to forget what it has cached.
 CACHE_SECONDS = 4
@@ -44,14 +45,10 @@ class Verdict(NamedTuple):
     # starts with the content that the step must have.
     repair: str | None
     is_damaged: bool
-    # Whether a repaired step's tasks change files.
-    has_written: bool
     # The versions of the files that the script has written for the step.
     written: list[Any]
     # The name of the record of what the script has read for it.
     inputs_record: str
-    # Whether the lead has found nothing to do. A late host may find it saved in any case.
-    was_saved: bool
 
 
 def has_work(folder: str) -> bool:
@@ -70,19 +67,23 @@ def refuse_if_unheard(state: str) -> None:
 
 
 class SavedStep:
-    """The step of a `number`, which the script now asks for with an `identity`."""
+    """The step of a `number`, which the script now asks for with an `identity`.
+
+    The watcher knows its `job` by that number. Its tasks' inputs lie in `places`.
+    """
 
     def __init__(
         self,
         folder: str,
         number: int,
         identity: Identity,
-        files: Files,
+        job: int,
+        places: list[str],
         state: OwnFolder,
         overwrites: bool,
     ) -> None:
         self.folder, self.number = folder, number
-        self.identity, self._files = identity, files
+        self.identity, self._job, self.places = identity, job, places
         self._state, self._overwrites = state, overwrites
         self._digest = digest(sorted(identity.settings.items()))
         self._inputs_record = identity.script_files.name
@@ -102,49 +103,41 @@ class SavedStep:
 
     def changed_script_inputs(self, script: ScriptInputs, seen: list[Seen]) -> dict[str, str]:
         """In the lead, as settings. It leaves a record of its own inputs for the other hosts."""
-        rewrites = self.identity.script_files.parent.with_name("rewrites")
-        if changes := self._compare_script(script, seen, Role.LEAD, rewrites):
+        if changes := self._compare_script(script, seen, leads=True):
             self._inputs_record += f"-{digest(sorted(changes.items()))}"
-            self._compare_script(script, seen, Role.LEAD)
+            self._compare_script(script, seen, leads=True)
         return changes
 
-    def check_script_inputs(
-        self, script: ScriptInputs, seen: list[Seen], verdict: Verdict, role: Role
-    ) -> None:
+    def inputs_unlike_the_leads(
+        self, script: ScriptInputs, seen: list[Seen], verdict: Verdict
+    ) -> list[str]:
         """In another script, which may have started before or after an edit."""
         self._inputs_record = verdict.inputs_record
-        if changes := self._compare_script(script, seen, role):
-            names = ", ".join(it.partition(": ")[2] for it in changes)
-            raise JobFailed(
-                f"this script and the first host's have seen different versions of {names}: run "
-                "it again, or name in host_path= what may differ"
-            )
+        return [it.partition(": ")[2] for it in self._compare_script(script, seen, leads=False)]
 
     def _compare_script(
-        self, script: ScriptInputs, seen: list[Seen], role: Role, rewrites: Path | None = None
+        self, script: ScriptInputs, seen: list[Seen], leads: bool
     ) -> dict[str, str]:
-        # Another job's output counts by its pairs.
-        outputs = set(self.identity.outputs)
-        seen = [it for it in seen if outputs.isdisjoint([it.path, os.path.dirname(it.path)])]
+        # Another job's output counts by its pairs and its files.
+        outputs = tuple(os.path.join(it, "") for it in self.identity.outputs)
+        seen = [it for it in seen if not f"{it.path}/".startswith(outputs)]
         record = self.identity.script_files.with_name(self._inputs_record)
-        return script.changed_inputs(record, seen, self._files, self.number, role, rewrites)
+        return script.changed_inputs(record, seen, leads, self._not_written)
 
-    def undone_work(self) -> dict[str, str]:
-        """As a setting, how often the script has removed or emptied what tasks had written."""
-        record = self.identity.script_files.with_suffix(".undone")
-        refresh_name(record)
-        times, path = recall(record) if is_recorded(record) else (0, "")
-        if (undone := self._files.undone(self.number)) and self.has_work():
-            times, path = times + 1, undone
-            # The next launch may find nothing left to remove.
-            revise(record, [times, path])
-        name = f"map: {path} (tasks wrote it, and the script then removed or emptied it)"
-        return {name: str(times)} if times else {}
+    def _not_written(self, paths: list[str]) -> list[str]:
+        names = {os.path.abspath(it): it for it in paths}
+        others = ask_of(self._job, "not_written", paths=list(names)) if names else []
+        return [names[it] for it in others]
 
-    def earlier_release_changes(self) -> list[tuple[str, str]]:
+    def earlier_release_changes(self) -> dict[str, str]:
+        """As settings. Up to d638dbd3, a step was also told how often the script had cleared it."""
         changed = dict(self.identity.earlier_release_changes())
-        paths = self._files.without_own_changes(self.number, list(changed)) if changed else []
-        return [(path, changed[path]) for path in paths]
+        settings = {f"map: {path}": changed[path] for path in self._not_written(list(changed))}
+        if is_recorded(record := self.identity.script_files.with_suffix(".undone")):
+            times, path = recall(record)
+            name = f"map: {path} (tasks wrote it, and the script then removed or emptied it)"
+            settings[name] = str(times)
+        return settings
 
     def vouched_for(self, settings: dict[str, str], names: set[str]) -> dict[str, str]:
         """The settings that saved work has for the files and variables that the user names.
@@ -163,37 +156,28 @@ class SavedStep:
     def judge(self, settings: dict[str, str], *, has_others: bool) -> Verdict:
         """In the lead, which has found these further `settings`."""
         self.is_judged_here = True
-        findings, repair, is_damaged = Findings([], [], False), None, False
+        changed: list[str] = []
+        repair, is_damaged = None, False
         if saved := self._result():
             settings.update({it: saved._settings[it] for it in {FILES} & saved._settings.keys()})
             self.identity.settings.update(settings)
             if not self.identity.changes_from(saved, but_for_sets=True):
-                findings = self._compare(CACHE_SECONDS * has_others)
-            if findings.changed:
+                changed = self._changed_files(CACHE_SECONDS * has_others)
+            if changed:
                 settings[FILES] = digest(saved._list)
             elif not self.identity.changes_from(saved):
-                repair, is_damaged = self._repair_of(saved, findings)
-            is_same_run = saved._settings.get(RUN) == self.identity.settings[RUN]
-            is_changed = findings.changed or self.identity.changes_from(saved)
-            if self._overwrites and is_changed:
+                repair, is_damaged = self._repair_of(saved)
+            if self._overwrites and (changed or self.identity.changes_from(saved)):
                 refuse_if_unheard(os.path.dirname(self.folder))
-                if is_same_run and self.number > 1:
-                    self._refuse_if_moved_on()
                 # Only `undo` needs it.
                 with suppress(OSError):
                     if WATCHER.is_watching and not self._superseded.has(self.number):
-                        self._superseded.keep(self.number, self._files.changed_from(self.number))
-        elif exists(self._following_state()):
-            # So this one has been saved before.
-            findings = self._compare(0)._replace(changed=[])
-            self._refuse_if_rewritten(findings)
+                        self._superseded.keep(self.number)
         name = os.path.basename(os.path.dirname(self.folder)), os.path.basename(self.folder)
         return Verdict(
-            *(os.path.join(*name), self._digest, settings, findings.changed),
-            *(repair, is_damaged, findings.has_written),
+            *(os.path.join(*name), self._digest, settings, changed, repair, is_damaged),
             written=ask("newly_written") if has_others else [],
             inputs_record=self._inputs_record,
-            was_saved=bool(saved and not (is_damaged or is_changed)),
         )
 
     def adopt(self, verdict: Verdict, is_guest: bool) -> Verdict:
@@ -205,7 +189,7 @@ class SavedStep:
             )
         settings, saved = dict(verdict.settings), self._result()
         is_discarded = self._overwrites and saved and settings.get(FILES) == digest(saved._list)
-        if saved and is_discarded and not self._compare(0).changed:
+        if saved and is_discarded and not self._changed_files(0):
             # The lead may have a wrong mount.
             del settings[FILES]
             settings.update({it: saved._settings[it] for it in {FILES} & saved._settings.keys()})
@@ -228,27 +212,14 @@ class SavedStep:
             warn(f"step {self.number} no longer holds, since {changes}")
         return not changes
 
-    def bring_back_if_undone(self, settings: dict[str, str]) -> bool:
+    def bring_back_if_undone(self, settings: dict[str, str]) -> None:
         """In the lead, with the later steps, if this is the command that they were made for."""
-        if not (kept := self._superseded.after_undo(self.number)):
-            return False
-        earlier, wanted = Result(kept), copy(self.identity)
-        files = {it: earlier._settings[it] for it in {FILES} & earlier._settings.keys()}
-        wanted.settings = {**wanted.settings, **settings, **files}
-        if wanted.changes_from(earlier):
-            return False
-        if lost := self._superseded.written_over():
-            cause = f"step {self.number} cannot be brought back, since {lost} has been written over"
-            if not self._overwrites:
-                raise JobFailed(f"{cause}: pass overwrite=True to do the step again")
-            warn(cause)
-            return False
-        ask("expect", intent={"restore": True})
-        try:
-            self._superseded.bring_back(self._files.changed_from(self.number))
-        finally:
-            ask("expect", intent={"restore": False})
-        return True
+        if kept := self._superseded.after_undo(self.number):
+            earlier, wanted = Result(kept), copy(self.identity)
+            files = {it: earlier._settings[it] for it in {FILES} & earlier._settings.keys()}
+            wanted.settings = {**wanted.settings, **settings, **files}
+            if not wanted.changes_from(earlier):
+                self._superseded.bring_back()
 
     def _result(self) -> Result | None:
         try:
@@ -256,46 +227,27 @@ class SavedStep:
         except (FileNotFoundError, ValueError):
             return None
 
-    def _compare(self, seconds: float) -> Findings:
-        """For some seconds, another host's script may be writing a file above its `with` block."""
-        found: list[Findings] = []
+    def _changed_files(self, seconds: float) -> list[str]:
+        """The first few. For some seconds, another script may be writing one above its block."""
+        found: list[str] = []
 
         def stands() -> bool:
-            found.append(self._files.compare(self.number))
-            return not found[-1].changed
+            fields = {"step": self.number, "working": os.getcwd(), "places": self.places}
+            found[:] = ask_of(self._job, "compare", **fields)
+            return not found
 
         wait_for(stands, seconds) if seconds else stands()
-        return found[-1]
+        return found
 
-    def _repair_of(self, saved: Result, findings: Findings) -> tuple[str | None, bool]:
+    def _repair_of(self, saved: Result) -> tuple[str | None, bool]:
         """The engine does a damaged step again, once two hosts ask for that."""
-        is_last = not exists(self._following_state()[: -len(".state")])
+        is_last = not exists(Path(self.folder).with_name(f"step-{self.number + 1}"))
         is_due = is_last and not exists(Path(self.folder).with_name("published") / LIST)
         is_small = sum(saved._sizes.values()) <= _CHECKED_BYTES
-        if not findings.rewritten and (saved._has_been_read() or is_due and is_small):
+        if saved._has_been_read() or is_due and is_small:
             saved._look_for_damage()
+        saved._look_for_damaged_files(reads_them=is_small)
         if not (saved._confirm_damage() or self._overwrites and saved._incomplete_file()):
             return saved._repair, False
-        self._refuse_if_rewritten(findings)
         warn(f"{self.folder} is damaged, so that step is done again")
         return f"{saved._content} {digest([saved._list, saved._repair])}", True
-
-    def _refuse_if_rewritten(self, findings: Findings) -> None:
-        if findings.rewritten:
-            raise JobFailed(
-                f"{self.folder} is damaged, and is not done again, since a later step has "
-                f"rewritten {findings.rewritten[0]}. Put such files back as they were, remove the "
-                f"folders of this and all later steps from {os.path.dirname(self.folder)}, and run "
-                "the script again"
-            )
-
-    def _refuse_if_moved_on(self) -> None:
-        if path := self._files.moved_on(self.number) or self._compare(0).rewritten_input:
-            raise JobFailed(
-                f"step {self.number} has changed, but is not done again, since the job has gone on "
-                f"to change {path}. Undo the edit, or remove {os.path.dirname(self.folder)} to "
-                "begin again"
-            )
-
-    def _following_state(self) -> str:
-        return os.path.join(os.path.dirname(self.folder), f"step-{self.number + 1}.state")

@@ -13,16 +13,14 @@ import secrets
 import sys
 from collections import Counter, defaultdict
 from contextlib import suppress
-from enum import Enum, auto
 from itertools import count, zip_longest
 from pathlib import Path
-from typing import Any, Dict, Iterable, Tuple
+from typing import Any, Callable, Dict, Iterable, Tuple
 
 from . import _descriptors, _restart
 from ._errors import JobFailed, warn
-from ._files import Files
 from ._own_code import read_sources
-from ._storage import digest, is_recorded, keep, recall, refresh_name, revise
+from ._storage import digest, is_recorded, keep, refresh_name
 from ._watcher import WATCHER, Seen, ask, is_a_session, is_interactive
 
 # The user may name these in `assume_unchanged`, and `sys.stdin` too.
@@ -48,14 +46,6 @@ _MADE_FILES_SEARCHED = 16
 _Answers = Dict[str, Dict[str, str]]
 # For each path, a name for people and its new version.
 _Changes = Dict[str, Tuple[str, str]]
-
-
-class Role(Enum):
-    """A guest follows the lead of another launch."""
-
-    LEAD = auto()
-    FOLLOWER = auto()
-    GUEST = auto()
 
 
 class ScriptInputs:
@@ -104,38 +94,25 @@ class ScriptInputs:
         self,
         record: Path,
         seen: list[Seen],
-        files: Files,
-        step: int,
-        role: Role,
-        rewrites: Path | None,
+        leads: bool,
+        not_written: Callable[[list[str]], list[str]],
     ) -> dict[str, str]:
         """As settings, for all that the script has read or `seen` since the step before.
 
-        `rewrites` records what it has left in the files that it both reads and changes.
+        `not_written` leaves out the paths that it has changed in any launch. It may find those.
         """
         answers = self._answers(seen)
-        contents = {
-            path: self._version(path, version)
-            for path, version in answers["content"].items()
-            # Above the `with` block, every host's script may be rewriting it.
-            if role is Role.LEAD or path not in answers["left"]
-        }
+        contents = {path: self._version(path, it) for path, it in answers["content"].items()}
         changed, entries = {}, Path(f"{record}.entries")
         refresh_name(record)
         # Only the lead makes records.
-        if role is Role.LEAD or is_recorded(entries):
-            changed.update(_changed_entries(entries, answers))
-        if role is Role.LEAD:
-            edited = self._edited_since_made(Path(f"{record}.own"), contents, answers)
-            # Nothing shows any longer whether this launch has found those as the job had left them.
-            if rewritten := sorted(edited.keys() & answers["left"].keys()):
-                for path in {*rewritten} - {*files.untouched(step, rewritten)}:
-                    del edited[path]
-            changed.update(edited)
-        if role is Role.LEAD or is_recorded(record):
+        if leads or is_recorded(entries):
+            found = _changed_entries(entries, answers)
+            changed.update({path: found[path] for path in not_written(list(found))})
+        if leads:
+            changed.update(self._edited_since_made(Path(f"{record}.own"), contents, answers))
+        if leads or is_recorded(record):
             changed.update(self._changed(record, {**contents, **self._streams()}))
-        if answers["left"] and rewrites:
-            changed = _without_rewrites(changed, rewrites, answers)
         paths = [
             path
             for path, (name, _) in sorted(changed.items())
@@ -143,7 +120,7 @@ class ScriptInputs:
             and not f"{os.path.abspath(path)}/".startswith(self._host_paths)
         ]
         by_name: dict[str, list[list[str]]] = defaultdict(list)
-        for path in files.without_own_changes(step, paths) if paths else []:
+        for path in paths:
             name, version = changed[path]
             is_named = name in by_name or len(by_name) < _FILES_NAMED
             by_name[name if is_named else "other files"].append([path, version])
@@ -153,9 +130,9 @@ class ScriptInputs:
         """Of the files that the first launch has made, and that this one reads as it finds them."""
         # A large one has only its dates, which say nothing of a cache that is copied or made again.
         whole = {path: it for path, it in answers["made"].items() if it and _CHANGE_TIME not in it}
-        made = {path: it for path, it in {**whole, **answers["left"]}.items() if path not in now}
+        made = {path: it for path, it in whole.items() if path not in now}
         # To leave out a file's options takes reading it, and a script may write any number.
-        few = made if len(made) <= _MADE_FILES_SEARCHED else made.keys() & answers["left"].keys()
+        few = made if len(made) <= _MADE_FILES_SEARCHED else {}
         both = [made, {path: self._version(path, made[path]) for path in few}]
         refresh_name(record)
         first, without_options = keep(record, both) if made or is_recorded(record) else both
@@ -269,24 +246,12 @@ def _are_alike(first: list[Any], now: list[Any]) -> bool:
     return not changes - Counter(zip(first[1], now[1]))
 
 
-def _without_rewrites(changed: _Changes, record: Path, answers: _Answers) -> _Changes:
-    """Without the files that the script found as it had once left them, and has changed again."""
-    earlier = {(path, content) for path, content in (recall(record) if is_recorded(record) else ())}
-    found, left = answers["content"], answers["left"]
-    own = {path for path in left if (path, found.get(path)) in earlier}
-    changed = {path: changed[path] for path in changed.keys() - own}
-    # What it has made of an edit is not its own.
-    if new := {pair for pair in left.items() if pair[0] not in changed} - earlier:
-        revise(record, sorted(earlier | new))
-    return changed
-
-
 def _changed_entries(record: Path, answers: _Answers) -> _Changes:
     """What has come, gone or changed its size.
 
     Left out is what either launch had itself changed by now, such as a marker or an earlier output.
     """
-    questions = {"status", "listing", *answers} - {"content", "left", "made"}
+    questions = {"status", "listing", *answers} - {"content", "made"}
     now: dict[str, Any] = {it: answers[it] for it in questions}
     if not any(now.values()):
         return {}

@@ -7,12 +7,11 @@ import os
 import signal
 import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import Any, Callable, Iterator, NoReturn
 
-from ._errors import JobFailed, say
-from ._exits import STOPPED, expect
-from ._watcher import ask
+from ._errors import STOPPED, say
+from ._exits import expect
 
 SIGNALS = signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2, signal.SIGXCPU
 # By signal, the handler that forks are not to inherit.
@@ -28,8 +27,6 @@ _HANG_UP_SECONDS = 10
 
 def stop() -> NoReturn:
     say("logstep: stopped; run the script again to go on\n")
-    with suppress(JobFailed):
-        ask("expect", intent="stop")
     expect(request := SystemExit(STOPPED))
     raise request
 

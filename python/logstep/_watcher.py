@@ -20,9 +20,9 @@ import sysconfig
 import threading
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any, Iterator, NamedTuple
+from typing import Any, Iterator, NamedTuple, NoReturn
 
-from ._errors import JobFailed
+from ._errors import STOPPED, JobFailed, say
 from ._own_code import is_installed_file
 from ._program import program
 
@@ -125,7 +125,10 @@ def paused() -> Iterator[None]:
 
 
 def ask(request: str, **fields: Any) -> Any:
-    """Raises OSError for an error of storage, and JobFailed for any other."""
+    """Raises OSError for an error of storage, and JobFailed for any other.
+
+    It exits if the launch has lost its driver.
+    """
     return _answer_on(send(request, **fields))
 
 
@@ -143,11 +146,21 @@ def answer_in(line: bytes) -> Any:
     if not line:
         raise JobFailed("the process that watches this script has died: run the script again")
     reply = json.loads(line)
+    if reply.get("stops"):
+        stop_without_driver()
     if "error" in reply:
         raise (
             OSError(reply["errno"], reply["error"]) if reply["errno"] else JobFailed(reply["error"])
         )
     return reply["answer"]
+
+
+def stop_without_driver() -> NoReturn:
+    say(
+        "logstep: stopped, since the first host's script was lost, and no other may do its work. "
+        "The steps are saved: run the script again to go on\n"
+    )
+    sys.exit(STOPPED)
 
 
 def send(request: str, **fields: Any) -> socket.socket:

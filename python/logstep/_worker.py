@@ -2,7 +2,8 @@
 
 The worker first sends its process id, in four bytes, and gets one byte once the node watches it.
 The next brings a `Bell`. A frame is two lengths of four bytes, a key, and a value.
-For each call, the node sends a letter and a number in eight bytes:
+For each call, the node sends a letter, a number in eight bytes, and a frame with the paths of
+the folder for its files and of `$TMPDIR`:
 
     m  Map this task.
     r  Reduce the frames that follow, up to an empty one. If the bell rings, stop after a key with
@@ -29,7 +30,7 @@ import traceback
 from functools import partial
 from typing import BinaryIO
 
-from . import _stops
+from . import _stops, _task_files
 from ._bell import Bell
 from ._calls import Failure, Frames, Step
 from ._causes import Causes
@@ -39,7 +40,7 @@ from ._draws import Draws
 from ._errors import JobFailed
 from ._left_open import LeftOpen
 from ._left_running import LeftRunning
-from ._printed import Redirection, Stderr
+from ._printed import Stderr
 from ._trail import Trail
 
 _LENGTHS = struct.Struct("<II")
@@ -70,6 +71,7 @@ def serve(
     draws: Draws,
     causes: Causes,
     state: str,
+    scripts_files: list[str],
     node: socket.socket,
     trail: Trail,
     deaths: dict[int, Death],
@@ -77,7 +79,7 @@ def serve(
     """Answers calls until one fails or the node hangs up."""
     bell = Bell(node)
     faulthandler.enable(2)
-    of_stdout, of_stderr = Redirection(sys.stdout), Redirection(sys.stderr)
+    inherited = _task_files.ScriptsFiles(scripts_files)
     sys.stderr = stderr = Stderr(sys.stderr)
     watch.start()
     if watch.calls_seed:
@@ -90,10 +92,12 @@ def serve(
     problem, leaks, left_open, left_running = b"", _Leaks(), LeftOpen(), LeftRunning()
     while not problem and (request := requests.read(_REQUEST.size)):
         kind, number = _REQUEST.unpack(request)
+        folders = [requests.read(it) for it in _LENGTHS.unpack(requests.read(_LENGTHS.size))]
         raised, flushed = None, time.monotonic()
         try:
             if kind == b"i":
                 raise JobFailed(_account(deaths.get(number), step))
+            _task_files.begin_call(*map(os.fsdecode, folders))
             trail.at("the reading of its input")
             task = number if kind == b"m" else None
             if task is None:
@@ -108,13 +112,13 @@ def serve(
                     flushed = time.monotonic()
             left_running.wait()
             watch.check(partial(draws.look, task))
-            of_stdout.own_up(sys.stdout)
-            # The script passes the engine's messages on to that too.
-            if stderr.is_used:
-                of_stderr.own_up(stderr)
+            inherited.check()
+            _task_files.end_call()
             left_open.flush()
         except (Failure, JobFailed) as error:
-            problem, raised = str(error).encode(errors="replace"), getattr(error, "error", error)
+            hint = inherited.hint if isinstance(error, Failure) else ""
+            problem = f"{error}{hint}".encode(errors="replace")
+            raised = getattr(error, "error", error)
         except Exception as error:
             raised = error
             call = ("reduce of", "a part") if kind == b"r" else ("task", number)
@@ -128,7 +132,7 @@ def serve(
             causes.leave(problem.decode(), raised)
         if tail := stderr.take_tail():
             out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
-        if leaks.are_too_large():
+        if leaks.are_too_large() or _task_files.has_left_temporary_files():
             out.write(_LENGTHS.pack(0, 1) + b"\1")
         if _has_filled(state, raised):
             out.write(_LENGTHS.pack(0, 1) + b"\2")

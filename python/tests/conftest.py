@@ -13,7 +13,7 @@ from textwrap import dedent
 import pytest
 
 # By these files and variables a test steers its script, so they are no inputs of the job's.
-SIGNS = "go ran hold stop failed died dying once paused returned gone signs".split()
+SIGNS = "go ran hold stop failed died dying once paused returned gone pids signs".split()
 SWITCHES = "FAIL PAUSE SCRIPT LD_PRELOAD TRIP_FILE TRIP_SIGN TRIP_AT TRIP_SIGNAL".split()
 FIRST_LINES = (
     "import functools, logstep, os, sys, time\n"
@@ -33,6 +33,23 @@ def pytest_collection_modifyitems(items):
     """Takes the files in turns. Neighbours go to one process, and some files have only slow tests."""
     counts = defaultdict(count)
     items.sort(key=lambda test: next(counts[test.path]))
+
+
+def files_in(folder="."):
+    """The content of all below it, apart from a script, its signs and its jobs' own folders."""
+    paths = {str(it.relative_to(folder)): it for it in Path(folder).rglob("*")}
+    left_out = ("out", "job.py", *SIGNS) if Path(folder, "job.py").exists() else ()
+    return {
+        name: it.is_dir() or it.read_bytes()
+        for name, it in paths.items()
+        if not name.startswith(left_out)
+    }
+
+
+def plain_environment(steps):
+    """In which `import logstep` gives the stand-in of plain Python. Its `steps` leave files in that folder."""
+    plain = str(Path(__file__).with_name("plain"))
+    return {**os.environ, "PYTHONPATH": plain, "PLAIN_STEPS": os.path.abspath(steps)}
 
 
 def warnings_in(said):

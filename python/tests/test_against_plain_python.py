@@ -1,9 +1,12 @@
-"""Generated scripts leave the files that one plain run leaves, or are refused and spoil nothing.
+"""Generated scripts leave what plain Python does, killed at the same point and run again.
+
+Or else they are refused, and leave each file as that second run has it at some moment.
 
 For more of them: `SEEDS=100:400 pytest -n 12 -rP test_against_plain_python.py | grep ^outcome`.
 """
 
 import os
+import pickle
 import random
 import re
 import signal
@@ -15,29 +18,23 @@ from pathlib import Path
 
 import logstep
 import pytest
+from conftest import files_in, plain_environment
+from test_faults import await_true
 
 SEEDS = range(*map(int, os.environ.get("SEEDS", "0:24").split(":")))
 FAULTS = "none", "stop", "kill", "rerun", "lose first", "pause first"
 FIRST_LINES = """
+import logstep
 import glob, os, shutil, subprocess, sys, time
-HOST = os.environ["HOST"]
-if HOST != "plain":
-    import logstep
 import numpy as np
-
-class Plain:
-    is_first_host = True
-    def __enter__(self): pass
-    def __exit__(self, *_): pass
-    def run(self, tasks, map=lambda pair: [pair]):
-        return sorted(pair for task in tasks for pair in map(task))
+HOST = os.environ["HOST"]
 
 def get(path): return open(path).read() if os.path.exists(path) else "none"
-def put(path, text):
-    # A task may run twice, and so writes under another name first.
-    draft = f"../drafts/{os.getpid()}"
-    with open(draft, "w") as file: file.write(text)
-    os.rename(draft, path)
+def put(name, text):
+    with open(logstep.out() / str(name), "a") as file: file.write(text)
+def keep(folder):
+    os.makedirs(folder, exist_ok=True)
+    for it in glob.glob(f"{made.files}/*"): shutil.copyfile(it, f"{folder}/{os.path.basename(it)}")
 def write(path, text, mode="w"):
     with open(path, mode) as file: print(text, file=file)
 def merge(pattern, path, removes):
@@ -46,35 +43,46 @@ def merge(pattern, path, removes):
             print(open(chunk).read(), file=merged, flush=True)
             removes and os.remove(chunk)
             point(f"merging {path}")
-def make_arrays(path):
-    for n in range(3): np.memmap(f"{path}-{n}", "u1", "w+", shape=(3, 4096)).flush()
-def fill(path, n):
-    rows = np.memmap(f"{path}-{n}", "u1", "r+", shape=(3, 4096))
-    rows[n] = n + 1
-    rows.flush()
+def fill(n):
+    rows = np.memmap(logstep.out() / str(n), "u1", "w+", shape=(3, 4096))
+    rows[n] = n + 65
 def point(name): HOST == "0" and halt_at(name)
 def halt_at(name):
     if os.path.exists(f"../signs/{name}"):
         open("../signs/reached", "w").close()
         while os.path.exists(f"../signs/{name}"): time.sleep(0.01)
 
-job = Plain() if HOST == "plain" else logstep.Job(
+job = logstep.Job(
     "../out", hosts=sys.argv[1], host_index=int(HOST), threads=1, save_every="100ms",
-    start_wait="120s", host_path=["../signs", "../drafts"], host_var="HOST",
+    start_wait="120s", host_path="../signs", host_var="HOST",
 )
-seen = []
+seen, made = [], None
+"""
+# In plain Python, this notes each version of each file before anything can change that.
+NOTES_VERSIONS = """
+import atexit, numpy, pathlib, pickle, runpy, sys
+versions, is_looking = set(), False
+def look(event="open", _=None):
+    global is_looking
+    may_change = event in ("open", "os.remove", "os.rename", "os.rmdir", "subprocess.Popen")
+    if may_change and not is_looking:
+        is_looking, paths = True, pathlib.Path().rglob("*")
+        versions.add(tuple((str(it), it.is_dir() or it.read_bytes()) for it in paths))
+        is_looking = False
+atexit.register(lambda: (look(), pathlib.Path("../versions").write_bytes(pickle.dumps(versions))))
+sys.addaudithook(look)
+runpy.run_path("../job.py", run_name="__main__")
 """
 # Each has the step's number, and that of a step which is not later.
 IN_TASKS = [
     "pass",
-    "put(f'd{step}/{{n}}', f'{step} {{n}}')",
-    "put(f'd{step}/{{n}}', get('model'))",
-    "put(f'd{step}/{{n}}', get(f'd{before}/{{n}}') + '+')",
-    "put(f'cells/{{n}}', f'round {step}')",
-    "put(f'cells/{step}-{{n}}', 'new')",
-    "os.system(f'echo {step} >../drafts/$$ && mv ../drafts/$$ d{step}/{{n}}')",
-    "os.system(f'rm -f d{before}/{{n}}')",
-    "fill('rows{step}', n)",
+    "put(n, f'{step} {{n}}')",
+    "put(n, get('model'))",
+    "put(n, (get(made.files / str(n)) if made else '') + '+')",
+    "put(n, get(f'd{before}/{{n}}') + '+')",
+    "put(f'{step}-{{n}}', 'new')",
+    "os.system(f'echo {step} >>$LOGSTEP_OUT/{{n}}')",
+    "fill(n)",
 ]
 IN_SCRIPT = [
     "write('model', pairs)",
@@ -119,9 +127,8 @@ def generate(rng):
             f"    {work}",
             f"    yield n, {step}",
         ]
-        if "fill" in work:
-            lines += [f"{guard}make_arrays('rows{step}')"]
-        lines += [f"pairs = list(job.run(range(3), map=task{step}))"]
+        lines += [f"pairs = list(made := job.run(range(3), map=task{step}))"]
+        lines += [guard + rng.choice(["pass", f"keep('d{step}')", "keep('cells')"])]
         for chore in rng.sample(IN_SCRIPT, rng.randint(0, 2)):
             lines += [guard + chore.format(**numbers)]
             points += [f"merging merged{step}"] * 2 * chore.startswith("merge")
@@ -133,11 +140,6 @@ def generate(rng):
     ending = [guard + rng.choice(IN_SCRIPT).format(**last), "write('result', pairs)"]
     block = ["with job:", *(f"    {it}" for it in lines)]
     return "\n".join([FIRST_LINES, *functions, *block, *ending, ""]), points
-
-
-def files_in(folder):
-    paths = Path(folder).rglob("*")
-    return {str(it.relative_to(folder)): it.is_dir() or it.read_bytes() for it in paths}
 
 
 class Launch:
@@ -205,8 +207,6 @@ def launch():
 
 
 def strike(first, fault, point):
-    """Says whether the job is to be launched again."""
-    is_alone = len(first.scripts) == 1
     if fault == "stop":
         for script in first.scripts:
             script.terminate()
@@ -216,49 +216,58 @@ def strike(first, fault, point):
         first.strike(0, signal.SIGKILL if fault == "lose first" else signal.SIGSTOP)
     point.unlink()
     if fault == "pause first":
-        # It wakes once the others have ended, or under their feet.
-        others, awake = first.scripts[1:], time.monotonic() + 25
-        first.until(lambda: all(it.poll() is not None for it in others) or time.monotonic() > awake)
+        first.until(lambda: all(it.poll() is not None for it in first.scripts[1:]))
         first.strike(0, signal.SIGCONT)
-    return fault in ("stop", "kill") or fault == "lose first" and is_alone
+
+
+def run_plainly(point, times):
+    """With a `point`, the first of these `times` is killed there."""
+    how = {"cwd": "plain", "env": {**plain_environment("steps"), "HOST": "0"}}
+    if point:
+        point.touch()
+        first = subprocess.Popen([sys.executable, "../job.py", ""], **how)
+        await_true(Path("signs/reached").exists)
+        first.kill(), first.wait(), point.unlink()
+    for _ in range(times - bool(point)):
+        last = subprocess.run([sys.executable, "-c", NOTES_VERSIONS, ""], check=False, **how)
+    return last.returncode, [dict(it) for it in pickle.loads(Path("versions").read_bytes())]
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_script_leaves_what_a_plain_run_does_or_is_refused(launch, seed):
+def test_a_script_leaves_what_plain_python_does_or_is_refused(launch, seed):
     rng = random.Random(seed)
     script, points = generate(rng)
     hosts, fault = (1, 3)[seed % 2], FAULTS[seed // 2 % len(FAULTS)]
     Path("job.py").write_text(script)
-    for folder in "plain", "work", "signs", "drafts":
+    for folder in "plain", "work", "signs", "steps":
         os.mkdir(folder)
     Path("plain/input").write_text("given"), Path("work/input").write_text("given")
-    plain = {**os.environ, "HOST": "plain"}
-    subprocess.run([sys.executable, "../job.py"], cwd="plain", env=plain, check=True)
 
-    point, before = Path("signs", rng.choice(points)), None
+    point = Path("signs", rng.choice(points))
     if fault not in ("none", "rerun"):
         point.touch()
     last = launch(hosts)
-    is_struck = last.until(Path("signs/reached").exists)
-    if fault == "rerun" or is_struck and strike(last, fault, point):
-        statuses = last.statuses()
-        assert fault != "rerun" or statuses == [0] * hosts, last.said()
-        last.end()
-        before, last = files_in("work"), launch(hosts)
+    if is_struck := last.until(Path("signs/reached").exists):
+        strike(last, fault, point)
     statuses = set(last.statuses()) - {-signal.SIGKILL}
+    assert statuses <= {0, 75} and (is_struck or statuses == {0}), last.said()
+    if is_run_again := fault == "rerun" or statuses != {0}:
+        last.end()
+        statuses = set((last := launch(hosts)).statuses())
+    point.unlink(missing_ok=True), Path("signs/reached").unlink(missing_ok=True)
+    plain_status, versions = run_plainly(is_struck and is_run_again and point, 1 + is_run_again)
 
-    refusal = re.search(r"the script (uses|has used|would remove)\b", last.said())
+    refusal = re.search("the script takes up|since then its|the job has changed", last.said())
     print(f"outcome on {hosts}, {fault}:", refusal[0] if refusal else "the same files")
     if statuses == {0}:
-        assert files_in("work") == files_in("plain"), last.said()
+        assert plain_status == 0 and files_in("work") == files_in("plain"), last.said()
         assert f"{list(logstep.read('out'))}\n" == Path("plain/result").read_text()
-    else:
-        assert statuses == {1} and refusal and (is_struck or before), last.said()
-        # Before it is refused, it may write an earlier round's version of what it can make again.
-        kept = {name: it for name, it in (before or {}).items() if not is_remade(name)}
-        assert kept.items() <= files_in("work").items(), last.said()
-
-
-def is_remade(name):
-    """From the saved steps' pairs alone."""
-    return name in ("model", "draft", "table", "tool.in")
+        return
+    assert statuses == {1} and is_run_again and (refusal or plain_status), last.said()
+    left = files_in("work")
+    for name in set().union(left, *versions):
+        known, found = [it.get(name) for it in versions], left.get(name)
+        # A program may be refused as it writes.
+        may_be_cut = name.startswith("joined") and found is not None
+        is_begun = may_be_cut and any(it.startswith(found) for it in filter(None, known))
+        assert found in known or is_begun, (name, last.said())

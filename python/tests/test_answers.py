@@ -117,7 +117,7 @@ def test_large_arrays_are_values_and_a_shared_one_is_read_only_and_not_copied():
             range(6), map=scaled, reduce=lambda _, it, __: sum(it), shared={"table": table}
         )
         (_, even), (key, odd) = sums
-    assert type(key) is int and (even == 6 * table).all() and (odd == 9 * table).all()
+    assert type(key) is np.int64 and (even == 6 * table).all() and (odd == 9 * table).all()
 
 
 def test_the_scripts_own_classes_travel(run):

@@ -8,31 +8,6 @@ from pathlib import Path
 import pytest
 from test_faults import await_true
 from test_resumes import Refused
-from test_script_files import Spoilt
-
-PRINTS = """
-    import contextlib
-    with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv) as job:
-        with open("rows", "w") as file, contextlib.redirect_stdout(file):
-            print("head")
-            job.run(range(2), map=lambda n: [(n, print(n))])
-            print("foot")
-        job.run([0], map=lambda n: [(n, open("rows").read())])
-"""
-
-
-def test_a_rerun_does_not_erase_what_saved_tasks_have_printed_to_the_scripts_file(run):
-    run(PRINTS)
-    assert "would remove, empty or make again rows" in run(PRINTS, status=1)
-    assert Path("rows").read_text().split() == ["head", "0", "1", "foot"]
-    run(PRINTS, "--overwrite")
-    assert Path("rows").read_text().split() == ["head", "0", "1", "foot"]
-
-
-@pytest.mark.parametrize("edit", [("print(n)", "n"), ("threads=1", "assume_unchanged='rows'")])
-def test_it_goes_on_if_they_have_printed_nothing_or_only_a_log(run, edit):
-    run(script := PRINTS.replace(*edit).replace('open("rows").read()', "n"))
-    assert "step 2 is reused" in run(script)
 
 
 @pytest.mark.parametrize(
@@ -42,7 +17,7 @@ def test_it_goes_on_if_they_have_printed_nothing_or_only_a_log(run, edit):
         ("open(os.pipe()[1], 'w')", "pass"),
         ("open(os.openpty()[1], 'w')", "pass"),
         ("io.StringIO()", "pass"),
-        ("open('rows', 'w')", "sys.stdout.close(); sys.stdout = io.StringIO()"),
+        ("open('ran', 'w')", "sys.stdout.close(); sys.stdout = io.StringIO()"),
     ],
 )
 def test_tasks_may_print_to_anything(run, stream, then):
@@ -60,62 +35,6 @@ def test_tasks_may_print_to_anything(run, stream, then):
 def status_of(script):
     script.communicate(timeout=120)
     return script.returncode
-
-
-def to_stderr(call):
-    script = PRINTS.replace("_stdout", "_stderr").replace("print(n)", call)
-    return script.replace('open("rows").read()', "n")
-
-
-@pytest.mark.parametrize(
-    "call",
-    [
-        "print('row', file=sys.stderr)",
-        "sys.stderr.writelines([' row '])",
-        "sys.stderr.buffer.write(b' row ')",
-        "__import__('subprocess').call(['echo', 'row'], stdout=sys.stderr)",
-    ],
-)
-def test_nor_does_it_erase_what_they_have_printed_to_stderr(run, call):
-    run(script := to_stderr(call))
-    assert "would remove, empty or make again rows" in run(script, status=1)
-    assert Path("rows").read_text().split().count("row") == 2
-
-
-def test_the_engines_own_messages_there_bar_nothing(run):
-    script = to_stderr("time.sleep(0.5)").replace('"w"', '"w", buffering=1')
-    run(script), run(script)
-    assert "step 1 is reused" in Path("rows").read_text()
-
-
-@pytest.mark.parametrize("stream", ["stdout", "stderr"])
-def test_the_refusal_names_a_way_to_keep_the_work_behind_a_log(run, stream):
-    script = f"""
-        sys.{stream} = open("log", "w")
-        def task(n):
-            print("working", file=sys.{stream}), print(n, file=open("ran", "a"))
-            yield n, n
-        with logstep.Job("out", threads=1) as job:
-            job.run(range(2), map=task)
-            assert os.path.exists("go")
-    """
-    run(script, status=1), Path("go").touch()
-    said = run(script, status=1) + Path("log").read_text()
-    assert "If it is only a log, name it in assume_unchanged=" in said
-    run(script.replace("threads=1", "threads=1, assume_unchanged='log'"))
-    assert Path("ran").read_text().split() == ["0", "1"] and os.path.exists("out")
-
-
-@pytest.mark.xfail(strict=True, raises=Spoilt, reason="it is taken for a log")
-def test_nor_what_they_have_printed_to_a_descriptor_that_the_script_has_replaced(start, run):
-    script = """
-        with logstep.Job("out", threads=1) as job:
-            os.dup2(os.open("rows", os.O_WRONLY | os.O_CREAT | os.O_TRUNC), 1)
-            job.run([0], map=lambda n: [(n, print("row"))])
-    """
-    run(script), status_of(start(script))
-    if "row" not in Path("rows").read_text():
-        raise Spoilt
 
 
 SWEEPS = """
@@ -183,9 +102,7 @@ STAMPS = "save(dict(settings, at=time.time()))"
 
 
 @pytest.mark.parametrize("how", ["in place", "rename"])
-@pytest.mark.parametrize(
-    "then", ["", "save(settings)", "open('digits').read(); save(settings)", STAMPS]
-)
+@pytest.mark.parametrize("then", ["", "save(settings)", "open('digits').read(); save(settings)"])
 def test_so_it_is_if_they_are_not_read_back_or_are_written_back(run, then, how):
     run(script := SETTINGS.format(then=then, later=""), how, status=3)
     for _ in range(2):
@@ -202,10 +119,18 @@ def test_but_an_option_of_the_jobs_may_change_there(run):
     assert "step 1 is reused" in run(script, status=3)
 
 
-def test_and_the_script_may_go_on_to_change_them(run):
-    run(script := SETTINGS.format(then=STAMPS, later=STAMPS), status=3)
-    for _ in range(2):
-        assert "step 1 is reused" in run(script, status=3)
+@pytest.mark.parametrize("how", ["in place", "rename"])
+@pytest.mark.parametrize("later", ["", STAMPS])
+@pytest.mark.parametrize("edits", [False, True])
+def test_if_each_launch_changes_them_it_takes_the_users_word(run, how, later, edits):
+    run(script := SETTINGS.format(then=STAMPS, later=later), how, status=3)
+    if not (later or edits):
+        # This launch finds them as the first has made them.
+        assert "step 1 is reused" in run(script, how, status=3)
+    edits and os.system("""sed -i 's/"digits": 1/"digits": 3/' digits""")
+    assert "digits" in (said := run(script, how, status=1)) and "assume_unchanged" in said
+    vouched = script.replace("**options", "assume_unchanged='digits', **options")
+    assert "step 1 is reused" in run(vouched, how, status=3)
 
 
 def test_a_large_cache_may_be_touched_or_made_again(run):
@@ -238,14 +163,6 @@ def test_such_a_script_needs_no_option(start, run):
     run(LISTS_LAUNCHES), run(LISTS_LAUNCHES, "--help")
     if status_of(start(LISTS_LAUNCHES)):
         raise Refused
-
-
-@pytest.mark.xfail(strict=True, raises=Spoilt, reason="what the job had left has no checksum")
-def test_an_edit_is_noticed_if_they_are_written_both_before_a_step_and_after_it(start, run):
-    run(script := SETTINGS.format(then=STAMPS, later=STAMPS), status=3)
-    os.system("""sed -i 's/"digits": 1/"digits": 3/' digits""")
-    if status_of(start(script)) != 1:
-        raise Spoilt
 
 
 LINKS = """
@@ -283,8 +200,7 @@ def test_an_edit_behind_a_link_that_stays_is_noticed(start, renew, name):
     assert "has read two versions" in script.communicate(timeout=120)[1]
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="its target counts as used and then changed")
-def test_a_script_that_writes_a_makefile_and_runs_make_can_be_run_again(start, run):
+def test_a_script_that_writes_a_makefile_and_runs_make_can_be_run_again(run):
     script = r"""
         with logstep.Job("out", threads=1) as job:
             with open("Makefile", "w") as file: file.write("sim: sim.c\n\tcc -o $@ $<\n")
@@ -292,8 +208,7 @@ def test_a_script_that_writes_a_makefile_and_runs_make_can_be_run_again(start, r
             job.run([0], map=lambda n: [(n, os.system("./sim"))])
     """
     Path("sim.c").write_text("int main() { return 0; }"), run(script)
-    if "the script has used sim" in start(script).communicate(timeout=120)[1]:
-        raise Refused
+    assert "step 1 is reused" in run(script)
 
 
 @pytest.mark.xfail(strict=True, raises=Refused, reason="the script holds the old mount")

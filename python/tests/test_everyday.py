@@ -440,11 +440,13 @@ def test_a_second_attempt_gets_its_task_as_the_script_has_it(run):
     assert run(script).startswith("[(0, 2)]")
 
 
-def test_what_a_function_starts_ends_with_the_step(run):
+def test_a_daemon_that_a_function_starts_ends_with_the_step(run):
     child = run("""
-        import subprocess
+        import multiprocessing
+        def start(_):
+            (daemon := multiprocessing.Process(target=time.sleep, args=[600], daemon=True)).start()
+            yield 0, daemon.pid
         with logstep.Job("out", threads=1) as job:
-            start = lambda _: [(0, subprocess.Popen(["sleep", "600"]).pid)]
             print(dict(job.run([0], map=start))[0])
     """).split()[0]
     deadline = time.monotonic() + 60
@@ -461,7 +463,7 @@ KEEPS_ITS_FILE = """
     def write(n):
         own().write(f"{{n}}\\n")
         return []
-    with logstep.Job("out", threads=2) as job:
+    with logstep.Job("out", threads=2, host_path=".") as job:
         job.run(range(40), map=write)
     print(sorted(int(row) for name in glob.glob("rows-*") for row in {open}(name)) == [*range(40)])
 """
@@ -486,7 +488,7 @@ def test_a_new_file_for_each_task_does_not_have_all_old_objects_searched(run):
             gc.get_objects, gc.get_referrers, sys.log = search, trace, open(f"log{n}", "w")
             sys.log.write("begun")
             return []
-        with logstep.Job("out", threads=1) as job:
+        with logstep.Job("out", threads=1, host_path=".") as job:
             job.run(range(500), map=log)
     """
     said = run(script)
@@ -514,7 +516,7 @@ def test_a_file_that_a_later_call_wraps_anew_is_flushed(run, mode, buffer):
             else:
                 sys.kept = open("rows", "{mode}")
             return []
-        with logstep.Job("out", nodes=1, threads=1) as job:
+        with logstep.Job("out", nodes=1, threads=1, host_path="rows") as job:
             job.run(range(2), map=write)
     """)
     assert Path("rows").read_text() == "row"
@@ -539,8 +541,8 @@ def test_one_that_takes_closing_fails_its_call(run, opener):
 @pytest.mark.parametrize(
     "kept",
     [
-        "logging.FileHandler('log')",
-        "os.open('lock', os.O_CREAT | os.O_RDWR)",
+        "logging.FileHandler('ran')",
+        "os.open('hold', os.O_CREAT | os.O_RDWR)",
         "tempfile.NamedTemporaryFile()",
         "sqlite3.connect('db').execute('select * from t')",
     ],
@@ -575,7 +577,7 @@ TAR = "import tarfile; os.system('seq 4 | split -dl1; tar cf a x0?'); f = tarfil
         (
             "import sqlite3; db = sqlite3.connect('db'); db.execute('create table t(x)')",
             "db.execute('insert into t values (1)') and n",
-            "changes the database in `db`",
+            'host_path="db"',
         ),
         ("rows = numpy.memmap('rows', mode='w+', shape=4)", "rows.fill(n)", "read-only"),
         (

@@ -467,12 +467,12 @@ def test_so_is_one_that_has_lost_a_part(run):
     assert run(script, status=3).startswith("[(0, 7)]")
 
 
-def found_damaged(run, first, later):
+def found_damaged(run, first, status=1):
     """Returns a script whose first step has `AAAA` in its pairs, and has just been found damaged."""
     script = f"""
         with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
             first = job.run({first})
-            job.run([0], map=lambda n: [(0, open({later}, "w").write("new"))])
+            job.run([0], map=lambda n: [(0, (logstep.out() / "0").write_text("new"))])
             if not os.path.exists("go"): sys.exit(3)
             print(list(first))
     """
@@ -482,7 +482,7 @@ def found_damaged(run, first, later):
     Path("go").touch()
     part = Path("out.state/step-1/part-00000")
     part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
-    assert "is damaged" in run(script, status=1)
+    assert "is damaged" in run(script, status=status)
     return script
 
 
@@ -490,54 +490,59 @@ def found_damaged(run, first, later):
     "first",
     [
         "['d/0'], map=lambda path: [('AAAA', open(path).read())]",
-        "[0], map=lambda n: [('AAAA', open('d/%d' % n, 'w').write('one'))]",
+        "[0], map=lambda n: [('AAAA', (logstep.out() / '0').write_text('one'))]",
     ],
 )
-def test_a_damaged_step_is_not_done_again_once_a_later_one_has_rewritten_a_file(run, first):
-    script = found_damaged(run, first, "'d/%d' % n")
-    assert "a later step has rewritten" in run(script, status=1)
-    assert Path("d/0").read_text() == "new"
+def test_a_damaged_step_is_done_again_and_leaves_a_later_ones_file_of_the_same_name(run, first):
+    # A step with files is checked before the script reads it, and so is mended at once.
+    assert "step 2 is reused" in run(found_damaged(run, first, status=int("out()" not in first)))
+    assert Path("out/files/0").read_text() == "new"
+
+
+def test_but_not_once_its_input_has_been_rewritten(run):
+    script = found_damaged(run, "['d/0'], map=lambda path: [('AAAA', open(path).read())]")
+    Path("d/0").write_text("new")
+    assert "its `map` changed (d/0)" in run(script, status=1)
 
 
 def test_a_damaged_step_must_give_the_same_pairs_again(run):
     first = "[0], map=lambda n: [('AAAA', 1 + os.path.exists('go'))]"
-    script = found_damaged(run, first, "'d/new%d' % n")
+    script = found_damaged(run, first)
     assert "has given other pairs" in run(script, status=1)
     run(script, status=1)
     assert "[('BBBB', 2)]" in run(script.replace("AAAA", "BBBB"), "overwrite")
 
 
 @pytest.mark.parametrize("harm", ["truncate -s -1 part-00000", "rm part-00000", "rm index.json"])
-def test_overwrite_does_not_do_a_damaged_step_again_over_a_later_ones_files(run, harm):
+def test_overwrite_does_a_damaged_step_again_from_the_same_input(run, harm):
     script = """
         with logstep.Job("out", threads=1, overwrite=True) as job:
-            job.run(["d0"], map=lambda path: [(0, open(path).read())])
-            job.run([0], map=lambda n: [(0, open("d%d" % n, "w").write("new"))])
+            print(list(job.run(["d0"], map=lambda path: [(0, open(path).read())])))
+            job.run([0], map=lambda n: [(0, (logstep.out() / "d0").write_text("new"))])
             sys.exit(3)
     """
     Path("d0").write_text("old")
     run(script, status=3)
     assert os.system(f"cd out.state/step-1 && {harm}") == 0
-    assert "a later step has rewritten" in run(script, status=1)
+    assert run(script, status=3).startswith("[(0, 'old')]")
+    assert Path("out.state/step-2/files/d0").read_text() == "new"
 
 
 def test_a_repair_that_writes_files_again_does_not_undo_a_later_steps_work(run):
     script = """
-        with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
-            first = job.run([0], map=lambda n: [("AAAA", open("d/%d" % n, "w").write("raw"))])
-            job.run([0], map=lambda n: [(n, os.system("find d -type f | xargs sed -i s/raw/clean/"))])
+        with logstep.Job("out", threads=1) as job:
+            raw = job.run([0], map=lambda n: [("AAAA", (logstep.out() / "0").write_text("raw"))])
+            cleans = lambda n: [(n, os.system(f"sed s/raw/clean/ {raw.files}/0 >$LOGSTEP_OUT/0"))]
+            clean = job.run([0], map=cleans)
             if not os.path.exists("go"): sys.exit(3)
-            print(list(job.run(first, map=lambda _: [(0, open("d/%d" % 0).read())])))
+            print(list(job.run(raw, map=lambda _: [(0, (clean.files / "0").read_text())])))
     """
-    Path("d").mkdir()
     run(script, status=3)
     Path("go").touch()
     part = Path("out.state/step-1/part-00000")
     part.write_bytes(part.read_bytes().replace(b"AAAA", b"AAAE"))
-    assert "is damaged" in run(script, status=1)
-    assert "a later step has rewritten d/0" in run(script, status=1)
-    os.system("rm -r out.state/step-*")
-    assert "[(0, 'clean')]" in run(script)
+    assert "[(0, 'clean')]" in (said := run(script))
+    assert "is damaged" in said and "step 2 is reused" in said
 
 
 def test_a_later_step_is_not_reused_once_the_one_before_has_given_other_pairs(run):
@@ -545,7 +550,7 @@ def test_a_later_step_is_not_reused_once_the_one_before_has_given_other_pairs(ru
         def draw(n):
             open("drawn", "w").write(number := os.urandom(8).hex())
             yield n, number
-        with logstep.Job("out", threads=1, overwrite=True) as job:
+        with logstep.Job("out", threads=1, overwrite=True, host_path="drawn") as job:
             first = job.run([0], map=draw)
             second = job.run([0], map=lambda n: [(n, os.popen("cat $(echo nward | rev)").read())])
             sys.exit(3 if list(first) == list(second) else 4)
@@ -627,7 +632,7 @@ def test_nor_does_one_script_go_on_with_a_program_that_has_been_replaced(run, mo
 def test_an_edit_that_is_undone_after_it_has_written_files_does_not_revive_the_saved_step(run):
     script = """
         def make(n):
-            open("made%d" % n, "w").write(VERSION)
+            (logstep.out() / f"made{n}").write_text(VERSION)
             assert n == 0 or VERSION == "old"
             yield n, n
         with logstep.Job("out", threads=1, overwrite=True, keep_going=True) as job:
@@ -636,7 +641,8 @@ def test_an_edit_that_is_undone_after_it_has_written_files_does_not_revive_the_s
     """
     old, new = (f"        VERSION = {it!r}{script}" for it in ("old", "new"))
     run(old, status=3), run(new, status=1), run(old, status=3)
-    assert Path("made0").read_text() == "old" and "is reused" in run(old, status=3)
+    assert Path("out.state/step-1/files/made0").read_text() == "old"
+    assert "is reused" in run(old, status=3)
 
 
 def test_but_it_does_if_it_has_written_none(run):
@@ -649,17 +655,16 @@ def test_but_it_does_if_it_has_written_none(run):
     assert "is reused" in run(script, status=3)
 
 
-def test_a_damaged_step_is_done_again_though_a_later_one_has_written_its_own_file_twice(start, run):
+def test_a_damaged_step_is_done_again_though_a_later_one_has_written_its_own_file_twice(run):
     script = """
         with logstep.Job("out", threads=1, overwrite=True) as job:
             first = job.run([(0, 0)])
-            job.run(first, map=lambda _: [(open("own", "w").close() or 0, os.stat("go").st_size)])
+            job.run(first, map=lambda _: [(open(logstep.out() / "own", "w").close() or 0, os.stat("go").st_size)])
             sys.exit(3)
     """
     run(script, status=1), Path("go").touch(), run(script, status=3)
     Path("out.state/step-1/part-00000").unlink()
-    if "a later step has rewritten" in start(script).communicate(timeout=120)[1]:
-        raise GaveUp
+    assert "is damaged, so that step is done again" in run(script, status=3)
 
 
 def test_a_damaged_table_of_what_functions_have_read_is_not_passed_over(run):
@@ -691,7 +696,7 @@ def test_a_repair_does_not_pass_an_output_that_has_the_same_damage(run):
 
 
 def test_an_error_of_storage_does_not_confirm_damage(run):
-    script = found_damaged(run, "[0], map=lambda n: [('AAAA', n)]", "'new%d' % n")
+    script = found_damaged(run, "[0], map=lambda n: [('AAAA', n)]")
     part = Path("out.state/step-1/part-00000")
     part.write_bytes(part.read_bytes().replace(b"AAAE", b"AAAA"))
     Path("sitecustomize.py").write_text(

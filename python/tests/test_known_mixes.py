@@ -20,24 +20,6 @@ def outcome(start, script):
 
 
 @is_open
-def test_a_resume_notices_an_edit_of_a_file_that_an_unfinished_step_has_appended_to(start, run):
-    script = """
-        def note(n):
-            assert n == 0 or os.path.exists("go")
-            with open("rows", "a") as rows:
-                rows.write("old")
-            yield n, n
-        with logstep.Job("out", threads=1) as job:
-            job.run([0, 1], map=note)
-            print(list(job.run([0], map=lambda n: [(n, open("rows").read())])))
-    """
-    run(script, status=1)
-    Path("rows").write_text("edited"), Path("go").touch()
-    if "edited" in outcome(start, script):
-        raise Mixed
-
-
-@is_open
 @pytest.mark.parametrize(
     "definitions, edit",
     [

@@ -3,6 +3,8 @@
 import os
 import random
 import signal
+import threading
+from contextlib import suppress
 from pathlib import Path
 
 import logstep
@@ -26,7 +28,17 @@ HELPERS = """
     def until(path, seconds):
         end = time.monotonic() + seconds
         while not os.path.exists(path) and time.monotonic() < end: time.sleep(0.01)
-    def die(): host or os.kill(os.getpid(), 9)
+    def once():
+        "True for the first host, the first time."
+        is_due = not (host or os.path.lexists("signs/once"))
+        # A script that came later would lead a launch of its own.
+        joined = lambda: __import__("glob").glob("*.state/lead/1/joined/*")
+        while is_due and len(joined()) < {hosts}: time.sleep(0.01)
+        return is_due and not os.symlink(str(os.getpid()), "signs/once")
+    def die():
+        "The first host does, once. The others go on when its watcher has said so."
+        once() and os.kill(os.getpid(), 9)
+        while host and not os.path.exists("signs/lost"): time.sleep(0.01)
     host = int(os.environ["HOST"])
     options = dict(hosts=f"{{sys.argv[1]}}.[1-{hosts}]", host_index=host, threads=1)
 """
@@ -61,9 +73,18 @@ def launch(start, monkeypatch):
             scripts.append(start((HELPERS + script).format(between=between, hosts=hosts), subnet))
         return scripts
 
+    def tell_of_loss():
+        while not ended.wait(0.01):
+            with suppress(OSError):
+                if any(here.glob("*.state/lead/*/gone")):
+                    return (here / "signs/lost").touch()
+
     os.mkdir("signs")
-    subnet = f"127.{random.randrange(6, 255)}.{random.randrange(256)}"
-    return launch
+    subnet, here = f"127.{random.randrange(6, 255)}.{random.randrange(256)}", Path.cwd()
+    ended = threading.Event()
+    threading.Thread(target=tell_of_loss).start()
+    yield launch
+    ended.set()
 
 
 @pytest.fixture
@@ -177,19 +198,6 @@ def test_a_job_waits_for_what_the_first_host_does_after_the_last_step_of_another
 
 
 @pytest.mark.parametrize(
-    "between, expected",
-    [
-        ("die()\n    if job.is_first_host: print('the table is next')", "old"),
-        ("die()\n    if job.is_first_host: fit()", "new"),
-        ("die()\n    if not job.is_first_host: print()\n    else: fit()", "new"),
-        ("first = job.is_first_host\n    die()\n    if first: fit()", "new"),
-    ],
-)
-def test_another_host_does_that_if_the_first_is_lost(two_jobs, between, expected):
-    assert_ends(two_jobs(between), [-9, 0, 0], expected)
-
-
-@pytest.mark.parametrize(
     "between, error",
     [
         ("pass\n    if job.is_first_host: sys.exit('no fit')", "script has failed"),
@@ -210,33 +218,9 @@ def test_no_job_goes_on_without_what_that_host_has_failed_to_make(two_jobs, betw
     assert statuses == [1, 1] and error in said and not answer(), said
 
 
-@pytest.mark.parametrize(
-    "handler",
-    ["lambda *_: sys.exit(143)", "lambda *_: (signal.signal(15, signal.SIG_IGN), sys.exit(143))"],
-)
-def test_a_first_host_whose_handler_of_a_signal_exits_is_only_lost(launch, handler):
-    between = f"import signal; signal.signal(15, {handler})" + THEN
-    between += "if turn and not host: os.kill(os.getpid(), 15), time.sleep(600)" + THEN
-    between += "replace('0')" + THEN + "if job.is_first_host: print(turn)"
-    assert_ends(launch(between), [143, 0, 0], "round\n0")
-
-
-def test_an_exit_that_only_looks_like_that_is_tried_on_one_other_host(two_jobs):
-    statuses, said = ends_of(two_jobs("if job.is_first_host: sys.exit(143)"))
-    assert sorted(statuses) == [1, 143, 143] and "script has failed" in said and not answer(), said
-
-
 def test_no_host_goes_on_once_the_first_hosts_own_code_has_failed(launch):
     said = assert_ends(launch("if job.is_first_host: write(str(1 // (1 - turn)))"), [1] * 3, None)
     assert said.count("JobFailed: the first host's script has failed: ZeroDivisionError") == 2
-
-
-def test_an_error_that_may_be_the_hosts_is_tried_on_just_one_other(launch):
-    # A script that comes after the failure takes itself for the next launch.
-    between = "open(f'signs/{host}', 'w'), [until(f'signs/{it}', 600) for it in range(4)]" + THEN
-    between += "if turn and job.is_first_host: open('ran', 'a').write('x'), open('missing')" + THEN
-    said = assert_ends(launch(between + "replace('0')", hosts=4), [1] * 4, None)
-    assert Path("ran").read_text() == "xx" and said.count("failed: FileNotFoundError") == 2
 
 
 @pytest.mark.parametrize("guard", ["if job.is_first_host: ", ""])
@@ -257,12 +241,6 @@ def test_what_another_hosts_script_has_written_is_not_taken_for_the_tasks_work(l
     for _ in range(2):
         statuses, said = ends_of(launch(between, script=script))
         assert statuses == [3, 3, 3], said
-
-
-def test_no_step_waits_for_a_first_host_that_is_stuck_in_a_step_that_is_over(launch):
-    between = "if not host: job._files.settle = lambda _: time.sleep(600)" + THEN
-    _, *others = launch(between + "if job.is_first_host: print(turn)" + THEN + "replace('0')")
-    assert "takes its place" in assert_ends(others, [0, 0], "round\n0")
 
 
 def test_an_edit_counts_on_all_hosts_to_a_file_that_the_first_wrote_in_an_earlier_launch(launch):
@@ -309,63 +287,6 @@ def test_a_resume_takes_the_first_hosts_word_on_its_files_though_that_is_ahead(l
     else:
         said = assert_ends(launch(between), [1, 1, 1], None)
         assert said.count("its `map` changed (table)") == 3
-
-
-ONCE = "if not turn and job.is_first_host: write('0')" + THEN
-KEEPS = "first = first if turn else job.is_first_host" + THEN
-
-
-@pytest.mark.parametrize(
-    "between, expected",
-    [
-        (DIES + "if job.is_first_host: write(str(turn))", "1"),
-        (DIES + "write(str(turn))", "1"),
-        (ONCE + DIES + "if job.is_first_host: print(turn, file=open('progress', 'wa'[turn]))", "0"),
-        (ONCE + DIES + "if turn and job.is_first_host: write('1')", "1"),
-        (DIES + "if job.is_first_host: tee(turn)", "1"),
-        (DIES + "turn or replace('x')" + THEN + "if job.is_first_host: replace(str(turn))", "1"),
-        (
-            DIES + "ask = lambda: job.is_first_host" + THEN + "if ask(): ask(), replace(str(turn))",
-            "1",
-        ),
-        (
-            DIES
-            + KEEPS
-            + THEN.join(
-                ["turn or replace('x')", "job.run([(0, 0)])", "if first: write(str(turn))"]
-            ),
-            "1",
-        ),
-        (DIES + "if job.is_first_host: print(turn)" + THEN + ONCE, "0"),
-    ],
-)
-def test_another_host_takes_the_place_of_a_lost_first_one(launch, between, expected):
-    said = assert_ends(launch(between), [-9, 0, 0], f"round\n{expected}")
-    assert said.count("takes its place") == 1
-
-
-@pytest.mark.parametrize(
-    "work",
-    [
-        "turn and job.is_first_host: print('table', open('table').read()), open('other', 'w')",
-        "job.is_first_host: __import__('shutil').copy('table', f'copy{turn}')",
-    ],
-)
-def test_a_file_that_it_would_only_have_read_stops_nothing(launch, work):
-    Path("table").write_text("input")
-    assert_ends(launch(f"{DIES}if {work}"), [-9, 0, 0], "input")
-
-
-def test_a_file_that_every_script_writes_after_the_job_is_there_though_the_first_is_lost(launch):
-    script = ROUNDS + "        die()\n    open('summary', 'w').write('done')"
-    assert_ends(launch("replace('0')", script=script), [-9, 0, 0], "round\n0")
-    assert Path("summary").read_text() == "done"
-
-
-def test_no_host_takes_over_only_to_append_rows_again(launch):
-    between = ONCE + DIES + "if job.is_first_host: print(turn, file=open('progress', 'a'))"
-    said = assert_ends(launch(between), [-9, 1, 1], None)
-    assert said.count("the script uses progress") == 2 and Path("progress").read_text() == "0\n"
 
 
 def test_a_file_of_a_hosts_own_is_written_and_a_database_can_be_read(launch):
@@ -448,7 +369,6 @@ def test_a_call_runs_once_though_a_slow_host_replaces_its_file_with_the_same(lau
 def test_a_step_fails_if_a_late_host_writes_its_file_above_the_with_block(launch):
     """There no script knows of the others yet."""
     script = "    host and until('signs/using1', 600), write('start'), host and os.remove('hold')"
-    # At the block, the file would be put back.
     script += ", host and until('go', 600)"
     script += ROUNDS.replace("**options", 'start_wait="1s", **options')
     Path("hold").touch()
@@ -465,22 +385,57 @@ def test_the_first_host_may_remove_the_state_folder_before_the_others_have_left(
     assert_ends(launch("host or write('0')", hosts=2, script=ROUNDS + ending), [0, 0], "round\n0")
 
 
-PAUSES = "if turn and not host: os.kill(os.getpid(), 19)" + THEN
+def test_a_file_that_all_hosts_write_above_the_block_is_refused_before_any_step(launch):
+    said = assert_ends(launch("pass", script="    write('0')" + ROUNDS), [1, 1, 1], None)
+    assert said.count("has changed table above the `with` block") == 3
 
 
-def test_a_job_that_was_finished_without_its_paused_first_host_can_be_overwritten(launch, run):
-    assert ends_of(launch(PAUSES + "replace('0')")[1:])[0] == [0, 0]
-    run("with logstep.Job('out', overwrite=True) as job: job.run([(0, 1)])")
-    assert answer() == 1
+def test_a_file_after_the_last_step_costs_no_host_and_no_warning(launch):
+    script = ROUNDS.replace("**options", "overwrite=True, **options")
+    script += "        os.makedirs('a/b', exist_ok=True), open('a/b/result', 'w').write('x')"
+    for _ in range(2):
+        said = assert_ends(launch("host or write('0')", script=script), [0, 0, 0], "round\n0")
+        assert "idle" not in said and Path("a/b/result").read_text() == "x"
 
 
-def test_a_first_host_that_wakes_after_it_was_replaced_writes_no_old_round(launch):
-    script = ROUNDS.replace("range(2)", "range(3)").replace("[turn]", "[turn // 2]")
-    between = "if turn == 1 and not host: " + TELLS + ", os.kill(os.getpid(), 19)" + THEN
-    between += "if job.is_first_host: write(str(turn))"
-    Path("hold").touch()
-    scripts = launch(between, script=script)
-    await_true(lambda: os.path.exists("signs/using1"))
-    scripts[0].send_signal(signal.SIGCONT)
-    go_on_once_a_script_stands_by()
-    assert_ends(scripts, [0, 0, 0], "round\n2")
+@pytest.mark.parametrize("end", ["sys.exit(3)", "raise SystemExit(3)", "exit(3)", "os._exit(3)"])
+def test_hosts_that_stand_by_exit_as_the_first_does_below_the_block(launch, end):
+    scripts = launch("host or write('0')", script=ROUNDS + f"    write('last'); {end}")
+    assert_ends(scripts, [3, 3, 3], "round\n0")
+
+
+def test_hosts_stand_by_through_a_later_job(launch):
+    first = """
+    with logstep.Job("one", **options) as job: job.run([(0, 0)])
+    write("new")"""
+    assert_ends(launch("pass", script=first + ROUNDS)[1:], [0, 0], "round\nnew")
+
+
+def test_a_paused_first_host_is_not_taken_for_a_dead_job(launch, run):
+    between = "host or write('0')" + THEN
+    between += "if turn: open(f'signs/{host}', 'w'), host or os.kill(os.getpid(), 19)" + THEN
+    scripts = launch(between + "turn and until('go', 600)")
+    await_true(lambda: all(os.path.exists(f"signs/{host}") for host in range(3)))
+    other = "with logstep.Job('out', overwrite=True) as job: job.run([(0, 1)])"
+    assert "is still running" in run(other, status=1)
+    scripts[0].send_signal(signal.SIGCONT), Path("go").touch()
+    assert_ends(scripts, [0, 0, 0], "round\n0")
+
+
+def test_a_key_is_reduced_again_only_in_a_worker_that_has_not_changed_its_entry(launch):
+    script = """
+    def update(key, values, table):
+        print(key, file=open("ran", "a"))
+        while key == 119 and os.path.exists("hold"): time.sleep(0.01)
+        table[key][0] += 1
+        return table[key][0]
+    with logstep.Job("out", start_wait="120s", **options) as job:
+        table = dict((key, [0]) for key in range(120))
+        job.run(range(6), map=lambda *_: enumerate(range(120)), reduce=update, shared=table)
+    """
+    Path("hold").touch(), Path("ran").touch()
+    scripts = launch("", script=script)
+    await_true(lambda: len(set(Path("ran").read_text().split())) == 120)
+    scripts[2].kill(), scripts[2].wait(), os.remove("hold")
+    assert_ends(scripts, [0, 0, -9], 1)
+    assert {times for _, times in logstep.read("out")} == {1}

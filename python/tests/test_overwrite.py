@@ -159,13 +159,13 @@ TWO_AT_ONCE = """
             open("ran", "a").write("waits")
             while not os.path.exists("go"): time.sleep(0.01)
     def make(n):
-        with open(f"part{n}", "w") as part: part.write(sys.argv[1])
+        with open(logstep.out() / f"part{n}", "w") as part: part.write(sys.argv[1])
         yield n, n
     def use(n):
         n and wait("in a step")
-        yield n, open(f"part{n}").read()
+        yield n, open(made.files / f"part{n}").read()
     with logstep.Job("out", threads=1, overwrite=True) as job:
-        job.run([0, 1], map=make)
+        made = job.run([0, 1], map=make)
         if sys.argv[1] == "b": sys.exit(3)
         wait("between steps")
         job.run([0, 1], map=use)
@@ -286,7 +286,7 @@ def test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch
         def keep(_, values):
             os.system("mkdir -p kept; cp -a out.state/step-1.state/runs kept")
             return values
-        with logstep.Job("out", threads=1, keep_going=True) as job:
+        with logstep.Job("out", threads=1, keep_going=True, host_path=["go", "kept"]) as job:
             job.run([0, 1], map=lambda n: [(n, n and os.stat("go").st_size)], reduce=keep)
     """
     run(script, status=1), Path("go").touch(), run(script)
@@ -306,7 +306,7 @@ def test_a_step_that_was_killed_before_its_clean_up_is_tidied_by_the_next_launch
         "['out/part-00000'], map=lambda path: [(0, open(path, 'rb').read())]",
         "[0], map=lambda _: [(0, os.system('cat out/part-* >/dev/null'))]",
         "[0], map=lambda _: [(0, os.system('ls -l link >/dev/null'))]",
-        "[0], map=lambda _: os.chmod('link', 0o770) or [(0, open('out/part-00000', 'rb').read())]",
+        "os.chmod('link', 0o770) or [0], map=lambda _: [(0, open('out/part-00000', 'rb').read())]",
     ],
 )
 def test_an_input_in_the_old_output_is_refused(run, step):
@@ -396,7 +396,7 @@ UNDONE = """
         "",
         "job.run([(0, 0)])",
         "job.run(job.run([(0, 0)]))",
-        "job.run([0], map=lambda n: [(n, open('made', 'w').write(os.environ['BUILD']))])",
+        "job.run([0], map=lambda n: [(n, open(logstep.out() / 'made', 'w').write(os.environ['BUILD']))])",
     ],
 )
 def test_undo_brings_back_a_scripts_work_and_its_environment(run, monkeypatch, first):
@@ -427,7 +427,7 @@ def test_and_an_environment_though_no_step_has_been_done_again(run, monkeypatch)
     script = """
         if "--overwrite" in sys.argv: logstep._engine._start = lambda _: sys.exit(75)
         with logstep.Job("out", threads=1, overwrite="--overwrite" in sys.argv) as job:
-            job.run([0], map=lambda n: [(n, open("made", "w").write(os.environ["BUILD"]))])
+            job.run([0], map=lambda n: [(n, open(logstep.out() / "made", "w").write(os.environ["BUILD"]))])
             if not os.path.exists("go"): sys.exit(3)
     """
     monkeypatch.setenv("BUILD", "old"), run(script, status=3)

@@ -54,10 +54,12 @@ def test_a_file_that_is_added_to_a_folder_is_refused_until_it_is_removed(run):
 
 def test_what_tasks_write_is_not_taken_for_input(run):
     script = """
+        HERE = os.getcwd()
         def convert(task):
             source, target, folder, log = task
-            os.system(f"cp {source} {target}; cp {source} {folder}")
-            with open(log, "a") as file: file.write("done")
+            os.chdir(logstep.out()), os.mkdir(folder)
+            os.system(f"cp {HERE}/{source} {target}; cp {HERE}/{source} {folder}"), os.chdir(HERE)
+            with open(logstep.out() / log, "a") as file: file.write("done")
             yield 0, 0
         os.makedirs("copies", exist_ok=True)
         with logstep.Job("out", threads=1) as job:
@@ -141,13 +143,13 @@ def test_a_refusal_names_what_changed(run, setup, named):
     assert f"its `map` changed {named}" in run(script, "7", status=1)
 
 
-def test_a_file_that_only_the_code_names_is_refused_unless_it_changed_as_the_script_ran(run):
+def test_a_file_that_only_the_code_names_is_refused_even_if_the_script_has_changed_it(run):
     script = COPY.replace("shell=True)", "shell=True) or 'data'")
     write("data", "old")
     run(script + "    open('data', 'w').write('from the script')", "state", "1")
-    assert "is reused" in run(script, "state", "1")
-    write("data", "new")
     assert "its `map` changed (data)" in run(script, "state", "1", status=1)
+    write("data", "old")
+    assert "is reused" in run(script, "state", "1")
 
 
 @pytest.mark.parametrize(
@@ -177,31 +179,16 @@ def test_a_changed_file_that_a_function_opened_is_refused_or_read_again(run, use
 def test_a_step_is_done_again_when_the_files_that_an_earlier_one_wrote_for_it_change(run):
     script = """
         def make(n):
-            with open(f"made{n}", "w") as file: file.write(sys.argv[1] * 1_000_000)
+            with open(logstep.out() / f"made{n}", "w") as file: file.write(sys.argv[1] * 1_000_000)
             yield n, f"made{n}"
         with logstep.Job("out", threads=1, overwrite=True) as job:
             paths = job.run([1], map=make)
-            print(list(job.run(paths, map=lambda pair: [(0, open(pair[1]).read(3))])))
+            print(list(job.run(paths, map=lambda pair: [(0, open(paths.files / pair[1]).read(3))])))
             sys.exit(3)
     """
     run(script, "old", status=3)
     assert run(script, "new", status=3).startswith("[(0, 'new')]")
     assert run(script, "new", status=3).count("is reused") == 2
-
-
-def test_files_that_functions_read_and_then_write_or_remove_do_not_stop_a_rerun(run):
-    script = """
-        def work(n):
-            open(f"{'cache'}.json").read(), open(f"in{n}").read()
-            os.remove(f"in{n}")
-            if n: open("cache.json", "w").write("more")
-            yield n, 0
-        with logstep.Job("out", threads=1) as job: job.run(range(2), map=work)
-    """
-    for name in "cache.json", "in0", "in1":
-        write(name, "some")
-    run(script)
-    assert "is reused" in run(script)
 
 
 @pytest.mark.parametrize("task, path", [("'s'", "in/chrs.txt"), ("1", "in/chr1.txt")])
@@ -260,7 +247,7 @@ def test_an_empty_output_folder_is_filled_and_one_that_has_lost_a_part_is_refuse
 
 def test_a_file_that_the_first_release_has_noted_for_a_step_is_still_compared(run):
     script = """
-        with logstep.Job("out", threads=1, unwatched=True) as job:
+        with logstep.Job("out", unwatched=True, assume_unchanged="unwatched files") as job:
             job.run(["data"], map=lambda path: [(0, open(path).read())])
     """
     write("data", "1\n"), run(script)

@@ -1,5 +1,6 @@
 """An unchanged job resumes, a mended input costs its own tasks, and no resume mixes two versions."""
 
+import functools
 import json
 import os
 import random
@@ -173,7 +174,6 @@ def test_a_later_step_and_a_reducer_can_be_mended_without_the_loss_of_earlier_wo
         ("stat('d/%d' % 0).st_size", "d/0"),
         ("[it.stat().st_size for it in os.scandir('d%s' % '')]", "d/0"),
         ("subprocess.check_output(['bash', '-eo', 'pipefail', '-c', 'cat d/?'])", "d/0"),
-        ("os.utime('d/%d' % 0) or read('d/%d' % 0)", "d/0"),
         ("os.listdir('d%s' % '')", "d/new"),
         ("[it.stat().st_size for it in os.scandir() if it.name == 'a']", "a"),
         ("list(os.fwalk('d%s' % ''))", "d/new"),
@@ -203,224 +203,76 @@ def test_a_new_output_of_another_job_that_a_function_reads_is_refused(run):
     assert refuses(stop_edit_and_resume(run, script, lambda: run(upstream, "new")), "model")
 
 
-WOULD_CLEAR = "the script would remove, empty or make again "
+# Step 1 makes its files in `work`.
 CLEARING = """
     import glob, shutil
     os.makedirs("work", exist_ok=True)
     {before}
+    assert not os.path.exists("stop")
     os.makedirs("work", exist_ok=True)
-    with logstep.Job("out", threads=1, overwrite="overwrite" in sys.argv) as job:
-        job.run([0, 1], map=lambda n: [(n, open("work/%d" % n, "w").write("x"))])
+    def make(n):
+        work = {folder}
+        yield n, open(f"{{work}}/{{n}}", "w").write("x")
+    with logstep.Job("out", threads=1) as job:
+        made = job.run([0, 1], map=make)
         {between}
         if not os.path.exists("go"): sys.exit(3)
-        print(list(job.run([0], map=lambda n: [(n, len(glob.glob("work/*")))])))
+        print(list(job.run([0], map=lambda n: [(n, len(glob.glob(f"{{made.files}}/*")))])))
+    {after}
 """
+RMTREE = "shutil.rmtree('work')"
 
 
 @pytest.mark.parametrize(
-    "clear",
-    ["shutil.rmtree('work')", "os.system('rm -f work/*')", "[*map(os.remove, glob.glob('work/*'))]"],
-)
-def test_a_step_no_longer_holds_once_the_script_has_begun_by_removing_its_files(run, clear):
-    script = CLEARING.format(before=clear, between="")
-    run(script, status=3)
-    run(script, "overwrite", status=3)
-    Path("go").touch()
-    for _ in range(2):
-        assert WOULD_CLEAR + "work/0," in run(script, status=1)
-    assert run(script, "overwrite").startswith("[(0, 2)]")
-
-
-@pytest.mark.parametrize(
-    "make",
+    "before, between, after",
     [
-        "os.system('echo >work/%d' % n)",
-        "open('work/logits%d' % n, 'w').close()",
-        "os.makedirs('work/old_logs', exist_ok=True) or open('work/old_logs/%d' % n, 'w').close()",
-        "os.system('echo | split - work/%d' % n)",
-        "os.system('echo %d >%d.in && install -t work %d.in' % (n, n, n))",
-        "os.system('echo | split - $(echo krow | rev)/%d' % n)",
+        (RMTREE, "", ""),
+        ("os.system('rm -f work/*')", "", ""),
+        ("[*map(os.remove, glob.glob('work/*'))]", "", ""),
+        (RMTREE, "os.system('rm -f work/0')", ""),
+        (RMTREE, RMTREE, ""),
+        (RMTREE, "", RMTREE),
+        ("", RMTREE, ""),
     ],
 )
-def test_that_is_so_however_the_files_were_made(start, run, make):
-    script = CLEARING.format(before="shutil.rmtree('work')", between="")
-    script = script.replace('open("work/%d" % n, "w").write("x")', make)
-    run(script, status=3)
-    Path("go").touch()
-    if start(script).communicate(timeout=120)[0].startswith("[(0, 0)]"):
-        raise Stale
-    assert WOULD_CLEAR + "work/" in run(script, status=1)
-
-
-@pytest.mark.parametrize(
-    "clear",
-    [
-        "shutil.rmtree('work')",
-        "os.system('rm -f work/*')",
-        "[*map(os.remove, glob.glob('work/*'))]",
-    ],
-)
-def test_and_if_the_launch_that_removed_them_ended_before_it_reached_the_step(start, run, clear):
-    script = CLEARING.format(before=f"{clear}; assert not os.path.exists('stop')", between="")
-    run(script, status=3), write("stop", ""), run(script, status=1), os.remove("stop")
-    Path("go").touch()
-    if start(script).communicate(timeout=120)[0].startswith("[(0, 0)]"):
-        raise Stale
-    assert WOULD_CLEAR + "work/0," in run(script, status=1)
-    assert run(script, "overwrite").startswith("[(0, 2)]")
-
-
-@pytest.mark.parametrize("end", ["sys.exit(3)", "os._exit(3)"])
-def test_but_not_if_a_later_step_has_used_them_up(run, end):
-    between = "job.run([0], map=lambda n: [(n, os.system('rm work/*'))])"
-    script = CLEARING.format(before="shutil.rmtree('work')", between=between)
-    script = script.replace("sys.exit(3)", end)
-    run(script, status=3)
-    Path("go").touch()
-    assert run(script).count("is reused") == 2
-
-
-def test_nor_if_they_were_only_drafts_that_another_call_came_across(run):
-    script = """
-        os.makedirs("work", exist_ok=True), os.system("rm -f work/*.part")
-        def work(n):
-            # As if another task made the draft as this one ran, and then renamed it.
-            os.system(["touch work/$(echo 9).part", "mv work/$(echo 9).part work/9"][n])
-            yield n, n
-        with logstep.Job("out", threads=1) as job:
-            job.run([0, 1], map=work)
-            os._exit(3)
-    """
-    run(script, status=3)
-    assert "step 1 is reused" in run(script, status=3)
-
-
-def test_nor_if_the_script_has_tidied_up_after_the_job(run):
-    script = CLEARING.format(before="shutil.rmtree('work')", between="") + "    shutil.rmtree('work')"
-    script = script.replace('glob.glob("work/*")', "[]")
-    Path("go").touch()
-    run(script)
+def test_a_script_that_clears_a_folder_takes_nothing_from_a_saved_step(run, before, between, after):
+    script = functools.partial(CLEARING.format, before=before, between=between, after=after)
+    assert "may not change work/" in run(script(folder="'work'"), status=1)
+    run(script := script(folder="logstep.out()"), status=3)
+    # This launch ends before it reaches the step.
+    write("stop", ""), run(script, status=1), os.remove("stop"), write("go", "")
+    assert (said := run(script)).startswith("[(0, 2)]") and "step 1 is reused" in said
     assert "is the output of an earlier run" in run(script)
-
-
-APPEND = "open('table', 'a').write('row')"
 
 
 @pytest.mark.parametrize(
     "begin, fill",
     [
-        ("open('table', 'w').write('head')", APPEND),
+        ("open('table', 'w').write('head')", "open('table', 'a').write('row')"),
         ("os.system('echo head >table')", "os.system('echo row >>table')"),
-        ("os.system('rm -f table'); open('table', 'a').write('head')", APPEND),
-        ("open('new', 'w').write('head'); os.replace('new', 'table')", APPEND),
-        ("open('table', 'w').close()", APPEND),
+        ("open('new', 'w').write('head'); os.replace('new', 'table')", "open('table', 'a')"),
+        ("open('table', 'w').close()", "open('table', 'w').close()"),
         ("shutil.copy(__file__, 'table')", "open('table', 'r+').write('row')"),
         (
             "numpy.lib.format.open_memmap('table', 'w+', float, (2,)).flush()",
             "numpy.load('table', mmap_mode='r+').fill(1)",
         ),
-        ("os.system('cp job.py table')", APPEND),
-        ("os.system('cp job.py table')", "open('table', 'r+').write('row')"),
     ],
 )
-def test_so_it_is_if_the_script_begins_a_file_anew_that_tasks_fill_in(start, run, begin, fill):
-    script = f"import numpy, shutil\n{begin}\nf = lambda n: {fill}" + HALF
-    run(script, status=1)
-    Path("go").touch()
-    resumed = start(script)
-    said = resumed.communicate(timeout=120)[1]
-    if resumed.returncode == 0:
-        raise Stale
-    assert WOULD_CLEAR + "table," in said
-    # Nothing shows whether a task reads what others have written to a file that it maps.
-    excused = ", host_path=['go', 'table']" * ("mmap_mode" in fill)
-    run(script.replace("threads=1", f"threads=1, overwrite=True{excused}"))
-
-
-@pytest.mark.parametrize(
-    "begin, fill",
-    [
-        ("os.path.exists('table') or open('table', 'w').write('head')", APPEND),
-        ("open('table', 'a').write('launch'); os.system('echo launch >>table')", APPEND),
-        ("open('run.sh', 'w').write('true')", "os.system('chmod +x run.sh')"),
-        ("open('lock', 'w').close()", "open('lock', 'w').close()"),
-        ("open('table', 'w').write('data')", "open('table', 'r+').read()"),
-    ],
-)
-def test_but_not_if_it_undoes_nothing(run, begin, fill):
-    stop_edit_and_resume(run, f"{begin}\nf = lambda n: {fill}", lambda: None, 0)
-
-
-def test_a_log_that_tasks_have_appended_to_may_be_deleted(run):
-    script = "f = lambda n: os.system('echo row >>log')"
-    stop_edit_and_resume(run, script, lambda: os.remove("log"), 0)
-    os.remove("log")
-    assert "is reused" in run(script + HALF)
-
-
-def test_and_if_the_script_removes_some_others_after_the_step(run):
-    script = CLEARING.format(before="shutil.rmtree('work')", between="os.system('rm -f work/0')")
-    run(script, status=3)
-    assert WOULD_CLEAR + "work/" in run(script, status=1)
-
-
-@pytest.mark.parametrize("name", ["logfile%d.txt", "logs/%d", "%d.err", "logs/align/%d.out"])
-def test_but_not_for_logs_that_are_said_to_be_the_hosts_own(run, name):
-    before = "shutil.rmtree('work'); os.makedirs('work/logs/align')"
-    script = CLEARING.format(before=before, between="").replace("work/%d", f"work/{name}")
-    script = script.replace("threads=1", "threads=1, host_path=['work', 'go']")
-    run(script, status=3)
-    assert "step 1 is reused" in run(script, status=3)
-
-
-@pytest.mark.xfail(strict=True, raises=Refused, reason="a later step may need the files")
-def test_nor_for_the_scratch_files_of_a_step_that_was_stopped(start, run):
-    script = "import shutil\nshutil.rmtree('work', True); os.mkdir('work')\n"
-    script += "f = lambda n: open('work/%d' % n, 'w').close()" + HALF
-    run(script, status=1)
-    Path("go").touch()
-    if WOULD_CLEAR in start(script).communicate(timeout=120)[1]:
-        raise Refused
-
-
-def test_no_script_publishes_once_another_has_removed_them(start, run):
-    script = CLEARING.format(
-        before="if os.path.exists('signs'): shutil.rmtree('work')",
-        between="while os.path.exists('hold') and open('paused', 'w'): time.sleep(0.01)",
-    )
-    run(script, status=3)
-    write("go", ""), write("hold", "")
-    first = start(script)
-    await_true(lambda: os.path.exists("paused"))
-    write("signs", "")
-    assert "so both stop" in run(script, status=1) and os.path.exists("work/0")
-    os.remove("hold")
-    assert "has taken over" in first.communicate(timeout=120)[1] and not os.path.exists("out")
-
-
-def test_a_script_resumes_that_clears_its_scratch_folder_after_each_step(run):
-    script = """
-        import shutil
-        def work(n, turn):
-            open("scratch/%d" % n, "w").close()
-            assert turn < 2 or os.path.exists("go")
-            yield n, turn
-        with logstep.Job("out", threads=1) as job:
-            for turn in range(3):
-                os.makedirs("scratch", exist_ok=True)
-                job.run([0], map=work, shared=turn)
-                shutil.rmtree("scratch")
-    """
-    run(script, status=1)
-    Path("go").touch()
-    assert run(script).count("is reused") == 2
+def test_nor_may_tasks_fill_in_a_file_that_it_begins_anew_but_on_the_users_word(run, begin, fill):
+    script = f"import numpy, shutil\n{begin}\nf = lambda n: bool({fill})" + HALF
+    assert re.search("(may not change|could open) table", run(script, status=1))
+    assert not saved_tasks()
+    run(script := script.replace("threads=1", "threads=1, host_path=['go', 'table']"), status=1)
+    assert saved_tasks() == 1
+    os.remove("table"), write("go", ""), run(script)
 
 
 def test_a_task_that_writes_many_files_still_has_its_reads_noted(run):
     script = """
         def work(folder):
             assert folder == "d0" or os.path.exists("go")
-            for n in range(20): open(f"{folder}/{n}", "w").close()
+            for n in range(20): open(logstep.out() / f"{folder}-{n}", "w").close()
             yield folder, open("table%d" % 0).read()
         with logstep.Job("out", threads=1, keep_going=True) as job:
             job.run(["d0", "d1"], map=work)
@@ -429,28 +281,6 @@ def test_a_task_that_writes_many_files_still_has_its_reads_noted(run):
     run(script, status=1)
     write("table0", "new"), write("go", "")
     assert refuses(run(script, status=1), "table0")
-
-
-def test_tasks_may_ask_the_sizes_of_files_that_other_tasks_rewrite(run):
-    script = """
-        def work(path):
-            assert path != "d/2" or os.path.exists("go")
-            yield path, [os.path.getsize("d/%d" % n) for n in range(3)]
-            open(path, "a").write("more")
-        with logstep.Job("out", threads=1, keep_going=True) as job:
-            job.run(["d/0", "d/1", "d/2"], map=work)
-    """
-    write("d/0", ""), write("d/1", ""), write("d/2", "")
-    run(script, status=1)
-    Path("go").touch()
-    run(script)
-
-
-def test_a_step_holds_if_the_script_had_removed_them_after_it_anyway(run):
-    script = CLEARING.format(before="shutil.rmtree('work')", between="shutil.rmtree('work')")
-    run(script, status=3)
-    Path("go").touch()
-    assert "step 1 is reused" in run(script)
 
 
 @pytest.mark.parametrize(
@@ -483,13 +313,14 @@ def test_a_resume_from_another_project_folder_with_more_files_is_refused(run):
         assert "data/0" in run(script, status=1)
 
 
-def test_an_edit_to_a_file_that_an_earlier_step_has_rewritten_is_refused(run):
+def test_an_edit_to_a_file_that_an_earlier_launch_has_rewritten_is_refused(run):
     script = """
         def work(path):
             assert path == "d/0" or os.path.exists("go")
             yield path, open("d/%d" % 1).read()
         with logstep.Job("out", threads=1, keep_going=True) as job:
-            job.run([1], map=lambda n: [(n, open("d/%d" % n, "w").write("old"))])
+            job.run([(0, 0)])
+            os.path.exists("go") or open("d/1", "w").write("old")
             job.run(["d/0", "d/1"], map=work)
     """
     write("d/0", ""), write("d/1", "")
@@ -498,27 +329,13 @@ def test_an_edit_to_a_file_that_an_earlier_step_has_rewritten_is_refused(run):
     assert refuses(run(script, status=1), "d/1")
 
 
-def test_a_job_resumes_if_the_link_to_its_tasks_outputs_is_made_again(run):
-    script = """
-        def work(path):
-            assert path == "made/0" or os.path.exists("go")
-            yield path, os.system(f"echo | tee {path}")
-        with logstep.Job("out", threads=1, keep_going=True) as job:
-            job.run(["made/0", "made/1"], map=work)
-    """
-    os.system("mkdir big; ln -s big made")
-    run(script, status=1)
-    os.system("ln -sfn big made; touch go")
-    run(script)
-
-
 def test_the_size_of_a_file_counts_though_it_is_named_like_a_log(run):
     write("data.log", "first")
     script = "f = lambda n: [it.stat().st_size for it in os.scandir() if 'data' in it.name]"
     assert refuses(stop_edit_and_resume(run, script, lambda: write("data.log", "second")), "data.log")
 
 
-def test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_then_made(start, run):
+def test_a_step_is_not_returned_once_the_script_has_made_a_file_that_it_missed(run):
     script = """
         def work(n):
             with __import__("contextlib").suppress(OSError): yield n, open("cache/%d" % n).read()
@@ -528,18 +345,17 @@ def test_a_job_resumes_after_a_note_is_put_in_a_folder_that_it_has_missed_and_th
             sys.exit(3)
     """
     run(script, status=3)
-    write("cache/NOTES", "")
-    if "cache/0" in start(script).communicate(timeout=120)[1]:
-        raise Refused
+    assert refuses(run(script, status=1), "cache/0")
+    assert "is reused" in run(vouching_for("cache", script), status=3)
 
 
 @pytest.mark.parametrize(
     "script, chore",
     [
-        # Tasks rewrite their files, and read each other's.
+        # Tasks read each other's files.
         (
             "tasks = ['d/0', 'd/1']\n"
-            "f = lambda path: (open('d/%d' % 1).read(), open(path, 'w').write('new'))",
+            "f = lambda path: (open('d/%d' % 1).read(), open(path).read())",
             "chmod -R g+w d",
         ),
         # The script reads a file of each host's own.
@@ -659,7 +475,7 @@ def test_files_that_came_while_the_job_was_stopped_are_seen_whatever_the_dates(r
 )
 def test_an_unchanged_job_resumes_after_a_chore_that_gives_new_dates(run, chore):
     write("d/0/a", ""), write("d/1/a", ""), write("d/more/a", ""), os.symlink("d", "data")
-    script = FOLDERS.replace("ls {folder}/", "echo {folder} >>ran; touch {folder}/made")
+    script = FOLDERS.replace("ls {folder}/", "echo {folder} >>ran; mktemp >&2")
     run(script, status=1)
     assert os.system(f"{chore}; touch go") == 0
     run(script)
@@ -766,13 +582,13 @@ def test_the_frozen_environment_is_private_and_goes_with_the_job(run, monkeypatc
     [
         "logging.info('launch %s', os.environ['K'])",
         "k = os.getenv('K', '?')\n print(f'{k}: {n}', file=sys.stderr)",
-        "with open('log', 'a') as log: log.write('{}'.format(os.environ.get('K')))",
+        "with open('ran', 'a') as log: log.write('{}'.format(os.environ.get('K')))",
         "os.environ.pop('K', None)",
         "k = os.environ['K']\n print(k)\n return k",
         "k = os.environ['K']\n return '{k}'.format(**locals())",
-        "with open('made', 'w') as it: print(os.environ['K'], file=it)",
+        "with open(logstep.out() / str(n), 'w') as it: print(os.environ['K'], file=it)",
         "print(os.putenv('J', os.environ['K']))",
-        "with open('catalog.ini', 'a') as it: it.write(os.environ['K'])",
+        "with open(logstep.out() / f'{n}.ini', 'a') as it: it.write(os.environ['K'])",
         "import pandas\n k = os.environ['K']\n pandas.DataFrame({'a': ['x']}).query('a == @k')",
         "with __import__('contextlib').redirect_stdout(sys.stderr): print(os.environ['K'])",
     ],
@@ -836,33 +652,22 @@ def test_a_later_steps_input_that_the_script_has_read_can_be_mended_on_the_users
 
 def test_a_killed_job_resumes_if_its_commands_patterns_cover_its_own_files(start, run):
     script = """
-        os.dup2(os.open("job.log", os.O_WRONLY | os.O_APPEND), 1)
+        os.dup2(os.open("job.log", os.O_WRONLY | os.O_APPEND), 2)
         def work(n):
-            os.system(f"ls made/* *.log >/dev/null; [ {n} = 0 ] || touch made/{n}")
-            while n == 2 and not os.path.exists("go"): os.system("touch made/last; sleep 0.01")
+            os.system(f"ls made/* *.log >/dev/null; [ {n} = 0 ] || touch $LOGSTEP_OUT/{n}")
+            while n == 2 and not os.path.exists("go"): os.system("touch paused; sleep 0.01")
             yield n, n
         with logstep.Job("out", threads=1, save_every="100ms") as job:
             print(list(job.run(range(3), map=work)))
     """
     write("made/old", ""), write("job.log", "")
     first = start(script)
-    await_true(lambda: os.path.exists("made/last") and saved_tasks() == 2)
+    await_true(lambda: os.path.exists("paused") and saved_tasks() == 2)
     first.kill()
     await_true(lambda: not processes_in_this_folder())
     write("go", "")
-    run(script)
-    assert "is reused" in run(script)
-
-
-def test_a_function_may_ask_the_size_of_a_file_that_it_has_updated(run):
-    script = """
-def f(n):
-    with open("d/%d" % 0, "r+" if n else "r") as file: n and file.write("new")
-    return os.path.getsize("d/%d" % 0)
-"""
-    write("d/0", "old")
-    stop_edit_and_resume(run, script, lambda: None, 0)
-    assert "is reused" in run(script + HALF)
+    run(script := vouching_for("job.log", script)), run(script)
+    assert "is reused" in Path("job.log").read_text()
 
 
 def test_a_function_may_pickle_what_workers_wrap(run):
@@ -906,10 +711,9 @@ def test_hdf5_files_that_the_job_writes_do_not_stop_a_resume(run):
 import h5py
 with h5py.File("table.h5", "w") as file: file["v"] = [1]
 def f(n):
-    with h5py.File("result%d.h5" % 0, "w") as file: file["v"] = [os.getpid()]
+    with h5py.File(logstep.out() / f"result{n}.h5", "w") as file: file["v"] = [os.getpid()]
     return int(h5py.File("table.h5")["v"][0])
 """
-    write("result0.h5", "of another job")
     # HDF5 has dates in seconds.
     stop_edit_and_resume(run, script, lambda: time.sleep(1), 0)
     assert "is reused" in run(script + HALF)
@@ -1133,7 +937,7 @@ try:
     )
     run(script, status=1)
     write("options", '{"k": 1, "threads": 2}'), write("hosts", f"{subnet}.2\n"), write("go", "")
-    assert "the script uses launches" in run(script, status=1)
+    assert "the script takes up launches" in run(script, status=1)
     assert Path("launches").read_text() == "x"
     script = script.replace("keep_going", "assume_unchanged='launches', keep_going")
     assert run(script).startswith("[(0, 0), (1, 1)]")
@@ -1149,13 +953,14 @@ try:
         ("", "os.system('echo x | tee -a done')"),
     ],
 )
-def test_tasks_may_add_to_a_file_that_the_script_has_read(run, setup, work):
+def test_tasks_may_add_to_a_file_that_the_script_has_read_if_it_is_a_log_or_a_host_path(run, setup, work):
     script = f"import logging\nopen('done').read()\n{setup}\nf = lambda n: {work}"
     write("done", "")
-    said = stop_edit_and_resume(run, script, lambda: None, 0 if setup else 1)
-    assert setup or "the script uses done" in said
-    run(script + vouching_for("done"))
-    assert "is reused" in run(script + vouching_for("done"))
+    if not setup:
+        assert "may not change done" in run(script + HALF, status=1)
+    script += HALF.replace("threads=1", "threads=1" + ", host_path=['go', 'done']" * (not setup))
+    run(script, status=1), write("go", ""), run(script)
+    assert "is reused" in run(script)
 
 
 def test_one_of_many_files_that_tasks_have_read_is_named(run):
@@ -1233,7 +1038,7 @@ def test_a_sample_that_is_added_after_a_kill_is_not_taken_for_output(run):
         ("f'results/{n}'", "os.system(f'echo x >{path}')"),
     ],
 )
-def test_what_tasks_write_does_not_stop_a_resume_after_a_lost_engine(start, run, task, work):
+def test_what_tasks_write_in_a_host_path_does_not_stop_a_resume_after_a_lost_engine(start, run, task, work):
     script = f"""
         def work(task):
             path, n = task
@@ -1241,7 +1046,8 @@ def test_what_tasks_write_does_not_stop_a_resume_after_a_lost_engine(start, run,
             open("ran", "a").write(f"{{n}}\\n")
             while n == 5 and not os.path.exists("go"): time.sleep(0.01)
             yield n, 0
-        with logstep.Job("out", threads=1, save_every="10ms", overwrite=len(sys.argv) > 1) as job:
+        how = dict(save_every="10ms", host_path=["table", "results", "ran", "go"])
+        with logstep.Job("out", threads=1, overwrite=len(sys.argv) > 1, **how) as job:
             print(len(list(job.run([({task}, n) for n in range(9)], map=work))))
     """
     write("table", "." * 9), write("results/0", "of an earlier run")
@@ -1261,7 +1067,7 @@ def test_a_file_that_a_function_removes_elsewhere_is_not_taken_for_its_input(run
     script = """
         import shutil
         def work(path):
-            os.mkdir("scratch"), shutil.copy(path, "scratch"), shutil.rmtree("scratch")
+            os.mkdir(it := os.environ["TMPDIR"] + "/d"), shutil.copy(path, it), shutil.rmtree(it)
             yield 0, 0
         with logstep.Job("out", threads=1) as job: job.run(["data"], map=work)
     """
@@ -1269,38 +1075,6 @@ def test_a_file_that_a_function_removes_elsewhere_is_not_taken_for_its_input(run
     run(script)
     write("data", "new")
     assert refuses(run(script, status=1), "data")
-
-
-def test_a_program_may_use_up_the_file_of_its_own_task(run):
-    script = """
-        def pack(path):
-            assert path == "a" or os.path.exists("go")
-            yield path, os.system(f"gzip {path}")
-        with logstep.Job("out", threads=1, keep_going=True) as job:
-            print(list(job.run(["a", "b"], map=pack)))
-    """
-    write("a", "old"), write("b", "old")
-    run(script, status=1)
-    Path("go").touch()
-    assert run(script).startswith("[('a', 0), ('b', 0)]") and "is reused" in run(script)
-    write("a", "new")
-    assert refuses(run(script, status=1), "a")
-
-
-@pytest.mark.parametrize("tasks, command", [(["~/a/x", "~/b/x"], "gzip"), (["a", "b"], "rm -r")])
-def test_a_program_may_use_up_its_tasks_folder_or_a_file_at_home(run, tasks, command):
-    script = f"""
-        os.environ["HOME"] = os.getcwd()
-        def use(path):
-            assert "a" in path or os.path.exists("go")
-            yield path, os.system(f"{command} {{path}}")
-        with logstep.Job("out", threads=1, keep_going=True) as job: job.run({tasks}, map=use)
-    """
-    write("a/x", "old"), write("b/x", "old")
-    run(script, status=1)
-    Path("go").touch()
-    run(script)
-    assert "is reused" in run(script)
 
 
 def test_a_file_that_is_replaced_after_its_task_gets_the_step_refused(start, run):
@@ -1379,7 +1153,7 @@ def test_logs_that_a_variable_names_do_not_stop_a_resume(run):
         "LOGS = 'before', 'during', 'after'\n"
         "log = lambda n: open(LOGS[n], 'a').write(str(os.getpid()))\n"
         "log(0)\n"
-        "f = lambda n: os.system(f'echo | tee -a $(echo {LOGS[1][:-1]})g')\n"
+        "f = lambda n: os.system(f'echo {LOGS[1]} >&2')\n"
         "import contextlib; stack = contextlib.ExitStack(); stack.callback(log, 2)"
     )
     for name in "before", "during", "after":
@@ -1388,7 +1162,7 @@ def test_logs_that_a_variable_names_do_not_stop_a_resume(run):
     run(script + half, status=1)
     Path("go").touch()
     logged = Path("after").read_text()
-    assert "the script uses after" in run(script + half, status=1)
+    assert "the script takes up after" in run(script + half, status=1)
     assert Path("after").read_text() == logged
     assert "[(0, 0), (1, 0)]" in run(script + vouching_for("after", half))
 
@@ -1424,7 +1198,8 @@ def test_a_log_that_all_tasks_name_is_no_input(start, run, named, setup, work):
         def work(path):
             {work}
             yield 0, 0
-        with logstep.Job("out", threads=1) as job: job.run(["{named}"] * 2, map=work)
+        with logstep.Job("out", threads=1, host_path={None if setup else "logs"!r}) as job:
+            job.run(["{named}"] * 2, map=work)
     """
     write("logs/log", "of another job")
     if "changed while the job ran" in start(script).communicate(timeout=120)[1]:
@@ -1446,58 +1221,31 @@ def test_a_quoted_arrow_does_not_make_an_input_an_output(run, command):
 
 def test_a_script_resumes_after_it_has_removed_what_one_step_made_for_another(run):
     script = """
-        def make(n):
-            open(f"made{n}", "w").close()
-            yield n, f"made{n}"
         with logstep.Job("out", threads=1) as job:
-            paths = [path for _, path in job.run([0, 1], map=make)]
-            job.run([*paths, "given"], map=lambda path: [(0, open(path).read())])
+            made = job.run([0, 1], map=lambda n: [(n, (logstep.out() / f"made{n}").touch())])
+            os.system(f"cp {made.files}/* .")
+            job.run(["made0", "made1", "given"], map=lambda path: [(0, open(path).read())])
             os.system("rm -f made*")
     """
-    write("given", "")
-    run(script)
-    assert "the script has used made0" in run(script, status=1)
-    script = vouching_for(["made0", "made1"], script)
+    write("given", ""), run(script)
     assert run(script).count("is reused") == 2
     os.remove("given")
     assert refuses(run(script, status=1), "given")
 
 
-@pytest.mark.parametrize("task", ["n % 2", "f'state{n % 2}'"])
-@pytest.mark.parametrize(
-    "save", ["open(target, 'w').write(text)", "os.system(f'echo {text} >{target}')"]
-)
-def test_a_script_resumes_after_a_step_has_rewritten_what_an_earlier_one_read(run, task, save):
-    script = f"""
-        def advance(task):
-            side = int(str(task)[-1])
-            text, target = open(f"state{{side}}").read().strip() + "x", f"state{{1 - side}}"
-            {save}
+def test_or_after_its_steps_have_handed_a_state_on(run):
+    script = """
+        def advance(_, before):
+            (logstep.out() / "state").write_text((before / "state").read_text() + "x")
             yield 0, 0
         with logstep.Job("out", threads=1) as job:
-            for n in range(3): job.run([{task}], map=advance)
+            folder = __import__("pathlib").Path()
+            for n in range(3): folder = job.run([0], map=advance, shared=folder).files
     """
-    write("state0", "")
-    run(script)
-    assert run(script).count("is reused") == 3
-    write("state0", "of the user's")
-    assert "changed (state0)" in run(script, status=1)
-
-
-@pytest.mark.parametrize(
-    "task, command", [("a", "gzip a"), ("a", "sed -i s/o/n/ a"), (0, "sed -i s/o/n/ a")]
-)
-def test_a_later_steps_program_may_rewrite_or_use_up_an_earlier_steps_input(run, task, command):
-    script = f"""
-        with logstep.Job("out", threads=1) as job:
-            job.run(["a"], map=lambda path: [(0, open(path).read())])
-            job.run([{task!r}], map=lambda _: [(0, os.system({command!r}))])
-    """
-    write("a", "old")
-    run(script)
-    assert run(script).count("is reused") == 2
-    write("a", "the user's")
-    assert refuses(run(script, status=1), "a")
+    write("state", ""), run(script)
+    assert run(script).count("is reused") == 3 and Path("out/files/state").read_text() == "xxx"
+    write("state", "of the user's")
+    assert "changed (state)" in run(script, status=1)
 
 
 def test_a_sample_that_is_added_while_the_script_runs_is_not_taken_for_output(start):
@@ -1527,7 +1275,7 @@ def test_a_resume_adds_to_a_summary_again_only_on_the_users_word(run):
     """
     write("summary", "of another job")
     run(script, status=-9)
-    assert "the script uses summary" in run(script, status=1)
+    assert "the script takes up summary" in run(script, status=1)
     assert Path("summary").read_text() == "of another jobmore"
     for _ in range(2):
         run(vouching_for("summary", script), status=-9)
@@ -1545,14 +1293,14 @@ def test_a_file_that_only_the_script_has_open_is_no_input(run):
         "notes = open('notes', 'a+')\n"
         "print(os.getpid(), file=notes, flush=True), time.sleep(0.02)\nf = abs"
     )
-    assert "the script uses notes" in stop_edit_and_resume(run, script, lambda: None)
+    assert "the script takes up notes" in stop_edit_and_resume(run, script, lambda: None)
     run(script + vouching_for("notes"))
 
 
 def test_a_kill_does_not_make_a_later_steps_last_files_inputs_of_an_earlier_one(start, run):
     script = """
         def pack(folder):
-            os.system(f"test -e go || {{ touch {folder}/packed paused; sleep 600; }}")
+            os.system(f"test -e go || {{ touch $LOGSTEP_OUT/packed paused; sleep 600; }}")
             yield 0, 0
         with logstep.Job("out", threads=1) as job:
             job.run(["s/0", "s/1"], map=lambda it: [(0, os.listdir(it))])

@@ -179,7 +179,7 @@ def test_what_it_has_only_looked_at_counts(value, chore, name):
     [
         "open('v', 'a').close() or open('v').read()",
         "os.popen('touch v; cat v').read()",
-        "open('v').read()\nwith open('v', 'w') as file: print(json.V, file=file)",
+        "open('v').read()\nwith open('v', 'w') as file: file.write(json.V)",
     ],
 )
 def test_its_own_write_does_not_hide_an_edit(value):
@@ -198,10 +198,10 @@ def test_its_own_markers_and_outputs_are_no_changes(run):
         if not os.path.exists("d/began"): open("d/began", "w").close()
         if not os.path.exists("d/made"):
             with logstep.Job("d/first", threads=1) as job:
-                job.run(["d/made"], map=lambda it: [(0, open(it, "w").write("x"))])
+                job.run([(0, 0)]), open("d/made", "w").write("x")
         def work(n):
             assert n == 0 or os.path.exists("go")
-            yield n, open(f"d/part{n}", "w").write("x")
+            yield n, open(logstep.out() / f"part{n}", "w").write("x")
         with logstep.Job("d/out", threads=1, keep_going=True) as job: job.run([0, 1], map=work)
         open("d/done", "w").close()
     """
@@ -263,10 +263,12 @@ def test_but_not_its_looks_at_a_file_that_a_task_is_writing(run):
         import threading
         def until(sign):
             while not os.path.exists(sign): time.sleep(0.01)
-        def show_progress(): until("signs"), open("rows").read(), open("ran", "w").close()
+        def show_progress():
+            until("signs"), open(open("signs").read()).read(), open("ran", "w").close()
         def work(n):
-            with open("rows", "w", 1) as rows:
-                print(1, file=rows), open("signs", "w").close(), until("ran"), print(2, file=rows)
+            with open(logstep.out() / "rows", "w", 1) as rows, open("once", "w", 1) as name:
+                name.write(str(rows.name)), name.flush()
+                print(1, file=rows), os.rename("once", "signs"), until("ran"), print(2, file=rows)
             yield n, n
         with logstep.Job("out", threads=1) as job:
             threading.Thread(target=show_progress).start()

@@ -29,28 +29,20 @@ def test_the_same_command_waits_for_a_lone_script_and_repeats_nothing(start, fir
     assert ran() == ["1", "2"] and list(logstep.read("out")) == [(2, None)]
 
 
-@pytest.mark.parametrize(
-    "above, task, between",
-    [
-        ("os.system('rm -f chunk')", "open('chunk', 'w').write('x') and wait()", "pass"),
-        ("open('table', 'w').write('head')", "0", "open('table', 'a').write('row'), wait()"),
-    ],
-)
-def test_both_stop_if_it_has_cleared_the_first_ones_files(start, run, above, task, between):
-    script = f"""
-        def wait():
-            open("paused", "w").close()
+def test_one_that_clears_a_folder_takes_nothing_from_the_first_ones_tasks(start, run):
+    script = """
+        os.system("rm -rf chunks")
+        def make(n):
+            (logstep.out() / "chunk").write_text("x"), open("paused", "w").close()
             while not os.path.exists("go"): time.sleep(0.01)
-        {above}
-        with logstep.Job("out", threads=1) as job:
-            job.run([0], map=lambda n: [(n, {task})])
-            {between}
+            yield n, n
+        with logstep.Job("out", threads=1) as job: job.run([0], map=make)
     """
     first = start(script)
-    await_true(Path("paused").exists)
-    assert "so both stop" in run(script, status=1)
+    await_true(Path("paused").exists), os.mkdir("chunks")
+    assert "wait for it, or stop it first" in run(script, status=1)
     Path("go").touch()
-    assert ends_of([first])[0] == [1] and not os.path.exists("out")
+    assert ends_of([first])[0] == [0] and Path("out/files/chunk").read_text() == "x"
 
 
 @pytest.mark.parametrize(
@@ -106,18 +98,18 @@ def test_a_later_job_waits_only_once_for_a_lost_host(launch):  # noqa: F811
     assert statuses == [0, -9] and said.split().count("waits") == 1, said
 
 
-def test_a_job_is_stopped_if_a_script_that_joins_it_has_cleared_its_files(launch):  # noqa: F811
+def test_a_script_that_joins_a_job_and_clears_a_file_takes_none_of_its_tasks(launch):  # noqa: F811
     script = """
     if host == 0: os.system("rm -f chunk")
     options["port"] = 7100 if os.path.exists("paused") else 7000
     with logstep.Job("out", start_wait="120s", **options) as job:
-        job.run([0], map=lambda n: [(n, open("chunk", "w").write("x"))])
+        made = job.run([0], map=lambda n: [(n, (logstep.out() / "chunk").write_text("x"))])
+        if options["port"] == 7100: sys.exit(3)
         open("paused", "w").close(), until("go", 600)
-        job.run([0], map=lambda n: [(n, os.path.exists("chunk"))])
+        job.run([0], map=lambda n: [(n, (made.files / "chunk").read_text())])
     """
     scripts = launch("", hosts=2, script=script)
     await_true(Path("paused").exists)
-    late = launch("", hosts=2, script=script, only=[0])
-    assert late[0].wait(60) == 1 and Path("chunk").read_text() == "x"
+    assert ends_of(launch("", hosts=2, script=script, only=[0]))[0] == [3]
     Path("go").touch()
-    assert ends_of(scripts)[0] == [1, 1] and not os.path.exists("out")
+    assert ends_of(scripts)[0] == [0, 0] and list(logstep.read("out")) == [(0, "x")]

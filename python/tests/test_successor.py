@@ -7,12 +7,10 @@ import logstep
 import pytest
 from test_faults import await_true
 from test_lead import ends_of, launch  # noqa: F401
-from test_resumes import Mixed
 
 # The first host is lost after the first reading, and the test may edit the table before the second.
 SCRIPT = """
     def read(_=0): return [(0, open("table").read())]
-    def extend(_): return [(0, open("table", "a").write("+"))]
     with logstep.Job("out", suspect_after="5s", **options) as job:
         first = list(FIRST)
         IDLE, die(), IDLE
@@ -46,26 +44,16 @@ def test_an_edit_between_two_readings_stops_the_job(outcome, first, second):
 
 
 @pytest.mark.parametrize("first, second", READINGS)
-def test_but_not_a_change_of_the_jobs_own(outcome, first, second):
-    first = f"[*{first}, *job.run([0], map=extend)][:1]"
-    statuses, said = outcome(first, second, None)
+def test_but_not_a_change_of_the_successors_own(outcome, first, second):
+    extends = "job.run([(0, 0)]) and open('table', 'a').write('+') and "
+    statuses, said = outcome(first, extends + second, None)
     assert statuses == [-9, 0, 0], said
-    assert [it[:4] for _, it in logstep.read("out")] == ["old", "old+"]
+    assert [it for _, it in logstep.read("out")] == ["old", "old+"]
 
 
-def writes(mode):
-    return f"job.run([0], map=lambda n: [(n, open('table', '{mode}').write('own'))])"
-
-
-@pytest.mark.parametrize("mode", "wa")
-@pytest.mark.parametrize("text, status", [("edited", 1), (None, 0)])
-def test_so_it_is_with_a_file_that_tasks_have_written(outcome, mode, text, status):
-    statuses, said = outcome(writes(mode), BY_TASKS, text)
-    assert (statuses, "has read two versions" in said) == ([-9, status, status], status), said
-
-
-@pytest.mark.xfail(strict=True, raises=Mixed, reason="only the lead records what a step has left")
-def test_and_one_that_they_have_appended_to_as_the_first_host_was_lost(outcome):
-    dies_in_step = "setattr(logstep._files.Files, 'settle', lambda *_: die()) or "
-    if outcome(dies_in_step + writes("a"), BY_TASKS, "edited")[0] == [-9, 0, 0]:
-        raise Mixed
+def test_the_files_of_a_step_reach_the_next_though_the_first_host_is_lost(outcome):
+    makes = "(made := job.run([0], map=lambda n: [(n, (logstep.out() / 'a').write_text('own'))]))"
+    statuses, said = outcome(
+        makes, "job.run([0], map=lambda n: [(n, open(made.files / 'a').read())])", None
+    )
+    assert statuses == [-9, 0, 0] and list(logstep.read("out")) == [(0, 3), (0, "own")], said

@@ -102,7 +102,7 @@ def change_midway(start, change, use, before="", between=""):
 @pytest.mark.parametrize(
     "parts",
     [
-        ("echo new >d/b", "open('d/b').read()", "in_a_task(lambda: put('d/b'))"),
+        ("echo new >d/b", "open('d/b').read()", "put('d/b')"),
         ("echo 'print(2)' >tool.py", "os.popen(sys.executable + ' tool.py').read()"),
         ("rm d/a", "os.popen('cat d/a').read()"),
         ("touch d/mask", "os.path.exists('d/mask')"),
@@ -146,12 +146,11 @@ def test_nor_a_file_that_the_script_reads_and_then_rewrites(start):
         (":", READS, "put('d/a')", "put('d/a', 'next')"),
         (":", READS, "", f"put('d/a', {READS} + '+')"),
         (":", READS, "os.link('d/a', 'b')", "put('b')"),
-        (":", READS, "", "in_a_task(lambda: put('d/a'))"),
         (":", READS, "held = open('d/a', 'w', 1); print(1, file=held)", "print(2, file=held)"),
         (":", READS, "held = open('d/a', 'w')", "print(2, file=held), held.close()"),
         (":", READS, "", "os.system('mkdir e; echo new >e/a; mv d old; mv e d')"),
         (":", "(os.path.exists('d/b'), os.listdir('d'))", "", "put('d/b')"),
-        (":", "os.listdir('d')", "", "in_a_task(lambda: os.rename('d/a', 'd/b'))"),
+        (":", "os.listdir('d')", "", "os.rename('d/a', 'd/b')"),
         (":", "os.listdir('d')", "", "with logstep.Job('d/inner') as it: it.run([(0, 0)])"),
         ("touch d/b", "0", LISTS, f"{LISTS}, in_a_task(lambda: {LISTS})"),
         (":", LISTS, f"{LISTS}, __import__('logging').basicConfig(filename='d/said')", LISTS),
@@ -161,7 +160,7 @@ def test_nor_a_file_that_the_script_reads_and_then_rewrites(start):
         ("echo '# A note.' >>job.py", "warnings.warn('mind')"),
     ],
 )
-def test_but_the_job_may_change_its_own_and_others_may_do_chores(start, parts):
+def test_but_the_script_may_change_its_own_and_others_may_do_chores(start, parts):
     _, statuses, said = change_midway(start, *parts)
     assert statuses == [0], said
 
@@ -187,7 +186,7 @@ def test_nor_does_one_that_is_gone_or_is_still_json(run, damage):
 
 
 @pytest.mark.parametrize("damage", ["rm", "sed -i s/114,111/115,111/g", "truncate -s 60"])
-def test_damage_to_a_scripts_history_lets_it_add_no_row_twice(run, damage):
+def test_damage_to_the_list_of_a_scripts_files_lets_it_add_no_row_twice(run, damage):
     script = """
         with logstep.Job("out", threads=1) as job:
             job.run([(0, 0)])
@@ -195,35 +194,35 @@ def test_damage_to_a_scripts_history_lets_it_add_no_row_twice(run, damage):
             open("rows", "w").write(old + "row")
     """
     Path("rows").touch(), run(script)
-    assert not os.system(f"{damage} out.state/history/*")
-    assert "the script uses rows" in run(script, status=1) and Path("rows").read_text() == "row"
+    assert not os.system(f"{damage} out.state/written/*")
+    assert "the script takes up rows" in run(script, status=1) and Path("rows").read_text() == "row"
 
 
 FILLS_A_TABLE = """
     with logstep.Job("{place}out", threads=1) as job:
         {first}
-        open("{place}table", "w").write("head")
-        job.run([0], map=lambda _: [(0, open("{place}table", "a").write(" row"))])
+        job.run([(0, 0)])
+        open("{place}table", "a").write("row")
 """
 
 
-def test_a_script_that_changes_its_folder_does_not_empty_its_tasks_file(run):
+def test_a_script_that_changes_its_folder_adds_no_row_twice(run):
     os.mkdir("results")
     run(script := FILLS_A_TABLE.format(place="", first="os.chdir('results')"))
-    assert "the script would remove" in run(script, status=1)
-    assert Path("results/table").read_text() == "head row"
+    assert "the script takes up results/table" in run(script, status=1)
+    assert Path("results/table").read_text() == "row"
 
 
 def test_nor_one_whose_output_lies_among_temporary_files(run, tmp_path_factory, monkeypatch):
     project = tmp_path_factory.mktemp("scratch") / "project"
     project.mkdir(), monkeypatch.setenv("TMPDIR", str(project.parent))
     run(script := FILLS_A_TABLE.format(place=f"{project}/", first=""))
-    assert "the script would remove" in run(script, status=1)
-    assert (project / "table").read_text() == "head row"
+    assert "the script takes up" in run(script, status=1)
+    assert (project / "table").read_text() == "row"
 
 
 @pytest.mark.parametrize("holder", ["TMPDIR", "prefix"])
-def test_nor_one_whose_data_does_or_lies_in_pythons_prefix(tmp_path, monkeypatch, holder):
+def test_its_data_is_compared_if_that_does_or_lies_in_pythons_prefix(tmp_path, monkeypatch, holder):
     os.mkdir("data"), os.mkdir("run"), Path("data/table").write_text("old")
     python = sys.executable
     if holder == "TMPDIR":
@@ -279,43 +278,6 @@ def test_the_others_go_on_without_a_host_whose_script_and_workers_are_stopped(la
     assert_ends(scripts[::2], [0, 0], 0)
     scripts[1].send_signal(signal.SIGCONT)
     assert_ends(scripts[1:2], [0], 0)
-
-
-def test_a_task_that_wakes_after_its_step_changes_no_file(launch):  # noqa: F811
-    script = """
-    def halt():
-        "Stops the node, and its host, until the script is past its steps."
-        node = open("/proc/self/status").read().split("TracerPid:")[1].split()[0]
-        engine = open(f"/proc/{{node}}/stat").read().split()[3]
-        os.symlink(f"{{node}} {{engine}}", "signs/halted"), until("signs/past", 600)
-    def work(n, turn):
-        if os.environ["HOST"] == "2" and not os.path.lexists("signs/halted"): halt()
-        while not os.path.lexists("signs/halted"): time.sleep(0.01)
-        yield 0, open(f"cell{{n}}", "w").write(turn)
-    how = dict(start_wait="120s", suspect_after="5s", host_var="HOST", nodes=1)
-    with logstep.Job("out", **how, **options) as job:
-        job.run(range(9), map=work, shared="a")
-    if job.is_first_host:
-        for n in range(9): open(f"cell{{n}}", "w").write("b")
-    """
-    scripts = launch("", script=script)
-    await_true(lambda: os.path.lexists("signs/halted"))
-    node, engine = map(int, os.readlink("signs/halted").split())
-    os.kill(engine, signal.SIGSTOP), os.kill(node, signal.SIGSTOP)
-    assert_ends(scripts[:2], [0, 0], 1)
-    Path("signs/past").touch(), os.kill(node, signal.SIGCONT)
-    await_true(lambda: "a" in cells() or not workers_of(node))
-    os.kill(engine, signal.SIGCONT)
-    assert_ends(scripts[2:], [0], 1)
-    assert cells() == {"b"}
-
-
-def cells():
-    return {it.read_text() for it in Path().glob("cell*")}
-
-
-def workers_of(node):
-    return os.popen(f"grep -ls 'TracerPid:.{node}$' /proc/[0-9]*/status").read()
 
 
 def test_hosts_that_stand_by_leave_the_first_alone_in_a_long_step(launch):  # noqa: F811

@@ -81,9 +81,14 @@ def test_a_worker_that_leaks_is_replaced_and_one_that_caches_is_not(run):
 
 def test_no_child_of_a_worker_outlives_the_step(run):
     run("""
-        import subprocess
+        import multiprocessing, subprocess
+        def serve(started):
+            command = "sleep 600 & setsid sleep 600 & sleep 600"
+            program = subprocess.Popen(command, shell=True, start_new_session=True)
+            started.set(), program.wait()
         def spawn(task):
-            subprocess.Popen("sleep 600 & setsid sleep 600 & sleep 600", shell=True, start_new_session=True)
+            started = multiprocessing.Event()
+            multiprocessing.Process(target=serve, args=[started], daemon=True).start(), started.wait()
             return []
         with logstep.Job("out", threads=2) as job:
             job.run(range(4), map=spawn)

@@ -18,21 +18,23 @@ ROUNDS, TASKS = 3, 9
 SIGNALS = Path(os.environ["signals"])  # noqa: SIM112
 
 
-def work(task: int, turn: int) -> Iterator[tuple[int, int]]:
+def total_in(step: logstep.Result | None) -> int:
+    return sum(int(it.read_text()) for it in step.files.iterdir()) if step else 0
+
+
+def work(task: int, shared: tuple[int, logstep.Result | None]) -> Iterator[tuple[int, int]]:
+    turn, earlier = shared
     if (turn, task) == (2, TASKS - 1):
         (SIGNALS / "reached").touch()
         while (SIGNALS / "hold").exists():
             time.sleep(0.1)
     time.sleep(0.3)
-    earlier = sum(int(it.read_text()) for it in Path(f"round{turn - 1}").glob("*"))
-    value = int(Path("model").read_text()) + earlier + task
-    draft = Path(f"drafts/{os.urandom(8).hex()}")
-    draft.write_text(str(value))
-    draft.rename(f"round{turn}/{task}")
+    value = int(Path("model").read_text()) + total_in(earlier) + task
+    (logstep.out() / str(task)).write_text(str(value))
     yield 0, value
 
 
-def add(_: int, values: list[int], __: int) -> int:
+def add(_: int, values: list[int], __: object) -> int:
     return sum(values)
 
 
@@ -47,16 +49,14 @@ def main() -> None:
         save_every="1s",
         start_wait="300s",
     ) as job:
-        total = 1
+        total, step = 1, None
         if job.is_first_host:
-            Path("drafts").mkdir(exist_ok=True)
             Path("table").write_text("")
         for turn in range(1, ROUNDS + 1):
             if job.is_first_host:
-                Path(f"round{turn}").mkdir(exist_ok=True)
                 Path("model").write_text(str(total))
-            [(_, total)] = job.run(range(TASKS), map=work, reduce=add, shared=turn)
-            chunks = sum(int(it.read_text()) for it in Path(f"round{turn}").glob("*"))
+            step = job.run(range(TASKS), map=work, reduce=add, shared=(turn, step))
+            [(_, total)], chunks = step, total_in(step)
             if chunks != total:
                 sys.exit(f"the chunks of round {turn} add up to {chunks}, and not {total}")
             if job.is_first_host:

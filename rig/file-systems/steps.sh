@@ -1,5 +1,6 @@
 # In place of scenario.sh, by SCENARIO=steps: three hosts run steps.py. It is stopped in its second step and
-# resumed, run again once it has finished, and at last run afresh with the first host killed in that step.
+# resumed, run again once it has finished, and at last run afresh with the first host killed in that step,
+# and resumed.
 host_count=3
 
 say() { echo "[${SECONDS}s] $*"; }
@@ -45,9 +46,11 @@ scenario() {
   start_script "$1"; ends_well "$1" "rerun-$2" || status=1
   begin "$1" killed
   if (($1 == 0)); then
-    kill -9 -- -$!; rm "$signals/hold"; meet 0 "killed-$2"
+    kill -9 -- -$!; rm "$signals/hold"
   else
-    ends_well "$1" "killed-$2" || status=1
+    wait $!; (($? == 75)) || status=1
   fi
+  meet "$1" lost
+  start_script "$1"; ends_well "$1" "killed-$2" || status=1
   return $status
 }

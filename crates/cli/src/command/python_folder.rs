@@ -1,8 +1,9 @@
 //! `logstep python-folder`, by which a Python script treats its folders as the engine does its own.
 
 use std::{
+    collections::BTreeSet,
     io::{self, ErrorKind},
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::ExitCode,
 };
 
@@ -31,7 +32,7 @@ enum Action {
     CopyAccess { from: PathBuf, to: PathBuf },
     /// Delete the work of a step that is finished
     ClearUp { state: PathBuf },
-    /// Delete the plain files that stdin names, one a line
+    /// Delete the plain files that stdin names, one a line, and the folders that this empties
     Remove { folder: PathBuf },
 }
 
@@ -44,12 +45,13 @@ impl Args {
             }
             Action::CopyAccess { from, to } => take_over_access(&from, &to, Links::ArePrivate)?,
             Action::ClearUp { state } => {
-                let any_step = Step::new(Options::default(), PathBuf::new(), Box::new(|| Ok(())));
+                let any_step = Step::new(Options::default(), state.clone());
                 ownership::check(&state)?;
                 logstep_engine::remove_work_if_published(&any_step, &state)?;
             }
             Action::Remove { folder } => {
-                for name in io::read_to_string(io::stdin())?.lines() {
+                let names = io::read_to_string(io::stdin())?;
+                for name in names.split_terminator('\n') {
                     match fs::remove_below(&folder, name, FileKind::File) {
                         Err(error) if error.kind() != ErrorKind::NotFound => {
                             let path = folder.join(name);
@@ -60,6 +62,12 @@ impl Args {
                         }
                         _ => {}
                     }
+                }
+                let folders = names.split('\n').flat_map(|it| Path::new(it).ancestors().skip(1));
+                for below in BTreeSet::from_iter(folders.flat_map(Path::to_str)).iter().rev() {
+                    // One that holds anything else stays.
+                    _ = (!below.is_empty())
+                        .then(|| fs::remove_below(&folder, below, FileKind::Folder));
                 }
             }
         }

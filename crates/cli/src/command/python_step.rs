@@ -37,9 +37,7 @@ impl Args {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         self.cluster.per_task_options = &["--workers", "--written", "--named-inputs", "--series"];
         self.cluster.ignores_launcher = self.alone;
-        let state = self.output.with_added_extension("state");
-        let check = move || super::python_script::Firsts::check_step(&state);
-        let step = Step::new(self.step, self.output.clone(), Box::new(check));
+        let step = Step::new(self.step, self.output.with_added_extension("state"));
         let status = logstep_engine::run(step, &self.output, &self.cluster);
         // It lies in the state folder, which the owner may open to show the job's status.
         let close = || match fs::if_present(fs::access(&self.output))?.flatten() {
@@ -52,7 +50,7 @@ impl Args {
                 self.output.display()
             ));
         }
-        super::python_script::report_end(status);
+        logstep_python::script::report_end(status);
         Ok(status)
     }
 }

@@ -69,7 +69,7 @@ def wait_for_crash(n):
     while not os.path.exists('crashed'):
         time.sleep(0.01)
     yield 0, n
-with logstep.Job('out', start_wait='1h', host_path=['crashed', 'answers']) as job:
+with logstep.Job('out', start_wait='1h', host_path=['mapping', 'crashed', 'answers']) as job:
     pairs = job.run(range(30), map=wait_for_crash, reduce=lambda _, v: sum(v))
     for _ in range(5):
         # One of each host's scripts is late, and so is one whole host.

@@ -2,12 +2,12 @@
 //!
 //! The script's functions run in Python workers on each host, forks of the script. This side
 //! sees only bytes: it asks a worker to map a task or to reduce a range, and passes on what comes
-//! back. The other side is in `python/logstep`.
+//! back. The other side is in `python/logstep`. What lies between the steps is in [`script`].
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod borders;
-mod fence;
+pub mod script;
 mod watch;
 mod worker;
 
@@ -100,17 +100,14 @@ pub struct Options {
 pub struct Step {
     options: Options,
     workers: Workers,
-    last_check: Check,
+    state: PathBuf,
 }
 
-/// What a step must pass before it finishes.
-pub type Check = Box<dyn Fn() -> Result<()> + Send + Sync>;
-
 impl Step {
-    /// Connects to no worker before the first call.
-    pub fn new(options: Options, output: PathBuf, last_check: Check) -> Self {
-        let workers = Workers::new(&options.workers, Watch::new(options.watch.clone(), output));
-        Self { options, workers, last_check }
+    /// With this `state` folder. Connects to no worker before the first call.
+    pub fn new(options: Options, state: PathBuf) -> Self {
+        let workers = Workers::new(&options.workers, Watch::new(options.watch.clone()));
+        Self { options, workers, state }
     }
 }
 
@@ -141,11 +138,10 @@ impl Job for Step {
     }
 
     /// The script freezes the environment for all its steps. It also compares the files of those that
-    /// are finished, since it knows what the job itself has changed since.
+    /// are finished, as it comes to each.
     fn watching(&self) -> Option<Watching> {
         let is_watched = !self.options.watch.user.unwatched;
-        // The script's watcher sees whether the script itself has removed or emptied such a file.
-        Some(Watching { is_watched, may_lose_logs: true, ..Watching::default() })
+        Some(Watching { is_watched, ..Watching::default() })
     }
 
     fn place_of(&self, path: &Path) -> Place {
@@ -200,7 +196,7 @@ impl Job for Step {
     }
 
     fn finish(&self, whole: &WrittenPart, _: &Context) -> Result<Finish> {
-        (self.last_check)()?;
+        script::FirstVersions::check_step(&self.state)?;
         let (borders, content): (Borders, u128) = postcard::from_bytes(&whole.note)?;
         let settings = self.settings().into_iter().map(|it| (it.name, it.value.into()));
         let places = borders.of_tasks();

@@ -5,21 +5,25 @@ use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    sync::OnceLock,
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, Use, Version};
+use logstep_api::{Context, FILES, Use, Version};
 use logstep_io::fs::{if_present, unreadable};
-use logstep_watch::{Folders, Rules, Watcher};
-
-use crate::fence::Fence;
+use logstep_watch::{Folders, Rules, Watcher, Wording};
 
 #[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "python-watching")]
 pub struct Options {
     #[command(flatten)]
     pub user: logstep_watch::Options,
+    /// The script's state folder, in which workers leave notes
+    #[arg(long)]
+    script_state: Option<PathBuf>,
+    /// The folder of an earlier result, which tasks may only read
+    #[arg(long)]
+    result: Vec<PathBuf>,
     /// The script's output
     #[arg(long)]
     published: Option<PathBuf>,
@@ -39,30 +43,27 @@ pub struct Options {
 
 pub struct Watch {
     options: Options,
-    fence: Arc<Fence>,
     folders: OnceLock<Folders>,
     /// By their real paths.
     written: OnceLock<HashMap<PathBuf, Version>>,
 }
 
 impl Watch {
-    pub fn new(options: Options, output: PathBuf) -> Self {
-        let fence = Arc::new(Fence::new(output));
-        Self { options, fence, folders: OnceLock::new(), written: OnceLock::new() }
+    pub fn new(options: Options) -> Self {
+        Self { options, folders: OnceLock::new(), written: OnceLock::new() }
+    }
+
+    pub fn is_on(&self) -> bool {
+        !self.options.user.unwatched
     }
 
     /// For a new worker, which waits meanwhile.
-    pub fn attach(&self, worker: u32, cx: &Context) -> Result<Option<Watcher>> {
-        if self.options.user.unwatched {
+    pub fn attach(&self, worker: u32) -> Result<Option<Watcher>> {
+        if !self.is_on() {
             return Ok(None);
         }
-        let mut rules = Rules::for_calls(self.folders()?.clone(), cx);
-        let (fence, mut gate) = (Arc::clone(&self.fence), rules.gate.take());
-        fence.pass()?;
-        rules.gate = Some(Box::new(move |path, change| {
-            gate.as_mut().map_or(Ok(()), |gate| gate(path, change)).and_then(|()| fence.pass())
-        }));
-        Watcher::attach(worker, rules).map(Some)
+        let wording = Wording { out: "logstep.out()", host_path: ["host_path=\"", "\""] };
+        Watcher::attach(worker, Rules::fenced(self.folders()?.clone(), wording)).map(Some)
     }
 
     pub fn folders(&self) -> Result<&Folders> {
@@ -75,8 +76,10 @@ impl Watch {
         let beside = self.options.published.as_deref().and_then(Path::parent);
         let places = self.options.input_place.iter().map(PathBuf::as_path).chain(beside);
         let folders = places.fold(folders, Folders::sharing);
-        let ignored = self.options.published.iter().filter(|_| !self.options.replaces);
-        Ok(self.folders.get_or_init(|| ignored.fold(folders, |folders, it| folders.ignoring(it))))
+        let folders = self.options.script_state.iter().fold(folders, |all, it| all.ignoring(it));
+        let published = self.options.published.iter().filter(|_| !self.options.replaces);
+        let results = self.options.result.iter().chain(published);
+        Ok(self.folders.get_or_init(|| results.fold(folders, |all, it| all.sealing(it))))
     }
 
     /// Fails unless a call that has succeeded counts.
@@ -84,7 +87,7 @@ impl Watch {
         let mut uses = Vec::new();
         for used in watcher.take()? {
             self.spare_old_output(&used)?;
-            // The engine then finds two versions, unless a task has made the second.
+            // The engine then finds two versions.
             uses.extend(self.as_the_script_wrote_it(&used)?);
             uses.push(used);
         }
@@ -127,10 +130,11 @@ impl Watch {
             let found = if_present(fs::metadata(folder)).with_context(|| unreadable(folder))?;
             anyhow::Ok(found.map(|it| (it.ino(), it.ctime(), it.ctime_nsec())))
         };
+        let Some(old_output) = identity(output)? else { return Ok(()) };
+        let holders = folder.ancestors().filter(|it| it.ends_with(FILES)).flat_map(Path::parent);
+        let identities: Result<Vec<_>> = holders.chain([folder]).map(identity).collect();
         ensure!(
-            identity(folder)?
-                .zip(identity(output)?)
-                .is_none_or(|(folder, output)| folder != output),
+            !identities?.contains(&Some(old_output)),
             "overwrite=True would delete the input {} with the old output {}: copy it elsewhere \
              first, or choose another output. If it is no input, remove the old output yourself",
             used.name(),

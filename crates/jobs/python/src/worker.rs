@@ -10,12 +10,13 @@ use std::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixStream},
     },
+    path::PathBuf,
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use logstep_api::{Context, CpuWatch, FullDisk, Killed, Pairs, Stint, TaskId};
-use logstep_io::sync::Mutex;
+use logstep_io::{fs::TempFolder, sync::Mutex};
 use logstep_watch::{Interim, Watcher};
 use rustix::{
     event::{EventfdFlags, eventfd},
@@ -49,6 +50,8 @@ struct Worker {
     reduced: Vec<u8>,
     pid: u32,
     watcher: Option<Watcher>,
+    /// Its `$TMPDIR`. Pools outlast a call, and remember that. A worker that leaves other files there retires.
+    temporary: TempFolder,
 }
 
 /// The worker's end of a connection has closed.
@@ -82,7 +85,7 @@ pub struct Replies<'a> {
     stream: BufReader<Patient<'a>>,
     request: Request<'a>,
     cx: &'a Context,
-    /// Set if the worker has grown so much that it should take no more calls.
+    /// Set if the worker should take no more calls, as when it has grown too much.
     retires: &'a mut bool,
     /// The key after which it has obeyed the bell.
     stopped_after: &'a mut Option<Vec<u8>>,
@@ -133,8 +136,14 @@ impl Workers {
                 let mut other = self.connect(cx).context(Died)?;
                 other.call(inquest, cx, |_, it| it.each(|_, _| Ok(()))).and(Err(error))
             }
-            // A program that was killed, or has lost its rights, explains what the function raised.
-            Err(error) => Err(fault(&worker).into_iter().fold(error, anyhow::Error::context)),
+            // A change that was refused, or a program that was killed, explains what the function raised.
+            Err(error) => {
+                Err(match (fault(&worker), worker.watcher.as_ref().and_then(Watcher::hint)) {
+                    (Some(fault), _) => error.context(fault),
+                    (None, Some(hint)) if !error.is::<FullDisk>() => anyhow!("{error:#}\n{hint}"),
+                    (None, _) => error,
+                })
+            }
         };
         worker.watcher.as_ref().inspect(|it| it.end_attempt());
         match retires {
@@ -169,10 +178,20 @@ impl Workers {
             Ok((stream, u32::from_le_bytes(pid)))
         };
         let (mut stream, pid) = connect().context("cannot reach the script's Python workers")?;
-        let watcher = self.watch.attach(pid, cx)?;
+        let temporary =
+            TempFolder::new().context("cannot make a folder in $TMPDIR, /tmp or /dev/shm")?;
+        let watcher = self.watch.attach(pid)?;
         stream.write_all(&[0]).context(Died)?;
         send_descriptor(&stream, &bell).context(Died)?;
-        Ok(Worker { stream, bell, mapped: HashSet::new(), reduced: Vec::new(), pid, watcher })
+        Ok(Worker {
+            stream,
+            bell,
+            mapped: HashSet::new(),
+            reduced: Vec::new(),
+            pid,
+            watcher,
+            temporary,
+        })
     }
 }
 
@@ -196,7 +215,15 @@ impl Worker {
         };
         let (mut stream, bell) = (&self.stream, &self.bell);
         let (mut retires, mut stopped_after) = (false, None);
-        stream.write_all(&[&[kind][..], &number.to_le_bytes()].concat()).context(Died)?;
+        let out = match request {
+            Request::Inquest { .. } => PathBuf::new(),
+            _ => logstep_watch::out_dir(cx, self.watcher.is_some())?,
+        };
+        let mut head = [&[kind][..], &number.to_le_bytes()].concat();
+        let [out, temporary] =
+            [&out, self.temporary.path()].map(|it| it.as_os_str().as_encoded_bytes());
+        write_frame(&mut head, out, temporary)?;
+        stream.write_all(&head).context(Died)?;
         let (watcher, interim) = (self.watcher.as_ref(), Interim::default());
         let replies = BufReader::with_capacity(
             BUFFER_BYTES,
@@ -307,7 +334,6 @@ impl Read for Patient<'_> {
             if self.cx.stint().is_some_and(Stint::is_over) {
                 rustix::io::write(self.bell, &1u64.to_ne_bytes())?;
             }
-            self.watcher.inspect(|it| it.note_closed_files());
             match self.stream.read(bytes) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock && !self.cx.is_cancelled() => {
                     self.cpu.iter_mut().for_each(|cpu| cpu.poll(self.cx));

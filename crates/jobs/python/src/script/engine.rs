@@ -19,7 +19,7 @@ use rustix::{
 };
 use serde::Deserialize;
 
-use super::{lead::BEAT, script::Script};
+use super::{lead::BEAT, watched::Script};
 
 /// Starts a line that gives the engine's exit status, or minus the signal that has killed it.
 const END: &[u8] = b"\0end ";
@@ -59,7 +59,6 @@ pub fn run(launch: &Launch, mut script: &UnixStream, watched: &Script) -> Result
         .args(launch.arguments.iter().map(OsString::from))
         .env_clear()
         .envs(launch.environment.iter().map(|it| (OsString::from(it.0), OsString::from(it.1))))
-        .env_remove(logstep_launcher::EXITS)
         .env(PARENT, std::process::id().to_string())
         .current_dir(OsString::from(&launch.folder))
         .stdin(Stdio::null())

@@ -9,21 +9,18 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Change, Environment, Trust, VariableNames};
+use logstep_api::{Environment, VariableNames};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{
-    cleared::Shelf,
+    changes::Extent,
     engine,
-    firsts::Imports,
-    guard::{Bar, Intent, Ward},
-    history::Obstacle,
-    job::{Job, OwnFolders, Prelude, real},
-    known::Search,
-    lead::{Lead, Past, Place, Reached},
-    pass::Outset,
-    script::Script,
+    first_versions::Imports,
+    guard::Ward,
+    job::{Description, Job, OwnFolders, real},
+    lead::{DriverLost, Lead, Past, Place, Reached},
+    watched::Script,
 };
 
 #[derive(Deserialize)]
@@ -37,16 +34,13 @@ enum Request {
         ignored: Vec<PathBuf>,
     },
     Guard(Ward),
-    ExpectJobs(Search),
-    /// What the script has cleared of their files.
-    PutBack,
     /// The folders of a job that is about to be entered.
     Exempt {
         state: PathBuf,
         output: PathBuf,
     },
-    Expect {
-        intent: Intent,
+    ExemptLog {
+        file: PathBuf,
     },
     /// Why the script has been interrupted.
     Bar,
@@ -61,9 +55,7 @@ enum Request {
     Resume {
         thread: u32,
     },
-    Restart {
-        takes_over: bool,
-    },
+    Restart,
     /// Those of the names that are not each host's own.
     SharedVariables {
         /// Whether to give only those that version 0.2.0 did not keep.
@@ -82,17 +74,11 @@ enum Request {
     RunEngine(engine::Launch),
     /// A job within another's block has no `place`.
     Enter {
-        state: PathBuf,
-        output: PathBuf,
-        working: PathBuf,
-        run: u64,
-        process: u32,
+        job: Description,
         place: Option<Place>,
-        may_lead: bool,
+        /// Whether the script has asked above the block if it is the first host.
+        has_asked: bool,
         has_waited: bool,
-        /// What it may have cleared without harm to a running job.
-        assumed: Vec<PathBuf>,
-        ignored: Vec<PathBuf>,
     },
     OfJob {
         job: usize,
@@ -108,7 +94,11 @@ enum Action {
     Role,
     AwaitNote {
         is_past_step: bool,
+        may_lead: bool,
     },
+    /// Makes the lead the driver.
+    SettleDriver,
+    HasDriver,
     /// See [`Script::company`]. The `patience` is in seconds.
     Company {
         stopped_at: Option<String>,
@@ -119,20 +109,16 @@ enum Action {
     },
     ChangedEarly,
     OpenedEarly,
+    /// Whether any launch's script has.
     HasChangedFiles,
-    SetOut {
-        outset: Outset,
-        replays: bool,
-    },
-    /// What the script has done above the block counts from now on.
-    TakePrelude,
-    /// What keeps the script from leaving its stretch.
+    /// The first path that this script has changed.
+    FirstChange,
+    /// See [`Script::open_changed`].
+    OpenChanged,
+    /// See [`Script::set_out`].
+    SetOut,
     EndStretch {
         imports: Imports,
-    },
-    /// See [`Pass::fail`](super::pass::Pass::fail).
-    Fail {
-        has_tidied: bool,
     },
     LeaveNote {
         reached: Reached,
@@ -146,44 +132,19 @@ enum Action {
     },
     BeginStep {
         step: u64,
-        is_new: bool,
     },
     NoteWorking {
         step: u64,
         working: PathBuf,
     },
-    SettleStep {
-        step: u64,
-    },
-    RefreshAfter {
-        step: u64,
-    },
+    /// See [`Job::changed_since`].
     Compare {
         step: u64,
         working: PathBuf,
-        trusts_dates: bool,
-        assumed: Vec<PathBuf>,
         places: Vec<PathBuf>,
     },
-    ChangedFrom {
-        step: u64,
-    },
-    MovedOn {
-        step: u64,
-    },
-    /// Without a `step`, of any.
-    Undone {
-        step: Option<u64>,
-        assumed: Vec<PathBuf>,
-    },
-    Unexplained {
-        step: u64,
-        working: PathBuf,
-        paths: Vec<PathBuf>,
-    },
-    Untouched {
-        step: u64,
-        working: PathBuf,
+    /// Those of these absolute paths that no launch's script has changed.
+    NotWritten {
         paths: Vec<PathBuf>,
     },
 }
@@ -200,7 +161,7 @@ pub fn answer(mut connection: &UnixStream, script: &Arc<Script>) {
         Ok(Some(answer)) => json!({ "answer": answer }),
         Err(error) => {
             let errno = error.downcast_ref().and_then(io::Error::raw_os_error);
-            json!({ "error": format!("{error:#}"), "errno": errno })
+            json!({ "error": format!("{error:#}"), "errno": errno, "stops": error.is::<DriverLost>() })
         }
     };
     _ = connection.write_all(format!("{reply}\n").as_bytes());
@@ -213,13 +174,10 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
             json!(script.watch(thread, &working, &ignored)?)
         }
         Request::Guard(ward) => json!(script.guard.take_on(Some(ward))),
-        Request::ExpectJobs(search) => json!(script.cleared.expect(search)),
-        Request::PutBack => json!(script.cleared.put_back()?),
         Request::Exempt { state, output } => {
-            script.cleared.come_to(&real(&state));
             json!(script.guard.exempt(OwnFolders::new(&state, &output)))
         }
-        Request::Expect { intent } => json!(script.guard.expect(intent, script)?),
+        Request::ExemptLog { file } => json!(script.guard.exempt_log(&file)),
         Request::Bar => json!(script.guard.bar()),
         Request::RefusedUpdate => json!(script.guard.refused_update()),
         Request::EndPrograms => json!(script.end_programs()),
@@ -227,10 +185,10 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::Pause { thread } => json!(script.pause(thread)?),
         Request::Resume { thread } => {
             // An error of storage must not hide why the script has left its step.
-            _ = script.sort_reads_in_pause();
+            _ = script.keep_reads_in_pause();
             json!(script.resume(thread))
         }
-        Request::Restart { takes_over } => json!(script.restart(takes_over)),
+        Request::Restart => json!(script.restart()),
         Request::SharedVariables { once_unfrozen, variables, host_vars, words } => {
             let all = variables.into_iter().map(|(name, value)| (name.into(), value.into()));
             let names = VariableNames { excused: host_vars, words: words.into_iter().collect() };
@@ -243,29 +201,19 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::NewlyWritten => json!(script.newly_written()),
         Request::OwnAmong { paths, folders } => json!(script.own_among(paths, &folders)),
         Request::RunEngine(_) => Value::Null,
-        Request::Enter {
-            state,
-            output,
-            working,
-            run,
-            process,
-            place,
-            may_lead,
-            has_waited,
-            assumed,
-            ignored,
-        } => {
-            let mut job = Job::new(state.clone(), &output, working, run, process, &ignored)?;
-            let trust = Trust { dates: false, assumed };
-            let undone = || Ok(job.any_undone(&trust, &script.changed())?.is_some());
-            let may_wait =
-                !script.changed().iter().any(|it| it.1.how >= Change::Write && job.shares(it.0));
-            let past = Past { may_lead, may_wait, has_waited, has_undone_work: &undone };
+        Request::Enter { job, place, has_asked, has_waited } => {
+            let (state, run, mut job) = (job.state.clone(), job.run, Job::new(job)?);
+            let has_changed = |least| script.first_change(&job, least).is_some();
+            // Any other script that has changed a file is refused once it has joined.
+            let drives =
+                place.as_ref().is_some_and(|it| it.is_first) && has_changed(Extent::InPlace);
+            let has_driver = has_asked || drives || script.has_driver()?;
+            let past = Past { has_driver, may_wait: !has_changed(Extent::Anew), has_waited };
             match place.map(|place| Lead::enter(&state, place, run, &past)).transpose()? {
                 Some(None) => return Ok(Value::Null),
                 lead => job.lead = lead.flatten(),
             }
-            json!(script.add(job, &ignored))
+            json!(script.add(job))
         }
         Request::OfJob { job, action } => act(action, &*script.job(job)?, script)?,
     })
@@ -275,49 +223,37 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
     let lead = || job.lead.as_ref().context("the job has no lead");
     let role = |reached: Option<Reached>| {
         let lead = lead()?;
-        anyhow::Ok(
-            json!({ "leads": lead.leads(), "is_guest": lead.is_guest(), "reached": reached }),
-        )
+        anyhow::Ok(json!({
+            "leads": lead.leads(),
+            "is_guest": lead.is_guest(),
+            "reached": reached,
+        }))
     };
-    let bar = |it: Obstacle| Bar::Hindered { path: job.name_of(&it.path), kind: it.kind };
     Ok(match action {
         Action::Role => {
             job.leads_now()?;
             lead()?.check_has_not_failed()?;
             role(None)?
         }
-        Action::AwaitNote { is_past_step } => role(script.follow(job, is_past_step)?)?,
+        Action::AwaitNote { is_past_step, may_lead } => {
+            role(script.follow(job, is_past_step, may_lead)?)?
+        }
+        Action::HasDriver => json!(lead()?.has_driver()?),
+        Action::SettleDriver => {
+            script.drives(job)?;
+            role(None)?
+        }
         Action::Company { stopped_at, patience } => {
             json!(script.company(job, stopped_at, Duration::from_secs_f64(patience))?)
         }
         Action::FailAll { message } => json!(lead()?.fail_all(&message)),
-        Action::HasChangedFiles => json!(!job.changed_paths()?.is_empty()),
+        Action::HasChangedFiles => json!(job.written.read(|_| true)?.paths().next().is_some()),
+        Action::FirstChange => json!(script.first_change(job, Extent::Named)),
+        Action::OpenChanged => json!(script.open_changed(job)?),
         Action::OpenedEarly => json!(script.guard.opened_early(job)?),
         Action::ChangedEarly => json!(script.guard.changed_early(job)),
-        Action::SetOut { outset, replays } => {
-            let obstacle = script.term_in(job).map(|term| job.set_out(term, outset, replays));
-            let obstacle = obstacle.transpose()?.flatten();
-            json!(obstacle.map(bar))
-        }
-        Action::TakePrelude => {
-            if script.term_in(job).is_some() {
-                Shelf::of(job)?.remove();
-            }
-            script.cleared.pass(job);
-            json!(job.take_over_from(Prelude {
-                needs: script.guard.go_on(),
-                changed: script.changed()
-            })?)
-        }
-        Action::EndStretch { imports } => {
-            script.end_stretch(job, imports)?;
-            let obstacle =
-                job.in_pass(|pass, stretch| pass.leftovers.obstacle(stretch, &pass.history.made));
-            json!(obstacle.transpose()?.flatten().map(bar))
-        }
-        Action::Fail { has_tidied } => {
-            json!(job.in_pass(|pass, stretch| pass.fail(stretch, has_tidied)))
-        }
+        Action::SetOut => json!(script.set_out()?),
+        Action::EndStretch { imports } => json!(script.end_stretch(job, &imports)?),
         Action::LeaveNote { reached } => json!(script.leave_note(job, reached)?),
         Action::LeaveBlock { reached } => {
             if let Some(reached) = leave(job, script, reached) {
@@ -329,49 +265,29 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         }
         Action::End { waits, reached } => {
             let reached = match waits && !lead()?.leads() && lead()?.has_others() {
-                true => script.follow(job, true)?,
+                true => script.follow(job, true, true)?,
                 false => leave(job, script, reached).or(Some(Reached::End)),
             };
             job.progress().has_ended = reached.is_some();
             role(reached)?
         }
-        Action::BeginStep { step, is_new } => {
-            if step > 0 {
-                script.enter_step();
-            }
-            json!(job.begin_step(script.term_in(job), step, is_new)?)
+        Action::BeginStep { step } => {
+            job.progress().step = step;
+            json!(script.enter_step())
         }
         Action::NoteWorking { step, working } => json!(job.note_working(step, &working)?),
-        Action::RefreshAfter { step } => json!(job.refresh_after(step)?),
-        Action::SettleStep { step } => json!(script.settle_step(job, step)?),
-        Action::Compare { step, working, trusts_dates, assumed, places } => {
-            let trust = Trust { dates: trusts_dates, assumed };
-            json!(job.compare(step, &working, &trust, &places, &script.changed())?)
+        Action::Compare { step, working, places } => {
+            json!(job.changed_since(step, &working, &places)?)
         }
-        Action::ChangedFrom { step } => {
-            json!(Vec::from_iter(job.changed_from(step)?.iter().map(|it| it.as_os_str())))
-        }
-        Action::MovedOn { step } => json!(job.moved_on(step)?.map(|it| job.name_of(&it))),
-        Action::Undone { step, assumed } => {
-            let (trust, changed) = (Trust { dates: false, assumed }, script.changed());
-            let undone = match step {
-                Some(step) => job.undone(step, &trust, &changed)?,
-                None => job.any_undone(&trust, &changed)?,
-            };
-            json!(undone.map(|it| it.display().to_string()))
-        }
-        Action::Unexplained { step, working, mut paths } => {
-            job.unexplained(step, &working, &mut paths, script.term_in(job).is_some())?;
-            json!(paths)
-        }
-        Action::Untouched { step, working, mut paths } => {
-            job.untouched(step, &working, &mut paths)?;
+        Action::NotWritten { mut paths } => {
+            let written = job.written.read(|_| true)?;
+            paths.retain(|it| !written.has(&real(it)) && !written.has(it));
             json!(paths)
         }
     })
 }
 
-/// Goes past the next note without waiting. If this script leads, it leaves that note, or else resigns.
+/// Goes past the next note without waiting. If this script leads, it leaves that note, or else counts as lost.
 fn leave(job: &Job, script: &Script, reached: Option<Reached>) -> Option<Reached> {
     let lead = job.lead.as_ref().filter(|lead| lead.leads());
     let told = lead.and(reached).and_then(|reached| script.leave_note(job, reached).ok());

@@ -1,7 +1,9 @@
 //! The watched script: its jobs, and what it has read and changed.
 
+mod files;
+
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{BTreeSet, HashSet},
     env, fs,
     path::{Path, PathBuf},
     sync::{
@@ -9,7 +11,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -18,14 +20,13 @@ use logstep_io::sync::Mutex;
 use logstep_watch::{Brink, Folders, Rules, Watcher};
 
 use super::{
-    cleared::Cleared,
-    firsts::{Imports, Stretch},
+    changes::{Changes, Extent, version_before},
+    first_versions::{Imports, Stretch},
     guard::Guard,
-    job::{Changed, Job, Progress, real},
+    job::{Job, Progress},
     lead::{BEAT, Beat, Company, Lead, Note, Reached, SILENCE},
-    ledger::SETTLED_A_STEP,
-    made::Unclosed,
-    seen::{self, Seen},
+    seen::Seen,
+    written::Written,
 };
 
 /// The status of a job that has stopped, and those of handlers of SIGHUP, SIGUSR1, SIGUSR2, SIGTERM
@@ -41,12 +42,11 @@ pub struct Script {
     watcher: OnceLock<(Watcher, PathBuf)>,
     state: Mutex<State>,
     pub guard: Guard,
-    pub cleared: Cleared,
     /// Whether it has been seen to run since the last beat.
     has_run: AtomicBool,
     has_ended: AtomicBool,
-    /// Held during a look at its open files.
-    looking: Mutex<()>,
+    /// What earlier launches have written, for the jobs that this script leads.
+    earlier: Mutex<Written>,
     /// Held while the watcher is told of a pause.
     pausing: Mutex<()>,
 }
@@ -59,15 +59,13 @@ struct State {
     /// Whether it has begun a step, and has not returned to its own code.
     is_in_step: bool,
     has_engine_ended: bool,
-    /// What it has changed in all, and since the lead's latest note.
-    changed: HashMap<PathBuf, Changed>,
+    changes: Changes,
+    /// What it has changed since the lead's latest note.
     newly_changed: BTreeSet<PathBuf>,
-    /// Its jobs' outputs and state folders, and what their tasks have changed.
-    changed_by_jobs: HashSet<PathBuf>,
+    /// The paths that it has listed as written in place, and has not replaced since.
+    listed: HashSet<PathBuf>,
     /// Whether it has changed a file since it last heard that the other scripts go on with it.
     may_be_alone: bool,
-    /// The files that it has opened for an update, and may write to unseen.
-    updatable: HashSet<PathBuf>,
     /// What it has done since it last came to a step.
     stretch: Stretch,
     /// The paths in its latest record, and what its other threads have read in the pause after that.
@@ -85,10 +83,12 @@ impl Script {
         // It keeps no folder busy.
         env::set_current_dir("/")?;
         let gate = Box::new(move |path: &Path, change| {
-            if change == Change::Write {
+            // The guard has seen all other changes.
+            let extent = script.state.lock().changes.get(path).map(|it| it.extent);
+            if change == Change::Write && extent == Some(Extent::Opened) {
                 script.guard.admit_write(path, &script)?;
+                script.state.lock().changes.extend(path, Extent::InPlace);
             }
-            script.note_change(path, change);
             Ok(())
         });
         let watcher = Watcher::attach(thread, Rules { gate: Some(gate), ..Rules::new(folders) })?;
@@ -96,28 +96,26 @@ impl Script {
         let script = Arc::clone(self);
         watcher.observe(Box::new(move |touch| script.guard.admit(&touch, &script)));
         let script = Arc::clone(self);
-        watcher.at_brink(move |brink| match brink {
-            Brink::Signal => script.note_open_files(true),
-            Brink::Exit(status) => script.handle_exit(status),
+        watcher.at_brink(move |brink| {
+            if let Brink::Exit(status) = brink {
+                script.handle_exit(status);
+            }
         });
         _ = self.watcher.set((watcher, working.to_owned()));
         self.change_pauses(|_| {});
         Ok(())
     }
 
-    /// Leaves these paths unwatched from now on, and returns the job's number.
-    pub fn add(&self, job: Job, ignored: &[PathBuf]) -> usize {
+    /// Returns the job's number.
+    pub fn add(&self, job: Job) -> usize {
         if let Some((watcher, _)) = self.watcher.get() {
             let [_, output] = job.own_folders();
             output.parent().inspect(|it| watcher.share(it));
-            watcher.ignore(ignored);
+            watcher.ignore(&job.ignored);
         }
-        self.recorded_jobs()
-            .iter()
-            .for_each(|job| _ = job.in_pass(|pass, _| pass.meet_other_job()));
         let mut state = self.state.lock();
         state.newly_changed.clear();
-        state.changed_by_jobs.extend(job.own_folders());
+        state.listed.clear();
         state.jobs.push(Arc::new(job));
         state.jobs.len() - 1
     }
@@ -134,66 +132,65 @@ impl Script {
         let uses = [std::mem::take(&mut self.state.lock().read_in_pause), taken].concat();
         self.state.lock().last_used =
             uses.iter().filter(|it| it.version.is_read()).map(|it| it.path.clone()).collect();
-        self.settle();
+        let (found, made) = self.state.lock().changes.take_news();
+        let mut seen =
+            Vec::from_iter(found.iter().filter_map(|it| Seen::of_content(&it.0, "content", &it.1)));
+        for path in made {
+            let version = version_before(&path, true).unwrap_or(Version::Absent);
+            seen.extend(Seen::of_content(&path, "made", &version));
+        }
         let uses = uses.into_iter().map(|it| Use { path: working.join(it.path), ..it });
-        let is_read = |it: &Use| it.version.is_read() || matches!(it.version, Version::Listing(_));
-        let reads = uses.clone().filter(|it| is_read(it) && !self.guard.is_cache(&it.path));
-        let reads = Vec::from_iter(reads);
-        let mut state = self.state.lock();
-        state.stretch.add(reads);
-        let is_own =
-            |path: &Path| state.changed.get(path).is_some_and(|it| !it.has_left_alone(path));
-        Ok(seen::in_uses(uses, is_own))
+        let is_listing = |it: &Use| matches!(it.version, Version::Listing(_));
+        let uses = Vec::from_iter(uses.filter(|it| is_listing(it) || !self.is_own(&it.path)));
+        seen.extend(uses.iter().flat_map(Seen::in_use));
+        let is_read = |it: &Use| it.version.is_read() || is_listing(it);
+        let reads = uses.into_iter().filter(|it| is_read(it) && !self.guard.is_cache(&it.path));
+        let (reads, stretch) = (Vec::from_iter(reads), &mut self.state.lock().stretch);
+        stretch.reads.extend(reads);
+        stretch
+            .before_changes
+            .extend(found.into_iter().map(|(path, version)| Use { path, version }));
+        Ok(seen)
+    }
+
+    /// Whether the script has changed what is at a path, or keeps a log there.
+    fn is_own(&self, path: &Path) -> bool {
+        self.guard.is_log(path) || self.state.lock().changes.has_changed(path)
     }
 
     /// As the script comes to a step of a job, or exits. Fails if it has read a second version of a file.
-    pub fn end_stretch(&self, job: &Job, imports: Imports) -> Result<()> {
-        self.note_open_files(true);
+    pub fn end_stretch(&self, job: &Job, imports: &Imports) -> Result<()> {
         let Some((watcher, _)) = self.watcher.get() else { return Ok(()) };
-        let mut held = watcher.held_files()?;
+        let (mut held, leads) = (watcher.held_files()?, self.term().is_some());
+        let logs = self.guard.logs();
         let state = self.state.lock();
         let mut stretch = state.stretch.clone();
         if state.jobs.len() > 1 {
             // Their steps may come in any order.
-            let all = state.changed.keys().chain(&state.updatable).chain(&state.changed_by_jobs);
-            stretch.unseen.extend(all.cloned());
+            stretch.unseen.extend(state.changes.paths(Extent::Opened).cloned());
+            stretch.unseen.extend(state.jobs.iter().flat_map(|it| it.own_folders()));
         }
-        // Its own listings leave out its logs.
-        let logs = [1, 2].map(|it| fs::read_link(format!("/proc/{}/fd/{it}", job.process)));
-        stretch.unseen.extend(logs.into_iter().flatten());
-        held.retain(|it| state.changed.contains_key(it) || state.updatable.contains(it));
+        // Its own listings leave out where it prints.
+        let printed = [1, 2].map(|it| fs::read_link(format!("/proc/{}/fd/{it}", job.process)));
+        stretch.unseen.extend(printed.into_iter().flatten().chain(logs));
+        held.retain(|it| state.changes.get(it).is_some());
         drop(state);
-        job.add_stretch(stretch, imports)?;
+        job.add_stretch(stretch, imports, leads)?;
         self.state.lock().stretch = Stretch::with_open(held);
         Ok(())
     }
 
-    /// Notes what a step's tasks have changed, if this script leads.
-    pub fn settle_step(&self, job: &Job, step: u64) -> Result<()> {
-        let Some(term) = self.term_in(job) else { return Ok(()) };
-        let changed = job.changed_by(step)?;
-        self.state.lock().changed_by_jobs.extend(changed.iter().take(SETTLED_A_STEP).cloned());
-        job.settle_step(term, step, changed)
+    /// Makes the lead of a job its driver, and says whether that is this script.
+    pub fn drives(&self, job: &Job) -> Result<bool> {
+        job.settle_driver(|| !self.has_ended())
     }
 
-    /// Those of some `paths`, and of the entries of some `folders`, that this launch has changed.
-    pub fn own_among(&self, mut paths: Vec<PathBuf>, folders: &[PathBuf]) -> Vec<PathBuf> {
-        let state = self.state.lock();
-        let own: HashSet<_> = state.changed.keys().chain(&state.changed_by_jobs).cloned().collect();
-        let whole: HashSet<_> = state.jobs.iter().flat_map(|job| job.own_folders()).collect();
-        drop(state);
-        paths.retain(|path| {
-            let path = real(path);
-            own.contains(&path) || path.ancestors().any(|it| whole.contains(it))
-        });
-        let folders: HashMap<_, _> = folders.iter().map(|it| (real(it), it)).collect();
-        let entry = |it: &PathBuf| Some(folders.get(it.parent()?)?.join(it.file_name()?));
-        paths.extend(own.iter().filter_map(entry).filter(|it| it.to_str().is_some()));
-        paths
+    /// Whether a script of this launch is known to be the driver.
+    pub fn has_driver(&self) -> Result<bool> {
+        self.led_job().map_or(Ok(false), |it| it.lead.as_ref().map_or(Ok(false), Lead::has_driver))
     }
 
     pub fn enter_step(&self) {
-        self.guard.go_on();
         let mut state = self.state.lock();
         (state.is_in_step, state.has_engine_ended) = (true, false);
     }
@@ -202,21 +199,13 @@ impl Script {
         self.state.lock().has_engine_ended = true;
     }
 
-    /// Before a pause ends. A thread that shows progress reads the job's own files while they grow, so those are
-    /// left out.
-    pub fn sort_reads_in_pause(&self) -> Result<()> {
-        let Some((watcher, working)) = self.watcher.get() else { return Ok(()) };
+    /// Before a pause ends. What its other threads have read meanwhile counts for the next step.
+    pub fn keep_reads_in_pause(&self) -> Result<()> {
+        let Some((watcher, _)) = self.watcher.get() else { return Ok(()) };
         let mut reads = watcher.take_uses()?;
-        let state = self.state.lock();
+        let mut state = self.state.lock();
         reads.retain(|it| it.version.is_read() && !state.last_used.contains(&it.path));
-        let Some(job) = state.jobs.last().filter(|_| !reads.is_empty()).cloned() else {
-            return Ok(());
-        };
-        drop(state);
-        let mut own = job.changed_from(job.progress().step.max(1)).unwrap_or_default();
-        own.extend(self.changed().into_keys());
-        reads.retain(|it| !own.contains(&real(&working.join(&it.path))));
-        self.state.lock().read_in_pause.extend(reads);
+        state.read_in_pause.extend(reads);
         Ok(())
     }
 
@@ -237,16 +226,12 @@ impl Script {
         self.watcher.get().inspect(|(watcher, _)| watcher.pause(&paused));
     }
 
-    /// As the script starts again from its first line.
-    pub fn restart(&self, takes_over: bool) {
-        if !takes_over {
-            // Its code above the block then runs as in any further launch.
-            self.state.lock().jobs.iter().for_each(|job| job.give_up_pass());
-        }
+    /// As the script starts again from its first line. It has changed no shared file.
+    pub fn restart(&self) {
         self.guard.take_on(None);
         let jobs = self.state.lock().jobs.clone();
         jobs.iter().for_each(|job| job.restart());
-        self.state.lock().changed.clear();
+        self.state.lock().changes = Changes::default();
         self.change_pauses(Vec::clear);
     }
 
@@ -263,8 +248,8 @@ impl Script {
     }
 
     /// Waits for the lead's next note, and goes past it. None means that this script is to leave it.
-    pub fn follow(&self, job: &Job, is_past_step: bool) -> Result<Option<Reached>> {
-        let note = match job.await_next_note(is_past_step, || !self.has_ended()) {
+    pub fn follow(&self, job: &Job, is_past_step: bool, may_lead: bool) -> Result<Option<Reached>> {
+        let note = match job.await_next_note(is_past_step, may_lead, || !self.has_ended()) {
             Err(_) if job.lead.as_ref().is_some_and(Lead::is_removed) => {
                 return Ok(Some(Reached::End));
             }
@@ -316,74 +301,17 @@ impl Script {
         self.state.lock().newly_changed.clear();
     }
 
-    /// The files that the script has changed since the lead's latest note, as they are now.
-    pub fn newly_written(&self) -> Vec<Use> {
-        let paths = self.state.lock().newly_changed.clone();
-        let version = |path: PathBuf| Some(Use { version: Version::of(&path).ok()?, path });
-        paths.into_iter().filter_map(version).filter(|it| it.version.stamp().is_some()).collect()
-    }
-
-    pub fn changed(&self) -> HashMap<PathBuf, Changed> {
-        self.state.lock().changed.clone()
-    }
-
     /// The term in which this script leads its latest job, if it does.
     pub fn term(&self) -> Option<u64> {
         self.led_job()?.lead.as_ref().filter(|lead| lead.leads()).map(Lead::term)
     }
 
-    /// The term in which it writes a job's ledger.
-    pub fn term_in(&self, job: &Job) -> Option<u64> {
-        self.term().map(|latest| job.lead.as_ref().map_or(latest, Lead::term))
-    }
-
-    /// Before a change that the guard has admitted.
-    fn note_change(&self, path: &Path, change: Change) {
-        let before = path.symlink_metadata();
-        let had_data = match &before {
-            Ok(found) => found.is_dir() || found.len() > 0,
-            Err(error) => error.kind() != std::io::ErrorKind::NotFound,
-        };
-        let bytes_before = before.ok().filter(|it| it.is_file()).map(|it| it.len());
-        let mut state = self.state.lock();
-        if change != Change::Update {
-            let first = Changed { how: change, had_data, bytes_before };
-            let changed = state.changed.entry(path.to_owned()).or_insert(first);
-            changed.how = change.max(changed.how);
-        } else {
-            state.updatable.insert(path.to_owned());
-        }
-        state.stretch.changed.insert(path.to_owned());
-        if change != Change::Append {
-            state.newly_changed.insert(path.to_owned());
-        }
-        drop(state);
-        self.for_ledgers(|job, term| job.note_change(term, path, change));
-    }
-
-    /// The other scripts may have been stopped at the same change.
-    pub fn doubt_company(&self) {
-        self.state.lock().may_be_alone = true;
-    }
-
-    pub fn settle(&self) {
-        self.for_ledgers(Job::settle_script);
-    }
-
-    fn for_ledgers(&self, write: impl Fn(&Job, u64)) {
-        for job in self.recorded_jobs() {
-            self.term_in(&job).inspect(|&term| write(&job, term));
-        }
-    }
-
-    /// Those for which what the script does is recorded.
-    pub fn recorded_jobs(&self) -> Vec<Arc<Job>> {
-        let count = if self.term().is_some() { JOBS_TOLD } else { 0 };
-        self.state.lock().jobs.iter().rev().take(count).cloned().collect()
-    }
-
-    pub fn is_in_block(&self) -> bool {
-        self.led_job().is_some_and(|job| !job.progress().has_left)
+    /// The jobs on whose lists its changes go, each with this script's term there.
+    fn recorded_jobs(&self) -> Vec<(Arc<Job>, u64)> {
+        let Some(latest) = self.term() else { return Vec::new() };
+        let jobs = Vec::from_iter(self.state.lock().jobs.iter().rev().take(JOBS_TOLD).cloned());
+        let term = |job: &Job| job.lead.as_ref().map_or(latest, Lead::term);
+        jobs.into_iter().map(|job| (Arc::clone(&job), term(&job))).collect()
     }
 
     pub fn is_paused(&self) -> bool {
@@ -440,49 +368,6 @@ impl Script {
         }
     }
 
-    /// Records, for as long as the script runs, when it closes the files that it has made.
-    pub fn follow_files(&self, period: Duration) {
-        let mut looked = Instant::now();
-        loop {
-            thread::sleep(period);
-            if looked.elapsed() > BEAT || self.with_unclosed(|it| it.has_new()).contains(&true) {
-                self.note_open_files(false);
-                looked = Instant::now();
-            }
-        }
-    }
-
-    /// If the script `waits` for this, all its calls so far have taken effect.
-    pub fn note_open_files(&self, waits: bool) {
-        let _turn = self.looking.lock();
-        let Some((watcher, _)) = self.watcher.get() else { return };
-        if !self.with_unclosed(|it| it.is_empty()).contains(&false) {
-            return;
-        }
-        if waits {
-            self.with_unclosed(Unclosed::watch_fresh);
-        }
-        // A process that is killed loses its program before its files.
-        let is_alive = |_: &_| fs::read_link(format!("/proc/{}/exe", watcher.pid())).is_ok();
-        let Some(held) = watcher.held_files().ok().filter(is_alive) else { return };
-        for job in self.recorded_jobs() {
-            job.in_pass(|pass, stretch| pass.note_held(stretch, &held));
-        }
-        self.with_unclosed(Unclosed::watch_fresh);
-    }
-
-    /// The files that it was writing are not whole, even if it closes them on its way out.
-    pub fn break_off(&self) {
-        self.with_unclosed(Unclosed::give_up_open);
-        self.note_open_files(true);
-        self.with_unclosed(Unclosed::give_up_open);
-    }
-
-    fn with_unclosed<T>(&self, call: impl Fn(&mut Unclosed) -> T) -> Vec<T> {
-        let jobs = self.recorded_jobs();
-        jobs.iter().filter_map(|job| job.in_pass(|pass, _| call(&mut pass.unclosed))).collect()
-    }
-
     /// Returns early if the script has ended.
     pub fn await_end(&self, limit: Duration) {
         match self.watcher.get().filter(|(watcher, _)| watcher.status().is_none()) {
@@ -493,12 +378,6 @@ impl Script {
 
     /// Before its launcher learns of that. Python does not tell its own exit handlers the status.
     fn handle_exit(&self, status: i32) {
-        for job in self.recorded_jobs().iter().filter(|_| status == 0) {
-            job.in_pass(|pass, stretch| pass.note_held(stretch, &HashSet::new()));
-        }
-        if status == 0 {
-            self.cleared.give_up();
-        }
         let exits = self.state.lock().exits.take();
         _ = exits.map(|folder| fs::File::create(folder.join(status.to_string())));
         let is_past_block = |job: &Arc<Job>| {
@@ -507,7 +386,7 @@ impl Script {
         if let Some(job) = self.led_job().filter(is_past_block).filter(|_| self.term().is_some()) {
             let reached = match u8::try_from(status).unwrap_or(1) {
                 0 => Reached::End,
-                // It has been told to stop, and another may go on in its place.
+                // It has been told to stop, so the others take it for lost.
                 status if STOPPED.contains(&status) => return,
                 status => Reached::Exit(status),
             };
@@ -521,7 +400,7 @@ impl Script {
         self.has_ended.store(true, Ordering::Relaxed);
         // The tracer may still be at its exit.
         self.watcher.get().inspect(|(watcher, _)| _ = watcher.wait(SILENCE));
-        self.settle();
+        let recorded = self.recorded_jobs();
         let jobs = self.state.lock().jobs.clone();
         let unended = jobs.iter().filter(|job| !job.progress().has_ended);
         for lead in unended.filter_map(|job| job.lead.as_ref()) {
@@ -529,6 +408,6 @@ impl Script {
             lead.shut_door();
         }
         self.watcher.get().inspect(|(watcher, _)| watcher.await_end(Duration::MAX));
-        jobs.iter().for_each(|job| _ = job.in_pass(|pass, _| pass.end()));
+        recorded.iter().for_each(|(job, term)| job.written.end(*term));
     }
 }

@@ -56,7 +56,7 @@ impl TermLines {
         })
     }
 
-    /// The same, but it makes no file, since the script may be removing the state folder.
+    /// The same, but it makes no file, since the script may have removed the state folder.
     pub fn extend(&self, term: u64, lines: &[impl Serialize]) -> io::Result<File> {
         self.write(term, lines, File::options().append(true))
     }

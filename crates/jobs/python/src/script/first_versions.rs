@@ -2,7 +2,7 @@
 //!
 //! The engine holds only one step's tasks to one version. So the lead leaves these in the state folder,
 //! and a step's leader holds that step's table against them before it finishes. A version is forgotten
-//! once the job itself changes the path.
+//! once the script itself changes the path.
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -27,7 +27,7 @@ pub const FILE: &str = "first-reads";
 const LINKS_FOLLOWED: usize = 40;
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Firsts {
+pub struct FirstVersions {
     /// By the names that were used, and by their paths without links.
     targets: HashMap<PathBuf, Found>,
     listings: HashMap<PathBuf, Found>,
@@ -62,9 +62,10 @@ pub struct Imports {
 /// What the script has done between two steps.
 #[derive(Clone, Default)]
 pub struct Stretch {
-    reads: Vec<Use>,
-    /// Those of them that came before its first change of the file. None until it has any reads.
-    before_changes: Option<Vec<Use>>,
+    /// Its reads and listings.
+    pub reads: Vec<Use>,
+    /// The files that it has read and then changed, as they were before.
+    pub before_changes: Vec<Use>,
     pub changed: HashSet<PathBuf>,
     /// What may have changed at any time since the step before began, as through an open descriptor.
     pub unseen: HashSet<PathBuf>,
@@ -80,7 +81,7 @@ struct Found {
     has_other_names: bool,
     /// Those in a folder, if it was listed.
     names: Option<BTreeSet<String>>,
-    /// Those that the job has changed there since.
+    /// Those that the script has changed there since.
     own_names: BTreeSet<String>,
 }
 
@@ -89,35 +90,16 @@ impl Stretch {
     pub fn with_open(unseen: HashSet<PathBuf>) -> Self {
         Self { unseen, ..Self::default() }
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.reads.is_empty() && self.changed.is_empty()
-    }
-
-    /// Adds one record of the watcher's. A file comes twice in that if it was read and then changed.
-    pub fn add(&mut self, reads: Vec<Use>) {
-        self.before_changes.get_or_insert_with(|| {
-            let mut earlier = HashMap::new();
-            reads
-                .iter()
-                .filter(|it| it.version.is_read())
-                .filter_map(|it| earlier.insert(&it.path, it))
-                .cloned()
-                .collect()
-        });
-        self.reads.extend(reads);
-    }
 }
 
-impl Firsts {
+impl FirstVersions {
     pub fn limit_to(&mut self, scope: Scope) {
         self.is_stored &= self.scope == scope;
         self.scope = scope;
     }
 
     /// Adds the table of a step that has run in a `working` folder. Its leader has checked that.
-    pub fn add_step(&mut self, mut uses: Vec<Use>, working: &Path) -> Result<()> {
-        uses.retain(is_anothers_writing);
+    pub fn add_step(&mut self, uses: Vec<Use>, working: &Path) -> Result<()> {
         for (path, found) in self.scope.comparable(uses, true, working)? {
             let says_as_much =
                 |it: &Found| it.by_tasks && (it.version.is_read() || !found.version.is_read());
@@ -128,32 +110,13 @@ impl Firsts {
         Ok(())
     }
 
-    /// Adds the files that tasks of the latest step have made. One that is [read back](Version::ReadBack) may be a
-    /// log, and is only held against reads.
-    fn add_made(&mut self, made: Vec<Use>) -> Result<()> {
-        let as_read = |Use { path, version }| match version {
-            Version::Made { content: Some(receipt), .. } => Some(Use {
-                path,
-                version: Version::File { receipt, is_read: receipt.sum.is_some() },
-            }),
-            Version::ReadBack(_) => Some(Use { path, version }),
-            _ => None,
-        };
-        let made = made.into_iter().filter_map(as_read).collect();
-        for (path, found) in self.scope.comparable(made, true, &self.scope.working)? {
-            self.insert(path, found);
-        }
-        Ok(())
-    }
-
     /// Fails if the script has read other content than tasks. By itself, it is free to read a file again
-    /// for news. See [`Self::add_made`] for what is `made`.
-    pub fn add_stretch(&mut self, stretch: Stretch, made: Vec<Use>) -> Result<()> {
+    /// for news.
+    pub fn add_stretch(&mut self, stretch: Stretch) -> Result<()> {
         let comparable = |uses| self.scope.comparable(uses, false, &self.scope.working);
-        let before_changes = comparable(stretch.before_changes.unwrap_or_default())?;
+        let before_changes = comparable(stretch.before_changes)?;
         let reads = comparable(stretch.reads)?;
         self.forget(&stretch.unseen);
-        self.add_made(made)?;
         for (path, found) in &before_changes {
             if self.first(path, found).is_some_and(|it| it.by_tasks) {
                 self.check(path, found)?;
@@ -189,20 +152,13 @@ impl Firsts {
 
     /// Fails if the tasks of the running step with this `state` folder have found another version.
     pub fn check_step(state: &Path) -> Result<()> {
-        let Some(mut firsts) = records::read::<Self>(&state.with_file_name(FILE))? else {
+        let Some(versions) = records::read::<Self>(&state.with_file_name(FILE))? else {
             return Ok(());
         };
         let working = std::env::current_dir()?;
-        let mut uses = finished::uses_so_far(state, &working)?;
-        uses.retain(is_anothers_writing);
-        let own = HashSet::from_iter(finished::changed_by_tasks(state, &working)?);
-        firsts.forget(&own);
-        for (path, found) in firsts.scope.comparable(uses, true, &working)? {
-            if !found.is_in(&path, &own) {
-                firsts.check(&path, &found)?;
-            }
-        }
-        Ok(())
+        let uses = finished::uses_so_far(state, &working)?;
+        let found = versions.scope.comparable(uses, true, &working)?;
+        found.iter().try_for_each(|(path, found)| versions.check(path, found))
     }
 
     fn first(&self, path: &Path, like: &Found) -> Option<&Found> {
@@ -214,7 +170,7 @@ impl Firsts {
         self.is_stored = false;
     }
 
-    /// What the job has `changed`, with all below it.
+    /// What the script has `changed`, with all below it.
     fn forget(&mut self, changed: &HashSet<PathBuf>) {
         for versions in [&mut self.targets, &mut self.listings] {
             self.is_stored &= versions.extract_if(|path, it| it.is_in(path, changed)).count() == 0;
@@ -323,9 +279,7 @@ impl Scope {
             Version::File { is_read: true, .. } => {
                 !(is_loaded && path.extension().is_some_and(|it| it == "py"))
             }
-            Version::File { .. } | Version::Absent | Version::Folder | Version::ReadBack(_) => {
-                is_of_note
-            }
+            Version::File { .. } | Version::Absent | Version::Folder => is_of_note,
             Version::Listing(_) => {
                 is_of_note && path != working && !is_among(&self.imports.folders)
             }
@@ -342,9 +296,6 @@ impl Scope {
             let how = if old.contains(name) { "no longer has" } else { "now has" };
             return Some(format!("{how} the entry {name}"));
         }
-        if matches!(first.version, Version::ReadBack(_)) && !now.version.is_read() {
-            return None;
-        }
         let [old, new] = [first, now].map(|it| it.version.stamp().map(|it| it.bytes));
         if old.is_some() && old == new && !(first.version.is_read() && now.version.is_read()) {
             return None;
@@ -358,11 +309,6 @@ impl Scope {
         let is_a_readers = ["__pycache__", "-wal", "-shm"].iter().any(|it| name.ends_with(it));
         !(is_hidden(name.as_ref()) || is_a_readers || self.excused.contains(&folder.join(name)))
     }
-}
-
-/// An attempt that reads its own depends on no other's.
-fn is_anothers_writing(used: &Use) -> bool {
-    !matches!(used.version, Version::ReadBack(_))
 }
 
 fn has_other_names(path: &Path) -> bool {

@@ -1,0 +1,162 @@
+"""The folders in which a worker's call may write, and the script's files, in which it may not."""
+
+from __future__ import annotations
+
+import fcntl
+import gc
+import os
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+from ._errors import JobFailed
+
+# What pools keep in `$TMPDIR` for as long as they live.
+_OF_POOLS = "pymp-", "joblib_"
+_REMEDY = (
+    "which the script has open. Yield the data, write it in logstep.out(), or name the file in "
+    "host_path="
+)
+
+
+class _Call:
+    """Of a worker. It runs the user's function for some items, which are tasks or keys."""
+
+    folder: str | None = None
+    item = 0
+    # Of the items that have asked, by their numbers. The first has the call's own folder.
+    folders: dict[int, Path] = {}  # noqa: RUF012
+
+
+def out() -> Path:
+    """Within `map`, `combine` or `reduce`: the folder in which this call leaves its files.
+
+    It starts empty. If the call succeeds, its files appear in the step's `Result.files` under the
+    same names, and those of the last step in the output's folder `files`. No two calls may use one
+    name. The folder itself is gone by then, so yield names, and not its paths.
+    """
+    if _Call.folder is None:
+        # A process that the function has started anew has only the variable.
+        if folder := os.environ.get("LOGSTEP_OUT"):
+            return Path(folder)
+        raise RuntimeError("logstep.out() is for the functions of a step, and not for the script")
+    if _Call.item not in _Call.folders:
+        own = Path(_Call.folder)
+        if _Call.folders:
+            (own := own / f".logstep-item-{_Call.item}").mkdir(exist_ok=True)
+        _Call.folders[_Call.item] = own
+    return _Call.folders[_Call.item]
+
+
+def begin_call(folder: str, temporary: str) -> None:
+    _Call.folder, _Call.folders = folder, {}
+    os.environ["LOGSTEP_OUT"] = folder
+    if os.environ.get("TMPDIR") != temporary:
+        os.environ["TMPDIR"], tempfile.tempdir = temporary, None
+        # The script's own would be removed under the worker's feet.
+        if process := sys.modules.get("multiprocessing.process"):
+            process.current_process()._config.pop("tempdir", None)
+
+
+def begin_item() -> None:
+    _Call.item += 1
+
+
+def end_call() -> None:
+    """Once all its work has ended. Moves its items' files together."""
+    if not _Call.folders:
+        return
+    first, *others = _Call.folders.values()
+    if _open_below(first) and (gc.collect(), name := _open_below(first))[1]:
+        raise JobFailed(
+            f"a function leaves {name} open in logstep.out(), so it may be incomplete: close it "
+            "before the function returns"
+        )
+    for folder in others:
+        _merge(folder, first, "")
+
+
+def has_left_temporary_files() -> bool:
+    """The next call then gets a new worker, whose `$TMPDIR` is empty."""
+    with suppress(OSError, KeyError):
+        return not all(it.startswith(_OF_POOLS) for it in os.listdir(os.environ["TMPDIR"]))
+    return True
+
+
+def _open_below(folder: Path) -> str | None:
+    """The name of a file that this process has open or mapped."""
+    start = os.path.join(os.path.realpath(folder), "")
+    mapped = Path("/proc/self/maps").read_text(errors="replace").splitlines()
+    paths = [*(it.split(None, 5)[-1] for it in mapped), *_open_files().values()]
+    found = (it for it in paths if it.startswith(start) and not it.endswith(" (deleted)"))
+    return next((os.path.basename(it) for it in found), None)
+
+
+def _merge(source: Path, target: Path, prefix: str) -> None:
+    for name in os.listdir(source) if source.is_dir() else ():
+        if not os.path.lexists(target / name):
+            os.rename(source / name, target / name)
+        elif (source / name).is_dir() and (target / name).is_dir():
+            _merge(source / name, target / name, f"{prefix}{name}/")
+        else:
+            raise JobFailed(
+                f"two calls have both made {prefix}{name} in logstep.out(): put the task or the "
+                "key in the name"
+            )
+
+
+def _open_files() -> dict[int, str]:
+    """By descriptor."""
+    files = {}
+    for descriptor in os.listdir("/proc/self/fd"):
+        with suppress(OSError):
+            files[int(descriptor)] = os.readlink(f"/proc/self/fd/{descriptor}")
+    return files
+
+
+class ScriptsFiles:
+    """In a new worker: the shared files that the script is writing, by their `paths`.
+
+    No call names an inherited descriptor's file, so the fence cannot see a write to it. One that
+    is for updates is opened again for reading, and any other gives way to a file in memory. The
+    file behind `sys.stderr` is a log, and stays.
+    """
+
+    def __init__(self, paths: list[str]) -> None:
+        files = {at: it for at, it in _open_files().items() if it in paths} if paths else {}
+        logs = {files.get(2), files.get(_descriptor_of(sys.stderr))}
+        self._diverted: dict[int, str] = {}
+        # What may explain why a call has failed.
+        self.hint = ""
+        for descriptor, path in files.items():
+            mode = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
+            if mode == os.O_RDONLY or path in logs:
+                continue
+            if mode == os.O_RDWR and descriptor not in (1, _descriptor_of(sys.stdout)):
+                other = os.open(path, os.O_RDONLY)
+                os.lseek(other, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
+                self.hint = f"\nA function may only read {os.path.relpath(path)}, {_REMEDY}"
+            else:
+                other = os.memfd_create("logstep-refused")
+                self._diverted[other] = path
+            os.dup2(other, descriptor, os.get_inheritable(descriptor))
+            if other not in self._diverted:
+                os.close(other)
+
+    def check(self) -> None:
+        """After a call."""
+        if self._diverted:
+            sys.stdout.flush()
+        for descriptor, path in self._diverted.items():
+            if os.lseek(descriptor, 0, os.SEEK_CUR):
+                raise JobFailed(
+                    f"a function may not write to {os.path.relpath(path)}, {_REMEDY}. It may print "
+                    'to stderr, and to a log that `logging` opens with "a"'
+                )
+
+
+def _descriptor_of(stream: object) -> int:
+    with suppress(OSError, ValueError, AttributeError, TypeError):
+        return int(stream.fileno())  # type: ignore[attr-defined]
+    return -1

@@ -10,7 +10,6 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use logstep_api::FileStamp;
 use logstep_collective::{
     membership::{LogStatus, Reply},
     view::{Epoch, Exclusion, HostId, Trial, View},
@@ -268,10 +267,11 @@ impl LogClient {
             // launch's ending would pass for this one's.
             self.check_log_mount()?;
         }
-        if let Some((last, _)) = self.epoch_log.opened().zip(self.epoch_log.sealed())
+        if let Some((last, record)) = self.epoch_log.opened().zip(self.epoch_log.opened_path())
+            && self.epoch_log.sealed().is_some()
             && self.workload.options().overwrite
         {
-            self.check_is_older(&last.opening.launch)?;
+            self.check_is_older(&last.opening.launch, &record)?;
         }
         *self.overwritable.lock() = latest.filter(|_| self.workload.options().overwrite);
         if let Some((last, sealed)) = self.epoch_log.opened().zip(self.epoch_log.sealed())
@@ -303,14 +303,14 @@ impl LogClient {
     }
 
     /// Refuses to overwrite a finished `launch` of another command that was given after this one, while this host was
-    /// paused or waited for storage.
-    fn check_is_older(&self, launch: &Launch) -> Result<()> {
+    /// paused or waited for storage. The `record` is that of its last epoch.
+    fn check_is_older(&self, launch: &Launch, record: &Path) -> Result<()> {
         // The planner's clock may have been ahead, so the file server's has the last word.
         let is_newer = (self.began_unix_ms..=unix_ms()).contains(&launch.unix_ms);
         ensure!(
             !is_newer
                 || self.workload.check_command(launch).is_ok()
-                || age_of(launch, self.workload.state())? >= self.began.elapsed(),
+                || age_of(record, self.workload.state())? >= self.began.elapsed(),
             "another command has run in {} since this one was started, so this one leaves it alone. To \
              replace that job, run this command again",
             self.workload.state().display()
@@ -642,16 +642,16 @@ impl LogClient {
     }
 }
 
-/// How long ago the plan of a `launch` was written, by the change times of two files in the `state` folder.
-/// Its date may have been put back.
-fn age_of(launch: &Launch, state: &Path) -> Result<Duration> {
+/// How long ago a `record` of the log was written, by its date and that of a new file in the `state` folder.
+/// A plan would not do: its date is put back, and not every mount has change times.
+fn age_of(record: &Path, state: &Path) -> Result<Duration> {
+    let then = patiently(|| fs::metadata(record));
+    let then = then.with_context(|| format!("cannot look at {}", record.display()))?;
     let probe = logstep_state::ownership::draft_in(state);
     let now = patiently(|| fs::write(&probe, "").and_then(|()| fs::metadata(&probe)));
     let _ = fs::remove_file(&probe);
-    let now = FileStamp::from(now.with_context(|| format!("cannot write in {}", state.display()))?);
-    let plan = launch.shared.iter().find(|it| it.name == logstep_state::plans::SHARED_NAME);
-    let then = plan.map_or(0, |it| it.stamp.changed_ns);
-    Ok(Duration::from_nanos(now.changed_ns.saturating_sub(then).try_into().unwrap_or(0)))
+    let now = now.with_context(|| format!("cannot write in {}", state.display()))?;
+    Ok(now.modified.duration_since(then.modified).unwrap_or_default())
 }
 
 pub(super) fn may_pass(error: &Error) -> bool {

@@ -38,6 +38,10 @@ struct Record {
     /// The exclusion that stands against each machine. It is judged when it is first told of, since a
     /// command that is started or woken there may repeat it at any later time.
     exclusions: BTreeMap<MachineId, String>,
+    /// Every exclusion that has been judged.
+    judged: BTreeSet<(MachineId, String)>,
+    /// The number of the last epoch that each machine has announced.
+    announced: BTreeMap<MachineId, u32>,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -63,17 +67,24 @@ impl Record {
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             self.epochs += u32::from(!struck().is_empty());
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
+            self.announced
+                .extend(epoch.split(':').next().and_then(|it| Some((machine, it.parse().ok()?))));
             if epoch.contains("joined by") {
                 self.exclusions.clear();
             }
         }
         self.was_refused |= line.contains("is too large");
         self.unconfirmed.extend(line.contains("would discard").then_some(machine));
-        if let Some((machine, reason)) = exclusion_in(line, machine)
-            && self.exclusions.insert(machine, reason.to_owned()).as_deref() != Some(reason)
-            && !excuses::allow_exclusion(machine, line)
+        let Some((excluded, reason)) = exclusion_in(line, machine) else { return };
+        // A leader that wakes may announce an epoch that is long over, with the exclusion that opened it.
+        let is_history = !self.judged.insert((excluded, reason.to_owned()))
+            && excluded != machine
+            && self.announced.get(&machine) < self.announced.values().max();
+        if !is_history
+            && self.exclusions.insert(excluded, reason.to_owned()).as_deref() != Some(reason)
+            && !excuses::allow_exclusion(excluded, line)
         {
-            violation(format!("nothing is wrong with machine {machine}, and yet: {line}"));
+            violation(format!("nothing is wrong with machine {excluded}, and yet: {line}"));
         }
     }
 

@@ -15,7 +15,7 @@ use logstep_protocol::saved::{
     ledger::Ledger,
     manifest::{Directory, Manifest},
 };
-use logstep_protocol::stored;
+use logstep_protocol::stored::{self, Stored};
 use logstep_store::{ranges::RangeSet, run::Extent};
 
 use crate::{
@@ -216,12 +216,15 @@ impl SavedWork {
         for manifest in added {
             // A pack of parts may still be growing. A part's table is written after its bytes.
             let tables = tables_of_parts(manifest, &self.manifests).unwrap_or_default();
+            // Another node may write behind the last run, and be lost before it has answered.
+            let ends = ends_of_runs(manifest, &self.manifests).unwrap_or_default();
             for file in sound_files(manifest) {
                 let extents = tables.iter().filter(|it| it.pack == file).map(|it| it.extent);
                 let mut needed = Vec::from_iter(
                     extents.map(|it| it.offset as usize..(it.offset + it.bytes) as usize),
                 );
-                needed.extend(needed.is_empty().then_some(0..usize::MAX));
+                let end = ends.get(&file).copied().unwrap_or(usize::MAX);
+                needed.extend(needed.is_empty().then_some(0..end));
                 needed
                     .into_iter()
                     .for_each(|it| self.durability.check_was_durable(position, &file, it));
@@ -279,16 +282,15 @@ impl SavedWork {
 
 /// The engine's own reader is not used, since it is part of what is checked.
 fn list_files(manifest: &Manifest, bytes: &[u8]) -> Option<Vec<(String, RangeSet)>> {
-    let at = |it: Extent| bytes.get(it.offset as usize..(it.offset + it.bytes) as usize);
-    let directory: Directory = stored::decode(at(manifest.directory)?).ok()?;
-    let mut files: Vec<(String, RangeSet)> = stored::decode(at(directory.large)?).ok()?;
+    let directory: Directory = decode_at(bytes, manifest.directory)?;
+    let mut files: Vec<(String, RangeSet)> = decode_at(bytes, directory.large)?;
     for page in directory.pages {
-        let pieces: Vec<SavedPiece> = stored::decode(at(page)?).ok()?;
+        let pieces: Vec<SavedPiece> = decode_at(bytes, page)?;
         files.extend(pieces.into_iter().map(|it| (it.run.file, it.units)));
     }
-    let appended: Vec<AppendedFile> = stored::decode(at(directory.appended)?).ok()?;
+    let appended: Vec<AppendedFile> = decode_at(bytes, directory.appended)?;
     files.extend(appended.into_iter().map(|it| (it.content.file, it.group.into())));
-    let parts: Vec<SavedPart> = stored::decode(at(directory.parts)?).ok()?;
+    let parts: Vec<SavedPart> = decode_at(bytes, directory.parts)?;
     let of_parts = parts.iter().flat_map(SavedPart::files);
     files.extend(of_parts.map(|file| (file.clone(), RangeSet::default())));
     Some(files)
@@ -296,11 +298,9 @@ fn list_files(manifest: &Manifest, bytes: &[u8]) -> Option<Vec<(String, RangeSet
 
 /// The tables of a manifest's packed parts, and their notes.
 fn tables_of_parts(manifest: &Manifest, all: &BTreeMap<String, Vec<u8>>) -> Option<Vec<InPack>> {
-    let at = |it: Extent| {
-        all.get(&manifest.file())?.get(it.offset as usize..(it.offset + it.bytes) as usize)
-    };
-    let directory: Directory = stored::decode(at(manifest.directory)?).ok()?;
-    let parts: Vec<SavedPart> = stored::decode(at(directory.parts)?).ok()?;
+    let bytes = all.get(&manifest.file())?;
+    let directory: Directory = decode_at(bytes, manifest.directory)?;
+    let parts: Vec<SavedPart> = decode_at(bytes, directory.parts)?;
     let table = |body| if let Body::Packed { table, .. } = body { Some(table) } else { None };
     Some(
         parts
@@ -308,6 +308,30 @@ fn tables_of_parts(manifest: &Manifest, all: &BTreeMap<String, Vec<u8>>) -> Opti
             .flat_map(|it| it.bodies.into_iter().filter_map(table).chain(it.note))
             .collect(),
     )
+}
+
+/// Where the last of a manifest's runs ends, in each file in which it names nothing else. A run's index follows it.
+fn ends_of_runs(
+    manifest: &Manifest,
+    all: &BTreeMap<String, Vec<u8>>,
+) -> Option<BTreeMap<String, usize>> {
+    let bytes = all.get(&manifest.file())?;
+    let directory: Directory = decode_at(bytes, manifest.directory)?;
+    let mut ends = BTreeMap::new();
+    for page in directory.pages {
+        for SavedPiece { run, .. } in decode_at::<Vec<SavedPiece>>(bytes, page)? {
+            let end = ends.entry(run.file).or_default();
+            *end = usize::max(*end, (run.index.offset + run.index.bytes) as usize);
+        }
+    }
+    for appended in decode_at::<Vec<AppendedFile>>(bytes, directory.appended)? {
+        ends.remove(&appended.content.file);
+    }
+    Some(ends)
+}
+
+fn decode_at<T: Stored>(bytes: &[u8], extent: Extent) -> Option<T> {
+    stored::decode(bytes.get(extent.offset as usize..(extent.offset + extent.bytes) as usize)?).ok()
 }
 
 fn count_tasks<'a>(attempts: impl Iterator<Item = &'a Attempt>) -> u64 {

@@ -69,7 +69,8 @@ impl Fault {
 
 /// Keeps the running thread for ever, which excuses a stall of its work.
 pub fn hang() -> ! {
-    site(|site| site.hung = Some(executor::current_pid()));
+    // The fault may have been drawn long ago, and have waited for this call.
+    site(|site| (site.hung, site.last_fault) = (Some(executor::current_pid()), executor::now()));
     excuses::grant_one_stall(machines::current());
     executor::block_on(pending())
 }

@@ -5,6 +5,7 @@ All times are seconds since the first machine started its command, so the clocks
 
 import bisect
 import json
+import math
 import tarfile
 from collections import defaultdict
 from collections.abc import Iterator
@@ -54,7 +55,7 @@ class Link:
 
     def __init__(self, counters: str, started: float, bytes_a_second: float) -> None:
         rows = [row for line in counters.splitlines() if len(row := line.split()) == 4]
-        busiest = max(rows, key=lambda row: int(row[3]))[1]
+        busiest = max(rows, key=lambda row: int(row[2]) + int(row[3]))[1]
         rows = [row for row in rows if row[1] == busiest]
         self.times = [float(row[0]) - started for row in rows]
         self.totals = [(int(row[2]), int(row[3])) for row in rows]
@@ -89,7 +90,8 @@ class Machine:
             profile["speed"],
             profile["requests"],
         )
-        self.is_lost, self.status = bool(record["faults"]), record["status"]
+        self.status = record["status"]
+        self.is_lost = any(kind != "timed out" for kind, *_ in record["faults"])
         self.cores, self.nodes = record["cores"], record["nodes"]
         self.started, self.ended = profile["started"] - run.started, record["ended"] - run.started
         self.marks = [(self.started + at / 1000, name) for at, name in profile["marks"]]
@@ -137,6 +139,7 @@ class Run:
 
     def __init__(self, source: Path, name: str, server_mbit: float) -> None:
         records, counters = [], ""
+        # A job that was given up has none.
         self.report: dict[str, Any] = {}
         for path, content in files_in(source):
             if path.name == "links.tsv":
@@ -146,15 +149,16 @@ class Run:
             elif path.match(f"{name}.job"):
                 self.report = json.loads(content)
         records = [record for record in records if "profile" in record]
-        if not (records and counters and self.report):
-            raise SystemExit(f"{source} lacks {name}.json, {name}.job or links.tsv")
+        if not (records and counters):
+            raise SystemExit(f"{source} lacks {name}.json or links.tsv")
         self.started = min(record["started"] for record in records)
         self.hosts, self.options = records[0]["hosts"], records[0]["options"]
         self.link = Link(counters, self.started, server_mbit * 125_000)
-        events = [(it["unix_ms"] / 1000 - self.started, it) for it in self.report["timeline"]]
+        timeline = self.report.get("timeline", [])
+        events = [(it["unix_ms"] / 1000 - self.started, it) for it in timeline]
         # When each was committed.
         self.waves = [(at, event) for at, event in events if event["event"] == "wave"]
-        self.sealed = events[-1][0]
+        self.sealed = events[-1][0] if events else math.inf
         self.machines = [Machine(record, self) for record in records]
         self.survivors = [machine for machine in self.machines if not machine.is_lost]
         self.ended = max(machine.ended for machine in self.survivors)

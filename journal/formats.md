@@ -23,6 +23,10 @@ The first record of format 10 keeps the old build out.
 
 A test makes 500 values of each stored type from the schema, with random variants, and reads them all. Another unpacks folders that the release itself made.
 
+### Freezing a format
+Format 11 is d638dbd3's. Its schema was traced by `serde-reflection` from a throw-away test in each module that has a `stored!` type. Each enum has to be traced by itself before the types that hold it, and `OsString`
+is copied from the schema before, since its Windows variant cannot be made here. `scripts/record-release.sh` then made the folders with that commit's program. Format 12's first change is that a record has a list of entries.
+
 ## Makers
 A digest of logstep's own code is now a *maker*. It is recorded, and the hosts of one launch must agree on it, but it refuses no resume. For `stream` and Python that is sound for as long as tasks are cut
 and keys are coded alike, which the released folders test. A table of versions would not do there: each commit has a new digest, so CI could never have resumed them.

@@ -66,9 +66,9 @@ An eighth of the cores for a third of the time accounts for 1.04. We take the re
 ## Counters
 
 The job's counters used to go in the record *after* the one that saved their tasks, and died with a leader in between:
-one faulty run counted 987 of 1,073 million bases. Now a commit waits one tick, in which the nodes add up the counters
-of just the tasks that it saves. Every run of 14 patients counted exactly the 7,509,602,100 bases that were simulated.
-Sending them with each claim would save that tick, but the leader would hold an entry for every unsaved batch.
+one faulty run counted 987 of 1,073 million bases. A commit then waited one tick, in which the nodes added up the counters
+of just the tasks that it saved. They now [come with the answers](teams.md#counters). Every run of 14 patients counted exactly the 7,509,602,100 bases that were simulated.
+Sending them with each claim would do too, but the leader would hold an entry for every unsaved batch.
 
 `tasks_run` and the times still fall short when a leader dies. Counters can be off where another attempt beat a part of
 a batch of tiny tasks, and a reducer's are added again when its wave is.

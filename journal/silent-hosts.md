@@ -17,7 +17,7 @@ later sum whenever it comes. Three things had leaned on the lock step:
 - **Commands** are now pushed down the tree at once, to late branches too. Links keep their order, so every node sees the leader's
   decisions in the order in which they were made, and a save still finds on each node just the tasks accepted before it.
 - **"Everyone has heard"** used to mean one tick later. Orders now carry a sequence number, and a report carries the lowest that
-  its nodes have obeyed. The leader waits for that number after damage, and before a commit that needs the job's counters.
+  its nodes have obeyed. The leader waits for that number after damage.
 - **A save** is committed without the nodes that are silent. Their answers, should they come, are dropped.
 
 One case was new, and would have lost pairs. A node can now be told to forget a damaged spill while its claim to those tasks is

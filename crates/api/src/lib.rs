@@ -275,7 +275,8 @@ pub trait Job: Send + Sync + 'static {
     }
 
     /// Whether a thread surely [chains](Self::chain) several megabytes of pairs in a second. If not, a wave whose
-    /// calls outlast `--save-every` is given up for smaller ones.
+    /// calls outlast `--save-every` is given up for smaller ones. If so, and the job has many groups, each
+    /// that fits a node is mapped and chained there, and its pairs cross no link.
     fn is_chain_quick(&self) -> bool {
         false
     }

@@ -2,8 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use logstep_collective::view::{NodeId, Rank, View};
-use logstep_launcher::options::ClusterOptions;
+use logstep_collective::{
+    topology::Radix,
+    view::{Host, Node, NodeId, Rank, View},
+};
 use logstep_net::{BrokenLink, Endpoint, Mesh};
 use logstep_protocol::budget::Budget;
 
@@ -28,7 +30,7 @@ impl Communicator {
     /// buffers, it fails the job.
     pub fn open(
         uplink: &Uplink,
-        options: &ClusterOptions,
+        radix: Radix,
         endpoint: &Endpoint,
         view: &View,
         patience: Duration,
@@ -36,11 +38,25 @@ impl Communicator {
         let me = view.rank_of(uplink.id)?;
         let buffers =
             view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads).router);
-        let radix = options.radix.clone();
         let mesh =
             Mesh::new(endpoint.clone(), view, me, radix, buffers.min().unwrap_or(0), patience);
         let mesh = mesh.map_err(|too_small| uplink.fail(&too_small.into())).ok()?;
         Some(Self { nodes: view.node_ids().collect(), me, mesh })
+    }
+
+    /// For a team that has only this node of `view`, and so no links.
+    pub fn alone(
+        uplink: &Uplink,
+        endpoint: &Endpoint,
+        view: &View,
+        patience: Duration,
+    ) -> Option<Self> {
+        let is_own = |(host, node): &(&Host, Node)| {
+            NodeId { host: host.id, serial: node.serial } == uplink.id
+        };
+        let (host, node) = view.nodes().find(is_own)?;
+        let team = View::new(view.epoch, vec![Host { nodes: vec![node], ..host.clone() }]);
+        Self::open(uplink, Radix::Auto, endpoint, &team, patience)
     }
 
     /// The nodes that it has links to.

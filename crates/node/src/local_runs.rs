@@ -1,9 +1,12 @@
 //! Saving a node's local runs to storage.
 
+use std::sync::Arc;
+
 use logstep_api::Stage;
 use logstep_collective::view::Epoch;
 use logstep_io::sync::mpsc::Receiver;
 use logstep_protocol::{
+    file_names::Own,
     message::orders::{Slice, WriteId},
     saved::{
         files::{SavedPiece, SavedRuns},
@@ -12,7 +15,7 @@ use logstep_protocol::{
 };
 use logstep_store::{
     ranges::RangeSet,
-    run::{Appender, Error, KeyRange, Piece, Run, StoredRun},
+    run::{Appender, Error, KeyRange, OwnedFile, Piece, Run, StoredRun},
 };
 
 use super::{map_output::LocalRuns, node_state::NodeState, runtime::JobRuntime};
@@ -39,12 +42,14 @@ pub(super) fn tasks_of(slice: Slice, node_state: &NodeState) -> (RangeSet, bool)
     (held.minus(&spared).minus(&later), !later.is_empty())
 }
 
-/// Makes some pairs of a stage durable, in the host's pack for a phase.
+/// Makes some pairs of a stage durable, in the host's pack for a phase, or in a file of the node's own.
 pub(super) struct Saver<'a> {
     runtime: &'a JobRuntime,
     stage: Stage,
     id: ManifestId,
     pack: Appender,
+    /// If that is no pack after all. It is deleted unless something is saved in it.
+    own_file: Option<Arc<OwnedFile>>,
     /// Each run that it has written, with the pieces that it was merged from.
     written: Vec<(StoredRun, Vec<Piece>)>,
 }
@@ -52,7 +57,20 @@ pub(super) struct Saver<'a> {
 impl<'a> Saver<'a> {
     pub fn new(stage: Stage, epoch: Epoch, write_id: WriteId, runtime: &'a JobRuntime) -> Self {
         let (id, pack) = (ManifestId { epoch, write_id }, runtime.pack(epoch, write_id));
-        Self { runtime, stage, id, pack, written: Vec::new() }
+        Self { runtime, stage, id, pack, own_file: None, written: Vec::new() }
+    }
+
+    /// For a team of one, which has nobody to share a pack with.
+    pub fn alone(
+        stage: Stage,
+        epoch: Epoch,
+        write_id: WriteId,
+        runtime: &'a JobRuntime,
+    ) -> Result<Self, Error> {
+        let (pack, owner) =
+            runtime.folders.runs.create(runtime.node_state.files.new_name(Own::Run))?;
+        let id = ManifestId { epoch, write_id };
+        Ok(Self { runtime, stage, id, pack, own_file: Some(owner), written: Vec::new() })
     }
 
     /// Writes runs while more are being `made`, so that little is left to [finish](Self::finish).
@@ -90,6 +108,7 @@ impl<'a> Saver<'a> {
             self.written.push((self.write(&memory)?, memory));
         }
         let (mut saved_runs, writer) = (SavedRuns::default(), node_state.uplink.id);
+        self.own_file.filter(|_| !self.written.is_empty()).inspect(|file| file.keep());
         for (run, sources) in self.written {
             let units = sources.iter().map(|piece| &piece.units).collect();
             let saved = SavedPiece { run, units, writer };

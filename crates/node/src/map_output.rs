@@ -122,6 +122,13 @@ impl MapOutputStore {
         self.unsaved.lock().local_runs.units_in(|name| files.iter().any(|file| file == name))
     }
 
+    /// Those of some unsaved `tasks` whose pairs it has had no room for.
+    pub fn spilled_among(&self, tasks: &RangeSet) -> RangeSet {
+        let unsaved = self.unsaved.lock();
+        let spills = unsaved.local_runs.pieces.iter().filter(|piece| !piece.run.in_memory());
+        spills.map(|piece| &piece.units).collect::<RangeSet>().within(tasks)
+    }
+
     /// How much of the room for map output is unsaved pairs, in percent.
     pub fn fullness(&self) -> u8 {
         let bytes = self.unsaved.lock().local_runs.memory_bytes();

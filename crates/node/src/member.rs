@@ -18,7 +18,8 @@ use logstep_protocol::{
         health::{HealthOrders, Work},
         orders::{Command, Orders, Slice, Step, ToChild, WriteId},
         record::EpochRecord,
-        report::Report,
+        report::{Claims, Report},
+        team::{Askers, Holders, TeamId, TeamStep},
         usage::{GroupCounters, Usage},
     },
 };
@@ -37,7 +38,7 @@ use super::{
     map_output::LocalRuns,
     node_state::NodeState,
     runtime::RuntimeSlot,
-    steps::{Order, Steps},
+    steps::{Company, Order, Steps},
     test_writes::TestWrites,
     uplink::Uplink,
 };
@@ -61,9 +62,15 @@ pub async fn take_part(
     let patience = node_state.spec.options.suspect_after + HICCUP;
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
+    let (new_teams, mut teams) = unbounded_channel();
     let mut tree = Tree::open(&endpoint, view, me, patience);
-    let mut communicator =
-        Communicator::open(&node_state.uplink, &node_state.spec.options, &endpoint, view, patience);
+    let mut communicator = Communicator::open(
+        &node_state.uplink,
+        node_state.spec.options.radix.clone(),
+        &endpoint,
+        view,
+        patience,
+    );
     let neighbours = communicator.iter().flat_map(Communicator::peers);
     let peers: BTreeSet<_> =
         neighbours.chain(tree.peers().filter_map(|rank| Some(view.node_at(rank)?.0))).collect();
@@ -90,23 +97,36 @@ pub async fn take_part(
         has_said_it_leaves: false,
         orders,
         steps: Awaited::on(answered),
+        team: None,
+        new_teams,
         save: Awaited::new().1,
         test_writes: TestWrites::new(view, me),
     };
     let stepping = async {
         let Some(communicator) = &mut communicator else { return Ok(()) };
         communicator.connect().await?;
-        let steps = Steps::new(runtime.wait().await.clone(), &opening);
+        let steps = Steps::new(runtime.wait().await.clone(), &opening, Company::All);
         steps.serve(communicator, ordered, answers).await
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
+    // A team needs no link of the epoch's mesh, so it goes on whatever becomes of those.
+    let in_teams = async {
+        let mut alone = None;
+        while let Some((ordered, answers)) = teams.recv().await {
+            alone = alone
+                .or_else(|| Communicator::alone(&node_state.uplink, &endpoint, view, patience));
+            let steps = Steps::new(runtime.wait().await.clone(), &opening, Company::Team);
+            steps.serve(alone.as_mut()?, ordered, answers).await.ok()?;
+        }
+        Some(())
+    };
     let reporting = async {
         // Report only the first break. Later ones are mostly its consequences.
         if let Some(first) = broken.recv().await {
             report_break(&node_state.uplink, view.epoch, first).await;
         }
     };
-    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, reporting);
+    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, in_teams, reporting);
     pending().await
 }
 
@@ -146,9 +166,20 @@ struct Member<'a> {
     has_said_it_leaves: bool,
     orders: UnboundedSender<Order>,
     steps: Awaited<Answers>,
+    /// The latest that it has been in, until all nodes take a step.
+    team: Option<Team>,
+    /// Takes the other ends of each team's channels.
+    new_teams: UnboundedSender<(UnboundedReceiver<Order>, UnboundedSender<Answers>)>,
     /// The latest save. The leader has given up on any before it.
     save: Awaited<SaveAnswers>,
     test_writes: TestWrites,
+}
+
+/// A node's part in a team. Dropping it lets go of what the team's last step has left.
+struct Team {
+    id: TeamId,
+    orders: UnboundedSender<Order>,
+    steps: Awaited<Answers>,
 }
 
 /// The answers to one kind of command, of which one at a time is under way.
@@ -240,8 +271,9 @@ impl Member<'_> {
 
     /// Whether nothing more can happen here before the next orders.
     fn has_nothing_to_wait_for(&mut self) -> bool {
-        let answered = self.steps.is_answered() || self.save.is_answered();
-        let at_work = self.steps.is_at_work() || self.save.is_at_work();
+        let steps = || iter::once(&self.steps).chain(self.team.as_ref().map(|team| &team.steps));
+        let answered = steps().any(Awaited::is_answered) || self.save.is_answered();
+        let at_work = steps().any(Awaited::is_at_work) || self.save.is_at_work();
         let committing = self.leader.as_mut().is_some_and(Leader::is_waiting);
         // A lone node's tick waits for no other, so it is worth making for one thread.
         let is_alone = self.view.hosts.len() == 1 && self.view.node_count() == 1;
@@ -263,7 +295,7 @@ impl Member<'_> {
             evidence.loaded_percent.extend(host.loaded_percent.map(|percent| (self.me, percent)));
         }
         let idle = node_state.monitor.idle_time_of_tasks(host.is_storage_stalled);
-        let (claims, leavers) = node_state.mapper.with_task_queue(|task_queue, now| {
+        let (mut claims, leavers) = node_state.mapper.with_task_queue(|task_queue, now| {
             task_queue.handle_idle_node(idle, now);
             while let Some((tasks, idle)) = task_queue.poll_stuck(now) {
                 node_state.monitor.give_up(tasks, idle);
@@ -275,6 +307,7 @@ impl Member<'_> {
             evidence.tasks.extend(task_queue.poll_sample(now).map(|timed| (self.me, timed)));
             (task_queue.poll_claims(hungry, now), task_queue.as_leaver())
         });
+        self.sign(&mut claims);
         node_state.monitor.end_stints(node_state.mapper.is_closed());
         self.has_said_it_leaves = leavers.nodes > 0;
         if !claims.finished.is_empty() {
@@ -282,6 +315,8 @@ impl Member<'_> {
         }
         // The answers come first. The last may lead to the seal, after which no usage is recorded.
         let (save, step) = (self.save.take(), self.steps.take_sum());
+        let teams =
+            Vec::from_iter(self.team.as_mut().and_then(|it| Some((it.id, it.steps.take_sum()?))));
         let usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         let mut report = Report {
             claims,
@@ -290,6 +325,7 @@ impl Member<'_> {
             save,
             saving: self.save.under_way.into(),
             step,
+            teams,
             listed: self.lister.take_results(),
             fullest,
 
@@ -311,6 +347,20 @@ impl Member<'_> {
             delays.erring = u64::from(self.me.0).into();
         }
         report
+    }
+
+    /// Says which node makes these `claims`, if the leader may deal whole groups.
+    fn sign(&self, claims: &mut Claims) {
+        let shape = self.runtime.get().map(|it| &it.plan.shape);
+        let Some(shape) = shape.filter(|it| it.may_have_teams()) else { return };
+        let groups_of = |tasks: &RangeSet| shape.groups_fed_by(Stage::FIRST, tasks);
+        let groups = groups_of(&claims.finished.plus(&claims.inherited));
+        claims.askers = Askers::one(self.me, claims.demand);
+        claims.holders = Holders::one(self.me, &groups);
+        if !groups.is_empty() {
+            let tasks = shape.units_of(Stage::FIRST, &groups);
+            claims.holders.spread = groups_of(&self.node_state.map_output.spilled_among(&tasks));
+        }
     }
 
     /// Carries out or starts each command. Anything that depends on which tasks the node holds is
@@ -352,12 +402,28 @@ impl Member<'_> {
                         self.early_readings.start(files, self.launch, runtime.clone());
                     }
                 }
-                Command::Step(step) => self.start_step(step),
+                Command::Step(step) => {
+                    let order = self.order_for(step);
+                    (self.team, self.steps.under_way) = (None, self.orders.send(order).is_ok());
+                }
+                Command::Teams(steps) => {
+                    steps.into_iter().for_each(|(_, it)| self.start_team_step(it))
+                }
             }
         }
     }
 
-    fn start_step(&mut self, step: Step) {
+    fn start_team_step(&mut self, TeamStep { team: id, step }: TeamStep) {
+        let mut team = self.team.take().filter(|team| team.id == id).unwrap_or_else(|| {
+            let ((orders, ordered), (answers, steps)) = (unbounded_channel(), Awaited::new());
+            let _ = self.new_teams.send((ordered, answers));
+            Team { id, orders, steps }
+        });
+        team.steps.under_way = team.orders.send(self.order_for(step)).is_ok();
+        self.team = Some(team);
+    }
+
+    fn order_for(&mut self, step: Step) -> Order {
         let NodeState { mapper, map_output, .. } = &**self.node_state;
         let tasks = match &step {
             Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
@@ -370,8 +436,7 @@ impl Member<'_> {
             _ => EarlyReadings::default(),
         };
         let counted = self.counted_in(&tasks);
-        let order = Order { step, tasks, unsaved, counted, superseded };
-        self.steps.under_way = self.orders.send(order).is_ok();
+        Order { step, tasks, unsaved, counted, superseded }
     }
 
     /// What the job has counted in some held tasks. The record that saves them has that too.

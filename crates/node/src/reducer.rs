@@ -52,6 +52,7 @@ use super::{
     pair_memory::{Claim, Purpose},
     pair_reader::PairReader,
     runtime::JobRuntime,
+    steps::Company,
     subranges::{self, Calls, Subrange},
 };
 use crate::attempt;
@@ -94,6 +95,7 @@ pub struct Reduction<'a> {
     pub launch: u64,
     pub epoch: Epoch,
     pub write_id: WriteId,
+    pub company: Company,
     pub even_if_empty: bool,
     pub has_whole_groups: bool,
     /// How long a call of the last reducer may go on.
@@ -191,7 +193,10 @@ impl Reduction<'_> {
                     Ok(runs)
                 })
             };
-            let mut saver = Saver::new(stage.next(), self.epoch, self.write_id, runtime);
+            let mut saver = match self.company {
+                Company::All => Saver::new(stage.next(), self.epoch, self.write_id, runtime),
+                Company::Team => Saver::alone(stage.next(), self.epoch, self.write_id, runtime)?,
+            };
             let (reduced, written) = thread::join(reduce, || saver.write_ahead(made));
             let mut chained = LocalRuns::default();
             reduced?.into_iter().for_each(|it| chained.append(it));

@@ -15,8 +15,8 @@ use logstep_protocol::saved::{
 use logstep_state::{files::Folders, manifests::ManifestReader};
 use logstep_store::run::Error;
 
-/// The pieces that this node has written, by the id of the manifest that will name them if their
-/// phase is committed.
+/// The pieces that this node has written, by the [write](Manifest::writes) that a manifest will name if
+/// their phase is committed.
 #[derive(Default)]
 pub struct OwnPieces(Mutex<BTreeMap<ManifestId, Vec<SavedPiece>>>);
 
@@ -52,7 +52,9 @@ impl OwnPieces {
     ) -> Result<Share, Vec<Error>> {
         let (mut share, mut errors) = (Share::default(), Vec::new());
         for manifest in manifests {
-            let mut own = self.0.lock().get(&manifest.id).cloned().unwrap_or_default();
+            let all = self.0.lock();
+            let mut own =
+                Vec::from_iter(manifest.writes().filter_map(|id| all.get(&id)).flatten().cloned());
             own.retain(|piece| !piece.units.meets(&manifest.left_out));
             share.add(own, manifest);
         }

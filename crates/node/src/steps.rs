@@ -63,8 +63,18 @@ pub struct Order {
     pub superseded: EarlyReadings,
 }
 
-/// Takes the steps of one epoch.
+/// With whom a node takes some steps.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Company {
+    /// All nodes of the epoch.
+    All,
+    /// Its team.
+    Team,
+}
+
+/// Takes the steps of one epoch, or of one team in it.
 pub struct Steps {
+    company: Company,
     runtime: Arc<JobRuntime>,
     launch: u64,
     log: LogId,
@@ -98,8 +108,9 @@ enum Trouble {
 }
 
 impl Steps {
-    pub fn new(runtime: Arc<JobRuntime>, opening: &EpochRecord) -> Self {
+    pub fn new(runtime: Arc<JobRuntime>, opening: &EpochRecord, company: Company) -> Self {
         Self {
+            company,
             cx: runtime.context(),
             runtime,
             launch: opening.launch.id,
@@ -145,6 +156,10 @@ impl Steps {
                         // been reported already, so do not report the step too.
                         match work {
                             _ if self.cx.is_cancelled() => {}
+                            // Other teams' successes would seem to show that its host is at fault. The
+                            // leader has all nodes try the same keys instead.
+                            Work::Store
+                                if !is_storage_error(&error) && self.company == Company::Team => {}
                             Work::Store if !is_storage_error(&error) => {
                                 watched.fail_reducer(origin_of(&error), message.clone())
                             }
@@ -205,7 +220,7 @@ impl Steps {
                 Step::Reduce { write_id, even_if_empty, has_whole_groups, stint },
                 WaveState::Shuffled(delivery),
             ) => {
-                let (launch, answers) = (self.launch, answers.clone());
+                let (launch, company, answers) = (self.launch, self.company, answers.clone());
                 let reduce = move || {
                     Reduction {
                         runtime: &runtime,
@@ -213,6 +228,7 @@ impl Steps {
                         launch,
                         epoch,
                         write_id,
+                        company,
                         even_if_empty,
                         has_whole_groups,
                         stint,

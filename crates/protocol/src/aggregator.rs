@@ -124,13 +124,15 @@ impl Aggregator {
     }
 
     fn split_assignment(&mut self, whole: Assignment) -> Vec<Option<Assignment>> {
-        let Assignment { mut accepted, now, ahead, reserve, decided, pace } = whole;
-        let now = share_out(now, &self.branches, |branch| branch.demand().now);
-        let ahead = share_out(ahead, &self.branches, |branch| branch.demand().ahead);
+        let Assignment { mut accepted, now, ahead, reserve, decided, deals, relieved, pace } =
+            whole;
+        let unmet = |branch: &Branch| branch.demand_beyond(&deals);
+        let now = share_out(now, &self.branches, |branch| unmet(branch).now);
+        let ahead = share_out(ahead, &self.branches, |branch| unmet(branch).ahead);
         let reserve = share_out(reserve, &self.branches, Branch::reserve);
         let answer = |(branch, ((now, ahead), reserve)): (&mut Branch, _)| {
             let share = Assignment { now, ahead, reserve, pace, ..Assignment::default() };
-            branch.answer(share, &mut accepted, &decided)
+            branch.answer(branch.with_its_own(share, &deals, &relieved), &mut accepted, &decided)
         };
         let shares = iter::zip(iter::zip(now, ahead), reserve);
         self.branches.iter_mut().zip(shares).map(answer).collect()

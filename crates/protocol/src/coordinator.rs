@@ -6,8 +6,8 @@
 //! ([`handle_outcome`]). It lives for one epoch. All that decides the answer comes from the commit
 //! log and the reports, so any node can take over.
 //!
-//! Three things go on side by side. The `map` deals tasks. The `activity` is a wave or the
-//! output, one step after another. And `saves` write map output that has waited too long for a
+//! Three things go on side by side. The `map` deals tasks. The `activity` is the waves of some
+//! `teams`, or a wave of all nodes, or the output, one step after another. And `saves` write map output that has waited too long for a
 //! wave. Whatever they make durable goes through `commits`.
 //!
 //! [`handle_report`]: Coordinator::handle_report
@@ -21,6 +21,7 @@ mod damage;
 mod deliveries;
 mod effect;
 mod health;
+mod homes;
 mod host_status;
 mod lost_reducers;
 mod map;
@@ -32,6 +33,7 @@ mod scheduler;
 mod second_attempts;
 mod splitters;
 mod startup;
+mod teams;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -60,6 +62,7 @@ use pacing::Pacing;
 pub use pacing::SaveLimits;
 use saves::{Saved, Saves};
 pub use startup::Startup;
+use teams::Teams;
 use throttle::Throttle;
 
 use crate::{
@@ -82,13 +85,14 @@ const CONSUMED_STRETCHES: usize = 16;
 /// The leader of one epoch.
 pub struct Coordinator {
     members: Members,
-    /// The work that is durable. A change that is being committed is not in it yet, so no save or
-    /// wave starts during a commit.
+    /// The work that is durable. A change that is being committed is not in it yet, so nothing
+    /// starts during a commit, unless that has only the groups of teams.
     ledger: Ledger,
     /// The ledger's counts of saved work, as shown to the user.
     announced: Progress,
     map: Map,
     activity: Activity,
+    teams: Teams,
     pacing: Pacing,
     group_overhead: u64,
     saves: Saves,
@@ -162,11 +166,12 @@ impl Coordinator {
         health.handle_start(settings.keep_going);
         let throttle = Throttle::new(settings.task_bytes, window);
         let mut coordinator = Self {
-            map: Map::new(&ledger, &members, second_attempts, throttle),
+            map: Map::new(&ledger, &members, second_attempts, throttle, settings.task_bytes),
             members,
             ledger,
             announced: Progress::default(),
             activity: Activity::Idle,
+            teams: Teams::default(),
             group_overhead: settings.group_overhead,
             pacing: Pacing::new(settings.save_every, gaps, timings),
             saves: Saves::new(settings.save_every.groups),
@@ -181,13 +186,20 @@ impl Coordinator {
             levels: Levels::default(),
             next: NextOrders { sequence: 1, commands: Vec::new(), write_id: WriteId::default() },
         };
+        // Only a wave of all nodes can be cut short to keep slow reducers within `--save-every`.
+        coordinator.teams.are_possible = settings.save_every.is_chain_quick
+            && coordinator.members.nodes() > 1
+            && coordinator.ledger.shape().may_have_teams();
+        coordinator.map.scheduler.homes.spread(startup.teams.given_up());
+        coordinator.teams.history = startup.teams;
         coordinator.handle_bad_groups(startup.bad_groups);
         coordinator.settle();
         coordinator
     }
 
     /// Ends the epoch, and leaves what the next leader on this node is to know.
-    pub fn retire(self, memory: &mut Memory, now: Duration) {
+    pub fn retire(mut self, memory: &mut Memory, now: Duration) {
+        memory.teams = self.retire_teams(now);
         self.health.retire(memory);
         let load = if let Activity::Wave(wave) = &self.activity { wave.load() } else { None };
         memory.timings = self.pacing.retire(load, now);
@@ -222,10 +234,24 @@ impl Coordinator {
         if let Activity::Wave(wave) = &self.activity {
             report.evidence.tasks.retain(|&(rank, _)| !wave.burdens(rank));
         }
+        self.teams.silent = report.silent.clone();
+        let reducing = self.teams.ranks_at_work();
+        report.evidence.tasks.retain(|(rank, _)| !reducing.contains(rank.0.into()));
         let requested_halt = report.requested_halt(self.members.nodes());
         let has_one_that_stays = report.has_one_that_stays(self.members.nodes());
-        let Report { claims, seen, silent, save, saving, step, listed, fullest, leavers, .. } =
-            report;
+        let Report {
+            mut claims,
+            seen,
+            silent,
+            save,
+            saving,
+            step,
+            teams,
+            listed,
+            fullest,
+            leavers,
+            ..
+        } = report;
         self.leaving_since = self.leaving_since.or((leavers.nodes > 0).then_some(now));
         let (loading, outstanding) = (report.evidence.loading.len(), claims.outstanding);
         self.levels = Levels {
@@ -245,6 +271,8 @@ impl Coordinator {
         let may_deal = !self.commits.has_discard()
             && !self.health.is_swamped(&self.members)
             && !self.are_waves_behind(now);
+        self.map.most_at_home = self.most_at_home(now);
+        self.map.handle_holders(&mut claims, &self.ledger, &self.members);
         self.map.handle_claims(claims, may_deal, now);
         let unlisted = self
             .map
@@ -282,6 +310,9 @@ impl Coordinator {
         if let Some(answers) = step {
             self.handle_answers(answers, now);
         }
+        if matches!(self.activity, Activity::Teams) {
+            teams.into_iter().for_each(|(id, answers)| self.handle_team_answers(id, answers, now));
+        }
     }
 
     /// Gives the orders that answer the last report.
@@ -289,20 +320,31 @@ impl Coordinator {
         if self.is_stopping() {
             self.health.withdraw_needless_renewal();
         } else {
-            self.health.consult_judge(self.is_busy(), &self.members, now);
+            // Teams may never all be between waves.
+            let is_busy = self.is_busy() && !matches!(self.activity, Activity::Teams);
+            self.health.consult_judge(is_busy, &self.members, now);
         }
         self.next.commands.extend(self.health.poll_orders().map(Command::Health));
         self.next.commands.extend(self.health.poll_copies(&self.members));
         self.discard_hung_files();
+        self.commit_teams(now);
         let is_worthwhile = self.is_stopping() || !self.health.is_renewing();
-        if self.commits.is_settled() && !self.repairs.is_under_way() && is_worthwhile {
-            self.start_activity(now);
+        if self.commits.is_settled_but_for_teams() && !self.repairs.is_under_way() && is_worthwhile
+        {
+            match self.activity {
+                Activity::Teams => _ = self.start_teams(now),
+                _ if self.commits.is_settled() => self.start_activity(now),
+                _ => {}
+            }
             self.start_save(now);
         }
+        let steps = self.teams.poll_steps();
+        self.next.commands.extend((!steps.is_empty()).then_some(Command::Teams(steps)));
         if !self.is_stopping() {
             // On slow storage, listings that queued up would keep every wave and save from starting.
+            let may_commit = self.commits.is_settled_but_for_teams();
             let (batches, listings) =
-                self.map.poll_listing(&self.ledger, &self.members, self.commits.is_settled(), now);
+                self.map.poll_listing(&self.ledger, &self.members, may_commit, now);
             self.next.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
             listings.into_iter().for_each(|listings| self.commits.push(Change::Listed(listings)));
             let read_back = self.poll_read_back(now);
@@ -312,6 +354,7 @@ impl Coordinator {
         let mut assignment =
             self.map.poll_assignment(&self.ledger, &self.members, self.is_stopping());
         assignment.pace.relief_due = self.is_relief_due() || self.is_catching_up();
+        assignment.relieved = self.teams.relieved();
         assignment.pace.may_leave = self.may_leave(now);
         let sequence = self.next.sequence;
         self.next.sequence += 1;
@@ -343,6 +386,7 @@ impl Coordinator {
     }
 
     fn handle_commit(&mut self, ledger: Ledger) {
+        self.teams.handle_commit();
         self.repairs.handle_commit(&self.ledger, &ledger);
         let released = mem::replace(&mut self.ledger, ledger).released_by(&self.ledger);
         self.next.commands.extend((!released.is_empty()).then_some(Command::Release(released)));
@@ -372,7 +416,8 @@ impl Coordinator {
     /// Where the job stands. Only what is durable counts as saved.
     pub fn progress(&self) -> Progress {
         let Levels { silent, loading, .. } = self.levels;
-        let activity = match self.activity.describe(&self.members) {
+        let activity = self.activity.describe(&self.members);
+        let activity = match activity.or_else(|| self.teams.describe(self.members.nodes())) {
             _ if self.is_stopping() => "saving before it stops".to_owned(),
             _ if silent == 1 => "going on while 1 node does not answer".to_owned(),
             _ if silent > 0 => format!("going on while {silent} nodes do not answer"),
@@ -399,12 +444,12 @@ impl Coordinator {
 
     /// Whether the epoch is worth ending for hosts that wait to join.
     pub fn admission(&self, now: Duration) -> Admission {
-        if self.is_busy() || self.saves.is_under_way() {
-            Admission::Closed
-        } else if now < SILENCE || self.map.is_nearly_done() {
-            Admission::OnlyMany
-        } else {
-            Admission::Open
+        let is_worthwhile = now >= SILENCE && !self.map.is_nearly_done();
+        match self.activity {
+            Activity::Teams if is_worthwhile => Admission::OpenSoon,
+            _ if self.is_busy() || self.saves.is_under_way() => Admission::Closed,
+            _ if is_worthwhile => Admission::Open,
+            _ => Admission::OnlyMany,
         }
     }
 
@@ -472,8 +517,14 @@ impl Coordinator {
             return;
         }
         let (scheduler, held) = (&self.map.scheduler, self.map.scheduler.held());
-        let in_wave = self.tasks_left_to_the_wave(now);
-        let (others, hosts) = (held.minus(&in_wave), self.members.hosts().len());
+        let hosts = self.members.hosts().len();
+        // A group loses its home if it is saved, so those are not saved along with others that are overdue.
+        let mut may_wait = held.within(&scheduler.homes.tasks(self.ledger.shape()));
+        if self.pacing.is_save_due(scheduler.longest_wait(&may_wait, now), hosts, now) {
+            may_wait = RangeSet::default();
+        }
+        may_wait.add(&self.tasks_left_to_the_wave(now));
+        let others = held.minus(&may_wait);
         let is_due = self.saves.has_more() && !others.is_empty()
             || self.pacing.is_save_due(scheduler.longest_wait(&others, now), hosts, now);
         let is_needed = self.activity.needs_saved(held, now) || self.health.expects_crash(now);
@@ -484,7 +535,7 @@ impl Coordinator {
             let write_id = self.next.write_id.advance();
             let is_hurried = is_for_leavers || self.is_stopping();
             let bytes = self.pacing.start_slice(is_hurried, self.members.pair_bytes(), now);
-            let spared = if is_hurried || is_needed { RangeSet::default() } else { in_wave };
+            let spared = if is_hurried || is_needed { RangeSet::default() } else { may_wait };
             let slice = Slice { bytes, is_for_leavers, spared };
             self.saves.start(write_id, self.next.sequence, held.clone(), slice.clone());
             self.next.commands.push(Command::Save(write_id, slice));
@@ -497,17 +548,23 @@ impl Coordinator {
 
     /// Whether reducers are at work, and a moment's wait should save all that they have done.
     fn may_reducers_end(&self) -> bool {
-        matches!(&self.activity, Activity::Wave(wave) if wave.has_reducers_work())
-            && self.levels.silent == 0
+        let are_at_work = match &self.activity {
+            Activity::Wave(wave) => wave.has_reducers_work(),
+            other => matches!(other, Activity::Teams),
+        };
+        are_at_work && self.levels.silent == 0
     }
 
     /// The tasks that the wave under way will soon make durable, in far fewer bytes than a save would.
     fn tasks_left_to_the_wave(&self, now: Duration) -> RangeSet {
-        let is_soon = self.is_catching_up()
-            && !self.ledger.shape().is_last(Stage::FIRST)
-            && self.pacing.has_just_started_a_wave(now);
+        let shape = self.ledger.shape();
+        let is_soon = !shape.is_last(Stage::FIRST) && self.pacing.has_just_started_a_wave(now);
         match &self.activity {
-            Activity::Wave(wave) if is_soon => wave.unsaved().clone(),
+            Activity::Wave(wave) if is_soon && self.is_catching_up() => wave.unsaved().clone(),
+            Activity::Teams => {
+                let groups = self.teams.groups_begun_since(self.pacing.a_while_ago(now));
+                self.map.scheduler.held().within(&shape.units_of(Stage::FIRST, &groups))
+            }
             _ => RangeSet::default(),
         }
     }

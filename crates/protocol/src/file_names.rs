@@ -16,6 +16,8 @@ pub struct WriteId(pub u32);
 pub enum Own {
     /// A run that did not fit in memory.
     Spill,
+    /// The pairs that it has made for the next stage, as a team by itself.
+    Run,
     /// Large pairs.
     Large,
     /// A part of the output.
@@ -52,6 +54,7 @@ const OPEN_FOLDERS: u32 = 8;
 pub fn own_name(epoch: Epoch, node: NodeId, serial: u64, kind: Own) -> String {
     let extension = match kind {
         Own::Spill => "spill",
+        Own::Run => "run",
         Own::Large => "large",
         Own::Part => "part",
         Own::Linked => "linked.part",

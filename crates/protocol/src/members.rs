@@ -19,6 +19,8 @@ pub struct Members {
     threads: Vec<u16>,
     /// The least that any node has for pairs.
     pair_bytes: usize,
+    /// The least that any node has for map output, while no wave is under way.
+    map_bytes: usize,
     /// The least that any node has for sketches and plans.
     plan_bytes: usize,
     /// Ranks whose tasks seem slow.
@@ -63,6 +65,7 @@ impl Members {
             ranks: view.node_ids().zip((0..).map(Rank)).collect(),
             threads: view.nodes().map(|(host, _)| host.threads.max(1)).collect(),
             pair_bytes: budgets().map(|budget| budget.pairs).min().unwrap_or(0),
+            map_bytes: budgets().map(|it| it.pairs - it.kept_free(false)).min().unwrap_or(0),
             plan_bytes: budgets().map(|budget| budget.plans).min().unwrap_or(0),
             slow: RangeSet::default(),
             avoided: RangeSet::default(),
@@ -80,6 +83,22 @@ impl Members {
                 })
                 .collect(),
         }
+    }
+
+    /// A team of one of these nodes, in which that has rank 0.
+    pub(crate) fn only(&self, rank: Rank) -> Option<Self> {
+        let (node, threads) = (*self.nodes.get(rank.index())?, self.threads[rank.index()]);
+        Some(Self {
+            ranks: [(node, Rank(0))].into(),
+            threads: vec![threads],
+            slow: RangeSet::default(),
+            avoided: RangeSet::default(),
+            hosts: vec![MemberHost { ranks: 0..1, ..*self.host(node.host)? }],
+            places: [(node.host, 0)].into(),
+            all_threads: threads.into(),
+            nodes: vec![node],
+            ..*self
+        })
     }
 
     /// Hosts with these ids and numbers of nodes. Each node has one thread, and a host's port is its id.
@@ -177,6 +196,15 @@ impl Members {
 
     pub(crate) fn pair_bytes(&self) -> u64 {
         self.pair_bytes as u64
+    }
+
+    /// The mean.
+    pub(crate) fn threads_a_node(&self) -> u64 {
+        self.all_threads / u64::from(self.nodes().max(1))
+    }
+
+    pub(crate) fn map_bytes(&self) -> u64 {
+        self.map_bytes as u64
     }
 
     pub(crate) fn plan_bytes(&self) -> usize {

@@ -8,4 +8,5 @@ pub mod orders;
 pub mod record;
 pub mod report;
 pub mod splitters;
+pub mod team;
 pub mod usage;

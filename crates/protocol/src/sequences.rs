@@ -59,6 +59,13 @@ impl Sequences {
         own.map_or(0, |(tasks, _)| tasks.end - task - 1)
     }
 
+    /// Whether some of these `tasks` are in a sequence that is too narrow to keep so many `threads` busy.
+    pub(crate) fn starve(&self, threads: u64, tasks: &Range<u64>) -> bool {
+        let later = &self.limited[self.limited.partition_point(|(it, _)| it.end <= tasks.start)..];
+        let mut among = later.iter().take_while(|(it, _)| it.start < tasks.end);
+        threads > WIDTHS[0] && among.any(|(_, width)| *width == Width::Narrow)
+    }
+
     /// Chooses pending tasks for `threads` free threads: the lowest, but the `urgent` ones first.
     pub(crate) fn choose(
         &self,

@@ -20,6 +20,9 @@ use crate::sequences::Sequences;
 /// The size of the summary of a plan's own sequences.
 const SEQUENCE_RANGES: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
+/// With fewer groups, all nodes would wait too long for the one that reduces the last by itself.
+pub const FEWEST_GROUPS_FOR_TEAMS: u64 = 8;
+
 /// The numbering of a job's work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
@@ -111,6 +114,11 @@ impl Shape {
     /// Whether a stage has the groups of the first.
     pub fn has_groups(&self, stage: Stage) -> bool {
         stage == Stage::FIRST || stage.0 < self.own_stages
+    }
+
+    /// Whether it has so many groups that nodes may each take some by themselves.
+    pub fn may_have_teams(&self) -> bool {
+        self.group_starts.len() as u64 >= FEWEST_GROUPS_FOR_TEAMS
     }
 
     /// The number of sources that the nodes list.

@@ -151,12 +151,13 @@ pub enum EventKind {
     /// The pairs of some tasks were saved.
     Save { tasks: u64, bytes: u64 },
     /// A wave ended. `loads` are the bytes that nodes received, ascending: every node's, or an even
-    /// choice with both ends.
+    /// choice with both ends. If `teams` is not 0, it stands for the waves of so many, which crossed no link.
     Wave {
         stage: u8,
         groups: u64,
         bytes: u64,
         nodes: u32,
+        teams: u32,
         plan_seconds: f64,
         shuffle_seconds: f64,
         reduce_seconds: f64,
@@ -385,6 +386,7 @@ impl Reader {
                     groups: wave.groups.len(),
                     bytes: measures.bytes,
                     nodes: measures.nodes,
+                    teams: measures.teams,
                     plan_seconds,
                     shuffle_seconds,
                     reduce_seconds,

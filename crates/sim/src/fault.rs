@@ -3,6 +3,7 @@
 mod effects;
 mod files;
 pub mod killer;
+pub mod long_pause;
 pub mod schedule;
 pub mod storm;
 pub mod stream;

@@ -84,6 +84,10 @@ impl Job for Spec {
         sources::list(self, source, add)
     }
 
+    fn is_chain_quick(&self) -> bool {
+        self.is_chain_quick
+    }
+
     fn takes_receipts(&self) -> bool {
         true
     }

@@ -8,6 +8,7 @@
 use std::{mem, ops::Range, process::ExitCode, rc::Rc, time::Duration};
 
 use anyhow::Context;
+use logstep_api::Stage;
 use logstep_engine::internals::CommitLog;
 use logstep_protocol::{
     message::record::{Record, SavedPhase},
@@ -71,6 +72,12 @@ const STORMS: [(Range<u64>, Storm); 3] = [
 /// These seeds, of those with named groups, deliver each group.
 const DELIVERIES: Range<u64> = 700_000_000_000..800_000_000_000;
 
+/// These have so many groups that nodes reduce them as teams of one.
+const TEAMS: Range<u64> = 200_000_000_000..210_000_000_000;
+
+/// So have these, in which one host [pauses](fault::long_pause) for long, and is not given up.
+const LONG_PAUSES: Range<u64> = 210_000_000_000..220_000_000_000;
+
 /// Runs a seed, and exits with its verdict.
 pub fn seed(seed: u64, is_calm: bool) -> ! {
     let storm = STORMS.into_iter().find(|it| it.0.contains(&seed)).map(|it| it.1);
@@ -81,12 +88,14 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
     let mut job = match storm {
         Some(storm) => storm.draw_job(),
         None if STREAMS.contains(&seed) => Spec::draw_long(),
+        None if TEAMS.contains(&seed) => Spec::draw_for_teams(),
+        None if LONG_PAUSES.contains(&seed) => fault::long_pause::draw_job(),
         None => Spec::draw(),
     };
     if (FIRST_WITH_NAMED_GROUPS..FIRST_WITHOUT_MOUNTS).contains(&seed) {
         (job.names_groups, job.has_sources, job.stages) = (true, true, 3);
     }
-    job.delivers = DELIVERIES.contains(&seed);
+    job.delivers |= DELIVERIES.contains(&seed);
     job.has_more_inputs = seed >= FIRST_WITHOUT_MOUNTS;
     note!(Events, "{job:?}");
     prepare(&job);
@@ -101,6 +110,8 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         fault::leave_out_mounts()
     } else if STREAMS.contains(&seed) {
         fault::stream::begin()
+    } else if LONG_PAUSES.contains(&seed) {
+        fault::long_pause::begin()
     } else if KILLERS.contains(&seed) {
         fault::killer::begin()
     } else {
@@ -116,7 +127,7 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         fault::storm::observe(event);
     });
     see_through(&job);
-    let is_edited = seed % EDITED == EDITED - 1 && (seed < KILLERS.start || job.delivers);
+    let is_edited = seed % EDITED == EDITED - 1 && (seed < TEAMS.end || job.delivers);
     if is_edited && !is_calm && checker(|it| it.is_committed() && !it.output_is_taken) {
         see_through(&edit(job));
     }
@@ -299,7 +310,14 @@ fn check_records() -> anyhow::Result<()> {
         let added = Vec::from_iter(entries.iter().filter_map(Entry::manifest));
         checker(|it| it.saved_work.check_files(position, before.as_ref(), &added));
         checker(|checker| added.iter().for_each(|it| checker.saved_work.check_save(it)));
+        trace::count("records with several entries", (entries.len() > 1).into());
         for entry in &entries {
+            if let Entry::Reduced(wave) = entry
+                && wave.stage == Stage::FIRST
+            {
+                let by = if wave.measures.teams > 0 { "teams" } else { "all nodes" };
+                trace::count(&format!("groups reduced by {by}"), wave.groups.len());
+            }
             let Entry::Discarded(loss) = entry else { continue };
             anyhow::ensure!(entries.len() == 1, "a discard shares its record");
             let after = log.ledger(position + 1)?.context("a phase has left no ledger")?;

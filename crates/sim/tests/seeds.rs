@@ -10,6 +10,11 @@ fn simulate(arguments: &str) -> String {
     printed
 }
 
+/// How often the seeds have reached some corner, by what the simulator has `printed`.
+fn count(printed: &str, corner: &str) -> u64 {
+    printed.lines().find_map(|line| line.strip_suffix(corner)?.trim().parse().ok()).unwrap_or(0)
+}
+
 /// The counts guard against seeds that pass because they no longer reach anything.
 #[test]
 fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
@@ -34,15 +39,30 @@ fn every_seed_keeps_the_promises_and_together_they_reach_the_corners() {
         "outputs replaced",
         "fault: LastingErrors",
     ] {
-        let count =
-            printed.lines().find_map(|line| line.strip_suffix(corner)?.trim().parse::<u64>().ok());
-        assert!(count > Some(0), "no {corner}:\n{printed}");
+        assert!(count(&printed, corner) > 0, "no {corner}:\n{printed}");
     }
 }
 
 #[test]
 fn named_groups_keep_the_promises_too() {
     assert!(simulate("seeds 200 --first 500000000000").contains("repairs"));
+}
+
+#[test]
+fn teams_keep_the_promises_too() {
+    let printed = simulate("seeds 150 --first 200000000000");
+    for corner in ["groups reduced by teams", "records with several entries", "repairs"] {
+        assert!(count(&printed, corner) > 0, "no {corner}:\n{printed}");
+    }
+}
+
+/// Only the last few samples are spread, so that no thread is idle.
+#[test]
+fn a_sample_that_fits_a_host_is_reduced_there_and_a_paused_host_delays_no_other() {
+    let printed = simulate("seeds 3 --first 210000000000");
+    let [by_teams, by_all] =
+        ["teams", "all nodes"].map(|it| count(&printed, &format!("groups reduced by {it}")));
+    assert!(count(&printed, "long pauses") == 3 && by_teams > 4 * by_all, "{printed}");
 }
 
 #[test]

@@ -94,6 +94,7 @@ mod streaming;
 mod striping;
 mod superseded;
 mod task_files;
+mod teams;
 mod two_versions;
 mod undoing;
 mod unheard_hosts;

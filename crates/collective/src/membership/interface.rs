@@ -125,6 +125,8 @@ pub enum Admission {
     OnlyMany,
     /// It would throw work away.
     Closed,
+    /// So it would, but it is worth a pause in that work, which may have none otherwise.
+    OpenSoon,
 }
 
 /// The outcome of a request.

@@ -256,10 +256,11 @@ impl Member {
     }
 
     pub fn handle_admission(&mut self, admission: Admission) {
-        self.admission = admission;
-        if admission != Admission::Closed {
-            self.between_waves = admission;
-        }
+        (self.admission, self.between_waves) = match admission {
+            Admission::Closed => (admission, self.between_waves),
+            Admission::OpenSoon => (admission, Admission::Open),
+            Admission::OnlyMany | Admission::Open => (admission, admission),
+        };
     }
 
     /// Whether a ping awaits its answer.

@@ -138,7 +138,7 @@ impl<'a> ViewPlanner<'a> {
                 4 * hosts.len() >= 5 * size
                     || !hosts.iter().copied().take(size).eq(&self.view.hosts)
             }
-            Admission::Closed => false,
+            Admission::Closed | Admission::OpenSoon => false,
         };
         // Hosts tend to come back together, and one epoch can take them all. But a long series of
         // them is not waited out.

@@ -57,7 +57,7 @@ pub struct Setting {
 impl Setting {
     /// Plans the job, and has host 0 open the first epoch.
     pub fn prepare(scenario: Scenario) -> Result<Self> {
-        let spec_of = |host| job::spec(scenario.stages, host == Rival::Overwrite as u8);
+        let spec_of = |host| job::spec(scenario, host == Rival::Overwrite as u8);
         let (specs, mut launches) = (Vec::from_iter((0..4).map(spec_of)), Vec::new());
         for (host, spec) in (0..).zip(&specs) {
             fastrand::seed(host);

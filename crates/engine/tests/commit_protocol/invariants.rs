@@ -18,7 +18,7 @@ use crate::{
     Scenario, Timing, Trouble,
     host::Rival,
     machine,
-    members::{COUNTER, PART, folders, pairs_name, part_name},
+    members::{COUNTER, PART, folders, pairs_name, part_name, team_pairs_name},
     storage::{OUTPUT, STATE, Storage},
 };
 
@@ -197,6 +197,12 @@ impl Logged {
             Record::Sealed(sealed) => {
                 ensure!(sealed.unix_ms == date, "a fenced leader has sealed its folder");
                 ensure!(before.is_some_and(Ledger::is_finished), "an unfinished job was sealed");
+                let manifests = before.iter().flat_map(|it| it.all_manifests());
+                let shared = manifests.filter(|it| it.team_writes.len() > 1).count();
+                ensure!(
+                    shared > 1 || !scenario.has_teams || self.epoch > Epoch(1),
+                    "the first epoch has ended without two records of several teams"
+                );
                 let part = before.and_then(part_of);
                 self.seals.push(Seal { sealed, epoch: self.epoch, part, sequel: Sequel::Nothing });
                 self.is_part_sealed = true;
@@ -257,8 +263,9 @@ impl Logged {
         let mut names = Vec::new();
         for manifest in ledger.all_manifests() {
             names.push(manifest.file());
-            let (epoch, write_id) = (manifest.id.epoch, manifest.id.write_id);
-            names.extend((manifest.pieces > 0).then(|| pairs_name(epoch, write_id)));
+            let name = if manifest.team_writes.is_empty() { pairs_name } else { team_pairs_name };
+            let writes = manifest.writes().filter(|_| manifest.pieces > 0);
+            names.extend(writes.map(|id| name(id.epoch, id.write_id)));
         }
         names.extend(part_of(ledger).filter(|_| !self.is_part_sealed));
         self.needed = names.iter().map(|name| folders().path_of(name)).collect();

@@ -5,25 +5,29 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use logstep_api::{Context, Emit, Job, Pairs, Part, Plan, Setting, TaskId};
 use logstep_engine::{ClusterOptions, JobSpec};
+use logstep_protocol::shape::FEWEST_GROUPS_FOR_TEAMS;
 
-use crate::storage::{OUTPUT, STATE};
+use crate::{
+    Scenario,
+    storage::{OUTPUT, STATE},
+};
 
 /// The first is saved in a phase of its own, and the second goes straight into a wave.
 const TASKS: u64 = 2;
 
 struct Planned {
-    stages: u8,
+    scenario: Scenario,
     is_edited: bool,
 }
 
 /// A job that `is_edited` has another mapper, and is run with `--overwrite`.
-pub fn spec(stages: u8, is_edited: bool) -> JobSpec {
+pub fn spec(scenario: Scenario, is_edited: bool) -> JobSpec {
     let mut options = ClusterOptions::default();
     if is_edited {
         // It watches the old job for twice this time, and every look is a step.
         (options.overwrite, options.suspect_after) = (true, Duration::from_secs(1));
     }
-    let job = Arc::new(Planned { stages, is_edited });
+    let job = Arc::new(Planned { scenario, is_edited });
     JobSpec {
         job,
         output: OUTPUT.into(),
@@ -39,7 +43,13 @@ impl Job for Planned {
     }
 
     fn plan(&self) -> Result<Plan> {
-        Ok(Plan { stages: self.stages, ..Plan::new(TASKS) })
+        let Scenario { stages, has_teams, .. } = self.scenario;
+        let tasks = if has_teams { FEWEST_GROUPS_FOR_TEAMS } else { TASKS };
+        Ok(Plan { stages, groups: (0..tasks).filter(|_| has_teams).collect(), ..Plan::new(tasks) })
+    }
+
+    fn is_chain_quick(&self) -> bool {
+        self.scenario.has_teams
     }
 
     fn map(&self, _: TaskId, _: &mut dyn Emit, _: &Context) -> Result<()> {

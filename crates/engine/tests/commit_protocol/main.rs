@@ -30,6 +30,8 @@ struct Scenario {
     rivals: &'static [Rival],
     /// A second stage has the leader delete the pairs of the first.
     stages: u8,
+    /// Whether each task is a group, and the first epoch's two nodes reduce those as teams of one.
+    has_teams: bool,
     trouble: Trouble,
     timing: Timing,
     clean_up: CleanUp,
@@ -43,6 +45,7 @@ impl Scenario {
         Self {
             rivals,
             stages: 1,
+            has_teams: false,
             trouble,
             timing,
             clean_up: CleanUp::AtOnce,
@@ -110,6 +113,12 @@ fn reports_during_commits_break_no_promise() {
 #[test]
 fn two_entries_in_a_record_break_no_promise() {
     Scenario { stages: 2, timing: Timing::SlowSaves, ..Scenario::of(&[Member]) }.check();
+}
+
+#[test]
+fn teams_that_work_during_each_others_commits_break_no_promise() {
+    let timing = Timing::SlowCommits;
+    Scenario { stages: 2, has_teams: true, timing, ..Scenario::of(&[Member]) }.check();
 }
 
 #[test]

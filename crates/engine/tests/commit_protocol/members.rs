@@ -1,10 +1,10 @@
 //! Stands in for the nodes of an epoch. They do at once what the leader orders, and write files with
 //! the names that real nodes would give them.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use logstep_api::Stage;
-use logstep_collective::view::{Epoch, HostId, NodeId, View};
+use logstep_collective::view::{Epoch, HostId, NodeId, Rank, View};
 use logstep_engine::{
     JobSpec,
     internals::{
@@ -18,7 +18,8 @@ use logstep_protocol::{
     message::{
         answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey, UsedTasks},
         orders::{AssemblyOp, Command, Orders, Step, Supply},
-        report::Report,
+        report::{Demand, Report},
+        team::{Askers, Holders, TeamId, TeamStep},
     },
     saved::{
         files::{Body, Content, SavedPart, SavedRuns},
@@ -43,6 +44,9 @@ pub const PART: &str = "part-00000";
 /// The job's counter, to which each task adds 1.
 pub const COUNTER: &str = "tasks";
 
+/// With teams, each node maps so many. Its first team then takes only some of its groups.
+const TASKS_A_TICK: u32 = 2;
+
 /// The node in the name of every file.
 const WRITER: NodeId = NodeId { host: HostId(0), serial: 0 };
 
@@ -53,6 +57,7 @@ pub struct Members {
     folders: Folders,
     save_every: Duration,
     last_stage: Stage,
+    has_teams: bool,
     trouble: Trouble,
     timing: Timing,
     /// The answer to a save, while that is slow.
@@ -61,6 +66,8 @@ pub struct Members {
     held: RangeSet,
     /// That of the latest wave.
     stage: Stage,
+    /// The tasks of the latest wave of each team, or of all nodes.
+    surveyed: BTreeMap<Option<TeamId>, RangeSet>,
     next: Report,
 }
 
@@ -74,19 +81,18 @@ pub fn pairs_name(epoch: Epoch, write_id: WriteId) -> String {
     pack_name(epoch, write_id, WRITER.host)
 }
 
+/// The file that a team writes its pairs in.
+pub fn team_pairs_name(epoch: Epoch, write_id: WriteId) -> String {
+    own_name(epoch, WRITER, write_id.0.into(), Own::Run)
+}
+
 pub fn folders() -> Folders {
     Folders::new(&Anchor::new(STATE.as_ref()), STAGING_AREA.as_ref(), Arc::default())
 }
 
-fn used(tasks: RangeSet) -> UsedTasks {
-    let mut used = UsedTasks::from(tasks.clone());
-    used.counted.count(0, &[(COUNTER.into(), tasks.len())].into());
-    used
-}
-
 impl Members {
     pub fn new(view: &View, launch: u64, spec: &JobSpec, scenario: Scenario) -> Self {
-        let Scenario { stages, trouble, timing, .. } = scenario;
+        let Scenario { stages, has_teams, trouble, timing, .. } = scenario;
         Self {
             epoch: view.epoch,
             launch,
@@ -94,11 +100,13 @@ impl Members {
             folders: folders(),
             save_every: spec.options.save_every.limits(false)[1],
             last_stage: Stage(stages - 1),
+            has_teams,
             trouble,
             timing,
             late_save: None,
             held: RangeSet::default(),
             stage: Stage::FIRST,
+            surveyed: BTreeMap::new(),
             next: Report::default(),
         }
     }
@@ -106,7 +114,14 @@ impl Members {
     pub fn report(&mut self) -> Report {
         let mut report = mem::take(&mut self.next);
         report.claims.demand.now = 1;
-        if report.claims.finished.contains(0) {
+        if self.has_teams {
+            // So full that a team starts as soon as it can.
+            report.fullest = 100;
+            report.claims.demand.now = (TASKS_A_TICK * self.nodes).into();
+            let demand = Demand { now: TASKS_A_TICK.into(), ahead: 0 };
+            (0..self.nodes)
+                .for_each(|rank| report.claims.askers.add(Askers::one(Rank(rank), demand)));
+        } else if report.claims.finished.contains(0) {
             report.claims.waited = self.save_every;
             report.failure = (self.trouble == Trouble::Failure).then(|| "a node has failed".into());
         }
@@ -119,13 +134,17 @@ impl Members {
         self.held.add(&assignment.accepted);
         if assignment.pace.supply != Supply::Closed {
             self.next.claims.finished = assignment.now;
+            for (rank, deal) in assignment.deals {
+                self.next.claims.finished.add(&deal.now);
+                self.next.claims.holders.add(Holders::one(rank, &deal.now));
+            }
         }
         for command in commands {
             match command {
                 Command::Settle { saved, .. } => self.held.remove(&saved),
                 Command::Save(id, _) => {
-                    let runs = self.write_pairs(id, self.held.first().unwrap())?;
-                    let saved = Ok((used(self.held.clone()), runs));
+                    let runs = self.write_pairs(pairs_name(self.epoch, id), &self.held)?;
+                    let saved = Ok((self.used(self.held.clone()), runs));
                     let answers =
                         Some(SaveAnswers { id, nodes: self.nodes, has_more: false, saved });
                     match self.timing {
@@ -137,7 +156,14 @@ impl Members {
                     if matches!(step, Step::Reduce { .. }) && self.late_save.is_some() {
                         self.next.save = self.late_save.take();
                     }
-                    self.next.step = Some(Answers { nodes: self.nodes, sum: self.take(step)? });
+                    self.next.step =
+                        Some(Answers { nodes: self.nodes, sum: self.take(step, None)? });
+                }
+                Command::Teams(steps) => {
+                    for (_, TeamStep { team, step }) in steps {
+                        let answer = self.take(step, Some(team))?;
+                        self.next.teams.push((team, Answers::one(answer)));
+                    }
                 }
                 _ => {}
             }
@@ -145,12 +171,25 @@ impl Members {
         Ok(())
     }
 
-    fn take(&mut self, step: Step) -> Result<Answer, Error> {
+    fn groups_of(&self, tasks: &RangeSet) -> RangeSet {
+        if self.has_teams { tasks.clone() } else { 0.into() }
+    }
+
+    fn used(&self, tasks: RangeSet) -> UsedTasks {
+        let (mut used, one) = (UsedTasks::from(tasks.clone()), [(COUNTER.into(), 1)].into());
+        tasks
+            .iter()
+            .for_each(|task| used.counted.count(if self.has_teams { task } else { 0 }, &one));
+        used
+    }
+
+    fn take(&mut self, step: Step, team: Option<TeamId>) -> Result<Answer, Error> {
         Ok(match step {
             Step::Survey { stage, unsaved, manifests, .. } => {
                 self.stage = stage;
                 let pieces = manifests.iter().map(|manifest| manifest.pieces).sum();
-                let tasks = used(self.held.within(&unsaved));
+                let tasks = self.used(self.held.within(&unsaved));
+                self.surveyed.insert(team, unsaved);
                 Answer::Surveyed(Survey { tasks, pieces, ..Survey::default() })
             }
             Step::Sample(_, resolution) => Answer::Sampled(Sketch::default(), resolution),
@@ -167,12 +206,17 @@ impl Members {
                     has_more: false,
                 }
             }
-            Step::Reduce { write_id, .. } => Answer::Reduced {
-                has_more: false,
-                saved_runs: self.write_pairs(write_id, 0)?,
-                fragments: Vec::new(),
-                parts: Vec::new(),
-            },
+            Step::Reduce { write_id, .. } => {
+                let name = if team.is_some() { team_pairs_name } else { pairs_name };
+                let groups = self.groups_of(&self.surveyed[&team]);
+                let saved_runs = self.write_pairs(name(self.epoch, write_id), &groups)?;
+                Answer::Reduced {
+                    saved_runs,
+                    fragments: Vec::new(),
+                    parts: Vec::new(),
+                    has_more: false,
+                }
+            }
             Step::Assemble { write_id, mut assembly, .. } => {
                 self.assemble(write_id, assembly.remove(0).1)?
             }
@@ -205,10 +249,11 @@ impl Members {
         }
     }
 
-    fn write_pairs(&self, write_id: WriteId, unit: u64) -> Result<SavedRuns, Error> {
-        let file = pairs_name(self.epoch, write_id);
+    fn write_pairs(&self, file: String, units: &RangeSet) -> Result<SavedRuns, Error> {
         self.write(&file)?;
-        Ok(fixtures::saved_runs(&file, unit..unit + 1))
+        let mut runs = fixtures::saved_runs(&file, 0..0);
+        runs.pieces[0].units = units.clone();
+        Ok(runs)
     }
 
     fn write(&self, file: &str) -> Result<(), Error> {

@@ -10,6 +10,7 @@ use crate::message::{
     health::HealthOrders,
     orders::{Assignment, Command, Scope, Step},
     report::{Claims, Demand, Report},
+    team::Deal,
 };
 
 /// A child with its whole subtree, or the node itself.
@@ -58,7 +59,7 @@ impl Branch {
             Turn::Expected => Turn::Late(now),
             Turn::Late(since) if now < since + patience => Turn::Late(since),
             Turn::Unheard | Turn::Late(_) | Turn::Silent | Turn::Summed { .. } => {
-                let silent = (self.ranks.start.into()..self.ranks.end.into()).into();
+                let silent = self.rank_set();
                 let claims = Claims { reserve: self.reserve(), ..Claims::default() };
                 return Report { claims, seen: u64::MAX, silent, ..Report::default() };
             }
@@ -66,9 +67,35 @@ impl Branch {
         self.levels.clone()
     }
 
-    /// What it asked for in the last sum.
-    pub fn demand(&self) -> Demand {
-        if let Turn::Summed { demand, .. } = self.turn { demand } else { Demand::default() }
+    /// What it asked for in the last sum, less its share of these `deals`.
+    pub fn demand_beyond(&self, deals: &[(Rank, Deal)]) -> Demand {
+        let Turn::Summed { demand, .. } = self.turn else { return Demand::default() };
+        let own = deals.iter().filter(|(rank, _)| self.ranks.contains(&rank.0));
+        own.fold(demand, |left, (_, deal)| left.less(deal.now.len(), deal.ahead.len()))
+    }
+
+    /// Adds to its `share` of an assignment what is addressed to its ranks.
+    pub fn with_its_own(
+        &self,
+        mut share: Assignment,
+        deals: &[(Rank, Deal)],
+        relieved: &RangeSet,
+    ) -> Assignment {
+        let (deals, relieved) = (addressed(&self.ranks, deals), relieved.within(&self.rank_set()));
+        if self.ranks.len() > 1 {
+            return Assignment { deals, relieved, ..share };
+        }
+        for (_, Deal { now, ahead, reserve }) in deals {
+            share.now.add(&now);
+            share.ahead.add(&ahead);
+            share.reserve.add(&reserve);
+        }
+        share.pace.relief_due |= !relieved.is_empty();
+        share
+    }
+
+    fn rank_set(&self) -> RangeSet {
+        (self.ranks.start.into()..self.ranks.end.into()).into()
     }
 
     /// The reserve that it last asked for, which it may be using while it is late.
@@ -86,7 +113,9 @@ impl Branch {
         decided: &RangeSet,
     ) -> Option<Assignment> {
         let Turn::Summed { finished, .. } = &self.turn else { return None };
-        let (own, dealt) = (finished.within(accepted), share.now.plus(&share.ahead));
+        let addressed = share.deals.iter().flat_map(|(_, deal)| [&deal.now, &deal.ahead]);
+        let dealt: RangeSet = addressed.chain([&share.now, &share.ahead]).collect();
+        let own = finished.within(accepted);
         accepted.remove(&own);
         self.tasks.add(&own.plus(&dealt).minus(&self.tasks));
         let outstanding = &mut self.levels.claims.outstanding;
@@ -115,6 +144,7 @@ impl Branch {
                 Command::Settle { saved: own, consumed: consumed.clone() }
             }
             Command::Step(step) => Command::Step(self.pass_step(step)),
+            Command::Teams(steps) => Command::Teams(addressed(&self.ranks, steps)),
             Command::Health(orders) => {
                 let retries = addressed(&self.ranks, &orders.retries);
                 retries.iter().for_each(|(_, retry)| self.tasks.add(&retry.task.into()));

@@ -3,6 +3,7 @@
 //! ```text
 //!          +--> Wave --(part of a group)--> AwaitingSave --+
 //!   Idle --+      \--------------------> commit <----------+--> Idle
+//!          +--> Teams --> Idle
 //!          +--> Staging --> Assembling --> Sealing --> Publishing --> Concluding
 //!                  ^ v
 //!                Joining --(the files of some groups)--> Delivering --> Idle
@@ -27,12 +28,17 @@ use crate::{
         answer::{Answer, Answers, Damage},
         orders::{AssemblyOp, Command, Step, WriteId},
     },
-    saved::{files::Change, progress::Progress},
+    saved::{
+        files::{Change, Reduced},
+        progress::Progress,
+    },
 };
 
 pub enum Activity {
     Idle,
     Wave(Box<Wave>),
+    /// Some [teams](super::teams) are at work, or their results are being committed. More may start meanwhile.
+    Teams,
     /// A wave has reduced part of a group. Later waves must reduce the rest from the same map
     /// output, even after a failure, so this change is committed only once these tasks are saved.
     AwaitingSave(Option<Change>, RangeSet),
@@ -96,7 +102,7 @@ impl Activity {
     /// In a few words, unless it is only mapping and saving.
     pub fn describe(&self, members: &Members) -> Option<String> {
         Some(match self {
-            Self::Idle | Self::AwaitingSave(..) | Self::Halted => return None,
+            Self::Idle | Self::Teams | Self::AwaitingSave(..) | Self::Halted => return None,
             Self::Wave(wave) => wave.describe(members.nodes()),
             Self::Verifying(_) => "checking files that seem damaged".to_owned(),
             Self::Auditing(..) => "checking inputs that may have changed".to_owned(),
@@ -139,6 +145,7 @@ impl Coordinator {
                 self.activity = Activity::Staging(write_id);
             }
             Activity::Idle if self.is_stopping() || self.is_epoch_near() => {}
+            Activity::Idle if self.start_teams(now) => {}
             Activity::Idle if self.levels.silent == 0 => self.start_wave(now),
             unchanged => self.activity = unchanged,
         }
@@ -278,17 +285,23 @@ impl Coordinator {
     }
 
     fn start_step(&mut self, step: Step, activity: Activity) {
+        self.teams.handle_turn_of_all();
         self.next.commands.push(Command::Step(step));
         self.activity = activity;
     }
 
-    fn start_wave(&mut self, now: Duration) {
-        let is_map_over = self.is_map_over();
-        let (waited, map_left) = (self.longest_wait(now), self.map.time_left(&self.members));
-        let is_due = is_map_over
+    /// Whether the groups that are complete are to be reduced now, and not wait for more.
+    pub(super) fn is_wave_due(&self, now: Duration) -> bool {
+        self.is_map_over()
+            || self.teams.has_had_turn()
             || self.deliveries.is_wave_due(now)
-            || self.map.is_listed() && self.pacing.is_tapering(map_left, now)
-            || self.pacing.is_wave_due(waited, self.levels.fullest, now);
+            || self.map.is_listed()
+                && self.pacing.is_tapering(self.map.time_left(&self.members), now)
+            || self.pacing.is_wave_due(self.longest_wait(now), self.levels.fullest, now)
+    }
+
+    fn start_wave(&mut self, now: Duration) {
+        let (is_due, map_left) = (self.is_wave_due(now), self.map.time_left(&self.members));
         if let Some((stage, group)) = self.bad_group_in_the_way() {
             self.commits.push(Change::Abandoned { stage, group });
         } else if let Some((stage, mut groups)) = self.ripe_groups(is_due) {
@@ -297,8 +310,8 @@ impl Coordinator {
                 groups = limit.groups_to_survey(stage, groups, &self.ledger);
             }
             self.commits.handle_wave_start(stage, &groups);
-            let held = self.map.scheduler.held();
-            let (wave, step) = Wave::start(stage, groups, &self.ledger, held, &self.members, now);
+            let pairs = (self.map.scheduler.held(), self.ledger.manifests(stage));
+            let (wave, step) = Wave::start(stage, groups, &self.ledger, pairs, &self.members, now);
             let each = self.pacing.bytes_a_thread(stage, map_left, now);
             let mut wave = wave.sized_by(limit, each);
             wave.limit_for_saving =
@@ -311,7 +324,7 @@ impl Coordinator {
             wave.group_overhead = self.group_overhead;
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
-        } else if is_map_over
+        } else if self.is_map_over()
             && let Some(failure) = self.deliveries.failure(self.failure_of_the_map())
         {
             self.stop(failure, now);
@@ -355,7 +368,7 @@ impl Coordinator {
                 if let Some(load) = wave.load() {
                     self.pacing.handle_wave_end(load, reduced.measures.planning, now);
                 }
-                self.unread.add(&reduced.appended, now);
+                self.handle_wave_result(&reduced, now);
                 let change = Change::Reduced(reduced);
                 match wave.is_partial() {
                     true => {
@@ -371,9 +384,21 @@ impl Coordinator {
         }
     }
 
+    /// Takes what any wave has made, before that is committed.
+    pub(super) fn handle_wave_result(&mut self, result: &Reduced, now: Duration) {
+        self.unread.add(&result.appended, now);
+        if result.stage == Stage::FIRST
+            && result.until.is_none()
+            && self.ledger.open(Stage::FIRST).is_none()
+        {
+            let input = self.map.input_bytes(&result.groups, &self.ledger);
+            self.pacing.handle_groups(result.measures.bytes, input);
+        }
+    }
+
     /// Whether the remaining tasks must be saved before the next wave, whose reducer may crash a
     /// node again.
-    fn must_save_first(&self, now: Duration) -> bool {
+    pub(super) fn must_save_first(&self, now: Duration) -> bool {
         self.health.expects_crash(now)
             && self.is_map_over()
             && !self.map.scheduler.held().is_empty()
@@ -400,7 +425,7 @@ impl Coordinator {
     }
 
     /// The groups whose pairs have all been made, and are not all reduced.
-    fn complete_groups(&self, stage: Stage) -> RangeSet {
+    pub(super) fn complete_groups(&self, stage: Stage) -> RangeSet {
         let shape = self.ledger.shape();
         let made = match stage {
             Stage::FIRST => shape.tasks().minus(&self.map.unfinished()),

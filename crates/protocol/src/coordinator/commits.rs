@@ -21,6 +21,8 @@ pub struct Commits {
     request: Option<Effect>,
     /// Whether the committer is at work.
     is_under_way: bool,
+    /// Whether its last effect had only teams' results.
+    is_for_teams: bool,
     /// What saves have recorded of each group's counters since its wave started. The wave's result has those too.
     recorded: GroupCounters,
 }
@@ -42,6 +44,15 @@ impl Commits {
     /// Whether no change is waiting to be committed, so that the ledger is up to date.
     pub fn is_settled(&self) -> bool {
         !self.is_under_way && self.changes.is_empty()
+    }
+
+    /// Whether the ledger is up to date for every group that no team has.
+    pub fn is_settled_but_for_teams(&self) -> bool {
+        (!self.is_under_way || self.is_for_teams) && self.changes.iter().all(Change::is_of_teams)
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.is_under_way
     }
 
     pub fn has_discard(&self) -> bool {
@@ -70,6 +81,7 @@ impl Commits {
             Effect::Commit { changes, counters, progress: Progress::default() }
         };
         self.is_under_way = true;
+        self.is_for_teams = matches!(&effect, Effect::Commit { changes, .. } if changes.iter().all(Change::is_of_teams));
         Some(effect)
     }
 

@@ -111,6 +111,17 @@ impl Coordinator {
             && self.bad_group_in_the_way().is_none()
     }
 
+    /// Whether some groups wait only for the nodes to be free, to be delivered.
+    pub(super) fn is_delivery_due(&self) -> bool {
+        !self.is_delivery_held() && !self.undelivered().is_empty()
+    }
+
+    /// The wait for other hosts to look at the inputs ends for all when it does for the output.
+    fn is_delivery_held(&self) -> bool {
+        let status = &self.health.host_status;
+        status.doubts_the_inputs && status.awaits_a_look
+    }
+
     /// Starts a delivery if one is due, and says whether the job's own output must wait.
     pub(super) fn start_delivery(&mut self, now: Duration) -> bool {
         let groups = self.undelivered().take(MOST_GROUPS);
@@ -119,10 +130,11 @@ impl Coordinator {
             let failure = self.deliveries.failure(None).filter(|_| self.ledger.is_finished());
             return failure.map(|halt| self.stop(halt, now)).is_some();
         }
-        // The wait for other hosts to look at the inputs ends for all when it does for the output.
-        let status = &self.health.host_status;
-        let is_held = status.doubts_the_inputs && status.awaits_a_look;
-        if is_held || self.is_stopping() || self.is_epoch_near() || self.levels.silent > 0 {
+        if self.is_delivery_held()
+            || self.is_stopping()
+            || self.is_epoch_near()
+            || self.levels.silent > 0
+        {
             return self.ledger.is_finished();
         }
         let write_id = self.next.write_id.advance();

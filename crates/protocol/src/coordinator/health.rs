@@ -354,6 +354,11 @@ impl Health {
         self.failing.is_judging(now)
     }
 
+    /// Whether some step has failed, and no wave has succeeded since. Only one of all nodes can show whose fault it was.
+    pub fn awaits_a_wave(&self) -> bool {
+        self.steps.has_open_step(self.milestone())
+    }
+
     /// Whether work that has crashed nodes is about to run again, so that unsaved tasks are at
     /// risk.
     pub fn expects_crash(&self, now: Duration) -> bool {

@@ -8,6 +8,7 @@ use logstep_collective::view::{HostId, View};
 
 use super::{
     health::Orphans, lost_reducers::LostReducers, pacing::Timings, second_attempts::SecondAttempts,
+    teams::History,
 };
 use crate::judge::Judge;
 
@@ -23,6 +24,7 @@ pub struct Memory {
     pub(super) second_attempts: SecondAttempts,
     /// The groups that reducers have found bad, each with its cause.
     pub(super) bad_groups: Vec<(u32, String)>,
+    pub(super) teams: History,
     /// The throttle's.
     pub(super) window: Option<f64>,
 }

@@ -25,7 +25,7 @@ use logstep_timing::{EPOCH_COST, FALTERING, FOR_EVER, HICCUP, ROUND, STALL};
 use crate::{losses::Gaps, saved::ledger::Ledger};
 
 /// A node this full of unsaved pairs, in percent, calls for a wave.
-const CROWDED: u8 = 40;
+pub const CROWDED: u8 = 40;
 
 /// About this many waves should fit in the mean time between two losses of a host.
 const WAVES_A_LOSS: u32 = 4;
@@ -91,6 +91,10 @@ pub struct Timings {
     rates: BTreeMap<Stage, f64>,
     /// By the bytes of the node that wrote most.
     slices: Timing,
+    /// Of teams, through all their stages: the bytes of their first for each thread, and the seconds that they took.
+    teams: Ratio,
+    /// The bytes of some groups' pairs in the first stage, and those of their input.
+    pairs: Ratio,
 }
 
 /// The most telling of the recent pieces of some kind of work.
@@ -99,6 +103,10 @@ struct Timing {
     bytes: u64,
     took: Duration,
 }
+
+/// Two sums, in which each earlier term counts for less.
+#[derive(Clone, Copy, Debug, Default)]
+struct Ratio(f64, f64);
 
 /// Decides when waves are due, and how large they and saves may be, for one epoch.
 pub struct Pacing {
@@ -174,7 +182,12 @@ impl Pacing {
     }
 
     pub fn has_just_started_a_wave(&self, now: Duration) -> bool {
-        self.last_wave.is_some_and(|start| now - start < self.save_every.tasks / 2)
+        self.last_wave.is_some_and(|start| start >= self.a_while_ago(now))
+    }
+
+    /// A wave that has started since then should soon end, and spare its tasks a save.
+    pub fn a_while_ago(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.save_every.tasks / 2)
     }
 
     /// Takes a wave that has ended, and how long its planning took.
@@ -191,6 +204,63 @@ impl Pacing {
             self.times.rates.insert(load.stage, load.bytes as f64 / thread_seconds);
         }
         (self.times.planning, self.is_behind) = (planning, load.is_limited);
+    }
+
+    /// Takes how many bytes of `pairs` the whole of some groups have had, and of `input`.
+    pub fn handle_groups(&mut self, pairs: u64, input: u64) {
+        self.times.pairs.add(pairs as f64, input as f64);
+    }
+
+    /// Takes a team that has been through its stages, with the `load` of the first.
+    pub fn handle_team_end(&mut self, load: Load, took: Duration) {
+        self.times.teams.add(load.bytes as f64 / load.threads as f64, took.as_secs_f64());
+        self.is_behind = false;
+    }
+
+    /// Takes one that the end of the epoch has cut off. On average, that is half done.
+    pub fn handle_team_cut_off(&mut self, load: Load, lasted: Duration, now: Duration) {
+        if lasted > self.team_time(now).unwrap_or(EPOCH_COST) {
+            self.handle_team_end(load, 2 * lasted);
+        }
+    }
+
+    /// The limit for a team of so many `threads`, if hosts keep being lost.
+    pub fn team_limit(&self, threads: u64, now: Duration) -> Option<Limit> {
+        let thread_seconds = self.team_time(now)?.as_secs_f64() * threads as f64;
+        let timed =
+            self.times.teams.value().map(|rate| Limit::Bytes((rate * thread_seconds) as u64));
+        Some(timed.unwrap_or(Limit::OneIn(FIRST_SHARE)))
+    }
+
+    /// The limit that `--save-every` sets to the wave of such a team. Its reducers are quick.
+    pub fn team_limit_for_saving(&self, threads: u64) -> Limit {
+        let time = self.time_between_saves(Stage::FIRST);
+        Limit::Bytes((QUICK_RATE * time.as_secs_f64() * threads as f64) as u64)
+    }
+
+    /// The most input that a group may have, if a node of so many `threads` is to reduce it whole, and has so
+    /// much `memory` for it. Until that has been measured, its pairs are taken to be as large.
+    pub fn most_for_one_node(&self, threads: u64, memory: u64, now: Duration) -> u64 {
+        let limits = [self.team_limit(threads, now), Some(self.team_limit_for_saving(threads))];
+        let pairs =
+            limits.into_iter().flatten().map(Limit::largest_whole_group).fold(memory, u64::min);
+        (pairs as f64 / self.times.pairs.value().unwrap_or(1.0)) as u64
+    }
+
+    /// How often teams start. They hold up no other node, so it is sooner than a wave of all. A loss then finds
+    /// fewer at work, and their files reach storage evenly.
+    pub fn team_period(&self, now: Duration) -> Duration {
+        self.period(now).min(FALTERING)
+    }
+
+    /// How long a team's result may wait for those of others, to share their manifest.
+    pub fn linger(&self, now: Duration) -> Duration {
+        (self.period(now) / 4).min(ROUND)
+    }
+
+    /// Whether the losses of hosts have waves come more often than they otherwise would.
+    pub fn are_losses_frequent(&self, now: Duration) -> bool {
+        self.wave_time(now).is_some_and(|time| time < self.save_every.groups / 4)
     }
 
     /// Whether complete groups are to be reduced now. Waves come more often than saves, since map
@@ -222,8 +292,7 @@ impl Pacing {
 
     /// Whether waves are kept short, and tasks have `waited` for one much longer than they otherwise would.
     pub fn is_overdue(&self, waited: Option<Duration>, now: Duration) -> bool {
-        self.wave_time(now).is_some_and(|time| time < self.save_every.groups / 4)
-            && waited > Some(self.save_every.groups / 3)
+        self.are_losses_frequent(now) && waited > Some(self.save_every.groups / 3)
     }
 
     /// Gives how much each node is to write in a slice that starts now, among nodes that can each hold
@@ -319,6 +388,11 @@ impl Pacing {
         self.share_of_a_gap(WAVES_A_LOSS, now)
     }
 
+    /// A team goes through several stages, each with its wave.
+    fn team_time(&self, now: Duration) -> Option<Duration> {
+        self.share_of_a_gap(WAVES_A_LOSS / 2, now)
+    }
+
     fn slice_time(&self, now: Duration) -> Duration {
         let in_calm = (self.save_every.groups / 4).max(EPOCH_COST);
         self.share_of_a_gap(SLICES_A_LOSS, now).map_or(in_calm, |time| time.max(ROUND).min(in_calm))
@@ -368,6 +442,17 @@ impl Timing {
     }
 }
 
+impl Ratio {
+    fn add(&mut self, above: f64, below: f64) {
+        const KEPT: f64 = 0.9;
+        *self = Self(self.0 * KEPT + above, self.1 * KEPT + below);
+    }
+
+    fn value(self) -> Option<f64> {
+        (self.0 > 0.0 && self.1 > 0.0).then(|| self.0 / self.1)
+    }
+}
+
 impl Limit {
     /// The bytes for the next wave, if `left` remain in the stage. It takes them all rather than
     /// leave a small remainder.
@@ -401,8 +486,15 @@ impl Limit {
     /// then have to be saved, and its files joined from several waves' sections.
     pub fn cuts_a_group_of(self, bytes: u64) -> bool {
         match self {
-            Self::Bytes(limit) => bytes / 3 > limit,
+            Self::Bytes(_) => bytes > self.largest_whole_group(),
             Self::OneIn(shares) => shares > FIRST_SHARE,
+        }
+    }
+
+    fn largest_whole_group(self) -> u64 {
+        match self {
+            Self::Bytes(limit) => limit.saturating_mul(3).saturating_add(2),
+            Self::OneIn(_) => u64::MAX,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The leader's side of the map: dealing tasks, and choosing the attempt that counts.
 //!
 //! It tracks sets of tasks, and never which node has which. Each node of the tree tracks that for
-//! its own branches: see [`crate::aggregator`].
+//! its own branches: see [`crate::aggregator`]. Only whole groups may have [homes](super::homes).
 
 use std::{mem, ops::Range, time::Duration};
 
@@ -9,7 +9,11 @@ use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{LONGEST_TICK, SHORTEST_TICK, TICK_COST};
 
-use super::second_attempts::SecondAttempts;
+use super::{
+    homes::{Dealt, Homes, Stock},
+    planner::Planner,
+    second_attempts::SecondAttempts,
+};
 use crate::{
     ages::Ages,
     members::Members,
@@ -17,7 +21,6 @@ use crate::{
         orders::{Assignment, Pace, Supply},
         report::{Claims, Demand},
     },
-    sequences::Sequences,
     shape::Shape,
 };
 
@@ -44,6 +47,9 @@ pub struct Scheduler {
     /// Tasks of which more than one attempt may be under way.
     contested: RangeSet,
     pub second_attempts: SecondAttempts,
+    pub homes: Homes,
+    /// Tasks that have become due a second attempt since the last deal. Their groups lose their homes.
+    seconded: RangeSet,
     accepted: RangeSet,
     demand: Demand,
     /// How many tasks the nodes want in reserve.
@@ -69,6 +75,8 @@ impl Scheduler {
             bad: RangeSet::default(),
             contested: RangeSet::default(),
             second_attempts,
+            homes: Homes::default(),
+            seconded: RangeSet::default(),
             accepted: RangeSet::default(),
             demand: Demand::default(),
             reserve: 0,
@@ -133,6 +141,7 @@ impl Scheduler {
             let due = self.second_attempts.take_due(&claims.overdue.minus(&self.done));
             self.contested.add(&due);
             self.pending.add(&due);
+            self.seconded.add(&due);
         }
         self.pending = self.pending.minus(&self.done);
 
@@ -165,14 +174,17 @@ impl Scheduler {
         is_withheld
     }
 
-    /// `at_once` is how many tasks can run at a time, given the threads and what storage allows.
+    /// `at_once` is how many tasks can run at a time, given the threads and what storage allows. A group gets
+    /// a home if it `fits` one.
     pub fn poll_assignment(
         &mut self,
         shape: &Shape,
-        sequences: &Sequences,
+        planner: &Planner,
+        fits: &dyn Fn(u64) -> bool,
         at_once: u64,
         closed: bool,
     ) -> Assignment {
+        let sequences = planner.sequences();
         let task_time = self.task_time();
         let pause = self.pause();
         let supply = match self.pending.len() {
@@ -186,6 +198,15 @@ impl Scheduler {
         self.begun.add(&shape.units_of(Stage::FIRST, &groups));
         let postponed = self.postponed(shape);
         self.pending.remove(&postponed);
+
+        self.homes.spread(&shape.groups_fed_by(Stage::FIRST, &mem::take(&mut self.seconded)));
+        let (pending, done, is_all) = (&self.pending, &self.done, planner.unlistable().is_some());
+        let Dealt { deals, kept, allowance: demand } =
+            self.homes.deal(&Stock { shape, sequences, pending, done, is_all, fits }, demand);
+        self.pending.remove(&deals.iter().flat_map(|(_, it)| [&it.now, &it.ahead]).collect());
+        let for_homes = self.pending.within(&kept);
+        self.pending.remove(&for_homes);
+
         let now = sequences.choose(&self.pending, &self.begun, &self.done, demand.now);
         self.pending.remove(&now);
         // If tasks are long, keep the last ones out of the queues, so that they go to whichever
@@ -194,6 +215,7 @@ impl Scheduler {
         let ahead = demand.ahead.min(self.pending.len().saturating_sub(kept));
         let ahead = lowest(&sequences.queueable(&self.pending), ahead, &self.begun);
         self.pending.remove(&ahead);
+        self.homes.spread(&shape.groups_fed_by(Stage::FIRST, &now.plus(&ahead)));
         // Keep the next deal's tasks out of the reserve. A leader that was held up for a moment
         // deals once more before it hears what nodes took from their reserves.
         let next_deal = (2 * at_once).max(now.len().saturating_add(ahead.len()));
@@ -205,12 +227,13 @@ impl Scheduler {
         // Tasks of sequences are never in the reserve, since a node that is out of touch could not
         // get their cursors.
         let reserve = reserve.minus(sequences.tasks());
-        self.pending.add(&postponed);
+        self.pending.add(&postponed.plus(&for_homes));
 
         let decided = self.contested.within(&self.done);
         self.contested.remove(&decided);
         let pace = Pace { pause, task_time, supply, ..Pace::default() };
-        Assignment { accepted: mem::take(&mut self.accepted), now, ahead, reserve, decided, pace }
+        let (accepted, relieved) = (mem::take(&mut self.accepted), RangeSet::default());
+        Assignment { accepted, now, ahead, reserve, decided, deals, relieved, pace }
     }
 
     /// The pending tasks of groups that have a bad one, for as long as any other group has tasks to deal.

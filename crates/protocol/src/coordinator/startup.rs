@@ -11,6 +11,7 @@ use logstep_timing::LONGEST_TICK;
 
 use super::{
     HostStatus, Memory, Renewal, health::Health, pacing::Timings, second_attempts::SecondAttempts,
+    teams::History,
 };
 use crate::{
     judge::Holdup,
@@ -33,6 +34,7 @@ pub struct Startup {
     pub(super) second_attempts: SecondAttempts,
     pub(super) window: Option<f64>,
     pub(super) bad_groups: Vec<(u32, String)>,
+    pub(super) teams: History,
     unsaved: Unsaved,
     requested_halt: Option<Halt>,
 }
@@ -61,6 +63,7 @@ impl Startup {
             second_attempts,
             window: memory.window,
             bad_groups: memory.bad_groups.clone(),
+            teams: memory.teams.clone(),
             unsaved: Unsaved::Unknown,
             requested_halt: None,
         }

@@ -113,8 +113,14 @@ fn assert_ten_bytes_come_to(keys: u64, least_keys: u64) {
     let plan = Plan { stages: 2, ..Plan::new(1) };
     let (ledger, members) =
         (Ledger::new(1, Shape::of(&plan).unwrap()), Members::for_test(1, [(0, 1)]));
-    let (wave, _) =
-        Wave::start(STAGE, 0.into(), &ledger, &RangeSet::default(), &members, Duration::ZERO);
+    let (wave, _) = Wave::start(
+        STAGE,
+        0.into(),
+        &ledger,
+        (&RangeSet::default(), &[]),
+        &members,
+        Duration::ZERO,
+    );
     let mut wave = wave.sized_by(Some(Limit::Bytes(10)), None);
     wave.least_keys = least_keys;
     let mut answer =

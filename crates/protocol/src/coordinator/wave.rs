@@ -1,6 +1,6 @@
-//! One wave: as many keys as the cluster's memory holds, taken from survey to reduced.
+//! One wave: as many keys as its members' memory holds, taken from survey to reduced.
 //!
-//! Every node answers each step before the next begins:
+//! Those are all nodes, or a [team](super::teams). Every one answers each step before the next begins:
 //!
 //! 1. *Survey*: nodes find their pairs and sketch them coarsely. The leader takes the keys that fit.
 //! 2. *Sample*: they sketch those keys finely. The leader cuts them into ranges. If they are still too many
@@ -52,9 +52,6 @@ const SURVEY_SAMPLES: u64 = 1024;
 /// That is done only if each sender has about this much to write. A lighter key that overflows its
 /// reducer is spilled there, in fewer and larger files.
 const PARKED_BYTES: u64 = 2 << 20;
-
-/// How many of the nodes' loads are kept for the job's report.
-const LOADS: usize = 129;
 
 pub struct Wave {
     /// The answers so far to the step under way.
@@ -126,12 +123,12 @@ fn a_key_for_each(threads: u64, sketch: &Sketch) -> u64 {
 
 impl Wave {
     /// Starts a wave over some complete groups. After the survey it may narrow to the first few of
-    /// them, or to part of one.
+    /// them, or to part of one. Their pairs are those of the `held` tasks, and those that `saved` lists.
     pub fn start(
         stage: Stage,
         groups: RangeSet,
         ledger: &Ledger,
-        held: &RangeSet,
+        (held, saved): (&RangeSet, &[Manifest]),
         members: &Members,
         now: Duration,
     ) -> (Self, Step) {
@@ -144,7 +141,7 @@ impl Wave {
         let unsaved = if stage == Stage::FIRST { held.within(&units) } else { RangeSet::default() };
 
         let narrowed = |all: &Manifest| Manifest { units: all.units.within(&units), ..all.clone() };
-        let mut manifests: Vec<_> = ledger.manifests(stage).iter().map(narrowed).collect();
+        let mut manifests: Vec<_> = saved.iter().map(narrowed).collect();
         manifests.retain(|manifest| !manifest.units.is_empty());
         let pieces = manifests.iter().fold(0, |sum: u64, it| sum.saturating_add(it.pieces));
         // A piece written in this epoch is sent by its writer, which is still a member. Pieces of
@@ -198,6 +195,11 @@ impl Wave {
 
     pub fn load(&self) -> Option<Load> {
         self.load
+    }
+
+    /// Those that it has started with, or has narrowed to.
+    pub fn groups(&self) -> &RangeSet {
+        &self.scope.groups
     }
 
     pub fn is_partial(&self) -> bool {
@@ -304,7 +306,7 @@ impl Wave {
             (Kind::Shuffle(splitters), Answer::Shuffled(shuffled)) => {
                 let write_id = write_id.advance();
                 (self.step, self.measures.shuffling) = (Kind::Reduce(splitters, write_id), took);
-                self.measure(shuffled.loads);
+                self.measures.set_loads(shuffled.loads);
                 // A job with no pairs at all still calls its reducer once: `wc -l` must print 0.
                 let even_if_empty =
                     self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
@@ -328,6 +330,7 @@ impl Wave {
                 };
                 let reduced = Box::new(Reduced {
                     write_id,
+                    team_writes: RangeSet::default(),
                     stage: self.scope.stage,
                     groups: self.scope.groups.clone(),
                     until: self.until.take(),
@@ -476,13 +479,5 @@ impl Wave {
             || limit.cuts_a_group_of(first);
         let least = sketch.weights().take(self.least_keys as usize).fold(0, u64::saturating_add);
         limit.of(sketch.weight()).max(if may_cut { least } else { first })
-    }
-
-    fn measure(&mut self, mut loads: Vec<u64>) {
-        loads.sort_unstable();
-        self.measures.bytes = loads.iter().fold(0, |sum, &load| sum.saturating_add(load));
-        let kept = loads.len().min(LOADS);
-        self.measures.loads =
-            (0..kept).map(|at| loads[at * (loads.len() - 1) / (kept - 1).max(1)]).collect();
     }
 }

@@ -23,6 +23,7 @@ use super::{
     answer::Damage,
     health::{Failure, HealthOrders},
     splitters::Splitters,
+    team::{Deal, TeamStep},
 };
 use crate::{
     appended::Placement,
@@ -38,6 +39,7 @@ pub use crate::file_names::WriteId;
 
 /// What a node sends to a child.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every one is of the larger kind")]
 pub enum ToChild {
     /// Answers the child's last report.
     Orders(Orders),
@@ -71,6 +73,10 @@ pub struct Assignment {
     /// Tasks that have been accepted from some node, so that any other attempt at them is to be
     /// cancelled.
     pub decided: RangeSet,
+    /// Tasks that are for particular nodes, unlike those above. By the time it reaches its node, each is part of those.
+    pub deals: Vec<(Rank, Deal)>,
+    /// The ranks whose own team will soon free their memory. That becomes their [`Pace::relief_due`].
+    pub relieved: RangeSet,
     /// The same for every node.
     pub pace: Pace,
 }
@@ -142,6 +148,8 @@ pub enum Command {
     Save(WriteId, Slice),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
+    /// The same for some teams, each step on its node. No [`Self::Step`] is under way meanwhile.
+    Teams(Vec<(Rank, TeamStep)>),
     /// Start to read these files back, each on its node. Only their bookmarks tell how far that has come.
     ReadBack(Vec<(Rank, EarlyReading)>),
     /// Deal with failures and delays.

@@ -10,6 +10,7 @@ use super::{
     evidence::Evidence,
     health::HealthReport,
     record::Halt,
+    team::{Askers, Holders, TeamId},
     usage::Usage,
 };
 use crate::saved::listing::BatchResult;
@@ -33,6 +34,8 @@ pub struct Report {
     pub saving: u32,
     /// From nodes that have finished the current step of a wave or of the output.
     pub step: Option<Answers>,
+    /// From nodes that have finished a step of their team's wave.
+    pub teams: Vec<(TeamId, Answers)>,
     /// Batches of sources that they have listed.
     pub listed: Vec<BatchResult>,
     /// How full of unsaved pairs the fullest node is, in percent.
@@ -73,6 +76,10 @@ pub struct Claims {
     pub stuck: u64,
     /// The tasks that they ask for.
     pub demand: Demand,
+    /// The same for each node, if the job [may have teams](crate::shape::Shape::may_have_teams).
+    pub askers: Askers,
+    /// In that case, whose the finished and the inherited tasks are.
+    pub holders: Holders,
     /// How many tasks would keep them busy until a silent leader has been replaced.
     pub reserve: u64,
     /// Tasks run to their end, and the time that they took.
@@ -89,7 +96,7 @@ pub struct Leavers {
 }
 
 /// A number of tasks asked for.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Demand {
     /// For threads that have nothing to do.
     pub now: u64,
@@ -131,6 +138,7 @@ impl Report {
         self.saving = self.saving.saturating_add(other.saving);
         SaveAnswers::add(&mut self.save, other.save);
         Answers::add(&mut self.step, other.step, seed);
+        self.teams.extend(other.teams);
         self.listed.extend(other.listed);
         self.fullest = self.fullest.max(other.fullest);
         self.stop |= other.stop;
@@ -144,6 +152,17 @@ impl Report {
 }
 
 impl Demand {
+    /// Whether it is for no task.
+    pub fn is_empty(self) -> bool {
+        self == Self::default()
+    }
+
+    /// What is left of it once so many tasks are dealt, for `now` and `ahead`.
+    #[must_use]
+    pub fn less(self, now: u64, ahead: u64) -> Self {
+        Self { now: self.now.saturating_sub(now), ahead: self.ahead.saturating_sub(ahead) }
+    }
+
     fn add(&mut self, other: Self) {
         self.now = self.now.saturating_add(other.now);
         self.ahead = self.ahead.saturating_add(other.ahead);
@@ -161,6 +180,8 @@ impl Claims {
         self.outstanding = self.outstanding.saturating_add(other.outstanding);
         self.stuck = self.stuck.saturating_add(other.stuck);
         self.demand.add(other.demand);
+        self.askers.add(other.askers);
+        self.holders.add(other.holders);
         self.reserve = self.reserve.saturating_add(other.reserve);
         self.timed.0 = self.timed.0.saturating_add(other.timed.0);
         self.timed.1 = self.timed.1.saturating_add(other.timed.1);

@@ -91,6 +91,8 @@ impl Entry {
             Change::Reduced(wave) => {
                 let (manifest, bytes) =
                     encode(wave.write_id, &wave.saved_runs, &wave.appended, &wave.parts);
+                let team_writes = wave.team_writes.clone();
+                let manifest = manifest.map(|it| Manifest { team_writes, ..it });
                 let wave = SavedWave {
                     stage: wave.stage,
                     groups: wave.groups.clone(),

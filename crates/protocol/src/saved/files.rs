@@ -18,6 +18,9 @@ use crate::{
     saved::{intake::Intake, listing::Listing},
 };
 
+/// How many of the nodes' loads are kept for the job's report.
+const LOADS: usize = 129;
+
 /// What one phase is to do to the saved work. The log records it as an [`Entry`].
 ///
 /// [`Entry`]: crate::saved::entry::Entry
@@ -62,11 +65,13 @@ pub enum Change {
     Delivered(Vec<(u32, u64)>),
 }
 
-/// The result of one wave.
+/// The result of one wave, or of several teams' waves in one stage.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Reduced {
     /// The command that reduced it.
     pub write_id: WriteId,
+    /// See [`Manifest::team_writes`](crate::saved::manifest::Manifest::team_writes).
+    pub team_writes: RangeSet,
     /// The stage whose keys were reduced.
     pub stage: Stage,
     /// Their groups.
@@ -187,9 +192,61 @@ pub struct WaveMeasures {
     pub nodes: u32,
     /// The bytes that nodes received, ascending: every node's, or an even choice with both ends.
     pub loads: Vec<u64>,
+    /// How many teams' waves these are, or 0 for a wave of all nodes. The times are those of the slowest.
+    #[serde(default)]
+    pub teams: u32,
+}
+
+impl Reduced {
+    /// Makes one result of those that some teams have in a stage, so that they need only one manifest.
+    pub fn of_teams(results: Vec<Self>) -> Option<Self> {
+        let groups = results.iter().map(|it| &it.groups).collect();
+        let tasks = results.iter().map(|it| &it.intake.tasks).collect();
+        let writes = results.iter().map(|it| u64::from(it.write_id.0));
+        let team_writes = writes.map(|it| it..it + 1).collect();
+        let teams = results.len() as u32;
+        let mut all = results.into_iter().reduce(Self::followed_by)?;
+        let loads = std::mem::take(&mut all.measures.loads);
+        all.measures.set_loads(loads);
+        (all.groups, all.intake.tasks, all.team_writes) = (groups, tasks, team_writes);
+        all.measures.teams = teams;
+        Some(all)
+    }
+
+    /// Joins the lists and the sums, but no sets.
+    fn followed_by(mut self, other: Self) -> Self {
+        self.saved_runs.append(other.saved_runs);
+        self.appended.extend(other.appended);
+        self.intake.readings.extend(other.intake.readings);
+        self.intake.files.extend(other.intake.files);
+        self.counted.add(&other.counted);
+        let (own, theirs) = (&mut self.measures, other.measures);
+        own.planning = own.planning.max(theirs.planning);
+        own.shuffling = own.shuffling.max(theirs.shuffling);
+        own.reducing = own.reducing.max(theirs.reducing);
+        own.nodes = own.nodes.saturating_add(theirs.nodes);
+        own.loads.extend(theirs.loads);
+        self
+    }
+}
+
+impl WaveMeasures {
+    /// Takes the bytes that each node has received.
+    pub fn set_loads(&mut self, mut loads: Vec<u64>) {
+        loads.sort_unstable();
+        self.bytes = loads.iter().fold(0, |sum, &load| sum.saturating_add(load));
+        let kept = loads.len().min(LOADS);
+        self.loads =
+            (0..kept).map(|at| loads[at * (loads.len() - 1) / (kept - 1).max(1)]).collect();
+    }
 }
 
 impl Change {
+    /// Whether it is what teams have made of their own groups.
+    pub fn is_of_teams(&self) -> bool {
+        matches!(self, Self::Reduced(wave) if !wave.team_writes.is_empty())
+    }
+
     /// Whether it takes away saved work.
     pub fn gives_work_up(&self) -> bool {
         matches!(self, Self::Discarded(_) | Self::Abandoned { .. })

@@ -12,10 +12,11 @@ mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
-use logstep_api::Stage;
+use logstep_api::{Source, Stage};
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +48,7 @@ pub struct Ledger {
     /// The groups that have been [delivered](logstep_api::Delivery). The user may have taken their folders away.
     #[serde(default)]
     delivered: RangeSet,
-    /// The bytes and the time of this launch's last wave in each stage.
+    /// The bytes and the time of this launch's last wave of all nodes in each stage.
     #[serde(default)]
     last_waves: BTreeMap<Stage, (u64, Duration)>,
 }
@@ -129,6 +130,12 @@ impl Ledger {
     pub fn expected_of(&self, source: u32, settled: &RangeSet) -> Option<Expected> {
         let tasks = RangeSet::from(reserved_for(source)).within(settled);
         Some(Expected { listing: self.listings.get(&source)?.clone(), tasks })
+    }
+
+    /// The size of the files that have been listed for the sources of some task numbers.
+    pub fn listed_bytes(&self, tasks: &Range<u64>) -> u64 {
+        let [first, end] = [tasks.start, tasks.end].map(|task| (task / Source::MAX_TASKS) as u32);
+        self.listings.range(first..end).fold(0, |sum, (_, it)| sum.saturating_add(it.totals.bytes))
     }
 
     /// The tasks that are known to exist.
@@ -217,10 +224,13 @@ impl Ledger {
         self.stages.iter().flat_map(|stage| &stage.manifests).chain(&self.parts)
     }
 
-    /// The manifests that it has and a later ledger lacks.
+    /// The [writes](Manifest::writes) of the manifests that it has and a later ledger lacks.
     pub fn released_by(&self, later: &Self) -> Vec<ManifestId> {
         let kept: BTreeSet<_> = later.all_manifests().map(|manifest| manifest.id).collect();
-        self.all_manifests().map(|manifest| manifest.id).filter(|id| !kept.contains(id)).collect()
+        self.all_manifests()
+            .filter(|it| !kept.contains(&it.id))
+            .flat_map(Manifest::writes)
+            .collect()
     }
 
     /// The groups that every stage but the last has reduced, so that their files are complete.
@@ -288,9 +298,10 @@ impl Ledger {
                 self.release(Stage::FIRST)
             }
             Entry::Reduced(wave) => {
-                let WaveMeasures { planning, shuffling, reducing, bytes, .. } = wave.measures;
+                let WaveMeasures { planning, shuffling, reducing, bytes, teams, .. } =
+                    wave.measures;
                 let took = planning.saturating_add(shuffling).saturating_add(reducing);
-                self.last_waves.insert(wave.stage, (bytes, took));
+                self.last_waves.extend((teams == 0).then_some((wave.stage, (bytes, took))));
                 self.advance(*wave)
             }
             Entry::Parts(manifest) => {

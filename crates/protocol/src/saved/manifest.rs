@@ -67,6 +67,9 @@ pub struct Manifest {
     /// If it lists parts that were saved before their wave ended: a range that holds all their keys, and others too.
     #[serde(default)]
     pub early_keys: Option<KeyRange>,
+    /// If it lists what some teams have made: the numbers of the commands that they wrote it for.
+    #[serde(default)]
+    pub team_writes: RangeSet,
 }
 
 /// Where the lists of a manifest lie in its file.
@@ -129,8 +132,18 @@ impl Manifest {
             loose_files: files.iter().filter(|file| !is_pack(file)).count() as u64,
             has_appended: !appended.is_empty(),
             early_keys: None,
+            team_writes: RangeSet::default(),
         };
         Some((manifest, bytes))
+    }
+
+    /// The ids by which nodes remember their own pieces of it.
+    pub fn writes(&self) -> impl Iterator<Item = ManifestId> {
+        let of_teams = self
+            .team_writes
+            .iter()
+            .map(|it| ManifestId { write_id: WriteId(it as u32), ..self.id });
+        of_teams.chain(self.team_writes.is_empty().then_some(self.id))
     }
 
     /// The name of its file.

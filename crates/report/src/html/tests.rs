@@ -23,6 +23,7 @@ fn long_campaign() -> JobReport {
                 groups: 1,
                 bytes: 8000 * 125_000_000,
                 nodes: 8000,
+                teams: 0,
                 plan_seconds: 0.5,
                 shuffle_seconds: 6.0,
                 reduce_seconds: 20.0,

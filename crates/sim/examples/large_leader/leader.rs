@@ -19,7 +19,9 @@ use logstep_io::time::thread_time;
 use logstep_protocol::{
     aggregator::Aggregator,
     appended::STRIPE_BYTES,
-    coordinator::{Coordinator, Effect, Memory, Outcome, OutputOutcome, Settings, Startup},
+    coordinator::{
+        Coordinator, Effect, Memory, Outcome, OutputOutcome, SaveLimits, Settings, Startup,
+    },
     message::{
         orders::{AssemblyOp, ToChild},
         record::{EpochRecord, Launch, Record},
@@ -92,7 +94,8 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
     cleanup::sweep(&view, 0, std::slice::from_ref(&ledger), &folders, &log);
     let mut phases = PhaseWriter::new(ledger.clone());
     let settings = Settings {
-        save_every: Duration::from_secs(60).into(),
+        // Its workers model only waves of all nodes.
+        save_every: SaveLimits { is_chain_quick: false, ..Duration::from_secs(60).into() },
         keep_going: false,
         task_bytes: 0,
         group_overhead: 0,

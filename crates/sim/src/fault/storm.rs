@@ -78,6 +78,11 @@ impl Storm {
     }
 }
 
+/// The last host to write to the log.
+pub fn leader() -> Option<MachineId> {
+    INVOLVED.with_borrow(|involved| involved.leader)
+}
+
 /// Takes in that the running thread begins the long call.
 pub fn note_long_call() {
     INVOLVED.with_borrow_mut(|involved| involved.caller = Some(machines::current()));

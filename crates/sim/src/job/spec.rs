@@ -49,6 +49,8 @@ pub struct Spec {
     pub long_call: Duration,
     /// The size of its cluster, if that is not left to chance.
     pub hosts: Option<usize>,
+    /// Whether it says that its reducers are quick, true or not. Only then may it have teams.
+    pub is_chain_quick: bool,
     /// A task that emits a pair which no node has room for.
     pub oversized_task: Option<u64>,
     has_large_pairs: bool,
@@ -111,6 +113,7 @@ impl Spec {
             value_time: Duration::ZERO,
             long_call: Duration::ZERO,
             hosts: None,
+            is_chain_quick: false,
             oversized_task: (tasks > 0 && chance::one_in(200))
                 .then(|| chance::number(0..=tasks - 1)),
             has_large_pairs,
@@ -162,6 +165,32 @@ impl Spec {
         }
     }
 
+    /// A job of so many groups that most are reduced by teams. A few are empty, and one may be too large.
+    pub fn draw_for_teams() -> Self {
+        let (count, large) = (chance::among([12, 30, 60]), chance::among([1, 1, 20]));
+        let sizes = (0..count)
+            .map(|group| if group == 5 { large } else { chance::among([0, 1, 1, 1, 2, 2, 3, 3]) });
+        let (mut groups, mut tasks) = (Vec::new(), 0);
+        for size in sizes {
+            groups.push(tasks);
+            tasks += size;
+        }
+        let names_groups = !chance::one_in(4);
+        let usual = Self::draw();
+        Self {
+            tasks,
+            groups,
+            names_groups,
+            delivers: names_groups && chance::one_in(4),
+            has_sources: names_groups || usual.has_sources,
+            stages: if names_groups { 3 } else { chance::among([2, 3]) },
+            is_chain_quick: true,
+            oversized_task: None,
+            pairs_a_task: usual.pairs_a_task.min(12),
+            ..usual
+        }
+    }
+
     /// A campaign of many samples, each of which takes a host about four seconds.
     pub fn draw_many_samples() -> Self {
         const TASKS_A_SAMPLE: u64 = 4;
@@ -179,6 +208,7 @@ impl Spec {
             value_time: Duration::from_millis(80),
             pairs_a_task: 2,
             hosts: Some(32),
+            is_chain_quick: true,
             ..Self::draw_long()
         }
     }

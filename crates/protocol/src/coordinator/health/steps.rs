@@ -298,6 +298,10 @@ impl FailedSteps {
         self.failures.iter().filter(is_error).any(|it| it.attempt.work == Work::Save)
     }
 
+    pub fn has_open_step(&self, milestone: Milestone) -> bool {
+        self.open(milestone).any(|it| !matches!(it.attempt.work, Work::Save | Work::Commit))
+    }
+
     /// Whether the next wave may well crash a node.
     pub fn expects_crash(&self, milestone: Milestone) -> bool {
         epochs_of(self.open(milestone).filter(|it| it.is_crash())) >= 2

@@ -1,8 +1,6 @@
 //! Small jobs and phases, for the tests of this crate and of the engine.
 #![allow(missing_docs, clippy::unwrap_used)]
 
-use std::ops::Range;
-
 use logstep_api::Plan;
 use logstep_collective::view::{Epoch, HostId, NodeId};
 use logstep_store::run::{Extent, StoredRun};

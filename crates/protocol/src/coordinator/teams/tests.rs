@@ -1,0 +1,229 @@
+use std::collections::BTreeSet;
+
+use logstep_api::Plan;
+use logstep_collective::view::{Epoch, Host, HostId, Node, View};
+use logstep_store::run::Sketch;
+
+use super::*;
+use crate::{
+    coordinator::{Effect, Memory, Outcome, Settings, Startup},
+    message::{
+        answer::{Shuffled, Survey},
+        orders::Command,
+        report::{Demand, Report},
+        team::{Askers, Holders},
+    },
+    saved::ledger::{Ledger, fixtures::entry_for},
+    shape::Shape,
+};
+
+const NODES: u32 = 4;
+
+/// The leader of a few nodes. Each has one thread, and needs one tick for a task or a step.
+struct Cluster {
+    coordinator: Coordinator,
+    now: Duration,
+    next: Report,
+    /// The nodes that have run tasks of each group.
+    mappers: BTreeMap<u64, BTreeSet<Rank>>,
+    /// The groups of the first stage that teams have committed, and those that all nodes have.
+    by_teams: RangeSet,
+    by_all: RangeSet,
+    /// Teams of this node get no answer to their last step.
+    stuck: Option<Rank>,
+    /// Teams of this node fail in it.
+    failing: Option<Rank>,
+}
+
+impl Cluster {
+    /// For a job with groups of these `sizes`, in tasks.
+    fn new(sizes: &[u64], memory: &mut Memory) -> Self {
+        let host = |id| Host {
+            id: HostId(id),
+            address: ([10, 0, 0, id as u8], 1).into(),
+            build: Default::default(),
+            mounts: Default::default(),
+            threads: 1,
+            memory_bytes: 1 << 20,
+            nodes: vec![Node { serial: 0, port: 2 }],
+        };
+        let view = View::new(Epoch(1), (0..NODES.into()).map(host).collect());
+        let groups = (0..sizes.len()).map(|group| sizes[..group].iter().sum()).collect();
+        let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(sizes.iter().sum()) });
+        let save_every = Duration::from_secs(600).into();
+        let settings =
+            Settings { save_every, keep_going: false, task_bytes: 10_000, group_overhead: 0 };
+        let startup = Startup::new(&view, memory, None);
+        let coordinator = Coordinator::new(startup, Ledger::new(1, shape.unwrap()), settings);
+        let (now, next, mappers, by_teams, by_all, stuck, failing) = Default::default();
+        Self { coordinator, now, next, mappers, by_teams, by_all, stuck, failing }
+    }
+
+    /// Goes on for long enough to get through the first stage.
+    fn run(mut self) -> Self {
+        (0..500).for_each(|_| self.tick());
+        self
+    }
+
+    fn tick(&mut self) {
+        self.now += Duration::from_millis(100);
+        // The nodes are so full that a wave is always due.
+        let mut report = Report { fullest: CROWDED, ..mem::take(&mut self.next) };
+        report.claims.demand.now = NODES.into();
+        for rank in 0..NODES {
+            report.claims.askers.add(Askers::one(Rank(rank), Demand { now: 1, ahead: 0 }));
+        }
+        self.coordinator.handle_report(report, self.now);
+        let orders = self.coordinator.poll_orders(self.now);
+        let mut deals = BTreeMap::from_iter(orders.assignment.deals);
+        let mut for_anyone = orders.assignment.now;
+        for rank in (0..NODES).map(Rank) {
+            let own = deals.remove(&rank).map(|it| it.now).filter(|it| !it.is_empty());
+            self.map(rank, &own.unwrap_or_else(|| for_anyone.take(1)));
+        }
+        assert!(for_anyone.is_empty(), "more was dealt than was asked for");
+        orders.commands.into_iter().for_each(|command| self.obey(command));
+        if let Some(Effect::Commit { changes, .. }) = self.coordinator.poll_effect() {
+            self.commit(&changes);
+        }
+    }
+
+    fn map(&mut self, rank: Rank, tasks: &RangeSet) {
+        let groups = self.coordinator.ledger.shape().groups_fed_by(Stage::FIRST, tasks);
+        groups.iter().for_each(|group| _ = self.mappers.entry(group).or_default().insert(rank));
+        self.next.claims.finished.add(tasks);
+        self.next.claims.holders.add(Holders::one(rank, &groups));
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Step(step) => {
+                assert!(self.coordinator.teams.is_empty(), "all nodes take a step beside a team");
+                self.next.step = answer(&step).map(|sum| Answers { nodes: NODES, sum });
+            }
+            Command::Teams(steps) => {
+                for (rank, TeamStep { team, step }) in steps {
+                    let answer = match step {
+                        Step::Reduce { .. } if self.stuck == Some(rank) => None,
+                        Step::Reduce { .. } if self.failing == Some(rank) => {
+                            Some(Answer::Failed("no".into()))
+                        }
+                        _ => answer(&step),
+                    };
+                    self.next.teams.extend(answer.map(|it| (team, Answers::one(it))));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn commit(&mut self, changes: &[Change]) {
+        let mut ledger = self.coordinator.ledger.clone();
+        for change in changes {
+            let Change::Reduced(wave) = change else { panic!("{change:?}") };
+            assert!(!ledger.reduced(wave.stage).meets(&wave.groups), "a group is reduced twice");
+            ledger.apply(entry_for(change));
+            (if change.is_of_teams() { &mut self.by_teams } else { &mut self.by_all })
+                .add(&wave.groups);
+        }
+        self.coordinator.handle_outcome(Outcome::Committed(Box::new(ledger)));
+    }
+
+    fn homes_on(&self, rank: Rank) -> RangeSet {
+        let own = self.mappers.iter().filter(|(_, ranks)| **ranks == [rank].into());
+        own.map(|(&group, _)| group..group + 1).collect()
+    }
+}
+
+/// The last stage gets none, which ends the test.
+fn answer(step: &Step) -> Option<Answer> {
+    Some(match step {
+        Step::Survey { stage: Stage::FIRST, unsaved, .. } => Answer::Surveyed(Survey {
+            tasks: unsaved.clone().into(),
+            room: 1 << 20,
+            ..Survey::default()
+        }),
+        Step::Sample(_, resolution) => Answer::Sampled(Sketch::default(), *resolution),
+        Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
+        Step::Reduce { .. } => {
+            let (saved_runs, fragments, parts, has_more) = Default::default();
+            Answer::Reduced { saved_runs, fragments, parts, has_more }
+        }
+        _ => return None,
+    })
+}
+
+fn run(sizes: &[u64]) -> Cluster {
+    Cluster::new(sizes, &mut Memory::default()).run()
+}
+
+#[test]
+fn each_of_many_small_groups_is_mapped_and_reduced_by_one_node() {
+    let cluster = run(&[10; 40]);
+    assert!(cluster.mappers.values().all(|ranks| ranks.len() == 1));
+    assert_eq!((cluster.by_teams, cluster.by_all), ((0..40).into(), RangeSet::default()));
+}
+
+#[test]
+fn a_lone_group_and_each_of_a_few_have_all_nodes() {
+    for sizes in [&[40][..], &[40; 7]] {
+        let cluster = run(sizes);
+        assert!(cluster.mappers.values().all(|ranks| ranks.len() == NODES as usize));
+        assert_eq!(cluster.by_all.len(), sizes.len() as u64);
+    }
+}
+
+#[test]
+fn so_has_a_group_that_no_node_has_room_for_and_the_others_stay_at_home() {
+    let mut sizes = [10; 100];
+    sizes[48] = 100;
+    let cluster = run(&sizes);
+    assert_eq!(cluster.mappers[&48].len(), NODES as usize);
+    assert!(cluster.by_all.contains(48) && cluster.by_teams.len() >= 90, "{:?}", cluster.by_all);
+    assert_eq!(cluster.by_all.plus(&cluster.by_teams), (0..100).into());
+}
+
+#[test]
+fn idle_nodes_share_the_last_group() {
+    let cluster = run(&[10; 41]);
+    assert_eq!(cluster.mappers[&40].len(), NODES as usize);
+    assert!(cluster.by_all.contains(40));
+}
+
+#[test]
+fn a_team_that_never_answers_delays_only_the_groups_of_its_node() {
+    let cluster = Cluster::new(&[10; 40], &mut Memory::default());
+    let cluster = Cluster { stuck: Some(Rank(2)), ..cluster }.run();
+    assert_eq!(cluster.by_teams, RangeSet::from(0..40).minus(&cluster.homes_on(Rank(2))));
+    assert_eq!(cluster.by_teams.len(), 30);
+}
+
+#[test]
+fn the_groups_of_a_team_that_fails_are_left_to_all_nodes() {
+    let cluster = Cluster::new(&[10; 40], &mut Memory::default());
+    let cluster = Cluster { failing: Some(Rank(2)), ..cluster }.run();
+    assert!(cluster.by_all.covers(&cluster.homes_on(Rank(2))) && !cluster.by_teams.is_empty());
+    assert_eq!(cluster.by_all.plus(&cluster.by_teams), (0..40).into());
+}
+
+/// Only there can the leader tell a key that takes its host down from a host that is lost by chance.
+#[test]
+fn so_is_a_group_under_whose_team_three_epochs_have_ended() {
+    let mut memory = Memory::default();
+    for _ in 0..CUT_OFFS {
+        let cluster = Cluster::new(&[10; 40], &mut memory);
+        let cluster = Cluster { stuck: Some(Rank(3)), ..cluster }.run();
+        assert_eq!(cluster.mappers[&0], [Rank(3)].into());
+        cluster.coordinator.retire(&mut memory, cluster.now);
+    }
+    assert!(Cluster::new(&[10; 40], &mut memory).run().by_all.contains(0), "it has a team again");
+}
+
+#[test]
+fn a_group_of_which_another_node_has_a_task_gets_no_team() {
+    let mut cluster = Cluster::new(&[10; 40], &mut Memory::default());
+    cluster.tick();
+    cluster.tick();
+    cluster.map(Rank(0), &9.into());
+    assert!(cluster.run().by_all.contains(0), "a team has reduced it without that task");
+}

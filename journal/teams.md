@@ -1,0 +1,140 @@
+# Teams
+
+Code: `crates/protocol/src/coordinator/{commits,homes,teams}.rs`, `crates/protocol/src/message/team.rs` and `crates/node/src/member.rs`.
+
+## The problem
+On 250 machines, a loss every 10 s made a campaign 1.8 to 2.5 times as long, and with one every 5 s it did not end. A host's own work was only 5% to 18% of what its loss cost.
+The rest was the wave of all hosts: any loss discards it, and any silent host stops it. The lowest tasks went to any free thread, so a sample of 1.4 MB lay on ten hosts, and 500 of them moved 2.4 GB.
+
+The plan has eight steps. The first made the stalls into tests. This page has the next three, and the design of the rest.
+
+| Step | | State |
+| --- | --- | --- |
+| 2 | One record takes all that is ready | Done |
+| 3 | A sample is dealt to one node | Done |
+| 4 | Teams of one, side by side | Done |
+| 5 | A loss opens no epoch | [To do](#step-5-losses-without-epochs) |
+| 6 | Teams of several | [To do](#step-6-teams-of-several) |
+| 7 | The last stage and the output by teams | [To do](#step-7-the-last-stage-and-the-output) |
+| 8 | Repair within a team | Only if wanted |
+
+**So a loss still ends every team's wave.** What is gained is for samples that a node reduces in less than the time between two losses. Larger ones go as they did.
+
+## Group commit
+A record has a list of entries. A discard is alone in its record, since what it costs is worked out from the ledger, which lacks the entries before it.
+
+### Counters
+A commit used to wait until all nodes had answered a command to add up the counters of its tasks. With teams, a paused host would have held up every record until it counted as silent.
+Counters now come with the answers to saves and surveys. A task can be in both, and either can be committed first, or alone.
+
+| Option | Outcome |
+| --- | --- |
+| A task's counters go only with the first answer that has it | Not built. They are lost if that answer is never committed and the second is. |
+| Counters for each batch | Not built. The leader would hold a record for each task. |
+| Each answer labels what it shares with earlier ones | Not built. It is wrong if a save is committed without a silent node. |
+| **Counters for each group** | Chosen. A wave starts only when no save awaits its record, so each later save of its groups is a part of it. The leader subtracts those, and a save counts nothing of a group that is reduced. |
+
+## Homes
+| Option | Outcome |
+| --- | --- |
+| Put a whole sample in its node's queue | Not built. The throttle could act only as a sample ends, which is half a minute for a genome, and sequences would need a second scheduler on the node. |
+| The node keeps a backlog, and the leader deals permits | Not built. The tree would have to cut its shares at groups' borders. |
+| **The leader keeps a sample's tasks for its home, and deals them as that asks** | Chosen. The throttle, sequences, retries and recalls are unchanged, and a home can become a set of ranks. |
+
+Reports now say which ranks ask for what, as one set of ranks for each amount. They also say which ranks have finished or inherited tasks of which groups. So a home is a fact that any leader can rebuild, and the survey's audit of tasks still checks it.
+
+A group gets a home if all of these hold:
+
+- The job says that its chain is quick. Otherwise `--save-every` may need a group cut.
+- Its pairs fit a node's share for map output. They are taken to be as large as its input until a wave has measured that. A node that has to spill gives the group up.
+- The job is at least twice as large as this group times the nodes that can map at once, and at least eight times as large as it. So a lone patient, or six on 32 hosts, are dealt exactly as before.
+- It has no narrow sequence, if the node has more than eight threads.
+- While hosts keep being lost, teams have got through so many bytes in one and a half times the gap.
+
+A thread that would be idle takes tasks from the home that has most left. That is the only rule for the end of the map, and for a home that is slow, drained or silent.
+
+**A cost.** A node that is out of touch used to have a reserve of 15 s. It now has the rest of its own sample, since tasks of others would spread those. So with samples of under 10 s, cores idle while a paused leader is replaced.
+
+## Teams of one
+A team runs the same `Wave` and `Steps` as all nodes do, with `Members::only` and a mesh of one node. Teams start together every 3 s, and at once if a node is crowded.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| A record after each stage? | One for both, unless a node is crowded | A group between two stages has no home in the next epoch, and would need all nodes. A crowded node needs its memory back during the second stage. |
+| A manifest for each team? | One for each stage in a record, and results wait up to a second for others | The ledger, each snapshot and the last survey would grow by two manifests a sample. They still grow by up to two a second. |
+| A pack? | A file of the node's own, `.run` | A manifest owns the packs of one id. `Manifest::team_writes` tells a node which of its pieces a manifest has, so the last stage still reads them from memory. |
+| Teams beside a wave of all, or a delivery? | They take turns | A node has one claim on memory, and one set of sorters. And `health` takes a change of the milestone to mean that the failed work has succeeded, which other teams' records would make false. |
+| A reducer fails in a team | It is reported to nobody, and all nodes try the group | For the same reason, one bad sample would have had each host excluded in turn. |
+| A group takes down its host | After three epochs have ended under its team, it is left to all nodes | `lost_reducers` then names it. The same rule catches a team that is too slow for the losses. |
+| How many at once, while hosts keep being lost? | As many as nodes may map | With no limit, 32 hosts on a crowded machine saved nothing for 24 s, at a kill every 3 s. We took it that the teams swamped the server and all ended late, but the machine's load may have been the cause. |
+| Hosts wait to join | `Admission::OpenSoon` stops new teams | Teams need never all be between waves. |
+
+`splitters::fewest` was to go with this step. It stays, for the waves of all that are small.
+
+**Two wrong guesses.** At the end of the map, a wave of all first took every complete group if any was spread, to spare one round. A job of under 15 s then had no team at all: 0 of 128 samples in the simulator. It now takes them only if half are spread.
+It did the same whenever hosts were lost often. One spread sample then kept all teams from starting, the wave of all fell behind, and the saves that followed spread every other. Saves now spare groups that are at home, unless those are overdue themselves.
+
+## Measured
+`bench/many-hosts --patients 200 --seed 8123`, on 32 quiet cores of an AMD EPYC, three runs of each, in turn with d638dbd3. The first four rows have 32 hosts on four cores, behind a server of 25 MB/s.
+The last two have 8 hosts on eight cores, with no limit on storage, and genomes of 400 kb. Every output equalled the serial run's. These are the seconds from the first epoch, with the median MB on the network in brackets.
+
+| | d638dbd3 | Teams every 15 s |
+| --- | --- | --- |
+| Calm | 30.1, 29.6, 29.7 (369) | 30.0, 29.7, 29.6 (91) |
+| A kill every 10 s | 35.6, 35.0, 35.3 (608) | 38.0, 37.8, 37.7 (136) |
+| A kill every 3 s | 32.1, 31.7, 32.0 (586) | 32.2, 32.2, 31.8 (129) |
+| A pause every 10 s | 47.9, 46.9, 47.6 (627) | 38.9, 39.0, 39.3 (113) |
+| Bound by cores, calm | 12.5, 11.1, 12.1 (1,092) | 12.0, 10.8, 11.3 (76) |
+| The same, a kill every 3 s | 15.9, 12.4, 14.4 (1,458) | 14.8, 12.9, 13.2 (199) |
+
+Teams first started only when a wave of all would have, every 15 s. One kill then cut off 150 samples at once, and cost more than before.
+
+A kill a second still stops 32 hosts: the run was given up at 90 s, with 8.9 times the calm run's bytes sent to storage. That was on a crowded machine, before the second wrong guess was mended.
+Group commit and homes were not timed by themselves. Nor were large patients, which get no home, or more than 32 hosts.
+
+## Checks
+The model checker ran each commit to its end between two reports. It now has scenarios in which a report comes during each commit, in which a save and a wave share a record, and in which two teams work during each other's commits.
+It also holds each record's counters against its tasks. Seeds from 200,000,000,000 have jobs with teams under all faults, and those from 210,000,000,000 a pause of a minute.
+The last eight entries of `crates/sim/old-bugs.toml` plant the risks of these steps.
+
+The checker's teams have one stage, and its nodes are stand-ins. Teams of two stages are checked by seeds and on real processes.
+
+## What remains
+Two tests of the simulator that expect a stall mark the way: `a_kill_a_second_neither_stalls_a_campaign_nor_doubles_what_it_stores` needs steps 5 and 7, and `one_long_call_outlasts_the_loss_of_bystanders` steps 5 and 6.
+
+### Step 5: losses without epochs
+An epoch becomes one leader's term. Only the loss of the leader's host, or a renewal that `health` asks for, opens another. Land it in this order. The first three parts change nothing that a user sees.
+
+1. **Ranks with holes.** `View` gets `gone: RangeSet` and a `revision`. Ranks never move within an epoch, and a host that joins gets new ones at the end. `Members::nodes` must then be told from the number of ranks:
+   every `answers.nodes >= members.nodes()`, `able`, `spread`, `requested_halt` and `Saves::handle_answers` counts the living. `Members::only` already makes a dense numbering from a sparse one, and `Members::of_ranks(&RangeSet)` generalises it.
+2. **A mesh for each wave.** A wave of all becomes the team of all living ranks: `Step::Survey` names its members, and `member.rs` opens their `Communicator` from a `View` of just those, as `Communicator::alone` does. `net::Label` needs the `TeamId` beside its epoch.
+   Keep the last mesh while its members are the same, so a calm job dials nothing new. A broken link then fails that team, and is reported as now.
+3. **A tree that mends.** `Tree` dials the nearest living ancestor when told of a revision. The new parent adds a `Branch` as `Turn::Unheard`. The orphan's whole subtree calls `TaskQueue::handle_epoch`, so that its next report claims and inherits all that it has.
+4. **The record.** `membership/verdict` still decides, but for a view that keeps the leader, its host hands that to the leader's node and appends nothing. The coordinator pushes `Change::Members(view)`, and the committer writes it in turn.
+   Only when it is durable do hosts hear of it, by the gossip that spreads an opening. `EpochLog`, `status`, `report` and `Losses::carried_on` read it as they do an opening. A host that finds the leader silent opens an epoch as today, so the fence is unchanged.
+5. **The coordinator's `handle_members`.** It needs to know what the lost ranks had. Their parent's `Branch::tasks` has that, for the whole subtree. Report it as `Claims::orphaned`. The scheduler treats those tasks as `lost`, but deals them only after
+   the subtree's survivors have reported or count as silent. Those claim theirs again, and are accepted as second attempts are. No save, and no wave of a group with an orphaned task, may be under way across that: void the save, and drop the team.
+   `Homes` forgets the lost ranks' groups *without* spreading them, since none of their tasks counts any more. `Teams` drops their teams, and keeps the results that are ready. `Planner` and `Unread` deal those ranks' work again.
+
+| Risk | Rule | Check |
+| --- | --- | --- |
+| A dropped team wakes | Its `TeamId` is unknown, so its answers are ignored, and no manifest has its `WriteId`. Its files have its node's name. That holds today. | The checker: a stand-in that answers after `Change::Members` |
+| A subtree misses an order as it changes parent | It claims all again, as above. Send it the last `Settle` and all `Listed` anew, and drop its teams. | Seeds that kill inner nodes of a tree of fan-out 2 |
+| Two writers | A member's loss goes only through the committer. | `fence-stepped-over`, with a change of members in the scenario |
+| Sweeps go by epoch | After `Change::Members` is durable, delete the lost nodes' own files that neither the ledger nor `Teams::ready` nor the record under way names. | `check_was_kept` in the simulator |
+| A task or key that kills hosts | Feed `Orphans::handle_epoch_end` with the orphaned tasks, and `History::handle_cut_off` with the dropped teams' groups. `health` counts failures by epochs, and must count by revisions. | Seeds from 300,000,000,000 |
+
+`Admission`, `is_epoch_near` and the roll call for a lost member then go. `Pacing` must divide the losses by the team's share of the hosts, or saves and limits stay as hurried as now.
+
+### Step 6: teams of several
+- `Homes::ranks` maps a group to a `RangeSet`, of as many free nodes as `Fit` finds that it needs. `Dealer::give` deals to each that asks. `Holders` must then tell a few ranks from many: send the lowest and the highest, and take teams as runs of ranks.
+- `Team::rank` becomes that set, and `Teams::order` sends the step to each. `handle_team_answers` already waits for `members.nodes()` answers, and a `TeamStep`'s ranks are places in the team. `Report::add` should sum the answers of one team.
+- A node that spills has its team widened, instead of its group spread. A lost member costs the team its wave and that member's tasks. The others keep theirs, and a free node takes the place.
+- Teams must take over what they now leave to all nodes. For saved tasks, pass the ledger's manifests to `Wave::start`, which must then scan for all writers outside the team. To cut groups, `StageLedger::open` becomes a map by group.
+  For blame, a `Failure` carries its stage and groups, and is open until those are reduced. That replaces `Milestone::waves`, and the rule that teams and other work take turns.
+- A group that fits no fewer is then the team of all, and `Activity::Wave` goes.
+
+### Step 7: the last stage and the output
+The last stage's pairs are all on storage, so any node can reduce any range. Cut the keys once, from the manifests' sketches, and deal the ranges as tasks are dealt. A team of one reads its range in place, and its parts are committed as `Change::Parts`, which already may come in any order.
+With 100,000 runs, a range should be a team of several that shuffles, or each node would seek in every run. Joining, reading back and delivering are lists of operations that `Members::spread` deals once, and waits for: deal them to whoever asks, and again when a rank is lost.
+Deliveries then no longer make teams wait, which they do today.

@@ -18,8 +18,11 @@ mount -t tmpfs tmpfs /mnt
 mkdir -p /mnt/release/python /mnt/project/{call,stream,python,python-files}
 cp "$2" /mnt/release/logstep
 cp -r "$3/logstep" /mnt/release/python
-archive=$4
 ip link set lo up
+# A state folder keeps its host's table of mounts, and this machine's are of no use there.
+exec 3>"$4"
+cd /
+findmnt --raw --noheadings --output TARGET | grep -vE '^/($|mnt|proc|dev|sys)' | sort -r | xargs -r umount --lazy
 run() { env -i LC_ALL=C PYTHONDONTWRITEBYTECODE=1 PATH=/mnt/release:/usr/bin:/bin PYTHONPATH=/mnt/release/python "$@"; }
 fails() { if run "$@"; then echo "this was to fail: $*" >&2; exit 1; fi; }
 few=(--nodes 2 --threads 1)
@@ -126,4 +129,4 @@ run /usr/bin/python3 job.py done >expected
 cd ../stream
 run "${stream[@]}" --output done
 
-tar --create --zstd --format=pax --sort=name --numeric-owner --file "$archive" --directory /mnt/project .
+tar --create --zstd --format=pax --sort=name --numeric-owner --file - --directory /mnt/project . >&3

@@ -250,7 +250,8 @@ class Consortium:
                 it for it in held if it.name == name
             ]
             if not row.evidence:
-                require(row.folder == folder and left, f"a wrong pin: {name} has {row}")
+                may_stay = left or "--only-gone" in options and not versions
+                require(row.folder == folder and may_stay, f"a wrong pin: {name} has {row}")
                 continue
             ids = {it.evidence for it in versions}
             require(ids == {row.evidence}, f"a wrong pin: {name} has {row}, of {ids}")

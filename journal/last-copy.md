@@ -1,5 +1,7 @@
 # The last copy of a sample
 
+The choice among rivals that this page describes has been replaced by [pinned sheets](pinned-sheets.md).
+
 ## The problem
 
 A consortium archives its FASTQ once it has CRAMs. It then tops samples up, corrects mix-ups and withdraws people. With those chores, 0.2.0

@@ -1,5 +1,7 @@
 # Keeping the evidence
 
+Since d638dbd3, evidence no longer stands for reads that are gone unless [the sheet names it](pinned-sheets.md).
+
 ## The problem
 A campaign of days left only a VCF, so patient 1,001 cost as much as all 1,001. The evidence between the two
 stages is all that genotyping needs, and is about 2% of the input. It only had to be kept.

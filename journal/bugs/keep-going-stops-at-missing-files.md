@@ -13,9 +13,9 @@ So it does once 20 more sources have failed than have been listed, as when no ho
 An independent test of that fix found two faults in it. Of two samples that named one file, only the one with the pattern failed, so the other was delivered with its reads. Now both fail.
 And a delivered sample's lanes could not be archived, since all names were held to the last launch's while any source lacked a listing. Now only those of such sources are.
 
-**Open.** Where a finished output would be replaced, planning still refuses the launch. Its listing errors include rival evidence, which should not cost the finished job its seal, and they are not told apart.
-And while a sample is late, the lanes of one that was reused cannot be archived, since its listing names only its evidence.
+**Open.** Where a finished output would be replaced, planning still refuses the launch. Its listing errors include files that are lost for good, which should not cost the finished job its seal, and they are not told apart.
+A late sample counts as new once it comes, so the saved samples that were archived meanwhile must then be [pinned](../pinned-sheets.md).
 
-**Test.** `bad_samples::samples_whose_files_cannot_be_listed_hold_back_nobody` and the next two. The one after them, and the last, are expected to fail.
+**Test.** `bad_samples::samples_whose_files_cannot_be_listed_hold_back_nobody` and the next two. The one after them is expected to fail.
 
 **Cost.** Each epoch lists such a source again. Up to 255 others of its batch are listed twice.

@@ -524,6 +524,7 @@ fn a_sample_of_very_many_lanes() {
         seq -f '@r%.0f GATTACA + FFFFFFF' 150000 | tr ' ' '\n' | split -l 4 -a 5 --additional-suffix .fq - lanes/
         printf 'patient,sample,lane,fastq_1,fastq_2\nP,P,1,lanes/*.fq,\n' >sheet.csv");
     job.set("--samples", "sheet.csv");
+    job.run("--nodes 1 --threads 1 --memory 16MiB").assert_refused(&["at least --memory 32MiB"]);
     assert_fits(&job, "--nodes 1 --threads 2");
 
     // To compare them with evidence takes no more, and nor does its id.

@@ -175,7 +175,7 @@ impl Campaign {
             relay::name_files(lane, out)?;
         }
         let (index, folder) = (self.index(cx)?, self.folders.root());
-        let mut has_reads = false;
+        let mut all_hashes = Vec::new();
         let mut align = |reads: &mut dyn Reads, paired| {
             let circle = self.study(cx)?.karyotype.mitochondrion();
             let router =
@@ -191,8 +191,8 @@ impl Campaign {
                 self.reference.display(),
                 index::remedy(&self.reference)
             );
-            has_reads |= hashes.is_some();
-            hashes.map_or(Ok(()), |hashes| relay::note_reads(lane, slice, hashes, out))
+            all_hashes.extend(hashes);
+            Ok(())
         };
         let receipts = match (lane.format, &lane.files[..]) {
             (Format::Bam, [_]) => {
@@ -217,7 +217,8 @@ impl Campaign {
                 reader.finish()?
             }
         };
-        if !has_reads && slice.count == 1 && slice.index == 0 {
+        relay::note_reads(lane, slice, &all_hashes, out)?;
+        if all_hashes.is_empty() && slice.count == 1 && slice.index == 0 {
             let path = folder.join(&lane.files[0].0);
             print_line(&format!("logstep: warning: {} has no reads", path.display()));
         }

@@ -11,7 +11,7 @@ use logstep_api::{BadGroup, Context, Emit, Result, Values};
 use super::{
     artefact::{self, Counts, Origin, Piece},
     reuse,
-    twins::{Lanes, Note},
+    twins::{Lanes, Mark, Note},
 };
 use crate::{
     align::Hashes,
@@ -44,15 +44,27 @@ const ORIGIN: u64 = CONTENTS + 1;
 /// That of its [`ArchivedCram`].
 const CRAM: u64 = ORIGIN + 1;
 
-/// Lets the sample's reducer see whether two of its lanes have the same reads, whatever their paths.
-pub fn note_reads(lane: &Lane, slice: Slice, hashes: Hashes, out: &mut dyn Emit) -> Result<()> {
-    let note = Note {
-        lane: lane.files[0].0.to_string_lossy().into_owned(),
-        opening: (slice.index == 0).then_some(hashes.opening),
-        sum: hashes.sum,
-    };
-    let key = ReadKey::Tally { sample: lane.sample }.encode();
-    out.emit_ordered(&key, NOTE, &postcard::to_stdvec(&note)?)
+/// That of the first possible [`Mark`].
+const MARKS: u64 = 1 << 63;
+
+/// Lets the sample's reducer see whether two of its lanes have the same reads, whatever their paths. A task has
+/// `hashes` of its pairs, and of its single reads, if it has any.
+pub fn note_reads(lane: &Lane, slice: Slice, hashes: &[Hashes], out: &mut dyn Emit) -> Result<()> {
+    let (key, path) =
+        (ReadKey::Tally { sample: lane.sample }.encode(), lane.files[0].0.to_string_lossy());
+    if slice.count == 1 {
+        let sum = hashes.iter().map(|it| it.sum).reduce(u64::wrapping_add);
+        let all = hashes.iter().map(|it| it.opening).chain(sum);
+        let mut marks = all.map(|hash| Mark { lane: path.to_string(), hash });
+        return marks.try_for_each(|it| {
+            out.emit_ordered(&key, MARKS + it.rank(), &postcard::to_stdvec(&it)?)
+        });
+    }
+    hashes.iter().try_for_each(|&Hashes { opening, sum }| {
+        let note =
+            Note { lane: path.to_string(), opening: (slice.index == 0).then_some(opening), sum };
+        out.emit_ordered(&key, NOTE, &postcard::to_stdvec(&note)?)
+    })
 }
 
 /// Lets the sample's reducer check that the slices of each of its lanes fit together.
@@ -136,7 +148,8 @@ pub fn sum_tallies(
                 artefact.add(Piece::Reused, &[], out)?;
             }
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
-            NOTE => lanes.add(postcard::from_bytes(pair.value)?),
+            NOTE => lanes.add_note(postcard::from_bytes(pair.value)?),
+            MARKS.. => lanes.add_mark(postcard::from_bytes(pair.value)?),
             _ => tally += postcard::from_bytes(pair.value)?,
         }
     }

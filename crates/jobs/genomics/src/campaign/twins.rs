@@ -2,12 +2,15 @@
 //!
 //! Equal sums show a copy in any order or format. Equal openings show one that was cut short or
 //! added to.
+//!
+//! A sample may have millions of lanes, and most are then read by one task each. Those send each hash as a [`Mark`],
+//! which the shuffle puts in order. So only the [`Note`]s of the other lanes are held in memory.
 
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-/// What a task says of its reads. See [`Hashes`](crate::align::Hashes).
+/// What one of a lane's tasks says of its reads. See [`Hashes`](crate::align::Hashes).
 #[derive(Serialize, Deserialize)]
 pub struct Note {
     /// The path of its lane's first file.
@@ -17,46 +20,107 @@ pub struct Note {
     pub sum: u64,
 }
 
-/// The openings and the sum of each of a sample's lanes.
+/// The opening or the sum of a whole lane.
+#[derive(Serialize, Deserialize)]
+pub struct Mark {
+    pub lane: String,
+    pub hash: u64,
+}
+
+/// Takes all notes of a sample, and then its marks in their order.
 #[derive(Default)]
 pub struct Lanes {
-    /// One after another, since a sample may have very many.
-    paths: String,
-    /// Each with the place of its path. A lane whose notes have come apart has several.
-    sums: Vec<(Range<usize>, u64)>,
-    /// Each with its place among the sums.
-    openings: Vec<(u64, usize)>,
+    /// The sum of each lane that has sent notes, until the first mark comes.
+    sums: BTreeMap<String, u64>,
+    /// The first two lanes of each hash that may yet come again, by its [rank](Mark::rank).
+    open: BTreeMap<u64, BTreeSet<String>>,
+    /// The rank of the last mark.
+    last: Option<u64>,
+    /// The later lane comes first.
+    twins: Option<[String; 2]>,
+}
+
+impl Mark {
+    /// Orders them, and leaves the top bit free.
+    pub fn rank(&self) -> u64 {
+        self.hash >> 1
+    }
 }
 
 impl Lanes {
-    pub fn add(&mut self, Note { lane, opening, sum }: Note) {
-        let Self { paths, sums, openings } = self;
-        match sums.last_mut().filter(|(last, _)| paths[last.clone()] == lane) {
-            Some((_, earlier)) => *earlier = earlier.wrapping_add(sum),
-            None => {
-                sums.push((paths.len()..paths.len() + lane.len(), sum));
-                paths.push_str(&lane);
-            }
+    pub fn add_note(&mut self, Note { lane, opening, sum }: Note) {
+        opening.into_iter().for_each(|hash| self.hold(Mark { lane: lane.clone(), hash }));
+        let all = self.sums.entry(lane).or_default();
+        *all = all.wrapping_add(sum);
+    }
+
+    pub fn add_mark(&mut self, mark: Mark) {
+        self.end_notes();
+        let rank = mark.rank();
+        if let Some(last) = self.last.replace(rank).filter(|&last| last != rank) {
+            let lanes = self.open.remove(&last).unwrap_or_default();
+            self.close(lanes);
         }
-        openings.extend(opening.map(|hash| (hash, sums.len() - 1)));
+        self.hold(mark);
     }
 
     /// The first two that share a hash, by their paths.
-    pub fn twins(self) -> Option<[String; 2]> {
-        let Self { paths, sums, openings: mut hashes } = self;
-        let path = |at: usize| &paths[sums[at].0.clone()];
-        let mut places = Vec::from_iter(0..sums.len());
-        places.sort_unstable_by_key(|&at| path(at));
-        for lane in places.chunk_by(|&a, &b| path(a) == path(b)) {
-            hashes.push((lane.iter().map(|&at| sums[at].1).fold(0, u64::wrapping_add), lane[0]));
+    pub fn twins(mut self) -> Option<[String; 2]> {
+        self.end_notes();
+        std::mem::take(&mut self.open).into_values().for_each(|lanes| self.close(lanes));
+        self.twins.map(|[later, earlier]| [earlier, later])
+    }
+
+    fn end_notes(&mut self) {
+        std::mem::take(&mut self.sums)
+            .into_iter()
+            .for_each(|(lane, hash)| self.hold(Mark { lane, hash }));
+    }
+
+    fn hold(&mut self, mark: Mark) {
+        let lanes = self.open.entry(mark.rank()).or_default();
+        lanes.insert(mark.lane);
+        if lanes.len() > 2 {
+            lanes.pop_last();
         }
-        hashes.sort_unstable_by_key(|&(hash, at)| (hash, path(at)));
-        let pairs = hashes
-            .windows(2)
-            .filter(|it| it[0].0 == it[1].0)
-            .map(|it| [path(it[0].1), path(it[1].1)]);
-        let first =
-            pairs.filter(|[a, b]| a != b).min_by_key(|&[earlier, later]| (later, earlier))?;
-        Some(first.map(str::to_owned))
+    }
+
+    /// Takes the `lanes` of a hash that will not come again.
+    fn close(&mut self, lanes: BTreeSet<String>) {
+        let pair = <[String; 2]>::try_from(Vec::from_iter(lanes.into_iter().rev())).ok();
+        self.twins = self.twins.take().into_iter().chain(pair).min();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn twins_are_the_same_whichever_lanes_are_read_in_slices() {
+        let rng = &mut fastrand::Rng::with_seed(1);
+        for _ in 0..500 {
+            let lanes = Vec::from_iter(
+                (0..6).map(|it| (it.to_string(), 2 * rng.u64(..40), 2 * rng.u64(..40))),
+            );
+            let share = |a: &(_, u64, u64), b: &(_, u64, u64)| {
+                [a.1, a.2].iter().any(|it| [b.1, b.2].contains(it))
+            };
+            let pairs = (0..6).flat_map(|later| (0..later).map(move |earlier| [earlier, later]));
+            let expected = pairs.into_iter().find(|&[a, b]| share(&lanes[a], &lanes[b]));
+
+            let (mut found, mut marks) = (Lanes::default(), Vec::new());
+            for (lane, opening, sum) in lanes.iter().cloned() {
+                if rng.bool() {
+                    marks.extend([opening, sum].map(|hash| Mark { lane: lane.clone(), hash }));
+                } else {
+                    found.add_note(Note { lane: lane.clone(), opening: Some(opening), sum: 7 });
+                    found.add_note(Note { lane, opening: None, sum: sum.wrapping_sub(7) });
+                }
+            }
+            marks.sort_by_key(Mark::rank);
+            marks.into_iter().for_each(|mark| found.add_mark(mark));
+            assert_eq!(found.twins(), expected.map(|pair| pair.map(|it| it.to_string())));
+        }
     }
 }

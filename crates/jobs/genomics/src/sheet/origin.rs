@@ -215,6 +215,11 @@ impl Inventory {
         self.0.binary_search_by_key(&version.0, |mark| mark[0]).is_ok()
     }
 
+    /// Whether it has a `file` of this `version`, in the same place and under the same spelling of its row.
+    pub fn has_just_so(&self, file: &LaneFile, version: Version) -> bool {
+        self.0.binary_search(&file.mark(version)).is_ok()
+    }
+
     /// The versions that several of its files have, as `run1/R1.fq` and `run2/R1.fq` may. Only their paths tell
     /// such files apart.
     pub fn shared_versions(&self) -> HashSet<Version> {

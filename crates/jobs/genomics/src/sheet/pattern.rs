@@ -1,7 +1,8 @@
 //! Shell patterns in a sheet, matched with one listing of each folder however many rows share it.
 
 use std::{
-    collections::VecDeque,
+    collections::HashMap,
+    ffi::OsString,
     fs, io, mem,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
@@ -12,19 +13,27 @@ use glob::{MatchOptions, Pattern};
 use logstep_api::FrozenNames;
 use logstep_io::sync::Mutex;
 
-/// Older listings are forgotten once those in memory have this many names, or are this many.
-const MOST_NAMES: usize = 50_000;
-const MOST_FOLDERS: usize = 2048;
+/// A generation of listings is full once it has this many names, or this many folders.
+const MOST_NAMES: usize = 25_000;
+const MOST_FOLDERS: usize = 1024;
 
 pub const WILDCARDS: [char; 3] = ['*', '?', '['];
 
 /// The folders listed lately.
 pub struct Folders {
     root: PathBuf,
-    /// The latest first.
-    listings: Mutex<VecDeque<(PathBuf, Arc<Listing>)>>,
+    listings: Mutex<Listings>,
     /// What the patterns matched at the launch, in a process that runs tasks.
     frozen: Mutex<Option<Arc<dyn FrozenNames>>>,
+}
+
+/// Those that have been asked for in this generation and in the one before. Older ones are forgotten.
+#[derive(Default)]
+struct Listings {
+    recent: HashMap<OsString, Arc<Listing>>,
+    older: HashMap<OsString, Arc<Listing>>,
+    /// How many names the recent ones have.
+    names: usize,
 }
 
 /// What a search for a pattern has found.
@@ -56,7 +65,7 @@ impl Folders {
 
     /// Forgets every listing, so that files are looked for afresh.
     pub fn clear(&self) {
-        self.listings.lock().clear();
+        *self.listings.lock() = Listings::default();
     }
 
     /// Has patterns stand for these `names` from now on, whatever this host's folders hold.
@@ -66,11 +75,12 @@ impl Folders {
 
     /// The paths that `pattern` stands for, in order, which may be none. A plain path stands for itself.
     pub fn expand(&self, pattern: &str, dead_links: DeadLinks) -> Result<Vec<PathBuf>> {
+        let Some(frozen) = self.frozen.lock().clone().filter(|_| is_pattern(pattern)) else {
+            return Ok(self.search(pattern, dead_links)?.files);
+        };
         // Frozen names do not show a dead link, so the folders are searched in any case.
-        let found = self.search(pattern, dead_links)?.files;
-        let frozen = self.frozen.lock().clone();
-        let frozen = frozen.filter(|_| is_pattern(pattern)).map(|names| names.of(pattern));
-        Ok(frozen.transpose()?.flatten().unwrap_or(found))
+        self.search(pattern, dead_links)?;
+        frozen.of(pattern)?.map_or_else(|| Ok(self.search(pattern, dead_links)?.files), Ok)
     }
 
     /// Whether one of the sheet's paths is a link that leads nowhere.
@@ -111,9 +121,12 @@ impl Folders {
     ) -> Result<Option<Vec<PathBuf>>> {
         let pattern = Pattern::new(step)?;
         let full = self.root.join(folder).join(".");
-        let listing = self.listing_of(&full);
+        let (listing, is_recent) = self.listings.lock().of(&full);
         let names =
             listing.names(&full).with_context(|| format!("cannot list {}", full.display()))?;
+        if !is_recent {
+            self.listings.lock().names += names.map_or(0, <[_]>::len);
+        }
         let Some(names) = names else {
             let link = self.root.join(folder);
             let is_dead = self.is_dead_link(folder)?;
@@ -135,27 +148,26 @@ impl Folders {
         let found = near.filter(|name| pattern.matches_with(name, options()));
         let found = Vec::from_iter(found.map(|name| folder.join(name)));
         // Few other rows can want so large a listing, and it would stay for as long as the node does.
-        if found.len() > MOST_NAMES {
-            self.listings.lock().retain(|(_, it)| !Arc::ptr_eq(it, &listing));
+        if found.len() > 2 * MOST_NAMES {
+            self.listings.lock().recent.remove(full.as_os_str());
         }
         Ok(Some(found))
     }
+}
 
-    /// The place for a folder's listing. Whoever finds it empty fills it.
-    fn listing_of(&self, folder: &Path) -> Arc<Listing> {
-        let mut listings = self.listings.lock();
-        let known = listings.iter().position(|(path, _)| path.as_os_str() == folder.as_os_str());
-        let known = known.and_then(|at| listings.remove(at));
-        let (path, listing) = known.unwrap_or_else(|| (folder.to_owned(), Arc::default()));
-        let mut names = 0;
-        let fit = listings.iter().take(MOST_FOLDERS).take_while(|(_, listing)| {
-            names += listing.names.get().into_iter().flatten().map(Vec::len).sum::<usize>();
-            names <= MOST_NAMES
-        });
-        let kept = fit.count();
-        listings.truncate(kept);
-        listings.push_front((path, listing.clone()));
-        listing
+impl Listings {
+    /// The place for a folder's listing, and whether that was among the recent ones. Whoever finds it empty fills it.
+    fn of(&mut self, folder: &Path) -> (Arc<Listing>, bool) {
+        let folder = folder.as_os_str();
+        if let Some(listing) = self.recent.get(folder) {
+            return (listing.clone(), true);
+        }
+        let listing = self.older.remove(folder).unwrap_or_default();
+        if self.names >= MOST_NAMES || self.recent.len() >= MOST_FOLDERS {
+            (self.older, self.names) = (mem::take(&mut self.recent), 0);
+        }
+        self.recent.insert(folder.to_owned(), listing.clone());
+        (listing, false)
     }
 }
 

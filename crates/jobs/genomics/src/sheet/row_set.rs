@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cell, Files, Format, Lane, Place, Row,
-    files::OfSet,
+    files::{OfSet, PathList},
     mates,
     origin::{self, Alias, LaneFile, Source},
     overlap::{self, Glob, Root},
@@ -96,17 +96,16 @@ impl RowSet {
 
     pub(super) fn find(&self, folders: &Folders) -> Result<OfSet<'_>> {
         let mut matches = self.matches(folders, DeadLinks::Refuse)?.into_iter();
-        let (mut rows, mut paths) = (Vec::new(), Vec::new());
+        let (mut rows, mut paths) = (Vec::new(), PathList::default());
         for row in &self.rows {
             let own = matches.by_ref().take(row.files.len()).collect();
             let own = lane_by_lane(row, own, folders.root())?;
             rows.push((row, own.len() / row.files.len()));
-            if paths.is_empty() { paths = own } else { paths.extend(own) }
+            paths.extend(own);
         }
         let cells =
             rows.iter().flat_map(|&(row, lanes)| iter::repeat_n(&row.files, lanes).flatten());
-        let mut files = Vec::with_capacity(paths.len());
-        files.extend(paths.iter().zip(cells).map(|(path, cell)| (path.as_path(), &cell.place)));
+        let files = Vec::from_iter(paths.iter().zip(cells).map(|(path, cell)| (path, &cell.place)));
         let stamps = stamps::of_all(&files, folders.root())?;
         warn_of_aliases(&files, &stamps, folders.root())?;
         Ok(OfSet { source: self.source, rows, paths, stamps })
@@ -217,8 +216,9 @@ impl RowSet {
 
     /// Plain paths have been held against each other already, when the sheet was read.
     fn refuse_twins(&self, files: &[(&Path, &Place)], root: &Path) -> Result<()> {
-        let mut seen = HashSet::new();
-        for &(path, place) in files {
+        let (mut seen, has_several_cells) = (HashSet::new(), self.cells().nth(1).is_some());
+        // One pattern finds each path once.
+        for &(path, place) in files.iter().filter(|_| has_several_cells) {
             ensure!(seen.insert(path), "{place}: {} is listed twice", path.display());
         }
         for rival in &self.rivals {

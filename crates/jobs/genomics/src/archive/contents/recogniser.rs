@@ -166,20 +166,36 @@ impl<'a> Recogniser<'a> {
                 Recognition::Same { .. } | Recognition::Other => Ok(()),
             }
         };
-        let now = Inventory::collect(files.count(), |add| {
-            self.for_each_lane(files, true, |_, found| {
-                found.iter().for_each(|(file, it)| add(file, it.version(file)));
-                found.iter().try_for_each(|(file, it)| renew(file, it))
-            })
+        let (mut versions, mut is_spelt_alike) = (Vec::with_capacity(files.count()), true);
+        self.for_each_lane(files, true, |_, found| {
+            for (file, recognition) in found {
+                let version = recognition.version(file);
+                is_spelt_alike &= self.inventory.has_just_so(file, version);
+                versions.push(version);
+                renew(file, recognition)?;
+            }
+            Ok(())
         })?;
         renewed.sort_unstable();
         self.records.for_each(&self.inventory, |place, record| {
             renewed.binary_search(&place).map_or_else(|_| take(one(record)), |_| Ok(()))
         })?;
-        let Self { records, inventory, .. } = self;
-        take(Contents { old_hashes: records.old_hashes, ..Contents::default() })?;
+        let Self { mut records, inventory, .. } = self;
+        take(Contents {
+            old_hashes: std::mem::take(&mut records.old_hashes),
+            ..Contents::default()
+        })?;
+        if is_spelt_alike {
+            return Ok((inventory, is_as_stored));
+        }
+        drop(records);
         // The next reuse must know the patterns as they are spelt now, to see if they lose files.
-        let is_respelt = now != inventory && now.includes(&inventory) && inventory.includes(&now);
+        let now = Inventory::collect(files.count(), |add| {
+            let files = files.lanes().flat_map(|lane| lane.found());
+            files.zip(versions).for_each(|(file, version)| add(&file, version));
+            Ok(())
+        })?;
+        let is_respelt = now.includes(&inventory) && inventory.includes(&now);
         Ok(if is_respelt { (now, false) } else { (inventory, is_as_stored) })
     }
 

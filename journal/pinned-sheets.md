@@ -1,0 +1,86 @@
+# Pinned sheets
+
+## The problem
+
+Up to d638dbd3, a sample whose files were gone counted as archived, and took whatever evidence had its rows. Each round of tests found
+another way for that to give a patient somebody else's genotypes, or older or fewer reads, with status 0. Each got a rule: the fuller of two
+wins, rivals are refused, a changed name needs `--assume-unchanged`, kept folders are weighed, and so are the plans of 0.2.0.
+
+A last independent test still found five: a second site with the same names and rows, reads or a lane that were moved to another patient
+and then archived, and a moved output, once with a purged lane and once with a correction kept beside its old name. In the first two kinds, **the disk and the
+sheet are byte for byte those of a sound archive.** So no rule over the disk and the sheet can be right in both cases.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| One more rule for each case | It cannot tell two intentions that leave the same traces. Three earlier bugs had stayed open for that reason |
+| A store of the cohort, with a log of versions | "The latest of this name" is the same guess. It also needs locks, rights across sites, and erasure |
+| Refuse without reads, and stop there | Right, but a consortium does archive its reads |
+| **The sheet names the evidence** | Chosen. The user says what is meant, once, in a file that can be reviewed |
+
+The id needed no new format. It is the `xxh128` that every release has had in its manifest, of a sample's windows and tally.
+
+## The design
+
+- A row names reads that are all there, or an id. All evidence that fits is then a copy of the same, so the order of the folders decides nothing but the label of the caller.
+- `pin` is the only lookup by name. It refuses whatever speaks against the name: two ids, a file that is there and differs, rows that name other files or were another sample's, another patient.
+- What is known of lost files can still refuse, and never chooses. One function says so for an output's evidence and for a state folder's listings (`Comparison::shows_loss`).
+- A pinned sample inherits its evidence's paths, libraries and lanes. So a later sheet of reads still finds it, and still misses a lost lane.
+
+### Where the first design did not hold
+
+| What came up | What was done |
+| --- | --- |
+| Narrower targets, and evidence of format 1, give an output other ids than its sheet has. A rerun was then never up to date | The manifest keeps the id that the sheet gave, as `derived_from`, and the evidence answers to both |
+| "`pin` refuses a sample whose files differ" left no way to top up one sample beside archived ones, or to wait for a late one | `--only-gone` leaves such samples their rows. It is no default, since that sheet breaks at the next purge |
+| "No file is new or changed" would refuse the usual resume: a bad lane is mended while the others are archived | A file that a task has failed on may change. Files are compared by name and size, so that a project may move |
+| A second site's sheet has no new row, and would have resumed the first site's unfinished job | The plan keeps the way from the output to the sheet. If that and a sample's absolute paths differ, its reads must be there |
+| A job that was killed between its seal and its rename was refused without its reads, and had no output to pin | Until the rename it counts as unfinished |
+| A batch with a mix-up would refuse the release that has the right reads and the corrected batch, which used to work | A loss of *all* old files shows nothing, if other evidence is of just the new ones |
+| The printed sheet may be saved anywhere, and its rows of reads are relative | They stay as they are if standard output is a file beside the first sheet, since saved work depends on their spelling. Otherwise they are made absolute |
+
+### What is given up
+
+- A finished job's command fails once its reads are gone, until its sheet is pinned.
+- A sample that is dropped, loses lanes to a purge and is put back is called from what is left, unless its kept folder is given to `--reuse`. That folder used to refuse it. It is now a first run, for which the column `lanes` is the guard.
+- `pin` trusts the folders that it is given. With only the batch that has a mix-up, it pins the mix-up. It prints the files and the number of reads, and the refusal that leads to it names any kept folders nearby.
+- An id depends on the names and dates of the reads' files. So two runs from copies with other dates have different `samples.csv`, and `pin` takes them for two versions.
+
+## Lines
+
+The aim was to go from 3,600 lines to 2,000, together with the deliveries. **That was missed.** The files of this change had 2,958 lines, and have about 3,000.
+The choice, the renames and the weighing of kept folders were 692 lines, and are gone, as are 170 of `lost_inputs` and 95 of `replaced`. But `pin` and its columns took 670 lines
+where 350 were foreseen, mostly for refusals and their advice, and the comparison and the refusals of `call` took 320.
+
+## Memory
+
+`memory::a_sample_of_very_many_lanes` has one sample of 150,000 files, on a node of 32 MiB whose limit is 80. The program's code takes 27 of those.
+These are single runs of the test profile, in MiB.
+
+| After | First run | `--reuse`, with the reads | By its id |
+| --- | ---: | ---: | ---: |
+| d638dbd3, which took `--memory 238MiB` for a reuse | 69 to 79 | 190 to 231 | |
+| Lanes are made as they are asked for, and the evidence's records stay in their file, behind 24 bytes of index each | 73, 80 | 137, 147 | |
+| A task writes its receipts aside 2,000 at a time, and records are sorted in runs on storage | 75, 80 | 70, 72 | 50 |
+| The shuffle sorts the lanes' hashes, and paths lie in one piece of memory | 59 | 61 | 49 |
+
+Two guesses were wrong. The comparison was not the largest part of a reuse: the receipts that its one task handed to the engine were, at about 400 bytes a file.
+And the first run's peak was not in its listing, which reached 52 MiB, but in the first stage's reducer, where the search for twin lanes came on top of a full pool. So the first two changes gained it nothing.
+
+## Time
+
+`pin` on 500,000 samples in one folder, with a manifest that was made up for it, on three busy cores and in the test profile:
+
+| The sheet | Seconds | Peak |
+| --- | ---: | ---: |
+| Two patterns for each sample, whose folders are gone | 55 | 1.8 GB |
+| The same, with folders' listings found by a hash, and no longer by a search of the last 2,048 | 37 | 1.8 GB |
+| Already pinned, as `samples.csv` is | 13 | 1.2 GB |
+
+The folder takes about 4 s of each. The rest is the sheet, and a look for each pattern's files. A sample whose files are there also has its evidence opened.
+
+## The chores
+
+`check/chores.py` now holds a command to the contract, and no longer models a choice. It also moves outputs, uses paths again, swaps lanes between patients, brings a second site's sheet,
+follows the `pin` command of a refusal, and writes ids by hand.

@@ -182,9 +182,10 @@ impl Checker {
                 _ => {}
             }
         }
-        if call == Call::Sync && path.extension().is_some_and(|it| it == "manifest") {
+        if call == Call::Sync && path.extension().is_some_and(|it| it == "manifest" || it == "pack")
+        {
             for (path, bytes) in server(|server| server.read_all(path)) {
-                self.saved_work.note_manifest(&path, bytes);
+                self.saved_work.note_sync(&path, bytes);
             }
         }
         let is_joined = path.extension().is_some_and(|it| it == "joined" || it == "begun");

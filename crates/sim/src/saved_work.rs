@@ -17,6 +17,7 @@ use logstep_protocol::saved::{
 };
 use logstep_protocol::stored::{self, Stored};
 use logstep_store::{ranges::RangeSet, run::Extent};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     durability::Durability,
@@ -45,8 +46,8 @@ pub struct SavedWork {
     stagings: BTreeMap<usize, PathBuf>,
     /// The spills that lost bytes in a crash. They were not synced, so no saved work lay in them.
     unsynced: Vec<PathBuf>,
-    /// The bytes of each manifest when it was synced, by its file name. The engine deletes them.
-    manifests: BTreeMap<String, Vec<u8>>,
+    /// The bytes of each manifest and pack when it was last synced, by its file name. The engine deletes them.
+    synced: BTreeMap<String, Vec<u8>>,
     /// Every part so far.
     parts: Vec<PathBuf>,
     /// The sealed folders that were withdrawn, and the parts whose only names they held.
@@ -110,9 +111,9 @@ impl SavedWork {
         self.unsynced.extend(spills);
     }
 
-    pub fn note_manifest(&mut self, path: &Path, bytes: Vec<u8>) {
+    pub fn note_sync(&mut self, path: &Path, bytes: Vec<u8>) {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        self.manifests.insert(name.into_owned(), bytes);
+        self.synced.insert(name.into_owned(), bytes);
     }
 
     pub fn note_part(&mut self, path: &Path) {
@@ -215,16 +216,14 @@ impl SavedWork {
         };
         for manifest in added {
             // A pack of parts may still be growing. A part's table is written after its bytes.
-            let tables = tables_of_parts(manifest, &self.manifests).unwrap_or_default();
-            // Another node may write behind the last run, and be lost before it has answered.
-            let ends = ends_of_runs(manifest, &self.manifests).unwrap_or_default();
+            let tables = tables_of_parts(manifest, &self.synced).unwrap_or_default();
+            // A node that has not answered yet may be writing between the others' runs.
+            let runs = runs_in_packs(manifest, &self.synced).unwrap_or_default();
             for file in sound_files(manifest) {
                 let extents = tables.iter().filter(|it| it.pack == file).map(|it| it.extent);
-                let mut needed = Vec::from_iter(
-                    extents.map(|it| it.offset as usize..(it.offset + it.bytes) as usize),
-                );
-                let end = ends.get(&file).copied().unwrap_or(usize::MAX);
-                needed.extend(needed.is_empty().then_some(0..end));
+                let extents = extents.chain(runs.get(&file).into_iter().flatten().copied());
+                let mut needed = Vec::from_iter(extents.map(range_of));
+                needed.extend(needed.is_empty().then_some(0..usize::MAX));
                 needed
                     .into_iter()
                     .for_each(|it| self.durability.check_was_durable(position, &file, it));
@@ -237,7 +236,7 @@ impl SavedWork {
 
     /// Each file that a manifest named when it was synced, with the units that have pairs in it.
     fn files_in(&self, manifest: &Manifest) -> Vec<(String, RangeSet)> {
-        let files = self.manifests.get(&manifest.file()).and_then(|it| list_files(manifest, it));
+        let files = self.synced.get(&manifest.file()).and_then(|it| list_files(manifest, it));
         files.unwrap_or_else(|| {
             violation(format!("{} was saved, but not synced whole", manifest.file()))
         })
@@ -310,28 +309,41 @@ fn tables_of_parts(manifest: &Manifest, all: &BTreeMap<String, Vec<u8>>) -> Opti
     )
 }
 
-/// Where the last of a manifest's runs ends, in each file in which it names nothing else. A run's index follows it.
-fn ends_of_runs(
+/// The index and the blocks of each of a manifest's runs, for every pack in which it names nothing else,
+/// and whose indexes are all whole.
+fn runs_in_packs(
     manifest: &Manifest,
-    all: &BTreeMap<String, Vec<u8>>,
-) -> Option<BTreeMap<String, usize>> {
-    let bytes = all.get(&manifest.file())?;
+    synced: &BTreeMap<String, Vec<u8>>,
+) -> Option<BTreeMap<String, Vec<Extent>>> {
+    let bytes = synced.get(&manifest.file())?;
     let directory: Directory = decode_at(bytes, manifest.directory)?;
-    let mut ends = BTreeMap::new();
+    let mut indexes = BTreeMap::<_, Vec<_>>::new();
     for page in directory.pages {
         for SavedPiece { run, .. } in decode_at::<Vec<SavedPiece>>(bytes, page)? {
-            let end = ends.entry(run.file).or_default();
-            *end = usize::max(*end, (run.index.offset + run.index.bytes) as usize);
+            indexes.entry(run.file).or_default().push(run.index);
         }
     }
     for appended in decode_at::<Vec<AppendedFile>>(bytes, directory.appended)? {
-        ends.remove(&appended.content.file);
+        indexes.remove(&appended.content.file);
     }
-    Some(ends)
+    let with_blocks = |(pack, mut extents): (String, Vec<Extent>)| {
+        for extent in extents.clone() {
+            let index = synced.get(&pack)?.get(range_of(extent))?;
+            // An index starts with the list of its blocks.
+            let (blocks, _) = postcard::take_from_bytes::<Vec<Extent>>(index).ok()?;
+            extents.extend((xxh3_64(index) == extent.checksum).then_some(blocks)?);
+        }
+        Some((pack, extents))
+    };
+    Some(indexes.into_iter().filter_map(with_blocks).collect())
+}
+
+fn range_of(extent: Extent) -> Range<usize> {
+    extent.offset as usize..(extent.offset + extent.bytes) as usize
 }
 
 fn decode_at<T: Stored>(bytes: &[u8], extent: Extent) -> Option<T> {
-    stored::decode(bytes.get(extent.offset as usize..(extent.offset + extent.bytes) as usize)?).ok()
+    stored::decode(bytes.get(range_of(extent))?).ok()
 }
 
 fn count_tasks<'a>(attempts: impl Iterator<Item = &'a Attempt>) -> u64 {

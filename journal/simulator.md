@@ -53,6 +53,17 @@ They see what a user could: the file server, what the commands print, their exit
 - The job ends. It has hung after 300 s with no fault and no new phase, or if the engine reports a stall that no fault explains.
 - No process outlives the commands, a finished job runs no task again, and `status` agrees with what was announced.
 - No event loop calls storage.
+- Under a loss a second, a job ends within three times the time of the same seed's calm run, and storage receives at most twice as many bytes (`cost.rs`).
+
+That last check is of three kinds of seed, which are small copies of the stalls that real runs had shown (`fault/storm.rs`). Their first seeds all stalled at d638dbd3's design.
+
+| Seeds from | The job | Each second | At three times the calm run's time |
+| --- | --- | --- | --- |
+| 410,000,000,000 | 128 samples on 32 hosts | Any host is killed | With 240 samples, storage had received 4.5 times as much |
+| 420,000,000,000 | One call of 20 s, on 12 hosts | A host is killed that neither leads nor makes that call | 69 epochs, and the call had never ended |
+| 430,000,000,000 | 128 samples on 32 hosts | Any host's machine falls silent | With 240 samples, the map was not yet saved |
+
+Comparing with a calm run of the same seed needs no constant that is fitted to the simulator's speeds. The small clusters of the other streams are not held to it: their hosts hardly outlive a sample.
 
 **An excuse covers only the machines, the files and the time that its fault touched** (`excuses.rs`, `saved_work.rs`). At
 40ce9da they were flags for the whole run: any damage switched the fourth promise off, in 17% of the seeds, and any pause

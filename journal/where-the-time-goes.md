@@ -1,5 +1,8 @@
 # Where the time goes
 
+**At d638dbd3, 8,000 nodes on 250 machines took 376 s, which is 3.0 times the limit.** The machines computed for 2% of that.
+On 499 machines, whose network lost links, the job had not ended after 540 s. So it is coordination and the file server that need work, and not the aligner or the caller.
+
 ## The question
 
 This was written before any machine was borrowed.
@@ -7,3 +10,190 @@ This was written before any machine was borrowed.
 With 8,000 nodes on as many machines as we can get, up to 1,000, how far is `call --cram --gvcf` from the least time that its file server allows?
 In which phases is the rest lost: in work, in a long tail, or in waiting? No version has run on more than 300 machines. One machine cannot tell,
 since its hosts share their cores and pay nothing for a link or a request.
+
+## What ran
+
+The program was d638dbd3's release build. `bench/scale/cohort` made 1,000 patients in 10.5 GB, with a region at 50x, and an index of 2.0 GB.
+Jobs had `--threads 1 --memory 32MiB --suspect-after 15s`. Each figure is of one run.
+
+The hosts were virtual machines of one core and 4 GiB. Their links go through a tunnel on that core, and a hypervisor takes some of it. Nine in ten deflated between 17 and 38 MB/s.
+One MooseFS server of 8 cores held everything in memory, and was throttled to 800 Mbit/s each way.
+
+**This is not the full size.** The design is for 8,000 machines, and we could have borrowed 999. Starting 499 cost 90 of our 400 core-hours, so 999 would have left about seven minutes to run.
+Since the job [did not end on 499](#on-499-machines), the table is of 250, with 32 nodes each.
+
+## The table
+
+The output equalled the serial run's, in the VCF, `qc.tsv` and every CRAM and gVCF.
+
+|  |  |
+| --- | --- |
+| Machines | 250, with 8,000 nodes |
+| Their exits | 250 with `0` |
+| **Time,** until the last had exited | **376 s** |
+| **The limit:** the longest of the next three | **126 s** |
+| The server sends the index and the input | 12.6 GB, 126 s |
+| Meanwhile it receives the output | 3.0 GB, 30 s |
+| All computing, spread evenly | 2,102 core-seconds, 8 s |
+| **Time over the limit** | **2.99x** |
+| The floor: index, input and twice the output | 186 s, 2.02x |
+| The server really sent | 19.0 GB, 190 s |
+| And received | 3.8 GB, 38 s |
+| Epochs, waves | 2, 15 |
+| Tasks run | 13,992 for 13,918 |
+
+The limit takes the server's link to be full from the first second, and to carry only what it must. The floor is the measure of our earlier pages. It adds reads and writes, and counts the reading back.
+
+### Phases
+
+The times are seconds since the launch. The shares are of all machines' time, from the 90% of the row above to this row's.
+The map and stage 1 overlap: twelve of that stage's thirteen waves lie in the map's row. The tail is from the 90% to the last.
+
+| Phase | Machines | Half, s | 90% | Last | Tail | Computing | Sending | Storage | Stolen | Waiting | Mostly for | Server's link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Start | 250 | 6.2 | 6.3 | 6.7 | 0.4 | 0% | 17% | 3% | 6% | 72% | the first epoch 71% | 1% |
+| Index | 250 | 52.4 | 52.5 | 69.2 | 16.7 | 0% | 68% | 2% | 23% | 4% |  | 45% |
+| Map | 250 | 217.3 | 219.2 | 219.9 | 0.7 | 5% | 18% | 22% | 7% | 46% | its turn at the busy server 19%; others' writes, and the commit 9% | 71% |
+| Stage 1 | 250 | 288.1 | 288.3 | 289.1 | 0.8 | 0% | 16% | 29% | 7% | 45% | others' reducers 39% | 57% |
+| Stage 2 | 243 | 296.9 | 297.0 | 298.0 | 1.0 | 2% | 20% | 15% | 8% | 53% | others' writes, and the commit 20%; a wave's plan 13% | 16% |
+| Stage 3 | 243 | 311.7 | 311.8 | 313.1 | 1.3 | 1% | 17% | 43% | 8% | 30% | others' writes, and the commit 10%; pairs from its peers 7% | 61% |
+| Output | 243 | 327.6 | 328.7 | 355.2 | 26.4 | 0% | 15% | 34% | 7% | 41% | the output's assembly 22%; tasks or the next wave 11% | 53% |
+| Exit | 250 | 375.1 | 375.2 | 376.0 | 0.8 | 0% | 15% | 8% | 7% | 68% | the output's assembly 37%; the last check 31% | 2% |
+| **All** |  |  |  |  |  | 2% | 23% | 20% | 9% | 43% | others' reducers 10%; its turn at the busy server 9% | 51% |
+
+| The mean machine, until 90% had exited | Seconds | Share |
+| --- | --- | --- |
+| Sending | 87.4 | 23.3% |
+| In calls to storage | 75.4 | 20.1% |
+| Waiting for others' reducers | 37.7 | 10.1% |
+| Taken by the hypervisor | 34.7 | 9.3% |
+| Waiting for its turn at the busy server | 33.8 | 9.0% |
+| Waiting for the output's assembly | 21.0 | 5.6% |
+| Waiting for others' writes, and the commit | 18.7 | 5.0% |
+| Waiting for pairs from its peers | 14.7 | 3.9% |
+| Waiting for the last check | 14.4 | 3.8% |
+| Waiting for a wave's plan | 9.1 | 2.4% |
+| Computing | 8.4 | 2.2% |
+| Measuring | 7.6 | 2.0% |
+| Waiting for the first epoch | 4.3 | 1.1% |
+| Waiting for tasks | 3.4 | 0.9% |
+| Waiting for tasks or the next wave | 2.6 | 0.7% |
+| Waiting for the index from its peers | 1.8 | 0.5% |
+| Waiting for its exit | 0.0 | 0.0% |
+
+### The last ones
+
+Each figure is the median of the last two machines, and in brackets that of all. Machine 0 was the leader.
+
+| The last 1% of | The very last | Speed, MB/s | Computing, s | Sending, s | Storage, s | Stolen, s | Their time after the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Start | 224 | 14.5 (26.9) | 0.0 (0.0) | 1.1 (0.9) | 0.1 (0.1) | 2.2 (0.1) | taken by the hypervisor 48%; the first epoch 30%; sending 20% |
+| Index | 152 | 8.3 (26.9) | 0.0 (0.0) | 28.9 (31.8) | 1.0 (0.9) | 28.5 (10.8) | taken by the hypervisor 55%; sending 41% |
+| Map | 226 | 27.8 (26.9) | 7.5 (7.7) | 32.6 (28.8) | 44.3 (35.7) | 13.0 (6.1) | sending 43%; its turn at the busy server 29%; a wave's plan 11% |
+| Stage 1 | 76 | 29.8 (26.9) | 0.3 (0.2) | 12.9 (10.8) | 15.4 (17.6) | 13.6 (1.9) | taken by the hypervisor 53%; sending 23%; computing 15% |
+| Stage 2 | 152 | 11.9 (26.9) | 0.2 (0.2) | 1.8 (1.7) | 2.5 (0.6) | 3.8 (0.3) | taken by the hypervisor 66%; sending 12%; computing 10% |
+| Stage 3 | 95 | 18.2 (26.9) | 1.0 (0.1) | 2.9 (2.5) | 8.1 (6.3) | 1.8 (0.5) | computing 70%; sending 12%; taken by the hypervisor 8% |
+| Output | 0 | 29.3 (26.9) | 0.4 (0.1) | 5.2 (2.3) | 18.5 (4.8) | 0.8 (0.4) | in calls to storage 45%; the output's assembly 40%; sending 11% |
+| Exit | 152 | 15.9 (26.9) | 0.0 (0.0) | 8.4 (6.6) | 0.8 (0.8) | 19.1 (1.4) | taken by the hypervisor 53%; sending 37% |
+
+- **The index, stage 2, the start and the exit: a slower machine.** Number 152 was last in three of them. The last machines had a third to two thirds of the usual speed, and the hypervisor took about half of their core.
+  The index's 17 s cost the others little, since they had begun to map.
+- **The output: a fault, and then waiting for others.** Ten to fourteen machines sat in calls to storage until the seal, while the server's link was idle. The leader, which seals, was last.
+- **Stage 3: more work.** The last machines computed ten times as long as the median one. The fullest node got 4.3 MB, where the mean was 27 KB. It cost 1.3 s.
+- **The map and stage 1 have no tail by this measure,** since every wave ends with a barrier. Their losses are inside the waves.
+
+### Single requests
+
+Calls to storage are timed in classes that are 19% apart. Some are answered from the client's cache, such as most `stat`s. A wave's reduce includes the writing of its result.
+
+| Request | Count | Typical | Slowest 1% | Slowest |
+| --- | --- | --- | --- | --- |
+| `open` | 108,788 | 55 ms | 1.0 s | 33.6 s |
+| `create` | 35,193 | 66 ms | 3.5 s | 20.0 s |
+| `stat` | 174,031 | 0.0048 ms | 741 ms | 23.7 s |
+| `list` | 1,463 | 3.4 ms | 33 ms | 93 ms |
+| `read_input` | 28,042 | 55 ms | 882 ms | 4.2 s |
+| `read` | 68,722 | 0.18 ms | 2.1 s | 33.6 s |
+| `write` | 237,401 | 0.13 ms | 78 ms | 16.8 s |
+| `sync` | 15,808 | 8.2 ms | 5.9 s | 134.2 s |
+| `close` | 128,836 | 0.11 ms | 524 ms | 134.2 s |
+| `rename` | 5,383 | 312 ms | 2.1 s | 8.4 s |
+| `remove` | 10,843 | 14 ms | 10.0 s | 20.0 s |
+| A map task | 13,992 | under 1.0 s | under 8.2 s | under 32.8 s |
+| A wave's plan | 15 | 1.1 s | 2.8 s | 2.8 s |
+| A wave's shuffle | 15 | 2.3 s | 3.4 s | 3.4 s |
+| A wave's reduce | 15 | 6.5 s | 17.1 s | 17.1 s |
+
+## What stands in the way
+
+These are the 250 s over the limit, by the rows of the phases and the server's counters.
+
+| Seconds | Where | What the records show |
+| --- | --- | --- |
+| 69 | Stage 1's last wave | The moment that the map was over, all finished CRAMs were [read back](last-check.md) at once, outside [the throttle](throttle.md). For 25 s the server offered up to 190 MB/s to its link of 100, and sent 3.9 GB to deliver 2.2. The wave's writes began in that flood, and one call on each of 25 machines took about 130 s. The wave was given up after 60 s, and done again in 10 |
+| 61 | The map | The link was 71% busy, and a ninth of that was not input. It fell to between 18 and 46 MB/s in the last 30 s. The throttle sizes its window by the server's delay, which the waves' writes raise, but we did not prove that to be the cause |
+| 42 | The output | The reading back was over after 17 s. The seal came 24 s later, as those slow calls returned |
+| 32 | The start and the index | Hosts were never idle: 68% of their core went to links, and the hypervisor took 23%. The index took 46 s, where the server needs 20 |
+| 24 | Stages 2 and 3 | They hold 0.4 GB of pairs. Stage 2 took 15 s of that, mostly to write several files for each sample, 1 GB in all |
+| 22 | After the seal | One host checks and renames, and all others wait |
+
+We believe that MooseFS had dropped those 25 connections, and that their chunks stayed locked for its two minutes. The server's kernel did warn of a flood of connections. We have no log of MooseFS's to show it.
+Without that one event we estimate that the run would have taken 290 s, or 2.3 times the limit.
+
+In the order of what they would gain here:
+
+1. **Put the reading back under the throttle.** Nothing limits it, and at the real size it is 0.4 PB from 8,000 hosts at once.
+2. **End the waves of all nodes.** None of the fifteen took less than 2.6 s to plan and shuffle, or 2.2 s to reduce, whatever its size. A wave of 0.2 GB took as long to shuffle as one of 0.8.
+   Every host writes a pack in each. The mean machine spent 80 s waiting within them, that stall included.
+3. **Deal out what follows the seal,** or overlap it.
+4. **The index needs better machines,** and no change of ours. With a network card, the 32 s of tunnel and links would be gone.
+
+At the real size the fixed costs, which are the last three rows, vanish beside hours of reading. The first two rows grow with the job.
+
+## On 499 machines
+
+The same command, with 16 or 17 nodes a machine, **was given up after 540 s.** All tasks had been mapped and saved, and stage 1 was still under way.
+It was meant to be calm, but the network was not. Beyond 256 machines it makes its tunnels on demand, and many stayed silent for seconds. By its own account, some pairs of machines were still out of each other's reach at the end.
+
+| | 250 machines | 499 |
+| --- | --- | --- |
+| Half had the index, 90%, and the last, s | 52, 53, 69 | 75, 75, 99 |
+| The same for their last input | 217, 219, 220 | 438, 440, 443 |
+| Computing, sending, storage, stolen, waiting | 2%, 23%, 20%, 9%, 43% | 1%, 24%, 17%, 7%, 50% |
+| The server's link was busy | 51% | 32% |
+| Epochs | 2 | 24 |
+| Exclusions | 0 | 32 |
+
+This is traffic that the engine handles badly, and it showed two faults.
+
+- **A host that cannot reach a few others stops all of them.** A wave of all nodes needs every link of the router. It waits out `--suspect-after`, and the next epoch drops a few hosts.
+  The mean machine was idle for 150 s in which a wave's planning was the last step that it had begun.
+- **Such a host keeps coming back.** It rejoins twice before it is excluded, and then passes its trial, which sends to a witness and not to the hosts that accused it. It passed 29 times.
+  From epoch 15 on, the same sixteen hosts or so left and joined in turn, and each turn cost everybody about 22 s.
+
+Neither is mended. We had guessed that the tunnels' delays would only slow the first wave.
+
+## How it is measured
+
+`bench/scale/host` samples each machine twice a second, and needs nothing of the program but the marks of its timeline.
+
+| Share | What counts |
+| --- | --- |
+| Computing | The processor time of the nodes' threads, apart from their event loops |
+| Sending | That of the event loops and of the host's process, and all that the kernel and the tunnel take. It includes ticks and heartbeats, so even an idle machine shows 15% |
+| Storage | The file system's client, and idle time while some call to storage is under way. A preloaded library times those calls |
+| Waiting | All other idle time. It is put down to the server if its link is over 80% busy, and otherwise to the step that the machine last began |
+
+The sampling itself takes 2% of each core. A machine has finished the map with its last read of an input, a stage when its last reducer returns, and the output with its last bulk transfer.
+Marks do not name their wave, so each is counted with the next wave to be committed.
+
+To repeat it, make the cohort, and start `bench/scale/server watch RESULTS` on the server. Then:
+
+    bench/scale/host --address NAME --index N --count 250 --shared SHARED --results RESULTS --nodes 32 \
+        --options '--threads 1 --memory 32MiB --suspect-after 15s' calm campaign:cohort@660    # on each host
+    bench/scale/server collect SHARED RESULTS calm                                            # on the server
+
+Gather all results in one folder. The tables above come from the archived records, in which only the names of the machines and of the link were changed:
+
+    bench/scale/table bench/results/time-250-hosts.tar.xz calm/1-campaign_cohort --server-mbit 800
+    bench/scale/table bench/results/time-499-hosts.tar.xz calm/1-campaign_cohort --server-mbit 800

@@ -16,7 +16,9 @@ Reports of other tools' users named four ordinary inputs that logstep refused or
 | **By `@PG` lines, or by the bases under `--keep-duplicates`** | |
 
 An aligner clips only where going on would lower its score. So a clip whose innermost bases gain 8 against the reference, with 4 off for a mismatch, was made by something else.
-logstep's own files are exempt, since it clips reads at 256 bases under `--no-minibwa`. Only ampliconclip was run. The other trimmers' names are from memory.
+logstep's own files were exempt at first, since it clips reads at 256 bases under `--no-minibwa`. But a panel that it had aligned, and an unknown tool had trimmed, then had 25 of 65 calls wrong.
+None of its 2,308 clips in HG002's NovaSeq reads matches, with either kind of index, so now only the end of a longer read is exempt.
+With neither a `@PG` line nor the file's reference there is no telling, and the same 25 were wrong. So a slice is refused if 100 of its reads, and a third, start with such a clip of 15 bases or more. Only ampliconclip was run. The other trimmers' names are from memory.
 
 ## Unused read groups
 

@@ -44,8 +44,9 @@ A phased assembly's `Chr01_hap1` was taken for an ALT contig, so a scaffold that
 | Take ALT contigs only if they are a minority | A Y from the other haplotype, `ChrY_hap2`, is one |
 | **Hold each name against the other names** | |
 
-A suffix counts if the name starts with that of a contig that is there, or has UCSC's whole form. A letter is a numeral if the ones before it are there too. No such rule is always right, so the index and the job say what they take, and `REF.fa.roles` overrules it.
+A suffix counts if the name starts with that of a contig that is there, or has UCSC's whole form. A letter is a numeral if the ones before it are there too, with the same prefix or the same organism in their titles, and X only if there is no `10`. Without those conditions, yeast that was added to a human reference made its X an autosome. No such rule is always right, so the index and the job say what they take, and `REF.fa.roles` overrules it.
 That is a file and not an option, so that all jobs of a reference agree, as with `.alt`. The evidence's provenance names only what it changes and evidence depends on: the mitochondrion, ALT contigs, and Y's masks.
+It is silent on ALT contigs only if they are those that earlier releases took by name. So their evidence of a phased assembly is refused, unless they took every contig for one, which changed no genotype in a trial.
 
 An index keeps what titles say, and d638dbd3's may have a tenth chromosome for X. Today's rules for titles only take roles away. So an old list that is empty stands, and otherwise the titles are read again.
 

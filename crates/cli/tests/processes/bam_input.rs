@@ -259,6 +259,20 @@ fn primers_that_were_soft_clipped_stay_out_as_hard_clipped_ones_do() {
     // The header is all there is to go by if the reads were aligned to another reference.
     let renamed = "samtools view -h | sed 's/SN:c/SN:d/; s/\\tc\\t/\\td\\t/' | samtools view -b";
     assert_eq!(calls("--strand", renamed), hard);
+    job.reset();
+    job.sh(&format!(
+        "samtools ampliconclip --strand --no-PG -b primers.bed raw.bam | {renamed} >in
+         sed 's/>c/>d/' ref.fa >other.fa"
+    ));
+    job.run("--serial --keep-duplicates").assert_refused(&["primers", "--input-reference"]);
+    job.reset();
+    job.run("--serial --keep-duplicates --input-reference other.fa").assert_success();
+    job.sh("bcftools query -f '%POS [%GT %AD]\\n' out/cohort.vcf.gz | cmp - hard");
+
+    job.write("raw.csv", "patient,sample,fastq_1,fastq_2\np,s,1.fq,2.fq\n");
+    job.sh("logstep call --reference ref.fa --samples raw.csv --serial --keep-duplicates --cram --output own
+            samtools view -b -T ref.fa -o raw.bam own/samples/s.cram");
+    assert_eq!(calls("--strand --no-PG", "cat"), hard, "logstep has aligned them");
 }
 
 /// The checksums are in order, so only the decoder can tell.

@@ -35,6 +35,7 @@ fn a_top_up_is_of_the_crams_library_unless_it_names_another() {
     write_sheet(&job, "p,S,1,a.fq,,,");
     call(&job, "--cram --output first");
     job.sh("cp first/samples/S.cram . && samtools view -T ref.fa -b -o S.bam S.cram
+        samtools reheader -c 'sed s/SM:S/SM:T/' S.bam >T.bam
         samtools import -0 b.fq -o none.bam
         for it in S other; do samtools import -0 b.fq -r ID:2 -r SM:S -r LB:$it -o of_$it.bam; done");
     // `T` is the sample under a new name.
@@ -44,6 +45,7 @@ fn a_top_up_is_of_the_crams_library_unless_it_names_another() {
         ("S", "S.cram", ",,none.bam,", 1),
         ("S", "S.cram", ",,of_S.bam,", 1),
         ("T", "S.cram", ",,none.bam,", 1),
+        ("T", "T.bam", "b.fq,,,", 1),
         ("S", "S.cram", ",,of_other.bam,", 2),
         ("T", "S.cram", "b.fq,,,other", 2),
     ] {

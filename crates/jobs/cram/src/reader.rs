@@ -59,6 +59,8 @@ pub struct StoredRead<'a> {
     pub flags: u16,
     /// Tells its pair from most others of the same name: mates have the same, if they agree on where both lie.
     pub pair: [u64; 2],
+    /// Whether it starts with a soft clip that only its own reference, which is unknown, could tell from a primer.
+    pub may_have_primer: bool,
     /// As the genome runs. Any that BAM has no code for stand for `N`.
     letters: &'a [u8],
     /// Phred scores, as the genome runs. All are 255 if it has none.
@@ -109,9 +111,8 @@ impl<'a> Reader<'a> {
 
     /// Has it leave out soft-clipped primers even if the header names no trimmer.
     pub fn expect_amplicons(&mut self) {
-        // logstep clips some bases that match, as past the longest read that it aligns.
-        if self.clips == Clips::Bases && !self.origins.history.has_logstep {
-            self.clips = Clips::MayBePrimers;
+        if self.clips == Clips::Bases {
+            self.clips = Clips::MayBePrimers { has_logstep: self.origins.history.has_logstep };
         }
     }
 

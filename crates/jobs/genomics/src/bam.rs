@@ -48,6 +48,9 @@ const LARGE_DECODER_BYTES: usize = 32 << 20;
 /// whatever does not fit in memory goes through storage.
 const CHUNK_BYTES: usize = 48 << 20;
 
+/// Fewer soft clips than this may be a third of a slice's reads without being primers.
+const FEW_CLIPS: u64 = 100;
+
 /// Aligns some reads, which may be paired.
 type Align<'f> = dyn FnMut(&mut dyn Reads, bool) -> Result<()> + 'f;
 
@@ -219,12 +222,13 @@ impl Task<'_> {
         let mut groups = ReadGroups::new(reader, sample, self.lane);
         let is_own = reader.history().is_aligned_by_logstep;
         let (mut sorter, mut entry, mut serial) = (self.sorter(4), Vec::new(), slice.index << 32);
-        let (mut start, mut chunk_bytes) = (start, 0);
+        let (mut start, mut chunk_bytes, mut in_doubt) = (start, 0, 0);
         loop {
             start = reader.read(start, slice.range().end, |read| {
                 ensure!(!self.cx.is_cancelled(), "the task was cancelled");
                 if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) == 0 {
                     serial += 1;
+                    in_doubt += u64::from(read.may_have_primer);
                     sample.check(read.read_group)?;
                     let origin = groups.origin_of(read.read_group);
                     Entry::encode(read, origin, serial, is_own, &mut entry)?;
@@ -233,6 +237,11 @@ impl Task<'_> {
                 }
                 Ok(take.is_none() || chunk_bytes < CHUNK_BYTES)
             })?;
+            ensure!(
+                in_doubt < FEW_CLIPS || 3 * in_doubt < serial - (slice.index << 32),
+                "many of its reads start with a soft clip, and only the reference of their alignments \
+                 can tell whether those are primers. Name that as --input-reference"
+            );
             let chunk = sorter.finish()?;
             match &mut take {
                 Some(take) if chunk_bytes >= CHUNK_BYTES => take(&chunk)?,

@@ -36,7 +36,37 @@ fn its_evidence_is_reused_beside_an_empty_list_of_alt_contigs() {
         "sed -i 's/the set of ALT contigs known by name/--task-size/' old/evidence/manifest.json",
     );
     job.run("").assert_refused(&["known by name was unknown"]);
-    job.sh(r#"sed -i '/evidence.*": "/s/": "/&x/' old/evidence/manifest.json"#);
+    // d638dbd3 did record an empty list.
+    pass_off_as(&job, D638DBD3);
+    job.run("").assert_refused(&["known by name was unknown"]);
+    pass_off_as(&job, RELEASE_0_2_0);
+    job.run("").assert_success();
+}
+
+/// The digests of two releases' evidence.
+const RELEASE_0_2_0: &str = "d7eb994c85bac272";
+const D638DBD3: &str = "c19e54e1ede573b7";
+
+fn pass_off_as(job: &Job, digest: &str) {
+    job.sh(&format!(
+        r#"sed -i '/evidence.*": "/s/": "[^"]*/": "{digest}/' old/evidence/manifest.json"#
+    ));
+}
+
+#[test]
+fn evidence_that_took_a_chromosome_for_an_alt_contig_is_reused_only_as_that() {
+    let job = project().args(["--reuse", "old", "--mix-callers"]);
+    job.sh(
+        "sed -n 2,9p ref.fa | sed '1i>Chr09_hap1' >copy; cat copy >>ref.fa; logstep index ref.fa",
+    );
+    // d638dbd3 went by the suffix, and did not record that.
+    job.write("ref.fa.roles", "Chr09_hap1 ALT");
+    call(&job, "--output old");
+    job.sh("! grep 'known by name' old/evidence/manifest.json");
+    pass_off_as(&job, D638DBD3);
+    job.write("ref.fa.roles", "");
+    job.run("").assert_refused(&["run from scratch", "ALT contigs"]);
+    job.write("ref.fa.roles", "Chr09_hap1 ALT");
     job.run("").assert_success();
 }
 

@@ -192,7 +192,15 @@ fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8], Alignment<'_>)> {
     let packed_bases = split(&mut record, bases.div_ceil(2))?;
     let qualities = split(&mut record, bases)?;
     let (read_group, pair) = (read_group(record)?, pair_at([(contig, start), mate]));
-    let read = StoredRead { name, read_group, flags, pair, letters: &[], qualities };
+    let read = StoredRead {
+        name,
+        read_group,
+        flags,
+        pair,
+        may_have_primer: false,
+        letters: &[],
+        qualities,
+    };
     Ok((read, packed_bases, Alignment { contig, start, cigar }))
 }
 

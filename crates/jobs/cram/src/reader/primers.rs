@@ -14,7 +14,10 @@ pub enum Clips {
     /// Bases like any other.
     Bases,
     /// A clip is a primer if it matches the reference, since no aligner would have clipped that.
-    MayBePrimers,
+    MayBePrimers {
+        /// Whether logstep has aligned the reads, since it may clip the end of a long one.
+        has_logstep: bool,
+    },
     /// A trimmer has been at work, so any clip is a primer where the sequencer began, or where the
     /// reference is unknown.
     ArePrimers,
@@ -35,6 +38,12 @@ const MISMATCH_COST: isize = 4;
 /// No primer is longer. Beyond it, a clip may go on with an adapter.
 const COMPARED: usize = 32;
 
+/// No primer is shorter.
+const SHORTEST: usize = 15;
+
+/// Without minibwa, logstep aligns no more of a read.
+const LONGEST_ALIGNED: usize = 256;
+
 impl Clips {
     /// The `read` without its primers.
     pub fn trim<'r>(self, read: StoredRead<'r>, at: &Alignment, genome: &Genome) -> StoredRead<'r> {
@@ -43,15 +52,24 @@ impl Clips {
             return read;
         }
         let first = usize::from(read.flags & flags::REVERSE != 0);
-        let is_primer = |side: usize| match self {
-            Self::ArePrimers => side == first || matches(&read, at, side, genome).unwrap_or(true),
-            _ => matches(&read, at, side, genome).unwrap_or(false),
-        };
-        let [before, after] = [0, 1].map(|side| if is_primer(side) { at.clipped[side] } else { 0 });
+        let is_primer = [0, 1].map(|side| match self {
+            Self::ArePrimers => {
+                Some(side == first || matches(&read, at, side, genome).unwrap_or(true))
+            }
+            Self::MayBePrimers { has_logstep: true }
+                if side != first && read.bases() > LONGEST_ALIGNED =>
+            {
+                Some(false)
+            }
+            _ => matches(&read, at, side, genome),
+        });
+        let [before, after] =
+            [0, 1].map(|side| if is_primer[side] == Some(true) { at.clipped[side] } else { 0 });
         let kept = before..read.bases() - after;
         StoredRead {
             letters: &read.letters[kept.clone()],
             qualities: &read.qualities[kept],
+            may_have_primer: is_primer[first].is_none() && at.clipped[first] >= SHORTEST,
             ..read
         }
     }

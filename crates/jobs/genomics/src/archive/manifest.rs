@@ -184,7 +184,7 @@ impl Manifest {
                 (TASK_SIZE, ..) if !study.has_crams() => None,
                 // Release 0.2.0 did not record that an empty list had turned those off.
                 (ALT_BY_NAME, ..)
-                    if CallerVersion::of_digest(then(&build)) != CallerVersion::this()
+                    if CallerVersion::of_digest(then(&build)) <= CallerVersion::Listed(6)
                         && !self.made_with.contains_key(name)
                         && study.alt_contigs.spans().is_empty() =>
                 {

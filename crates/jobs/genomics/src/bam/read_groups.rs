@@ -72,9 +72,14 @@ pub fn number(lanes: &mut [Lane], folder: &Path) -> Result<()> {
 /// releases added `.2`.
 fn made_up_libraries(reader: &Reader) -> HashSet<Box<[u8]>> {
     let groups = || reader.read_groups().iter().filter(|_| reader.history().has_logstep);
-    let mut names = HashSet::from_iter(
-        groups().filter(|it| it.library == it.sample).map(|it| it.sample.clone()),
-    );
+    // If another tool has changed `SM`, the `ID` still starts with the former name.
+    let is_named_for = |group: &StoredGroup, name: &[u8]| {
+        matches!(group.id.strip_prefix(name), Some([] | [b'.', ..]))
+    };
+    let is_made_up = |it: &&StoredGroup| {
+        it.library == it.sample || is_named_for(it, &it.library) && !is_named_for(it, &it.sample)
+    };
+    let mut names = HashSet::from_iter(groups().filter(is_made_up).map(|it| it.library.clone()));
     let numbered =
         groups().filter(|it| it.library.strip_suffix(b".2").is_some_and(|it| names.contains(it)));
     names.extend(Vec::from_iter(numbered.map(|it| it.library.clone())));

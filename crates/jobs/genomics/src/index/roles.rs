@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use derive_more::Display;
-use logstep_align::{AltContigs, Genome};
+use logstep_align::{AltContigs, Contig, Genome};
 use logstep_io::fs::{if_present, unreadable};
 use serde::{Deserialize, Serialize};
 
@@ -54,7 +54,7 @@ pub struct Roles {
 /// The ALT contigs that `REF.fa.alt` does not list.
 pub struct Unlisted {
     pub spans: Vec<Range<u64>>,
-    /// Whether a provenance that says nothing of them means these, as that of release 0.2.0 does.
+    /// Whether a provenance that says nothing of them means these: they are what release 0.2.0 took.
     pub is_implied: bool,
 }
 
@@ -120,9 +120,15 @@ impl Roles {
     }
 
     pub fn unlisted(&self, genome: &Genome) -> Unlisted {
-        let implied = match self.listed.spans() {
-            [] => self.inferred.spans(genome, |it| it == Role::Alt),
-            _ => Vec::new(),
+        let was_alt = |contig: &Contig| {
+            self.inferred.0.get(&contig.number) == Some(&Role::Alt)
+                || claims::was_enough_for_alt(contig.name)
+        };
+        // To take all contigs for ALT contigs gave none an advantage.
+        let took_all = !self.has_empty_list && genome.contigs().all(|it| was_alt(&it));
+        let implied = match self.listed.spans().is_empty() && !took_all {
+            true => Vec::from_iter(genome.contigs().filter(was_alt).map(|it| it.span)),
+            false => Vec::new(),
         };
         let mut spans = self.taken.spans(genome, Role::is_alt);
         spans.retain(|span| !self.listed.contains(span.start));

@@ -187,7 +187,7 @@ fn the_user_has_the_last_word_on_roles() {
     }
     assert_eq!(passing(&cohort, ""), ["chr23 1501 1/1", "ring 1501 1/1"]);
     let roles = cohort.path("ref.fa.roles");
-    fs::write(&roles, "\u{feff}# ours\r\nchr23\tx\r\n\r\nring MT\r\ncopy,ALT").unwrap();
+    fs::write(&roles, "\u{feff}# ours\r\nchr23\tx\r\n\r\n\"ring\";\"MT\"\r\ncopy,ALT").unwrap();
     assert_eq!(passing(&cohort, ""), ["chrX 1501 1/1", "chr23 1501 1", "ring 1501 1"]);
 
     let campaign =
@@ -195,6 +195,8 @@ fn the_user_has_the_last_word_on_roles() {
     for (text, why) in [
         ("chr24 X", "line 1: the reference has no contig chr24"),
         ("chr23 X\nring", "line 2: it must have"),
+        ("contig role", "but is \"contig role\""),
+        ("# ours\rchr23 X\r", "bare CR"),
         ("chr23 X\nchr23 Y", "another role already"),
         ("chr23 X\nring X", "chr23 and ring would both be X"),
     ] {

@@ -84,6 +84,7 @@ impl<'a> Records<'a> {
                 read_group: text(&read.read_group),
                 flags: read.flags,
                 pair: read.pair,
+                may_have_primer: false,
                 letters: &read.bases,
                 qualities: &read.qualities,
             };

@@ -3,7 +3,7 @@
 //! Most references say it in the names. NCBI's and GENCODE's have accessions for names, and say it in the
 //! rest of each FASTA title.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,16 +13,26 @@ use super::{Cast, Role};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Titles {
     roles: Cast,
-    /// Whether one is that of a chromosome IX.
-    has_ninth: bool,
+    /// The [organisms](organism_in) that have a chromosome IX.
+    #[serde(default)]
+    with_ninth: BTreeSet<String>,
+    /// The organism of each contig that claims to be X.
+    #[serde(default)]
+    of_x: BTreeMap<usize, String>,
 }
 
 impl Titles {
     /// Notes what the `title` of the contig with this `number` says.
     pub fn note(&mut self, number: usize, title: &[u8]) {
         let title = String::from_utf8_lossy(title).to_ascii_lowercase();
-        self.roles.0.extend(of_title(&title).map(|role| (number, role)));
-        self.has_ninth |= chromosomes_in(&title).any(|it| it == "ix");
+        let role = of_title(&title);
+        self.roles.0.extend(role.map(|role| (number, role)));
+        if role == Some(Role::X) {
+            self.of_x.insert(number, organism_in(&title));
+        }
+        if chromosomes_in(&title).any(|it| it == "ix") {
+            self.with_ninth.insert(organism_in(&title));
+        }
     }
 }
 
@@ -30,6 +40,7 @@ impl Titles {
 pub fn judge(names: &[&[u8]], titles: &Titles) -> (Cast, Cast) {
     let names = Vec::from_iter(names.iter().map(|it| lower_case(it)));
     let all = HashSet::<_>::from_iter(names.iter().map(|it| without_chr(it)));
+    let as_spelt = HashSet::<_>::from_iter(names.iter().map(String::as_str));
     let (mut held, mut rejected) = (Cast::default(), Cast::default());
     for (number, name) in names.iter().enumerate() {
         let (mut chromosome, haplotype) = (without_chr(name), haplotype_suffix(name));
@@ -48,14 +59,17 @@ pub fn judge(names: &[&[u8]], titles: &Titles) -> (Cast, Cast) {
         else {
             continue;
         };
-        let follows =
-            |earlier: &[&str]| earlier.iter().all(|it| all.contains(&*[it, haplotype].concat()));
+        // A reference may have two species, such as human and yeast, each with its own way of naming.
+        let prefix = name.strip_suffix(without_chr(name)).unwrap_or_default();
+        let is_beside = |others: &[&str]| {
+            others.iter().all(|it| as_spelt.contains(&*[prefix, it, haplotype].concat()))
+        };
         // Chromosomes may be counted in Roman numerals, as in yeast, or in letters, as in Candida.
         let is_numeral = match chromosome {
-            "x" => follows(&["ix"]) || follows(&["v", "w"]),
-            "y" => follows(&["v", "w", "x"]),
-            "m" => follows(&["k", "l"]),
-            _ => role == Role::X && titles.has_ninth,
+            "x" => is_beside(&["ix"]) && !is_beside(&["10"]) || is_beside(&["v", "w"]),
+            "y" => is_beside(&["v", "w", "x"]),
+            "m" => is_beside(&["k", "l"]),
+            _ => titles.of_x.get(&number).is_some_and(|it| titles.with_ninth.contains(it)),
         };
         rejected.0.remove(&number);
         if is_numeral { &mut rejected } else { &mut held }.0.insert(number, role);
@@ -66,6 +80,12 @@ pub fn judge(names: &[&[u8]], titles: &Titles) -> (Cast, Cast) {
         rejected.0.append(&mut held.0);
     }
     (held, rejected)
+}
+
+/// Whether 0.2.0 and d638dbd3 took a contig of this name for an ALT contig, whatever the others were.
+pub fn was_enough_for_alt(name: &[u8]) -> bool {
+    let name = lower_case(name);
+    has_alt_suffix(&name) || ["hla-", "chr_hschr", "chr_hg"].iter().any(|it| name.starts_with(it))
 }
 
 impl Role {
@@ -114,7 +134,7 @@ fn is_ucsc_alt(name: &str) -> bool {
 fn of_alt_name(name: &str) -> Option<Role> {
     let is_allele = name.starts_with("hla-") && name.contains(['*', ':', '_']);
     let is_grc = is_grc_alt(name.strip_prefix("chr_").unwrap_or(name));
-    let was_known = is_allele || name.starts_with("chr_h") || has_alt_suffix(name);
+    let was_known = was_enough_for_alt(name.as_bytes());
     (is_allele || is_grc).then_some(if was_known { Role::Alt } else { Role::GrcAlt })
 }
 
@@ -141,6 +161,12 @@ fn of_title(title: &str) -> Option<Role> {
         "mitochondrion" => Some(Role::Mitochondrion),
         _ => None,
     })
+}
+
+/// The words between a title's accession and its chromosome.
+fn organism_in(title: &str) -> String {
+    let words = title.split_whitespace().skip(1).take_while(|it| !it.starts_with("chromosome"));
+    Vec::from_iter(words).join(" ")
 }
 
 /// The chromosome with which each clause of a title ends, if that is of no mere piece of one.
@@ -235,6 +261,10 @@ mod tests {
             (None, &["HLA-A*01:01", "HLA-B*07:02"]),
             (None, &["Chr01_hap2", "Chr01_hap1"]),
             (Some(X), &["X", "I", "II", "III", "IV", "V"]),
+            (Some(X), &["chrX", "chr10", "chrIX"]),
+            (Some(X), &["chrX", "IX", "X"]),
+            (None, &["X", "IX", "chr10", "chrX"]),
+            (Some(X), &["NC_000023.11 Homo sapiens chromosome X, GRCh38", yeast[0], yeast[1]]),
             (Some(Y), &["chrY", "chrIX", "chrX"]),
             (Some(Mitochondrion), &["chrM", "chrIX", "chrX"]),
         ];

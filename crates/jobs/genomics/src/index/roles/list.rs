@@ -6,7 +6,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::{Genome, with_suffix};
 use logstep_io::fs::if_present;
 
@@ -48,12 +48,18 @@ pub fn read(path: &Path, genome: &Genome) -> Result<BTreeMap<usize, Option<Role>
 
 /// A contig's name and its role, unless the line is blank or a comment.
 fn parse(line: &str) -> Result<Option<(&str, Option<Role>)>> {
-    const FORM: &str = "it must have a contig's name, and then X, Y, MT, ALT or none";
-    let words = line.split(|it: char| it.is_whitespace() || it == ',').filter(|it| !it.is_empty());
+    ensure!(!line.trim().contains('\r'), "it ends in a bare CR: save the file with LF or CRLF");
+    let malformed = || {
+        let start = String::from_iter(line.trim().chars().take(100));
+        anyhow!("it must have a contig's name, and then X, Y, MT, ALT or none, but is {start:?}")
+    };
+    // Spreadsheets put commas or semicolons between the cells, and R puts each in quotes.
+    let words = line.split(|it: char| it.is_whitespace() || ",;\"".contains(it));
+    let words = words.filter(|it| !it.is_empty());
     let (name, role) = match Vec::from_iter(words.take_while(|it| !it.starts_with('#')))[..] {
         [] => return Ok(None),
         [name, role] => (name, role),
-        _ => bail!(FORM),
+        _ => return Err(malformed()),
     };
     let role = match &*role.to_ascii_lowercase() {
         "x" => Some(Role::X),
@@ -61,7 +67,7 @@ fn parse(line: &str) -> Result<Option<(&str, Option<Role>)>> {
         "mt" | "m" | "mitochondrion" => Some(Role::Mitochondrion),
         "alt" => Some(Role::Alt),
         "none" | "autosome" => None,
-        _ => bail!(FORM),
+        _ => return Err(malformed()),
     };
     Ok(Some((name, role)))
 }

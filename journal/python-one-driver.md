@@ -52,3 +52,16 @@ A cache that is written in place, and a file of settings that gets a new date st
 ## Size
 The module and its Rust side had 14,281 lines, and now have about 12,300. The watcher went from 5,229 to about 3,200, and `_questions`, `_known_jobs` and half of `_superseded` have gone.
 The estimate had been lower. What it counted away, and what stays, is the lead's protocol with its doors, the comparison of inputs from step to step, and `_left_open`.
+
+## Measured
+On three cores of a machine with a load of 60 to 120, so these only show large differences. The new build is of the `dev` profile, and d638dbd3 of `release`.
+
+| | d638dbd3 | Now |
+| --- | --- | --- |
+| A step of one task | 0.51 to 0.59 s | 0.53 to 0.62 s |
+| 10,000 empty tasks, while each worker listed its own `$TMPDIR` under the tracer | 0.87 to 1.31 s | 2.3 to 3.5 s |
+| The same, once its node did that | 1.0 to 1.6 s | 1.2, 1.5 and 2.8 s |
+| 3,000 tasks with a file of 100 bytes each (one run) | | 13 to 15 s. To publish them took 20 s more, and 6.9 s with 16 threads |
+| One file of 700 MB, with 256 MiB of memory (one run) | | 4.4 s, and 0.7 s to publish it |
+
+Of 48 further generated scripts, 40 had a fault or a rerun. 28 of those left the files of plain Python, and 12 were refused. None differed.

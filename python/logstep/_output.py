@@ -36,6 +36,8 @@ _VOTE_SECONDS = 30
 _TURN_SECONDS = 5
 _TURN_BYTES_A_SECOND = 20e6
 _PATHS_KEPT = 1000
+# Each file is synced, and storage takes many such calls at once.
+_COPYING_THREADS = 16
 # Snakemake leaves this in a folder that is a rule's output.
 _TIMESTAMP = ".snakemake_timestamp"
 
@@ -200,10 +202,7 @@ class Output:
             folders = {it for name in files for it in Path(name).parents} - {Path()}
             for folder in sorted(folders):
                 (draft / folder).mkdir()
-            for name in files:
-                # With links, whatever wrote in the one folder would change the other.
-                shutil.copyfile(Path(last._folder, name), draft / name)
-                sync(draft / name)
+            _copy_files(Path(last._folder), draft, files)
             if (draft / LIST).read_bytes() != last._list:
                 raise JobFailed(f"another run has replaced {last._folder} while this script ran")
             try:
@@ -319,6 +318,24 @@ class Output:
     def _list(self) -> bytes:
         refresh_name(self._path)
         return _list_of(self._path)
+
+
+def _copy_files(source: Path, target: Path, names: list[str]) -> None:
+    """With links, whatever wrote in the one folder would change the other."""
+
+    def copy(name: str) -> None:
+        shutil.copyfile(source / name, target / name)
+        sync(target / name)
+
+    if len(names) < 2 * _COPYING_THREADS:
+        for name in names:
+            copy(name)
+        return
+    # Most scripts are spared this import.
+    from concurrent.futures import ThreadPoolExecutor
+
+    with ThreadPoolExecutor(_COPYING_THREADS) as threads:
+        list(threads.map(copy, names))
 
 
 def _remove_draft(holder: Path) -> None:

@@ -12,8 +12,6 @@ from pathlib import Path
 
 from ._errors import JobFailed
 
-# What pools keep in `$TMPDIR` for as long as they live.
-_OF_POOLS = "pymp-", "joblib_"
 _REMEDY = (
     "which the script has open. Yield the data, write it in logstep.out(), or name the file in "
     "host_path="
@@ -75,13 +73,6 @@ def end_call() -> None:
         )
     for folder in others:
         _merge(folder, first, "")
-
-
-def has_left_temporary_files() -> bool:
-    """The next call then gets a new worker, whose `$TMPDIR` is empty."""
-    with suppress(OSError, KeyError):
-        return not all(it.startswith(_OF_POOLS) for it in os.listdir(os.environ["TMPDIR"]))
-    return True
 
 
 def _open_below(folder: Path) -> str | None:

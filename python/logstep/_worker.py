@@ -132,7 +132,7 @@ def serve(
             causes.leave(problem.decode(), raised)
         if tail := stderr.take_tail():
             out.write(_LENGTHS.pack(0, 1 + len(tail)) + b"\0" + tail)
-        if leaks.are_too_large() or _task_files.has_left_temporary_files():
+        if leaks.are_too_large():
             out.write(_LENGTHS.pack(0, 1) + b"\1")
         if _has_filled(state, raised):
             out.write(_LENGTHS.pack(0, 1) + b"\2")

@@ -60,7 +60,16 @@ def test_a_rerun_makes_none_again_and_overwrite_replaces_all(run):
     assert [it.name for it in Path("out.state/replaced").glob("*/*")] == ["checksums.tsv"]
 
 
-def test_but_it_deletes_no_file_of_the_users_among_them(run):
+def test_many_files_are_published(run):
+    script = """
+        def make(n): yield n, (logstep.out() / str(n)).write_text(str(n))
+        with logstep.Job("out", threads=2) as job: job.run(range(100), map=make)
+    """
+    run(script), run(script)
+    assert files_in("out/files") == {str(n): b"%d" % n for n in range(100)} and verifies()
+
+
+def test_overwrite_deletes_no_file_of_the_users_among_them(run):
     run(TWO_STEPS), write("out/files/of/notes", "mine")
     assert "did not write files/of/notes" in run(TWO_STEPS, "--overwrite", status=1)
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashSet,
+    fs,
     io::{self, BufReader, BufWriter, ErrorKind, IoSlice, Read, Write},
     mem::MaybeUninit,
     net::Shutdown,
@@ -32,6 +33,9 @@ use crate::watch::Watch;
 const CANCEL_PERIOD: Duration = Duration::from_millis(100);
 
 const BUFFER_BYTES: usize = 64 << 10;
+
+/// How the names start of what pools keep in `$TMPDIR` for as long as they live.
+const OF_POOLS: [&str; 2] = ["pymp-", "joblib_"];
 
 /// Each connection has a worker to itself. Closing it ends that worker.
 pub struct Workers {
@@ -247,7 +251,16 @@ impl Worker {
             stint.context("its Python worker stopped unasked")?.end_after(&key);
             self.reduced = key;
         }
-        Ok(retires)
+        Ok(retires || self.has_left_temporary_files())
+    }
+
+    /// A watched worker would take far longer to look.
+    fn has_left_temporary_files(&self) -> bool {
+        let is_a_pools = |entry: io::Result<fs::DirEntry>| {
+            let name = entry.map(|it| it.file_name()).unwrap_or_default();
+            OF_POOLS.iter().any(|it| name.as_encoded_bytes().starts_with(it.as_bytes()))
+        };
+        !fs::read_dir(self.temporary.path()).is_ok_and(|mut entries| entries.all(is_a_pools))
     }
 }
 

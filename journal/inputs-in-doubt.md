@@ -24,8 +24,8 @@ A share whose note stands still for ten seconds passes to another host.
 | Sixteen hosts, and 15 s for one reading | Before | Now |
 | --- | --- | --- |
 | An unfinished job goes on after | 88 s | 14 s, with 0.8 readings of all inputs. One host takes 13 s |
-| A finished job is found unchanged after | 60 s | 31 s, with 2.0 readings |
+| A finished job is found unchanged after | 60 s | 16 s, with 1.0 readings |
 
-That is one run each.
+That is one run each. The finished job first took 31 s and two readings: its notes lay in the scratch folder, which the first host to pass the job clears, and another host then takes a second look. They now lie with those of reruns, and stay.
 
 Only hosts that plan or check take shares: three at first, and more as time passes. So the check of a finished job of a petabyte is still slow, and wants `--trust-dates`. A host that is started later reads again what was read before it.

@@ -22,7 +22,7 @@ NEXTEST := cargo nextest run --workspace --locked --test-threads $(SLOTS)
 # So that a commit passes or fails every time. A plain `cargo test` tries new cases in each run.
 export PROPTEST_RNG_SEED ?= 1
 
-.PHONY: build wheel demo test test-tools test-crowded test-quiet test-examples test-old-bugs simulate lint
+.PHONY: build wheel demo test quick test-tools test-crowded test-quiet test-examples test-old-bugs simulate lint
 
 build:
 	@scripts/need-packages.sh $(BUILD_PACKAGES)
@@ -40,6 +40,10 @@ demo:
 test: test-tools
 	@$(MAKE) --no-print-directory lint
 	@$(MAKE) --no-print-directory --jobs=1 --keep-going test-crowded test-quiet test-examples test-old-bugs
+
+# What a change to one AREA can break: calls, outputs, engine, stream or python.
+quick: test-tools
+	$(NEXTEST) --profile $(or $(AREA),$(error give AREA=calls, outputs, engine, stream or python))
 
 test-tools:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES) $(if $(IS_ROOT),$(FILE_SYSTEM_PACKAGES))

@@ -76,3 +76,40 @@ We did not install the tests' packages during the build. That might replace a li
 | The giant key under a cgroup for each node | It fails 3 times of 3 with its folder on tmpfs, and 0 of 14 on ext4 | Shown. Files on tmpfs are charged to whoever wrote them, and cannot be written out. The test now says that it is skipped there |
 | `appending::each_byte_is_written_once_and_read_once` | 210 runs of the test and 670 of its job, most on crowded cores, and some with a delay put into the report. None failed | Not shown. Its lower bound has under 1 KB to spare, and a node took its usage just before its answer, so the last bytes could miss the seal. That order is mended. The test now prints its figures |
 | `bad_tasks`: a count of attempts | Nothing more | Not shown |
+
+## Three that lost two submissions
+
+With about 2,000 cases on real processes, one failure in 5,000 refuses a third of all submissions. Three tests had each failed a run of CI, and passed before and after.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `memory::a_sample_of_very_many_lanes` | A sample's lists of files lay outside the pool, and the peak was 69 to 79 MiB against 80 | The lists are [smaller, and are compared a page at a time](pinned-sheets.md). `--reuse` has the same limit as a first run, and not 238 MiB |
+| `views::most_hosts_cannot_overwrite…` | A planner that refused was content with any one answer, and gave the only host with other mounts 5 s | It awaits an answer for each table of mounts. A test pauses that host for 7 s as it opens the names. That fails without the fix, and passes with it |
+| `python::the_modules_tests_pass` | Not shown. It hid 955 cases, and CI's log had been cut before their names | Each case is a test of its own |
+
+The tests also disturbed each other, in three ways.
+
+- **The load was unseen.** `take_turn` was a lock within one process, so clippy, `check/` and the other test programs ran beside the tests of memory.
+- **Kills for want of memory were counted for the whole machine.** One test's deliberate kill could change another's verdict, and so could another user's job on a shared host. They are now read from the job's own cgroup. The machine's count remains for a process that has none.
+- **Every test saw all processes.** The program and the harness search `/proc`, which took longer the more tests ran, and a host waits for a dying process of its own name.
+
+### One scheduler
+
+| Option | Verdict |
+| --- | --- |
+| Make `take_turn` a lock on a file | It keeps each weight beside its test, but is a scheduler of our own, and leaves pytest's cases hidden |
+| cargo-nextest, with pytest as one test that prints its failures | Eighteen workers would still be unseen load |
+| **cargo-nextest, with a small harness that lists pytest's cases** | Chosen. Each case pays for starting pytest. The weights moved to `.config/nextest.toml`, by module |
+
+`scripts/apart.sh` gives each test a PID namespace. Process ids then repeat from test to test, so it also gives each its own `/tmp` and `/dev/shm`. We did not give each a cgroup: only three tests need one, and they make their own.
+Our first version set `TMPDIR=/tmp`, and that alone failed a test of `$SLURM_TMPDIR`.
+
+### What an overloaded machine found
+
+We ran the suite with 24 to 32 slots on eight cores, beside compilers, at a load of 150 to 420. That is several times what CI sees.
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `sick_hosts::a_leader_that_meets_its_error_again…` | A fault of the program. A member that could not read the log exited at once if it had no link to another, and the others were just changing theirs | It has the 30 s that an outsider has |
+| `repeated_losses` | It needs each key reduced between two losses 5 s apart | It is a test of time, and runs with those |
+| `slow_reducers::but_not_once…` | A key took 1.7 s in place of 0.1, and the reducer was taken for stalled | Unchanged |

@@ -82,8 +82,13 @@ impl EpochLog {
         {
             from = self.len.max(heartbeat.log_len - 1);
         }
+        let mut end = self.log.len(from)?;
+        // The log lacks the last record that the heartbeat tells of, as when it has been restored.
+        if end == from && from > self.len {
+            (from, end) = (self.len, self.log.len(self.len)?);
+        }
         let mut last = None;
-        for position in (from..self.log.len(from)?).rev() {
+        for position in (from..end).rev() {
             // A stale cache may hide a record. Stop then: being behind is harmless, but skipping a
             // record is not.
             let Some(record) = self.read(position)? else { return Ok(()) };

@@ -1,7 +1,8 @@
 # Where the time goes
 
 **At d638dbd3, 8,000 nodes on 250 machines took 376 s, which is 3.0 times the limit.** The machines computed for 2% of that.
-On 499 machines, whose network lost links, the job had not ended after 540 s. So it is coordination and the file server that need work, and not the aligner or the caller.
+With a host lost every 30 s the job had not ended after 700 s, nor after 540 s on 499 machines whose network lost links.
+So it is coordination and the file server that need work, and not the aligner or the caller.
 
 ## The question
 
@@ -173,6 +174,23 @@ This is traffic that the engine handles badly, and it showed two faults.
 
 Neither is mended. We had guessed that the tunnels' delays would only slow the first wave.
 
+## With losses
+
+On the same 250 machines, one host was killed or paused every 30 s, in turn, and none came back. The first leader was the second to go. **The job was given up after 700 s,** which is 1.9 times the calm run.
+It had lost 23 hosts and saved 99.8% of its tasks, and one sample of the 1,000 was done.
+
+| | Calm | A loss every 30 s |
+| --- | --- | --- |
+| Half had the index, 90%, and the last, s | 52, 53, 69 | 49, 49, 63 |
+| The same for their last input | 217, 219, 220 | 609, 669, 698 |
+| Computing, sending, storage, stolen, waiting | 2%, 23%, 20%, 9%, 43% | 1%, 23%, 12%, 11%, 51% |
+| The server's link was busy | 51% | 21% |
+| GB that the server had received | 3.8 | 7.6 |
+| GB of input that were read, for 10.5 | 10.6 | 10.8 |
+
+The lost hosts' own work is the last row: 2%. The rest is the defence. Waves are cut to a share of the gap between losses, but one of 8,000 nodes takes about 10 s however small it is.
+Meanwhile the map is held, and its output is saved. The mean machine waited for 308 s within waves, and the server idled. [Teams](teams.md) are meant to end that. They have not been run on many machines.
+
 ## How it is measured
 
 `bench/scale/host` samples each machine twice a second, and needs nothing of the program but the marks of its timeline.
@@ -185,7 +203,7 @@ Neither is mended. We had guessed that the tunnels' delays would only slow the f
 | Waiting | All other idle time. It is put down to the server if its link is over 80% busy, and otherwise to the step that the machine last began |
 
 The sampling itself takes 2% of each core. A machine has finished the map with its last read of an input, a stage when its last reducer returns, and the output with its last bulk transfer.
-Marks do not name their wave, so each is counted with the next wave to be committed.
+Marks do not name their wave, so each is counted with the next wave to be committed. That is exact only while waves take turns. For teams, the marks will need their stage.
 
 To repeat it, make the cohort, and start `bench/scale/server watch RESULTS` on the server. Then:
 
@@ -196,4 +214,5 @@ To repeat it, make the cohort, and start `bench/scale/server watch RESULTS` on t
 Gather all results in one folder. The tables above come from the archived records, in which only the names of the machines and of the link were changed:
 
     bench/scale/table bench/results/time-250-hosts.tar.xz calm/1-campaign_cohort --server-mbit 800
+    bench/scale/table bench/results/time-250-hosts.tar.xz losses/1-faults_cohort --server-mbit 800
     bench/scale/table bench/results/time-499-hosts.tar.xz calm/1-campaign_cohort --server-mbit 800

@@ -188,7 +188,7 @@ It had lost 23 hosts and saved 99.8% of its tasks, and one sample of the 1,000 w
 | GB that the server had received | 3.8 | 7.6 |
 | GB of input that were read, for 10.5 | 10.6 | 10.8 |
 
-The lost hosts' own work is the last row: 2%. The rest is the defence. Waves are cut to a share of the gap between losses, but one of 8,000 nodes takes about 10 s however small it is.
+The lost hosts' own work is the last row: 2%. The rest is the defence. Waves are cut to a share of the gap between losses, but even so these waves of 8,000 nodes came about 10 s apart.
 Meanwhile the map is held, and its output is saved. The mean machine waited for 308 s within waves, and the server idled. [Teams](teams.md) are meant to end that. They have not been run on many machines.
 
 ## How it is measured

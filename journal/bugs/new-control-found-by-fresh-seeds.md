@@ -97,15 +97,25 @@ At c0dd2313, 60 of 126,000 seeds failed: those of `make simulate`, and 5,000 tha
 
 The simulator also put a slow commit's stall down to a hung read, and then had no cause for that read's own (6839). Its excuse was widened for that, without a bound, and that has been taken back. So seed 23712 now fails too, beside those below.
 
-**Open.** `make simulate` does not pass. At d638dbd3 all its 121,000 seeds of the engine were run, and 64 failed. None was failed for a wrong answer.
-One is mended: the simulator lost track of damage in a staging folder that was taken over before its first link (2470). No fix has been tried for the others:
+At d638dbd3 all 121,000 seeds of the engine were run, and 64 failed, none for a wrong answer. In one, the simulator lost track of damage in a staging folder that was taken over before its first link (2470).
+These causes have been mended since, with no new excuse:
 
-| Seeds | What shows | What is known |
+| Seeds | What showed | Cause | Change |
+| --- | --- | --- | --- |
+| 52, such as 1647 | `--overwrite` was refused, since "another command has run" | If the last planner's clock was ahead, the plan's change time decided, and not every mount has those. The plan's date cannot stand in, since the planner sets it | The date of the last epoch's record decides, which only the file server sets |
+| 72798 | A record names a pack that is not all durable | The checker asked for the whole file, while another node was writing in it | It asks for the blocks and the index of each run that the record names. Asking for all up to the last run was our first try, and failed seed 12775, since nodes' runs interleave. A pack that is never synced still fails 30 seeds of 30 |
+| 48530 | The job has not ended after five minutes | A task hung twice, and the second hang is waited for four times as long. The checker counted from when it had drawn that fault, a minute before the fault struck | It counts from the hang |
+| 53704 | A sound host is excluded | A leader woke after 140 s and announced its old epoch, whose exclusion the checker judged a second time | What has been judged is not judged again in an epoch that is over |
+
+Only the first is a change to the engine. Group commit gave every seed another course meanwhile, so only 12775 was seen to pass by its fix.
+The first cause had shown in 2 of the first 4,000 seeds, and did not in 20,000 after its fix. Those had no other failure than 12775.
+
+**Open.** No whole sweep has been run since, so `make simulate` is not known to pass. These seeds of d638dbd3 now take another course, and their causes are not mended:
+
+| Seeds | What showed | What is known |
 | --- | --- | --- |
-| 52, such as 1647 | `--overwrite` is refused, since "another command has run" | If the last planner's clock was ahead, the plan's change time decides, and the simulator's state folder keeps none. A real mount without them would do the same. The plan's date cannot stand in, since the planner sets it |
-| 29983, 50347, 53704, 58855, 500000008225 | A host is excluded while no fault excuses that | In 50347 its reducer had really failed, about two minutes before. The others have not been traced |
-| 48530 | The job has not ended after five minutes | A hung task on the last host has not been given up by then |
-| 72798 | A record names a pack that is not all durable | Nothing is at risk. The record names the first 168,014 bytes, which are synced. Another node wrote behind them, and was killed. The simulator asks for the whole file |
+| 50347 | A host is excluded while no fault excuses that | Its reducer had really failed. Slow commits put the verdict off for two minutes, and the checker took an earlier phase for the wave's |
+| 29983, 58855, 500000008225 | The same | Not traced |
 | 86549 | An output is withdrawn, and the simulator knows of no damage in it | Nothing is lost. A host announced the rename in a private copy of the state folder, and renamed the true folder just after its mount was mended. The user took that output away. The next launch took the sealed folder for [deleted](mounts-11-sealed-folder-deleted.md), and began to make it again |
 | 500000006788 | A shuffle stalls for 40 s with no known cause | Not traced |
 | 400000000343, 400000000441 | The simulator uses up its 120 s of processor time | The machine was loaded. Not traced |
@@ -121,6 +131,6 @@ Earlier builds showed the following. Seeds 6839, 35299, 43003, 57543 and 5000000
 - Under a pause every 8 s, four hosts with nodes of 256 KB ended no wave for two minutes: its planning and shuffle alone filled the gap.
 - The simulator forgets which exclusions it has judged whenever any host joins. So it still fails a restarted command that repeats an old one.
 
-**Test.** `seeds::the_seeds_that_have_failed_a_whole_sweep_pass` is expected to fail. It runs only with `--ignored`, since any change may move a seed's course. The last list has no tests. At 5d5d6d5f, seed 93496 shows the long task.
+**Test.** `seeds::the_seeds_that_have_failed_a_whole_sweep_pass` replays those of d638dbd3. They pass, which shows little once their course has moved. It runs only with `--ignored`. The last list has no tests. At 5d5d6d5f, seed 93496 shows the long task.
 
 **Cost.** Before 0.2.0 about one fresh seed in 11,000 failed. `make test` runs 800, so about one in fourteen of the commits that changed their course met a failure.

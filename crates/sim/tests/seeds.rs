@@ -127,7 +127,6 @@ fn damage_is_followed_into_a_staging_folder_that_is_taken_over_before_its_first_
 /// See `journal/bugs/new-control-found-by-fresh-seeds.md`.
 #[test]
 #[ignore = "any change of the engine may give these seeds another course"]
-#[should_panic(expected = "these seeds fail")]
 fn the_seeds_that_have_failed_a_whole_sweep_pass() {
     let seeds = "1647 29983 48530 50347 53704 58855 72798 86549 500000006788 500000008225";
     let fails = |seed: &&str| catch_unwind(|| simulate(&format!("replay --quiet {seed}"))).is_err();

@@ -23,9 +23,8 @@ use logstep_io::fs;
 
 pub use self::loans::{Borrower, Loan};
 use crate::{
-    AppendSink, Change, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, Stint, TaskId,
-    Trust, Use, UseTable,
-    begun::Signs,
+    AppendSink, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, Stint, TaskId, Trust,
+    Use, UseTable,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
     task_files::{Stand, TaskFolders},
@@ -54,7 +53,6 @@ pub struct NodeContext {
     items: OnceLock<Arc<dyn Items>>,
     trust: OnceLock<Trust>,
     uses: OnceLock<Arc<dyn UseTable>>,
-    signs: OnceLock<Arc<dyn Signs>>,
     receipt_writer: OnceLock<Box<ReceiptWriter>>,
     /// See [`Context::place_of_slot`].
     places: OnceLock<Vec<Option<u32>>>,
@@ -373,21 +371,7 @@ impl Context {
         self.await_storage(|| table.note_first_looks(uses))
     }
 
-    /// Says that a process of such a job is about to change a shared path. That excuses what
-    /// other calls see of its name and its size, but never what they read in it. [`Change::Update`] is said
-    /// afterwards instead, of a call that has succeeded and left an existing file with other content.
-    pub fn note_change(&self, path: &Path, change: Change) -> anyhow::Result<()> {
-        self.check_may_have_effects()?;
-        self.node.uses.get().map_or(Ok(()), |table| table.note_change(path, change))
-    }
-
-    /// Those of the files that attempts have begun. Neither a serial run nor a trial has any.
-    #[doc(hidden)]
-    pub fn signs(&self) -> Option<Arc<dyn Signs>> {
-        self.node.signs.get().filter(|_| !self.is_trial()).cloned()
-    }
-
-    /// Makes this call a test of its host, by a task that has succeeded elsewhere. It must leave that task's files alone.
+    /// Makes this call a test of its host, by a task that has succeeded elsewhere. It must have no effect outside its own folders.
     #[doc(hidden)]
     pub fn begin_trial(&self) {
         self.call.is_trial.store(true, Ordering::Relaxed);
@@ -411,11 +395,6 @@ impl Context {
     #[doc(hidden)]
     pub fn is_untried(&self) -> bool {
         self.call.is_untried.load(Ordering::Relaxed)
-    }
-
-    /// Says that such a process is about to set a shared path's mode, or an extended attribute.
-    pub fn note_new_attributes(&self, path: &Path) -> anyhow::Result<()> {
-        self.node.uses.get().map_or(Ok(()), |table| table.note_new_attributes(path))
     }
 
     /// The environment that such a job began with, if it has asked for that to be frozen.
@@ -554,7 +533,6 @@ impl NodeContext {
             items: OnceLock::new(),
             trust: OnceLock::new(),
             uses: OnceLock::new(),
-            signs: OnceLock::new(),
             receipt_writer: OnceLock::new(),
             places: OnceLock::new(),
             shared_dir,
@@ -589,12 +567,6 @@ impl NodeContext {
     #[doc(hidden)]
     pub fn set_receipt_writer(&self, writer: Box<ReceiptWriter>) {
         self.receipt_writer.get_or_init(|| writer);
-    }
-
-    /// Sets what [`Context::signs`] gives. Only the first call counts.
-    #[doc(hidden)]
-    pub fn set_signs(&self, signs: Arc<dyn Signs>) {
-        self.signs.get_or_init(|| signs);
     }
 
     /// Says in which folder each [`Context::out_dir`] is to lie. Only the first call counts.

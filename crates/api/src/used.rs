@@ -6,12 +6,10 @@
 
 #![allow(clippy::disallowed_methods, reason = "it looks at the files of real processes")]
 
-pub mod begun;
 pub mod portable;
 mod question;
 
 use std::{
-    borrow::Cow,
     collections::BTreeMap,
     ffi::OsString,
     fmt, fs,
@@ -40,8 +38,6 @@ pub struct Watching {
     pub patterns: Vec<String>,
     /// Whether a finished job is refused once something that it has used has changed.
     pub checks_finished: bool,
-    /// Whether a resume only warns if a file that tasks have appended to is gone, or shorter.
-    pub may_lose_logs: bool,
 }
 
 /// How much of a path is compared.
@@ -66,7 +62,7 @@ pub struct Use {
     pub version: Version,
 }
 
-/// What a process has found at a path, or has left there.
+/// What a process has found at a path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Version {
     /// Nothing.
@@ -88,25 +84,25 @@ pub enum Version {
     Listing(BTreeMap<OsString, EntryKind>),
     /// Where a symbolic link leads.
     Link(OsString),
-    /// A file that the process has written, with the size that it was left with.
+    /// A file that a task has written. Only d638dbd3 and earlier releases, which had no fence, have stored this.
     Made {
-        /// That size.
+        /// The size that it was left with.
         bytes: u64,
         /// All that it held, if the process has begun it and closed it.
         #[serde(default)]
         content: Option<Receipt>,
     },
-    /// A file that has changed while it was open for reading, by no write that was seen. Nobody knows what
-    /// has been read of it, so it differs from every other use.
+    /// A file that has been edited during an attempt, and then restored. Nobody knows what has been read of it, so it
+    /// differs from every other use.
     Updated,
     /// Something that is not a symbolic link.
     NoLink,
     /// The answer to a question about its mode or attributes, in words.
     Answer(Question, String),
-    /// A version that need not be there any more, such as that of a file which the process has read and then
-    /// changed. Only another use can contradict it.
+    /// A version that need not be there any more, such as the absence of a file in a host's own
+    /// folder. Only another use can contradict it.
     Former(Box<Self>),
-    /// A file that the process has written from its start, and then read.
+    /// A file that a task has written and then read. Only the same releases have stored this.
     ReadBack(Receipt),
 }
 
@@ -132,8 +128,6 @@ pub enum Aspect {
     Listing,
     /// See [`Version::Link`].
     Link,
-    /// See [`Version::Made`].
-    Made,
     /// See [`Version::Answer`].
     Answer(Question),
 }
@@ -158,8 +152,6 @@ pub enum Change {
 pub trait UseTable: Send + Sync {
     fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()>;
     fn note_first_looks(&self, uses: Vec<Use>) -> Result<()>;
-    fn note_change(&self, path: &Path, change: Change) -> Result<()>;
-    fn note_new_attributes(&self, path: &Path) -> Result<()>;
     fn environment(&self) -> Result<Option<Arc<Environment>>>;
 }
 
@@ -178,18 +170,10 @@ impl Use {
             Aspect::Listing => return Version::of_listing(path),
             Aspect::Link => return Version::of_link(path),
             Aspect::Answer(question) => return Version::of_answer(path, question),
-            Aspect::Target | Aspect::Made => Version::of(path)?,
+            Aspect::Target => Version::of(path)?,
         };
-        if let (Version::Made { content: Some(was), .. }, Some(stamp)) =
-            (&self.version, now.stamp())
-            && was.sum.is_some()
-            && was.stamp.bytes == stamp.bytes
-            && trust.verdict(path, was.stamp, stamp) != Verdict::Stands
-        {
-            return Ok(Version::File { receipt: Receipt::of_file(path)?, is_read: false });
-        }
         let found = self.version.as_found();
-        let (&Version::File { receipt: was, is_read }, Some(stamp)) = (&*found, now.stamp()) else {
+        let (&Version::File { receipt: was, is_read }, Some(stamp)) = (found, now.stamp()) else {
             return Ok(now);
         };
         if let Some(receipt) = portable::receipt_of(&self.path, stamp)? {
@@ -197,7 +181,7 @@ impl Use {
         }
         let needs_sum = match trust.verdict(path, was.stamp, stamp) {
             Verdict::Stands if was.stamp == stamp || !trust.assumes(path) => {
-                return Ok(found.into_owned());
+                return Ok(found.clone());
             }
             verdict => verdict != Verdict::Changed && was.sum.is_some(),
         };
@@ -213,11 +197,9 @@ impl Use {
         trust: &Trust,
         of_note: &mut dyn FnMut(&Path) -> bool,
     ) -> Option<String> {
-        let (was, now) = (&*self.version.as_found(), &*now.as_found());
-        let is_nothing = |it: &Version| {
-            matches!(it, Version::Absent | Version::Made { bytes: 0, .. })
-                || it.stamp().is_some_and(|it| it.bytes == 0)
-        };
+        let (was, now) = (self.version.as_found(), now.as_found());
+        let is_nothing =
+            |it: &Version| *it == Version::Absent || it.stamp().is_some_and(|it| it.bytes == 0);
         match (was, now) {
             // Version 0.2.0 has stored empty ones.
             _ if Version::is_of_database_log(&self.path) && is_nothing(was) && is_nothing(now) => {
@@ -262,23 +244,6 @@ impl Use {
                     }),
                     _ => Some(format!("was {was}, and is now {now}")),
                 }
-            }
-            (Version::Made { .. }, Version::Made { .. }) => None,
-            (Version::Made { content: Some(old), .. }, Version::File { receipt: new, .. })
-                if old.stamp.bytes == new.stamp.bytes =>
-            {
-                match old.sum.zip(new.sum) {
-                    Some((old, new)) => (old != new).then_some("has other content than a task has left"),
-                    None => (!trust.dates && !old.stamp.is_like(new.stamp)).then_some(
-                        "has another date than a task has left, and is too large for a checksum (if it \
-                         is unchanged, give --trust-dates)",
-                    ),
-                }
-                .map(Into::into)
-            }
-            (Version::Made { bytes, content: None }, _) => {
-                let is_whole = now.stamp().is_some_and(|it| it.bytes >= *bytes);
-                (!is_whole).then(|| format!("was {was}, and is now {now}"))
             }
             _ => Some(format!("was {was}, and is now {now}")),
         }
@@ -377,13 +342,9 @@ impl Version {
         }
     }
 
-    /// What the process has found, whatever it has done before or since.
-    pub fn as_found(&self) -> Cow<'_, Self> {
-        match self {
-            Self::Former(version) => version.as_found(),
-            &Self::ReadBack(receipt) => Cow::Owned(Self::File { receipt, is_read: true }),
-            version => Cow::Borrowed(version),
-        }
+    /// What the process has found, whether or not that must still be there.
+    pub fn as_found(&self) -> &Self {
+        if let Self::Former(version) = self { version.as_found() } else { self }
     }
 
     /// The same as a [former](Self::Former) one.
@@ -408,7 +369,6 @@ impl Version {
             Self::Listing(_) => Aspect::Listing,
             Self::Link(_) | Self::NoLink => Aspect::Link,
             Self::Answer(question, _) => Aspect::Answer(question.clone()),
-            Self::Made { .. } => Aspect::Made,
             Self::Former(version) => version.aspect(),
             _ => Aspect::Target,
         }

@@ -12,8 +12,7 @@
 //!   other mounts (`second_look`).
 //! - The next launch holds them all against storage, and takes them over (`review`).
 //!
-//! All three go by one rule (`comparer`). It excuses what the job's own processes have done to a name or a
-//! size (`changes`), but never two contents that have been read.
+//! All three go by one rule (`comparer`). Tasks change nothing that is compared, so it excuses only what the user has.
 //!
 //! ```text
 //! used/launch-ID/head             what the launch has gone on from
@@ -22,20 +21,16 @@
 //! used/launch-ID/*.accepted       the edits that later launches have accepted
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
 //! used/work-ID/environment        the variables, until the output is in place
-//! used/work-ID/*.changes          each node's changes
 //! used/work-ID/*.dissent          what hosts have found whose attempts did not count
 //! used/work-ID/*.sum              the checksums of large files
 //! used/work-ID/*.met              one for each path of which attempts have met two versions
-//! used/begun/                     a sign for each file that may be half written
 //! ```
 //!
 //! The folder `work-ID` is named after the launch that began the saved work. No entry passes through the
 //! leader or the log, and no node reads another's unless it meets a second version.
 
 mod accepted;
-mod begun;
 mod census;
-mod changes;
 mod comparer;
 mod dissent;
 mod examiner;
@@ -44,12 +39,14 @@ mod guesses;
 mod journal;
 mod large_files;
 mod last_check;
+mod meetings;
 mod review;
 mod search_paths;
 pub mod second_look;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unfenced;
 mod variables;
 mod working_folder;
 
@@ -72,13 +69,14 @@ use logstep_store::{
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    begun::{LatestView, Signs},
     census::Census,
     last_check::check_agreement,
     review::{Review, changes_since_finished},
     table::Table,
 };
-use self::{comparer::Comparer, search_paths::SearchPaths, working_folder::Listed};
+use self::{
+    comparer::Comparer, search_paths::SearchPaths, unfenced::Unfenced, working_folder::Listed,
+};
 use crate::receipts::audit::hash_of;
 
 const FOLDER: &str = "used";
@@ -114,6 +112,9 @@ struct Head {
     /// The last launch that has saved the environment anew, since the job had moved.
     #[serde(default)]
     moved_by: Option<u64>,
+    /// Without this, the table is [of an earlier release](unfenced).
+    #[serde(default)]
+    is_fenced: bool,
 }
 
 impl Head {
@@ -140,7 +141,7 @@ fn disagreement(
     let key_of = |used: &Use| hash_of(&comparer.key_of(used));
     // Ten million entries would take gigabytes, so only those whose paths come twice are held.
     let (mut keys, mut listed) = (Vec::new(), Listed::default());
-    each_entry(folder, |entries| {
+    each_entry(folder, &comparer.unfenced, |entries| {
         for Entry { used, .. } in entries.iter().filter(|it| counts(it)) {
             listed.add(comparer, used);
             keys.push(key_of(used));
@@ -157,16 +158,16 @@ fn disagreement(
     let mut difference_of = |entry @ Entry { used, .. }: &Entry| {
         let key = key_of(used);
         let first = earlier.get(&key);
-        let difference = first.map(|it| comparer.difference(it, &used.version)).transpose()?;
+        let difference = first.and_then(|it| comparer.difference(it, &used.version));
         if repeated.contains(&key) && first.is_none_or(|first| is_closer_look(used, first)) {
             earlier.insert(key, used.clone());
         }
-        anyhow::Ok(difference.flatten().or(listed.difference(comparer, entry)?))
+        difference.or(listed.difference(comparer, entry))
     };
-    each_entry(folder, |entries| {
+    each_entry(folder, &comparer.unfenced, |entries| {
         for entry in entries.into_iter().filter(&counts) {
             if found.is_none() {
-                found = difference_of(&entry)?.map(|how| (entry.used, how));
+                found = difference_of(&entry).map(|how| (entry.used, how));
             }
         }
         Ok(())
@@ -196,25 +197,22 @@ pub fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launc
         if let Some(id) = id.filter(|&id| id != launch).filter(is_earlier) {
             files::delete_all(&Vec::from_iter((id != work).then(|| work_folder(state, id))));
             files::delete_all(&[folder]);
-        } else if folder.ends_with(begun::BEGUN) {
-            files::delete_all(&[folder]);
         }
     }
 }
 
 /// Whether a use binds later ones more than an `earlier` one does, which it does not contradict.
 fn is_closer_look(used: &Use, earlier: &Use) -> bool {
-    let closeness = |Use { version, .. }: &Use| {
-        (
-            version.is_read() || matches!(version, Version::Listing(_)),
-            !matches!(version, Version::ReadBack(_)),
-        )
-    };
-    closeness(used) > closeness(earlier)
+    let is_close = |it: &Use| it.version.is_read() || matches!(it.version, Version::Listing(_));
+    is_close(used) && !is_close(earlier)
 }
 
 /// Gives `take` all entries in a launch's folder, some at a time, and those that all nodes know first.
-fn each_entry(folder: &Path, take: impl FnMut(Vec<Entry>) -> Result<()>) -> Result<()> {
+fn each_entry(
+    folder: &Path,
+    unfenced: &Unfenced,
+    mut take: impl FnMut(Vec<Entry>) -> Result<()>,
+) -> Result<()> {
     refresh(folder);
     let unreadable = || format!("cannot read {}", folder.display());
     let is_head = |name: &str| name.trim_end_matches(spare::ENDING) == HEAD;
@@ -224,7 +222,13 @@ fn each_entry(folder: &Path, take: impl FnMut(Vec<Entry>) -> Result<()>) -> Resu
     let head = paths.extract_if(.., |path| !path.to_string_lossy().ends_with(USES)).last();
     head.ok_or(io::Error::from(io::ErrorKind::NotFound)).with_context(unreadable)?;
     paths.sort_by_key(|path| ![false, true].map(|it| first_path(folder, it)).contains(path));
-    journal::read_all(&paths, take)
+    let carry_over = |Entry { used, is_of_reducer }| {
+        let used = unfenced.carry_over(used).transpose()?;
+        Some(used.map(|used| Entry { used, is_of_reducer }))
+    };
+    journal::read_all(&paths, |entries| {
+        take(entries.into_iter().filter_map(carry_over).collect::<Result<_>>()?)
+    })
 }
 
 fn read_head(state: &Path, launch: u64) -> Result<Head> {

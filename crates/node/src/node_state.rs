@@ -34,7 +34,6 @@ pub struct NodeState {
     /// What it needs to know of earlier epochs if it leads.
     pub memory: Mutex<Memory>,
     pub items: Arc<ItemTable>,
-    pub view: logstep_inputs::used::LatestView,
 }
 
 impl NodeState {
@@ -69,7 +68,6 @@ impl NodeState {
             meter: Meter::default(),
             memory: Mutex::default(),
             items: Arc::new(ItemTable::new(listings(&files.anchor))),
-            view: <_>::default(),
             uplink,
             files,
             spec,
@@ -78,7 +76,6 @@ impl NodeState {
 
     pub fn enter(&self, view: &View) {
         let epoch = view.epoch;
-        *self.view.lock() = Some(view.clone());
         self.files.handle_epoch(epoch);
         self.mapper.handle_epoch();
         self.map_output.memory.handle_epoch(view.nodes().count());

@@ -200,11 +200,7 @@ impl JobRuntime {
         runtime.node_context.set_trust(node_state.spec.options.trust());
         runtime.node_context.set_places(runtime.plan.places.clone());
         if let Some(table) = &runtime.use_table {
-            let NodeState { spec, uplink, view, .. } = &**node_state;
-            let (anchor, launch) = (files.anchor.clone(), runtime.plan.launch);
-            let signs = used::Signs::new(spec, anchor, launch, uplink.id, view.clone());
             runtime.node_context.set_use_table(table.clone());
-            runtime.node_context.set_signs(Arc::new(signs));
         }
         let anchor = node_state.files.anchor.clone();
         let write = move |task, receipts| receipt_book::write_aside(task, receipts, &anchor);

@@ -1,6 +1,6 @@
 //! A node's part in the trial of its excluded host: real map tasks, whose pairs are dropped.
 //!
-//! They have succeeded elsewhere, so they may change no shared file. Where they would, the host is tried by real work.
+//! They have succeeded elsewhere, so they may change nothing under `--host-path`. Where they would, the host is tried by real work.
 
 use std::{ops::Range, time::Duration};
 

@@ -54,8 +54,6 @@ const TEMPORARY: &[&str] = &[
 /// Sorts paths by the innermost of some folders that holds them. A host path covers all of the user's below it.
 #[derive(Clone, Debug)]
 pub struct Folders {
-    /// By their real paths.
-    pub(crate) host_paths: Vec<PathBuf>,
     working: PathBuf,
     /// Of two with one path, the later counts.
     known: Vec<(PathBuf, Kind)>,
@@ -88,7 +86,6 @@ impl Folders {
     /// folder is shared even if it lies in one of those.
     pub fn new(host_paths: &[PathBuf]) -> io::Result<Self> {
         let mut folders = Self {
-            host_paths: host_paths.iter().flat_map(fs::canonicalize).collect(),
             working: env::current_dir()?,
             known: Vec::new(),
             skipped: None,
@@ -288,7 +285,7 @@ fn is_temporary(path: &Path, folder: &Path) -> bool {
 
 /// Whether a file is one that whoever comes first makes, that others make again with other bytes, and that holds
 /// nothing of an answer. The caches among them are checked against their sources, and the watcher sees that.
-pub(crate) fn is_housekeeping(path: &Path) -> bool {
+fn is_housekeeping(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let is_numbas = name.contains(".py3") && (name.ends_with(".nbi") || name.ends_with(".nbc"));
     let is_matplotlibs = name.starts_with("fontlist-v") && name.contains(".json");

@@ -2,9 +2,9 @@
 //!
 //! A [`Watcher`] traces one tree of processes with `ptrace`. A seccomp filter lets all system calls
 //! pass at full speed, but for the few that take a path, list a folder, send a signal or lay a pipe.
-//! So it sees into any program, in any language, and changes nothing in it.
+//! So it sees into any program, in any language, and changes nothing in that.
 //!
-//! It answers two questions about an attempt: which version of each shared path it has
+//! A *fence* keeps the processes of a task from changing anything but its own folders. It answers two questions about an attempt: which version of each shared path it has
 //! [used](Watcher::take_uses), and whether any of its processes has met a [`Fault`]. The engine holds
 //! all attempts to one version of each path. See `journal/watching-jobs.md` for the reasons.
 
@@ -15,7 +15,6 @@
 mod fault;
 mod fence;
 mod folders;
-mod halves;
 mod interim;
 mod mark;
 mod paths;
@@ -38,7 +37,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Change, Context, TaskId, Use};
+use logstep_api::{Change, Context, Use};
 
 pub use crate::{
     fault::Fault,
@@ -46,9 +45,9 @@ pub use crate::{
     folders::{Folders, is_database},
     interim::Interim,
     mark::{Fate, Mark, Marker, Role},
-    paths::observer::{Act, Brink, Observer, Touch, interrupt},
+    paths::observer::{Act, Observer, Touch, interrupt},
 };
-use crate::{fence::Fence, halves::Halves, paths::Paths, tree::Tree};
+use crate::{fence::Fence, paths::Paths, tree::Tree};
 
 /// A watched process that looks for this path is let go, so that another watcher can attach to it.
 /// Until one has, each call of the process that the filter stops fails with `ENOSYS`.
@@ -98,12 +97,8 @@ pub type Gate = Box<dyn FnMut(&Path, Change) -> io::Result<()> + Send>;
 pub struct Rules {
     /// Which paths it reports.
     pub folders: Folders,
-    /// Who is told of changes.
+    /// Who is told of changes, if there is no fence.
     pub gate: Option<Gate>,
-    /// The job that is told of other changes too, if the processes work for its calls.
-    pub job: Option<Context>,
-    /// That of the first such call, if it maps.
-    pub task: Option<TaskId>,
     /// Set if the processes may change nothing but their attempt's own folders.
     pub fence: Option<Wording>,
 }
@@ -120,22 +115,12 @@ pub struct Watcher {
 impl Rules {
     /// For processes that may change anything.
     pub fn new(folders: Folders) -> Self {
-        Self { folders, gate: None, job: None, task: None, fence: None }
+        Self { folders, gate: None, fence: None }
     }
 
     /// For processes that work for calls of a job. See [`Watcher::begin_attempt`].
     pub fn fenced(folders: Folders, wording: Wording) -> Self {
         Self { fence: Some(wording), ..Self::new(folders) }
-    }
-
-    /// For processes that work for calls of a job, whose changes the engine is told of.
-    pub fn for_calls(folders: Folders, cx: &Context) -> Self {
-        let (job, cx) = (Some(cx.clone()), cx.clone());
-        let gate = move |path: &Path, change: Change| {
-            let noted = if change.is_sure() { cx.note_change(path, change) } else { Ok(()) };
-            noted.map_err(|error| io::Error::other(format!("{error:#}")))
-        };
-        Self { gate: Some(Box::new(gate)), job, ..Self::new(folders) }
     }
 }
 
@@ -145,10 +130,8 @@ impl Watcher {
     /// It must descend from this process, or have named it with `PR_SET_PTRACER`. If it is a child, the
     /// watcher reaps it.
     pub fn attach(pid: u32, rules: Rules) -> Result<Self> {
-        let halves = rules.job.as_ref().and_then(|cx| Halves::new(cx, rules.task));
         let fence = rules.fence.map(|wording| Fence::new(rules.folders.clone(), wording));
         let tree = Arc::new(Tree::new(Paths::new(rules), fence));
-        tree.set_halves(halves);
         let (theirs, (report, outcome)) = (Arc::clone(&tree), mpsc::channel());
         thread::Builder::new()
             .name("watcher".into())
@@ -215,8 +198,7 @@ impl Watcher {
     }
 
     /// Says that the processes are a job's script, which runs again in each launch and has no table in
-    /// the engine. Its uses then include what it has read of a file before it changed that, and its
-    /// listings of folders that it has made. They leave out the logs that it has open.
+    /// the engine. Its uses then leave out all that is the host's own.
     pub fn take_for_script(&self) {
         self.tree.paths().is_script = true;
     }
@@ -231,9 +213,10 @@ impl Watcher {
         _ = self.tree.observer.set(observer);
     }
 
-    /// From now on, each [`Brink`] waits for a function.
-    pub fn at_brink(&self, call: impl Fn(Brink) + Send + Sync + 'static) {
-        _ = self.tree.at_brink.set(Box::new(call));
+    /// From now on, a function is given the status of the first process before its parent is, which may then kill all
+    /// that it has left.
+    pub fn at_exit(&self, call: impl Fn(i32) + Send + Sync + 'static) {
+        _ = self.tree.at_exit.set(Box::new(call));
     }
 
     /// What the processes have open, without links.
@@ -259,13 +242,9 @@ impl Watcher {
         self.tree.paths().share(folder);
     }
 
-    /// Says that the processes now work for another call, of a map `task` or of a reducer.
-    pub fn begin_attempt(&self, cx: &Context, task: Option<TaskId>) -> Result<()> {
-        let Some(mut fence) = self.tree.fence() else {
-            self.tree.set_halves(Halves::new(cx, task));
-            return Ok(());
-        };
-        fence.begin_attempt(cx)
+    /// Says that fenced processes now work for an attempt of this call, and may write in its folders.
+    pub fn begin_attempt(&self, cx: &Context) -> Result<()> {
+        self.tree.fence().map_or(Ok(()), |mut fence| fence.begin_attempt(cx))
     }
 
     /// What may explain why an attempt has failed by itself, in a sentence or two.
@@ -284,11 +263,6 @@ impl Watcher {
         self.tree.state().threads.is_empty()
     }
 
-    /// To be called several times a second during an attempt. It may wait for storage.
-    pub fn note_closed_files(&self) {
-        self.tree.settle(None);
-    }
-
     /// Says that an attempt has ended, and does not count unless it has been [taken](Self::take).
     pub fn end_attempt(&self) {
         self.tree.end_attempt();
@@ -297,8 +271,6 @@ impl Watcher {
     /// What an attempt has used, unless it does not count. It may wait for storage.
     pub fn take(&self) -> Result<Vec<Use>> {
         self.fault().map_or(Ok(()), Err)?;
-        self.tree.halves().as_mut().map_or(Ok(()), Halves::finish)?;
-        self.tree.set_halves(None);
         let uses = self.take_uses()?;
         self.tree.handle_success().map(|()| uses)
     }
@@ -330,15 +302,14 @@ impl Watcher {
         self.tree.state().has_met_tracer
     }
 
-    /// How the first process has ended, once it has, and all stages of its pipelines have too. A stage
-    /// in the background is sure to be known only once the shell's output has ended.
+    /// How the first process has ended, once it has.
     pub fn status(&self) -> Option<ExitStatus> {
         self.wait(Duration::ZERO)
     }
 
     /// Waits for the [status](Self::status), up to a limit.
     pub fn wait(&self, limit: Duration) -> Option<ExitStatus> {
-        self.tree.wait_until(limit, |state| state.outcome().is_some()).outcome()
+        self.tree.wait_until(limit, |state| state.status.is_some()).status
     }
 
     /// Kills all the processes. They need no more time than the system call that each is in.

@@ -2,7 +2,6 @@
 
 mod calls;
 mod fencing;
-mod following;
 mod habits;
 mod interpreters;
 mod last_status;
@@ -29,7 +28,6 @@ use logstep_io::process::Exit;
 
 use self::{
     calls::{Call, Target},
-    following::Following,
     habits::Habits,
     mounts::Container,
     pipelines::Pipelines,
@@ -37,7 +35,7 @@ use self::{
     tracee::{Pending, Stop, Tracee},
 };
 use crate::{
-    Brink, EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
+    EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
     mark::{Border, Nesting},
     paths::{Access, Heed, Named, Trouble},
     tree::Tree,
@@ -106,7 +104,6 @@ struct Thread {
     /// Whether its last calls are those with which an import comes to list the working folder.
     is_importing: bool,
     nesting: Nesting,
-    following: Vec<Following>,
     /// The marked text of the file that it has sourced last.
     _sourced: Option<Rc<fs::File>>,
     /// Set if it sees other mounts than the watcher.
@@ -118,7 +115,7 @@ impl Tracer<'_> {
     fn next(&mut self) -> Option<(Tracee, Stop)> {
         loop {
             let (next, pending) = Tracee::peek();
-            match (pending, self.tree.at_brink.get()) {
+            match (pending, self.tree.at_exit.get()) {
                 (Pending::Stop, _) => match next.take_stop() {
                     Some(stop) => return Some((next, stop)),
                     None => continue,
@@ -126,8 +123,8 @@ impl Tracer<'_> {
                 (Pending::End(Exit::KILLED), _) => {
                     self.kernels_reason = limits::kernels_reason(next, self.oom_kills)
                 }
-                (Pending::End(Exit::Status(status)), Some(at_brink)) if next.0 == self.first => {
-                    at_brink(Brink::Exit(status))
+                (Pending::End(Exit::Status(status)), Some(at_exit)) if next.0 == self.first => {
+                    at_exit(status)
                 }
                 _ => {}
             }
@@ -143,21 +140,13 @@ impl Tracer<'_> {
                 if process == tracee.0 { self.starter_of(tracee, parent) } else { process };
             self.add_child(tracee.0, parent, process);
         }
-        // A death may have cut a file short, so it is judged first.
-        if !matches!(stop, Stop::Ended(_)) {
-            self.tree.settle(Some(tracee.0));
-        }
         match stop {
-            Stop::Ended(status) => {
-                self.handle_end(tracee, status);
-                return status.code().iter().for_each(|_| self.tree.settle(Some(tracee.0)));
-            }
+            Stop::Ended(status) => return self.handle_end(tracee, status),
             Stop::JobControl => return tracee.stay_stopped(),
             Stop::Signal(signal) => {
                 self.handle_signal(tracee, signal);
-                return self.resume(tracee, signal);
+                return tracee.resume(signal);
             }
-            Stop::Edge => self.handle_edge(tracee),
             Stop::Call => self.handle_call(tracee),
             Stop::Started { child, may_be_thread } if !self.early.remove(&child) => {
                 let process =
@@ -165,27 +154,9 @@ impl Tracer<'_> {
                 self.add_child(child, tracee.0, process);
             }
             Stop::Executed { by } => self.handle_exec(tracee, by),
-            Stop::Started { .. } | Stop::Other => {}
+            Stop::Started { .. } | Stop::Edge | Stop::Other => {}
         }
-        self.resume(tracee, 0);
-    }
-
-    fn resume(&self, tracee: Tracee, signal: i32) {
-        match self.threads.get(&tracee.0).is_some_and(|it| !it.following.is_empty()) {
-            true => tracee.resume_to_edge(signal),
-            false => tracee.resume(signal),
-        }
-    }
-
-    fn handle_edge(&mut self, tracee: Tracee) {
-        let Some(thread) = self.threads.get_mut(&tracee.0) else { return };
-        thread.following.retain_mut(|following| {
-            let is_read = following.is_read(tracee);
-            if is_read == Some(false) {
-                self.tree.paths().note_unread(&following.file);
-            }
-            is_read.is_none()
-        });
+        tracee.resume(0);
     }
 
     /// The thread of a `parent` process that has started a `child`, where a pause makes that matter.
@@ -237,10 +208,6 @@ impl Tracer<'_> {
                 let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
                 file.map_or(Ok(()), |file| self.tree.paths().note_write(file))
             }
-            Call::Rewind { descriptor } => {
-                let file = tracee.file(descriptor).and_then(|it| self.host_path(tracee, it));
-                file.map_or(Ok(()), |file| Ok(self.tree.paths().note_rewind(&file)?))
-            }
             Call::Write { .. } | Call::Fenced(_) | Call::Harmless => Ok(()),
             Call::CloseInput => return self.handle_new_input(tracee, None),
             Call::Duplicate { from, to } => {
@@ -254,13 +221,12 @@ impl Tracer<'_> {
                         to,
                         self.threads[&tracee.0].nesting.fate_of_unmarked(),
                     );
-                    self.publish_stages();
+                    self.report_failed_stage();
                 }
                 Ok(())
             }
             Call::Mark { descriptor } => return self.handle_mark(tracee, descriptor),
             Call::Kill { whom, signal } => {
-                self.tree.at_brink.get().inspect(|it| it(Brink::Signal));
                 let processes = self.threads.iter().map(|(&id, thread)| (id, thread.process));
                 return self.signals.handle_kill(tracee, process, whom, signal, processes);
             }
@@ -286,7 +252,7 @@ impl Tracer<'_> {
 
     fn handle_new_input(&mut self, tracee: Tracee, from: Option<i32>) {
         self.pipelines.handle_new_input(tracee, from);
-        self.publish_stages();
+        self.report_failed_stage();
     }
 
     fn handle_mark(&mut self, tracee: Tracee, descriptor: i32) {
@@ -300,7 +266,7 @@ impl Tracer<'_> {
             Some(Border::End(Role::LastStage)) => self.pipelines.handle_end_of_own_stage(tracee),
             _ => return,
         }
-        self.publish_stages();
+        self.report_failed_stage();
     }
 
     fn handle_path(&mut self, tracee: Tracee, target: Target) -> Result<(), Trouble> {
@@ -339,7 +305,7 @@ impl Tracer<'_> {
         if let Some(statuses) = name.strip_prefix(STATUSES.as_bytes()) {
             let statuses = String::from_utf8_lossy(statuses);
             self.pipelines.judge_last_stage(tracee, &statuses);
-            self.publish_stages();
+            self.report_failed_stage();
             return Ok(());
         }
         if name == EVALUATED.as_bytes()
@@ -368,27 +334,7 @@ impl Tracer<'_> {
             self.tree.note_fault(Fault::Unwatchable(why));
         }
         let mut paths = self.tree.paths();
-        let access = match access {
-            // Tasks lock the very log that they add to.
-            Access::Open { present, absent, .. }
-                if &*self.threads[&tracee.0].program == "flock" =>
-            {
-                Access::Open { present, absent, may_read: false }
-            }
-            access => access,
-        };
-        if paths.is_idle_write_of_a_trial(&named, access) && tracee.open_scratch_instead().is_ok() {
-            return Ok(());
-        }
-        if let Some(call) = paths.describe(&named, access, target.is_private, tracee.0)
-            && let Some(halves) = &mut *self.tree.halves()
-        {
-            halves.note(call);
-        }
         paths.note(&named, access)?;
-        if paths.may_undo_others_writes(&named, access) {
-            tracee.open_with(libc::O_DSYNC);
-        }
         paths.note_code(&named.absolute, target.is_run);
         let Some(thread) = self.threads.get_mut(&tracee.0) else { return Ok(()) };
         for question in target.questions {
@@ -409,8 +355,6 @@ impl Tracer<'_> {
         } else if !thread.is_importing && paths.is_working_folder(&named) {
             paths.note_full_listing(thread.is_shell);
         }
-        let followed = paths.presumed_read(&named, access).map(Following::new);
-        thread.following.extend(followed.filter(|_| thread.container.is_none()));
         let Some((mark, start_up)) = self.tree.mark_sourced.get() else { return Ok(()) };
         let is_starting =
             !self.has_begun && start_up.as_ref().is_some_and(|it| it.as_bytes() == name);
@@ -489,8 +433,6 @@ impl Tracer<'_> {
             Thread { process: tracee.0, program, container, is_of_a_pause, ..Thread::default() },
         );
         self.note_program(tracee);
-        self.pipelines.handle_exec(tracee);
-        self.publish_stages();
     }
 
     /// The kernel opens the interpreter of a script by itself.
@@ -595,7 +537,7 @@ impl Tracer<'_> {
                 Some(_) => self.tree.note_fault(Fault::Crashed { program, status }),
                 None => {}
             }
-            self.publish_stages();
+            self.report_failed_stage();
         }
         if tracee.0 == self.first {
             self.tree.state().status.get_or_insert(status);
@@ -603,9 +545,8 @@ impl Tracer<'_> {
         self.forget(tracee.0);
     }
 
-    fn publish_stages(&mut self) {
+    fn report_failed_stage(&mut self) {
         self.pipelines.take_failure().into_iter().for_each(|fault| self.tree.note_fault(fault));
-        self.tree.state().running_stages = self.pipelines.running_stages();
     }
 
     fn give_up_on(&self, tracee: Tracee, how: &str) {

@@ -14,15 +14,13 @@ use anyhow::{Result, bail};
 use logstep_api::Use;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::{Brink, Fault, Marker, Observer, fence::Fence, halves::Halves, paths::Paths};
+use crate::{Fault, Marker, Observer, fence::Fence, paths::Paths};
 
 pub struct Tree {
     state: Mutex<State>,
     changed: Condvar,
     /// Its holder may be waiting for storage, so nothing that kills or judges needs it.
     paths: Mutex<Paths>,
-    /// So may this one's. It is there during an attempt.
-    halves: Mutex<Option<Halves>>,
     /// So may this one's.
     pub fence: Option<Mutex<Fence>>,
     /// With the name of the file that the first shell reads as it starts.
@@ -30,7 +28,7 @@ pub struct Tree {
     /// See [`Watcher::pause`](crate::Watcher::pause).
     paused: Mutex<Vec<u32>>,
     pub observer: OnceLock<Observer>,
-    pub at_brink: OnceLock<Box<dyn Fn(Brink) + Send + Sync>>,
+    pub at_exit: OnceLock<Box<dyn Fn(i32) + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -39,7 +37,6 @@ pub struct State {
     pub threads: HashSet<i32>,
     /// That of the first process.
     pub status: Option<ExitStatus>,
-    pub running_stages: Vec<RunningStage>,
     pub fault: Option<Fault>,
     pub may_miss_signals: bool,
     pub has_met_tracer: bool,
@@ -48,25 +45,17 @@ pub struct State {
     is_killed: bool,
 }
 
-/// A stage of a pipeline that is yet to be judged.
-pub struct RunningStage {
-    pub process: i32,
-    /// The process at the other end of its pipe, unless it may well outlive that.
-    pub partner: Option<i32>,
-}
-
 impl Tree {
     pub fn new(paths: Paths, fence: Option<Fence>) -> Self {
         Self {
             state: Mutex::default(),
             changed: Condvar::new(),
             paths: Mutex::new(paths),
-            halves: Mutex::default(),
             fence: fence.map(Mutex::new),
             mark_sourced: OnceLock::new(),
             paused: Mutex::default(),
             observer: OnceLock::new(),
-            at_brink: OnceLock::new(),
+            at_exit: OnceLock::new(),
         }
     }
 
@@ -90,7 +79,7 @@ impl Tree {
 
     /// It does not wait long for a tracer that storage holds up.
     pub fn end_attempt(&self) {
-        let Some(fence) = &self.fence else { return self.abandon() };
+        let Some(fence) = &self.fence else { return };
         for _ in 0..1000 {
             if let Ok(mut fence) = fence.try_lock() {
                 return fence.end_attempt();
@@ -122,38 +111,6 @@ impl Tree {
                 .then_some((thread.cast_unsigned(), field("Name:")?.to_owned()))
         };
         threads.into_iter().filter_map(describe).collect()
-    }
-
-    pub fn halves(&self) -> MutexGuard<'_, Option<Halves>> {
-        self.halves.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
-    pub fn set_halves(&self, halves: Option<Halves>) {
-        *self.halves() = halves;
-    }
-
-    /// See [`Halves::settle`]. Only the tracer waits for its turn.
-    pub fn settle(&self, stopped: Option<i32>) {
-        let threads = || {
-            let state = self.state();
-            (state.fault.is_none() && !state.is_killed)
-                .then(|| state.threads.iter().copied().collect())
-        };
-        let mut halves =
-            if stopped.is_some() { Some(self.halves()) } else { self.halves.try_lock().ok() };
-        if let Some(halves) = halves.as_deref_mut().and_then(Option::as_mut) {
-            halves.settle(stopped, threads);
-        }
-    }
-
-    /// It does not wait long for a tracer that storage holds up.
-    fn abandon(&self) {
-        for _ in 0..1000 {
-            if let Ok(mut halves) = self.halves.try_lock() {
-                return halves.take().iter_mut().for_each(Halves::abandon);
-            }
-            std::thread::sleep(Duration::from_millis(1));
-        }
     }
 
     pub fn update(&self, change: impl FnOnce(&mut State)) {
@@ -227,22 +184,6 @@ impl State {
     pub fn kill(&mut self) {
         self.is_killed = true;
         self.threads.iter().copied().for_each(kill);
-    }
-
-    pub fn outcome(&self) -> Option<ExitStatus> {
-        self.status.filter(|status| {
-            !status.success() || !self.running_stages.iter().any(RunningStage::is_awaited)
-        })
-    }
-}
-
-impl RunningStage {
-    /// One may close its output before it fails, and its shell need not wait for it. But one that keeps its
-    /// output, and its partner, has been left in the background on purpose.
-    fn is_awaited(&self) -> bool {
-        let lacks =
-            |process, entry| std::fs::read_link(format!("/proc/{process}/{entry}")).is_err();
-        lacks(self.process, "fd/1") || self.partner.is_some_and(|it| lacks(it, "exe"))
     }
 }
 

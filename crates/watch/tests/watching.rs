@@ -70,7 +70,8 @@ impl Shell {
 
     fn counts(&self) -> bool {
         io::copy(&mut self.output.get_ref(), &mut io::sink()).unwrap();
-        self.watcher.wait(PATIENCE).unwrap().success() && self.watcher.fault().is_none()
+        self.watcher.await_end(PATIENCE);
+        self.watcher.status().unwrap().success() && self.watcher.fault().is_none()
     }
 
     /// Each use within its folder, in words.
@@ -78,7 +79,7 @@ impl Shell {
         let describe = |Use { path, version }: Use| {
             let name = path.strip_prefix(&self.folder).ok()?.display();
             Some(match version {
-                Version::File { receipt, is_read: true } | Version::ReadBack(receipt) => {
+                Version::File { receipt, is_read: true } => {
                     format!("read {name} {}", receipt.sum?.bytes)
                 }
                 Version::File { .. } => format!("saw {name}"),
@@ -140,16 +141,6 @@ fn a_file_that_stays_open_is_in_the_next_record_too() {
 }
 
 #[test]
-fn a_changed_file_is_a_use_too_if_it_is_read() {
-    let both = ["read t 2", "t: written by a task, with 2 bytes"];
-    assert_eq!(uses_of("", "echo 1 >draft; cat draft; mv draft t"), both);
-    let mut shell =
-        Shell::start("echo 1 >t", r#"perl -e '$| = 1; open F, "+>>t"; print "\n"; <>'"#);
-    shell.line();
-    assert_eq!(shell.uses(), both, "it is still open");
-}
-
-#[test]
 fn changes_pass_the_gate_first_and_are_no_uses() {
     let asked = Arc::new(Mutex::new(Vec::new()));
     let theirs = Arc::clone(&asked);
@@ -169,15 +160,7 @@ fn changes_pass_the_gate_first_and_are_no_uses() {
     assert!(shell.line().ends_with("kept: Read-only file system"));
     assert_eq!(shell.line(), "1");
     assert!(shell.counts());
-    let uses = [
-        "log: written by a task, with 2 bytes",
-        "moved/f: written by a task, with 2 bytes",
-        "none: absent",
-        "read db 2",
-        "read kept 2",
-        "saw idle",
-    ];
-    assert_eq!(shell.uses(), uses);
+    assert_eq!(shell.uses(), ["none: absent", "read db 2", "read idle 2", "read kept 2"]);
     use Change::*;
     let expected = [
         ("new", Append),

@@ -38,7 +38,9 @@ pub fn name_of_folder(path: &Path) -> Option<PathBuf> {
     let within = |(name, place): &(&str, PathBuf)| {
         Some(Path::new("/").join(blank(name)).join(path.strip_prefix(place).ok()?))
     };
-    let mut portable = PLACES.iter().find_map(within).unwrap_or_else(|| path.to_owned());
+    // One of the folders may lie in the other.
+    let innermost = PLACES.iter().filter_map(within).min_by_key(|it| it.iter().count());
+    let mut portable = innermost.unwrap_or_else(|| path.to_owned());
     for (name, number) in NUMBERS.into_iter().filter_map(|it| Some((it, value(it)?))) {
         portable = replace_word(&portable.to_string_lossy(), &number, &blank(name)).into();
     }

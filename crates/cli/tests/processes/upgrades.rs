@@ -3,6 +3,7 @@
 mod from_0_2_0;
 mod from_d638dbd3;
 mod steps;
+mod unfenced;
 
 use std::{env, fs};
 

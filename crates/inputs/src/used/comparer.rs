@@ -1,6 +1,4 @@
 //! The one rule for whether two versions of a path can go into one output.
-//!
-//! Two contents that have been read never can, whoever has made them. Only the user's options excuse that.
 
 use std::{
     collections::HashSet,
@@ -9,12 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Job, Place, Question, Trust, Use, Version, portable};
+use logstep_api::{Aspect, Job, Place, Trust, Use, Version, portable};
 use logstep_io::fs;
 use logstep_state::JobSpec;
 use logstep_store::{anchor::Anchor, storage::patiently};
 
-use super::{Head, changes::Changes, working_folder};
+use super::{Head, Unfenced, meetings::Meetings, working_folder};
 
 /// Tells the versions of a path apart, as far as the job's answer can depend on them.
 pub struct Comparer {
@@ -26,7 +24,8 @@ pub struct Comparer {
     pub working: PathBuf,
     /// The real path of the output.
     pub output: PathBuf,
-    pub changes: Changes,
+    pub meetings: Meetings,
+    pub unfenced: Unfenced,
 }
 
 impl Comparer {
@@ -37,7 +36,8 @@ impl Comparer {
         Ok(Self {
             job: Some(spec.job.clone()),
             words: spec.job.watching().into_iter().flat_map(|it| it.variables.words).collect(),
-            changes: Changes::new(&spec.state, head, &working),
+            meetings: Meetings::new(&spec.state, head, &working),
+            unfenced: Unfenced::default(),
             trust,
             working,
             output,
@@ -50,70 +50,31 @@ impl Comparer {
     }
 
     /// How another use's version contradicts one that was `used`, in a clause, if it does.
-    pub fn difference(&self, used: &Use, other: &Version) -> Result<Option<String>> {
-        if self.is_listing_of_working_folder(used) {
-            return Ok(None);
-        }
-        let find = || self.difference_but(used, other, &|_| false);
-        // Another node may have changed it since this one last looked.
-        match find()? {
-            Some(_) => self.changes.refresh().and_then(|()| find()),
-            None => Ok(None),
-        }
+    pub fn difference(&self, used: &Use, other: &Version) -> Option<String> {
+        let is_compared = !self.is_listing_of_working_folder(used);
+        is_compared.then(|| self.difference_but(used, other, &|_| false))?
     }
 
-    /// The same by the changes that are known, and but for each path that `is_excused`.
+    /// The same but for each path that `is_excused`.
     pub fn difference_but(
         &self,
         used: &Use,
         other: &Version,
         is_excused: &dyn Fn(&Path) -> bool,
-    ) -> Result<Option<String>> {
+    ) -> Option<String> {
         let counts = |path: &Path| !self.may_differ(path) && !is_excused(path);
         let is_log = |name: &Path| used.is_full_listing() && working_folder::may_be_log(name);
-        let mut of_note = |name: &Path| !is_log(name) && !self.changes.hold(name) && counts(name);
-        let Some(how) = used.difference(other, &self.trust, &mut of_note) else { return Ok(None) };
-        let differs = !self.is_harmless_change(used, other)? && counts(&used.path);
-        Ok(differs.then(|| format!("{} {how}", used.name())))
+        let how = used.difference(other, &self.trust, &mut |name| !is_log(name) && counts(name))?;
+        counts(&used.path).then(|| format!("{} {how}", used.name()))
     }
 
-    /// Whether the job's own changes account for two versions, of which at most one is another's content.
-    fn is_harmless_change(&self, Use { path, version }: &Use, other: &Version) -> Result<bool> {
-        let both = [version, other];
-        let reads = both.iter().filter(|it| it.is_read()).count();
-        let is_missed = both.iter().any(|it| !it.is_read() && it.as_found().stamp().is_none());
-        Ok(match both {
-            _ if both.iter().all(|it| matches!(*it.as_found(), Version::Listing(_))) => false,
-            _ if version.aspect() == Aspect::Answer(Question::Presence) => self.changes.hold(path),
-            [&Version::Made { bytes, .. }, _] => {
-                let is_no_shorter = other.stamp().is_some_and(|it| it.bytes >= bytes);
-                self.changes.may_have_undone(path)
-                    || is_no_shorter && self.changes.may_have_continued(path)
-            }
-            [Version::Answer(Question::Date, _), _] => self.changes.hold(path),
-            [Version::Answer(..), Version::Answer(..)] => self.changes.have_set_attributes(path),
-            // An attempt that reads its own writing depends on no other's.
-            [Version::ReadBack(_), _] | [_, Version::ReadBack(_)]
-                if self.changes.may_have_undone(path) =>
-            {
-                true
-            }
-            _ if reads == 2 || !self.changes.hold(path) => false,
-            // A task may make a file where none was, but not take one away from the others.
-            _ if reads == 1 && is_missed => {
-                Version::of(&self.working.join(portable::path_of(path)))?.stamp().is_some()
-            }
-            _ => true,
-        })
-    }
-
-    /// See [`Changes::note_met`]. A listing of the working folder knows a path by its first name.
+    /// See [`Meetings::note`]. A listing of the working folder knows a path by its first name.
     pub fn note_met(&self, anchor: &Anchor, Use { path, version }: &Use) -> Result<()> {
         let first_name = working_folder::name_in_folder(self, path).map(Path::new);
         [&**path]
             .into_iter()
             .chain(first_name)
-            .try_for_each(|it| self.changes.note_met(anchor, it, version))
+            .try_for_each(|it| self.meetings.note(anchor, it, version))
     }
 
     /// Whether the user's options say so, or it is the job's own output.

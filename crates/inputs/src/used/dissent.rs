@@ -79,7 +79,7 @@ pub fn note(
 /// Whether a host has `found` something where the `jobs` version has nothing.
 pub fn is_more(found: &Version, jobs: &Version) -> bool {
     let is_nothing = |it: &Version| matches!(it, Version::Absent | Version::Forbidden);
-    match (&*jobs.as_found(), &*found.as_found()) {
+    match (jobs.as_found(), found.as_found()) {
         (Version::Listing(jobs), Version::Listing(own)) => {
             own.keys().any(|it| !jobs.contains_key(it))
         }

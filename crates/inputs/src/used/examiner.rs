@@ -74,10 +74,10 @@ impl<'a> Examiner<'a> {
     }
 
     fn examine_in_place(&self, used: Use) -> Result<Finding> {
-        let (comparer @ Comparer { changes, trust, .. }, path) = (self.comparer, &used.path);
+        let (comparer @ Comparer { meetings, trust, .. }, path) = (self.comparer, &used.path);
         let stands_as = |version| Ok(Finding::Stands(vec![Use { path: path.clone(), version }]));
         let is_former = matches!(used.version, Version::Former(_) | Version::Updated);
-        let was_met = |found: &Version| changes.was_met(path, found);
+        let was_met = |found: &Version| meetings.include(path, found);
         // This spares a look at storage.
         if is_former && !was_met(&Version::Absent)? && !was_met(&Version::Folder)? {
             return stands_as(used.version.clone());
@@ -87,26 +87,18 @@ impl<'a> Examiner<'a> {
             return stands_as(used.version.clone());
         }
         if used.difference(&now, trust, &mut |_| true).is_none() {
-            return stands_as(match (&used.version, now) {
-                (Version::Made { .. }, _) => used.version.clone(),
-                (Version::ReadBack(_), Version::File { receipt, .. }) => Version::ReadBack(receipt),
-                (_, now) => now,
-            });
+            return stands_as(now);
         }
         if let (Version::Listing(old), Version::Listing(new)) = (&used.version, &now)
             && comparer.is_listing_of_working_folder(&used)
         {
             return self.examine_working_folder(&used, old, new);
         }
-        let is_made = used.version.aspect() == Aspect::Made;
         if used.version.is_read() && self.is_past_use(&used, &now) && !was_met(&now)? {
             return stands_as(used.version.clone().into_former());
         }
-        match comparer.difference_but(&used, &now, self.is_excused)? {
+        match comparer.difference_but(&used, &now, self.is_excused) {
             Some(how) => Ok(Finding::Differs(how)),
-            None if is_made || matches!(used.version, Version::ReadBack(_)) => {
-                Ok(Finding::Stands(Vec::new()))
-            }
             None => stands_as(now),
         }
     }
@@ -117,7 +109,6 @@ impl<'a> Examiner<'a> {
             && now == used.version
             && portable::path_of(&used.path) == used.path
             && !self.comparer.trust.dates
-            && !self.comparer.changes.hold(&used.path)
             && self.reread_bytes.fetch_add(sum.bytes.max(LEAST_BYTES_A_FILE), Relaxed)
                 < REREAD_BYTES
         {
@@ -126,16 +117,12 @@ impl<'a> Examiner<'a> {
         Ok(now)
     }
 
-    /// Tasks use files up, and each host's own folders are emptied between launches.
-    fn is_past_use(&self, Use { path, version }: &Use, now: &Version) -> bool {
-        let Comparer { changes, trust, .. } = self.comparer;
-        let is_local =
-            || self.comparer.place_of(path) == Place::Local && !path.starts_with(self.old_working);
-        let is_explained = match now {
-            Version::Absent => changes.have_removed(path) || is_local(),
-            _ => changes.have_rewritten(&portable::path_of(path)),
-        };
-        is_explained && !matches!(version, Version::ReadBack(_)) && !trust.assumes(path)
+    /// Each host's own folders are emptied between launches.
+    fn is_past_use(&self, Use { path, .. }: &Use, now: &Version) -> bool {
+        *now == Version::Absent
+            && self.comparer.place_of(path) == Place::Local
+            && !path.starts_with(self.old_working)
+            && !self.comparer.trust.assumes(path)
     }
 
     /// A name that has come or gone counts only if a command's pattern fits it, or a task has used it.
@@ -152,14 +139,14 @@ impl<'a> Examiner<'a> {
             if self.patterns.iter().any(|it| it.matches_path_with(path, as_in_bash))
                 || self.comparer.trust.assumes(path)
                 || !old.contains_key(name)
-                    && self.comparer.changes.was_met(path, &Version::Folder)?
+                    && self.comparer.meetings.include(path, &Version::Folder)?
             {
                 of_note.remove(name);
                 of_note.extend(new.get(name).map(|&kind| (name.clone(), kind)));
             }
         }
         let version = Version::Listing(of_note);
-        Ok(match self.comparer.difference_but(used, &version, self.is_excused)? {
+        Ok(match self.comparer.difference_but(used, &version, self.is_excused) {
             Some(how) => Finding::Differs(how),
             None => Finding::Stands(vec![Use { path: used.path.clone(), version }]),
         })

@@ -5,7 +5,6 @@
 
 use std::{
     io::{self, ErrorKind},
-    mem,
     path::{Path, PathBuf},
 };
 
@@ -34,50 +33,21 @@ pub struct Journal {
     extension: &'static str,
     /// The one that is being appended to, with its size.
     current: Option<(PathBuf, u64)>,
-    unsynced: Vec<PathBuf>,
     has_unsynced_name: bool,
 }
 
 impl Journal {
     pub fn new(anchor: Anchor, folder: PathBuf, extension: &'static str) -> Self {
-        Self {
-            anchor,
-            folder,
-            extension,
-            current: None,
-            unsynced: Vec::new(),
-            has_unsynced_name: false,
-        }
+        Self { anchor, folder, extension, current: None, has_unsynced_name: false }
     }
 
-    /// Other hosts can read it on return, since the file is closed. It is durable if it `syncs`, and so
-    /// is all before it.
-    pub fn append(&mut self, values: &[impl Serialize], syncs: bool) -> Result<()> {
-        if !values.is_empty() {
-            let frame = frame(values)?;
-            self.write(&frame, syncs).map_err(failed("write in", &self.folder))?;
-        }
-        if syncs {
-            self.sync().map_err(failed("write in", &self.folder))?;
-        }
-        Ok(())
-    }
-
-    pub fn has_unsynced(&self) -> bool {
-        !self.unsynced.is_empty()
-    }
-
-    /// Gives another journal the task of syncing what has been written, so that this one can go on.
-    pub fn take_unsynced(&mut self) -> Self {
-        Self {
-            unsynced: mem::take(&mut self.unsynced),
-            has_unsynced_name: mem::take(&mut self.has_unsynced_name),
-            ..Self::new(self.anchor.clone(), self.folder.clone(), self.extension)
-        }
+    /// It is durable on return, and other hosts can read it, since the file is closed.
+    pub fn append(&mut self, values: &[impl Serialize]) -> Result<()> {
+        Ok(self.write(&frame(values)?).map_err(failed("write in", &self.folder))?)
     }
 
     /// After a failure nothing is known of the file's end, so the next write starts another.
-    fn write(&mut self, frame: &[u8], syncs: bool) -> io::Result<()> {
+    fn write(&mut self, frame: &[u8]) -> io::Result<()> {
         let (file, path, bytes) = match self.current.take().filter(|it| it.1 < FILE_BYTES) {
             Some((path, bytes)) => (File::options().write(true).open(&path)?, path, bytes),
             None => {
@@ -89,19 +59,8 @@ impl Journal {
         };
         spare::write_at(&self.anchor, &path, frame, bytes)?;
         file.write_all_at(frame, bytes)?;
-        self.unsynced.retain(|it| *it != path);
-        match syncs {
-            true => file.sync_all()?,
-            false => self.unsynced.push(path.clone()),
-        }
+        file.sync_all()?;
         self.current = Some((path, bytes + frame.len() as u64));
-        Ok(())
-    }
-
-    fn sync(&mut self) -> io::Result<()> {
-        while let Some(path) = self.unsynced.pop() {
-            File::options().write(true).open(path)?.sync_all()?;
-        }
         if self.has_unsynced_name {
             self.anchor.sync_dir(&self.folder)?;
             self.has_unsynced_name = false;

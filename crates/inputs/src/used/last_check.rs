@@ -86,10 +86,7 @@ fn disagreement_with_storage(
     patterns: &[String],
     tick: &(dyn Fn() + Sync),
 ) -> Result<Option<(Use, String)>> {
-    comparer.changes.refresh()?;
-    // What tasks have made may lie on their own hosts.
-    let is_the_jobs = |path: &Path| comparer.changes.hold(path);
-    let examiner = Examiner::new(comparer, head, patterns, &is_the_jobs);
+    let examiner = Examiner::new(comparer, head, patterns, &|_| false);
     let examine = |batch: &[Use]| {
         let sign = folder.join(format!("{:016x}.checked", hash_of(&postcard::to_stdvec(batch)?)));
         let is_full = batch.len() == BATCH;
@@ -108,11 +105,11 @@ fn disagreement_with_storage(
         anyhow::Ok(None)
     };
     let (mut seen, mut batch, mut found) = (HashSet::new(), Vec::new(), None);
-    each_entry(folder, |entries| {
+    each_entry(folder, &comparer.unfenced, |entries| {
         tick();
         for Entry { used, .. } in entries {
             if found.is_none()
-                && !matches!(used.version, Version::Former(_) | Version::Made { .. })
+                && !matches!(used.version, Version::Former(_))
                 && comparer.place_of(&used.path) == Place::Shared
                 && seen.insert(hash_of(&postcard::to_stdvec(&used)?))
             {

@@ -6,15 +6,15 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Aspect, Use, Version, Watching, parallel, portable, shell_word};
+use logstep_api::{Watching, parallel, portable, shell_word};
 use logstep_io::fs;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{JobSpec, plans, refusal::listed, warn};
 use logstep_store::{anchor::Anchor, ranges::RangeSet, storage::patiently};
 
 use super::{
-    Comparer, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, SearchPaths, USES, accepted, census,
-    disagreement, dissent, each_entry,
+    Comparer, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, SearchPaths, USES, Unfenced,
+    accepted, census, disagreement, dissent, each_entry,
     examiner::{Examiner, Finding},
     find_head, first_path, guesses, hash_of,
     journal::{self, Damaged},
@@ -123,6 +123,7 @@ impl Review {
             variables: variables::digests(&watching, work),
             search_paths: Some(environment.map(SearchPaths::of).unwrap_or_default()),
             moved_by: has_moved.then_some(launch).or(earlier.as_ref().and_then(|it| it.moved_by)),
+            is_fenced: true,
         };
         journal::create_twice(anchor, &folder.join(HEAD), &journal::frame(&head)?)?;
         if let Some(environment) = environment.filter(|_| earlier.is_none() || has_moved) {
@@ -173,7 +174,6 @@ impl Review {
         Ok(())
     }
 
-    /// What tasks have made may be gone once the job `is_finished`.
     fn compare_paths(
         &mut self,
         spec: &JobSpec,
@@ -184,27 +184,20 @@ impl Review {
         let (folder, mut trust) = (launch_folder(&spec.state, launch), spec.options.trust());
         trust.assumed.extend(accepted::standing(&folder, &trust.for_later_changes())?);
         self.accepted.0 = launch;
-        let comparer = Comparer::new(spec, trust, Some(head))?;
-        let Watching { may_lose_logs, patterns, .. } = spec.job.watching().unwrap_or_default();
-        let is_cleared_away = |path: &Path| {
-            is_finished
-                && comparer.changes.hold(path)
-                && matches!(Version::of(path), Ok(Version::Absent))
-        };
-        let examiner = Examiner::new(&comparer, head, &patterns, &is_cleared_away);
-        let (mut seen, mut lost_logs) = (HashSet::new(), Vec::new());
-        let is_lost_log = |used: &Use| {
-            may_lose_logs
-                && used.version.aspect() == Aspect::Made
-                && comparer.changes.is_log(&used.path)
-        };
+        let mut comparer = Comparer::new(spec, trust, Some(head))?;
+        match Unfenced::of(&spec.state, head, &comparer.working) {
+            Err(error) if error.is::<Damaged>() => self.differences.push(error.to_string()),
+            unfenced => comparer.unfenced = unfenced?,
+        }
+        comparer.unfenced.forgets_products = is_finished;
+        let patterns = spec.job.watching().unwrap_or_default().patterns;
+        let (examiner, mut seen) =
+            (Examiner::new(&comparer, head, &patterns, &|_| false), HashSet::new());
         let (work, mut differing) = (work_folder(&spec.state, head.work), Vec::new());
         let compare = |mut entries: Vec<Entry>| {
             entries.retain(|it| {
                 let is_needed = if it.is_of_reducer { self.reducers.is_some() } else { true };
-                is_needed
-                    && !(is_finished && it.used.version.aspect() == Aspect::Made)
-                    && seen.insert(hash_of(&postcard::to_stdvec(it).ok()))
+                is_needed && seen.insert(hash_of(&postcard::to_stdvec(it).ok()))
             });
             let findings = parallel::map(&entries, |it| {
                 let used = large_files::with_sum(&work, it.used.clone())?;
@@ -236,7 +229,6 @@ impl Review {
                                 .add(uses.into_iter().map(|used| Entry { used, is_of_reducer }))?;
                         }
                     }
-                    Finding::Differs(how) if is_lost_log(&used) => lost_logs.push(how),
                     Finding::Differs(_) if is_of_reducer && !is_finished => self.reducers = None,
                     Finding::Differs(_) if self.differences.len() >= MOST_DIFFERENCES => {}
                     Finding::Differs(how) => self.differences.push(format!(
@@ -247,13 +239,15 @@ impl Review {
             }
             Ok(())
         };
-        let is_whole = census::check(&spec.state, launch).and_then(|()| comparer.changes.refresh());
+        let is_whole = census::check(&spec.state, launch);
         // A launch that was stopped has not compared its nodes' entries, and some need not match storage.
-        let compared = is_whole.and_then(|()| each_entry(&folder, compare)).and_then(|()| {
-            let is_due = !is_finished && self.differences.is_empty();
-            let counts = |it: &Entry| !it.is_of_reducer || self.reducers.is_some();
-            if is_due { disagreement(&folder, &comparer, counts) } else { Ok(None) }
-        });
+        let compared = is_whole
+            .and_then(|()| each_entry(&folder, &comparer.unfenced, compare))
+            .and_then(|()| {
+                let is_due = !is_finished && self.differences.is_empty();
+                let counts = |it: &Entry| !it.is_of_reducer || self.reducers.is_some();
+                if is_due { disagreement(&folder, &comparer, counts) } else { Ok(None) }
+            });
         match compared {
             Err(error) if error.is::<Damaged>() => self.differences.push(error.to_string()),
             compared => self.differences.extend(compared?.map(|(_, how)| how)),
@@ -265,15 +259,11 @@ impl Review {
             // Hosts that lack a mount may launch without this one.
             for used in differing.iter().filter(|_| host.is_some()) {
                 let now = used.now(&comparer.trust)?;
-                if let Some(how) = comparer.difference(used, &now)? {
+                if let Some(how) = comparer.difference(used, &now) {
                     dissent::note(&anchor, &work, host, used, &now, &how)?;
                 }
             }
         }
-        let lost_logs = listed(Vec::from_iter(BTreeSet::from_iter(lost_logs)));
-        self.warnings.extend((!lost_logs.is_empty()).then(|| {
-            format!("{}. Saved tasks will not append their lines again", lost_logs.join("; "))
-        }));
         self.differences.sort();
         self.differences.dedup();
         Ok(())

@@ -27,14 +27,12 @@ pub fn take(spec: &JobSpec, anchor: &Anchor, launch: u64) -> Result<()> {
     let (work, host) =
         (work_folder(&spec.state, head.work), logstep_launcher::host_number(&spec.options));
     let mut room = dissent::MOST_OF_A_HOST;
-    comparer.changes.refresh()?;
     each_miss(spec, launch, &comparer, |misses| {
         for (used, now) in misses.iter().zip(parallel::map(misses, |it| it.now(&comparer.trust))) {
             let now = now?;
             if room > 0
                 && dissent::is_more(&now, &used.version)
-                && let Some(how) =
-                    comparer.difference_but(used, &now, &|it| comparer.changes.hold(it))?
+                && let Some(how) = comparer.difference_but(used, &now, &|_| false)
             {
                 dissent::note(anchor, &work, host, used, &now, &how)?;
                 room -= 1;
@@ -110,7 +108,7 @@ fn each_miss(
             && comparer.place_of(&it.path) == Place::Shared
             && !comparer.is_listing_of_working_folder(it)
     };
-    each_entry(&launch_folder(&spec.state, launch), |entries| {
+    each_entry(&launch_folder(&spec.state, launch), &comparer.unfenced, |entries| {
         take(&Vec::from_iter(entries.into_iter().map(|it| it.used).filter(is_miss)))
     })
 }

@@ -1,14 +1,9 @@
 //! One node's part of the table.
 
-use std::{
-    collections::HashMap,
-    io,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{collections::HashMap, io, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use logstep_api::{Aspect, Change, Environment, Use, UseTable, Version};
+use logstep_api::{Aspect, Environment, Use, UseTable, Version};
 use logstep_io::{fs, sync::Mutex};
 use logstep_protocol::stored;
 use logstep_state::{JobSpec, errors::is_not_found};
@@ -19,8 +14,7 @@ use logstep_store::{
 };
 
 use super::{
-    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, changes, dissent, first_path,
-    is_closer_look,
+    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, dissent, first_path, is_closer_look,
     journal::{self, Journal},
     large_files, launch_folder, read_head, work_folder,
 };
@@ -40,8 +34,6 @@ struct Opened {
     comparer: Comparer,
     environment: Option<Arc<Environment>>,
     entries: Mutex<Entries>,
-    /// It has a lock of its own, since a process waits while its change is written down.
-    changes: Mutex<Option<Journal>>,
     /// With the work's folder.
     storage: Option<(Anchor, PathBuf)>,
     host: Option<u64>,
@@ -71,10 +63,7 @@ impl Table {
 
     /// Whether there is anything to [sync](Self::sync).
     pub fn has_news(&self) -> bool {
-        self.opened.lock().clone().is_some_and(|opened| {
-            !opened.entries.lock().unsynced.is_empty()
-                || opened.changes.lock().as_ref().is_some_and(Journal::has_unsynced)
-        })
+        self.opened.lock().clone().is_some_and(|opened| !opened.entries.lock().unsynced.is_empty())
     }
 
     /// Makes all that has been noted durable. No work may be saved before that. Attempts go on meanwhile.
@@ -87,16 +76,13 @@ impl Table {
         else {
             return Ok(());
         };
-        let changes = opened.changes.lock().as_mut().map(Journal::take_unsynced);
-        changes.map_or(Ok(()), |mut changes| changes.append(&[(); 0], true))?;
-
         let mut entries = opened.entries.lock();
         let (new, journal) = (entries.unsynced.clone(), entries.journal.take());
         let end = entries.synced + new.len();
         drop(entries);
         let folder = launch_folder(&self.spec.state, launch);
         let mut journal = journal.unwrap_or_else(|| Journal::new(anchor, folder, USES));
-        new.chunks(MOST_COMMON_ENTRIES).try_for_each(|some| journal.append(some, true))?;
+        new.chunks(MOST_COMMON_ENTRIES).try_for_each(|some| journal.append(some))?;
 
         let mut entries = opened.entries.lock();
         let done = end.saturating_sub(entries.synced);
@@ -128,7 +114,6 @@ impl Table {
                 comparer,
                 environment,
                 entries: <_>::default(),
-                changes: <_>::default(),
                 storage: None,
                 host: None,
                 work: 0,
@@ -143,13 +128,10 @@ impl Table {
             let found = found.ok_or(io::Error::from(io::ErrorKind::NotFound));
             found.with_context(|| format!("cannot read {}", path.display()))
         };
-        let changes =
-            Journal::new(anchor.clone(), work_folder(&spec.state, work), changes::EXTENSION);
         let opened = Opened {
             comparer: Comparer::new(spec, trust, Some(&head))?,
             environment: own.map(load).transpose()?,
             entries: Mutex::default(),
-            changes: Mutex::new(Some(changes)),
             work,
             host: logstep_launcher::host_number(&spec.options),
             storage: Some((anchor.clone(), work_folder(&spec.state, work))),
@@ -245,18 +227,6 @@ impl UseTable for Table {
         self.compare_with_first(&uses).map_err(|error| self.blame_mount(error))
     }
 
-    fn note_change(&self, path: &Path, change: Change) -> Result<()> {
-        self.open()
-            .and_then(|it| it.comparer.changes.add(path, change, it.changes.lock().as_mut()))
-            .map_err(|error| self.blame_mount(error))
-    }
-
-    fn note_new_attributes(&self, path: &Path) -> Result<()> {
-        self.open()
-            .and_then(|it| it.comparer.changes.add_attributes(path, it.changes.lock().as_mut()))
-            .map_err(|error| self.blame_mount(error))
-    }
-
     fn environment(&self) -> Result<Option<Arc<Environment>>> {
         self.open().map(|it| it.environment.clone()).map_err(|error| self.blame_mount(error))
     }
@@ -285,7 +255,7 @@ impl Opened {
                 }
             };
             if says_more && self.is_to_be_compared(used)? {
-                self.refuse(used, listed.difference(&self.comparer, &entry)?)?;
+                self.refuse(used, listed.difference(&self.comparer, &entry))?;
                 new.insert(key, entry);
             }
         }
@@ -294,7 +264,7 @@ impl Opened {
 
     /// How a use contradicts an `earlier` one, if it does. This host then leaves word of that.
     fn difference(&self, earlier: &Use, used: &Use) -> Result<Option<String>> {
-        let difference = self.comparer.difference(earlier, &used.version)?;
+        let difference = self.comparer.difference(earlier, &used.version);
         if let Some(((anchor, folder), how)) = self.storage.as_ref().zip(difference.as_ref()) {
             dissent::note(anchor, folder, self.host, earlier, &used.version, how)?;
         }

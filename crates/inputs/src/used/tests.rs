@@ -9,9 +9,7 @@ use std::{
 };
 
 use clap::{Args, Command, FromArgMatches};
-use logstep_api::{
-    Change, Context, Emit, Job, Pairs, Part, Plan, Setting, TaskId, UseTable, Watching,
-};
+use logstep_api::{Context, Emit, Job, Pairs, Part, Plan, Setting, TaskId, UseTable, Watching};
 use logstep_launcher::options::ClusterOptions;
 use logstep_store::anchor::Anchor;
 use tempfile::TempDir;
@@ -138,34 +136,10 @@ fn a_leader_waits_for_a_path_that_it_misses_for_a_moment() {
 }
 
 #[test]
-fn what_another_node_has_changed_is_not_compared() {
-    let (cluster, listing) = (Cluster::new(), |names: &[&str]| {
-        Version::Listing(
-            names.iter().map(|name| (name.into(), logstep_api::EntryKind::Folder)).collect(),
-        )
-    });
-    let reader = cluster.node();
-    cluster.attempt(&reader, &[("d/cache/f", Version::Absent), ("d", listing(&[]))]).unwrap();
-    let cache = fs::canonicalize(&cluster.folder).unwrap().join("d/cache");
-    for made in [cache.join("f"), cache] {
-        cluster.node().note_change(&made, Change::Append).unwrap();
-    }
-    cluster
-        .attempt(&reader, &[("d/cache/f", Version::Folder), ("d", listing(&["cache"]))])
-        .unwrap();
-    let error = cluster.attempt(&reader, &[("d", listing(&["cache", "new"]))]).unwrap_err();
-    assert!(error.to_string().contains("/d now has the entry new"), "{error}");
-}
-
-#[test]
 fn an_empty_log_of_a_database_that_an_earlier_release_has_stored_is_as_good_as_none() {
     let receipt = logstep_api::Receipt::without_sum(<_>::default());
-    for version in
-        [Version::File { receipt, is_read: true }, Version::Made { bytes: 0, content: None }]
-    {
-        let used = Use { path: "db-wal".into(), version };
-        assert_eq!(used.difference(&Version::Absent, &<_>::default(), &mut |_| true), None);
-    }
+    let used = Use { path: "db-wal".into(), version: Version::File { receipt, is_read: true } };
+    assert_eq!(used.difference(&Version::Absent, &<_>::default(), &mut |_| true), None);
 }
 
 #[test]

@@ -11,7 +11,6 @@ use std::{
     path::{Component, Path},
 };
 
-use anyhow::Result;
 use logstep_api::{Use, Version};
 
 use super::{Comparer, Entry};
@@ -44,26 +43,22 @@ impl Listed {
     }
 
     /// How an entry contradicts a listing, in a clause, if it does.
-    pub fn difference(&self, comparer: &Comparer, entry: &Entry) -> Result<Option<String>> {
+    pub fn difference(&self, comparer: &Comparer, entry: &Entry) -> Option<String> {
         let Use { path, version } = &entry.used;
-        let (Some(common), Some(name)) = (&self.0, name_in_folder(comparer, path)) else {
-            return Ok(None);
-        };
+        let (common, name) = (self.0.as_ref()?, name_in_folder(comparer, path)?);
         if common.contains(name)
             || *version.as_found() == Version::Absent
             // A new reducer keeps the mappers' work, and may come with a new script.
             || entry.is_of_reducer && is_spelt_out(comparer, name)
         {
-            return Ok(None);
+            return None;
         }
         let absence = Use { path: name.into(), version: Version::Absent };
-        let differs = comparer.difference(&absence, &Version::Folder)?.is_some();
-        Ok(differs.then(|| {
-            format!(
-                "a task has used {}, which another's listing of its folder lacked",
-                name.display()
-            )
-        }))
+        comparer.difference(&absence, &Version::Folder)?;
+        Some(format!(
+            "a task has used {}, which another's listing of its folder lacked",
+            name.display()
+        ))
     }
 }
 

@@ -126,8 +126,7 @@ impl Workers {
         let idle = self.idle.lock().pop_if(|_| !cx.is_trial());
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
         ensure!(!cx.is_untried(), "the script has a file open for writing");
-        let task = if let Request::Map { task } = request { Some(TaskId(task)) } else { None };
-        worker.watcher.iter().try_for_each(|it| it.begin_attempt(cx, task))?;
+        worker.watcher.iter().try_for_each(|it| it.begin_attempt(cx))?;
         let judge = |worker: &Worker| {
             worker.watcher.as_ref().map_or(Ok(()), |it| self.watch.judge_call(it, cx))
         };

@@ -190,7 +190,6 @@ impl Job for Stream {
                 .flat_map(|script| bash::patterns_in(script))
                 .collect(),
             checks_finished: true,
-            may_lose_logs: true,
         })
     }
 

@@ -96,7 +96,7 @@ impl<'a> Shell<'a> {
         let mut running =
             self.spawn(sink).with_context(|| format!("cannot start `bash` for {option}"))?;
         if let Some(watcher) = running.child.watcher() {
-            watcher.begin_attempt(running.shell.cx, None)?;
+            watcher.begin_attempt(running.shell.cx)?;
             watcher.mark_sourced_files_with(marked, running.shell.bash.start_up.clone());
         }
         running.feed(b"\n")?;

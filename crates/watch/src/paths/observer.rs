@@ -31,22 +31,11 @@ pub struct Touch<'a> {
     pub fails_with: Option<i32>,
 }
 
-/// A moment after which the watcher may get no other.
-#[derive(Clone, Copy)]
-pub enum Brink {
-    /// A process is about to send a signal.
-    Signal,
-    /// The first process has exited with this status. Its parent may then kill all that it has left.
-    Exit(i32),
-}
-
 /// What a call does to a path, given what is there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Act {
     /// It finds out what is there, or that nothing is.
     Look,
-    /// It asks whether a name is a link, and nothing is there. Whoever resolves a path does that.
-    Resolve,
     /// It asks for the names in a folder.
     List,
     /// It reads or runs a file.
@@ -70,7 +59,7 @@ pub enum Act {
 impl Act {
     /// Whether it may leave anything other than it was.
     pub fn is_change(self) -> bool {
-        !matches!(self, Self::Look | Self::Resolve | Self::List | Self::Read)
+        !matches!(self, Self::Look | Self::List | Self::Read)
     }
 }
 
@@ -101,7 +90,6 @@ impl Paths {
         let kind = super::entry_at(&real)?.map(|it| it.file_type());
         let is_file = kind.is_some_and(|it| it.is_file());
         let act = match access {
-            Access::LookAtLink if kind.is_none() => Act::Resolve,
             Access::Ask => return Ok(None),
             Access::List => Act::List,
             Access::Read if is_file => Act::Read,

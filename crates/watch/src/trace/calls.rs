@@ -48,10 +48,6 @@ pub enum Call {
     Write {
         descriptor: i32,
     },
-    /// It goes back to the start of one.
-    Rewind {
-        descriptor: i32,
-    },
     Duplicate {
         from: i32,
         to: i32,
@@ -85,8 +81,6 @@ pub struct Target {
     pub name: Option<u64>,
     pub access: Access,
     pub is_run: bool,
-    /// It makes a new file for its owner alone, as `mkstemp` does.
-    pub is_private: bool,
     /// It acts on a link itself, though its kind of access follows one.
     pub spares_link: bool,
     /// It gives the file a further name.
@@ -139,16 +133,6 @@ pub fn filter() -> Vec<sock_filter> {
         allow,
         stop,
     ]);
-    // Both the offset and `SEEK_SET` are 0.
-    filter.extend([
-        skip_unless(BPF_JEQ, SYS_lseek as u32, 6),
-        load(argument(1)),
-        skip_unless(BPF_JEQ, 0, 2),
-        load(argument(2)),
-        skip_if(BPF_JEQ, 0, 1),
-        allow,
-        stop,
-    ]);
     let distances = (1..=STOPPED.len() as u8).rev();
     filter.extend(STOPPED.iter().zip(distances).map(|(&it, far)| skip_if(BPF_JEQ, it as u32, far)));
     filter.extend([allow, stop]);
@@ -159,18 +143,12 @@ pub fn filter() -> Vec<sock_filter> {
 pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Call {
     let Some(number) = number else { return Call::Hides("is a 32-bit program") };
     let int = |place: usize| arguments[place] as i32;
-    let is_private = match number {
-        SYS_open => int(1) & O_EXCL != 0 && int(2) == 0o600,
-        SYS_openat => int(2) & O_EXCL != 0 && int(3) == 0o600,
-        _ => false,
-    };
     let target = |folder, name, access| {
         Some(Target {
             folder,
             name,
             access,
             is_run: false,
-            is_private,
             spares_link: false,
             is_linked: false,
             setting: None,
@@ -274,7 +252,6 @@ pub fn decode(tracee: Tracee, number: Option<c_long>, arguments: [u64; 5]) -> Ca
         SYS_unlink | SYS_rmdir => one(path(0, Access::Unlink)),
         SYS_unlinkat => one(path_at(0, Access::Unlink)),
         SYS_pwrite64 | SYS_ftruncate => Call::Write { descriptor: int(0) },
-        SYS_lseek => Call::Rewind { descriptor: int(0) },
         SYS_close if int(0) >= SECOND_DESCRIPTOR => Call::Mark { descriptor: int(0) },
         SYS_close if int(0) == 0 => Call::CloseInput,
         SYS_dup2 => Call::Duplicate { from: int(0), to: int(1) },

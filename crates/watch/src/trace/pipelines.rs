@@ -22,7 +22,7 @@ use std::{
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{last_status::LastStatuses, tracee::Tracee};
-use crate::{Fate, Fault, tree::RunningStage};
+use crate::{Fate, Fault};
 
 /// Scripts use the descriptors below this one, and the shell takes the others for itself.
 const FIRST_HIGH_DESCRIPTOR: i32 = 10;
@@ -48,8 +48,6 @@ pub struct Pipelines {
     last_statuses: LastStatuses,
     /// The processes whose last child to end has said "no" to a question.
     told_no: HashSet<i32>,
-    /// The stages that have been started with no output at all.
-    silent: HashSet<i32>,
     /// Those that the processes have inherited from logstep.
     outer: HashSet<PipeId>,
     failure: Option<Fault>,
@@ -211,13 +209,6 @@ impl Pipelines {
         self.pipes.get(&id).is_some_and(|it| it.is_broken && !it.is_substituted)
     }
 
-    /// For a process that runs a new program.
-    pub fn handle_exec(&mut self, process: Tracee) {
-        if fs::read_link(process.entry("fd/1")).is_err() {
-            self.silent.insert(process.0);
-        }
-    }
-
     /// For a thread that is about to get SIGPIPE for a descriptor. Says whether that is one of the task's own
     /// pipes, whose reader has left.
     pub fn handle_broken_pipe(&mut self, tracee: Tracee, descriptor: i32) -> bool {
@@ -236,7 +227,6 @@ impl Pipelines {
         is_meant: bool,
     ) {
         let (pipes, last) = (self.stages.remove(&process), self.last_stages.remove(&process));
-        self.silent.remove(&process);
         let passes_it_on = self.told_no.remove(&process) && program == "bash";
         let says_no = status.code() == Some(1) && (passes_it_on || QUESTIONS.contains(&program));
         let feeds_another = |id| self.pipes.get(id).is_some_and(|it| it.has_reader);
@@ -286,16 +276,6 @@ impl Pipelines {
 
     pub fn take_failure(&mut self) -> Option<Fault> {
         self.failure.take()
-    }
-
-    pub fn running_stages(&self) -> Vec<RunningStage> {
-        let early = self.stages.iter().flat_map(|(&process, ids)| {
-            let pipes = ids.iter().filter_map(|id| self.pipes.get(id)).filter(|it| it.has_reader);
-            pipes.map(move |pipe| RunningStage { process, partner: pipe.partner })
-        });
-        let last = self.last_stages.iter().filter(|(_, stages)| !stages.is_empty());
-        let last = last.map(|(&process, _)| RunningStage { process, partner: None });
-        early.chain(last).filter(|it| !self.silent.contains(&it.process)).collect()
     }
 }
 

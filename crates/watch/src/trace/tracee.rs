@@ -198,11 +198,6 @@ impl Tracee {
         _ = self.request(libc::PTRACE_CONT, 0, signal as u64);
     }
 
-    /// The same, up to the next start or end of any call.
-    pub fn resume_to_edge(self, signal: i32) {
-        _ = self.request(libc::PTRACE_SYSCALL, 0, signal as u64);
-    }
-
     /// Leaves it stopped until it gets SIGCONT.
     pub fn stay_stopped(self) {
         _ = self.request(libc::PTRACE_LISTEN, 0, 0);
@@ -264,17 +259,6 @@ impl Tracee {
             (libc::SYS_memfd_create.cast_unsigned(), own.rsp - RED_ZONE_BYTES - 8);
         self.write(rdi, &[0])?;
         self.set_registers(&user_regs_struct { orig_rax, rdi, rsi: 0, ..own })
-    }
-
-    /// For a thread that is about to open a file. Has it add a `flag`, unless its flags are in memory.
-    pub fn open_with(self, flag: i32) {
-        let Ok(mut own) = self.registers() else { return };
-        match own.orig_rax.cast_signed() {
-            libc::SYS_open => own.rsi |= flag as u64,
-            libc::SYS_openat => own.rdx |= flag as u64,
-            _ => return,
-        }
-        _ = self.set_registers(&own);
     }
 
     /// How the signal that it is about to get was sent, and by which process if by one.

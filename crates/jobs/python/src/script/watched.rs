@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, Result};
 use logstep_api::{Change, Use, Version};
 use logstep_io::sync::Mutex;
-use logstep_watch::{Brink, Folders, Rules, Watcher};
+use logstep_watch::{Folders, Rules, Watcher};
 
 use super::{
     changes::{Changes, Extent, version_before},
@@ -96,11 +96,7 @@ impl Script {
         let script = Arc::clone(self);
         watcher.observe(Box::new(move |touch| script.guard.admit(&touch, &script)));
         let script = Arc::clone(self);
-        watcher.at_brink(move |brink| {
-            if let Brink::Exit(status) = brink {
-                script.handle_exit(status);
-            }
-        });
+        watcher.at_exit(move |status| script.handle_exit(status));
         _ = self.watcher.set((watcher, working.to_owned()));
         self.change_pauses(|_| {});
         Ok(())

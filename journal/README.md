@@ -62,6 +62,8 @@ a MooseFS file server on one machine.
 - [`--overwrite`](overwrite.md): one more launch in the same log, and what a late host could destroy.
 - [Jobs in Python](python.md): workers that are forks of the script, and digests of functions.
 - [Watching users' jobs](watching-jobs.md): a tracer and one table of paths, in place of guesses from a command's text.
+- [Tasks' files](tasks-files.md): a folder for each attempt, whose files travel as pairs.
+- [The fence](fence.md): refusing tasks' changes, in place of tracking them.
 - [Marking pipelines](marking-pipelines.md): redirections that do nothing tell the tracer which failures a command deals with.
 - [What a Python job uses](python-scripts.md): the script under watch, and one host that writes.
 - [Pure steps and one driver](python-one-driver.md): what replaced the history of a script's files, and the successor of a lost first host.

@@ -1,6 +1,6 @@
 # Watching users' jobs
 
-This is the design of 0.2.0. Its rules for [last stages](marking-pipelines.md) and for [tasks' own changes](bugs/used-two-contents-excused.md) have been replaced since.
+This is the design of 0.2.0. Its rules for [last stages](marking-pipelines.md) and for [tasks' own changes](fence.md) have been replaced since.
 
 ## The problem
 

@@ -582,7 +582,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Parts of a replaced stretch failed `StrandBias` in an amplicon](call-amplicon-replacement-half-filtered.md)
 - [A planner that failed removed the hidden folder of another's launch](delivery-planner-removes-the-depot.md)
 - [A disk that is full for some seconds failed a job that writes scratch files](full-disk-fails-scratch-files.md)
-- [A host whose reads give wrong bytes changes the answer](inputs-one-host-misreads.md). **Open.**
+- [A host whose reads give wrong bytes changes the answer](inputs-one-host-misreads.md)
 - [With `--deliver`, a link failed for a file that opened, and ended the job](link-fails-for-a-file-that-opens.md)
 - [A short outage under a lone host's reducers failed the job](lone-host-reducers-meet-an-outage.md)
 - [Planning `stream` over gzip files took memory without bound](memory-planning-gzip-inputs.md)
@@ -648,8 +648,8 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A sick host's trial empties the file of a finished task](trial-spoils-a-finished-tasks-file.md)
 - [Three small faults around `--overwrite` and `undo`](undo-small-faults.md)
 - [A resume did not miss a file that a saved task had made in a folder, and renamed with it](used-file-in-a-renamed-folder.md)
-- [A resume took another job's files for those of its saved tasks](used-made-file-rewritten.md). **Open.**
-- [On NFS, hosts that wrote one file lost each other's bytes](used-nfs-hosts-write-one-file.md). **Open.**
+- [A resume took another job's files for those of its saved tasks](used-made-file-rewritten.md)
+- [On NFS, hosts that wrote one file lost each other's bytes](used-nfs-hosts-write-one-file.md)
 - [A file in a folder that is named after the allocation was never compared](used-table-in-each-jobs-tmpdir.md)
 - [A dry run's advice did not always end a spill](dry-run-advice-assumes-even-nodes.md)
 - [Three steps still start from zero at each loss](leaders-last-steps-need-one-epoch.md). **Open.**
@@ -660,7 +660,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A Python job fails if its working folder's file system is mounted again](python-remount-fails-job.md). **Open.**
 - [`status` said "stopped" if it could not read the heartbeat](status-stopped-while-a-launch-starts.md)
 - [Two needless refusals of a campaign that 0.1.0 began](upgrade-two-refusals-of-old-campaigns.md). **Open.**
-- [An attempt that is killed leaves half a file, which the next one uses](used-killed-attempt-leaves-half-a-file.md). **Open.**
+- [An attempt that is killed leaves half a file, which the next one uses](used-killed-attempt-leaves-half-a-file.md)
 - [Better evidence in a folder that the command does not name is overlooked](reuse-sees-only-the-folders-that-it-is-given.md)
 - [A hidden folder with CRAMs went unmentioned under another `--state`](hidden-folder-of-another-state-unmentioned.md)
 - [`overwrite=True` is refused for a launch that has exited](python-ended-launch-bars-overwrite.md)

@@ -11,7 +11,7 @@
 - If planning has read a file, as it does a compressed one or for `--task-lines`, the plan has the checksum of its text up to each task's first line. A task that finds other bytes fails, and is tried on another host.
 - Two receipts for one stretch under one stamp must have one checksum. Otherwise there is no output, and the same command does both tasks again.
 
-**Open.** A host that misreads a stretch which nobody else reads makes the same calls, with the same results, as a sound host whose file holds those bytes. Only a second host's reading of every byte could tell,
+**A limit.** A host that misreads a stretch which nobody else reads makes the same calls, with the same results, as a sound host whose file holds those bytes. Only a second host's reading of every byte could tell,
 and that would still miss a bit that flips a moment later, in the task's memory. So the only whole remedy is to run every task twice, on two machines. The promises cover hosts that stop, pause or are cut off, and damage to
 what logstep has stored. Like `cat` and `sort`, it relies on a machine's own reads and sums.
 

@@ -10,9 +10,6 @@
 
 No task has seen the last of a file that the job has written twice, or appended to. A review found that a finished Python step's end can be recorded instead. The script's ledger now keeps those checksums, and a later step or the script may read no other content. A log that nobody reads may still change.
 
-**Open** for such a file while its step is unfinished, and so for all of `stream`: a killed attempt may have left anything there, and to refuse would stop every resume of a job that keeps a log.
-Nor is it compared if it is SQLite's or hidden, if a later step changes it too, or if its step has changed over 10,000 paths. `test_known_mixes.py` expects the first case to fail.
+That left open a file that was written twice while its step was unfinished, and so for all of `stream`. [The fence](../fence.md) has replaced all this: a task's files lie in the state folder until they are published, with checksums.
 
-**Test.** `python/tests/test_made_files.py`.
-
-**Cost.** Each such file of up to 64 MiB is read back once, and the lead reads the smallest 64 MiB of each step's files again. After a copy that does not keep dates, larger ones need `--trust-dates`.
+**Test.** `task_files` and `fence`.

@@ -114,7 +114,7 @@ impl Scatter {
     const RUN: usize = 8;
 
     /// No library is taken to drift less.
-    const LEAST_DRIFT: f64 = 0.04;
+    const LEAST_DRIFT: f64 = 0.02;
 
     pub fn add(&mut self, copies: f64) {
         self.windows.add(copies * Self::CELLS);
@@ -131,7 +131,7 @@ impl Scatter {
         (self.windows.count() >= 32 && 2.0 * of_windows <= Self::MOST).then(|| {
             let deviation = (2.0 * of_windows).max(Self::LEAST);
             let variance = deviation * deviation * Self::OVERLAP;
-            let by_chance = of_windows * of_windows / Self::RUN as f64;
+            let by_chance = of_windows * of_windows * Self::OVERLAP / Self::RUN as f64;
             let drift = (of_runs * of_runs - by_chance).max(0.0).sqrt().max(Self::LEAST_DRIFT);
             let noise = Noise { weight: 2.0 / variance / Self::BINS as f64, drift };
             (2.0 * Self::CELLS / self.windows.quantile(0.5), noise)

@@ -12,11 +12,13 @@ use crate::{
 };
 
 /// The copies that a diploid stretch may seem to have by a bias in its depth, and that SNPs can refute.
-pub const REFUTABLE: [u8; 3] = [0, 1, 3];
+pub const REFUTABLE: [u8; 2] = [1, 3];
 
-/// The sure heterozygotes of one window. They count as one against a loss, since stray reads bring several.
+/// The sure heterozygotes of one window. Only the best counts against a loss, since stray reads bring several.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Hets {
+    /// The log odds against one copy and some stray reads, in [`UNITS`].
+    against_one: u8,
     /// The log odds that their reads come from three copies and not from two, in [`UNITS`].
     for_three: i8,
 }
@@ -26,8 +28,8 @@ const UNITS: f64 = 8.0;
 /// The decibels by which a sure heterozygote beats either homozygote.
 const SURE: u16 = 40;
 
-/// The log odds against a window's having such a site, if it lacks a chromosome.
-const AGAINST_A_LOSS: f64 = 5.0;
+/// The share of a lone chromosome's site that another person's reads, or a paralogue's, may have.
+const STRAYS: f64 = 0.15;
 
 /// What a kilobase without them says for a loss. People have long runs of homozygosity, so it is little.
 const FOR_A_LOSS: f64 = 0.3;
@@ -37,26 +39,28 @@ const FRAGMENT: u32 = 300;
 
 /// Shares vary by more than chance, so further reads prove no more, and no window has greater log odds.
 const MOST_READS: f64 = 60.0;
-const MOST_ODDS: f64 = 4.0;
+const MOST_ODDS: f64 = 5.0;
 
 impl Hets {
     /// Those of a window, if it has any, and the offset of the first.
     pub fn of(evidence: &Evidence) -> Option<(u32, Self)> {
         let sure = evidence.sites.iter().filter_map(|it| Some((it.offset, sure_reads(it)?)));
         let mut sure = Vec::from_iter(sure);
+        let best = sure.iter().map(|&(_, reads)| against_one(reads)).fold(0.0, f64::max);
+        let against_one = (best.min(MOST_ODDS) * UNITS).round() as u8;
         sure.dedup_by(|later, earlier| later.0 - earlier.0 < FRAGMENT);
         let odds: f64 = sure.iter().map(|&(_, reads)| for_three(reads)).sum();
         let for_three = (odds.clamp(-MOST_ODDS, MOST_ODDS) * UNITS).round() as i8;
-        Some((sure.first()?.0, Self { for_three }))
+        Some((sure.first()?.0, Self { against_one, for_three }))
     }
 }
 
 /// What a bin with these `hets` costs, as logarithms, if it has so many `copies`, and if it only seems to.
 pub fn costs(hets: Option<Hets>, copies: u8) -> [f64; 2] {
     match (copies, hets) {
-        (0 | 1, Some(_)) => [AGAINST_A_LOSS, 0.0],
-        (0 | 1, None) => [0.0, FOR_A_LOSS * BIN as f64 / 1000.0],
-        (3, Some(Hets { for_three })) => {
+        (1, Some(Hets { against_one, .. })) => [f64::from(against_one) / UNITS, 0.0],
+        (1, None) => [0.0, FOR_A_LOSS * BIN as f64 / 1000.0],
+        (3, Some(Hets { for_three, .. })) => {
             [-1.0, 1.0].map(|sign| (sign * f64::from(for_three) / UNITS).max(0.0))
         }
         _ => [0.0; 2],
@@ -74,6 +78,11 @@ fn sure_reads(site: &Site) -> Option<[u32; 2]> {
             && 6 * support.reads >= site.reads()
     };
     pair.iter().all(is_sure).then(|| pair.map(|allele| site.alleles[allele].1.reads))
+}
+
+fn against_one([a, b]: [u32; 2]) -> f64 {
+    f64::from(a.min(b)) * libm::log(0.5 / STRAYS)
+        + f64::from(a.max(b)) * libm::log(0.5 / (1.0 - STRAYS))
 }
 
 fn for_three(reads: [u32; 2]) -> f64 {

@@ -185,6 +185,31 @@ fn a_change_in_depth_is_an_event_only_if_the_snps_agree() {
 }
 
 #[test]
+fn another_persons_reads_refute_no_loss_and_a_clear_step_within_a_gain_is_called() {
+    const SIZE: usize = 500_000;
+    let mut cohort = Cohort::new(&[SIZE], &[]);
+    let snps = Vec::from_iter((700..SIZE).step_by(2000).map(|it| cohort.snp(it)));
+    let copies = |at: usize| match at / 1000 {
+        50..60 => 0.0,
+        150..170 => 1.0,
+        300..330 => 3.0,
+        330..360 => 4.0,
+        _ => 2.0,
+    };
+    let [own, other] = [&[][..], &snps].map(|edits| cohort.chromosome(0..SIZE, edits));
+    shear_unevenly(&mut cohort, "a", &own, 1, |at| 15.0 * copies(at));
+    shear_unevenly(&mut cohort, "a", &other, 2, |_| 2.0);
+    cohort.call(Builtin, "--cnv");
+    let expected = [([50, 60], "0"), ([150, 170], "1"), ([300, 360], "3"), ([330, 360], "4")];
+    let records = cohort.records("out/cnv.vcf.gz");
+    assert_eq!(records.len(), expected.len(), "{records:?}");
+    for (record, (ends, copies)) in records.iter().zip(expected) {
+        let is_near = kilobases(record).into_iter().zip(ends).all(|(a, b)| a.abs_diff(b) <= 1);
+        assert!(is_near && value(record, 0, "CN") == copies, "{record:?}");
+    }
+}
+
+#[test]
 fn one_duplication_is_one_record_though_depth_drifts_and_insertions_lie_in_it() {
     const SIZE: usize = 400_000;
     const COPIED: Range<usize> = 100_000..160_000;

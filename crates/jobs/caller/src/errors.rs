@@ -3,10 +3,12 @@
 //! Each region learns for itself, since a region's reads are all that one reducer is sure to see:
 //! anything gathered over a range of keys would depend on where the range was cut.
 
+mod context;
 mod quality;
 mod slippage;
 
 pub use self::{
+    context::{ContextCounts, Contexts, Substitution},
     quality::{BaseCounts, Calibration},
     slippage::{RepeatReads, SlipCounts, Slippage},
 };

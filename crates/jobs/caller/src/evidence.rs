@@ -82,7 +82,13 @@ impl Evidence {
             site.alleles.iter().enumerate().skip(1).filter_map(move |(index, (allele, _))| {
                 let decibels = site.evidence_for(index);
                 let is_best = Some(index) == strongest && decibels >= 0;
-                let decibels = if is_best { site.likelihoods[0].into() } else { decibels };
+                let decibels = match strongest {
+                    _ if is_best => site.likelihoods[0].into(),
+                    Some(first) if site.kind == Kind::Indel => {
+                        decibels.max(site.evidence_beside(first, index))
+                    }
+                    _ => decibels,
+                };
                 (decibels > 0).then_some((site, allele, decibels as u32))
             })
         })

@@ -198,6 +198,10 @@ fn add_neighbours(candidates: &mut Candidates, pair: [usize; 2], common: &[Event
             let gained = Some(event).filter(|event| !haplotype.contains(event));
             let mut neighbour: Vec<Event> = others.chain(gained).cloned().collect();
             neighbour.sort_unstable();
+            // One read's error in a best haplotype must not stay for want of room.
+            let is_simpler = gained.is_none() && haplotype.len() <= diplotypes::ORDINARY;
+            candidates.room +=
+                usize::from(is_simpler && candidates.haplotypes.len() >= candidates.room);
             candidates.add_events(&neighbour);
         }
     }

@@ -1,5 +1,6 @@
 //! Some of a region's reads, and the reference under them. Positions count from the region's start.
 
+mod belief;
 mod foreign;
 mod reference;
 mod spelling;
@@ -49,6 +50,9 @@ pub struct Pile {
     pub reference: Reference,
     /// The packed parts of all reads.
     bytes: Vec<u8>,
+    /// The decibels that its context adds to each mismatch's quality. A read's start where its mismatches
+    /// do in `bytes`.
+    corrections: Vec<i8>,
     /// The depth at each position of `reference`, counting deleted bases too.
     depths: Vec<i16>,
     /// The most that any read reaches to the left of its start, and to the right.
@@ -75,6 +79,8 @@ pub struct Read {
     pub could_stand_for: f32,
     /// That of a matching base which is not poor.
     pub quality: u8,
+    /// The decibels that its number of errors adds to that.
+    correction: i8,
     pub probe: u8,
     /// [The number](crate::read::Molecule::fragment) that it shares with its mate, and with exact copies.
     pub fragment: u32,
@@ -131,6 +137,7 @@ impl Pile {
             stands_for,
             could_stand_for,
             quality: body.quality,
+            correction: 0,
             probe: body.probe,
             fragment: label.fragment,
             poor_quality: body.poor_matches.quality,
@@ -189,6 +196,7 @@ impl Pile {
             stays
         });
         self.bytes.truncate(end as usize);
+        self.corrections.clear();
         if self.reads.is_empty() {
             self.reach = [0; 2];
         }

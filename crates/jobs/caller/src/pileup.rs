@@ -169,8 +169,7 @@ impl<'a> Pileup<'a> {
         }
         self.columns.load(&self.pile);
         let indels = Indel::all(&self.pile);
-        let model = self.training.learn(&self.pile, span.clone(), &self.columns, &indels);
-        self.pile.limit_quality(model.calibration.usual);
+        let model = self.training.learn(&mut self.pile, span.clone(), &self.columns, &indels);
         // Each read casts its shadow in one batch, even if it starts outside the region.
         let is_new = |start| {
             (span.start == 0 || span.start <= start) && (start < end || end == REGIONS.size as i32)

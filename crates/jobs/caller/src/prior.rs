@@ -23,14 +23,16 @@ pub fn decibels(allele: &Allele, reference: &[u8]) -> f64 {
 }
 
 /// The odds in decibels against `repeat`'s being longer or shorter by so many steps.
-pub fn of_repeat(Repeat { unit, tract }: Repeat, steps: usize) -> f64 {
+pub fn of_repeat(repeat @ Repeat { unit, tract }: Repeat, steps: usize) -> f64 {
     // Each further base makes a repeat more mutable, until about a third of all chromosomes differ.
     let relief = match unit {
         1 => 4.3 * tract.saturating_sub(2) as f64,
         2..=Repeat::LONGEST_UNIT => 2.1 * tract.saturating_sub(unit) as f64,
         _ => 0.0,
     };
-    (46.0 - relief).max(11.0) + 12.0 * libm::log10(steps.max(1) as f64)
+    // In a tandem repeat, many small steps add up.
+    let for_distance = if repeat.is_tandem() { 6.0 } else { 12.0 };
+    (46.0 - relief).max(11.0) + for_distance * libm::log10(steps.max(1) as f64)
 }
 
 /// The odds in decibels against one length of a repeat, given that another is found there too.

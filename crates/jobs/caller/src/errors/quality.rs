@@ -60,6 +60,17 @@ impl Calibration {
     pub fn quality(&self, reported: u8) -> u8 {
         self.observed[usize::from(reported.min(Call::BEST_QUALITY))]
     }
+
+    /// The same, with a `correction` in decibels for its [context](super::Contexts).
+    #[inline]
+    pub fn in_context(&self, reported: u8, correction: i8) -> u8 {
+        match self.quality(reported) {
+            unusable @ 0..=2 => unusable,
+            quality => {
+                quality.saturating_add_signed(correction).clamp(3, quality.max(MOST_TRUSTED))
+            }
+        }
+    }
 }
 
 const QUALITIES: usize = Call::BEST_QUALITY as usize + 1;
@@ -69,10 +80,12 @@ const BINS: usize = QUALITIES / BIN_WIDTH;
 /// The reported qualities are believed as much as this many errors.
 const PRIOR_ERRORS: f64 = 3.0;
 
+const MOST_TRUSTED: u8 = 35;
+
 /// A sequencer knows nothing of the errors that were made in the library, so its best scores are
 /// believed only once the reads have borne them out.
 fn trusted(quality: u8) -> f64 {
-    quality.min(35).into()
+    quality.min(MOST_TRUSTED).into()
 }
 
 #[inline]

@@ -109,6 +109,16 @@ impl Site {
         i32::from(best[0]) - i32::from(best[1])
     }
 
+    /// The decibels for a `second` length of a repeat beside the `first`, whatever further ones may rival it.
+    /// One that nearly fits counts too, since the genotype is less sure for it.
+    pub fn evidence_beside(&self, first: usize, second: usize) -> i32 {
+        /// A cohort looks at an allele from 8 decibels on, so at one that is 10 behind.
+        const NEARLY: i32 = 18;
+        let of = |pair| i32::from(self.likelihoods[genotype_index(pair)]);
+        let without = of([0, first]).min(of([first, first]));
+        (without + NEARLY).min(of([0, 0])) - of([first, second])
+    }
+
     /// The reads of the commoner allele and of the rarer, if they show two, in whatever shares.
     pub fn mixed_reads(&self) -> Option<[u32; 2]> {
         let reads = |allele: usize| self.alleles[allele].1.reads;

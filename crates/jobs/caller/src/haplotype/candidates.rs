@@ -28,6 +28,8 @@ pub struct Candidates<'a> {
     pub span: Range<i32>,
     pub reads: Vec<Excerpt>,
     pub haplotypes: Vec<Haplotype>,
+    /// The most haplotypes that it takes.
+    pub room: usize,
     /// Whether one strand's [echoes](super::fading) are ignored. It can then show only the other alleles.
     pub has_faded: bool,
     /// The bases of all reads, and what it costs in decibels if each is wrong.
@@ -70,14 +72,22 @@ pub struct Haplotype {
 }
 
 impl<'a> Candidates<'a> {
-    /// The most haplotypes of a window.
-    pub const MOST: usize = 48;
+    /// The [room](Self::room) that a window starts with.
+    const ROOM: usize = 48;
 
     /// The reads of `window`, with the reference over `span` as the only haplotype.
     pub fn new(pile: &'a Pile, window: &Window, span: Range<i32>, model: &Calibration) -> Self {
         let (reads, haplotypes, has_faded, bases, costs) = Default::default();
-        let mut this =
-            Self { reference: &pile.reference, span, reads, haplotypes, has_faded, bases, costs };
+        let mut this = Self {
+            reference: &pile.reference,
+            span,
+            reads,
+            haplotypes,
+            room: Self::ROOM,
+            has_faded,
+            bases,
+            costs,
+        };
         let mut spelling = Spelling::default();
         for (index, read) in pile.over(window.span.clone()) {
             let breakpoints = window.breakpoints.iter();
@@ -92,7 +102,8 @@ impl<'a> Candidates<'a> {
             }
             let bases = this.bases.len()..this.bases.len() + spelling.bases.len();
             this.bases.extend_from_slice(&spelling.bases);
-            let costs = spelling.qualities.iter().map(|&it| COSTS[usize::from(model.quality(it))]);
+            let qualities = spelling.qualities.iter().zip(&spelling.corrections);
+            let costs = qualities.map(|(&it, &by)| COSTS[usize::from(model.in_context(it, by))]);
             this.costs.extend(costs.clone().map(|[cost, _]| cost));
             let expected_cost = costs.map(|[_, expected]| u32::from(expected)).sum::<u32>() / 16;
             let diagonals = spelling.diagonals.clone();
@@ -123,7 +134,7 @@ impl<'a> Candidates<'a> {
     /// Adds a haplotype, unless it is known or there is no room.
     pub fn add(&mut self, bases: Vec<u8>) {
         let known = &self.haplotypes;
-        if known.len() >= Self::MOST || known.iter().any(|known| known.bases == bases) {
+        if known.len() >= self.room || known.iter().any(|known| known.bases == bases) {
             return;
         }
         let Some(events) = Event::all(self.reference, self.span.clone(), &bases) else { return };

@@ -12,6 +12,7 @@ use crate::{
     errors::ErrorModel,
     evidence::genotype_index,
     pile::{Pile, Reference, Spelling},
+    repeat::Repeat,
 };
 
 /// A read may fade after so many of one base in a row, and for so many cycles after the last such run.
@@ -37,13 +38,24 @@ pub fn without_echoes<'a>(
     // The bases after a run tell its length, and those are no echoes.
     let is_slip = |&index: &usize| match &candidates.haplotypes[index].events[..] {
         [] => true,
-        [event] => (1..=2).contains(&event.change().abs()),
+        [event] => {
+            let after = candidates.reference.from(event.position + 1);
+            (1..=2).contains(&event.change().abs()) && Repeat::of(&event.allele, after).is_tandem()
+        }
         _ => false,
     };
     if best.iter().all(is_slip) {
         return None;
     }
-    [false, true].into_iter().find_map(|is_reverse| {
+    // Where an amplicon is read in one direction, nothing can tell an echo from a variant.
+    let middle = window.start.midpoint(window.end);
+    let reads = candidates.reads.iter().map(|it| &pile.reads[it.read]);
+    let reverse = reads.filter(|it| it.is_reverse_at(middle)).count();
+    let has_witnesses = |&is_reverse: &bool| {
+        let others = if is_reverse { candidates.reads.len() - reverse } else { reverse };
+        10 * others >= candidates.reads.len()
+    };
+    [false, true].into_iter().filter(has_witnesses).find_map(|is_reverse| {
         let echoes = (0..candidates.reads.len())
             .flat_map(|read| echoes(candidates, read, is_reverse, window, pile));
         let trial = candidates.ignoring(echoes)?;
@@ -59,6 +71,7 @@ pub fn without_echoes<'a>(
 /// trouble, so they grow with the quality of that strand's mismatches.
 fn rarity(is_reverse: bool, window: &Range<i32>, pile: &Pile, model: &ErrorModel) -> f64 {
     const DECIBELS_A_QUALITY: f64 = 2.5;
+    const MOST_DECIBELS: f64 = 60.0;
     // It starts from one good base.
     let (mut sum, mut count) = (30.0, 1.0);
     for (_, read) in pile.over(window.clone()) {
@@ -69,7 +82,7 @@ fn rarity(is_reverse: bool, window: &Range<i32>, pile: &Pile, model: &ErrorModel
             }
         }
     }
-    DECIBELS_A_QUALITY * sum / count
+    (DECIBELS_A_QUALITY * sum / count).min(MOST_DECIBELS)
 }
 
 /// The echoes among the bases that one strand gave of the excerpt with this `index`, each after that index.

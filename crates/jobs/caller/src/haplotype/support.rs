@@ -101,6 +101,12 @@ impl Counter<'_> {
                 among.iter().map(|it| it.0.misfits[index]).min().unwrap_or(u16::MAX)
             };
             let is_explained = is_contested && least(&likely) - least(&all) < CLEAR;
+            // Errors beside an indel may spell it in another way, which is no sign of the reference.
+            let is_respelt = || {
+                let best = all.iter().min_by_key(|it| it.0.misfits[index]);
+                locus.kind == Kind::Indel && best.is_some_and(|it| *it.1 == 0)
+            };
+            let is_explained = is_explained || is_contested && is_respelt();
             let each = if is_explained { &likely } else { &all }.iter().copied();
             let fit =
                 |&(haplotype, &allele): &(&Haplotype, &usize)| (haplotype.misfits[index], allele);

@@ -10,7 +10,7 @@ use std::{cell::OnceCell, cmp::Reverse, collections::BTreeSet, ops::Range};
 use super::{Pile, Read, Side};
 use crate::{
     haplotype::{OVERSHOOT, has_inversion, places, resembles},
-    read::Mate,
+    read::{Mate, packed::Gap},
 };
 
 /// A place at which reads leave the reference for the same sequence, by a clip or a long deletion.
@@ -20,6 +20,7 @@ struct Edge {
     position: i32,
     /// The longest first.
     exits: Vec<Exit>,
+    sequel: OnceCell<Option<Sequel>>,
 }
 
 #[derive(Clone, Copy)]
@@ -55,17 +56,15 @@ const SHORTEST_INTRON: i32 = 40;
 /// An aligner may go on so far past an edge, with mismatches, to reach the read's end.
 const OVERHANG: i32 = 20;
 
-/// A clip must have so many bases to tell where it is from, and is looked for by words of so many.
-const TELLING: usize = 24;
+/// A clip must have so many bases to show that it is from elsewhere, and is looked for by words of so many.
+const TELLING: usize = 36;
 const WORD: usize = 16;
 
 /// An edge is no danger unless it has one read for so many ordinary ones.
 const HARMLESS: f32 = 20.0;
 
-/// Ordinary reads have half of the usual depth if the others are a chromosome's. So they must have this
-/// share of it, and the second if the others might be a chromosome with deletions.
-const ENOUGH: f32 = 0.6;
-const PLENTY: f32 = 0.72;
+/// A read goes straight on at a place if it has so many bases on each side, and no gap as long.
+const FLANK: i32 = 12;
 
 /// A fragment that lies wholly on islands may be anybody's, and is no surer placed than this.
 const CONFINED_MAPPING_QUALITY: u8 = 2;
@@ -113,6 +112,7 @@ impl Pile {
     fn foreign_places(&self) -> (Vec<Range<i32>>, Vec<(Side, i32)>) {
         let (edges, usual) = (self.edges(), OnceCell::new());
         let usual = || *usual.get_or_init(|| self.usual_depth());
+        let sequel = |edge: &Edge| *edge.sequel.get_or_init(|| self.sequel(edge));
         let (mut islands, mut foreign) = (Vec::new(), Vec::new());
         let mut condemn = |edge: &Edge, sequel: Sequel| {
             foreign.push((edge.side, edge.position));
@@ -125,18 +125,21 @@ impl Pile {
         };
         for (index, edge) in edges.iter().enumerate() {
             let later = edges[index + 1..].iter();
-            let mut later = later.take_while(|it| it.position - edge.position < ISLANDS.end);
-            if let Some(right) = later.find(|it| edge.encloses_with(it)) {
+            let later = later.take_while(|it| it.position - edge.position < ISLANDS.end);
+            let mut partners = later.filter(|it| edge.encloses_with(it));
+            let found = partners.find_map(|it| Some((it, (sequel(edge)?, sequel(it)?))));
+            if let Some((right, sequels)) = found {
                 let span = edge.position..right.position;
-                let ordinary = self.ordinary_depth([span.start - OVERHANG, span.end + OVERHANG]);
+                let ordinary = self.ordinary_depth([span.start, span.end]);
+                let is_far = sequels == (Sequel::Elsewhere, Sequel::Elsewhere);
+                let stake = if is_far { (span.len() as f32 / 350.0).min(0.7) } else { 1.0 };
                 if self.matters(edge, ordinary)
                     && self.matters(right, ordinary)
-                    && ordinary >= ENOUGH * usual()
+                    && !edge.is_at_insertion(&edges)
+                    && !right.is_at_insertion(&edges)
+                    && are_both_chromosomes(ordinary, usual().max(self.depth_around(&span)), stake)
                     // Amplicons with tails leave on both sides too, but have no other reads.
                     && 3.0 * self.ordinary_depth([span.start.midpoint(span.end)]) >= ordinary
-                    && let Some(sequels) = self.sequel(edge).zip(self.sequel(right))
-                    && (sequels == (Sequel::Elsewhere, Sequel::Elsewhere)
-                        || ordinary >= PLENTY * usual())
                 {
                     condemn(edge, sequels.0);
                     condemn(right, sequels.1);
@@ -145,12 +148,12 @@ impl Pile {
             }
             // Beside a long exon there is no island, but an intron is known by its ends.
             if edge.exits.len() >= 2
-                && let Some(sequel @ Sequel::Skip(length)) = self.sequel(edge)
+                && let Some(sequel @ Sequel::Skip(length)) = sequel(edge)
             {
                 let start = edge.position - if edge.side == Side::Left { length } else { 0 };
                 let probes = [1, 2, 3].map(|quarter| start + quarter * length / 4);
                 if self.may_be_intron(start..start + length)
-                    && self.ordinary_depth(probes) >= PLENTY * usual()
+                    && are_both_chromosomes(self.ordinary_depth(probes), usual(), 1.0)
                 {
                     condemn(edge, sequel);
                 }
@@ -170,6 +173,7 @@ impl Pile {
             side: exits[0].side,
             position: exits[0].position,
             exits: exits.to_vec(),
+            sequel: OnceCell::new(),
         };
         exits.chunk_by(|a, b| place(a) == place(b)).map(edge).collect()
     }
@@ -235,9 +239,6 @@ impl Pile {
             return Some(Sequel::Skip(deleted));
         }
         let clip = Vec::from_iter(self.clip(&self.reads[read], side).map(|call| call.base()));
-        if clip.len() < TELLING {
-            return None;
-        }
         // It runs as the clip does, and has the edge in its middle.
         let steps = -ISLANDS.end..ISLANDS.end;
         let faced =
@@ -252,7 +253,8 @@ impl Pile {
                 _ => return None,
             }
         }
-        let is_own = resembles(&clip, &reference[ISLANDS.end as usize..])
+        let is_own = clip.len() < TELLING
+            || resembles(&clip, &reference[ISLANDS.end as usize..])
             || has_inversion(&reference, &clip);
         (!is_own).then_some(Sequel::Elsewhere)
     }
@@ -274,45 +276,95 @@ impl Pile {
         reads * HARMLESS >= ordinary
     }
 
-    /// The mean depth before thinning, at some `positions`, of the reads that never leave the reference.
+    /// The ordinary depth on the flanks of `span`.
+    fn depth_around(&self, span: &Range<i32>) -> f32 {
+        let flanks = [200, 350, 500].map(|by| [span.start - by, span.end + by]);
+        let mut around =
+            Vec::from_iter(flanks.as_flattened().iter().map(|&it| self.ordinary_depth([it])));
+        // Some of those may lie in the next exons.
+        around.sort_by(f32::total_cmp);
+        around[1]
+    }
+
+    /// The mean depth before thinning, at some `positions`, of the reads that go straight on there and never
+    /// leave the reference.
     fn ordinary_depth<const N: usize>(&self, positions: [i32; N]) -> f32 {
         let stays = |read: &Read| {
+            let is_short = |gap: Gap| gap.inserted.len().max(gap.deleted.into()) < FLANK as usize;
             !self.has_long_clip(read, Side::Left)
                 && !self.has_long_clip(read, Side::Right)
-                && self.skips(read).next().is_none()
+                && self.gaps(read).all(|(_, gap)| is_short(gap))
+        };
+        // Each also stands for those that end too near.
+        let depth = |Read { span, stands_for, .. }: &Read| {
+            stands_for * (span.len() as f32 / (span.len() as f32 - 2.0 * FLANK as f32)).min(2.0)
         };
         let at = |position: i32| {
+            let crosses =
+                |it: &Read| it.span.start + FLANK <= position && position + FLANK < it.span.end;
             let reads = self.over(position..position + 1).map(|(_, read)| read);
-            let ordinary = reads.filter(|it| it.span.contains(&position) && stays(it));
-            ordinary.map(|it| it.stands_for).sum::<f32>()
+            reads.filter(|it| crosses(it) && stays(it)).map(depth).sum::<f32>()
         };
         positions.into_iter().map(at).sum::<f32>() / N as f32
     }
 
-    /// The depth before thinning that the median base lies in.
+    /// The median depth before thinning, without the bare stretches between an exome's targets.
     fn usual_depth(&self) -> f32 {
-        const PROBES: usize = 63;
-        let reads = self.reads.iter().step_by(self.reads.len().div_ceil(PROBES));
+        const PROBES: usize = 255;
         let probe = |Read { span, stands_for, .. }: &Read| {
-            let others = self.depth(span.start.midpoint(span.end)).saturating_sub(1);
-            (stands_for * others.max(1) as f32, span.len())
+            let reads = self.depth(span.start.midpoint(span.end)).max(1) as f32;
+            Probe { depth: stands_for * reads, bases: span.len() as f32, reads }
         };
+        let reads = self.reads.iter().step_by(self.reads.len().div_ceil(PROBES));
         let mut probes = Vec::from_iter(reads.map(probe));
-        probes.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let (half, mut passed) = (probes.iter().map(|it| it.1).sum::<usize>() / 2, 0);
-        let median = probes.iter().find(|(_, bases)| {
-            passed += bases;
-            passed > half
-        });
-        median.map_or(1.0, |it| it.0)
+        probes.sort_by(|a, b| a.depth.total_cmp(&b.depth));
+        let of_bases = median(&probes, |it| it.bases);
+        let covered = &probes[probes.partition_point(|it| it.depth < of_bases / 4.0)..];
+        median(covered, |it| it.bases / it.reads)
     }
 }
 
+/// Whether so many `ordinary` reads are more than one chromosome's half of the `usual` depth. That takes more
+/// proof the more is at `stake`, from 0 to 1: a short island whose reads go elsewhere is seldom a chromosome's,
+/// and has few variants to lose.
+fn are_both_chromosomes(ordinary: f32, usual: f32, stake: f32) -> bool {
+    ordinary >= usual * (0.47 + 0.23 * stake) + stake
+}
+
+/// The middle of one read.
+struct Probe {
+    /// Before thinning.
+    depth: f32,
+    /// The read's own.
+    bases: f32,
+    /// Those that thinning has left there.
+    reads: f32,
+}
+
+/// The median depth of some `probes` that are in its order, if each has this `weight`.
+fn median(probes: &[Probe], weight: impl Fn(&Probe) -> f32) -> f32 {
+    let mut left = probes.iter().map(&weight).sum::<f32>() / 2.0;
+    let middle = probes.iter().find(|it| {
+        left -= weight(it);
+        left < 0.0
+    });
+    middle.map_or(1.0, |it| it.depth)
+}
+
 impl Edge {
-    /// Whether it and the `right` one may be the ends of an island: hardly any read that leaves at one gets past
-    /// the other. A chimera is alone and leaves on one side, and adapters and misreadings only end a read.
+    /// Whether about as many reads leave there from its other side. `all` are in order.
+    fn is_at_insertion(&self, all: &[Self]) -> bool {
+        let first = all.partition_point(|it| it.position <= self.position - ISLANDS.start);
+        let mut near =
+            all[first..].iter().take_while(|it| it.position < self.position + ISLANDS.start);
+        near.any(|it| it.side != self.side && 4 * it.exits.len() > self.exits.len().max(4))
+    }
+
+    /// Whether it and the `right` one may be the ends of an island: about as many reads leave at each, and hardly any
+    /// of those gets past the other. A chimera is alone and leaves on one side, and adapters and misreadings only end a read.
     fn encloses_with(&self, right: &Self) -> bool {
-        let fewer = self.exits.len().min(right.exits.len());
+        let counts = [self, right].map(|it| it.exits.len());
+        let (fewer, more) = (counts[0].min(counts[1]), counts[0].max(counts[1]));
         let shares_a_read =
             || self.exits.iter().any(|a| right.exits.iter().any(|b| a.read == b.read));
         let passing = || {
@@ -321,6 +373,7 @@ impl Edge {
         };
         (self.side, right.side) == (Side::Left, Side::Right)
             && ISLANDS.contains(&(right.position - self.position))
+            && more <= 6 * fewer
             && (fewer >= 2 || shares_a_read())
             && 8 * passing() <= fewer
             && self.exits.iter().chain(&right.exits).any(|it| it.is_early)

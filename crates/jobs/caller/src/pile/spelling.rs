@@ -12,6 +12,8 @@ use crate::read::packed::{Call, Gaps};
 pub struct Spelling {
     pub bases: Vec<u8>,
     pub qualities: Vec<u8>,
+    /// The decibels that its context adds to each quality.
+    pub corrections: Vec<i8>,
     /// The position that base 0 would face, as reckoned from each stretch between the gaps.
     pub diagonals: SmallVec<[i32; 4]>,
 }
@@ -21,6 +23,7 @@ impl Pile {
     pub fn spell(&self, read: &Read, window: Range<i32>, out: &mut Spelling) {
         out.bases.clear();
         out.qualities.clear();
+        out.corrections.clear();
         out.diagonals.clear();
         let mut position = read.span.start;
         for gap in Gaps(self.part(read, 0)) {
@@ -39,6 +42,7 @@ impl Pile {
             }
         }
         self.spell_block(read, position..read.span.end, &window, out);
+        out.correct_the_rest(read);
     }
 
     fn spell_block(&self, read: &Read, block: Range<i32>, window: &Range<i32>, out: &mut Spelling) {
@@ -46,22 +50,32 @@ impl Pile {
         if shown.is_empty() {
             return;
         }
+        out.correct_the_rest(read);
         let diagonal = out.note_diagonal(shown.start);
         out.bases.extend_from_slice(self.reference.get(shown.clone()));
         out.qualities.resize(out.bases.len(), read.quality);
-        for (position, call) in self.mismatches(read) {
+        out.corrections.resize(out.bases.len(), read.correction);
+        for (number, (position, call)) in self.mismatches(read).enumerate() {
             if shown.contains(&position) {
                 let index = (position - diagonal) as usize;
                 (out.bases[index], out.qualities[index]) = (call.base(), call.quality());
+                out.corrections[index] = self.correction(read, number);
             }
         }
         for (position, quality) in self.poor_matches(read).filter(|it| shown.contains(&it.0)) {
             out.qualities[(position - diagonal) as usize] = quality;
+            out.corrections[(position - diagonal) as usize] = 0;
         }
     }
 }
 
 impl Spelling {
+    /// Gives the bases that face no position the corrections of matches.
+    fn correct_the_rest(&mut self, read: &Read) {
+        let rest = &self.qualities[self.corrections.len()..];
+        self.corrections.extend(rest.iter().map(|&it| read.correction_of_match(it)));
+    }
+
     /// Adds those of a clip's `calls` that lie in `window`, if the first lies at `start`.
     fn add_clip(&mut self, start: i32, calls: &[u8], window: &Range<i32>) {
         let index = |position: i32| (position - start).clamp(0, calls.len() as i32);

@@ -60,7 +60,7 @@ impl Mismatch {
     /// How far it is believed, as a Phred score.
     #[inline]
     pub fn quality(self, pile: &Pile, calibration: &Calibration) -> u8 {
-        calibration.quality(self.call().quality()).min(pile.reads[self.read()].mapping_quality)
+        pile.belief(&pile.reads[self.read()], self.position(), self.call().quality(), calibration)
     }
 }
 
@@ -106,7 +106,7 @@ pub fn weigh(pile: &Pile, position: i32, calibration: &Calibration) -> (Site, Ve
     for (index, read) in pile.over(position..position + 1) {
         let Some((base, quality)) = pile.base_at(read, position) else { continue };
         let allele = base.map_or(0, |base| 1 + usize::from(allele::code(base)));
-        let quality = calibration.quality(quality).min(read.mapping_quality);
+        let quality = pile.belief(read, position, quality, calibration);
         let (support, weight) = &mut alleles[allele];
         support.add_read(read.is_reverse_at(position), read.mapping_quality);
         *weight += Weight::of(1, quality);

@@ -2,13 +2,10 @@
 
 use std::ops::Range;
 
-use super::{
-    indel::Indel,
-    snp::{Column, Columns},
-};
+use super::{indel::Indel, snp::Columns};
 use crate::{
     allele,
-    errors::{BaseCounts, Calibration, ErrorModel, RepeatReads, SlipCounts, chance},
+    errors::{BaseCounts, Calibration, ContextCounts, ErrorModel, RepeatReads, SlipCounts, chance},
     pile::Pile,
     read::packed::Call,
     repeat::Repeat,
@@ -18,38 +15,50 @@ use crate::{
 #[derive(Default)]
 pub struct Training {
     bases: BaseCounts,
+    contexts: ContextCounts,
     slips: SlipCounts,
 }
 
 impl Training {
-    /// Counts what lies in `span`, and fits the model to all that has been counted.
+    /// Counts what lies in `span`, fits the model to all that has been counted, and corrects the pile's qualities.
     pub fn learn(
         &mut self,
-        pile: &Pile,
+        pile: &mut Pile,
         span: Range<i32>,
         columns: &Columns,
         indels: &[Indel],
     ) -> ErrorModel {
         let so_far = self.bases.fit();
         let mean_length = self.count_reads(pile, span.clone(), indels);
-        self.count_mismatches(pile, columns.within(span.clone()), &so_far);
+        let (errors, variants) = self.count_mismatches(pile, columns, span.clone(), &so_far);
         for stretch in covered(pile, span) {
+            self.contexts.add_reference(pile.reference.get(stretch.clone()));
             Repeat::scan(pile.reference.get(stretch.clone()), |index, repeat| {
                 let start = stretch.start + index as i32;
                 self.slips.add_repeat(reads_across(pile, start, repeat, indels, mean_length));
             });
         }
-        ErrorModel { calibration: self.bases.fit(), slippage: self.slips.fit() }
+        let calibration = self.bases.fit();
+        pile.limit_quality(calibration.usual);
+        pile.correct_qualities(&self.contexts.fit(), &errors, |position, base| {
+            let found = variants.binary_search_by_key(&position, |it| it.0);
+            found.map_or(1.0, |index| variants[index].1[usize::from(allele::code(base))])
+        });
+        ErrorModel { calibration, slippage: self.slips.fit() }
     }
 
-    fn count_mismatches<'c>(
+    /// Counts those in `span`. Also gives each read's errors of good bases, and each position that may have a
+    /// variant, with the chance that each base is an error there.
+    fn count_mismatches(
         &mut self,
         pile: &Pile,
-        columns: impl Iterator<Item = Column<'c>>,
+        columns: &Columns,
+        span: Range<i32>,
         so_far: &Calibration,
-    ) {
-        for column in columns {
-            let mut is_error = [0.0; 4];
+    ) -> (Vec<f32>, Vec<(i32, [f32; 4])>) {
+        let (mut errors, mut variants) = (vec![0.0; pile.reads.len()], Vec::new());
+        for column in columns.within(pile.reference.span()) {
+            let mut is_error = [1.0; 4];
             for base in column.bases() {
                 is_error[usize::from(allele::code(base))] =
                     match column.strength(base, pile, so_far) {
@@ -58,12 +67,27 @@ impl Training {
                         60.. => 0.0,
                     };
             }
-            for mismatch in column.0.iter().filter(|it| pile.reads[it.read()].sure) {
-                let call = mismatch.call();
-                let is_error = is_error[usize::from(allele::code(call.base()))];
-                self.bases.add_mismatch(call.quality(), is_error);
+            let position = column.position();
+            let chances = is_error.map(|it| it as f32);
+            variants.extend((chances != [1.0; 4]).then_some((position, chances)));
+            for mismatch in column.0 {
+                let (read, call) = (&pile.reads[mismatch.read()], mismatch.call());
+                let code = usize::from(allele::code(call.base()));
+                let (is_error, substitution) =
+                    (is_error[code], pile.substitution(read, position, call));
+                errors[mismatch.read()] += f32::from(substitution.is_good()) * chances[code];
+                if read.sure && span.contains(&position) {
+                    self.bases.add_mismatch(call.quality(), is_error);
+                    self.contexts.add_mismatch(substitution, is_error);
+                }
             }
         }
+        for (read, &errors) in pile.reads.iter().zip(&errors) {
+            if read.sure && span.contains(&read.span.start) {
+                self.contexts.add_read(read.span.len(), errors);
+            }
+        }
+        (errors, variants)
     }
 
     /// Counts the bases of the reads that start in `span`, and their gaps outside repeats. Gives their mean length.

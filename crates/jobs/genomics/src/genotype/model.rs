@@ -253,9 +253,10 @@ struct Chooser<'a> {
 
 impl<'a> Chooser<'a> {
     fn new(fit: &'a Fit<'a>, locus: &Locus) -> Self {
+        // A length that was left out is given to nobody, but makes the genotypes that it rivals less sure.
+        let counts = |copies: f64| copies > 0.0 || locus.kind == Kind::Indel;
         let fresh = locus.alleles.iter().zip(&fit.copies);
-        let fresh =
-            fresh.map(|(allele, &copies)| if copies > 0.0 { locus.prior(allele) } else { 0.0 });
+        let fresh = fresh.map(|(allele, &it)| if counts(it) { locus.prior(allele) } else { 0.0 });
         let fresh: Vec<_> = fresh.collect();
         let urn: Vec<_> =
             fit.copies.iter().zip(&fresh).map(|(copies, fresh)| copies + fresh).collect();
@@ -290,7 +291,9 @@ impl<'a> Chooser<'a> {
         let weights = || {
             sample.weigh(|a| urn[a] / total, |a, b| (urn[b] + f64::from(a == b)) / (total + 1.0))
         };
-        let is_named = |(pair, _): &([usize; 2], f64)| pair.iter().all(|&a| number(a).is_some());
+        let is_named = |(pair, _): &([usize; 2], f64)| {
+            pair.iter().all(|&a| number(a).is_some_and(|it| it == 0 || is_kept(it)))
+        };
         let (best, weight) =
             weights().filter(is_named).max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default();
         let others: f64 = weights().filter(|other| other.0 != best).map(|other| other.1).sum();

@@ -1,6 +1,7 @@
 //! Reads that keep giving the base of a long run, once they have passed it.
 
 use fastrand::Rng;
+use logstep_genomics::Caller::Builtin;
 
 use crate::cohort::{Cohort, READ, fragments, reverse_complement};
 
@@ -67,4 +68,15 @@ fn a_true_snp_among_fading_reads_keeps_its_genotype() {
     let [both, one] = [(both, "1/1"), (one, "0/1")]
         .map(|(edits, genotype)| edits.iter().map(move |it| (it.0, genotype.to_owned())));
     assert_eq!(cohort.passing(), Vec::from_iter(both.chain(one)));
+}
+
+#[test]
+fn snps_that_repeat_a_run_are_called_where_an_amplicon_is_read_in_one_direction() {
+    let mut cohort = Cohort::new(&[3000], &[(1029, "CAAAAAAAAAAAACGTCGTCGT")]);
+    for edits in [&[(1045, 1, "A"), (1048, 1, "A")][..], &[]] {
+        let amplicon = cohort.chromosome(1000..1290, edits);
+        cohort.sequence("a", &[amplicon.as_str(); 60]);
+    }
+    let calls = cohort.genotypes_with(Builtin, "--keep-duplicates");
+    assert_eq!(calls, ["c0 1046 C A 0/1", "c0 1049 C A 0/1"]);
 }

@@ -84,3 +84,20 @@ fn a_chromosome_with_two_long_deletions_keeps_them_and_the_snp_between() {
     let expected = person(&mut cohort, &[], &edits);
     assert_eq!(cohort.passing(), expected);
 }
+
+#[test]
+fn a_snp_between_two_long_insertions_of_its_chromosome_is_called() {
+    let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(7));
+    let starts = Vec::from_iter((2000..GENOME - 2000).step_by(2000));
+    let inserted =
+        Vec::from_iter(starts.iter().map(|_| [(); 2].map(|()| random_bases(400, &mut rng))));
+    let edits = starts.iter().zip(&inserted).flat_map(|(&start, [first, second])| {
+        [(start, 0, &**first), cohort.snp(start + 60), (start + 120, 0, &**second)]
+    });
+    let edits = Vec::from_iter(edits);
+    person(&mut cohort, &[], &edits);
+    assert_eq!(
+        cohort.passing(),
+        Vec::from_iter(starts.iter().map(|it| (it + 60, "0/1".to_owned())))
+    );
+}

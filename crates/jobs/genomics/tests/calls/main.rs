@@ -19,6 +19,7 @@ mod order;
 mod phase;
 mod qc;
 mod references;
+mod repeats;
 mod targets;
 mod unreliable;
 

@@ -253,13 +253,15 @@ fn damaged(lab: &mut Lab, span: Range<usize>, depth: usize, lengths: Range<usize
 }
 
 #[test]
-fn noisy_and_damaged_reads_are_masked_only_where_they_are_too_deep() {
+fn noisy_and_damaged_reads_make_few_calls_and_are_masked_only_where_they_are_too_deep() {
     // As in SRA Lite, in FFPE and in ancient DNA.
     for (depth, lengths, chance) in [(9, 250..400, 0.06), (14, 110..220, 0.12), (28, 50..90, 0.16)]
     {
         let mut lab = Lab::of_one_contig();
         damaged(&mut lab, 0..GENOME, depth, lengths, chance);
-        assert_eq!(lab.call(Builtin, "").bed, "", "{depth}x");
+        let Calls { passing, bed, .. } = lab.call(Builtin, "");
+        assert_eq!(bed, "", "{depth}x");
+        assert!(passing.len() <= 3, "{depth}x: damage is called at {passing:?}");
 
         let differences = snps(ODD, 100);
         lab.copy("a", ODD, depth, &differences);

@@ -1,0 +1,47 @@
+//! The lengths of long repeats, where reads slip or are misread.
+
+use logstep_genomics::Caller::Builtin;
+
+use crate::cohort::{Cohort, READ, value};
+
+/// A genome with a run of 20 A from position 1500 on.
+fn with_run() -> Cohort {
+    Cohort::new(&[3000], &[(1494, &format!("GTCTGC{}CGTCGT", "A".repeat(20)))])
+}
+
+/// So many reads across the run, with `edits`.
+fn reads(
+    cohort: &Cohort,
+    edits: &[(usize, usize, &str)],
+    starts: std::ops::Range<usize>,
+) -> Vec<String> {
+    starts.map(|start| cohort.chromosome(start..1700, edits)[..READ].to_owned()).collect()
+}
+
+#[test]
+fn a_second_length_is_kept_though_its_reads_are_split_between_two() {
+    let mut cohort = with_run();
+    let lengths = [("", 6, 1440..1452), ("AAAAA", 0, 1452..1457), ("AAAAAA", 0, 1457..1462)];
+    let all =
+        lengths.map(|(added, removed, starts)| reads(&cohort, &[(1500, removed, added)], starts));
+    cohort.add_lane("a", &[all.concat()]);
+    let [record] = &cohort.call(Builtin, "")[..] else { panic!("not one record") };
+    let changes = record[4].split(',').map(|it| it.len() as isize - record[3].len() as isize);
+    let mut changes = Vec::from_iter(changes);
+    changes.sort_unstable();
+    assert!(matches!(changes[..], [-6, 5 | 6]), "{record:?}");
+    assert_eq!(value(record, 0, "GT"), "1/2");
+    assert!(value(record, 0, "GQ").parse::<u8>().unwrap() < 15, "{record:?}");
+}
+
+#[test]
+fn a_read_that_is_misread_beside_a_longer_run_does_not_count_for_the_reference() {
+    let mut cohort = with_run();
+    let mut all = reads(&cohort, &[(1500, 0, "A")], 1440..1464);
+    // These have the longer run too, and read the base before it as one more of it.
+    all.extend(reads(&cohort, &[(1499, 1, "AA")], 1464..1467));
+    cohort.add_lane("a", &[all]);
+    let [record] = &cohort.call(Builtin, "")[..] else { panic!("not one record") };
+    assert_eq!(value(record, 0, "GT"), "1/1");
+    assert!(value(record, 0, "AD").starts_with("0,"), "{record:?}");
+}

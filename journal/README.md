@@ -95,6 +95,7 @@ a MooseFS file server on one machine.
 - [Kinship](kinship.md): a sketch of each sample, and all pairs shared among the reducers.
 - [Records that said more than the reads](gvcf-records.md): deletions, targets, the mitochondrion, the gVCF's readers, and imprecise lengths.
 - [Divergent haplotypes](divergent-haplotypes.md): guessed seeds, assembly and breakpoints, and what minibwa's index earns.
+- [Leading on real reads](real-reads.md): errors by their context, the lengths of repeats, and what a real trio showed.
 - [Reads that mislead](reads-that-mislead.md): noise that looked like a paralogue, fading strands, microbes and spliced copies.
 - [Unreliable regions](unreliable-regions.md): masking a missing paralogue's calls, and not a true haplotype's.
 - [Thinning](thinning.md): what must not notice it, and the accuracy at 300x.

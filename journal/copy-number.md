@@ -52,14 +52,15 @@ and stretches whose depth was 0.5 to 0.65, or 1.35 to 1.6, of the usual on both 
 | | Events in several records | Further records of a locus | False losses in dips | False gains in rises | False calls elsewhere | Missed | Under 70% of their length |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | d638dbd3 | 14 | 35 | 18 | 47 | 24 | 8 | 0 |
-| Now | 0 | 4 | 1 | 10 | 0 | 9 | 4 |
+| Now | 0 | 4 | 3 | 10 | 0 | 9 | 4 |
 
 The three changes were measured only together.
 
-- **States of bias** (`hets.rs`). Viterbi has three more states, with the depth of 0, 1 and 3 copies and the SNPs of two. Charging the real states for their SNPs would not do alone:
+- **States of bias** (`hets.rs`). Viterbi has two more states, with the depth of one and of three copies and the SNPs of two. Charging the real states for their SNPs would not do alone:
   12 kb at 60% have log odds of about 126 for a loss, and eight SNPs take 40 from that. A veto of whole events would lose a long deletion for a few stray reads at its end.
-  A bias costs 2 more than an event. With 3, there were three false losses.
-- **Steps must beat the drift** (`steps.rs`), which is measured over runs of 8 kb, and is taken to be at least 4%. Neighbours within an event are joined, the most alike first.
+  A bias costs 2 more than an event. At first any sure heterozygote counted 5 against one copy or none, which left one false loss. But 5% of another person's reads then erased
+  a homozygous deletion and three of seven others. Now a site counts by its balance, against strays with 15% of the reads, and nothing refutes a loss of both copies.
+- **Steps must beat the drift** (`steps.rs`), which is measured over runs of 8 kb, and is taken to be at least 2%. At 4%, a step from three copies to four was lost at any length. One of 8 kb without breakpoints still is. Neighbours within an event are joined, the most alike first.
 - **Breakpoints that face both ways cancel.** They are an insertion, or an inversion's end.
 
 The false gains that are left have too few SNPs, or too few reads, to tell a third from a half. A rise to twice the depth cannot be told from two further copies.

@@ -32,7 +32,7 @@ whose true strand bias comes from the aligner. Such reads spell just that: a div
 - **Chosen:** weigh the window again with one strand's echoes costing nothing. If the old best pair is then far behind, keep it so. Other bases of that strand still count.
 
 "Far" was first a fixed 35 dB. That lost true SNPs that only one strand had read: two halves of each of the trio then disagreed in 31 alleles, and not 28.
-At 1.5 times the quality of the strand's mismatches it cost five indel errors at 25x, and at 2.5 times none.
+At 1.5 times the quality of the strand's mismatches it cost five indel errors at 25x, and at 2.5 times none. It stops at 60 dB, or a faded tail passes for an insertion in the run.
 In twelve simulations, with each base, runs of 7 to 21, 12x to 100x, and poor or flat qualities, false calls fell from 355 to 0.
 
 ## Foreign reads
@@ -42,18 +42,29 @@ A microbe's reads and a spliced copy's are one case. They lie on an *island*, an
 | Condition | What it tells an island from |
 | --- | --- |
 | No read that leaves at one end passes the other | Insertions, and grown repeats |
+| No reads leave the other way at an end | Two insertions of one chromosome |
 | The reads of an end agree on what follows | Chimeras, which FFPE has many of |
 | Some read began beyond an end | Adapters and faded tails, which only end a read |
 | What follows is not the reference nearby, on either strand, but for a skip forwards | Divergent haplotypes, duplications and inversions |
-| The other reads have 60% of the usual depth just outside, or 72% under a skip | A chromosome's own structural variants, which leave 50% |
+| The reads that go straight on have 50% of the usual depth at a short island, 63% at a long one, and 70% under a skip | A chromosome's own structural variants, which leave 50% |
 | They are in the middle too | Amplicons with tails |
 
 A lone skip is an intron if it has the usual ends, `GT` and `AG`, and has not lost its depth. By chance about one true deletion in seventy has such ends, and a few percent of those are deep enough to be lost.
 
 **Wrong guesses.**
-- A share of 50% cost 27 errors on *H. pylori*, whose haplotypes are mosaics. 60% costs none.
+- That one share would do. *H. pylori*'s haplotypes are mosaics, and two true islands there had 61% and 64%. But at 60%, two of 29 microbial islands were missed in some runs.
+  The share now grows with what an island has to lose. The shorter of the two still costs 27 errors of 2,727.
+- That 24 clipped bases show a foreign sequence. With both haplotypes at 10%, that cost 63 errors. From 32 on it costs none.
 - With a probe in the island's middle, the stretch between two true deletions had 67%, and both were lost.
 - Pairing an end with every end in reach made one island of a whole gene, introns and all.
 - Fragments that lie wholly on an island were first dropped. That limited islands to 600 bases, or their middles were bare. They are now kept as unsure reads.
+
+## What a tester found
+
+- **Amplicons lost 142 of 144 true SNPs beside runs.** With its echoes ignored, a strand can show only the reference, and in a deep pile that outweighs any odds. Now a tenth of the reads must be of the other strand.
+  Weighing the other reads alone was tried first. It still lost half of all pairs of SNPs, and let faded insertions through.
+- **SNPs between two insertions were lost,** 18 of 25, since reads that ended just short of an insertion counted as ordinary. Now only those that cross an end do.
+- **It remains a matter of depth.** Between two replaced blocks of 400 bases on one chromosome, 4 of 25 SNPs are lost at 30x, and 5 of 23 at 15x. Of two long deletions within a kilobase, none is lost at 30x, and 5 of 49 at 15x.
+  The other way, eight spliced copies gave 5 false calls at 12x, against 28 before. At 30x, seven kinds of gene gave 7, against 192.
 
 **Left open.** An exon of over a kilobase is no island, or `--cnv` would lose true gains. A spliced copy's differences there pass unless the mask takes them.

@@ -1,0 +1,47 @@
+# Leading on real reads
+
+**The problem.** The caller was tuned on simulated reads, and on 200 kb of deep real ones. At lower depths, or with flat qualities, nobody had looked.
+The goal was no more errors than the better rival from 7x on, and half as many from 13x. `bench/accuracy` now has a real trio, and [the guide](../docs/caller.md#a-real-trio) its figures.
+
+**The goal is met against the truth at 7x, 25x and 45x, and narrowly missed at 13x,** with 21 errors against 37, and 33 against 64 with flat qualities. It is missed for halves, with 30 against 58,
+and for Mendelian errors, where we are behind below 45x. Two of the four at 45x recur in nearly every part of the reads, so they are probably true.
+
+## What each change gained
+
+Errors with seed 561204. The parents' quarters are scored against their own calls at full depth. The simulated set has 600 repeats that are all `1/2`, with stutter.
+
+| | 7x | 13x | Flat, 7x | Flat, 13x | Parents, flat, 13x | `1/2` repeats |
+| --- | --- | --- | --- | --- | --- | --- |
+| d638dbd3 | 321 | 21 | 444 | 226 | 388 | 38 |
+| [The mask mended](reads-that-mislead.md) | 320 | 21 | 405 | 44 | 126 | 38 |
+| And errors by substitution alone | 314 | 21 | 383 | 38 | 121 | |
+| Or by the read's other errors alone | 317 | 22 | 394 | 50 | 128 | |
+| Both | 313 | 21 | 361 | 33 | 109 | 38 |
+| And a second length is listed beside the first | 313 | 21 | 361 | 33 | 109 | 35 |
+| **And far lengths of a tandem repeat cost half** | 303 | 21 | 350 | 33 | 109 | 19 |
+
+- **By substitution** (`errors/context.rs`): 48 rates, for the base before, the true one and the one that was read, apart for poor bases. It also learns damage. In 400 kb of ancient DNA at 10x with 400 true SNPs, passing calls fell from 950 to 335.
+- **By read:** a gamma distribution of the reads' error rates. It is used only where few errors are marked as poor. Otherwise it gained nothing, and cost 29 errors among missing paralogues, whose reads look noisy.
+- **A second length.** An allele was listed only if the reads needed it. If they were split between two lengths, neither was needed, and a `1/2` came out as `1/1` or `0/1`.
+  A length that the cohort then drops still lowers `GQ`: two wrong calls of `GQ` 42 and 31 now have 2 and 6.
+- **`AD`.** In a run of 23, every read of the child had 24, and `AD` was `13,36`. A read that misread the base beside the run had spelt a haplotype of its own, with a SNP and no indel, and so counted for the reference.
+  Such a read now chooses among the likely haplotypes. It mends `AD`, and changes no likelihood.
+
+Held out of all tuning were the two HiSeq sets, in parts of 8x to 26x. Their errors fell from 163 to 146, nearly all with flat qualities.
+
+Calling takes about 15% more CPU time, which is 3% of a serial run, and about 70% more with flat qualities.
+
+## What failed
+
+| Tried | Result |
+| --- | --- |
+| Lower qualities after a run of 12 or more | Nothing on real reads, and 3 more errors with stutter |
+| A cap of 24 or 28 on a read of the reference, for stray reads at homozygotes | Within 3 errors either way |
+| Giving a sample a length that the cohort had dropped | 3 fewer errors in the simulated repeats, but 3 more at each of 13x and 25x |
+| A likelier second length | The same |
+| Counting only a read's lone mismatches as its noise | 3 more errors with flat qualities |
+
+**A wrong guess:** that long runs slip much on this instrument. Of reads with both flanks right, under 5% have another length. What errs is all that follows the run, on the strand that has crossed it.
+Runs of over 25 are still often wrong, since a misread first base looks like another length. That is where to go on.
+
+The new rates also showed that a window could fill up before one read's error had been taken out of its best haplotype. There is now always room for that.

@@ -263,6 +263,8 @@ class Consortium:
             [it for it in held if it.name == (row.was or name)],
             self.site.lanes_in(row.folder),
         )
+        if row.was and any(it.name == name and it.folder == row.folder for it in held):
+            return False
         if not versions:
             return bool(left) and not row.was
         is_its_own = all(it.folder == row.folder and it.lanes >= left for it in versions)
@@ -429,12 +431,13 @@ class Consortium:
                 )
 
     def judge_summary(self, command: Command, sheet: Sheet, said: str) -> None:
-        counts = re.search(r"samples: (\d+) aligned, (\d+) reused, \d+ dropped", said)
+        # An output that only awaited its rename has a line of its own, before that.
+        counts = re.search(r"(?s).*samples: (\d+) aligned, (\d+) reused, \d+ dropped", said)
         pinned = sum(bool(it.evidence) for it in sheet.values())
         is_right = (
             counts and int(counts[1]) + int(counts[2]) == len(sheet) and int(counts[2]) >= pinned
         )
-        require(is_right, f"a wrong count: {counts and counts[0]} for {command.output}")
+        require(is_right, f"a wrong count: {counts and counts.groups()} for {command.output}")
 
     def judge_what_is_kept(self, command: Command, said: str) -> None:
         state = f"{command.output}.state"

@@ -303,7 +303,7 @@ class Revisions:
             self.reused = []
             status = self.call(*options, "--overwrite", may_refuse=False)
         if not status and self.rng.random() < 0.3 and self.output not in self.reused:
-            self.call(*options, may_refuse=False)
+            self.call(*options, may_refuse=bool(self.gone))
 
     def run(self, steps: int) -> None:
         for _ in range(steps):

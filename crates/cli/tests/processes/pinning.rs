@@ -110,6 +110,44 @@ fn a_column_that_is_sorted_alone_gives_nobody_anothers_genotypes() {
 }
 
 #[test]
+fn a_sheet_that_is_pinned_again_from_its_own_release_renames_nobody_twice() {
+    for (sheet, renames, refusal) in [
+        ("A=B B=A", &[["A", "B"], ["B", "A"]][..], Some("sample A the evidence")),
+        ("B=A X=B", &[["B", "A"], ["X", "B"]], Some("sample X the evidence")),
+        ("X=A", &[["X", "A"]], None),
+    ] {
+        let job = project();
+        call(&job, "--output batch");
+        job.sh(&format!("rm -r reads; sh sheet {sheet}"));
+        renames.iter().for_each(|[sample, old]| set_was(&job, sample, old));
+        job.sh("cp sheet.csv renaming.csv");
+        pin(&job, "--reuse batch");
+        job.run("--reuse batch").assert_success();
+        job.sh("mv renaming.csv sheet.csv");
+        if let Some(refusal) = refusal {
+            refusal_to_pin(&job, "--reuse out", &[refusal, "empty `was`"]);
+            job.sh(&format!("sh sheet {sheet}"));
+        }
+        pin(&job, "--reuse out");
+        job.sh("sed '1!s/[^,]*$//' sheet.csv | cmp - out/samples.csv");
+    }
+}
+
+#[test]
+fn two_sites_samples_of_one_name_do_not_become_one_row() {
+    let job = project();
+    call(&job, "--output batch");
+    job.sh("mkdir south; cp sheet.csv south");
+    refusal_to_pin(
+        &job,
+        "south/sheet.csv --reuse batch",
+        &["south/sheet.csv: line 2", "has a sample A too"],
+    );
+    pin(&job, "batch/samples.csv --reuse batch");
+    job.sh("cmp sheet.csv batch/samples.csv");
+}
+
+#[test]
 fn a_row_names_reads_or_evidence_and_never_both() {
     let job = project().args(["--reuse", "batch"]);
     call(&job, "--output batch");

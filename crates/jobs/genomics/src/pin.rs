@@ -171,8 +171,9 @@ fn merge<'a>(
                     entry.patient == patient
                         && [entry.sex, Sex::Unknown].contains(&sex)
                         && id.is_some()
-                        && id == found.id,
-                    "{}: {} has a sample {sample} too, and not with the same patient, sex and evidence. Rename one, \
+                        && id == found.id
+                        && wanted.may_be(earlier),
+                    "{}: {} has a sample {sample} too, and not with the same patient, sex, paths and evidence. Rename one, \
                      or put all its rows in one sheet",
                     wanted.place(),
                     earlier.place()

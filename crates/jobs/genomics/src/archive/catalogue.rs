@@ -202,6 +202,11 @@ impl Catalogue {
 }
 
 impl Candidate {
+    /// As its manifest spells it.
+    pub fn id(&self) -> &str {
+        self.archived.receipt.checksum()
+    }
+
     /// Whether it is known to have been another's than this `patient`'s.
     pub fn has_other_patient(&self, patient: &str) -> bool {
         self.patient.as_ref().is_some_and(|it| it != patient)

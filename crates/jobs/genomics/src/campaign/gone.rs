@@ -180,8 +180,15 @@ impl Project<'_> {
             folders.extend((!folders.contains(&word)).then_some(word));
         }
         let folders = if folders.is_empty() { "--reuse OLD_OUT".into() } else { folders.join(" ") };
-        let [sheet, pinned] =
-            [self.sheet, &self.sheet.with_extension("pinned.csv")].map(shell_word);
+        // Nothing is to be added to an output, and no path is to pass for an option.
+        let is_in_output = matches!(Manifest::is_in(&sheet::folder_of(self.sheet)), Ok(true));
+        let pinned = if is_in_output {
+            "pinned.csv".into()
+        } else {
+            self.sheet.with_extension("pinned.csv")
+        };
+        let start = if self.sheet.to_string_lossy().starts_with('-') { "./" } else { "" };
+        let [sheet, pinned] = [Path::new(start).join(self.sheet), pinned].map(shell_word);
         format!(
             "say whose evidence you mean: run `logstep pin {sheet} {folders} >{pinned}`, check what it has pinned, \
              and call that sheet with those folders"

@@ -130,7 +130,8 @@ impl Candidates {
         ensure!(
             fit.any(|it| !it.lacks_cram),
             "{output} has no CRAM file of this version for sample {name} under that name, or has lost its \
-             checksums.tsv. Add a folder that has to --reuse, name the sample's reads, or leave out --cram"
+             checksums.tsv. Give --reuse a folder with one, name the sample's reads or its old CRAM file in the sheet, \
+             or leave out --cram"
         );
         Ok(())
     }

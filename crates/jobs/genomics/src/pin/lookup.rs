@@ -77,6 +77,14 @@ impl<'a> Wanted<'a> {
         format!("{}: line {}", self.given.path.display(), self.pin().line)
     }
 
+    /// Whether another sheet's `namesake` may be this very sample. Two sites may have the same names and rows.
+    pub fn may_be(&self, namesake: &Self) -> bool {
+        let [one, other] = [&self.sought, &namesake.sought];
+        one.pin.is_some()
+            || other.pin.is_some()
+            || one.paths.absolute.files == other.paths.absolute.files
+    }
+
     fn pin(&self) -> &'a Pin {
         &self.given.sheet.pins[self.number]
     }
@@ -119,14 +127,7 @@ impl Lookup {
                 account: format!("{id}, as it was, {}", self.describe(first)),
             });
         }
-        let mut namesakes = self.catalogue.find_under(was, sought, false);
-        if namesakes.is_empty() {
-            namesakes = self.catalogue.find_by_name(sought, false);
-            // It may be the name of its patient.
-            let is_mistyped =
-                !was.is_empty() && !namesakes.iter().any(|it| it.former_name(name) == was);
-            ensure!(!is_mistyped, "no folder of --reuse has a sample {was}, which `was` names");
-        }
+        let namesakes = self.find_by_name(wanted)?;
         let Some(evidence) = namesakes.first() else {
             if self.only_gone || wanted.has_all_files()? {
                 return unpinned("no folder has a sample of that name");
@@ -144,14 +145,12 @@ impl Lookup {
         }
 
         let id = evidence.archived.receipt.id()?;
-        if let Some(other) = namesakes
-            .iter()
-            .find(|it| it.archived.receipt.checksum() != evidence.archived.receipt.checksum())
-        {
-            let [one, other] = [evidence, other]
-                .map(|it| format!("{}, {}", it.archived.receipt.checksum(), self.describe(it)));
+        if let Some(other) = namesakes.iter().find(|it| it.id() != evidence.id()) {
+            let [one, other] =
+                [evidence, other].map(|it| format!("{}, {}", it.id(), self.describe(it)));
             bail!(
-                "sample {} has two versions: {one}; and {other}. Leave the wrong one's folder out of --reuse, or give \
+                "sample {} has two versions, from other reads, dates of files, targets or callers: {one}; and {other}. \
+                 Leave the wrong one's folder out of --reuse, or give \
                  the sample one row, with the right id in a column `evidence`",
                 evidence.sample
             );
@@ -169,10 +168,7 @@ impl Lookup {
         }
         // That may be a correction under another name, or a path that has been used again.
         let others = self.catalogue.find(sought, false).into_iter();
-        let mut others = others.filter(|it| {
-            it.has_same_rows()
-                && it.archived.receipt.checksum() != evidence.archived.receipt.checksum()
-        });
+        let mut others = others.filter(|it| it.has_same_rows() && it.id() != evidence.id());
         let other = others.next().map(|it| {
             format!(". But {} in {} had the same rows", it.sample, it.archived.output.display())
         });
@@ -180,6 +176,40 @@ impl Lookup {
             id: Some(id),
             account: format!("{id}, {}{}", self.describe(evidence), other.unwrap_or_default()),
         })
+    }
+
+    /// The evidence that has the name under `was`, or else the sample's own.
+    fn find_by_name(&self, wanted @ Wanted { sought, .. }: &Wanted) -> Result<Vec<Candidate>> {
+        let (name, was) = (wanted.name(), wanted.was());
+        let own = self.catalogue.find_by_name(sought, false);
+        if was.is_empty() || was == name {
+            return Ok(own);
+        }
+        let former = self.catalogue.find_under(was, sought, false);
+        match (former.first(), own.iter().find(|it| it.has_same_rows())) {
+            // The same sheet may be pinned again from an output that has the new names, and a swap must not be made twice.
+            (Some(old), Some(renamed))
+                if old.id() != renamed.id() && !former.iter().any(Candidate::has_same_rows) =>
+            {
+                bail!(
+                    "`was` gives sample {name} the evidence {} of {was} in {}, but {name} has these very rows in {}, with {}. If \
+                 it has been renamed there already, empty `was`. If not, give the sample one row, with the right id in a \
+                 column `evidence`",
+                    old.id(),
+                    old.archived.output.display(),
+                    renamed.archived.output.display(),
+                    renamed.id()
+                )
+            }
+            (Some(_), _) => Ok(former),
+            (None, renamed) => {
+                // It may be the name of its patient.
+                let is_known =
+                    renamed.is_some() || own.iter().any(|it| it.former_name(name) == was);
+                ensure!(is_known, "no folder of --reuse has a sample {was}, which `was` names");
+                Ok(own)
+            }
+        }
     }
 
     /// Whether `call` would take its rows as they are.

@@ -86,3 +86,11 @@ The folder takes about 4 s of each. The rest is the sheet, and a look for each p
 
 `check/chores.py` now holds a command to the contract, and no longer models a choice. It also moves outputs, uses paths again, swaps lanes between patients, brings a second site's sheet,
 follows the `pin` command of a refusal, and writes ids by hand.
+
+| Seeds | Held | The others |
+| --- | ---: | --- |
+| 1 to 32 | 31 | A finished job whose pinned rows were put back to reads that are gone was refused as changed, and only `--overwrite` then showed the `pin` command. Mended |
+| 1000 to 1063 | 59 | The model did not yet know that `--only-gone` leaves a late sample its rows |
+| 2000 to 2299 | 299 | The model read the count of an earlier output, which the same command had first put in place |
+
+None had a wrong sample or lost a last copy. The aim was some thousands of seeds, at about 40 a minute on three cores.

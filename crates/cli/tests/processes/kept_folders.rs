@@ -86,6 +86,19 @@ fn a_sample_that_is_put_back_with_its_kept_folder_is_not_called_from_what_a_purg
     job.run("").assert_success();
 }
 
+/// See `journal/bugs/sample-put-back-after-a-purge.md`.
+#[test]
+#[should_panic(expected = "it is called from what is left")]
+fn nor_is_it_without_that_folder() {
+    let job = project().args(["--overwrite"]);
+    for chore in ["true", "sh sheet B"] {
+        job.sh(chore);
+        job.run("").assert_success();
+    }
+    job.sh("rm reads/A/00000*; sh sheet A B");
+    assert!(!job.run("").status.success(), "it is called from what is left");
+}
+
 #[test]
 fn what_a_correction_has_replaced_bars_no_later_run() {
     for before in ["true", SPOIL_C] {

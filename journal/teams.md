@@ -51,7 +51,8 @@ A group gets a home if all of these hold:
 - It has no narrow sequence, if the node has more than eight threads.
 - While hosts keep being lost, teams have got through so many bytes in one and a half times the gap.
 
-A thread that would be idle takes tasks from the home that has most left. That is the only rule for the end of the map, and for a home that is slow, drained or silent.
+A thread that would be idle takes tasks from the home that has most left. That serves for the end of the map, and for a home that is slow, drained or silent.
+A group is also spread if its home gives a task back, once all sources are listed. Without that, one seed in 300 hung: a node whose only thread hung queued the last task, gave it back, and was dealt it again.
 
 **A cost.** A node that is out of touch used to have a reserve of 15 s. It now has the rest of its own sample, since tasks of others would spread those. So with samples of under 10 s, cores idle while a paused leader is replaced.
 
@@ -78,16 +79,18 @@ It did the same whenever hosts were lost often. One spread sample then kept all 
 `bench/many-hosts --patients 200 --seed 8123`, on 32 quiet cores of an AMD EPYC, three runs of each, in turn with d638dbd3. The first four rows have 32 hosts on four cores, behind a server of 25 MB/s.
 The last two have 8 hosts on eight cores, with no limit on storage, and genomes of 400 kb. Every output equalled the serial run's. These are the seconds from the first epoch, with the median MB on the network in brackets.
 
-| | d638dbd3 | Teams every 15 s |
-| --- | --- | --- |
-| Calm | 30.1, 29.6, 29.7 (369) | 30.0, 29.7, 29.6 (91) |
-| A kill every 10 s | 35.6, 35.0, 35.3 (608) | 38.0, 37.8, 37.7 (136) |
-| A kill every 3 s | 32.1, 31.7, 32.0 (586) | 32.2, 32.2, 31.8 (129) |
-| A pause every 10 s | 47.9, 46.9, 47.6 (627) | 38.9, 39.0, 39.3 (113) |
-| Bound by cores, calm | 12.5, 11.1, 12.1 (1,092) | 12.0, 10.8, 11.3 (76) |
-| The same, a kill every 3 s | 15.9, 12.4, 14.4 (1,458) | 14.8, 12.9, 13.2 (199) |
+| | d638dbd3 | Teams every 15 s | Every 3 s, as now |
+| --- | --- | --- | --- |
+| Calm | 30.0, 29.7, 29.6 (371) | 30.0, 29.7, 29.6 (91) | 29.7, 29.5, 29.8 (103) |
+| A kill every 10 s | 35.4, 35.2, 35.3 (607) | 38.0, 37.8, 37.7 (136) | 31.9, 31.7, 32.3 (112) |
+| A kill every 3 s | 31.9, 31.9, 32.2 (565) | 32.2, 32.2, 31.8 (129) | **35.7, 34.9, 35.4** (137) |
+| A pause every 10 s | 47.5, 47.7, 53.1 (558) | 38.9, 39.0, 39.3 (113) | 37.0, 37.9, 38.0 (102) |
+| Bound by cores, calm | 12.3, 11.6, 11.4 (1,085) | 12.0, 10.8, 11.3 (76) | 11.3, 10.3, 12.1 (108) |
+| The same, a kill every 3 s | 14.5, 14.2, 13.6 (1,366) | 14.8, 12.9, 13.2 (199) | 15.7, 11.6, 15.3 (109) |
 
-Teams first started only when a wave of all would have, every 15 s. One kill then cut off 150 samples at once, and cost more than before.
+The middle column is from an earlier session, in which d638dbd3's medians were within 0.5 s of these. Teams then started only when a wave of all would have. One kill cut off 150 samples at once, and cost more than before.
+
+**A kill every 3 s now costs a tenth more than it did,** with 184 MB sent to storage against 151. Why is not known. Those runs met an eleventh kill, and their build has other changes than the middle column's. Look there first.
 
 A kill a second still stops 32 hosts: the run was given up at 90 s, with 8.9 times the calm run's bytes sent to storage. That was on a crowded machine, before the second wrong guess was mended.
 Group commit and homes were not timed by themselves. Nor were large patients, which get no home, or more than 32 hosts.

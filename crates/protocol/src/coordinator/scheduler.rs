@@ -50,6 +50,8 @@ pub struct Scheduler {
     pub homes: Homes,
     /// Tasks that have become due a second attempt since the last deal. Their groups lose their homes.
     seconded: RangeSet,
+    /// Those that were given back in the last claims.
+    returned: RangeSet,
     accepted: RangeSet,
     demand: Demand,
     /// How many tasks the nodes want in reserve.
@@ -77,6 +79,7 @@ impl Scheduler {
             second_attempts,
             homes: Homes::default(),
             seconded: RangeSet::default(),
+            returned: RangeSet::default(),
             accepted: RangeSet::default(),
             demand: Demand::default(),
             reserve: 0,
@@ -144,6 +147,7 @@ impl Scheduler {
             self.seconded.add(&due);
         }
         self.pending = self.pending.minus(&self.done);
+        self.returned = claims.returned;
 
         let (tasks, seconds) = (claims.timed.0 as f64, claims.timed.1.as_secs_f64());
         let kept = 1.0 / (1.0 + tasks / (8 * self.threads) as f64);
@@ -199,8 +203,12 @@ impl Scheduler {
         let postponed = self.postponed(shape);
         self.pending.remove(&postponed);
 
-        self.homes.spread(&shape.groups_fed_by(Stage::FIRST, &mem::take(&mut self.seconded)));
         let (pending, done, is_all) = (&self.pending, &self.done, planner.unlistable().is_some());
+        // A home whose threads hang would queue the same tasks again. But while sources are being listed, tasks
+        // are also recalled only because few are known.
+        let returned = if is_all { mem::take(&mut self.returned) } else { RangeSet::default() };
+        let homeless = mem::take(&mut self.seconded).plus(&returned);
+        self.homes.spread(&shape.groups_fed_by(Stage::FIRST, &homeless));
         let Dealt { deals, kept, allowance: demand } =
             self.homes.deal(&Stock { shape, sequences, pending, done, is_all, fits }, demand);
         self.pending.remove(&deals.iter().flat_map(|(_, it)| [&it.now, &it.ahead]).collect());

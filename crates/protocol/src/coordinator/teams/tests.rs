@@ -224,6 +224,17 @@ fn a_group_of_which_another_node_has_a_task_gets_no_team() {
     let mut cluster = Cluster::new(&[10; 40], &mut Memory::default());
     cluster.tick();
     cluster.tick();
+    // The leader hears of it in a report that has nothing of the group's home.
+    cluster.next.claims.holders.sole.remove(&0);
     cluster.map(Rank(0), &9.into());
     assert!(cluster.run().by_all.contains(0), "a team has reduced it without that task");
+}
+
+/// It may have queued that behind a task that hangs.
+#[test]
+fn nor_does_one_whose_home_gives_a_task_back() {
+    let mut cluster = Cluster::new(&[10; 40], &mut Memory::default());
+    cluster.tick();
+    cluster.next.claims.returned = cluster.next.claims.finished.take(1);
+    assert!(cluster.run().by_all.contains(0));
 }

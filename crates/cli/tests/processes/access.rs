@@ -12,7 +12,8 @@ use crate::{
         file_faults::{Calls, Fault},
         machine,
     },
-    last_copy::{SWAP, project},
+    last_copy::{SWAP, call, project},
+    pinning::{pin, set_was},
 };
 
 const MODULE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../python/logstep");
@@ -367,5 +368,41 @@ fn a_renamed_samples_folder_is_closed_as_its_old_one_was() {
             format!("710\n600\n{open}"),
             "{how}"
         );
+    }
+}
+
+#[test]
+fn so_is_that_of_a_sample_that_is_renamed_once_it_is_pinned() {
+    for options in ["--output out --overwrite", "--output next --reuse out --serial"] {
+        let job = project();
+        call(&job, "--gvcf --deliver dir --output out");
+        let open = job.sh("stat -c %a dir/C");
+        job.sh("chmod 710 dir/A; chmod 600 dir/A/A.g.vcf.gz; rm -r dir/C reads; sh sheet D=A B C");
+        set_was(&job, "D", "A");
+        pin(&job, "--reuse out");
+        call(&job, &format!("--gvcf --deliver dir {options}"));
+        let modes = job.sh("stat -c %a dir/D dir/D/D.g.vcf.gz dir/C");
+        assert_eq!(modes, format!("710\n600\n{open}"), "{options}");
+    }
+}
+
+#[test]
+fn the_empty_folder_that_is_left_for_a_closed_one_closes_its_reads_after_a_swap_of_names() {
+    for (is_pinned, how) in [(false, ""), (false, "--serial"), (true, ""), (true, "--serial")] {
+        let job = project().args(["--gvcf", "--overwrite", "--deliver", "dir"]);
+        job.run(how).assert_success();
+        let open = job.sh("stat -c %a dir/C");
+        job.sh("chmod 710 dir/A; sh sheet A=B B=A C");
+        if is_pinned {
+            job.sh("rm -r reads");
+            set_was(&job, "A", "B");
+            set_was(&job, "B", "A");
+            pin(&job, "--reuse out");
+        }
+        clear_the_way(&job, how, &["A", "B"]);
+        job.sh("mkdir -m 710 dir/A");
+        job.run(how).assert_success();
+        let modes = job.sh("stat -c %a dir/B dir/C");
+        assert_eq!(modes, format!("710\n{open}"), "pinned: {is_pinned} {how}");
     }
 }

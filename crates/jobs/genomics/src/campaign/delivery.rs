@@ -151,7 +151,7 @@ fn in_words(checked: Result<()>) -> Result<Option<String>> {
     Ok(unless_trouble(checked)?.err().map(|difference| format!("{difference:#}")))
 }
 
-/// Each sample whose rows have had another name in one of some `folders`, with that evidence.
+/// Each sample whose rows or pinned evidence have had another name in one of some `folders`, with that evidence.
 fn renamed_in<'a>(folders: &[PathBuf], study: &'a Study) -> Result<Vec<(&'a Sample, Candidate)>> {
     let if_readable = |folder: &PathBuf| {
         let opened = unless_trouble(Catalogue::open(slice::from_ref(folder), None))?;
@@ -160,7 +160,8 @@ fn renamed_in<'a>(folders: &[PathBuf], study: &'a Study) -> Result<Vec<(&'a Samp
     let readable = parallel::map(folders, if_readable).into_iter().filter_map(Result::transpose);
     let catalogue = Catalogue::open(&readable.collect::<Result<Vec<_>>>()?, None)?;
     let renamed = |sample: &'a Sample| {
-        let is_renamed = move |it: &Candidate| it.has_same_rows() && it.sample != sample.name;
+        let is_renamed =
+            move |it: &Candidate| (it.has_id || it.has_same_rows()) && it.sample != sample.name;
         catalogue.find(sample, false).into_iter().filter(is_renamed).map(move |it| (sample, it))
     };
     Ok(study.samples.iter().flat_map(renamed).collect())

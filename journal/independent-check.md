@@ -734,3 +734,44 @@ These are smaller, and open:
 
 Three cases of `cases.py` still asked that another build be refused all saved work, which 0.2.0 no longer promises. They now follow [the guide's table](../docs/operating.md#upgrading), and still check that builds are never mixed.
 A finished state folder may now hold `warnings`, which is a cache of `status`.
+
+## Pinned sheets and final deliveries, by hand
+
+This followed cc9372c3, 5513edce and 1f2f7db1, on the build of 2b747262. Its author wrote none of them. The cohorts had 2 to 10 genomes of 20 to 60 kb.
+An answer was compared with a serial run from scratch, or by its ids and numbers of reads. The changed tests are judged [on their own page](replaced-tests.md#pinned-sheets-and-folders-that-are-written-once).
+
+### What went wrong
+
+All five had status 0, and none needed a fault.
+
+| No. | Find | State |
+| --- | --- | --- |
+| 1 | **Another person's genotypes.** A sheet that swaps two names by `was` was pinned again, from the output that already had the swap. That swapped them back | Refused since 849f4a31, and tried again. It still happens if the sheet's paths have been changed too, since `was` is then all that there is to go by |
+| 2 | **A person left out.** Two sites' sheets each had a `P0001`, with the reads gone. `pin` made one row of them | Refused since 849f4a31, and tried again |
+| 3 | **An opened folder.** A pinned sample was renamed, and its new delivered folder did not take the mode of the old one. Former names were sought by rows alone, which a pinned sample lacks | Mended: they are sought by id too. Both new tests fail without that |
+| 4 | **Fewer reads.** A sample that was dropped, and put back after a purge, is called from what is left. d638dbd3 refused | [Open](bugs/sample-put-back-after-a-purge.md) |
+| 5 | **A stale gVCF.** With d638dbd3's evidence and `--mix-callers`, the output gets a gVCF with `PGT`, and the delivered folder keeps one without | Left, since a folder is written once. The guide and the changelog say so |
+
+These refusals are needless, and remain:
+
+- `pin` takes evidence, and a copy that `--targets` has cut down, for two versions. `call` refuses a `--reuse` of narrower targets even if another folder has every id.
+- Evidence that has been cut down twice answers to its first id, but not to the second.
+
+A pinned sample cannot be renamed with `--cram`, since the name is in the file. Its old CRAM has to be named as its reads.
+
+### What held
+
+| What | Cases |
+| --- | --- |
+| Three hosts are all killed soon after a delivery, the delivered samples' reads are deleted, and the job resumes, with up to two kills. The output and the folders equal the serial run's | 12 |
+| An unfinished job whose saved sample's reads are archived wholly or in part, moved to another patient, or given swapped rows, and one that gains a sample | 7 |
+| Pinned rows with `--cram`, `--gvcf`, `--cnv`, `--shards`, `--targets` and `--deliver`, and a withdrawal, after which no file of the new output names the person | About 20 calls |
+| Outputs, releases and delivered folders of d638dbd3, pinned together and apart | 1 project |
+| A moved output, a lane moved to another patient, a new lane after a purge, a dropped row, and a second site whose reads are there | 5 |
+| The printed `pin` command, with spaces, quotes, `$` and a backtick in its paths | 1 |
+| A pinned sheet and a list for `--without`, as spreadsheets and editors save them. None was misread. An empty list leaves out nobody, and a name in another Unicode form is refused | 92 files |
+| `revisions.py` from seed 8,100,000, with 12 steps | 9 seeds, 219 calls |
+
+A second site's sheet with the same names and relative paths, whose reads are gone, is pinned to the first site's evidence if that is the only folder given. It looks just like a project that has moved, and only what `pin` prints shows it.
+
+Not tried: containers and NFS 4 ACLs, other accounts than root beyond the suite's own tests, large cohorts, and pinned rows under faults.

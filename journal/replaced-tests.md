@@ -74,7 +74,7 @@ Their changes to `crates/cli/tests` and `check/` were read, with those of 065695
 | A gVCF is made again from older evidence (*tried*) | The delivered one stays, with status 0 and no word, and differs from the output's. `--overwrite` used to replace it | By the letter. It matters, since d638dbd3's gVCFs lack `PGT`. The changelog's step now asks for a new destination |
 | Random permissions, then a second delivery | The folder's rights need only be a subset of a new one's. They had to equal the old folder's, and the output's still must | In part. The files are deleted first, so their modes are unknown. But a folder that nobody could read would pass, and so would a file that had been closed by hand. Cases with exact modes cover both |
 | `check/revisions.py` | Any refusal over a folder in the way is allowed. The histories do check that an edit has caused it | No, but it hides nothing in 219 calls (*tried*). Of 66 folders that were refused, 53 had other bytes than the answer. The other 13 had another patient, setting or input files. It never pins, so once reads are gone it mostly sees refusals |
-| `check/chores.py` | It no longer asks for the newest version that a command could see, but for just what the sheet names. A kept folder's samples need be named only by the run that keeps it | Yes. But it takes `was` on trust, as `pin` did, and so missed a swap that was applied twice |
+| `check/chores.py` | It no longer asks for the newest version that a command could see, but for just what the sheet names. A kept folder's samples need be named only by the run that keeps it | Yes. But it took `was` on trust, as `pin` did, and so missed a swap that was applied twice |
 | Another patient has a sample's name in an output of 0.2.0 | `call` refuses, and `pin` then takes the evidence. The state folder used to show whose it was | Yes: the guide says that such evidence names no patient |
 | A correction under another name, beside the old batch | `pin` takes the old batch's sample, and mentions the other. It was refused | In part: only the line that `pin` prints shows it |
 | A finished job is given a `--reuse` that does not exist | Only status 1 is asserted, and only for an id that no folder has | Yes, though the words could be checked |

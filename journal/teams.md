@@ -98,7 +98,7 @@ Group commit and homes were not timed by themselves. Nor were large patients, wh
 ## Checks
 The model checker ran each commit to its end between two reports. It now has scenarios in which a report comes during each commit, in which a save and a wave share a record, and in which two teams work during each other's commits.
 It also holds each record's counters against its tasks. Seeds from 200,000,000,000 have jobs with teams under all faults, and those from 210,000,000,000 a pause of a minute.
-The last eight entries of `crates/sim/old-bugs.toml` plant the risks of these steps.
+The eight entries of `crates/sim/old-bugs.toml` under "Group commit" and "Teams" plant the risks of these steps. The checker finds four, and unit tests the others.
 
 The checker's teams have one stage, and its nodes are stand-ins. Teams of two stages are checked by seeds and on real processes.
 

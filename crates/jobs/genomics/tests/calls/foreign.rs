@@ -101,3 +101,15 @@ fn a_snp_between_two_long_insertions_of_its_chromosome_is_called() {
         Vec::from_iter(starts.iter().map(|it| (it + 60, "0/1".to_owned())))
     );
 }
+
+/// An open bug: see `journal/reads-that-mislead.md`.
+#[test]
+#[should_panic(expected = "a spliced copy's SNP passes")]
+fn a_spliced_copy_makes_no_variant_in_an_exon_of_over_a_kilobase() {
+    let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(8));
+    person(&mut cohort, &[], &[]);
+    let exons = [5000..5150, 9000..10_800].map(|exon| differing(&cohort, exon));
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)];
+    cohort.shear("a", &copy.concat(), 30);
+    assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
+}

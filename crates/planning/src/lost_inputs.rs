@@ -91,7 +91,7 @@ pub fn check_nothing_is_new(
     }
 }
 
-/// Makes that [`check`] for the reference run, if its output has been made before. That may have been moved, removed or damaged.
+/// Makes that `check` for the reference run, if its output has been made before. That may have been moved, removed or damaged.
 pub fn check_after_finished_job(spec: &JobSpec, plan: &Plan) -> Result<()> {
     let log = CommitLog::open(&spec.state, "planner");
     let finished = || {

@@ -1,9 +1,9 @@
 //! The process that watches one Python script for as long as that runs.
 //!
-//! Every host runs the whole script. Of those copies, one [lead]s, and only that may change shared files.
-//! The [guard] stops any other before its first change. It also keeps a resume from taking up a file that an
-//! earlier launch has [written]. The watcher holds all steps to the [first_versions] of their inputs, and starts
-//! the script's [engine]s, which must not inherit the watch.
+//! Every host runs the whole script. Of those copies, one leads, and only that may change shared files.
+//! The guard stops any other before its first change. It also keeps a resume from taking up a file that an
+//! earlier launch has written. The watcher holds all steps to the first versions of their inputs, and starts
+//! the script's engines, which must not inherit the watch.
 //!
 //! `python/logstep/_watcher.py` is the other side. See `journal/python-one-driver.md` for the reasons.
 

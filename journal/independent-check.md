@@ -775,3 +775,31 @@ A pinned sample cannot be renamed with `--cram`, since the name is in the file. 
 A second site's sheet with the same names and relative paths, whose reads are gone, is pinned to the first site's evidence if that is the only folder given. It looks just like a project that has moved, and only what `pin` prints shows it.
 
 Not tried: containers and NFS 4 ACLs, other accounts than root beyond the suite's own tests, large cohorts, and pinned rows under faults.
+
+## A test of the changes to the calls
+
+It followed the new filters, contigs' roles and inputs, with simulated reads unlike those of their tests, beside d638dbd3. Its author wrote none of them. It ran `check/` not at all, and tried no real amplicons or exomes.
+
+| Find | d638dbd3 | At c731429c | State |
+| --- | --- | --- | --- |
+| True SNPs beside a run, in amplicons that one strand covers | 144 of 144 | 2 | Mended: 144 |
+| SNPs between two insertions of one chromosome | 25 of 25 | 7 | Mended |
+| True losses of copies, with 10% of another person's reads | All | Only two short ones | Mended |
+| Steps in copies within a gain | 4 of 4 | 0 | Mended |
+| Deletions with an intron's ends, and SNPs between replaced blocks, at uneven depth | 50 of 50 | 40 | [Open](bugs/call-true-variants-taken-for-foreign.md): 38 on another seed |
+| The X of a human reference with yeast added | | An autosome | Mended |
+| d638dbd3's evidence, made with other ALT contigs than today's | | Reused | Refused |
+| Primers that an unknown tool has clipped, in logstep's CRAM or for another reference | | 25 of 65 calls wrong | Mended, and refused |
+| A top-up of a CRAM whose sample `samtools reheader` has renamed | | Duplicates were missed | Mended |
+| `REF.fa.roles` with quotes or semicolons | | Refused | Mended |
+
+These are smaller, and open:
+
+- At 10x, and at 15x with qualities of 20, 2 and 5 fewer of 288 variants beside runs are found than by d638dbd3. Most are pairs of SNPs that repeat the run's base.
+- Mates whose names differ in a BAM file, by `.1` and `.2` or by UMIs of their own after a name that is not Illumina's, are aligned alone, without a warning. The calls were right.
+- FASTQ mates are refused if their UMIs differ and are in lower case, follow `/1.`, or are in one name only.
+- `MtDNA`, `Mito`, `mitochondrion_genome`, `SUPER_X` and `chrX_MATERNAL` get no role without `REF.fa.roles`. XXX and XXXY have the sex `NA`, and no warning.
+- A pure sample with 8% of its genome in gains of up to six copies seemed 27% contaminated. d638dbd3 did the same on one of two seeds.
+
+These held: 41 sets of contigs' names but for those above, 19 forms of reads' names through FASTQ and CRAM, reads over the ends of about 300 contigs with each kind of index, CRAMs without MD5s in five layouts, unused read groups, the gVCF's phase and blocks, and pedigrees as spreadsheets save them with tabs.
+A job with most of those features at once gave the bytes of `--serial` in 8 runs on 3 to 5 nodes. Each lost two processes, and four were then killed whole and resumed.

@@ -113,3 +113,17 @@ fn a_spliced_copy_makes_no_variant_in_an_exon_of_over_a_kilobase() {
     cohort.shear("a", &copy.concat(), 30);
     assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
 }
+
+#[test]
+#[should_panic(expected = "a true deletion is taken for an intron")]
+fn a_deletion_with_an_introns_ends_is_called_where_both_chromosomes_are_deep() {
+    let mut cohort = Cohort::new(&[GENOME], &[(9_999, "AGT"), (10_098, "AG")]);
+    let deletion = [(10_000, 100, "")];
+    let expected = person(&mut cohort, &[], &deletion);
+    assert_eq!(cohort.passing(), expected);
+    // A bait has captured this stretch well.
+    for edits in [&[][..], &deletion] {
+        cohort.shear("a", &cohort.chromosome(9200..10_900, edits), 30);
+    }
+    assert_eq!(cohort.passing(), expected, "a true deletion is taken for an intron");
+}

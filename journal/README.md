@@ -150,6 +150,7 @@ a MooseFS file server on one machine.
 - [What the fixes since 0.2.0 cost in time](cost-of-the-fixes.md).
 - [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.
 - [Tests that were replaced](replaced-tests.md): the scenarios of 0.1.0 that have no successor, or a weaker one.
+- [The old bugs' scripts](old-scripts.md): which still pass, which the two new contracts refuse, and which have no verdict.
 
 ## Old names
 

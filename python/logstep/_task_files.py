@@ -18,13 +18,21 @@ _REMEDY = (
 )
 
 
-class _Call:
-    """Of a worker. It runs the user's function for some items, which are tasks or keys."""
+# The audit events by which Python starts a process, which may then use `$LOGSTEP_OUT`.
+_STARTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen"})
 
-    folder: str | None = None
-    item = 0
-    # Of the items that have asked, by their numbers. The first has the call's own folder.
-    folders: dict[int, Path] = {}  # noqa: RUF012
+
+class _Call:
+    """Of a worker. It runs the user's function for some items, which are tasks or keys.
+
+    Which keys share a call depends on the cluster, so no item may see or replace another's files.
+    The last of `folders` is the present item's, and passes on to the next unless it may have been
+    used. The first is the call's own, and holds the others.
+    """
+
+    folders: list[Path] = []  # noqa: RUF012
+    may_be_used = False
+    has_asked = False
 
 
 def out() -> Path:
@@ -34,21 +42,24 @@ def out() -> Path:
     same names, and those of the last step in the output's folder `files`. No two calls may use one
     name. The folder itself is gone by then, so yield names, and not its paths.
     """
-    if _Call.folder is None:
+    if not _Call.folders:
         # A process that the function has started anew has only the variable.
         if folder := os.environ.get("LOGSTEP_OUT"):
             return Path(folder)
         raise RuntimeError("logstep.out() is for the functions of a step, and not for the script")
-    if _Call.item not in _Call.folders:
-        own = Path(_Call.folder)
-        if _Call.folders:
-            (own := own / f".logstep-item-{_Call.item}").mkdir(exist_ok=True)
-        _Call.folders[_Call.item] = own
-    return _Call.folders[_Call.item]
+    _Call.may_be_used = _Call.has_asked = True
+    return _Call.folders[-1]
+
+
+def _hear(event: str, _: object) -> None:
+    if event in _STARTS:
+        _Call.may_be_used = True
 
 
 def begin_call(folder: str, temporary: str) -> None:
-    _Call.folder, _Call.folders = folder, {}
+    if not _Call.folders:
+        sys.addaudithook(_hear)
+    _Call.folders, _Call.may_be_used, _Call.has_asked = [Path(folder)], False, False
     os.environ["LOGSTEP_OUT"] = folder
     if os.environ.get("TMPDIR") != temporary:
         os.environ["TMPDIR"], tempfile.tempdir = temporary, None
@@ -58,14 +69,17 @@ def begin_call(folder: str, temporary: str) -> None:
 
 
 def begin_item() -> None:
-    _Call.item += 1
+    if _Call.may_be_used:
+        (own := _Call.folders[0] / f".logstep-item-{len(_Call.folders)}").mkdir(parents=True)
+        _Call.folders.append(own)
+        _Call.may_be_used, os.environ["LOGSTEP_OUT"] = False, str(own)
 
 
 def end_call() -> None:
     """Once all its work has ended. Moves its items' files together."""
-    if not _Call.folders:
+    first, *others = _Call.folders
+    if not (others or _Call.has_asked):
         return
-    first, *others = _Call.folders.values()
     if _open_below(first) and (gc.collect(), name := _open_below(first))[1]:
         raise JobFailed(
             f"a function leaves {name} open in logstep.out(), so it may be incomplete: close it "

@@ -139,6 +139,28 @@ def test_two_calls_may_not_use_one_name(run, step):
     assert "'0', '1'" not in str(list(logstep.read("out")))
 
 
+@pytest.mark.parametrize("step", ["map=make, chunksize=3", "map=pair, reduce=make"])
+@pytest.mark.parametrize(
+    "starts", ["os.system(command)", "subprocess.run(command, shell=True, env={**os.environ})"]
+)
+def test_the_programs_of_each_task_and_key_have_its_folder(run, step, starts):
+    script = f"""
+        import subprocess
+        def pair(n): yield n, n
+        def make(n, *_):
+            command = 'printf %d >"$LOGSTEP_OUT/%s"' % (n, NAME)
+            {starts}
+            return [(n, SEEN)]
+        with logstep.Job("out", nodes=1, threads=1) as job: job.run(range(3), {step})
+    """
+    assert "same" in run(script.replace("NAME", "'same'").replace("SEEN", "0"), status=1)
+    assert not os.path.exists("out")
+    shutil.rmtree("out.state")
+    run(script.replace("NAME", "n").replace("SEEN", "os.listdir(logstep.out())"))
+    assert files_in("out/files") == {"0": b"0", "1": b"1", "2": b"2"}
+    assert re.findall(r"\['.*?\]", str(list(logstep.read("out")))) == ["['0']", "['1']", "['2']"]
+
+
 def test_the_script_itself_has_no_such_folder():
     with pytest.raises(RuntimeError, match="for the functions of a step"):
         logstep.out()

@@ -161,6 +161,43 @@ def test_the_programs_of_each_task_and_key_have_its_folder(run, step, starts):
     assert re.findall(r"\['.*?\]", str(list(logstep.read("out")))) == ["['0']", "['1']", "['2']"]
 
 
+KEEPS_A_FOLDER = """
+    import multiprocessing
+    first_folder = functools.lru_cache(logstep.out)
+    pool = functools.lru_cache(lambda: multiprocessing.Pool(1))
+    def save(n, folder=None):
+        os.makedirs(folder := folder or logstep.out(), exist_ok=True)
+        (folder / str(n)).write_text("x")
+    def make(n): yield n, {saves}
+    with logstep.Job("out", nodes=1, threads=1, {options}) as job: job.run(range(3), map=make)
+"""
+
+
+class Lost(Exception):
+    """The job has succeeded without some of its tasks' files."""
+
+
+@pytest.mark.parametrize("saves", ["save(n, first_folder())", "pool().apply(save, [n])"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        "",
+        "host_path='.'",
+        pytest.param(
+            "unwatched=True",
+            marks=pytest.mark.xfail(strict=True, raises=Lost, reason="nothing stops the write"),
+        ),
+    ],
+)
+def test_no_file_is_lost_in_the_folder_of_an_earlier_call(start, saves, options):
+    script = start(KEEPS_A_FOLDER.format(saves=saves, options=options))
+    said = script.communicate(timeout=120)[1]
+    assert script.returncode == 0, said
+    # The attempt is refused, and the next has a new worker.
+    if files_in("out/files") != {"0": b"x", "1": b"x", "2": b"x"}:
+        raise Lost
+
+
 def test_the_script_itself_has_no_such_folder():
     with pytest.raises(RuntimeError, match="for the functions of a step"):
         logstep.out()

@@ -181,6 +181,15 @@ impl Fence {
         };
         let Some(change) = change else { return Ok(self.only_uses(named, Some(real), access)) };
         Ok(match self.folders.kind_of(&real) {
+            // Nothing would publish it. A worker, or a pool that it keeps, may remember an earlier call's folder.
+            Kind::HostPath | Kind::Ignored if self.is_in_any_out(&real)? => {
+                Ruling::Refused(format!(
+                    "may not change {}, since that folder was another call's. Take {} anew in each \
+                     call, and pass its path to a pool that is kept, such as joblib's",
+                    self.shown(&real),
+                    self.wording.out
+                ))
+            }
             Kind::HostPath => Ruling::HasEffect,
             Kind::Ignored if access == Access::CREATE || !is_folder_of_caches(&real) => {
                 Ruling::Free
@@ -265,6 +274,17 @@ impl Fence {
                 absolute => Ruling::Uses(Named { absolute, was_relative: false }, access),
             },
         }
+    }
+
+    /// Whether a real path lies in the folder for files of any of the job's attempts.
+    fn is_in_any_out(&self, real: &Path) -> io::Result<bool> {
+        let Some(Attempt { folders, .. }) = &self.attempt else { return Ok(false) };
+        let digits = folders.name_of_out().file_name().map_or(0, |it| it.len());
+        let is_named_alike =
+            |name: &[u8]| name.len() == digits && name.iter().all(u8::is_ascii_hexdigit);
+        // The name spares most changes a look at shared storage.
+        Ok(real.iter().any(|it| is_named_alike(it.as_encoded_bytes()))
+            && real.starts_with(logstep_io::fs::resolve(folders.place_of_job())?))
     }
 
     fn is_named_as_own(&self, path: &Path) -> bool {

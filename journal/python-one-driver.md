@@ -33,7 +33,7 @@ A driver that is given up leaves the launch with status 75. It stops too if it w
 | Case | Options | Chosen |
 | --- | --- | --- |
 | A descriptor that the worker inherits | Trace each write, or take every such file for a log | The watcher knows which open files the script has changed. In a worker each leads to a file in memory, and a call that writes there fails by name. `sys.stderr` and `logging`'s appends stay. |
-| Two items of one task, or two keys of one reducer's call, use one name | Let the later win | Which keys share a call depends on the cluster. So each further item that asks gets a subfolder, and a clash fails the call as they are merged. Programs that use `$LOGSTEP_OUT` itself share the call's folder. |
+| Two items of one task, or two keys of one reducer's call, use one name | Let the later win | Which keys share a call depends on the cluster. So once an item has asked for its folder or started a process, the next gets a subfolder, and a clash fails the call as they are merged. |
 | A program that sleeps before it writes | Guess whether it is an idle server, as before | Any program but a pool's or a daemon fails the call after 10 s. |
 | `$TMPDIR` | A new one for each call | joblib's and `multiprocessing`'s pools outlive a call and remember it. So it is the worker's, and a worker that leaves other files there is replaced. |
 | `unwatched=True`, with a script that clears what saved tasks have written | Hear the script's changes through Python's audit hooks | HDF5 and NetCDF open files unheard. So such a job resumes only on the user's word. To begin again in silence would have made a job that is requeued for its time limit run for ever. |

@@ -667,6 +667,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`overwrite=True` is refused for a launch that has exited](python-ended-launch-bars-overwrite.md)
 - [A script that writes a Makefile and runs `make` cannot be resumed](python-make-bars-resume.md).
 - [A script that points a link elsewhere between steps fails](python-moved-link-fails-job.md). **Open.**
+- [Files are lost in the folder of an earlier call](python-earlier-calls-folder.md). **Open** without the fence.
 - [A resume erases what saved tasks have printed to the script's file](python-resume-erases-what-tasks-printed.md).
 - [A resume misses an edit of a file that the first launch has made](python-resume-misses-edit-of-its-own-file.md). **Open.**
 - [After a caught failure, every later step seems to fail](python-steps-after-a-caught-failure.md). **Open.**

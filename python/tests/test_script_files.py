@@ -114,6 +114,11 @@ ASKING = [
         "between": f"{MAKES}; {TELLS}",
     },
     {"above": "os.path.exists('a') and os.replace('a', 'a.bak')", "between": MAKES},
+    # It merges its own result, which it has begun anew or renamed into place.
+    {"between": "os.system('cat chunks/* >chunks/all')"},
+    {"between": "os.system('cat new/* >draft; mv draft new/all')"},
+    # It finds that its inputs have gone.
+    {"above": "os.system('cat new/* >merged; rm new/*')"},
 ]
 
 

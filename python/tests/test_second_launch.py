@@ -46,6 +46,34 @@ def test_one_that_clears_a_folder_takes_nothing_from_the_first_ones_tasks(start,
 
 
 @pytest.mark.parametrize(
+    "above, between",
+    [
+        ("open('table', 'w').write('head')", "open('table', 'a').write('row')"),
+        ("table = open('table', 'w', 1)", "print('row', file=table)"),
+        ("os.system('rm -f table')", "open('table', 'w').write('row')"),
+    ],
+)
+@pytest.mark.parametrize("then", ["pass", "job.run([0], map=lambda n: [(n, n)])"])
+def test_both_stop_if_it_has_cleared_a_file_of_the_first_ones_script(
+    start, run, above, between, then
+):
+    script = f"""
+        {above}
+        with logstep.Job("out", threads=1) as job:
+            job.run([(0, 0)])
+            {between}, open("paused", "w").close()
+            while not os.path.exists("go"): time.sleep(0.01)
+            {then}
+    """
+    first = start(script)
+    await_true(Path("paused").exists)
+    assert "has cleared its table above the `with` block, so both stop" in run(script, status=1)
+    Path("go").touch()
+    assert ends_of([first])[0] == [1] and not os.path.exists("out")
+    assert "step 1 is reused" in run(script) and Path("table").read_text().count("row") == 1
+
+
+@pytest.mark.parametrize(
     "begin",
     ["open('table', 'w').write('head')", "logging.basicConfig(filename='log', filemode='w')"],
 )
@@ -113,3 +141,21 @@ def test_a_script_that_joins_a_job_and_clears_a_file_takes_none_of_its_tasks(lau
     assert ends_of(launch("", hosts=2, script=script, only=[0]))[0] == [3]
     Path("go").touch()
     assert ends_of(scripts)[0] == [0, 0] and list(logstep.read("out")) == [(0, "x")]
+
+
+def test_but_the_job_is_stopped_if_that_was_a_file_of_its_driver(launch):  # noqa: F811
+    script = """
+    if host == 0: open("table", "w").write("head")
+    options["port"] = 7100 if os.path.exists("paused") else 7000
+    with logstep.Job("out", start_wait="120s", **options) as job:
+        job.run([(0, 0)])
+        if host == 0: open("table", "a").write("row"), open("paused", "w").close()
+        until("go", 600)
+        job.run([0], map=lambda n: [(n, open("table").read())])
+    """
+    scripts = launch("", hosts=2, script=script)
+    await_true(Path("paused").exists)
+    statuses, said = ends_of(launch("", hosts=2, script=script, only=[0]))
+    assert statuses == [1] and "so both stop" in said, said
+    Path("go").touch()
+    assert ends_of(scripts)[0] == [1, 1] and not os.path.exists("out")

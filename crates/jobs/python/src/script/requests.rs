@@ -79,6 +79,8 @@ enum Request {
         /// Whether the script has asked above the block if it is the first host.
         has_asked: bool,
         has_waited: bool,
+        /// The files that `logging` has open.
+        logs: Vec<PathBuf>,
     },
     OfJob {
         job: usize,
@@ -201,14 +203,16 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::NewlyWritten => json!(script.newly_written()),
         Request::OwnAmong { paths, folders } => json!(script.own_among(paths, &folders)),
         Request::RunEngine(_) => Value::Null,
-        Request::Enter { job, place, has_asked, has_waited } => {
+        Request::Enter { job, place, has_asked, has_waited, logs } => {
             let (state, run, mut job) = (job.state.clone(), job.run, Job::new(job)?);
             let has_changed = |least| script.first_change(&job, least).is_some();
             // Any other script that has changed a file is refused once it has joined.
             let drives =
                 place.as_ref().is_some_and(|it| it.is_first) && has_changed(Extent::InPlace);
             let has_driver = has_asked || drives || script.has_driver()?;
-            let past = Past { has_driver, may_wait: !has_changed(Extent::Anew), has_waited };
+            let cleared_file_of = &|series| script.cleared_file_of(series, &job, &logs);
+            let may_wait = !has_changed(Extent::Anew);
+            let past = Past { has_driver, may_wait, has_waited, cleared_file_of };
             match place.map(|place| Lead::enter(&state, place, run, &past)).transpose()? {
                 Some(None) => return Ok(Value::Null),
                 lead => job.lead = lead.flatten(),

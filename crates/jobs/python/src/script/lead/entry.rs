@@ -11,7 +11,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use logstep_engine::life::{self, Door, Life};
 use logstep_io::{fs::if_present, process::machine_name, sync::Mutex};
 
@@ -25,12 +25,14 @@ const LOOK_FOR_LIFE: Duration = Duration::from_secs(2);
 const DOORS: u64 = 64;
 
 /// What a script has done above its `with` block.
-pub struct Past {
+pub struct Past<'a> {
     /// Whether a script of this launch is the driver already, of an earlier job or above the block.
     pub has_driver: bool,
     /// It must not wait for another script if it has begun files, since that one would go on with them.
     pub may_wait: bool,
     pub has_waited: bool,
+    /// Names a file that it has emptied, removed or replaced, and that the scripts of a series have written.
+    pub cleared_file_of: &'a dyn Fn(u64) -> Result<Option<String>>,
 }
 
 impl Lead {
@@ -148,6 +150,19 @@ impl Lead {
                     _ => Life::Shut,
                 };
                 if let Some(account) = life.account() {
+                    if !may_be_late && let Some(file) = (past.cleared_file_of)(term.series)? {
+                        // A new series stops those scripts. Their step may still save more, so this one does no work.
+                        let series = number + 1;
+                        if !self.claim(series, &Term { run, series, ..Term::default() })? {
+                            knocked_at = None;
+                            continue;
+                        }
+                        bail!(
+                            "the job in {} {account}, but this script has cleared its {file} above the \
+                             `with` block, so both stop. Run the script again once the other has ended",
+                            self.state.display()
+                        );
+                    }
                     // A guest of a silent lead would soon take its place.
                     let is_welcome = is_ours && life == Life::Running
                         || has_moved && term.launch.is_some() && term.run == run;

@@ -108,6 +108,27 @@ impl Script {
         changes.paths(least).filter(|it| job.shares(it)).min().map(|it| job.name_of(it))
     }
 
+    /// The first file that this script has cleared, of those that the scripts of a `series` have written. Neither
+    /// `logs` count, nor what the user vouches for.
+    pub fn cleared_file_of(
+        &self,
+        series: u64,
+        job: &Job,
+        logs: &[PathBuf],
+    ) -> Result<Option<String>> {
+        if self.first_change(job, Extent::Anew).is_none() {
+            return Ok(None);
+        }
+        let mut written = job.written.read(|term| term >= series)?;
+        written.excuse(&job.trust.assumed);
+        written.excuse(&Vec::from_iter(logs.iter().map(|it| real(it))));
+        let changes = &self.state.lock().changes;
+        let was_there =
+            |path: &Path| changes.get(path).is_some_and(|it| it.before != Version::Absent);
+        let is_theirs = |path: &&PathBuf| was_there(path) && job.shares(path) && written.has(path);
+        Ok(changes.paths(Extent::Anew).filter(is_theirs).min().map(|it| job.name_of(it)))
+    }
+
     /// The job's shared files that the script has open and has changed, which its workers inherit.
     pub fn open_changed(&self, job: &Job) -> Result<Vec<PathBuf>> {
         let Some((watcher, _)) = self.watcher.get() else { return Ok(Vec::new()) };

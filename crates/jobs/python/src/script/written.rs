@@ -42,7 +42,7 @@ pub enum How {
 /// A line of the ledger that d638dbd3 and 0.2.0 kept in the folder `changes`.
 #[derive(Deserialize)]
 enum LedgerLine {
-    Changed(PathBuf, serde::de::IgnoredAny),
+    Changed(PathBuf, serde_json::Value),
 }
 
 /// Where one job's list is stored.
@@ -90,8 +90,14 @@ impl List {
     /// The lines of the terms that `count`.
     pub fn read(&self, count: impl Fn(u64) -> bool) -> Result<Written> {
         let mut written = Written::default();
-        for LedgerLine::Changed(path, _) in self.ledger.read()?.into_iter().flat_map(|it| it.1) {
-            written.add(self.working.join(path), How::Names);
+        for LedgerLine::Changed(path, entry) in self.ledger.read()?.into_iter().flat_map(|it| it.1)
+        {
+            // A path's last line says nothing of what the script has left, if that has appended or was cut short.
+            let is_in_doubt = entry["by"]["is_after"] == true
+                && entry["left"].is_null()
+                && entry["was_removed"] == false;
+            let how = if is_in_doubt { How::Writes(None) } else { How::Names };
+            written.add(self.working.join(path), how);
         }
         for (_, lines) in self.lines.read::<Line>()?.into_iter().filter(|it| count(it.0)) {
             let may_run = !matches!(lines.last(), Some(Line::Ended));
@@ -173,5 +179,33 @@ impl Written {
         File::options().write(true).open(path)?;
         fs::remove_file(path)?;
         File::create(path)?.set_permissions(old.permissions())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_a_script_of_d638dbd3_has_appended_to_is_guarded() {
+        let state = logstep_io::fs::TempFolder::new().unwrap();
+        let [lines, ledger] =
+            ["written", "changes"].map(|it| TermLines { folder: state.path().join(it), run: 1 });
+        let line = |path: &str, is_after: bool, left: Option<&str>| {
+            let by = json!({ "step": 1, "is_after": is_after });
+            json!({ "Changed": [path, { "by": by, "left": left, "was_removed": false }] })
+        };
+        let old = [
+            line("of-a-task", false, None),
+            line("rows", true, None),
+            line("whole", true, None),
+            line("whole", true, Some("a version")),
+        ];
+        ledger.append(1, &old).unwrap();
+        let written = List { lines, ledger, working: "/w".into() }.read(|_| true).unwrap();
+        let guarded = Vec::from_iter(written.paths().filter(|it| written.is_written_in_place(it)));
+        assert_eq!(guarded, [Path::new("/w/rows")]);
     }
 }

@@ -263,7 +263,7 @@ class Consortium:
             [it for it in held if it.name == (row.was or name)],
             self.site.lanes_in(row.folder),
         )
-        if row.was and any(it.name == name and it.folder == row.folder for it in held):
+        if row.was and any(it.name == name for it in held):
             return False
         if not versions:
             return bool(left) and not row.was

@@ -39,7 +39,7 @@ The id needed no new format. It is the `xxh128` that every release has had in it
 | A job that was killed between its seal and its rename was refused without its reads, and had no output to pin | Until the rename it counts as unfinished |
 | A batch with a mix-up would refuse the release that has the right reads and the corrected batch, which used to work | A loss of *all* old files shows nothing, if other evidence is of just the new ones |
 | The printed sheet may be saved anywhere, and its rows of reads are relative | They stay as they are if standard output is a file beside the first sheet, since saved work depends on their spelling. Otherwise they are made absolute |
-| An independent test pinned a sheet with swapped names a second time, from the release that had the swap, and so swapped them back | `was` is refused where the sample's own name and rows lead to other evidence |
+| An independent test pinned a sheet with swapped names a second time, from the release that had the swap, and so swapped them back | `was` is refused where the sample's own name has other evidence, unless the rows agree with the old name's. A first fix asked that the rows agree with the own name's, and missed a sheet whose paths had changed |
 | It also gave two sites' sheets with one name, of which one had never been called. They became one row | Two sheets may repeat a sample only with the same absolute paths, or by its id |
 
 ### What is given up

@@ -125,7 +125,10 @@ fn a_sheet_that_is_pinned_again_from_its_own_release_renames_nobody_twice() {
         job.run("--reuse batch").assert_success();
         job.sh("mv renaming.csv sheet.csv");
         if let Some(refusal) = refusal {
-            refusal_to_pin(&job, "--reuse out", &[refusal, "empty `was`"]);
+            for chore in ["true", "sed -i s,reads/,moved/,g sheet.csv"] {
+                job.sh(chore);
+                refusal_to_pin(&job, "--reuse out", &[refusal, "empty `was`"]);
+            }
             job.sh(&format!("sh sheet {sheet}"));
         }
         pin(&job, "--reuse out");

@@ -186,13 +186,13 @@ impl Lookup {
             return Ok(own);
         }
         let former = self.catalogue.find_under(was, sought, false);
-        match (former.first(), own.iter().find(|it| it.has_same_rows())) {
+        match (former.first(), own.iter().find(|it| it.has_same_rows()).or(own.first())) {
             // The same sheet may be pinned again from an output that has the new names, and a swap must not be made twice.
             (Some(old), Some(renamed))
                 if old.id() != renamed.id() && !former.iter().any(Candidate::has_same_rows) =>
             {
                 bail!(
-                    "`was` gives sample {name} the evidence {} of {was} in {}, but {name} has these very rows in {}, with {}. If \
+                    "`was` gives sample {name} the evidence {} of {was} in {}, which had other rows, and {} has a {name} too, with {}. If \
                  it has been renamed there already, empty `was`. If not, give the sample one row, with the right id in a \
                  column `evidence`",
                     old.id(),
@@ -204,8 +204,8 @@ impl Lookup {
             (Some(_), _) => Ok(former),
             (None, renamed) => {
                 // It may be the name of its patient.
-                let is_known =
-                    renamed.is_some() || own.iter().any(|it| it.former_name(name) == was);
+                let is_known = renamed.is_some_and(Candidate::has_same_rows)
+                    || own.iter().any(|it| it.former_name(name) == was);
                 ensure!(is_known, "no folder of --reuse has a sample {was}, which `was` names");
                 Ok(own)
             }

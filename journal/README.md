@@ -151,7 +151,7 @@ a MooseFS file server on one machine.
 - [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.
 - [Tests that were replaced](replaced-tests.md): the scenarios of 0.1.0 that have no successor, or a weaker one.
 - [The old bugs' scripts](old-scripts.md): which still pass, which the two new contracts refuse, and which have no verdict.
-- [Tests of users' jobs that were replaced](replaced-tests-of-jobs.md): the same for the fence and the one driver, and what a check of those found.
+- [Tests of users' jobs that were replaced](replaced-tests-of-jobs.md): which scenarios the fence and the one driver have dropped or weakened, and what a check of both found.
 
 ## Old names
 

@@ -45,9 +45,12 @@ impl Container {
         let names = self.outer.iter().filter(|it| it.device == mount.device).filter_map(|outer| {
             let name = outer.point.join(on_device.strip_prefix(&outer.root).ok()?);
             let is_covered = !std::ptr::eq(holder_of(&name, &self.outer)?, outer);
-            (!is_covered).then_some(name)
+            (!is_covered).then_some((name, &outer.point))
         });
-        names.min_by_key(|name| name != path)
+        // The table also lists a mount that a later one hides from further up.
+        let is_hidden = |point| fs::symlink_metadata(point).is_err();
+        let best = names.min_by_key(|(name, point)| (name != path).then(|| is_hidden(*point)));
+        best.map(|(name, _)| name)
     }
 }
 
@@ -71,5 +74,13 @@ mod tests {
         assert_eq!(host_path("/data/t.dat"), Some("/home/my lab/db/t.dat".into()));
         assert_eq!(host_path("/tmp/a"), Some("/tmp/a".into()));
         assert_eq!(host_path("/opt/tool"), None);
+    }
+
+    #[test]
+    fn that_is_not_the_name_of_a_mount_which_is_hidden() {
+        let outer = Mount::all_in(b"2 1 0:40 /lab /proc/hidden/lab rw\n3 1 0:40 /lab /proc rw\n");
+        let inner = Mount::all_in(b"8 7 0:40 /lab/db /data rw\n");
+        let container = Container { root: "/".into(), inner: Some(inner), outer };
+        assert_eq!(container.host_path("/data/t".as_ref()), Some("/proc/db/t".into()));
     }
 }

@@ -88,7 +88,9 @@ fn matches(read: &StoredRead, at: &Alignment, side: usize, genome: &Genome) -> O
     genome.peek(at.contig, start, letters)?;
     let outwards = (0..length).map(|step| if side == 0 { length - 1 - step } else { step });
     let mut scores = outwards.scan(0, |score, index| {
-        *score += if bases[index] == letters[index] { 1 } else { -MISMATCH_COST };
+        // An aligner does clip unknown bases, even where the reference has them too.
+        let is_match = bases[index] == letters[index] && b"ACGT".contains(&bases[index]);
+        *score += if is_match { 1 } else { -MISMATCH_COST };
         Some(*score)
     });
     Some(scores.any(|score| score >= clip.min(MATCHING) as isize))

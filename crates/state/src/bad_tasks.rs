@@ -75,7 +75,8 @@ pub fn read(commit_log: &CommitLog, records: u64) -> Result<BadTasks> {
 /// Each with its launch. Without one that is damaged, a repair takes `--overwrite`.
 fn notes(state: &Anchor) -> Result<Vec<(u64, BadTasks)>> {
     let (folder, mut notes) = (state.home().join(SCRATCH), Vec::new());
-    let paths = files::list(&folder, |name| name.ends_with(ENDING));
+    // A whole draft counts too, since a leader may end while slow storage is syncing one.
+    let paths = files::list(&folder, |name| name.contains(ENDING));
     for path in paths.with_context(|| fs::unreadable(&folder))? {
         let bytes =
             fs::if_present(patiently(|| fs::read(&path))).with_context(|| fs::unreadable(&path))?;

@@ -82,3 +82,8 @@ Their changes to `crates/cli/tests` and `check/` were read, with those of 065695
 | Outputs are compared in `check/` | `samples.csv` is left out, since ids depend on dates. `chores.py` checks it against the manifest | Yes |
 
 1f2f7db1 and 91cffc36 weaken nothing. The stripes and the names of libraries that they expect follow changes of design. The refusal of a top-up that names no library became a comparison with a run from scratch.
+
+## The rehearsal's count of files
+
+A team writes a file of its node's own where a wave of all nodes writes a pack, so `rehearsal.rs` found more "other files" than its limit allows.
+Those files are now counted apart, and may be two for each patient, one for each of a team's stages. The limit on all other files is unchanged.

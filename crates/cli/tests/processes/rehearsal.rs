@@ -21,6 +21,8 @@ struct Counts {
     largest_record: usize,
     /// The most packs, sections and manifests that the state folder held.
     files_of_phases: usize,
+    /// The most files that nodes had of their own, as teams write in the place of packs.
+    own_runs: usize,
     /// The most of any other kind, apart from the log and the output.
     other_files: usize,
     phases: usize,
@@ -60,7 +62,7 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
 
     let mut host =
         job.start(&format!("--cram --gvcf --task-size 1KiB --nodes {NODES} --threads 4"));
-    let (mut files_of_phases, mut other_files) = (0, 0);
+    let (mut files_of_phases, mut own_runs, mut other_files) = (0, 0, 0);
     while !host.has_exited() {
         let folders = ["listings", "manifests", "runs", "scratch"];
         let files = folders.iter().flat_map(|it| files_in(&job.state().join(it)));
@@ -71,7 +73,10 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
             path.extension().is_some_and(|it| it == "pack" || it == "section" || it == "manifest")
         });
         files_of_phases = files_of_phases.max(of_phases.len());
-        other_files = other_files.max(others.len());
+        let is_run = |path: &Path| path.extension().is_some_and(|it| it == "run");
+        let runs = others.iter().filter(|(path, _)| is_run(path)).count();
+        own_runs = own_runs.max(runs);
+        other_files = other_files.max(others.len() - runs);
         thread::sleep(ms(50));
     }
     host.wait().assert_success();
@@ -83,7 +88,15 @@ fn rehearse(whole: usize, sliced: usize, apart: Duration) -> Counts {
         ["largest_message_bytes", "phases", "storage_requests"].map(|it| job.reported(it) as usize);
     let largest_record =
         files_in(&job.state().join("log")).into_iter().map(|it| it.1).max().unwrap();
-    Counts { largest_message, largest_record, files_of_phases, other_files, phases, requests }
+    Counts {
+        largest_message,
+        largest_record,
+        files_of_phases,
+        own_runs,
+        other_files,
+        phases,
+        requests,
+    }
 }
 
 /// Checks that each sample has so many files in the provenance, by path.
@@ -117,6 +130,8 @@ fn compare(apart: Duration) {
     assert!(many.largest_record < few.largest_record + 1024);
     // A slow machine takes more phases, which must excuse no other file.
     assert!(many.files_of_phases <= 3 * many.phases);
+    // A patient's team writes one for each of its two stages.
+    assert!(many.own_runs <= 2 * PATIENTS);
     // Each node has about four listings, each with a spare. An output file of over 1 MiB has a bookmark, and the
     // receipts of so many lanes make evidence that large.
     assert!(many.other_files < 10 + 8 * NODES + PATIENTS);

@@ -15,9 +15,7 @@ FILE_SYSTEM_PACKAGES := busybox-static cpio e2fsprogs glusterfs-client glusterfs
 
 IS_ROOT := $(filter 0,$(shell id -u))
 
-# Most tests wait more than they compute. .config/nextest.toml has those that do not.
-SLOTS := $(shell echo $$((2 * $$(nproc))))
-NEXTEST := cargo nextest run --workspace --locked --test-threads $(SLOTS)
+NEXTEST := cargo nextest run --workspace --locked
 
 # So that a commit passes or fails every time. A plain `cargo test` tries new cases in each run.
 export PROPTEST_RNG_SEED ?= 1

@@ -87,3 +87,5 @@ Their changes to `crates/cli/tests` and `check/` were read, with those of 065695
 
 A team writes a file of its node's own where a wave of all nodes writes a pack, so `rehearsal.rs` found more "other files" than its limit allows.
 Those files are now counted apart, and may be two for each patient, one for each of a team's stages. The limit on all other files is unchanged.
+
+`reruns::hosts_that_find_the_reads_pinned…` waited for a verdict from each host. With a pinned sheet no host misses anything, and one verdict serves all. It now also goes on once a host has exited, and still requires all to succeed.

@@ -85,9 +85,12 @@ fn hosts_that_find_the_reads_pinned_or_unchanged_speak_for_those_without_the_mou
             job.sh(&format!("{chore} || true; rm -rf out.state/reruns"));
             let options = format!("{} {options} --host-index", Job::loopback_hosts(3));
             let start = |(index, hidden): (usize, &str)| {
-                let host = start_without(&job, hidden, &format!("{options} {index}"));
+                let mut host = start_without(&job, hidden, &format!("{options} {index}"));
                 let verdicts = "ls out.state/reruns/*/*/verdict 2>/dev/null || true";
-                wait_until("it has looked", || job.sh(verdicts).lines().count() > index);
+                // With a pinned sheet it misses nothing, and may take the first host's verdict.
+                wait_until("it has looked", || {
+                    host.has_exited() || job.sh(verdicts).lines().count() > index
+                });
                 host
             };
             let hosts =

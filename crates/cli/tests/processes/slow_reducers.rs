@@ -87,7 +87,7 @@ fn and_as_little_if_such_a_reducer_keeps_a_log() {
 fn behind_sort(command: &str, rest: &str) -> Job {
     let input: String = (10..40).map(|key| format!("{key}\n")).collect();
     let reduce = format!("sort | while read -r key; do sleep 0.1; {command}; done {rest}");
-    Job::grouping(input.as_bytes()).comparing().args([
+    Job::grouping(input.as_bytes()).comparing().with_fair_shares().args([
         "--reduce",
         &reduce,
         "--threads",

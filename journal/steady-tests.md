@@ -114,6 +114,7 @@ We ran the suite with 24 to 32 slots on eight cores, beside compilers, at a load
 | `repeated_losses` | It needs each key reduced between two losses 5 s apart | It is a test of time, and runs with those |
 | `slow_reducers::but_not_once…` | A key took 1.7 s in place of 0.1, and the reducer was taken for stalled | It is a test of time too, and its host has a session |
 | `hidden_folder::they_outlive_the_restore_of_a_log…` | A fault of the program, in one run of four. If the last heartbeat told of more records than the restored log had, a host stopped counting at the epoch's opening. It then took the other records for signs of a running job | It counts them from what it knows |
+| `slow_hosts::a_host_with_a_slow_link…` | It waits for a held reducer to be given up, and that deadline grows with the times that have been measured | It runs with the tests of time |
 | `large_files::no_slice_of_a_damaged_file…` | A fault of the program. The leader ended while its note of bad tasks was being synced, so the note stayed a draft, and the repaired lane was refused | A whole draft is read too |
 
 **Two slots for each core were too many.** With 64 slots, and other tests beside them, 58% of the processors' time went to the kernel, mostly to its lock on the list of processes.

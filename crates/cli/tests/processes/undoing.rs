@@ -30,6 +30,7 @@ fn overwrite(job: &Job, wrapper: &[&str], word: &str) -> Host {
     let mut command = job.command("/usr/bin/env");
     command.args(wrapper).args(["logstep", "stream", "--input", "three", "--task-lines", "1"]);
     command.args(["--map", &map, "--output", "out", "--overwrite"]).args(SMALL.split(' '));
+    command.args(["--host-path", word]);
     let host = Host::spawn(&mut command, job.path(&format!("{word}.log")));
     wait_until("it has saved", || job.path(word).exists() && job.count("saved_tasks") == 2);
     assert!(host.stderr().contains("`logstep undo` takes that back"), "{}", host.stderr());

@@ -133,7 +133,11 @@ impl Homes {
         while let Some(task) = unbegun.first_within(&(from..u64::MAX).into()) {
             let group = stock.shape.group_of(task);
             let tasks = tasks_of(group, stock.shape);
-            from = tasks.end.max(task + 1);
+            // A garbled report may have given back tasks that the job does not have.
+            if task >= tasks.end {
+                break;
+            }
+            from = tasks.end;
             if !(stock.fits)(group) {
                 set_aside.push(dealer.set_aside(unbegun.within(&tasks.into()).len()));
                 misfits += 1;

@@ -41,7 +41,8 @@ One host leads a job of two tasks. A member of its epoch, a new launch, or both 
 | The same, with the clean-up call by call | 6,666,951 | `make simulate`: 31 CPU seconds, 0.2 GB |
 | Three hosts and the damaged folder | 66,788,248 | `make simulate`: 400 CPU seconds, 1.9 GB |
 
-The first four take 18 s on two cores. The last two were measured before `--overwrite` changed the clean-up.
+Three hosts have since grown to 41,607,153 states and six CPU minutes, or 8,207,277 with the halt. We have not found which change did that.
+When they were counted, the first four took 18 s on two cores. The last two were measured before `--overwrite` changed the clean-up.
 
 It found three bugs in the engine, all mended. In each, a host is paused while a damaged folder is withdrawn. Others finish
 the job and delete the evidence of that, and the host then exits with a failure although the output is there.

@@ -119,3 +119,5 @@ We ran the suite with 24 to 32 slots on eight cores, beside compilers, at a load
 
 **Two slots for each core were too many.** With 64 slots, and other tests beside them, 58% of the processors' time went to the kernel, mostly to its lock on the list of processes.
 Many tests poll in a shell loop under the tracer, so that load grows with the slots, and slows the tests that compute. The scheduler now has one slot for each core.
+
+**Two mistakes of the move.** The NFS scenario first ran as a `Job`, whose network is only a loopback, and so could not fetch its kernel. And a guard of 20 minutes for each test ended three sound ones on the overloaded machine. It is now 45.

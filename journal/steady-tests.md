@@ -121,3 +121,5 @@ We ran the suite with 24 to 32 slots on eight cores, beside compilers, at a load
 Many tests poll in a shell loop under the tracer, so that load grows with the slots, and slows the tests that compute. The scheduler now has one slot for each core.
 
 **Two mistakes of the move.** The NFS scenario first ran as a `Job`, whose network is only a loopback, and so could not fetch its kernel. And a guard of 20 minutes for each test ended three sound ones on the overloaded machine. It is now 45.
+
+`sick_hosts::a_host_that_cannot_publish…` failed once in a full run. Its sick host touched a file in each trial, so the trials were given up, and a slow job let that host rejoin before the end. It now leaves the file alone if it is there, and so fails its trials until it is mended.

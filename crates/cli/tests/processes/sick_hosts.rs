@@ -480,7 +480,9 @@ fn an_excluded_host_that_cannot_use_a_sealed_folder_waits_for_the_others_to_publ
 /// A mapper that gets host 1 excluded. Host 0 then keeps the job running until the `condition` holds,
 /// with a task that the other has never failed.
 fn fails_on_host_1(condition: &str) -> String {
-    let sick = on_host(1, &format!("touch failed-$LOGSTEP_TASK; {MISSING_LIBRARY}"));
+    // A trial that changed a file would be given up, and the host would soon be back.
+    let note = "[ -e failed-$LOGSTEP_TASK ] || touch failed-$LOGSTEP_TASK";
+    let sick = on_host(1, &format!("{note}; {MISSING_LIBRARY}"));
     format!(
         r"{sick}; until [ $(ls | grep -c ^failed-) -ge 3 ]; do sleep 0.1; done; sleep 0.1
         if [ ! -e failed-$LOGSTEP_TASK ] && [ $(grep -vc ' 1$' ran) -gt 30 ]; then

@@ -181,9 +181,7 @@ def faults_of_mates(one: list[bytes], other: list[bytes]) -> Iterator[str]:
     flag, mate_flag = int(one[1]), int(other[1])
     tags = {tag[:2]: tag[5:] for tag in one[11:]}
     said = [one[2] if one[6] == b"=" else one[6], one[7]]
-    bits = [(MATE_UNMAPPED, UNMAPPED), (MATE_REVERSE, REVERSE)]
-    # The supplementary records of some duplicates are known to lack the flag.
-    bits += [(DUPLICATE, DUPLICATE)] * (not flag & SUPPLEMENTARY)
+    bits = [(MATE_UNMAPPED, UNMAPPED), (MATE_REVERSE, REVERSE), (DUPLICATE, DUPLICATE)]
     if said != other[2:4] or any(bool(flag & own) != bool(mate_flag & its) for own, its in bits):
         yield "a record is wrong about its mate's place or flags"
     if not mate_flag & UNMAPPED and [tags.get(b"MQ"), tags.get(b"MC")] != other[4:6]:

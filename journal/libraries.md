@@ -44,10 +44,25 @@ One case is still refused: a renamed sample whose top-up has the old name for it
 
 ## Flags on records that lie elsewhere
 
-A supplementary record may lie on another chromosome than its primary one, and each region is written in one pass. Telling it the primary's fate would take
-another shuffle. Instead it meets its own rivals: the supplementary records of the same molecule, with the same scores. That alone would leave one
-unflagged where the best copy is not split there, so a split pair now outranks any that is not. The standard leaves the choice of the best copy open.
-A record can still miss its flag if two copies are split to different places, or if its read has no mapped mate and is a duplicate of a pair that is not split. A flag is never set wrongly.
+A supplementary record may lie on another chromosome than its primary one, and all regions are written at once, each in one pass. Take two pairs with the same ends that are split to different places.
+The region that gets one's supplementary record receives exactly what it would if the other did not exist. So within one shuffle that record cannot be flagged, and either its pair stays unflagged too, or a verdict travels.
+
+| Option | Cost | Built |
+| --- | --- | --- |
+| The record meets its own rivals, and the primary ones meet theirs | 60 of 8,344 records of duplicates lacked the flag | In 0.1.0 |
+| The same, and the molecule's start chooses among a clip's equal places | 10 of 8,344 | Yes, and kept |
+| Containers pass through the second shuffle, and get their flags there | Each CRAM is written once more, and lies twice on storage until the job ends | No |
+| A stage that only judges comes first | Every read is saved and shuffled a second time | No |
+| Verdicts pass between reducers in scratch files | The file depends on something that no task can make again | No |
+| Every reducer gets the bids of all split pairs | About 50 MB a genome, to each of hundreds of calls | No |
+| The second stage changes a few bytes of the saved file | Flags need a code of fixed length. Early readings, bookmarks, joins, twins and kept work all rest on saved files that never change | No |
+| **A split pair loses only to one that has all its junctions** | Pairs with the same ends and other junctions both stay unflagged | Yes |
+
+The last was built once before, and dropped because 109 of the 17,140 pairs of ends in `cram_round_trip`'s deep, chimeric sample kept two or three unflagged pairs. That was a wrong reading: the test draws each pair afresh, so
+those are different molecules that share their ends by chance, and flagging one hid its junction from a caller of structural variants. The rule errs only where a misread base moves a clip, which is the 10 of 8,344.
+
+A pair with more junctions outranks any with fewer, since the standard leaves the choice of the best copy open. That first version still parted the verdicts in a deep pile, where a region forgets bids and does not wait for late ones.
+So the bids of split pairs are always sent ahead, and have a table of their own.
 
 ## Placeholder qualities
 

@@ -488,7 +488,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Calls depended on the order of the reads](call-order-of-reads.md).
 - [Phase flipped at a region's border](call-phase-flips-at-a-border.md).
 - [Insertions from 70 bases were filtered, though reads spanned them](call-spanned-insertion-filtered.md).
-- [A duplicate's supplementary record may lack the flag](call-supplementary-duplicate-unflagged.md). **Open.**
+- [A duplicate's supplementary record may lack the flag](call-supplementary-duplicate-unflagged.md).
 - [A chromosome's own reads may be dropped as foreign](call-true-variants-taken-for-foreign.md). **Open.**
 - [With two mitochondria, variants were called twice](call-two-mitochondria.md).
 - [One truncated lane kept the whole cluster idle under `--keep-going`](cut-lane-holds-back-everybody.md).

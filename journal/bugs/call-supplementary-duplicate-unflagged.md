@@ -1,27 +1,17 @@
-# A duplicate's supplementary record may lack the flag
+# A duplicate's supplementary record lacked the flag
 
-**Showed.** If two copies of a molecule are split to different places, neither supplementary record is flagged. No call or figure of logstep's reads those records.
+**Showed.** If two copies of a molecule were split to different places, one pair was flagged, and neither supplementary record. In 2,000 simulated junctions, with 0.5% of bases misread,
+10 of 8,344 supplementary records of duplicates lacked the flag. No call or figure of logstep's reads those records.
 
 **Found by.** [Reasoning about the design](../libraries.md#flags-on-records-that-lie-elsewhere).
 
-**Cause.** The record may lie on another chromosome than its primary one, and all regions are written at once, each in one pass. So it is judged by the copies that it meets there.
-Most often they parted because the clip fits several places equally, and the read's name chose among them.
+**Cause.** One pair was judged by two rules. Its primary records lost to any pair with their ends. Its supplementary record, which may lie on another chromosome, lost only to one that was split to the same place.
 
-**Fix,** in part. The place at which the molecule starts now chooses (`align/splits.rs`). We simulated 2,000 junctions on chromosome 20, with a quarter of the molecules read twice and 0.5% of bases misread.
-Of 8,344 supplementary records of duplicates, 60 lacked the flag, and now 10 do. Nine of those have a mapping quality of 0. No record is flagged wrongly.
+**Fix.** All records go by the second rule: a split pair is a duplicate only of one that has its ends and all its junctions (`cram/junctions.rs`). Such a rival has a record beside each of its own.
+The bids of split pairs are sent ahead and kept apart, so a deep pile at either place no longer parts the verdicts. [The journal](../libraries.md#flags-on-records-that-lie-elsewhere) has the designs that lost.
 
-**Open.** Copies still part if a misread base makes another place the best. The region that gets one of them receives exactly what it would if the other did not exist, so no rule can flag it within one shuffle.
-These ways out each do more harm:
+**Test.** `order::all_records_of_a_pair_have_one_flag_however_its_copies_are_split_and_misread`, `order::a_pair_is_a_duplicate_only_of_one_that_is_split_wherever_it_is`,
+`order::a_duplicate_is_flagged_in_a_deep_pile_that_it_is_split_into`, and `cram_round_trip`, which holds every flag against the rule.
 
-- To tell molecules apart by their splits would leave those pairs' primary records unflagged too. The flags would then disagree with `DP`, and with Picard.
-  That was built, in the commit "cram: try a duplicate that must be split as its better copy is". A pair lost only to one that had all its junctions, and all records of a pair then had one flag.
-  But in the deep, chimeric sample of `cram_round_trip`, 109 of 17,140 molecules kept two or three unflagged pairs. A caller of structural variants then counts a whole pair twice, and not just one record.
-- To send encoded containers through the second shuffle, and set their flags there, would write and read every CRAM file once more.
-- To pass verdicts between reducers in scratch files would make the file depend on something that no task can make again.
-- To wait for the primary's verdict, no region could be written before all had been judged. Every read of the campaign would be shuffled and saved a second time.
-
-What would do is a way for the second stage to change a few bytes of an appended file, with its checksum. A container's flags would be stored uncompressed, and only split pairs' verdicts would be shuffled. The engine has none.
-
-**Test.** `order::duplicates_that_are_split_into_a_repeat_are_flagged_throughout`. `order::a_duplicate_that_is_split_otherwise_than_its_better_copy_is_flagged_throughout` is expected to fail.
-
-**Cost.** None.
+**Cost.** Two pairs with the same ends and different junctions both stay unflagged, where Picard would flag one. `DP` still counts one. Either they are different molecules, or a misread base has moved a clip to another copy of a repeat,
+as in the ten cases above.

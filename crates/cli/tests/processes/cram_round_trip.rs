@@ -95,7 +95,13 @@ for it in records:
 assert len(primaries) == len(expected)
 assert all(any(it.flag & flag for it in records) for flag in (4, 1024, 2048))
 
-unflagged = collections.Counter()
+junctions = collections.defaultdict(set)
+for it in (it for it in records if it.flag & 2048):
+    primary = primaries[it.name, it.number]
+    assert it.flag & 1024 == primary.flag & 1024, vars(it)
+    junctions[it.name].add((primary.origin, it.origin))
+
+molecules = collections.defaultdict(list)
 for it in (it for it in records if it.flag & 1):
     mate = primaries[it.name, 1 - it.number]
     are_mapped, length = not it.flag & 12, 0
@@ -107,11 +113,16 @@ for it in (it for it in records if it.flag & 1):
     assert it.flag & 40 == (mate.flag & 20) << 1, vars(it)
     tags = (None, None) if mate.flag & 4 else (mate.cigar, mate.quality)
     assert (it.tags.get("MC"), it.tags.get("MQ")) == tags, vars(it)
-    if not it.flag & 2048:
-        assert it.flag & 1024 == mate.flag & 1024, vars(it)
-        if are_mapped and it.number == 0:
-            unflagged[frozenset([it.origin, mate.origin])] += not it.flag & 1024
-assert set(unflagged.values()) <= {1}, collections.Counter(unflagged.values())
+    assert it.flag & 1024 == mate.flag & 1024, vars(it)
+    if are_mapped and it.number == 0 and not it.flag & 2048:
+        molecules[frozenset([it.origin, mate.origin])].append(it)
+
+# Among pairs with the same ends, one is flagged just if another that is not has all its junctions.
+for pairs in molecules.values():
+    kept = [it for it in pairs if not it.flag & 1024]
+    for it in pairs:
+        is_copy = any(junctions[it.name] <= junctions[best.name] for best in kept if best is not it)
+        assert is_copy == bool(it.flag & 1024), vars(it)
 "#;
 
 const RUN: &str = r#"

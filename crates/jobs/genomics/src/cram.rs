@@ -5,7 +5,7 @@
 //! | Step | What it does | Module |
 //! | --- | --- | --- |
 //! | map | emits every read whole, as its differences from the reference | [`emitter`], [`outlet`], [`value`] |
-//! | chain | gives the caller its values, and flags duplicates | [`sorter`], [`tee`], [`backlog`], [`duplicates`] |
+//! | chain | gives the caller its values, and flags duplicates | [`sorter`], [`tee`], [`backlog`], [`duplicates`], [`junctions`] |
 //! | | encodes a [`Bin`] as containers, and appends them to the sample's file | [`writer`], [`section`] |
 //! | next chain | writes the file's index | [`Cram::index`] |
 
@@ -17,6 +17,7 @@ mod duplicates;
 mod emitter;
 mod files;
 mod header;
+mod junctions;
 mod outlet;
 mod section;
 mod shelf;

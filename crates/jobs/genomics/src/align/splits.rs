@@ -29,7 +29,7 @@ struct Part {
     /// The read's bases before it and after it, as they were sequenced.
     rest: [u32; 2],
     /// Stands for the read's name in choosing among equally good places. All copies of a molecule have the
-    /// same, so their supplementary records meet, and the duplicates among those can be flagged.
+    /// same, so they are split alike, and are known for duplicates.
     lot: [u8; 8],
 }
 

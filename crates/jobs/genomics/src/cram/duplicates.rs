@@ -5,8 +5,8 @@
 //! carries its pair's score and meets the same rivals, so both regions reach the same verdict.
 //!
 //! As the CCDG standard asks, a read with no mate aligned is a duplicate of any pair that starts as it
-//! does, and a duplicate's unmapped mate and supplementary records are flagged with it. Those records
-//! meet their own rivals, so a split pair goes before all that are not, whatever its qualities.
+//! does, and a duplicate's unmapped mate and supplementary records are flagged with it. For that, a
+//! fragment loses only to one that has all its [`Junctions`], and one with more goes first, whatever its qualities.
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
@@ -14,7 +14,10 @@ use logstep_caller::duplicates::{Memory, Recent};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::value::{Placement, Records};
+use super::{
+    junctions::{Junctions, SplitRivals},
+    value::{Placement, Records},
+};
 use crate::{read::Rank, sheet::Library};
 
 /// A read that starts further than this from its 5' end is never flagged.
@@ -41,6 +44,7 @@ pub struct Candidate {
     alone: u64,
     /// The highest wins.
     score: u64,
+    junctions: Junctions,
 }
 
 /// The bids of the last few thousand bases.
@@ -48,6 +52,7 @@ pub struct Rivals {
     best_scores: Recent<u64>,
     /// The offset of each that has a mate, and its molecule without that. Few reads have to search these.
     mated: VecDeque<(i32, u64)>,
+    split: SplitRivals,
     /// How far into its bin the last read starts.
     pub offset: i32,
 }
@@ -64,7 +69,7 @@ pub struct End {
 /// only breaks ties between fragments of the same name.
 #[inline(always)]
 pub fn merit(splits: usize, rank: Rank, number: usize) -> u32 {
-    (splits.min(3) as u32) << 30 | u32::from(rank.0) << 8 | number as u32 & 255
+    (splits as u32) << 29 | u32::from(rank.0) << 8 | number as u32 & 255
 }
 
 impl Candidate {
@@ -85,13 +90,14 @@ impl Candidate {
         let (merit, number) = (u64::from(template.merit >> 8), u64::from(template.merit & 255));
         let name = xxh3_64_with_seed(template.name, 0) >> 40;
         let score = merit << 40 | name << 16 | u64::from(template.read_group & 255) << 8 | number;
-        Some(Self { molecule, alone, score })
+        Some(Self { molecule, alone, score, junctions: template.junctions })
     }
 }
 
 impl Default for Rivals {
     fn default() -> Self {
-        Self { best_scores: Recent::new(MEMORY), mated: VecDeque::new(), offset: 0 }
+        let (mated, split) = Default::default();
+        Self { best_scores: Recent::new(MEMORY), mated, split, offset: 0 }
     }
 }
 
@@ -99,14 +105,22 @@ impl Rivals {
     pub fn clear(&mut self) {
         self.best_scores.clear();
         self.mated.clear();
+        self.split = SplitRivals::default();
         self.offset = 0;
     }
 
     /// Takes the bid of a read, which is also its mate's if its value `has_both`.
     #[inline(always)]
-    pub fn add(&mut self, Candidate { molecule, alone, score }: Candidate, has_both: bool) {
+    pub fn add(&mut self, candidate: Candidate, has_both: bool) {
+        let Candidate { molecule, alone, score, junctions } = candidate;
         let (_, best) = self.best_scores.meet(self.offset, molecule);
         *best = score.max(*best);
+        if !junctions.is_empty() {
+            self.split.add(self.offset, molecule, junctions, score);
+            if molecule != alone {
+                self.split.add(self.offset, alone, junctions, u64::MAX);
+            }
+        }
         if molecule != alone {
             self.mated.push_back((self.offset, alone));
             self.mated.extend(has_both.then_some((self.offset, molecule.wrapping_sub(alone))));
@@ -120,7 +134,13 @@ impl Rivals {
 
     /// Whether another read of its molecule has a better score, or has a mate where it has none.
     #[inline(always)]
-    pub fn have_beaten(&mut self, Candidate { molecule, alone, score }: Candidate) -> bool {
+    pub fn have_beaten(
+        &mut self,
+        Candidate { molecule, alone, score, junctions }: Candidate,
+    ) -> bool {
+        if !junctions.is_empty() {
+            return self.split.have_beaten(molecule, junctions, score);
+        }
         *self.best_scores.meet(self.offset, molecule).1 > score
             || molecule == alone && self.mated.iter().any(|&(_, other)| other == alone)
     }
@@ -158,7 +178,7 @@ impl End {
     }
 
     #[inline(always)]
-    fn hash(self, library: Library) -> u64 {
+    pub fn hash(self, library: Library) -> u64 {
         let number = self.position << 1 | u64::from(self.is_reverse);
         xxh3_64_with_seed(&(number << Library::BITS | u64::from(library.0)).to_le_bytes(), 0)
     }

@@ -16,6 +16,7 @@ use super::{
     bin::Bin,
     cigar,
     duplicates::{self, End},
+    junctions::Junctions,
     outlet::Outlet,
     value::{Placement, Records, Split, Template, features::Lister, qualities::Code},
 };
@@ -94,7 +95,7 @@ impl<'a> Emitter<'a> {
         let reads = [batch.get(index), batch.get(index + usize::from(paired))];
         let reads = &reads[..1 + usize::from(paired)];
         let found = [hits.get(index), if paired { hits.get(index + 1) } else { None }];
-        let (mut placements, mut split_count) = ([Placement::default(); 2], 0);
+        let (mut placements, mut junctions) = ([Placement::default(); 2], Junctions::default());
         for (number, (read, cigar)) in reads.iter().zip(cigars).enumerate() {
             let (hit, length) = (found[number].as_ref(), read.bases.len() as u32);
             coder.write(read, hit, hits.mismatches(index + number), &mut bodies[number]);
@@ -103,7 +104,7 @@ impl<'a> Emitter<'a> {
                 None => Placement::unmapped(found[number ^ 1].map_or(0, |it| it.start), length),
             };
             if let Some(&hit) = hit.filter(|hit| hit.clipped != [0; 2]) {
-                split_count += splits.of(index + number, hit).count();
+                junctions.add(read.name, &placements[number], splits.of(index + number, hit));
             }
         }
 
@@ -112,7 +113,8 @@ impl<'a> Emitter<'a> {
             name: &name,
             read_group: row.place_of(reads[0].extra_group),
             library: reads[0].library,
-            merit: duplicates::merit(split_count, rank, index >> usize::from(paired)),
+            merit: duplicates::merit(junctions.count(), rank, index >> usize::from(paired)),
+            junctions,
             code: coder.code,
         };
         let led_by = |number: usize| Records {
@@ -123,7 +125,7 @@ impl<'a> Emitter<'a> {
             bodies: [&bodies[number], if paired { &bodies[number ^ 1] } else { &[] }],
         };
         let whole = led_by(usize::from(paired && placements[1].start < placements[0].start));
-        if split_count == 0 && outlet.can_carry(&whole) {
+        if junctions.is_empty() && outlet.can_carry(&whole) {
             return outlet.hold(0, &whole, out);
         }
         for (number, read) in reads.iter().enumerate() {

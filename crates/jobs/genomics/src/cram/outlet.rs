@@ -142,7 +142,8 @@ impl Outlet {
         for which in 0..1 + usize::from(records.has_both()) {
             let Some(end) = End::of_record(records, which) else { continue };
             let ((first, last), span) = (end.starts().into_inner(), self.regions.span(home));
-            let is_in_time = start <= end.deadline();
+            // In a deep pile few reads wait that long, and a split one must have the verdict that its other records do.
+            let is_in_time = start <= end.deadline() && records.template.junctions.is_empty();
             if is_in_time && span.contains(&first) && span.contains(&last) {
                 continue;
             }

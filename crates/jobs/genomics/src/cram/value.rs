@@ -11,7 +11,10 @@ pub mod qualities;
 mod tests;
 
 pub use self::placement::Placement;
-use super::duplicates::{Candidate, End};
+use super::{
+    duplicates::{Candidate, End},
+    junctions::Junctions,
+};
 use crate::sheet::Library;
 
 /// What the records of a pair, or of a single read, have in common.
@@ -23,6 +26,7 @@ pub struct Template<'a> {
     pub library: Library,
     /// See [`merit`](super::duplicates::merit).
     pub merit: u32,
+    pub junctions: Junctions,
     pub code: qualities::Code,
 }
 
@@ -54,6 +58,7 @@ const IS_PAIRED: u8 = 2;
 const IS_SECOND: u8 = 4;
 const HAS_LIBRARY: u8 = 8;
 const IS_SPLIT: u8 = 16;
+const HAS_JUNCTIONS: u8 = 32;
 
 /// In place of the distance to the mate, this says that its start follows.
 const FAR: i16 = i16::MIN;
@@ -98,11 +103,12 @@ impl<'a> Records<'a> {
     /// Appends all but the first record's start, which is in its pair's order.
     #[inline(always)]
     pub fn write(&self, out: &mut Vec<u8>) -> postcard::Result<()> {
-        let Template { name, read_group, library, merit, code } = self.template;
+        let Template { name, read_group, library, merit, junctions, code } = self.template;
         let is_split = !self.split.others.is_empty();
         let bits = self.number.map_or(0, |number| IS_PAIRED | (IS_SECOND * number as u8))
             | (HAS_LIBRARY * u8::from(library.is_named()))
-            | (IS_SPLIT * u8::from(is_split));
+            | (IS_SPLIT * u8::from(is_split))
+            | (HAS_JUNCTIONS * u8::from(!junctions.is_empty()));
         out.extend_from_slice(&[bits, name.len() as u8]);
         out.extend_from_slice(&merit.to_le_bytes());
         out.extend_from_slice(&code.0);
@@ -113,6 +119,9 @@ impl<'a> Records<'a> {
         }
         if is_split {
             postcard::to_io(&self.split, &mut *out)?;
+        }
+        if !junctions.is_empty() {
+            postcard::to_io(&junctions, &mut *out)?;
         }
         let [own, mate] = &self.placements;
         own.write(out);
@@ -143,6 +152,10 @@ impl<'a> Records<'a> {
         if bits & IS_SPLIT != 0 {
             (split, *rest) = postcard::take_from_bytes(rest).ok()?;
         }
+        let mut junctions = Junctions::default();
+        if bits & HAS_JUNCTIONS != 0 {
+            (junctions, *rest) = postcard::take_from_bytes(rest).ok()?;
+        }
         let number = (bits & IS_PAIRED != 0).then_some(usize::from(bits & IS_SECOND != 0));
         let own = Placement::read(rest, start)?;
         let mate = match number {
@@ -157,7 +170,7 @@ impl<'a> Records<'a> {
         };
         let name = rest.split_off(..usize::from(name_bytes))?;
         let bodies = rest.split_at_checked(rest.len().checked_sub(second_bytes)?)?.into();
-        let template = Template { name, read_group, library, merit, code };
+        let template = Template { name, read_group, library, merit, junctions, code };
         Some(Self { template, split, placements: [own, mate], number, bodies })
     }
 

@@ -1,6 +1,6 @@
 //! The same reads give the same calls, in any order, under any names and in any lanes.
 
-use std::{fs, process::Command};
+use std::{collections::BTreeSet, fs, process::Command};
 
 use fastrand::Rng;
 use logstep_genomics::Caller::Builtin;
@@ -121,10 +121,15 @@ fn mates_that_begin_alike_count_once_and_are_no_duplicates() {
 
 /// Those of a sample's CRAM file that have all these `flags`.
 fn count_records(cohort: &Cohort, sample: &str, flags: &str) -> usize {
-    let mut count = Command::new("samtools");
-    count.args(["view", "-c", "-f", flags, "-T"]).env("REF_PATH", "/nonexistent");
-    count.args(["ref.fa", &format!("out/samples/{sample}.cram")].map(|it| cohort.path(it)));
-    String::from_utf8_lossy(&count.output().unwrap().stdout).trim().parse().unwrap()
+    view(cohort, sample, ["-f", flags]).lines().count()
+}
+
+/// The records of a sample's CRAM file that pass a `filter` of samtools.
+fn view(cohort: &Cohort, sample: &str, filter: [&str; 2]) -> String {
+    let mut view = Command::new("samtools");
+    view.arg("view").args(filter).arg("-T").env("REF_PATH", "/nonexistent");
+    view.args(["ref.fa", &format!("out/samples/{sample}.cram")].map(|it| cohort.path(it)));
+    String::from_utf8(view.output().unwrap().stdout).unwrap()
 }
 
 #[test]
@@ -145,19 +150,83 @@ fn duplicates_that_are_split_into_a_repeat_are_flagged_throughout() {
 }
 
 #[test]
-#[should_panic(expected = "a duplicate's supplementary record is not flagged")]
-fn a_duplicate_that_is_split_otherwise_than_its_better_copy_is_flagged_throughout() {
+fn a_pair_is_a_duplicate_only_of_one_that_is_split_wherever_it_is() {
     let mut cohort = Cohort::new(&[20_000], &[]);
-    let mate = reverse_complement(&cohort.genome[1300..1400]);
-    let chimera = |far: usize| {
-        [[&cohort.genome[1000..1060], &cohort.genome[far..far + 40]].concat(), mate.clone()]
+    let read = |at: usize, far: Option<usize>| {
+        [&cohort.genome[at..at + 60], &cohort.genome[far.unwrap_or(at + 60)..][..40]].concat()
     };
-    let pairs = [10_000, 15_000].map(chimera);
+    let mate = |far: Option<usize>| {
+        let inner = &cohort.genome[far.unwrap_or(1300)..][..40];
+        reverse_complement(&[inner, &cohort.genome[1340..1400]].concat())
+    };
+    let pair = |first, second| [read(1000, first), mate(second)];
+    let (near, far, other) = (Some(10_000), Some(15_000), Some(18_000));
+    let failed = [read(1000, far), "G".repeat(READ)];
+    // Each sample's pairs, and then its supplementary records, its duplicate pairs, and their supplementary records.
+    let samples = [
+        ("alike", vec![pair(near, None), pair(near, None), pair(None, None)], [2, 2, 1]),
+        ("fewer", vec![pair(near, other), pair(near, None), pair(None, other)], [4, 2, 2]),
+        ("apart", vec![pair(near, None), pair(far, None), pair(far, None)], [3, 1, 1]),
+        ("failed", vec![pair(None, None), failed.clone(), failed.clone()], [2, 1, 1]),
+        ("mated", vec![pair(far, None), failed], [2, 1, 1]),
+    ];
+    samples.iter().for_each(|(sample, pairs, _)| add_lane(&mut cohort, sample, pairs));
+    cohort.call(Builtin, "--cram");
+    for (sample, _, expected) in samples {
+        let flags = ["SUPPLEMENTARY", "DUP,READ2", "DUP,SUPPLEMENTARY"];
+        let [split, second_mates, flagged] = flags.map(|it| count_records(&cohort, sample, it));
+        let split_second_mates = count_records(&cohort, sample, "DUP,READ2,SUPPLEMENTARY");
+        assert_eq!([split, second_mates - split_second_mates, flagged], expected, "{sample}");
+    }
+}
+
+#[test]
+fn a_duplicate_is_flagged_in_a_deep_pile_that_it_is_split_into() {
+    let mut cohort = Cohort::new(&[20_000], &[]);
+    let genome = &cohort.genome;
+    // The pile starts between the far parts of a molecule's two copies.
+    let chimera = |(at, length): (usize, usize)| {
+        let far = reverse_complement(&genome[10_040 - length..10_040]);
+        [[&genome[at..at + 60], &far].concat(), reverse_complement(&genome[at + 300..at + 400])]
+    };
+    let split = (1000..5000).step_by(200).flat_map(|at| [(at, 36), (at, 40)]).map(chimera);
+    let pile = (0..70_000).map(|it| {
+        [&genome[10_002..10_102], &genome[12_000 + it / 10..][..READ]].map(str::to_owned)
+    });
+    let pairs = Vec::from_iter(split.chain(pile));
     add_lane(&mut cohort, "a", &pairs);
     cohort.call(Builtin, "--cram");
-    let count = |flags| count_records(&cohort, "a", flags);
-    assert_eq!([count("SUPPLEMENTARY"), count("DUP,READ2")], [2, 1]);
-    assert!(count("DUP,SUPPLEMENTARY") == 1, "a duplicate's supplementary record is not flagged");
+    let counts = ["SUPPLEMENTARY", "DUP,SUPPLEMENTARY"];
+    assert_eq!(counts.map(|flags| count_records(&cohort, "a", flags)), [40, 20]);
+}
+
+#[test]
+fn all_records_of_a_pair_have_one_flag_however_its_copies_are_split_and_misread() {
+    let (mut cohort, rng) = (with_repeat(), &mut Rng::with_seed(1));
+    let mut pairs = Vec::new();
+    for at in (4000..12_000).step_by(40) {
+        let places = [rng.usize(..19_000), rng.usize(2000..2900), rng.usize(..19_000)];
+        for _copy in 0..rng.usize(1..5) {
+            let mut piece = |own: usize| {
+                let start = [own, places[0], places[0], places[1], places[2]][rng.usize(..5)];
+                let misread = [cohort.snp(start + rng.usize(..45))];
+                cohort.chromosome(start..start + 45, &misread[..rng.usize(..2)])
+            };
+            let first = cohort.genome[at..at + 55].to_owned() + &piece(at + 55);
+            let second =
+                reverse_complement(&(piece(at + 300) + &cohort.genome[at + 345..at + 400]));
+            pairs.push([first, if rng.u8(..8) == 0 { "G".repeat(READ) } else { second }]);
+        }
+    }
+    add_lane(&mut cohort, "a", &pairs);
+    cohort.call(Builtin, "--cram");
+    let names = |filter| {
+        let text = view(&cohort, "a", filter);
+        BTreeSet::from_iter(text.lines().map(|it| it.split('\t').next().unwrap().to_owned()))
+    };
+    let (flagged, unflagged) = (names(["-f", "DUP"]), names(["-F", "DUP"]));
+    assert_eq!(flagged.intersection(&unflagged).next(), None);
+    assert!(count_records(&cohort, "a", "DUP,SUPPLEMENTARY") > 50);
 }
 
 #[test]

@@ -35,7 +35,7 @@ Most of these steer their tasks by files. The copy gives those as host paths, ex
 ### Wrong again with `host_path`
 
 The fence stops these five scripts of `clients-2` before any harm. Its message ends by offering `host_path` "at your own risk". With that, each gives its old wrong answer, with status 0.
-That is within the contract, since [nothing there is compared or promised](../docs/python.md#tasks-files). But a script that is upgraded in this way is less safe than it was.
+So a script that was upgraded in this way was less safe than before. [That has since been mended](python-host-paths.md).
 
 | Script | With `host_path` | Unchanged, at d638dbd3 |
 | --- | --- | --- |
@@ -67,7 +67,7 @@ That is within the contract, since [nothing there is compared or promised](../do
 | `control/drained-for-ever` | A copy with host paths was at 149 of 400 tasks, and advancing, when its 120 s ran out. That counts as wrong. A longer run was stopped unfinished |
 | `jobs/python-stranger-takes-worker-socket`, `large-inputs/alt-list-missed`, `storage/script-read-error-discards-work` | They meet no fault, and no copy was run |
 | `stress/g-one-host-misreads-plain-fastq` | Still wrong, and [outside the failures that are survived](../docs/limits.md) |
-| `stress`: `j-resume-empties-a-merged-file`, `j-resume-erases-the-backup`, `j-resume-splits-a-run-folder` | Still wrong by their own test. From reading them, plain Python does the same if it is killed there and run again, and that is now the contract |
+| `stress`: `j-resume-empties-a-merged-file`, `j-resume-erases-the-backup`, `j-resume-splits-a-run-folder` | Still wrong by their own test. Plain Python does the same if it is killed there and run again, which is now the contract. `test_so_does_one_that_harms_its_own_files_if_it_is_run_again` shows that for all three |
 | `reports/foreign-reads-give-false-heterozygotes` | Still wrong: 3 false calls pass, and the script allows 2. At d638dbd3, 20 did. The caller has changed since this build |
 
 ## Load, or a missing tool

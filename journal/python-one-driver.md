@@ -38,7 +38,7 @@ A driver that is given up leaves the launch with status 75. It stops too if it w
 | `$TMPDIR` | A new one for each call | joblib's and `multiprocessing`'s pools outlive a call and remember it. So it is the worker's, and a worker that leaves other files there is replaced. |
 | `unwatched=True`, with a script that clears what saved tasks have written | Hear the script's changes through Python's audit hooks | HDF5 and NetCDF open files unheard. So such a job resumes only on the user's word. To begin again in silence would have made a job that is requeued for its time limit run for ever. |
 
-`_left_open.py` was to go, and stays. Under `host_path` and `unwatched`, tasks still write shared files, and a worker is killed with its buffers.
+`_left_open.py` stayed at first, since under `host_path` and `unwatched` a worker is still killed with its buffers. [A refusal](python-host-paths.md#files-that-a-call-leaves-open) has replaced it.
 
 ## Wrong guesses
 - The first version put a file in memory in the place of every descriptor that could be written. SQLite opens its database so, and the script's connection then found no tables.

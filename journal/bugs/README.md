@@ -407,7 +407,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [Hosts could not read a step that had just been done again](new-python-replaced-step-not-found.md).
 - new: [An output that was restored from a backup could never be replaced](new-python-restored-output-blocks-overwrite.md).
 - new: [A Python resume mixed two versions of a file that it could have compared](new-python-resume-mixes-used-files.md).
-- new: [A Python resume could mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md). **Open.**
+- new: [A Python resume could mix two versions of what each launch makes anew](new-python-resume-mixes-what-the-script-makes.md). The rest is outside the contract.
 - new: [A Python resume missed an edit to an input in `/tmp`](new-python-inputs-in-tmp.md).
 - new: [A resumed Python script read the notes of every host](new-python-resume-reads-all-notes.md).
 - new: [`overwrite=True` discarded the earlier steps of a script that was running](new-python-running-script-overwritten.md).
@@ -433,7 +433,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - new: [With no fault, a Python task that waits for long is started over](new-python-waiting-task-started-over.md)
 - new: [A Python job cannot always tell its own writes from other people's](new-python-who-wrote-a-file.md).
 - new: [A step hung if the script had computed with dask, Numba or LightGBM](new-python-worker-waits-for-lost-threads.md).
-- new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md). **Open.**
+- new: [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md). The rest is outside the contract.
 - new: [A function from `$BASH_ENV` was not the one that bash would have run](new-stream-bash-env-function-replaced.md).
 - new: [A `$BASH_ENV` that redirected stderr hid failed stages, and hung `eval`](new-stream-bash-env-redirects-stderr.md).
 - new: [Under `ssh`, what `~/.bashrc` printed went into the output of `stream`](new-stream-bashrc-under-ssh.md).
@@ -527,7 +527,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md).
 - [On NFS, a script missed the files that other hosts' tasks had made](python-script-misses-files-on-nfs.md).
 - [The first guard on a script's files missed some cases](python-script-sees-its-own-files.md).
-- [Workers each went through what the script had opened](python-scripts-open-objects.md). **Open.**
+- [Workers each went through what the script had opened](python-scripts-open-objects.md). The rest is outside the contract.
 - [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md).
 - [`undo` did not bring back a Python job's work](python-undo.md).
 - [A script that worked before `import logstep` cannot resume unchanged](python-works-before-import.md)
@@ -592,7 +592,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Many threads' merges could open more files than `ulimit -n` allows](open-files-of-many-merges.md)
 - [`--overwrite` closed files of another output](overwrite-closes-another-jobs-files.md)
 - [`--overwrite` put superseded evidence in the place of a corrected sample](overwrite-gives-up-saved-sample.md)
-- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md). **Open.**
+- [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md). The rest is outside the contract.
 - [Every host wrote to a file that was opened for an update above the `with` block](python-every-host-writes-an-early-file.md)
 - [The guards on a script's files missed those in `$TMPDIR`, and after a `chdir`](python-guards-miss-other-folders.md)
 - [A host that stood by took the sound first host's place in any step of over 30 s](python-idle-host-deposes-the-first.md)
@@ -667,7 +667,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`overwrite=True` is refused for a launch that has exited](python-ended-launch-bars-overwrite.md)
 - [A script that writes a Makefile and runs `make` cannot be resumed](python-make-bars-resume.md).
 - [A script that points a link elsewhere between steps fails](python-moved-link-fails-job.md). **Open.**
-- [Files are lost in the folder of an earlier call](python-earlier-calls-folder.md). **Open** without the fence.
+- [Files are lost in the folder of an earlier call](python-earlier-calls-folder.md).
 - [A resume erases what saved tasks have printed to the script's file](python-resume-erases-what-tasks-printed.md).
 - [A resume misses an edit of a file that the first launch has made](python-resume-misses-edit-of-its-own-file.md). **Open.**
 - [After a caught failure, every later step seems to fail](python-steps-after-a-caught-failure.md). **Open.**

@@ -30,16 +30,16 @@ A resume still mixed two versions, with status 0, if a value reached functions o
 | An argument that equals an option's value | It counts, unless it also names that option |
 | A file that the script also touches or rewrites | What it read counts, unless the script itself had left that there |
 | An edit that keeps the date of a file of over 64 MiB | The change time counts too, unless `trust_dates` is given |
+| A hidden file in the home folder | It counts, as it does for tasks. Caches, histories and credentials are known by their names, and any other takes `assume_unchanged` |
 | An edit between the starts of two hosts | Each script compares what it has seen with the lead's record, and fails if that differs |
 
 **What cannot be observed is refused.** A module cannot learn what its process did before it was loaded, and to run that code again would repeat its effects. Nor can it learn what came from a terminal,
 or from a pipe whose writer was still running, unless it stands in between, and then it would take input that was meant for the next command. In those cases the first launch warns, and a resume needs `assume_unchanged`.
 
-**Open,** short of refusing sound resumes too. [The contract](../../docs/python.md#what-must-stay-the-same) leaves these out, and `test_known_mixes.py` expects the first to fail. Each is a pair of scripts that make the same system calls, of which one must resume and the other must not.
+**Outside the contract,** short of refusing sound resumes too. The design review's verdict puts the listings of the working folder and of import folders outside, and exempts `logging`. [The guide](../../docs/python.md#what-must-stay-the-same) leaves these out, and `test_known_mixes.py` expects the first to fail. Each is a pair of scripts that make the same system calls, of which one must resume and the other must not.
 
 - `glob("*.fq")` and `json.V = len(os.listdir())` both list the working folder, in which each launch leaves a `slurm-N.out`. Any `import` does the same to the folders on `sys.path`. An attempt let that listing count. It noticed a new `b.fq`, but also refused a resume for a new `slurm-2.out`, and was not kept.
 - With `--threads 2`, one script passes the number to `Job`, and another to a library in C as well.
-- A package reads a hidden file in the home folder, which is a renewed token in one case and a parameter in the other.
 - One `stat` gives a date, an owner and a mode, whether or not they are used, [as for commands](new-stream-written-file-not-compared.md).
 - A script reads a marker or a log that the job has written. It may only print that, or make a setting of it.
 - A notebook has no first line and no fixed text. A setting that is typed into a cell comes from no input at all, and one that a library keeps in C cannot be read back.

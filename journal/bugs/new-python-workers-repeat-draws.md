@@ -20,7 +20,7 @@ A library may also seed them on first use, in each worker alike. So a worker mar
 So it is with `random` and `numpy.random`, if a function calls `seed` (`_global_generators`).
 A twister does not keep its seed, so it is known by the least of its next 4,096 sets of words. And a package's generator is renewed only if its source makes it without arguments, since a given seed may have 128 bits too.
 
-**Left** are these, which `multiprocessing` shares. The second is **open**.
+**Left** are these, which `multiprocessing` shares. The design review's verdict puts them **outside the contract**: known kinds stay refused, and this code is frozen.
 
 - A generator among a compiled library's own variables, as OpenCV's. Its bytes change in a call just as those of a cache or a counter do.
 - `rand` that is seeded on first use, if no worker makes a second call. That is the very same as seeding it in each task.

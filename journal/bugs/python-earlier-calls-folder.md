@@ -8,6 +8,9 @@
 
 **Fix.** The fence refuses any change among the attempts' folders but in the attempt's own. The next attempt has a new worker.
 
-**Open** with `unwatched=True`, which stops no write. A worker cannot simply look whether an earlier folder is back, since it may take its next call while the node still reads that folder. Pass a kept pool the path.
+`unwatched=True` stops no write. There the node looks after each call whether one of that worker's earlier folders is back, and fails the attempt. That had seemed impossible, since a worker could take its next call while the node still read the last folder. Now it gets none until that is deleted.
+To retire each worker that has used its folder would be simpler, but would cost every task a fork and its caches.
 
-**Test.** `test_no_file_is_lost_in_the_folder_of_an_earlier_call`, in `python/tests/test_task_files.py`. Its unwatched cases are expected to fail.
+**Test.** `test_no_file_is_lost_in_the_folder_of_an_earlier_call`, in `python/tests/test_task_files.py`.
+
+**Cost.** One listing for each unwatched call.

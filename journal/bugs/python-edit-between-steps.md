@@ -14,7 +14,7 @@ A file counts both by its name and by its path without links, so a link that is 
 At first only the content of inputs counted. Now so do absences, sizes, the names in a folder, programs that end in `.py`, and the job's own files. The script's latest listing of a folder counts as a step's does.
 A version is forgotten when the job changes that path, and not kept while the script has its own file open.
 
-**Open** where a sound job makes the same calls. Asking whose code lists a folder might tell them apart, but has not been tried. `test_known_mixes.py` expects a listing to fail.
+**Outside the contract,** by the design review's verdict on import folders and the working folder's listing, is where a sound job makes the same calls. Asking whose code lists a folder might tell them apart, but has not been tried. `test_known_mixes.py` expects a listing to fail.
 
 - Python lists its import folders and the working folder for any import, and reads a loaded module again for any warning. So those listings, and those sources, are left out. So are hidden names, which editors and NFS put into any folder.
 - `write` is not traced, so the script may have changed a file that it keeps open.

@@ -8,12 +8,12 @@
 
 **Fix.** Each step records the content of the files that the first launch's script has made, whether or not it has read them back. A launch that reads one is held to that, also if it then writes the file back, unless the job itself has changed the file.
 
-**Open.** An edit is missed if the script writes the file both before a step and after it. Only the date shows what the job has left there, and the resume has replaced that by the time of the check. To compare such a file all the same would refuse each script that notes its start and its end in one file.
-Nor is a file recorded that 0.2.0 has made, or one that has not been read back and is still open at the step, or has over 64 MiB. A second test found that to go by such a file's dates refused a cache that was only touched, or made again.
+A file that the script writes both before a step and after it is now refused in any case. One that is still open at the step is written in place, and so [is guarded](../python-one-driver.md).
+One of over 64 MiB was not recorded, since to go by its dates refused a cache that was only touched, or made again. It now gets a checksum, which costs the first launch one more reading of it. Nothing is known of a file that 0.2.0 has made.
 
-That test also found a needless refusal, which stays. A script reads and rewrites a file in each launch, such as a list of its launches, and one launch ends before the step, as with `--help`. That launch has met no job, so its change looks just like an edit.
+**Open** is a needless refusal. A script reads and rewrites a file in each launch, such as a list of its launches, and one launch ends before the step, as with `--help`. That launch has met no job, so its change looks just like an edit.
 To let it pass would let the edit pass too. The refusal names `assume_unchanged`, which keeps the work.
 
-**Test.** `test_an_edit_of_the_settings_that_the_first_launch_wrote_is_noticed` and the seven after it, in `python/tests/test_around_steps.py`. The last two are expected to fail.
+**Test.** `test_an_edit_of_the_settings_that_the_first_launch_wrote_is_noticed` and those after it, in `python/tests/test_around_steps.py`. `test_such_a_script_needs_no_option` is expected to fail.
 
 **Cost.** One more record for such a step, with an entry for each file. A cache that is removed, and comes out otherwise when it is made again, then needs `assume_unchanged`, like one that was there before the job.

@@ -13,7 +13,7 @@ At first, sequential readers were known by name, which missed `wave`'s. Now a wo
 
 The standard library's readers that seek to a place which they remember are watched by their own methods (`_readers`): `tarfile`'s `next`, and the `setpos` and `rewind` of `wave`, `aifc` and `sunau`.
 
-**Open,** short of refusing every one, for such a reader of an unknown class. It is an object that a function changes, which only that worker sees, as in `multiprocessing`.
+**Outside the contract** is such a reader of an unknown class. The design review's verdict is that known kinds stay refused, and that this code is frozen. It is an object that a function changes, which only that worker sees, as in `multiprocessing`.
 `tar.next()` is wrong there, and `next(m for m in tar if m.name == name)` is right. Yet both seek to the remembered place, read the same bytes, and leave the object the same. Only knowing the class tells them apart.
 
 Two guards were built, which look at the integers in the objects that hold the file. Neither was kept.

@@ -18,10 +18,11 @@ from ._identity import EARLIER, RESTARTS, RUN, Identity
 from ._inherited import refuse_lost_pools
 from ._keys import Key
 from ._objects import is_a
+from ._open_files import OpenFiles
 from ._outline import Outline
 from ._output import Output
 from ._own_code import read_sources, source_of
-from ._result import LIST, REPAIR, Result
+from ._result import LIST, NO_FILES, REPAIR, Result
 from ._runs import Runs
 from ._saved import CACHE_SECONDS, UNHEARD, SavedStep, Verdict, has_work, refuse_if_unheard
 from ._script_inputs import ScriptInputs
@@ -119,13 +120,13 @@ class Job:
             insist = outlasting if self._place.launch else patiently
             insist(self._begin)
             self._series = _engine.Series(self._options, self._lead.earlier_series)
-            ignored = [self._state, *map(os.path.abspath, self._listed("host_path"))]
+            self._host_paths = list(map(os.path.abspath, self._listed("host_path")))
             assumed = list(map(os.path.abspath, self._listed("assume_unchanged")))
             self._script_inputs = ScriptInputs(
                 self._as_given, assumed, self._listed("host_path"), bool(self._place.launch)
             )
             command = digest([_code_digest(), self._script_inputs.arguments()])
-            job = {"state": self._state, "output": self._output, "ignored": ignored}
+            job = {"state": self._state, "output": self._output, "host_paths": self._host_paths}
             job.update(assumed=assumed, trusts_dates=bool(self._options.get("trust_dates")))
             insist(lambda: self._lead.enter(self._run, self._series, command, **job))
             patiently(self._set_out)
@@ -370,6 +371,10 @@ class Job:
             say(f"logstep: step {number} is reused from {folder}\n")
             if saved.is_judged_here:
                 _engine.clear_up_after(folder)
+        if not result._file_names():
+            # The state folder of a finished job may be read-only.
+            with suppress(OSError):
+                result.files.mkdir()
         result._notes_reading = saved.is_judged_here
         self._results.append(result)
         return result
@@ -421,10 +426,12 @@ class Job:
             settings.update({RESTARTS: str(times)} if (times := self._restarts()) else {})
         if not self._options.get("unwatched"):
             settings.update(saved.changed_script_inputs(self._script_inputs, seen))
+            if self._host_paths and (refusal := saved.discard_if_cleared()):
+                self._lead.outermost().fail_all(refusal)
         vouched = {f"${name}" for name in self._listed("host_var")}
         for path in self._listed("assume_unchanged"):
             vouched.update([os.path.relpath(path), os.path.abspath(path)])
-        changed = saved.earlier_release_changes()
+        changed = saved.clearings_and_old_changes()
         settings.update({it: changed[it] for it in changed.keys() - {f"map: {it}" for it in vouched}})
         settings.update(saved.vouched_for(settings, vouched))
         saved.bring_back_if_undone(settings)
@@ -457,14 +464,16 @@ class Job:
         arguments += [f"--script-state={self._state}"]
         # Each counts by its pairs and its files, and not by how those lie in its folder.
         results = [*identity.outputs, *(it._folder for it in self._results if it._file_names())]
-        arguments += [f"--result={it}" for it in results]
+        arguments += [f"--result={it}" for it in (*results, os.path.join(self._state, NO_FILES))]
         arguments += [f"--input-place={it}" for it in saved.places]
         arguments += [f"--published={self._output}"]
         arguments += ["--replaces"] * bool(patiently(self._destination.spare_from_step))
         lists = {"written": verdict.written, "named-inputs": inputs}
         causes = Causes(folder)
         try:
-            work = partial(serve, step, watch, identity.draws, causes, self._state, ask("open_changed"))
+            unfenced = ["/"] if self._options.get("unwatched") else self._host_paths
+            files = partial(OpenFiles, ask("open_changed"), unfenced)
+            work = partial(serve, step, watch, identity.draws, causes, self._state, files)
             with workers(prepare, work, identity.locks, not self._options.get("unwatched")) as at:
                 self._series.run_step(
                     [*arguments, f"--workers={at}"], lists, overwrites=verdict.is_damaged

@@ -22,6 +22,7 @@ from typing import Any, Callable, Dict, Iterator, NoReturn, Union
 from . import _engine, _exits, _guard, _restart, _stops
 from ._errors import STOPPED, JobFailed, warn
 from ._guard import Bar
+from ._open_files import files_of_loggers
 from ._own_code import is_installed_file, is_own_file, read_sources
 from ._storage import is_trouble, outlasting, patiently
 from ._watcher import WATCHER, ask, ask_of, paused, stop_without_driver
@@ -85,12 +86,6 @@ def _alone_for(company: Any) -> str | None:
     return company["Alone"] if isinstance(company, dict) else None
 
 
-def _files_of_loggers() -> list[str]:
-    handlers = (it() for it in getattr(sys.modules.get("logging"), "_handlerList", ()))
-    names = (getattr(it, "baseFilename", None) for it in handlers)
-    return [it for it in names if isinstance(it, str) and it.isprintable()]
-
-
 def guard_script() -> None:
     _guard.take_on(_leave_own_code)
 
@@ -151,7 +146,7 @@ class Lead:
                 "job": {**job, "run": run, "process": os.getpid(), "working": os.getcwd()},
                 "place": None if self._outer else place,
                 "has_asked": _SCRIPT.has_asked,
-                "logs": _files_of_loggers(),
+                "logs": files_of_loggers(),
             }
             if (number := ask("enter", has_waited=False, **fields)) is None:
                 warn(f"the same command is still running in {job['state']}, so this one waits")

@@ -37,6 +37,8 @@ from ._storage import (
 
 LIST = "checksums.tsv"
 FILES = "files"
+# An empty folder in the state folder.
+NO_FILES = "no-files"
 # A setting that has the engine do a damaged step again. It is no part of what the step is.
 REPAIR = "the repair"
 _HEAD = struct.Struct("<II")
@@ -88,11 +90,14 @@ class Result:
 
     @property
     def files(self) -> Path:
-        """The folder with all that the step's functions have left in `logstep.out()`, if anything.
+        """The folder with all that the step's functions have left in `logstep.out()`.
 
-        The script and later steps may read these files, but must not change them.
+        The script and later steps may read these files, but must not change them. For a step that
+        has left none, it is empty. An output without files has no such folder.
         """
-        return Path(self._folder, FILES)
+        if self._file_names() or not self._state:
+            return Path(self._folder, FILES)
+        return Path(self._folder).with_name(NO_FILES)
 
     def __repr__(self) -> str:
         return f"logstep.read({self._folder!r})"

@@ -87,6 +87,7 @@ class SavedStep:
         self._state, self._overwrites = state, overwrites
         self._digest = digest(sorted(identity.settings.items()))
         self._inputs_record = identity.script_files.name
+        self._clearings = identity.script_files.with_suffix(".undone")
         self._superseded = Superseded(os.path.dirname(folder))
         self.is_judged_here = False
 
@@ -129,12 +130,34 @@ class SavedStep:
         others = ask_of(self._job, "not_written", paths=list(names)) if names else []
         return [names[it] for it in others]
 
-    def earlier_release_changes(self) -> dict[str, str]:
-        """As settings. Up to d638dbd3, a step was also told how often the script had cleared it."""
+    def discard_if_cleared(self) -> str | None:
+        """In the lead, if the job has cleared what the step's tasks have written in a host path.
+
+        Without `overwrite`, it returns a refusal instead.
+        """
+        if not (path := ask_of(self._job, "cleared_since", step=self.number)):
+            return None
+        if self.has_work():
+            if not self._overwrites:
+                return (
+                    f"step {self.number} has saved work, but its tasks wrote {path} in a host "
+                    "path, and the script or a later step has since removed or rewritten that. "
+                    "Pass overwrite=True to do the step again, or name the file or its folder in "
+                    "assume_unchanged= if nothing needs it. Files in logstep.out() are kept with "
+                    "their step"
+                )
+            refuse_if_unheard(os.path.dirname(self.folder))
+            times = recall(self._clearings)[0] if is_recorded(self._clearings) else 0
+            revise(self._clearings, [times + 1, path])
+        ask_of(self._job, "forget_host_files", first=self.number)
+        return None
+
+    def clearings_and_old_changes(self) -> dict[str, str]:
+        """As settings: how often it was discarded so, and what has changed since 0.1.0 saved it."""
         changed = dict(self.identity.earlier_release_changes())
         settings = {f"map: {path}": changed[path] for path in self._not_written(list(changed))}
-        if is_recorded(record := self.identity.script_files.with_suffix(".undone")):
-            times, path = recall(record)
+        if is_recorded(self._clearings):
+            times, path = recall(self._clearings)
             name = f"map: {path} (tasks wrote it, and the script then removed or emptied it)"
             settings[name] = str(times)
         return settings

@@ -11,8 +11,10 @@ import os
 import re
 import secrets
 import sys
+import zlib
 from collections import Counter, defaultdict
 from contextlib import suppress
+from functools import partial
 from itertools import count, zip_longest
 from pathlib import Path
 from typing import Any, Callable, Dict, Iterable, Tuple
@@ -39,6 +41,13 @@ _PLACES = "output", "state", "hosts", "host_index", "port"
 _SWITCHES = {"True": ("yes", "true", "on"), "False": ("no", "false", "off")}
 # Starts the last part of the version of a file that is too large for a checksum.
 _CHANGE_TIME = ", changed"
+# Starts the version of such a file that the script has made.
+_SUM = "CRC-32 "
+# The hidden names at home that packages renew by themselves: caches and credentials.
+_RENEWED = re.compile(
+    r"\.(cache|aws|azure|docker|globus|kube|ssh|config/gcloud)/|.*(credential|token|netrc|history)",
+    re.IGNORECASE,
+)
 _FILES_NAMED = 5
 _OPTIONS_FILE_BYTES = 1 << 20
 _MADE_FILES_SEARCHED = 16
@@ -128,16 +137,19 @@ class ScriptInputs:
 
     def _edited_since_made(self, record: Path, now: dict[str, str], answers: _Answers) -> _Changes:
         """Of the files that the first launch has made, and that this one reads as it finds them."""
-        # A large one has only its dates, which say nothing of a cache that is copied or made again.
-        whole = {path: it for path, it in answers["made"].items() if it and _CHANGE_TIME not in it}
-        made = {path: it for path, it in whole.items() if path not in now}
+        refresh_name(record)
+        unread = {path: it for path, it in answers["made"].items() if it and path not in now}
+        made = {} if is_recorded(record) else {it: _summed(it, unread[it]) for it in unread}
         # To leave out a file's options takes reading it, and a script may write any number.
         few = made if len(made) <= _MADE_FILES_SEARCHED else {}
         both = [made, {path: self._version(path, made[path]) for path in few}]
-        refresh_name(record)
         first, without_options = keep(record, both) if made or is_recorded(record) else both
-        edited = self._differing(first, {path: answers["content"][path] for path in now})
-        edited = self._differing({**first, **without_options}, {path: now[path] for path in edited})
+        found = {
+            path: _summed(path, answers["content"][path]) for path in now.keys() & first.keys()
+        }
+        edited = self._differing(first, found)
+        now = {path: found[path] if found[path].startswith(_SUM) else now[path] for path in edited}
+        edited = self._differing({**first, **without_options}, now)
         return {path: (path + IF_ITS_OWN, version) for path, (_, version) in edited.items()}
 
     def _changed(self, record: Path, now: dict[str, str]) -> _Changes:
@@ -159,7 +171,7 @@ class ScriptInputs:
 
     def _answers(self, seen: list[Seen]) -> _Answers:
         """The latest for each question and path, but the first content: an edit may follow."""
-        # Modules count by their outline. In hidden files, packages keep caches and credentials.
+        # Modules count by their outline.
         sources = {os.path.abspath(path) for path in read_sources().values()}
         hidden, here = os.path.expanduser("~/."), os.path.join(os.getcwd(), "")
         # Python lists these for its imports, and each launch may leave a log in them.
@@ -167,7 +179,12 @@ class ScriptInputs:
         answers: _Answers = defaultdict(dict)
         for path, question, answer in seen:
             is_exempt = os.path.normpath(path) in (searched if question == "listing" else sources)
-            if not is_exempt and (path.startswith(here) or not path.startswith(hidden)):
+            if path.startswith(hidden) and not path.startswith(here):
+                # Packages fill their own folders there, but a file may hold their settings.
+                is_of_a_file = question == "content" or answer == "absent" or "bytes" in answer
+                is_renewed = _RENEWED.match(path, len(hidden) - 1)
+                is_exempt |= question == "listing" or not is_of_a_file or bool(is_renewed)
+            if not is_exempt:
                 # A project that is moved keeps its record.
                 name = path[len(here) :] if path.startswith(here) else path
                 if question != "content" or name not in answers[question]:
@@ -228,6 +245,17 @@ class ScriptInputs:
                 rest, found = re.subn(pattern, b"", Path(path).read_bytes())
                 return digest(rest) if found else version
         return version
+
+
+def _summed(path: str, version: str) -> str:
+    """For a large file's dates, which say nothing of a cache that is copied or made again."""
+    if _CHANGE_TIME in version:
+        with suppress(FileNotFoundError, PermissionError), open(path, "rb") as file:
+            checksum = 0
+            for block in iter(partial(file.read, 1 << 20), b""):
+                checksum = zlib.crc32(block, checksum)
+            return f"{_SUM}{checksum:08x} of {file.tell()} bytes"
+    return version
 
 
 def _are_alike(first: list[Any], now: list[Any]) -> bool:

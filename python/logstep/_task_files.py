@@ -1,22 +1,15 @@
-"""The folders in which a worker's call may write, and the script's files, in which it may not."""
+"""The folders in which a worker's call may write."""
 
 from __future__ import annotations
 
-import fcntl
 import gc
 import os
 import sys
 import tempfile
-from contextlib import suppress
 from pathlib import Path
 
 from ._errors import JobFailed
-
-_REMEDY = (
-    "which the script has open. Yield the data, write it in logstep.out(), or name the file in "
-    "host_path="
-)
-
+from ._open_files import by_descriptor
 
 # The audit events by which Python starts a process, which may then use `$LOGSTEP_OUT`.
 _STARTS = frozenset({"os.fork", "os.forkpty", "os.posix_spawn", "os.system", "subprocess.Popen"})
@@ -93,7 +86,7 @@ def _open_below(folder: Path) -> str | None:
     """The name of a file that this process has open or mapped."""
     start = os.path.join(os.path.realpath(folder), "")
     mapped = Path("/proc/self/maps").read_text(errors="replace").splitlines()
-    paths = [*(it.split(None, 5)[-1] for it in mapped), *_open_files().values()]
+    paths = [*(it.split(None, 5)[-1] for it in mapped), *by_descriptor().values()]
     found = (it for it in paths if it.startswith(start) and not it.endswith(" (deleted)"))
     return next((os.path.basename(it) for it in found), None)
 
@@ -109,59 +102,3 @@ def _merge(source: Path, target: Path, prefix: str) -> None:
                 f"two calls have both made {prefix}{name} in logstep.out(): put the task or the "
                 "key in the name"
             )
-
-
-def _open_files() -> dict[int, str]:
-    """By descriptor."""
-    files = {}
-    for descriptor in os.listdir("/proc/self/fd"):
-        with suppress(OSError):
-            files[int(descriptor)] = os.readlink(f"/proc/self/fd/{descriptor}")
-    return files
-
-
-class ScriptsFiles:
-    """In a new worker: the shared files that the script is writing, by their `paths`.
-
-    No call names an inherited descriptor's file, so the fence cannot see a write to it. One that
-    is for updates is opened again for reading, and any other gives way to a file in memory. The
-    file behind `sys.stderr` is a log, and stays.
-    """
-
-    def __init__(self, paths: list[str]) -> None:
-        files = {at: it for at, it in _open_files().items() if it in paths} if paths else {}
-        logs = {files.get(2), files.get(_descriptor_of(sys.stderr))}
-        self._diverted: dict[int, str] = {}
-        # What may explain why a call has failed.
-        self.hint = ""
-        for descriptor, path in files.items():
-            mode = fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE
-            if mode == os.O_RDONLY or path in logs:
-                continue
-            if mode == os.O_RDWR and descriptor not in (1, _descriptor_of(sys.stdout)):
-                other = os.open(path, os.O_RDONLY)
-                os.lseek(other, os.lseek(descriptor, 0, os.SEEK_CUR), os.SEEK_SET)
-                self.hint = f"\nA function may only read {os.path.relpath(path)}, {_REMEDY}"
-            else:
-                other = os.memfd_create("logstep-refused")
-                self._diverted[other] = path
-            os.dup2(other, descriptor, os.get_inheritable(descriptor))
-            if other not in self._diverted:
-                os.close(other)
-
-    def check(self) -> None:
-        """After a call."""
-        if self._diverted:
-            sys.stdout.flush()
-        for descriptor, path in self._diverted.items():
-            if os.lseek(descriptor, 0, os.SEEK_CUR):
-                raise JobFailed(
-                    f"a function may not write to {os.path.relpath(path)}, {_REMEDY}. It may print "
-                    'to stderr, and to a log that `logging` opens with "a"'
-                )
-
-
-def _descriptor_of(stream: object) -> int:
-    with suppress(OSError, ValueError, AttributeError, TypeError):
-        return int(stream.fileno())  # type: ignore[attr-defined]
-    return -1

@@ -28,7 +28,7 @@ import sys
 import time
 import traceback
 from functools import partial
-from typing import BinaryIO
+from typing import BinaryIO, Callable
 
 from . import _stops, _task_files
 from ._bell import Bell
@@ -38,8 +38,8 @@ from ._common import Watch
 from ._dispatcher import Death
 from ._draws import Draws
 from ._errors import JobFailed
-from ._left_open import LeftOpen
 from ._left_running import LeftRunning
+from ._open_files import OpenFiles
 from ._printed import Stderr
 from ._trail import Trail
 
@@ -71,7 +71,7 @@ def serve(
     draws: Draws,
     causes: Causes,
     state: str,
-    scripts_files: list[str],
+    open_files: Callable[[], OpenFiles],
     node: socket.socket,
     trail: Trail,
     deaths: dict[int, Death],
@@ -79,7 +79,7 @@ def serve(
     """Answers calls until one fails or the node hangs up."""
     bell = Bell(node)
     faulthandler.enable(2)
-    inherited = _task_files.ScriptsFiles(scripts_files)
+    files = open_files()
     sys.stderr = stderr = Stderr(sys.stderr)
     watch.start()
     if watch.calls_seed:
@@ -89,7 +89,7 @@ def serve(
     # A child of a function's `os.fork()` must not speak for the worker.
     os.register_at_fork(after_in_child=lambda: os.getppid() == worker and _cut_off(node))
     requests, out = node.makefile("rb", _BUFFER_BYTES), node.makefile("wb", _BUFFER_BYTES)
-    problem, leaks, left_open, left_running = b"", _Leaks(), LeftOpen(), LeftRunning()
+    problem, leaks, left_running = b"", _Leaks(), LeftRunning()
     while not problem and (request := requests.read(_REQUEST.size)):
         kind, number = _REQUEST.unpack(request)
         folders = [requests.read(it) for it in _LENGTHS.unpack(requests.read(_LENGTHS.size))]
@@ -112,11 +112,10 @@ def serve(
                     flushed = time.monotonic()
             left_running.wait()
             watch.check(partial(draws.look, task))
-            inherited.check()
             _task_files.end_call()
-            left_open.flush()
+            files.check()
         except (Failure, JobFailed) as error:
-            hint = inherited.hint if isinstance(error, Failure) else ""
+            hint = files.hint if isinstance(error, Failure) else ""
             problem = f"{error}{hint}".encode(errors="replace")
             raised = getattr(error, "error", error)
         except Exception as error:

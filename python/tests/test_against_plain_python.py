@@ -238,12 +238,52 @@ def test_a_script_leaves_what_plain_python_does_or_is_refused(launch, seed):
     rng = random.Random(seed)
     script, points = generate(rng)
     hosts, fault = (1, 3)[seed % 2], FAULTS[seed // 2 % len(FAULTS)]
+    compare(launch, script, rng.choice(points), hosts, fault)
+
+
+# Each harms its own files in a second run. The lines go above the block, and after each step.
+HARMS_ITSELF = {
+    "merges and moves its inputs": (
+        "merge('input*', 'merged', False), os.makedirs('done', exist_ok=True)\n"
+        "for it in glob.glob('input*'): shutil.move(it, 'done')",
+        "pass",
+    ),
+    "keeps one backup": (
+        "os.path.exists('input') and os.replace('input', 'input.bak')",
+        "write('input', 'new')",
+    ),
+    "takes the first free folder": (
+        "folder = next(f'run{n}' for n in range(9) if os.system(f'mkdir run{n} 2>&-') == 0)",
+        "write(f'{folder}/{step}', step)",
+    ),
+}
+
+
+@pytest.mark.parametrize("fault", ["stop", "kill"])
+@pytest.mark.parametrize("habit", HARMS_ITSELF)
+def test_so_does_one_that_harms_its_own_files_if_it_is_run_again(launch, habit, fault):
+    above, after_step = HARMS_ITSELF[habit]
+    lines = [
+        FIRST_LINES,
+        "def task(n): yield n, n == 5 and halt_at('task')",
+        above,
+        "with job:",
+        "    for step in 0, 3:",
+        "        pairs = list(job.run(range(step, step + 3), map=task))",
+        f"        {after_step}",
+        "write('result', pairs)",
+    ]
+    assert compare(launch, "\n".join(lines), "task", 1, fault)
+
+
+def compare(launch, script, name_of_point, hosts, fault):
+    """Says whether the script has run to its end, and was not refused."""
     Path("job.py").write_text(script)
     for folder in "plain", "work", "signs", "steps":
         os.mkdir(folder)
     Path("plain/input").write_text("given"), Path("work/input").write_text("given")
 
-    point = Path("signs", rng.choice(points))
+    point = Path("signs", name_of_point)
     if fault not in ("none", "rerun"):
         point.touch()
     last = launch(hosts)
@@ -262,7 +302,7 @@ def test_a_script_leaves_what_plain_python_does_or_is_refused(launch, seed):
     if statuses == {0}:
         assert plain_status == 0 and files_in("work") == files_in("plain"), last.said()
         assert f"{list(logstep.read('out'))}\n" == Path("plain/result").read_text()
-        return
+        return True
     assert statuses == {1} and is_run_again and (refusal or plain_status), last.said()
     left = files_in("work")
     for name in set().union(left, *versions):
@@ -271,3 +311,4 @@ def test_a_script_leaves_what_plain_python_does_or_is_refused(launch, seed):
         may_be_cut = name.startswith("joined") and found is not None
         is_begun = may_be_cut and any(it.startswith(found) for it in filter(None, known))
         assert found in known or is_begun, (name, last.said())
+    return False

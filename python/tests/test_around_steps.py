@@ -142,6 +142,44 @@ def test_a_large_cache_may_be_touched_or_made_again(run):
     run(script), Path("cache").touch(), run(script), os.remove("cache"), run(script), run(script)
 
 
+def test_but_it_may_not_be_edited(run):
+    script = """
+        if os.path.exists("cache"): open("cache").read(1)
+        else: os.system("truncate -s 70M draft; mv draft cache")
+        with logstep.Job("out", threads=1) as job: job.run([(0, 0)])
+    """
+    run(script), os.system("printf 7 | dd of=cache bs=1 seek=5000000 conv=notrunc status=none")
+    assert "its `map` changed (cache" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "name, first, status",
+    [
+        (".labrc", "1", 1),
+        (".labrc", None, 1),
+        (".config/lab/settings", "1", 1),
+        (".config/lab/token", "1", 0),
+        (".cache/lab", "1", 0),
+    ],
+)
+def test_a_setting_in_a_hidden_file_at_home_counts(
+    run, monkeypatch, tmp_path_factory, name, first, status
+):
+    # A folder in /tmp is shared only if it holds the output.
+    script = f"""
+        import json
+        with logstep.Job(os.path.expanduser("~/out"), threads=1) as job:
+            path = os.path.expanduser("~/{name}")
+            json.V = os.path.exists(path) and open(path).read()
+            job.run([0], map=lambda n: [(n, json.V)])
+    """
+    monkeypatch.setenv("HOME", str(home := tmp_path_factory.mktemp("home")))
+    (path := home / name).parent.mkdir(parents=True, exist_ok=True)
+    first and path.write_text(first)
+    run(script), path.write_text("2")
+    assert (name if status else "step 1 is reused") in run(script, status=status)
+
+
 # It keeps a list of its launches, one of which ends before the step.
 LISTS_LAUNCHES = """
     earlier = open("launches").read() if os.path.exists("launches") else ""

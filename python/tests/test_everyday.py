@@ -469,62 +469,41 @@ KEEPS_ITS_FILE = """
 """
 
 
-def test_a_file_that_a_worker_keeps_open_has_all_that_its_calls_wrote(run):
-    assert "True" in run(KEEPS_ITS_FILE.format(open="open")).split()
-
-
-def test_a_new_file_for_each_task_does_not_have_all_old_objects_searched(run):
+def test_many_calls_do_not_have_all_objects_searched(run):
     script = """
         import gc
         def search(generation=None, search=gc.get_objects):
-            assert generation != 2
-            generation is None and print("searched")
+            print("searched")
             return search(generation)
-        def trace(*objects, trace=gc.get_referrers):
-            print("traced")
-            return trace(*objects)
         def log(n):
             gc.disable()
-            gc.get_objects, gc.get_referrers, sys.log = search, trace, open(f"log{n}", "w")
-            sys.log.write("begun")
+            gc.get_objects = search
+            with open(f"log{n}", "w") as file: file.write("begun")
             return []
         with logstep.Job("out", threads=1, host_path=".") as job:
             job.run(range(500), map=log)
     """
-    said = run(script)
-    # For generators, after calls 1, 2, 4 to 64. For holders, twice for files 1 to 16, 32 to 256.
-    assert said.count("searched") <= 7 and said.count("traced") <= 40
+    # For generators, after calls 1, 2, 4 to 64.
+    assert run(script).count("searched") <= 7
     assert {Path(f"log{n}").read_text() for n in range(500)} == {"begun"}
 
 
-@pytest.mark.parametrize(
-    "mode, buffer",
-    [
-        ("w", "sys.kept.detach()"),
-        ("wb", "sys.kept"),
-        ("wb", "open(sys.kept.fileno(), 'wb', closefd=False)"),
-        ("wb", "io.BufferedWriter(sys.kept.raw)"),
-    ],
-)
-def test_a_file_that_a_later_call_wraps_anew_is_flushed(run, mode, buffer):
-    run(f"""
-        import gc, io
+@pytest.mark.parametrize("option", ["host_path='rows'", "unwatched=True"])
+def test_a_call_may_not_keep_a_file_open_for_the_next(run, option):
+    script = f"""
         def write(n):
-            if n:
-                sys.text = io.TextIOWrapper({buffer})
-                sys.text.write("row"), gc.collect()
-            else:
-                sys.kept = open("rows", "{mode}")
+            sys.kept = open("rows", "w")
             return []
-        with logstep.Job("out", nodes=1, threads=1, host_path="rows") as job:
+        with logstep.Job("out", nodes=1, threads=1, {option}) as job:
             job.run(range(2), map=write)
-    """)
-    assert Path("rows").read_text() == "row"
+    """
+    assert "a function leaves rows open" in run(script, status=1)
 
 
 @pytest.mark.parametrize(
     "opener",
     [
+        "open",
         "gzip.open",
         "__import__('lzma').open",
         "(lambda name, _: __import__('zipfile').ZipFile(name, 'w'))",
@@ -532,7 +511,7 @@ def test_a_file_that_a_later_call_wraps_anew_is_flushed(run, mode, buffer):
         "(lambda name, _: open(name, 'w').close() or __import__('h5py').File(name, 'w'))",
     ],
 )
-def test_one_that_takes_closing_fails_its_call(run, opener):
+def test_a_file_of_any_kind_that_is_left_open_fails_its_call(run, opener):
     script = KEEPS_ITS_FILE.format(open=opener).replace("own().write(", "own(), (")
     assert "close it before the function returns" in run(script, status=1)
     assert '"saved_tasks":0' in os.popen("logstep status --json out").read().replace(" ", "")
@@ -542,12 +521,11 @@ def test_one_that_takes_closing_fails_its_call(run, opener):
     "kept",
     [
         "logging.FileHandler('ran')",
-        "os.open('hold', os.O_CREAT | os.O_RDWR)",
         "tempfile.NamedTemporaryFile()",
         "sqlite3.connect('db').execute('select * from t')",
     ],
 )
-def test_but_a_worker_may_keep_a_log_a_lock_or_a_database(run, kept):
+def test_but_a_worker_may_keep_a_log_a_temporary_file_or_a_database(run, kept):
     __import__("sqlite3").connect("db").executescript("create table t as select 7")
     setup = "import logging, sqlite3, tempfile"
     assert run(DRAWS.format(setup=setup, draw=f"kept(lambda: {kept}) and n", calls=2)).startswith("4")

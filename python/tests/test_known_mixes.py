@@ -1,4 +1,7 @@
-"""Known issues that give a wrong answer with status 0. Each test states the right behaviour."""
+"""What gives a wrong answer with status 0, as the known issues or the limits say.
+
+Each test states the right behaviour.
+"""
 
 import os
 import socketserver
@@ -9,7 +12,7 @@ import pytest
 from test_resumes import HALF, Mixed
 from test_whole_job import change_midway
 
-is_open = pytest.mark.xfail(strict=True, raises=Mixed, reason="see the README's known issues")
+is_open = pytest.mark.xfail(strict=True, raises=Mixed, reason="see the README and docs/limits.md")
 
 
 def outcome(start, script):

@@ -173,29 +173,25 @@ KEEPS_A_FOLDER = """
 """
 
 
-class Lost(Exception):
-    """The job has succeeded without some of its tasks' files."""
-
-
 @pytest.mark.parametrize("saves", ["save(n, first_folder())", "pool().apply(save, [n])"])
-@pytest.mark.parametrize(
-    "options",
-    [
-        "",
-        "host_path='.'",
-        pytest.param(
-            "unwatched=True",
-            marks=pytest.mark.xfail(strict=True, raises=Lost, reason="nothing stops the write"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("options", ["", "host_path='.'", "unwatched=True"])
 def test_no_file_is_lost_in_the_folder_of_an_earlier_call(start, saves, options):
     script = start(KEEPS_A_FOLDER.format(saves=saves, options=options))
     said = script.communicate(timeout=120)[1]
     assert script.returncode == 0, said
     # The attempt is refused, and the next has a new worker.
-    if files_in("out/files") != {"0": b"x", "1": b"x", "2": b"x"}:
-        raise Lost
+    assert files_in("out/files") == {"0": b"x", "1": b"x", "2": b"x"}
+
+
+def test_a_step_that_leaves_no_file_has_an_empty_folder(run):
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            first = job.run([(0, 0)])
+            second = job.run([1], map=lambda n: [(n, os.listdir(first.files))])
+            print(os.listdir(first.files), *second)
+    """
+    for _ in range(2):
+        assert run(script).startswith("[] (1, [])")
 
 
 def test_the_script_itself_has_no_such_folder():

@@ -24,6 +24,7 @@ use rustix::{
 
 use self::{claims::Claims, resolve::resolve};
 use crate::{
+    Gate,
     folders::{Folders, Kind, is_folder_of_caches},
     paths::{Access, Named, entry_at},
 };
@@ -65,6 +66,7 @@ pub enum Ruling {
 pub struct Fence {
     folders: Folders,
     wording: Wording,
+    gate: Option<Gate>,
     attempt: Option<Attempt>,
     claims: Claims,
     /// See [`lend`](Self::lend).
@@ -88,9 +90,9 @@ impl Default for Wording {
 }
 
 impl Fence {
-    pub fn new(folders: Folders, wording: Wording) -> Self {
+    pub fn new(folders: Folders, wording: Wording, gate: Option<Gate>) -> Self {
         let (attempt, claims, lent, declined) = Default::default();
-        Self { folders, wording, attempt, claims, lent, declined }
+        Self { folders, wording, gate, attempt, claims, lent, declined }
     }
 
     pub fn ignore(&mut self, path: &Path) {
@@ -190,7 +192,10 @@ impl Fence {
                     self.wording.out
                 ))
             }
-            Kind::HostPath => Ruling::HasEffect,
+            Kind::HostPath => {
+                self.gate.as_mut().map_or(Ok(()), |gate| gate(&real, change))?;
+                Ruling::HasEffect
+            }
             Kind::Ignored if access == Access::CREATE || !is_folder_of_caches(&real) => {
                 Ruling::Free
             }
@@ -247,8 +252,8 @@ impl Fence {
                 format!("To read such a database, open it as `file:NAME?immutable=1`, or {way_out}")
             }
             false => format!(
-                "Write it in {out} to keep it, or in $TMPDIR, or make it before the job. To let tasks \
-                 change it at your own risk, {way_out}"
+                "Write it in {out} to keep it, or in $TMPDIR, or make it before the job. If it does no \
+                 harm that a task may write it twice or by halves, {way_out}"
             ),
         }
     }

@@ -108,8 +108,12 @@ impl Folders {
             path.into_iter().for_each(|path| folders.add(path.as_ref(), Kind::Ignored));
         }
         folders.known.push((folders.working.clone(), Kind::Shared));
-        host_paths.iter().for_each(|path| folders.add(path, Kind::HostPath));
+        folders.add_host_paths(host_paths);
         Ok(folders)
+    }
+
+    pub(crate) fn add_host_paths(&mut self, paths: &[PathBuf]) {
+        paths.iter().for_each(|path| self.add(path, Kind::HostPath));
     }
 
     /// Those that the user has moved from their usual places.

@@ -97,7 +97,7 @@ pub type Gate = Box<dyn FnMut(&Path, Change) -> io::Result<()> + Send>;
 pub struct Rules {
     /// Which paths it reports.
     pub folders: Folders,
-    /// Who is told of changes, if there is no fence.
+    /// Who is told of changes. Behind a fence, those are the ones in host paths.
     pub gate: Option<Gate>,
     /// Set if the processes may change nothing but their attempt's own folders.
     pub fence: Option<Wording>,
@@ -129,8 +129,8 @@ impl Watcher {
     ///
     /// It must descend from this process, or have named it with `PR_SET_PTRACER`. If it is a child, the
     /// watcher reaps it.
-    pub fn attach(pid: u32, rules: Rules) -> Result<Self> {
-        let fence = rules.fence.map(|wording| Fence::new(rules.folders.clone(), wording));
+    pub fn attach(pid: u32, mut rules: Rules) -> Result<Self> {
+        let fence = rules.fence.map(|it| Fence::new(rules.folders.clone(), it, rules.gate.take()));
         let tree = Arc::new(Tree::new(Paths::new(rules), fence));
         let (theirs, (report, outcome)) = (Arc::clone(&tree), mpsc::channel());
         thread::Builder::new()
@@ -235,6 +235,11 @@ impl Watcher {
     /// From now on, it takes no notice of these files, or of these folders and all below them.
     pub fn ignore(&self, paths: &[PathBuf]) {
         paths.iter().for_each(|path| self.tree.paths().ignore(path));
+    }
+
+    /// From now on, these are host paths, of which it only tells an observer what is [cleared](Act::Clear).
+    pub fn add_host_paths(&self, paths: &[PathBuf]) {
+        self.tree.paths().add_host_paths(paths);
     }
 
     /// From now on, this folder [is shared](Folders::sharing).

@@ -150,6 +150,10 @@ impl Paths {
         self.ignore(real);
     }
 
+    pub fn add_host_paths(&mut self, paths: &[PathBuf]) {
+        self.folders.add_host_paths(paths);
+    }
+
     pub fn ignore(&mut self, path: &Path) {
         self.folders = self.folders.clone().ignoring(path);
     }

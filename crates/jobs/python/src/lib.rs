@@ -106,7 +106,7 @@ pub struct Step {
 impl Step {
     /// With this `state` folder. Connects to no worker before the first call.
     pub fn new(options: Options, state: PathBuf) -> Self {
-        let workers = Workers::new(&options.workers, Watch::new(options.watch.clone()));
+        let workers = Workers::new(&options.workers, Watch::new(options.watch.clone(), &state));
         Self { options, workers, state }
     }
 }

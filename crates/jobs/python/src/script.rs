@@ -11,6 +11,7 @@ mod changes;
 mod engine;
 mod first_versions;
 mod guard;
+pub(crate) mod host_files;
 mod job;
 mod lead;
 mod records;

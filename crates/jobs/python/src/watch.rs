@@ -1,17 +1,22 @@
 //! Watches a node's workers, and tells the engine what each of their calls has used.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::OnceLock,
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, FILES, Use, Version};
-use logstep_io::fs::{if_present, unreadable};
-use logstep_watch::{Folders, Rules, Watcher, Wording};
+use logstep_api::{Change, Context, FILES, Use, Version};
+use logstep_io::{
+    fs::{if_present, unreadable},
+    sync::Mutex,
+};
+use logstep_watch::{Folders, Gate, Rules, Watcher, Wording, is_database};
+
+use crate::script::host_files::{Deed, HostFiles, number_of_step};
 
 #[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "python-watching")]
@@ -46,11 +51,16 @@ pub struct Watch {
     folders: OnceLock<Folders>,
     /// By their real paths.
     written: OnceLock<HashMap<PathBuf, Version>>,
+    step: u64,
+    /// With the paths that this node has listed there.
+    host_files: OnceLock<Arc<(HostFiles, Mutex<HashSet<PathBuf>>)>>,
 }
 
 impl Watch {
-    pub fn new(options: Options) -> Self {
-        Self { options, folders: OnceLock::new(), written: OnceLock::new() }
+    /// For the step with this `state` folder.
+    pub fn new(options: Options, state: &Path) -> Self {
+        let (folders, written, host_files) = Default::default();
+        Self { options, folders, written, step: number_of_step(state).unwrap_or(0), host_files }
     }
 
     pub fn is_on(&self) -> bool {
@@ -63,7 +73,26 @@ impl Watch {
             return Ok(None);
         }
         let wording = Wording { out: "logstep.out()", host_path: ["host_path=\"", "\""] };
-        Watcher::attach(worker, Rules::fenced(self.folders()?.clone(), wording)).map(Some)
+        let rules = Rules::fenced(self.folders()?.clone(), wording);
+        Watcher::attach(worker, Rules { gate: self.lister_of_host_files()?, ..rules }).map(Some)
+    }
+
+    /// It lists the first change of each path. After that, a task only replaces what its own step has left.
+    fn lister_of_host_files(&self) -> Result<Option<Gate>> {
+        let Some(state) = &self.options.script_state else { return Ok(None) };
+        let fresh = Arc::new((HostFiles::of(state)?, Mutex::default()));
+        let (shared, step) = (Arc::clone(self.host_files.get_or_init(|| fresh)), self.step);
+        Ok(Some(Box::new(move |path, change| {
+            let (files, mut listed) = (&shared.0, shared.1.lock());
+            if !listed.contains(path) {
+                let keeps_content =
+                    change == Change::Append || change == Change::Update && is_database(path);
+                let replaces = !keeps_content && if_present(path.symlink_metadata())?.is_some();
+                files.note(step, path, if replaces { Deed::Replaces } else { Deed::Adds })?;
+                listed.insert(path.to_owned());
+            }
+            Ok(())
+        })))
     }
 
     pub fn folders(&self) -> Result<&Folders> {

@@ -1,7 +1,8 @@
 //! A node's connections to its host's Python workers. `python/logstep/_worker.py` has the protocol.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
+    ffi::OsString,
     fs,
     io::{self, BufReader, BufWriter, ErrorKind, IoSlice, Read, Write},
     mem::MaybeUninit,
@@ -12,12 +13,16 @@ use std::{
         unix::net::{SocketAddr, UnixStream},
     },
     path::PathBuf,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, anyhow, ensure};
-use logstep_api::{Context, CpuWatch, FullDisk, Killed, Pairs, Stint, TaskId};
-use logstep_io::{fs::TempFolder, sync::Mutex};
+use logstep_api::{Context, CpuWatch, FullDisk, Killed, Pairs, Stint, TaskFolders, TaskId};
+use logstep_io::{
+    fs::{TempFolder, if_present},
+    sync::Mutex,
+};
 use logstep_watch::{Interim, Watcher};
 use rustix::{
     event::{EventfdFlags, eventfd},
@@ -56,6 +61,17 @@ struct Worker {
     watcher: Option<Watcher>,
     /// Its `$TMPDIR`. Pools outlast a call, and remember that. A worker that leaves other files there retires.
     temporary: TempFolder,
+    earlier_folders: EarlierFolders,
+}
+
+/// The folders for files of an unwatched worker's earlier calls.
+///
+/// A cache or a pool may remember one, and make it again. No fence stops that, and nothing would publish those files.
+#[derive(Default)]
+struct EarlierFolders {
+    /// By the folders that hold them.
+    names: BTreeMap<PathBuf, HashSet<OsString>>,
+    latest: Weak<TaskFolders>,
 }
 
 /// The worker's end of a connection has closed.
@@ -123,7 +139,7 @@ impl Workers {
             Request::Inquest { .. } => true,
         };
         // A worker's watcher goes by the call that it was started for.
-        let idle = self.idle.lock().pop_if(|_| !cx.is_trial());
+        let idle = (!cx.is_trial()).then(|| self.take_idle()).flatten();
         let mut worker = idle.filter(is_new).map_or_else(|| self.connect(cx), Ok)?;
         ensure!(!cx.is_untried(), "the script has a file open for writing");
         worker.watcher.iter().try_for_each(|it| it.begin_attempt(cx))?;
@@ -160,6 +176,12 @@ impl Workers {
         Ok(())
     }
 
+    fn take_idle(&self) -> Option<Worker> {
+        let mut idle = self.idle.lock();
+        let at = idle.iter().rposition(|it| it.earlier_folders.are_deleted())?;
+        Some(idle.remove(at))
+    }
+
     fn connect(&self, cx: &Context) -> Result<Worker> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let connect = || {
@@ -194,7 +216,34 @@ impl Workers {
             pid,
             watcher,
             temporary,
+            earlier_folders: EarlierFolders::default(),
         })
+    }
+}
+
+impl EarlierFolders {
+    /// Until then, the node is still reading the latest.
+    fn are_deleted(&self) -> bool {
+        self.latest.strong_count() == 0
+    }
+
+    /// After a call that had these `folders`. Fails if an earlier one is back.
+    fn add(&mut self, folders: &Arc<TaskFolders>) -> Result<()> {
+        for (holder, names) in &self.names {
+            for entry in if_present(fs::read_dir(holder))?.into_iter().flatten() {
+                ensure!(
+                    !names.contains(&entry?.file_name()),
+                    "a function has written in the folder of an earlier call. Take logstep.out() anew \
+                     in each call, and pass its path to a pool that is kept, such as joblib's"
+                );
+            }
+        }
+        let out = folders.name_of_out();
+        if let Some((holder, name)) = out.parent().zip(out.file_name()) {
+            self.names.entry(holder.to_owned()).or_default().insert(name.to_owned());
+        }
+        self.latest = Arc::downgrade(folders);
+        Ok(())
     }
 }
 
@@ -245,6 +294,9 @@ impl Worker {
                 stopped_after: &mut stopped_after,
             },
         )?;
+        if self.watcher.is_none() && !matches!(request, Request::Inquest { .. }) {
+            self.earlier_folders.add(&cx.folders()?)?;
+        }
         if let Some(key) = stopped_after {
             let stint = cx.stint().filter(|_| key.len() < Stint::KEY_BYTES);
             stint.context("its Python worker stopped unasked")?.end_after(&key);

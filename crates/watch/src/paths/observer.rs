@@ -54,6 +54,8 @@ pub enum Act {
     Remove,
     /// It gives a file or folder another name.
     Move,
+    /// It empties, removes or moves something in a host path, or in the likes of `/tmp`. No other act is told of there.
+    Clear,
 }
 
 impl Act {
@@ -77,14 +79,28 @@ impl Paths {
         }
     }
 
-    /// The last three fields of a [`Touch`]. None unless the call is on a shared path.
+    /// The last three fields of a [`Touch`]. None unless the call is on a shared path, or [clears](Act::Clear) another.
     pub fn act_of(
         &mut self,
         named: &Named,
         access: Access,
     ) -> Result<Option<(PathBuf, Act, Option<i32>)>> {
-        let (Kind::Shared, path) = self.classify(named, access) else { return Ok(None) };
-        self.refresh_names(&named.absolute);
+        let (place, path) = self.classify(named, access);
+        let is_hosts_own = || {
+            let real = (!path.as_os_str().is_empty()).then_some(&path);
+            matches!(
+                self.folders.kind_of(real.unwrap_or(&named.absolute)),
+                Kind::HostPath | Kind::Local
+            )
+        };
+        let path = match place {
+            Kind::Shared => {
+                self.refresh_names(&named.absolute);
+                path
+            }
+            _ if access.may_change() && is_hosts_own() => named.absolute.clone(),
+            _ => return Ok(None),
+        };
         let follows = !matches!(access, Access::LookAtLink | Access::Unlink | Access::Name { .. });
         let real = self.real_path(&path, follows);
         let kind = super::entry_at(&real)?.map(|it| it.file_type());
@@ -113,6 +129,10 @@ impl Paths {
             },
             _ => Act::Look,
         };
+        if place != Kind::Shared {
+            let clears = kind.is_some() && matches!(act, Act::Begin | Act::Remove | Act::Move);
+            return Ok(clears.then_some((real, Act::Clear, None)));
+        }
         let fails_with = match access {
             _ if act.is_change() => None,
             Access::Name { .. } if kind.is_some() => Some(libc::EEXIST),

@@ -170,7 +170,9 @@ impl Guard {
             // On this, Python runs its handlers at once.
             return Err(Errno::INTR.into());
         }
-        if touch.act.is_change() {
+        let is_own_to_clear =
+            touch.act == Act::Clear && matches!(script.holds_tasks_files(&touch.path), Ok(false));
+        if touch.act.is_change() && !is_own_to_clear {
             end_if_a_program(touch, &ward, script);
             return Err(Errno::ROFS.into());
         }
@@ -193,6 +195,15 @@ impl Guard {
     }
 
     fn judge(&self, path: &Path, act: Act, script: &Script) -> Result<Option<Bar>> {
+        if act == Act::Clear {
+            if let Some(job) = script.led_job()
+                && script.holds_tasks_files(path)?
+                && let Some(bar) = bar_unless(script.drives(&job), path, &job)?
+            {
+                return Ok(Some(bar));
+            }
+            return script.note_clearing(path).map(|()| None);
+        }
         // Whoever opens a database makes its log.
         let may_only_read = act == Act::Update || Version::is_of_database_log(path);
         match script.led_job() {

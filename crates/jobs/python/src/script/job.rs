@@ -15,6 +15,7 @@ use serde::Deserialize;
 
 use super::{
     first_versions::{self, FirstVersions, Imports, Scope, Stretch},
+    host_files::{Deed, HostFiles, TasksFiles},
     lead::{Lead, Note, Reached},
     records::{self, HeldFolder, TermLines},
     written::List,
@@ -31,20 +32,24 @@ pub struct Description {
     pub run: u64,
     /// The script's, or that of a fork of it.
     process: u32,
-    /// Its state folder, and what the user says is each host's own.
-    ignored: Vec<PathBuf>,
+    /// What the user says is each host's own, or lets tasks change.
+    host_paths: Vec<PathBuf>,
     /// The files and folders that the user vouches for.
     assumed: Vec<PathBuf>,
     trusts_dates: bool,
 }
 
 pub struct Job {
-    state: PathBuf,
+    pub state: PathBuf,
     own_folders: OwnFolders,
     pub process: u32,
     pub working: PathBuf,
     folders: Folders,
-    pub ignored: Vec<PathBuf>,
+    /// Both as they were named, and without links.
+    pub host_paths: Vec<PathBuf>,
+    host_files: HostFiles,
+    /// As they were after the latest step, once the script has asked.
+    tasks_files: Mutex<Option<TasksFiles>>,
     /// Its paths come both as they were named, and without links.
     pub trust: Trust,
     /// None within another job's block.
@@ -98,23 +103,27 @@ pub struct Progress {
 
 impl Job {
     pub fn new(description: Description) -> Result<Self> {
-        let Description { state, output, working, run, process, ignored, assumed, trusts_dates } =
+        let Description { state, output, working, run, process, host_paths, assumed, trusts_dates } =
             description;
+        let ignored = [std::slice::from_ref(&state), &host_paths].concat();
         let project = [working.as_path()].into_iter().chain(output.parent());
         let folders =
             project.fold(Folders::new(&ignored)?, |all, it| all.for_script(it).sharing(it));
         let held = HeldFolder::open(&state)?;
         let [lines, ledger] =
             ["written", "changes"].map(|name| TermLines { folder: held.join(name), run });
-        let assumed = assumed.into_iter().flat_map(|it| [real(&it), it]).collect();
+        let [assumed, host_paths] = [assumed, host_paths]
+            .map(|all| all.into_iter().flat_map(|it| [real(&it), it]).collect());
         Ok(Self {
             own_folders: OwnFolders::new(&state, &output),
+            host_files: HostFiles::of(&state)?,
+            tasks_files: Mutex::default(),
             state,
             process,
             written: List { lines, ledger, working: working.clone() },
             working,
             folders,
-            ignored,
+            host_paths,
             trust: Trust { dates: trusts_dates, assumed },
             lead: None,
             progress: Mutex::default(),
@@ -215,6 +224,48 @@ impl Job {
         Ok(changed.unwrap_or(vec![state]).into_iter().take(PATHS_NAMED).map(name).collect())
     }
 
+    /// The first step whose tasks have changed a real path in a host path, or anything below it.
+    pub fn step_that_wrote(&self, path: &Path) -> Result<Option<u64>> {
+        let overlaps = |it: &PathBuf| path.starts_with(it) || it.starts_with(path);
+        if !self.host_paths.iter().any(overlaps) || self.own_folders.hold(path) {
+            return Ok(None);
+        }
+        let known = &mut *self.tasks_files.lock();
+        let files = known.take().map_or_else(|| self.host_files.tasks_files(), Ok)?;
+        Ok(known.insert(files).first_step_below(path))
+    }
+
+    /// Once tasks may have changed more.
+    pub fn forget_tasks_files(&self) {
+        *self.tasks_files.lock() = None;
+    }
+
+    /// As the script empties, removes or moves a real path. No saved step holds that has written there.
+    pub fn note_clearing(&self, path: &Path) -> Result<()> {
+        let Some(step) = self.step_that_wrote(path)? else { return Ok(()) };
+        match self.host_files.note(step, path, Deed::ScriptClears) {
+            Err(error) if !TermLines::is_closed(&error) => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// The name of a file that a step's tasks have changed in a host path, and that the job has cleared since.
+    pub fn cleared_since(&self, step: u64) -> Result<Option<String>> {
+        let is_assumed = |path: &Path| self.trust.assumed.iter().any(|it| path.starts_with(it));
+        Ok(self.host_files.cleared(step, is_assumed)?.map(|it| self.name_of(&it)))
+    }
+
+    /// As the steps from this one on begin afresh.
+    pub fn forget_host_files(&self, first: u64) -> Result<()> {
+        self.host_files.forget_from(first)
+    }
+
+    /// Whether other hosts see what is at a real path.
+    pub fn is_on_shared_storage(&self, path: &Path) -> Result<bool> {
+        let volume = logstep_io::fs::volume(path.parent().unwrap_or(path))?;
+        Ok(!volume.is_local || volume.device == logstep_io::fs::volume(&self.state)?.device)
+    }
+
     /// Its state folder and its output, without links.
     pub fn own_folders(&self) -> [PathBuf; 2] {
         self.own_folders.0.clone()
@@ -271,7 +322,13 @@ impl Job {
         versions.limit_to(Scope {
             working: self.working.clone(),
             beside: self.own_folders.0[1].parent().map(PathBuf::from),
-            excused: [&self.ignored, &self.trust.assumed, &self.own_folders.0[..]].concat(),
+            excused: [
+                std::slice::from_ref(&self.state),
+                &self.host_paths,
+                &self.trust.assumed,
+                &self.own_folders.0,
+            ]
+            .concat(),
             imports: imports.clone(),
             trusts_dates: self.trust.dates,
         });

@@ -145,6 +145,13 @@ enum Action {
         working: PathBuf,
         places: Vec<PathBuf>,
     },
+    /// See [`Job::cleared_since`].
+    ClearedSince {
+        step: u64,
+    },
+    ForgetHostFiles {
+        first: u64,
+    },
     /// Those of these absolute paths that no launch's script has changed.
     NotWritten {
         paths: Vec<PathBuf>,
@@ -283,6 +290,8 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         Action::Compare { step, working, places } => {
             json!(job.changed_since(step, &working, &places)?)
         }
+        Action::ClearedSince { step } => json!(job.cleared_since(step)?),
+        Action::ForgetHostFiles { first } => json!(job.forget_host_files(first)?),
         Action::NotWritten { mut paths } => {
             let written = job.written.read(|_| true)?;
             paths.retain(|it| !written.has(&real(it)) && !written.has(it));

@@ -60,6 +60,8 @@ struct State {
     is_in_step: bool,
     has_engine_ended: bool,
     changes: Changes,
+    /// What it has [cleared](logstep_watch::Act::Clear) besides.
+    cleared: BTreeSet<PathBuf>,
     /// What it has changed since the lead's latest note.
     newly_changed: BTreeSet<PathBuf>,
     /// The paths that it has listed as written in place, and has not replaced since.
@@ -107,7 +109,8 @@ impl Script {
         if let Some((watcher, _)) = self.watcher.get() {
             let [_, output] = job.own_folders();
             output.parent().inspect(|it| watcher.share(it));
-            watcher.ignore(&job.ignored);
+            watcher.add_host_paths(&job.host_paths);
+            watcher.ignore(std::slice::from_ref(&job.state));
         }
         let mut state = self.state.lock();
         state.newly_changed.clear();
@@ -206,6 +209,7 @@ impl Script {
     }
 
     pub fn resume(&self, thread: u32) {
+        self.latest_jobs().iter().for_each(|job| job.forget_tasks_files());
         self.change_pauses(|paused| {
             _ = paused.iter().position(|&it| it == thread).map(|at| paused.remove(at))
         });
@@ -228,6 +232,7 @@ impl Script {
         let jobs = self.state.lock().jobs.clone();
         jobs.iter().for_each(|job| job.restart());
         self.state.lock().changes = Changes::default();
+        self.state.lock().cleared.clear();
         self.change_pauses(Vec::clear);
     }
 
@@ -305,9 +310,12 @@ impl Script {
     /// The jobs on whose lists its changes go, each with this script's term there.
     fn recorded_jobs(&self) -> Vec<(Arc<Job>, u64)> {
         let Some(latest) = self.term() else { return Vec::new() };
-        let jobs = Vec::from_iter(self.state.lock().jobs.iter().rev().take(JOBS_TOLD).cloned());
         let term = |job: &Job| job.lead.as_ref().map_or(latest, Lead::term);
-        jobs.into_iter().map(|job| (Arc::clone(&job), term(&job))).collect()
+        self.latest_jobs().into_iter().map(|job| (Arc::clone(&job), term(&job))).collect()
+    }
+
+    fn latest_jobs(&self) -> Vec<Arc<Job>> {
+        self.state.lock().jobs.iter().rev().take(JOBS_TOLD).cloned().collect()
     }
 
     pub fn is_paused(&self) -> bool {

@@ -1,0 +1,36 @@
+# Steps that change host paths
+
+`host_path` is the way out of the fence, and the fence's refusal offers it. [Five old scripts](old-scripts.md#wrong-again-with-host_path) that d638dbd3 had got right or refused gave wrong answers once they took it.
+In four, a saved step was returned though the script or a later step had since cleared its files. In the fifth, a host that was leaving removed them under the others.
+
+A step that changes a host path is no pure function, so it falls under the rule for `unwatched=True`: a saved step is never returned over files that have been cleared, or else the job does not resume.
+
+| Option | Verdict |
+| --- | --- |
+| Only reword the advice | A note is no fix. The advice now names the risk that remains, a file written twice or by halves. |
+| Such a job resumes only on the user's word, as an unwatched one does | The least code, and the first plan. But most host paths hold a log or a marker. Every such job would be refused after its first time limit, and with the word all five scripts would be wrong again. |
+| Compare the files with what the tasks left | It would refuse a cache on each host's own disk, which a host path is also for. Several tasks may write one file, and a killed attempt leaves no record. |
+| **List the paths that tasks change, and refuse if the job itself clears one** | Chosen. It compares no content, and takes about 250 lines. |
+
+The fence tells the node of each change in a host path before it happens, and the node lists the path once for its step. The script's watcher adds a line there when the script empties, removes or moves such a file, in any launch.
+As the lead comes to a step, it looks for such a line, and for a later step that has rewritten or removed one of those files. It then refuses, or with `overwrite=True` does the step again.
+To clear tasks' files on shared storage is also a change that only the driver may make, which mends the fifth script.
+
+A task may write through a descriptor that the script has opened, as with `logging`'s `filemode="w"`. No call names that file, so a worker that sees it grow opens it once, for the fence to see.
+
+## What is not promised
+
+- What others do there between launches, such as a purge.
+- A later step that only appends, or a script that updates a file in place. A retry repeats such writes too.
+- Files in a folder that a task has renamed into place, until that folder itself is removed.
+- What the tasks of d638dbd3 have written, since they left no list.
+- The script's clearing is not stopped, so the refusal can come after the work is lost. To stop it would take the history of the script's files again.
+
+## Files that a call leaves open
+
+`_left_open.py` flushed those after each call, and searched for objects that would need closing. It was kept for host paths, where [rows were lost with the worker](bugs/new-python-file-left-open.md).
+Now the rule of `logstep.out()` holds there too: a call that leaves a file open fails. That takes 20 lines for 165. It refuses a plain file or a lock that a worker keeps, which used to pass. Logs and SQLite's databases still do.
+
+## Test
+
+`python/tests/test_host_paths.py`. Each list costs one append for each path that a node changes.

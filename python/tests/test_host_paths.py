@@ -1,0 +1,142 @@
+"""A step that changes a host path is not returned once the job itself has cleared those files."""
+
+import os
+import shutil
+from pathlib import Path
+
+import logstep
+import pytest
+from test_lead import ends_of, launch  # noqa: F401
+
+CHUNKS = """
+    import glob, logging, shutil
+    FOLDER = os.environ.get("SCRIPT", "chunks")
+    def put(path, text):
+        with open(path + ".draft", "w") as draft: draft.write(text)
+        os.rename(path + ".draft", path)
+    def clear(): shutil.rmtree(FOLDER, ignore_errors=True), os.mkdir(FOLDER)
+    def make(n):
+        assert n == 0 or "halfway" not in os.environ.get("FAIL", "")
+        put(f"{{FOLDER}}/{{n}}", "1")
+        yield n, n
+    def later(n):
+        {later}
+        yield n, n
+    {above}
+    options = dict(threads=1, keep_going=True, overwrite="--overwrite" in sys.argv)
+    with logstep.Job("out", host_path=FOLDER, **options) as job:
+        {before}
+        job.run(range(3), map=make)
+        total = sum(int(open(it).read()) for it in glob.glob(FOLDER + "/?"))
+        {between}
+        job.run(range(3), map=later)
+        os.environ.get("FAIL") and sys.exit(3)
+    with open("total", "w") as file: file.write(str(total))
+    {after}
+"""
+
+
+def chunks(**parts):
+    os.makedirs(os.environ.get("SCRIPT", "chunks"), exist_ok=True)
+    return CHUNKS.format(
+        **{**dict.fromkeys(("above", "before", "between", "later", "after"), "pass"), **parts}
+    )
+
+
+@pytest.fixture(params=["in the project", "in /tmp"])
+def anywhere(request, monkeypatch, tmp_path_factory):
+    if request.param == "in /tmp":
+        monkeypatch.setenv("SCRIPT", str(tmp_path_factory.mktemp("scratch") / "chunks"))
+
+
+def assert_is_refused_or_done_again(run, script):
+    for _ in range(2):
+        said = run(script, status=1)
+        assert "step 1 has saved work" in said and "chunks" in said
+    assert "is reused" not in run(script, "--overwrite")
+    assert Path("total").read_text() == "3"
+
+
+@pytest.mark.parametrize(
+    "place, code",
+    [
+        ("between", "clear()"),
+        ("between", "os.rename(FOLDER, FOLDER + str(time.time_ns())), os.mkdir(FOLDER)"),
+        ("before", "clear()"),
+        ("later", "put(f'{FOLDER}/{n}', '2')"),
+        ("later", "open(f'{FOLDER}/{n}', 'r+').write('2')"),
+        ("later", "os.remove(f'{FOLDER}/{n}')"),
+    ],
+)
+def test_a_resume_does_not_pass_over_cleared_files(run, monkeypatch, place, code):
+    monkeypatch.setenv("FAIL", "at the end")
+    run(script := chunks(**{place: code}), status=3)
+    monkeypatch.delenv("FAIL")
+    assert_is_refused_or_done_again(run, script)
+
+
+@pytest.mark.parametrize("place", ["above", "before"])
+def test_nor_over_those_of_some_saved_tasks(run, monkeypatch, anywhere, place):
+    monkeypatch.setenv("FAIL", "halfway")
+    run(script := chunks(**{place: "clear()"}), status=1)
+    monkeypatch.delenv("FAIL")
+    assert_is_refused_or_done_again(run, script)
+
+
+def test_nor_does_the_rerun_of_a_finished_job(run):
+    run(script := chunks(after="clear()"))
+    assert "step 1 has saved work" in run(script, status=1)
+    assert Path("total").read_text() == "3"
+    assert "is reused" in run(script.replace("**options", "assume_unchanged=FOLDER, **options"))
+
+
+def test_the_same_holds_for_a_file_that_the_script_has_opened_for_its_tasks(run):
+    script = chunks(
+        above="logging.basicConfig(filename=FOLDER + '/rows', filemode='w')",
+        later="logging.error(n)",
+    )
+    run(script)
+    assert "step 2 has saved work, but its tasks wrote chunks/rows" in run(script, status=1)
+
+
+@pytest.mark.parametrize(
+    "place, code",
+    [
+        ("above", "own = open(FOLDER + '/log', 'w')"),
+        ("between", "put(FOLDER + '/summary', 'x')"),
+        ("later", "put(f'{FOLDER}/later-{n}', '2')"),
+        ("later", "open(f'{FOLDER}/{n}', 'a').write(' ')"),
+        ("later", "open(f'{FOLDER}/{n}.draft', 'w').close(), os.remove(f'{FOLDER}/{n}.draft')"),
+    ],
+)
+def test_other_changes_there_do_not_count(run, place, code):
+    run(script := chunks(**{place: code}))
+    assert run(script).count("is reused") == 2
+
+
+def test_nor_does_it_count_if_a_host_lacks_those_files(run):
+    run(script := chunks())
+    shutil.rmtree("chunks")
+    assert run(script).count("is reused") == 2
+
+
+def test_only_the_first_host_may_clear_them(launch):  # noqa: F811
+    script = """
+    import glob, shutil
+    def make(n): yield n, open(f"chunks/{{n}}", "w").close()
+    def count(n): yield n, len(glob.glob("chunks/*"))
+    with logstep.Job("out", host_path=["chunks", "signs"], **options) as job:
+        try:
+            job.run(range(6), map=make)
+            host == 2 and sys.exit(75)
+            until("signs/left", 600)
+            job.run([0], map=count)
+        finally:
+            host == 2 and shutil.rmtree("chunks")
+    """
+    os.mkdir("chunks")
+    *staying, leaving = launch("", script=script)
+    assert ends_of([leaving])[0] == [75]
+    Path("signs/left").touch()
+    statuses, said = ends_of(staying)
+    assert statuses == [0, 0] and list(logstep.read("out")) == [(0, 6)], said

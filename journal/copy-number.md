@@ -63,7 +63,35 @@ The three changes were measured only together.
 - **Steps must beat the drift** (`steps.rs`), which is measured over runs of 8 kb, and is taken to be at least 2%. At 4%, a step from three copies to four was lost at any length. One of 8 kb without breakpoints still is. Neighbours within an event are joined, the most alike first.
 - **Breakpoints that face both ways cancel.** They are an insertion, or an inversion's end.
 
-The false gains that are left have too few SNPs, or too few reads, to tell a third from a half. A rise to twice the depth cannot be told from two further copies.
+
+## Calls that rest on depth alone
+
+Ten false gains were left above. That simulation had not been kept, so `bench/copies` got SNPs, and `--biased` has its dips and rises, at 6x to 60x. On seeds 5 to 8, with `--small`, 37 of 360 rises passed as gains. They are of three kinds:
+
+| Kind | Calls | Why the reads cannot tell |
+| --- | --- | --- |
+| Under 10 kb | 25 | A heterozygote with 45 reads gives log odds of 1.9 for a third against a half, and one with 15 gives 0.3. Such a stretch has none to seven |
+| Longer, in a diploid stretch | 10 | The sample is shallow, or homozygous there. Two also ended at another variant's breakpoint, from which Viterbi may start an event but not a bias |
+| On a man's X or Y | 2 | There are no heterozygotes, and 1.5 copies were rounded to 2 |
+
+True gains between repeats look the same. On seed 5, one of 42 kb in a homozygous stretch had log odds of -1.7 for a bias, and false ones had -3.2 to 2.8. So no threshold calls those and not these.
+The fault was that `CNQ` compared whole numbers of copies only, and took a bias for impossible.
+
+Each event is now also weighed against a bias of 0.5 to 1.6 times the depth around it (`bias.rs`), by its depth, its SNPs and its breakpoints. `CNQ` is at most what that leaves, and a record whose carriers all have under 20 is `DepthOnly`.
+Dropping such calls was the other option. But a short duplication between repeats is worth a look, and a filter keeps it.
+
+| Passing calls | False gains in 360 rises | False losses in 147 dips | True gains of 208 | True losses of 543 |
+| --- | --- | --- | --- | --- |
+| Before | 37 | 11 | 188 | 515 |
+| Weighed against a bias | 0 | 8 | 187 | 511 |
+| And a lack of heterozygotes counts less under 20x | 0 | 4 | 187 | 510 |
+
+The second change was made after seeing these seeds: at 6x a dip has 3x, and hardly any heterozygote is sure. No fresh seed was run for it.
+A true call in a passing record may now have a `CNQ` under 20 for this reason or the old ones, as 62 of 697 have.
+
+**What is left.** Three false losses of 17 to 24 kb have no sure heterozygote, or share their record with a sample that has none. One of 7 kb ends at a breakpoint.
+A tenth of these genomes is homozygous, so to refuse the first kind would be to refuse every deletion between repeats. A rise to twice the depth cannot be told from two further copies.
+One true gain passed with a start 3 kb too early, at the breakpoint of a mobile element's source.
 
 ## Figures
 

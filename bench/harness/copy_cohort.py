@@ -2,7 +2,9 @@
 
 Each library has its own GC bias and its own slow waves of depth, and all share a local bias. One
 pair in a hundred is a chimera. Inversions and mobile elements make breakpoints where no copy changes.
-Those biases are made up, as are the events and the reads.
+People differ in a SNP for each 1,300 bases, but not in a tenth of the genome. A `biased` cohort has 6x to 60x,
+and further decoys: stretches in which a library has about half, or one and a half times, its usual depth.
+Those biases are made up, as are the events, the SNPs and the reads.
 """
 
 import random
@@ -23,6 +25,8 @@ REPEAT, ELEMENT = 1000, 300
 LETTERS = np.frombuffer(b"ACGT", np.uint8)
 COMPLEMENT = np.frombuffer(bytes.maketrans(b"ACGT", b"TGCA"), np.uint8)
 SAMPLES = [f"S{number:02}" for number in range(12)]
+# The least and the greatest factor by which each changes the depth of both chromosomes.
+BIASES = {"DIP": (0.5, 0.65), "RISE": (1.35, 1.6)}
 
 
 @dataclass
@@ -30,7 +34,7 @@ class Locus:
     contig: str
     start: int
     end: int
-    # DEL or DUP, or else a decoy: INV, or INS for a mobile element.
+    # DEL or DUP, or else a decoy: INV, INS for a mobile element, or one of the BIASES.
     kind: str
     is_hidden: bool
     # Each a sample, and one of its chromosomes.
@@ -49,11 +53,12 @@ def ploidy(sample: str, contig: str) -> int:
     return sex(sample).count(contig) if contig in "XY" else 2
 
 
-def make(work: Path, megabases: int, spacing: int, seed: int) -> list[Locus]:
+def make(work: Path, megabases: int, spacing: int, seed: int, biased: bool) -> list[Locus]:
     """Writes ref.fa, samples.csv, and a sheet for each sample. Loci lie about `spacing` bases apart."""
     dice = random.Random(seed)
     contigs = _contigs(work, megabases * 10**6, dice)
-    loci = [locus for name in contigs for locus in _plant(name, contigs[name], spacing, dice)]
+    kinds = {"DEL": 4, "DUP": 2, "INS": 2, "INV": 1} | ({"DIP": 2, "RISE": 3} if biased else {})
+    loci = [it for name in contigs for it in _plant(name, contigs[name], spacing, kinds, dice)]
     entries = (b">%s\n%s\n" % (name.encode(), bases) for name, bases in contigs.items())
     (work / "ref.fa").write_bytes(b"".join(entries))
     rows = {it: f"{it},{sex(it)},{it},1,{it}_1.fq.gz,{it}_2.fq.gz\n" for it in SAMPLES}
@@ -78,7 +83,9 @@ def _contigs(work: Path, size: int, dice: random.Random) -> dict[str, bytearray]
     }
 
 
-def _plant(contig: str, bases: bytearray, spacing: int, dice: random.Random) -> list[Locus]:
+def _plant(
+    contig: str, bases: bytearray, spacing: int, kinds: dict[str, int], dice: random.Random
+) -> list[Locus]:
     """Half of the loci are one person's. Short ones are the commonest, and losses more than gains.
 
     A third are decoys. One event in ten overlaps another person's, which has other ends.
@@ -88,7 +95,7 @@ def _plant(contig: str, bases: bytearray, spacing: int, dice: random.Random) -> 
     end = 0
     while True:
         start = end + 5000 + int(dice.expovariate(1 / spacing))
-        (kind,) = dice.choices(["DEL", "DUP", "INS", "INV"], [4, 2, 2, 1])
+        (kind,) = dice.choices(list(kinds), list(kinds.values()))
         length = 0 if kind == "INS" else int(1000 * 200 ** (dice.random() ** 2))
         end = start + length
         if end + 2 * length + 5000 > len(bases):
@@ -108,7 +115,7 @@ def _plant(contig: str, bases: bytearray, spacing: int, dice: random.Random) -> 
             loci.append(Locus(contig, start, end, kind, False, {dice.choice(others)}))
 
 
-def sequence(work: Path, sample: str, loci: list[Locus], seed: int) -> list[Path]:
+def sequence(work: Path, sample: str, loci: list[Locus], seed: int, biased: bool) -> list[Path]:
     """Writes a sample's two files of reads."""
     words = (work / "ref.fa").read_bytes().split()
     contigs = {
@@ -116,15 +123,22 @@ def sequence(work: Path, sample: str, loci: list[Locus], seed: int) -> list[Path
     }
     number = SAMPLES.index(sample)
     dice = np.random.default_rng([seed, number])
-    depth = 15 + 30 * number / (len(SAMPLES) - 1)
+    depth = np.linspace(*((6, 60) if biased else (15, 45)), len(SAMPLES))[number]
     best_gc, width = dice.uniform(0.35, 0.5), dice.uniform(0.15, 0.35)
     paths, pairs = [work / f"{sample}_{mate}.fq.gz" for mate in (1, 2)], 0
     for contig, reference in contigs.items():
         shared = _waves(np.random.default_rng([seed, len(reference)]), len(reference), 2000, 0.05)
         bias = shared * _waves(dice, len(reference), 100_000, 0.03)
+        here = [it for it in loci if it.contig == contig and sample in dict(it.carriers)]
+        for it in here:
+            if it.kind in BIASES:
+                bias[it.start : it.end] *= dice.uniform(*BIASES[it.kind])
+        varies = np.repeat(dice.random(1 + len(reference) // 50_000) > 0.1, 50_000)
         for chromosome in range(ploidy(sample, contig)):
-            own = [it for it in loci if it.contig == contig and (sample, chromosome) in it.carriers]
-            bases, origins = _chromosome(np.frombuffer(reference, np.uint8), own)
+            own = [
+                it for it in here if (sample, chromosome) in it.carriers and it.kind not in BIASES
+            ]
+            bases, origins = _chromosome(_with_snps(reference, varies, dice), own)
             gc = np.cumsum(np.isin(bases, list(b"GC")))
             gc = (gc[FRAGMENT:] - gc[:-FRAGMENT]) / FRAGMENT
             rates = bias[origins[:-FRAGMENT]] * np.exp(-(((gc - best_gc) / width) ** 2) / 2)
@@ -142,6 +156,14 @@ def sequence(work: Path, sample: str, loci: list[Locus], seed: int) -> list[Path
 def _waves(dice: Any, length: int, period: int, deviation: float) -> Any:
     knots = np.arange(0, length + period, period)
     return np.interp(np.arange(length), knots, dice.lognormal(0, deviation, len(knots)))
+
+
+def _with_snps(reference: bytes, varies: Any, dice: Any) -> Any:
+    bases = np.frombuffer(reference, np.uint8).copy()
+    places = dice.integers(len(bases), size=len(bases) // 2600)
+    places = places[varies[places]]
+    bases[places] = COMPLEMENT[bases[places]]
+    return bases
 
 
 def _chromosome(reference: Any, loci: list[Locus]) -> tuple[Any, Any]:

@@ -2,10 +2,11 @@
 //!
 //! Each sample is first judged alone ([`Track`]). Its depth is binned, turned into copies by its own
 //! [`calibration`], and cut into [`segments`], in which its [`hets`] have a say. Those that are more than
-//! chance [`steps`] and differ from its ploidy are its [`Event`]s.
+//! chance [`steps`] and differ from its ploidy are its [`Event`]s. One that a [`bias`] could explain does not pass.
 //! The last stage takes a *tract* of the genome at a time, and gives events with the same ends one record
 //! (see [`loci`]). No sample has a say in another's copies. See `journal/copy-number.md`.
 
+mod bias;
 mod calibration;
 mod count;
 mod events;
@@ -56,6 +57,8 @@ struct Event {
     sharp_ends: u8,
     /// The logarithm of its likelihood ratio.
     score: f64,
+    /// Whether its depth, its breakpoints and its SNPs together rule out a [`bias`] of the library.
+    is_confirmed: bool,
 }
 
 impl Event {

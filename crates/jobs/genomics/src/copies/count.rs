@@ -25,11 +25,16 @@ pub struct Count {
     pub quality: u8,
 }
 
+/// What a `weight` of independent fragments is worth, given the small biases that every library has.
+pub fn tempered(weight: f64) -> f64 {
+    1.0 / (1.0 / weight + 1.0 / MOST_WEIGHT)
+}
+
 impl Count {
     /// The likeliest, given a `mean` that rests on a `weight` of independent fragments for each copy.
     /// `for_change` is the log odds, on other grounds, that they differ from the `background`.
     pub fn of(mean: f64, weight: f64, background: u8, for_change: f64) -> Self {
-        let weight = 1.0 / (1.0 / weight + 1.0 / MOST_WEIGHT);
+        let weight = tempered(weight);
         let logs: [f64; COPIES] = array::from_fn(|copies| {
             let change = f64::from(background.abs_diff(copies as u8));
             let prior = for_change * change.min(1.0) - AGAINST_A_COPY * change;

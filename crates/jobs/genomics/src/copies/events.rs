@@ -10,6 +10,7 @@ use std::{
 
 use super::{
     BIN, Count, Event, NO_COPY,
+    bias::{self, Signs},
     count::FOR_A_BORDER,
     log_likelihood,
     segments::{Cut, STATES, Segment, Segmentation},
@@ -51,7 +52,14 @@ impl Segmentation {
             let for_change = FOR_A_BORDER * f64::from(event.sharp_ends);
             let count = Count::of(mean, weight, background, for_change);
             if bins > 0 && count.copies != background {
-                around.push(Event { count, background, ..event.clone() });
+                let has_snps = (self.ploidy, background) == (2, 2);
+                let by_snps = if has_snps { run.for_bias(count.copies) } else { 0.0 };
+                let signs = Signs { mean, weight, sharp_ends: event.sharp_ends, by_snps };
+                let for_bias = signs.for_bias(count.copies, background);
+                let by_bias = Count::by_odds(count.copies, libm::exp(for_bias.min(0.0)));
+                let count = Count { quality: count.quality.min(by_bias.quality), ..count };
+                let is_confirmed = for_bias < bias::RULED_OUT;
+                around.push(Event { count, background, is_confirmed, ..event.clone() });
                 events.extend(around.last().cloned());
             }
         }
@@ -101,6 +109,7 @@ impl Segmentation {
             background: self.ploidy,
             sharp_ends: run.ends.iter().map(|it| u8::from(it.is_sharp)).sum(),
             score: self.noise.weight * bins * gain,
+            is_confirmed: false,
         }
     }
 

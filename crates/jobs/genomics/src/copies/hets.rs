@@ -34,6 +34,9 @@ const STRAYS: f64 = 0.15;
 /// What a kilobase without them says for a loss. People have long runs of homozygosity, so it is little.
 const FOR_A_LOSS: f64 = 0.3;
 
+/// From this weight on, which is about 20x, a dip to half the depth leaves most heterozygotes sure.
+const SHOWS_MOST: f64 = 2.5;
+
 /// Sites that are nearer than this share their reads.
 const FRAGMENT: u32 = 300;
 
@@ -65,6 +68,15 @@ pub fn costs(hets: Option<Hets>, copies: u8) -> [f64; 2] {
         }
         _ => [0.0; 2],
     }
+}
+
+/// The log odds, by a bin's `hets`, that it only seems to have so many `copies`. It has a `weight` of independent
+/// fragments for each copy.
+pub fn for_bias(hets: Option<Hets>, copies: u8, weight: f64) -> f64 {
+    let [as_it_seems, as_bias] = costs(hets, copies);
+    // In a shallow sample's dip few heterozygotes are sure, so their absence says little.
+    let visible = if hets.is_some() { 1.0 } else { (weight / SHOWS_MOST).powi(2).min(1.0) };
+    visible * (as_it_seems - as_bias)
 }
 
 /// The reads of each allele of a SNP that is surely heterozygous, and whose reads are surely placed.

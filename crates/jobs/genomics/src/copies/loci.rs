@@ -26,6 +26,8 @@ pub struct Locus {
     pub imprecise_ends: Option<[RangeInclusive<u64>; 2]>,
     /// Whether it rests on depth alone, among many unusable bins. Its reads may have gone to a repeat.
     pub is_unreliable: bool,
+    /// Whether a bias of the library could explain each carrier's depth.
+    pub is_unconfirmed: bool,
     /// Each sample's, if it has one.
     pub calls: Vec<Option<Call>>,
 }
@@ -57,6 +59,8 @@ struct Candidate {
     calls: Vec<Option<Call>>,
     /// Whether some carrier has few unusable bins in it and beside it.
     is_reliable: bool,
+    /// Whether some carrier's event is.
+    is_confirmed: bool,
 }
 
 /// Calls the loci that start in a `tract`, in order.
@@ -95,12 +99,14 @@ fn choose(findings: &[Finding], origin: u64) -> Vec<Candidate> {
                 && !it.carriers.contains_key(column)
         };
         let place = chosen.iter().position(takes_it).unwrap_or_else(|| {
-            let (carriers, calls, is_reliable) = Default::default();
-            chosen.push(Candidate { event: event.clone(), carriers, calls, is_reliable });
+            let (carriers, calls, is_reliable, is_confirmed) = Default::default();
+            let event = event.clone();
+            chosen.push(Candidate { event, carriers, calls, is_reliable, is_confirmed });
             chosen.len() - 1
         });
         let change = event.count.copies.abs_diff(event.background);
         chosen[place].carriers.insert(*column, (event.count, change));
+        chosen[place].is_confirmed |= event.is_confirmed;
     }
     chosen.retain(|it| it.event.span.start / TRACT == origin / TRACT);
     chosen.sort_by_key(|it| (it.event.span.start, it.event.span.end));
@@ -125,7 +131,8 @@ impl Candidate {
         let Event { span, ends, sharp_ends, .. } = self.event;
         let imprecise_ends = (sharp_ends < 2).then_some(ends);
         let is_unreliable = imprecise_ends.is_some() && !self.is_reliable;
-        Locus { span, is_gain, imprecise_ends, is_unreliable, calls: self.calls }
+        let is_unconfirmed = !self.is_confirmed;
+        Locus { span, is_gain, imprecise_ends, is_unreliable, is_unconfirmed, calls: self.calls }
     }
 }
 
@@ -156,9 +163,7 @@ impl Sample<'_> {
         let of_bin = |(middle, _): (u64, u8)| {
             let bin = ((middle - self.origin) / BIN) as u16;
             let found = self.depths.hets.binary_search_by_key(&bin, |it| it.0).ok();
-            let [as_it_seems, as_bias] =
-                hets::costs(found.map(|it| self.depths.hets[it].1), copies);
-            as_it_seems - as_bias
+            hets::for_bias(found.map(|it| self.depths.hets[it].1), copies, self.depths.weight)
         };
         self.bins(locus.span.clone()).map(of_bin).sum()
     }

@@ -9,7 +9,7 @@
 use std::{ops::Range, rc::Rc};
 
 use super::{
-    Border, NO_COPY,
+    Border, NO_COPY, bias,
     calibration::Noise,
     hets::{self, Hets, REFUTABLE},
 };
@@ -23,9 +23,6 @@ pub const CHANGE: f64 = 9.5;
 
 /// What it costs at a breakpoint that faces the right way.
 const CHANGE_AT_A_BORDER: f64 = 1.0;
-
-/// What it costs more if only the depth changes.
-const BIAS: f64 = 2.0;
 
 /// Follows one stretch of one ploidy.
 pub struct Segmenter {
@@ -91,6 +88,8 @@ pub struct Totals {
     pub end: u64,
     pub bins: u32,
     pub copies: f64,
+    /// For each of the [`REFUTABLE`] copies, the log odds by the SNPs that the bins only seem to have them.
+    for_bias: [f64; 2],
 }
 
 impl Segmenter {
@@ -129,11 +128,13 @@ impl Segmenter {
                 *score -= hets::costs(hets, *level)[usize::from(last.is_biased)];
             }
         }
-        let Totals { bins, copies: sum, end } = self.passed;
+        let Totals { bins, copies: sum, end, for_bias } = self.passed;
         if bins == 0 || end != span.start {
             self.resumptions.push((bins, span.start));
         }
-        self.passed = Totals { end: span.end, bins: bins + 1, copies: sum + copies };
+        let more = REFUTABLE.map(|copies| hets::for_bias(hets, copies, self.noise.weight));
+        let for_bias = [0, 1].map(|it| for_bias[it] + more[it]);
+        self.passed = Totals { end: span.end, bins: bins + 1, copies: sum + copies, for_bias };
     }
 
     /// Lets the states `to` begin at `start`, after the path of the state `from`, where that beats their own.
@@ -170,7 +171,7 @@ impl Segmenter {
 impl Run {
     /// What it costs to begin it, beyond the change itself.
     fn rarity(&self) -> f64 {
-        if self.is_biased { BIAS } else { 0.0 }
+        if self.is_biased { bias::RARITY } else { 0.0 }
     }
 }
 
@@ -186,5 +187,11 @@ impl Segment {
     /// The sum over its bins.
     pub fn copies(&self) -> f64 {
         self.ends[1].before.copies - self.ends[0].before.copies
+    }
+
+    /// The log odds, by its SNPs, that it has two copies and only seems to have these.
+    pub fn for_bias(&self, copies: u8) -> f64 {
+        let [start, end] = self.ends.map(|it| it.before.for_bias);
+        REFUTABLE.iter().position(|&it| it == copies).map_or(0.0, |it| end[it] - start[it])
     }
 }

@@ -14,6 +14,7 @@ pub const DEFINITIONS: &str = r#"##source=logstep call --cnv
 ##ALT=<ID=DUP,Description="Some sample has more copies than its ploidy">
 ##FILTER=<ID=PASS,Description="All filters passed">
 ##FILTER=<ID=Unreliable,Description="Imprecise, and in or beside repeats, gaps or extreme GC content">
+##FILTER=<ID=DepthOnly,Description="A bias of the library could explain the depth, and in no carrier do breakpoints or SNPs rule that out">
 ##INFO=<ID=END,Number=1,Type=Integer,Description="The last position of the locus">
 ##INFO=<ID=SVLEN,Number=.,Type=Integer,Description="Its length, which is negative for a deletion">
 ##INFO=<ID=SVTYPE,Number=1,Type=String,Description="DEL or DUP">
@@ -32,7 +33,12 @@ pub fn write(locus: &Locus, genome: &Genome, out: &mut Writer<impl Write>) -> io
     genome.fetch(anchor..anchor + 1, &mut base);
     let (base, end, length) = (char::from(base[0]), span.end - origin, span.end - span.start);
     let (kind, sign) = if locus.is_gain { ("DUP", "") } else { ("DEL", "-") };
-    let filter = if locus.is_unreliable { "Unreliable" } else { "PASS" };
+    let filter = match (locus.is_unreliable, locus.is_unconfirmed) {
+        (true, true) => "Unreliable;DepthOnly",
+        (true, false) => "Unreliable",
+        (false, true) => "DepthOnly",
+        (false, false) => "PASS",
+    };
     let flag = locus.imprecise_ends.as_ref().map_or(String::new(), |[start, end]| {
         let [start, end] = [(start, span.start), (end, span.end)].map(|(range, stated)| {
             let offset = |position: u64| position as i64 - stated as i64;

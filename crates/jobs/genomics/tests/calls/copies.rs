@@ -185,6 +185,31 @@ fn a_change_in_depth_is_an_event_only_if_the_snps_agree() {
 }
 
 #[test]
+fn a_change_in_depth_that_nothing_confirms_does_not_pass() {
+    let mut cohort = Cohort::with_names(&["1", "X", "Y"], &[200_000, 260_000, 270_000], &[]);
+    let [autosome, x] = [0..200_000, 200_000..260_000].map(|it| cohort.chromosome(it, &[]));
+    // Neither has a SNP. No bias doubles the depth.
+    let factor = |at: usize| match at / 1000 {
+        20..26 => 0.5,
+        60..72 => 1.5,
+        120..132 => 2.0,
+        _ => 1.0,
+    };
+    shear_unevenly(&mut cohort, "man", &autosome, 1, |at| 30.0 * factor(at));
+    shear_unevenly(&mut cohort, "man", &x, 2, |at| if at / 20_000 == 1 { 24.0 } else { 15.0 });
+    cohort.shear("man", &cohort.chromosome(260_000..270_000, &[]), 15);
+    cohort.call(Builtin, "--cnv");
+    let verdict = |record: Vec<String>| {
+        let is_sure = value(&record, 0, "CNQ").parse::<u8>().unwrap() >= 20;
+        format!("{} {} {} {is_sure}", record[0], record[6], value(&record, 0, "CN"))
+    };
+    let verdicts = Vec::from_iter(cohort.records("out/cnv.vcf.gz").into_iter().map(verdict));
+    let expected =
+        ["1 DepthOnly 1 false", "1 DepthOnly 3 false", "1 PASS 4 true", "X DepthOnly 2 false"];
+    assert_eq!(verdicts, expected);
+}
+
+#[test]
 fn another_persons_reads_refute_no_loss_and_a_clear_step_within_a_gain_is_called() {
     const SIZE: usize = 500_000;
     let mut cohort = Cohort::new(&[SIZE], &[]);

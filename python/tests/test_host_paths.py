@@ -114,6 +114,16 @@ def test_other_changes_there_do_not_count(run, place, code):
     assert run(script).count("is reused") == 2
 
 
+def test_nor_does_a_marker_that_all_write_again(run):
+    script = """
+        def mark(n): return [(n, open("marker", "w").close())]
+        with logstep.Job("out", threads=1, host_path="marker") as job:
+            job.run([0], map=mark), mark(0), job.run([1], map=mark)
+    """
+    run(script)
+    assert run(script).count("is reused") == 2
+
+
 def test_nor_does_it_count_if_a_host_lacks_those_files(run):
     run(script := chunks())
     shutil.rmtree("chunks")

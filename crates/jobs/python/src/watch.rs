@@ -87,7 +87,10 @@ impl Watch {
             if !listed.contains(path) {
                 let keeps_content =
                     change == Change::Append || change == Change::Update && is_database(path);
-                let replaces = !keeps_content && if_present(path.symlink_metadata())?.is_some();
+                // To write an empty marker again loses nothing.
+                let is_lost = |it: fs::Metadata| it.len() > 0 || change == Change::Remove;
+                let replaces =
+                    !keeps_content && if_present(path.symlink_metadata())?.is_some_and(is_lost);
                 files.note(step, path, if replaces { Deed::Replaces } else { Deed::Adds })?;
                 listed.insert(path.to_owned());
             }

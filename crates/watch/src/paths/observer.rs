@@ -103,7 +103,8 @@ impl Paths {
         };
         let follows = !matches!(access, Access::LookAtLink | Access::Unlink | Access::Name { .. });
         let real = self.real_path(&path, follows);
-        let kind = super::entry_at(&real)?.map(|it| it.file_type());
+        let entry = super::entry_at(&real)?;
+        let kind = entry.as_ref().map(fs::Metadata::file_type);
         let is_file = kind.is_some_and(|it| it.is_file());
         let act = match access {
             Access::Ask => return Ok(None),
@@ -130,7 +131,9 @@ impl Paths {
             _ => Act::Look,
         };
         if place != Kind::Shared {
-            let clears = kind.is_some() && matches!(act, Act::Begin | Act::Remove | Act::Move);
+            let clears = entry.is_some_and(|it| {
+                matches!(act, Act::Remove | Act::Move) || act == Act::Begin && it.len() > 0
+            });
             return Ok(clears.then_some((real, Act::Clear, None)));
         }
         let fails_with = match access {

@@ -4,9 +4,11 @@
 1. No lane loses its last copy, as reads or as evidence.
 2. An output with status 0 has just what its sheet names: all reads in a row's folder, or the
    evidence with a row's id. Only an unfinished job does without reads, and only if nothing is new.
-   No row passes that has lost lanes which the command's folders, or its state folder, know of.
+   No row passes that has lost lanes which the command's folders, those that are kept beside them,
+   or its state folder know of.
 3. `pin` gives a sample only evidence of its name, that has all its reads which are there. It never
-   chooses between two versions.
+   chooses between two versions, nor takes another site's evidence
+   unless a file shows it to be right.
 4. Whatever is kept of a replaced folder is named, and nothing stays hidden.
 5. A command is not refused if nothing is in doubt, nor is any step of docs/consortium.md.
 
@@ -98,11 +100,24 @@ class Consortium:
         self.last = Ended(0, "", "")
         for site in self.sites:
             (site.root / "bad.fq.gz").write_bytes(pool.files[9, "R1"][:-8])
+        self.first_sites_paths = self.learn_paths()
 
     @property
     def site(self) -> Site:
         """The one whose sheet is called."""
         return self.sites[0]
+
+    def learn_paths(self) -> set[int]:
+        """The digests by which a manifest knows this site's folders of reads."""
+        sheet = self.write({folder: Row(folder) for folder in FOLDERS})
+        line = ["call", f"--reference={self.pool.reference}", f"--samples={sheet}", "--serial"]
+        require(self.run([*line, "--output=all"]).status == 0, "a needless refusal")
+        paths = {it.paths for it in self.holdings.samples(self.root / "all")}
+        shutil.rmtree(self.root / "all")
+        return paths
+
+    def is_of_this_site(self, held: Held) -> bool:
+        return (held.paths in self.first_sites_paths) == (self.site.root == self.root)
 
     def note(self, line: str) -> None:
         with open(self.root / "record", "a") as record:
@@ -182,6 +197,18 @@ class Consortium:
         self.lanes_of_evidence.update({it.evidence: it.lanes for it in held})
         return held
 
+    def kept_beside(self, outputs: list[str]) -> list[str]:
+        return [it.name for output in outputs for it in self.root.glob(f"{output}.replaced-*")]
+
+    def dropped_from(self, command: Command) -> list[Held]:
+        """What is kept beside the command's outputs, of rows that those no longer have."""
+        dropped = []
+        for output in [command.output, *command.reuse]:
+            folders = {it.folder for it in self.held_in([output])}
+            kept = self.held_in(self.kept_beside([output]))
+            dropped += [it for it in kept if it.folder not in folders]
+        return dropped
+
     def sources(self) -> list[str]:
         """The folders that may be reused."""
         outputs = [it.parent.name for it in sorted(self.root.glob("[!.]*/qc.tsv"))]
@@ -256,6 +283,8 @@ class Consortium:
             ids = {it.evidence for it in versions}
             require(ids == {row.evidence}, f"a wrong pin: {name} has {row}, of {ids}")
             require(versions[0].lanes >= left, f"a wrong pin: {name} lacks reads that are there")
+            is_shown = was or left or any(map(self.is_of_this_site, versions))
+            require(is_shown, f"a wrong pin: {name} has the other site's evidence")
         return sheet
 
     def is_clear_to_pin(self, name: str, row: Row, held: list[Held]) -> bool:
@@ -268,6 +297,7 @@ class Consortium:
         if not versions:
             return bool(left) and not row.was
         is_its_own = all(it.folder == row.folder and it.lanes >= left for it in versions)
+        is_its_own &= bool(row.was or left) or any(map(self.is_of_this_site, versions))
         return is_its_own and len({it.evidence for it in versions}) == 1
 
     def pin_as_told(self, command: Command) -> tuple[Command, Sheet] | None:
@@ -307,6 +337,7 @@ class Consortium:
         line = ["call", f"--reference={self.pool.reference}", f"--samples={path}", "--threads=1"]
         while True:
             named, own = self.held_in(list(command.reuse)), self.held_in([output])
+            dropped = self.dropped_from(command)
             is_due = (
                 must_succeed or not ending and self.is_beyond_doubt(command, sheet, named + own)
             )
@@ -327,7 +358,7 @@ class Consortium:
             samples = self.held_in([output])
             self.judge_samples(command, sheet, samples, named + own)
             if has_worked:
-                self.judge_losses(command, sheet, named + own * command.overwrite)
+                self.judge_losses(command, sheet, named + own * command.overwrite + dropped)
                 self.judge_summary(command, sheet, said)
                 self.remembered[output] = [it for it in samples if sheet[it.name].folder]
             self.judge_what_is_kept(command, said)
@@ -365,6 +396,7 @@ class Consortium:
     def is_beyond_doubt(self, command: Command, sheet: Sheet, held: list[Held]) -> bool:
         witnesses = held + self.remembered.get(command.output, [])
         witnesses += self.held_in([command.deliver] * bool(command.deliver))
+        witnesses += self.held_in(self.kept_beside([command.output, *command.reuse]))
 
         def is_clear(name: str, row: Row) -> bool:
             if row.evidence:
@@ -388,7 +420,7 @@ class Consortium:
         pinned = {it.name: Row("", it.evidence) for it in samples}
         require(rows_in((output / "samples.csv").read_text()) == pinned, "a wrong samples.csv")
         made: Inputs = {}
-        for name, _, lanes, _, evidence in samples:
+        for name, _, lanes, _, evidence, _ in samples:
             wrong, row = f"a wrong sample: {name} has {sorted(lanes)}", sheet[name]
             made[name] = evidence if row.evidence else (self.site.root / row.folder, lanes)
             require(

@@ -30,6 +30,7 @@ class Held(NamedTuple):
     lanes: Lanes
     has_cram: bool
     evidence: str  # Its id.
+    paths: int  # The digest of its row's absolute paths.
 
 
 def lanes_of_donor(donor: int) -> list[int]:
@@ -116,7 +117,8 @@ class Holdings:
             lanes = counted.get(name) or (self.in_cram(cram) if cram.is_file() else None)
             if folder and lanes and evidence.is_file():
                 self._lanes[digest(evidence)] = lanes
-                yield Held(name, folder, lanes, bool(entry["cram"]), entry["xxh128"])
+                paths = entry["paths"]["absolute"]["files"]
+                yield Held(name, folder, lanes, bool(entry["cram"]), entry["xxh128"], paths)
 
     def in_cram(self, path: Path) -> Lanes:
         if digest(path) not in self._lanes:

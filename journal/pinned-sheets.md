@@ -41,11 +41,15 @@ The id needed no new format. It is the `xxh128` that every release has had in it
 | The printed sheet may be saved anywhere, and its rows of reads are relative | They stay as they are if standard output is a file beside the first sheet, since saved work depends on their spelling. Otherwise they are made absolute |
 | An independent test pinned a sheet with swapped names a second time, from the release that had the swap, and so swapped them back | `was` is refused where the sample's own name has other evidence, unless the rows agree with the old name's. A first fix asked that the rows agree with the own name's, and missed a sheet whose paths had changed |
 | It also gave two sites' sheets with one name, of which one had never been called. They became one row | Two sheets may repeat a sample only with the same absolute paths, or by its id |
+| A second site's sheet was pinned to the first site's evidence, if only that folder was given | Equal relative rows show nothing. The evidence must have the sheet's absolute paths, or a file that is left, or `was` must vouch for it |
+| That would refuse every project that has moved | An output's provenance tells where it was made, since it has the sheet's path both as typed and from the root. If the sheet has moved along with it, the old absolute paths follow, and the digest confirms them. Taking any folder below the sheet's for moved would also have served delivered folders, but is a guess, and was not built |
+| A genome and a panel that was cut from it were "two versions", and the panel's folder refused a wider run that took nothing from it. The refusal's own `pin` command names both | Evidence of the same files and settings, with a part of the windows, is no version. A folder with too few targets refuses only a sample that no other has |
 
 ### What is given up
 
 - A finished job's command fails once its reads are gone, until its sheet is pinned.
-- A sample that is dropped, loses lanes to a purge and is put back is called from what is left, unless its kept folder is given to `--reuse`. That folder used to refuse it. It is now a first run, for which the column `lanes` is the guard.
+- `pin` cannot tell archived reads from another person's that had the same name and absolute paths. Nor can it tell a moved project from a second site that has put a copy of the first's output in the same place beside its own sheet.
+- Delivered folders, and outputs of 0.1.0, do not say where they were made. Once a project has moved and its reads are gone, they take `was`.
 - `pin` trusts the folders that it is given. With only the batch that has a mix-up, it pins the mix-up. It prints the files and the number of reads, and the refusal that leads to it names any kept folders nearby.
 - An id depends on the names and dates of the reads' files. So two runs from copies with other dates have different `samples.csv`, and `pin` takes them for two versions.
 

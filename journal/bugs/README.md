@@ -688,7 +688,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A finished job is refused over the delivered folder of a former name](rerun-refused-for-a-stray-delivered-folder.md).
 - [The restore of an older state folder cost the only CRAMs of later samples](restore-of-older-state-deletes-crams.md)
 - [A sample kept the genotypes of reads that had been moved to another patient](reuse-keeps-reads-that-were-moved.md).
-- [A sample that is put back after a purge is called from the lanes that are left](sample-put-back-after-a-purge.md). **Open.**
+- [A sample that is put back after a purge is called from the lanes that are left](sample-put-back-after-a-purge.md).
 - [An output from an older backup was taken for newer than a kept folder](reuse-restored-output-taken-for-newer.md)
 - [A sealed output was deleted once its state folder was lost](sealed-output-lost-with-its-state.md)
 - [`--serial` called a sample from the lanes that an unfinished job had let go](serial-ignores-an-unfinished-job.md)

@@ -39,14 +39,16 @@ A folder that holds only markers now counts as one without input. A marker is an
 A mount point may hold anything else too. So each host leaves its table of mounts in the state folder as it starts (`inputs/names/tables`). There is no output while a table that has not been heard has another mount among the inputs, though its host be paused or dead.
 Tables that differ elsewhere stop nothing. That costs one or two small files for each host and start, and the leader reads 8,000 of them once. A host with an odd mount there that dies before it has looked now stops the job, with its work saved.
 
-**Open.** If all hosts that ever start lack the mount, they get the same answer to every call as they would if the folder held just that, and the others were dead. Its files are skipped, with status 0. `cat` and `--serial` lose the same
+**Since d638dbd3.** A folder without input is refused if `/etc/fstab` has a file system at, above or below it that is not mounted, as after a server was down at boot (`inputs/names/barren`). The file is read only if there is such a folder.
+
+**A limit.** If all hosts that ever start lack the mount, and none declares it, they get the same answer to every call as they would if the folder held just that, and the others were dead. Its files are skipped, with status 0. `cat` and `--serial` lose the same
 lines there. The guide says so, and the sheet's `lanes` lets the user say what is expected. To wait for every named host would let one dead machine in 8,000 stop any job.
 
 Where the mount point shows as a folder without input, logstep could refuse in place of its warning. That was weighed, and not built. It would refuse every pattern over folders of which one is empty, as after a failed run of a sequencer, before an upload, or
 once reads are archived, and 0.2.0's guides allow all those. Nothing that a host can see tells them from a missing mount. Nor would it help where the mount point is absent, or holds other files.
 
 **Test.** `late_looks::a_lone_host_of_several_does_not_seal_with_a_barren_folder_and_keeps_its_work` and those after it, the first two of `odd_hosts`, and the simulator's seeds from 2,000,000,000,000.
-`unheard_hosts` has the markers and the tables on record. `views::a_job_whose_only_host_lacks_a_mount_skips_no_input` is expected to fail.
+`unheard_hosts` has the markers and the tables on record. `views::a_job_whose_only_host_lacks_a_mount_is_refused_if_its_fstab_shows_that`, and the one after it, have the lone host.
 
 **Cost of the first fix.** None if all hosts have the same mounts. Otherwise planning takes twice as long, and each of the eight commonest
 tables lists every source once before its tasks are dealt, even if only one host has it. A table that comes later costs two more listings of each. One host with a mount of its own that

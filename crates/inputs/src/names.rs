@@ -118,7 +118,9 @@ impl Frozen {
         let (bytes, digest) = writer.finish();
         let roots = roots::summarise(all_roots);
         let signature = roots::signature_since(&mounts, &roots);
-        (Self { bytes, digest, barren: barren.finish(), roots, signature, bases }, looked)
+        let barren = barren.finish();
+        let looked = looked.and_then(|()| barren::check_none_lacks_its_mount(&barren));
+        (Self { bytes, digest, barren, roots, signature, bases }, looked)
     }
 
     /// Refuses a plan without sources whose `inputs` lack one of the names. The job has found its files

@@ -281,7 +281,17 @@ pub fn all_mounts() -> Vec<crate::mounts::Mount> {
     machine::current().files.mounts()
 }
 
-/// Those of them in which inputs may lie, in the order of their points. An automounter stands for all of its own.
+/// The points at which `/etc/fstab` has a file system, and this machine has none.
+pub fn missing_mounts() -> Vec<PathBuf> {
+    let declared = machine::current().files.declared_mounts();
+    let mounted = if declared.is_empty() { Vec::new() } else { all_mounts() };
+    let is_in_table = |point: &PathBuf| mounted.iter().any(|it| it.point == *point);
+    // The table of mounts has no links. Nor is a point that is in it looked at, since its server may hang.
+    let points = declared.into_iter().filter(|it| !mounted.is_empty() && !is_in_table(it));
+    points.filter_map(|it| resolve(it).ok()).filter(|it| !is_in_table(it)).collect()
+}
+
+/// Those mounts in which inputs may lie, in the order of their points. An automounter stands for all of its own.
 pub fn mounts() -> Vec<crate::mounts::Mount> {
     crate::mounts::that_may_hold_inputs(&all_mounts())
 }

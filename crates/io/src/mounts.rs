@@ -93,6 +93,22 @@ pub(crate) fn that_may_hold_inputs(all: &[Mount]) -> Vec<Mount> {
     mounts
 }
 
+/// The points of the file systems that an `fstab` has mounted as the machine starts.
+pub(crate) fn declared_in(fstab: &[u8]) -> Vec<PathBuf> {
+    let point = |line: &[u8]| {
+        let mut fields = line.split(u8::is_ascii_whitespace).filter(|it| !it.is_empty());
+        let (source, point, options) = (fields.next()?, unescape(fields.next()?), fields.nth(1));
+        let is_by_hand =
+            options.is_some_and(|it| it.split(|&it| it == b',').any(|it| it == b"noauto"));
+        (!source.starts_with(b"#")
+            && point.is_absolute()
+            && point.parent().is_some()
+            && !is_by_hand)
+            .then_some(point)
+    };
+    fstab.split(|&byte| byte == b'\n').filter_map(point).collect()
+}
+
 /// White space and backslashes are written as a backslash and three octal digits.
 fn unescape(field: &[u8]) -> PathBuf {
     let mut pieces = field.split(|&byte| byte == b'\\');
@@ -107,6 +123,18 @@ fn unescape(field: &[u8]) -> PathBuf {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_fstab_declares_what_is_mounted_at_the_start() {
+        let fstab = b"\
+            # server:/old /old nfs defaults 0 0\n\
+            #server:/older /older nfs defaults 0 0\n\
+            /dev/sda1 / ext4 defaults 0 1\n\
+            /dev/sda2 none swap sw 0 0\n\n\
+            /dev/sdb /media/usb vfat user,noauto 0 0\n\
+            server:/runs\t/runs/no\\0402  nfs4 nofail,_netdev\n";
+        assert_eq!(declared_in(fstab), [PathBuf::from("/runs/no 2")]);
+    }
 
     #[test]
     fn logins_automounts_and_the_names_of_disks_make_no_difference() {

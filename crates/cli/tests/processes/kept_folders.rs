@@ -86,17 +86,41 @@ fn a_sample_that_is_put_back_with_its_kept_folder_is_not_called_from_what_a_purg
     job.run("").assert_success();
 }
 
-/// See `journal/bugs/sample-put-back-after-a-purge.md`.
 #[test]
-#[should_panic(expected = "it is called from what is left")]
 fn nor_is_it_without_that_folder() {
     let job = project().args(["--overwrite"]);
     for chore in ["true", "sh sheet B"] {
         job.sh(chore);
         job.run("").assert_success();
     }
-    job.sh("rm reads/A/00000*; sh sheet A B");
-    assert!(!job.run("").status.success(), "it is called from what is left");
+    job.sh("rm reads/A/00000*; ln -s out latest");
+    for sheet in ["A B", "X=A"] {
+        job.sh(&format!("sh sheet {sheet}"));
+        job.run("").assert_refused(&[LOST[0], "out.replaced-"]);
+        for options in ["--output new --reuse out/", "--output new --reuse latest --serial"] {
+            assert_is_refused(&job, options, &LOST);
+        }
+    }
+    // That is the refusal's way on.
+    job.sh("sh sheet A B; sed -i '2s/[*]/0*/g' sheet.csv");
+    job.run("").assert_success();
+}
+
+#[test]
+fn a_kept_folder_supplies_no_sample_and_bars_none_whose_files_were_all_replaced() {
+    let job = project().args(["--overwrite"]);
+    for chore in ["true", "sh sheet B", "sh sheet B C"] {
+        job.sh(chore);
+        let exit = job.run("");
+        exit.assert_success();
+        assert!(
+            chore != "sh sheet B C" || exit.stderr.contains("1 aligned, 1 reused"),
+            "{}",
+            exit.stderr
+        );
+    }
+    job.sh("rm reads/A/*; for it in 1 2; do mv reads/C/00000_R$it.fq.gz reads/A/right_R$it.fq.gz; done; sh sheet A B");
+    job.run("").assert_success();
 }
 
 #[test]

@@ -141,13 +141,71 @@ fn two_sites_samples_of_one_name_do_not_become_one_row() {
     let job = project();
     call(&job, "--output batch");
     job.sh("mkdir south; cp sheet.csv south");
-    refusal_to_pin(
-        &job,
-        "south/sheet.csv --reuse batch",
-        &["south/sheet.csv: line 2", "has a sample A too"],
-    );
+    for (chore, refusal) in [
+        ("true", "may be another site's"),
+        ("sed -i -E '1s/$/,was/; 1!s/^(.).*/&,\\1/' south/sheet.csv", "has a sample A too"),
+    ] {
+        job.sh(chore);
+        let words = ["south/sheet.csv: line 2", refusal];
+        refusal_to_pin(&job, "south/sheet.csv --reuse batch", &words);
+    }
     pin(&job, "batch/samples.csv --reuse batch");
     job.sh("cmp sheet.csv batch/samples.csv");
+}
+
+#[test]
+fn another_sites_sheet_is_not_pinned_to_the_first_sites_evidence() {
+    let job = project();
+    call(&job, "--output batch --deliver dir");
+    job.sh(
+        "mkdir south; cp sheet.csv south; sed s,reads/,$PWD/south/reads/,g sheet.csv >absolute.csv",
+    );
+    for sheet in ["south/sheet.csv", "absolute.csv"] {
+        for options in ["--reuse batch", "--reuse dir", "--reuse batch --only-gone"] {
+            let said = job.sh(&format!("! logstep pin {sheet} {options} 2>&1"));
+            assert!(
+                said.contains("line 2: the sample A in") && said.contains("another site's"),
+                "{said}"
+            );
+        }
+    }
+    // A file that is left shows whose it is, and so does the user's word.
+    job.sh("sed -i '1s/$/,was/; 2s/$/,/; 3s/$/,B/; 4s/$/,C/' south/sheet.csv
+            mkdir -p south/reads/A; mv reads/A/00001* south/reads/A
+            logstep pin south/sheet.csv --reuse dir | cut -d, -f4 >ids; cut -d, -f4 batch/samples.csv | cmp - ids");
+}
+
+#[test]
+fn a_project_that_has_moved_as_a_whole_is_pinned() {
+    let job = project();
+    job.sh("mkdir results");
+    call(&job, "--output=./results/batch");
+    job.sh("cp sheet.csv reads.csv; cp results/batch/samples.csv sheet.csv");
+    call(&job, "--output release --reuse results/batch");
+    job.sh("rm -r reads; mkdir moved; mv reads.csv results release moved; cd moved; mv release renamed
+            for it in results/batch renamed; do logstep pin reads.csv --reuse $it | cmp - ../sheet.csv || exit; done");
+}
+
+#[test]
+fn a_panel_that_was_cut_from_a_genome_is_no_second_version_and_bars_no_wider_run() {
+    let job = project();
+    job.sh("grep '>' ref.fa | sed '1!d; s/>//; s/$/\\t5000\\t6000/' >panel.bed; cp sheet.csv reads.csv");
+    call(&job, "--output fresh");
+    call(&job, "--output of_reads --targets panel.bed");
+    job.sh("cp fresh/samples.csv sheet.csv");
+    call(&job, "--output of_ids --targets panel.bed --reuse fresh");
+    let all = "--reuse of_reads --reuse of_ids --reuse fresh";
+    job.sh("cp reads.csv sheet.csv");
+    assert!(call(&job, &format!("--output again {all}")).contains("0 aligned, 3 reused"));
+    job.sh(SWAP);
+    call(&job, "--output swapped --targets panel.bed");
+    job.sh("rm -r reads");
+    refusal_to_pin(&job, "--reuse swapped --reuse fresh", &["sample A has two versions"]);
+    pin(&job, all);
+    job.run(all).assert_success();
+    job.sh(SAME_AS_FRESH);
+    job.reset();
+    job.run("--reuse of_ids").assert_refused(&["--reuse of_ids", "--targets was"]);
 }
 
 #[test]

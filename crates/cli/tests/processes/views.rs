@@ -67,14 +67,33 @@ pub fn finish_without(job: &Job, hosts: Vec<Host>, blind: &[usize]) {
     assert!(named.trim().parse::<usize>().unwrap() >= blind.len());
 }
 
-/// See `journal/bugs/new-launch-all-who-are-asked-lack-a-mount.md`.
 #[test]
-#[should_panic(expected = "the files are skipped")]
-fn a_job_whose_only_host_lacks_a_mount_skips_no_input() {
-    assert!(machine::have_root(), "the files are skipped, but it takes root to show");
+fn a_job_whose_only_host_lacks_a_mount_is_refused_if_its_fstab_shows_that() {
+    if !machine::have_root() {
+        return;
+    }
     let job = two_folders("cat");
-    let _ = start_without(&job, "in/b", "--threads 1").wait();
+    job.sh("mv in/b export; mkdir in/b; echo \"server:/b $PWD/in/b nfs defaults\" >fstab");
+    let declare = "mount --bind fstab /etc/fstab";
+    let run = |script: &str, options| {
+        job.start_under(&in_own_mounts(&format!("{script} && exec \"$@\"")), options).wait()
+    };
+    for options in ["--threads 1", "--serial", "--dry-run"] {
+        run(declare, options).assert_refused(&["no input in in/b", "/etc/fstab", "not mounted"]);
+    }
     assert!(!job.path("results/out").exists(), "the files are skipped");
+    run(&format!("{declare} && mount --bind export in/b"), "--threads 1").assert_success();
+    assert_eq!(job.sh("cat results/out/part-* | wc -l").trim(), "40");
+}
+
+/// Nothing tells this from an empty folder: see `docs/limits.md`.
+#[test]
+fn otherwise_it_names_the_folder_that_has_no_input() {
+    if !machine::have_root() {
+        return;
+    }
+    let exit = start_without(&two_folders("cat"), "in/b", "--threads 1").wait();
+    assert!(exit.stderr.contains(BARREN[0]), "{}", exit.stderr);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use anyhow::{Result, bail};
 use logstep_api::Found;
 use logstep_io::fs::{self, FileKind};
 use xxhash_rust::xxh3::xxh3_64;
@@ -51,6 +52,26 @@ impl Barren {
         barren.dedup_by(|inner, outer| inner.starts_with(outer));
         barren
     }
+}
+
+/// Fails if this machine is meant to have a file system at, above or below one of some `barren` folders, and has none.
+pub fn check_none_lacks_its_mount(barren: &[PathBuf]) -> Result<()> {
+    let missing = if barren.is_empty() { Vec::new() } else { fs::missing_mounts() };
+    for folder in barren.iter().filter(|_| !missing.is_empty()) {
+        let Ok(real) = fs::resolve(folder) else { continue };
+        if let Some(point) = missing.iter().find(|it| real.starts_with(it) || it.starts_with(&real))
+        {
+            let why = format!(
+                "there is no input in {}, and /etc/fstab has a file system for {} that is not mounted. Mount it, or \
+                 name the inputs so that they leave that folder out",
+                folder.display(),
+                point.display()
+            );
+            // Hosts tell by its kind that another's mounts may do better.
+            bail!(io::Error::new(io::ErrorKind::NotFound, why));
+        }
+    }
+    Ok(())
 }
 
 /// Whether nothing lies at or below a path but folders and markers.

@@ -143,6 +143,10 @@ impl FileSystem for Linux {
         Mount::all_in(&table)
     }
 
+    fn declared_mounts(&self) -> Vec<PathBuf> {
+        crate::mounts::declared_in(&fs::read("/etc/fstab").unwrap_or_default())
+    }
+
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)> {
         let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
         let memfd = File::from(memfd_create("logstep-shared", flags)?);

@@ -73,6 +73,11 @@ pub trait FileSystem: Sync {
         Vec::new()
     }
 
+    /// Where it is meant to have something mounted from its start. It gives nothing if it cannot tell.
+    fn declared_mounts(&self) -> Vec<PathBuf> {
+        Vec::new()
+    }
+
     /// Makes a nameless file of zeros in this process's memory. Gives it with a path by which the
     /// machine's other processes can open it, for as long as this one has it open.
     fn create_in_memory(&self, bytes: u64) -> io::Result<(Box<dyn OpenFile>, PathBuf)>;

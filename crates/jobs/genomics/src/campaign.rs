@@ -6,6 +6,7 @@ mod finished;
 mod finisher;
 mod gone;
 mod joint;
+mod kept;
 mod novelties;
 mod plan;
 mod proportions;

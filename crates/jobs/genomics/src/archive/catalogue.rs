@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, HashMap},
     path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError},
 };
 
 use anyhow::{Context, Result, bail};
@@ -27,6 +28,10 @@ pub struct Catalogue {
     by_id: HashMap<EvidenceId, Vec<usize>>,
     by_paths: HashMap<u64, Vec<usize>>,
     by_name: HashMap<String, Vec<usize>>,
+    /// Each output's manifest, without its samples. Those that are alike share one.
+    heads: HashMap<PathBuf, Arc<Manifest>>,
+    /// Why some outputs do not fit.
+    misfits: HashMap<PathBuf, String>,
 }
 
 /// A sample's evidence in an earlier output.
@@ -74,14 +79,42 @@ pub(super) enum Likeness {
 impl Catalogue {
     /// Fails if any of the `outputs` does not fit the `study`, if there is one.
     pub fn open(outputs: &[PathBuf], study: Option<&Study>) -> Result<Self> {
+        Self::open_if(outputs, |it| {
+            study.map_or(Ok(()), |study| it.check_fits(study)).map(|()| None)
+        })
+    }
+
+    /// The same, but an output may lack some of the study's targets. Its samples are then [unfit](Candidate::unfit).
+    pub fn open_for_any_targets(outputs: &[PathBuf], study: &Study) -> Result<Self> {
+        Self::open_if(outputs, |manifest| match manifest.check_fits(study) {
+            Ok(()) => Ok(None),
+            Err(why) if manifest.check_fits_but_for_targets(study).is_ok() => {
+                Ok(Some(why.to_string()))
+            }
+            Err(why) => Err(why),
+        })
+    }
+
+    /// Fails if `misfit_of` does for any of the `outputs`.
+    fn open_if(
+        outputs: &[PathBuf],
+        misfit_of: impl Fn(&Manifest) -> Result<Option<String>> + Sync,
+    ) -> Result<Self> {
+        let distinct = Mutex::new(HashMap::new());
         let read = |output: &PathBuf| {
-            let manifest = Manifest::read(output)?;
-            study.map_or(Ok(()), |study| manifest.check_fits(study))?;
-            anyhow::Ok(manifest.into_samples())
+            let mut manifest = Manifest::read(output)?;
+            let (misfit, samples) = (misfit_of(&manifest)?, manifest.take_samples());
+            let mut distinct = distinct.lock().unwrap_or_else(PoisonError::into_inner);
+            let head =
+                distinct.entry(manifest.made_with().clone()).or_insert_with(|| Arc::new(manifest));
+            anyhow::Ok((head.clone(), misfit, samples))
         };
-        let mut entries = Vec::new();
+        let (mut entries, mut heads, mut misfits) = (Vec::new(), HashMap::new(), HashMap::new());
         for (output, read) in outputs.iter().zip(parallel::map(outputs, read)) {
-            let samples = read.with_context(|| format!("--reuse {}", output.display()))?;
+            let (head, misfit, samples) =
+                read.with_context(|| format!("--reuse {}", output.display()))?;
+            heads.insert(output.clone(), head);
+            misfits.extend(misfit.map(|why| (output.clone(), why)));
             entries.extend(samples.map(|(entry, maker)| (output.clone(), entry, maker)));
         }
         let (mut by_id, mut by_paths, mut by_name) =
@@ -93,7 +126,7 @@ impl Catalogue {
             entry.ids().for_each(|id| by_id.entry(id).or_default().push(index));
             by_name.entry(entry.sample.clone()).or_default().push(index);
         }
-        Ok(Self { entries, by_id, by_paths, by_name })
+        Ok(Self { entries, by_id, by_paths, by_name, heads, misfits })
     }
 
     /// All that may be the evidence of `sample`, in the order of the outputs.
@@ -139,6 +172,36 @@ impl Catalogue {
         }
     }
 
+    /// Whether the evidence of one of its candidates is that of the `whole`, or what narrower targets or a later format
+    /// have made of it.
+    pub fn is_part_of(&self, part: &Candidate, whole: &Candidate) -> bool {
+        let (Some(own), Some(theirs)) = (self.entry_of(part), self.entry_of(whole)) else {
+            return false;
+        };
+        let has_same_files = || match [part, whole].map(|it| it.archived.contents()) {
+            [Ok(own), Ok(theirs)] => {
+                [own.includes(&theirs), theirs.includes(&own)] == [Some(true); 2]
+            }
+            _ => false,
+        };
+        let [own_head, their_head] = [part, whole].map(|it| &self.heads[&it.archived.output]);
+        own.ids().any(|id| theirs.receipt.id().is_ok_and(|it| it == id))
+            || their_head.is_wider_than(own_head)
+                && (&part.maker.evidence, own.libraries)
+                    == (&whole.maker.evidence, theirs.libraries)
+                && has_same_files()
+    }
+
+    /// The digest of the absolute paths in the rows that one of its candidates was made from.
+    pub fn paths_of(&self, candidate: &Candidate) -> Option<Digest> {
+        self.entry_of(candidate).map(|it| it.paths.absolute)
+    }
+
+    fn entry_of(&self, Candidate { archived, sample, .. }: &Candidate) -> Option<&Entry> {
+        let mut namesakes = self.by_name.get(sample)?.iter().map(|&index| &self.entries[index]);
+        namesakes.find(|it| it.0 == archived.output).map(|it| &it.1)
+    }
+
     /// Those of its samples.
     pub fn names(&self) -> impl Iterator<Item = &str> {
         self.by_name.keys().map(String::as_str)
@@ -181,6 +244,7 @@ impl Catalogue {
                 .as_ref()
                 .filter(|it| needs_cram && *name == sample.name && it.read_groups == sample.lanes)
                 .filter(|it| it.version == sample.cram_version && it.checksums.is_some());
+            let unfit = self.misfits.get(output).cloned();
             let (output, receipt) = (output.into(), receipt.clone());
             let archived = Archived { output, receipt, cram: cram.and_then(|it| it.checksums) };
             Candidate {
@@ -191,7 +255,7 @@ impl Catalogue {
                 is_own: false,
                 maker: Maker { cram: cram.and(maker.cram.clone()), ..maker.clone() },
                 lacks_cram: needs_cram && cram.is_none(),
-                unfit: None,
+                unfit,
                 likeness,
                 has_same_libraries: *libraries == sample.libraries,
                 has_libraries: libraries.is_some(),

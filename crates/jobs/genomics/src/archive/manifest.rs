@@ -102,6 +102,11 @@ impl Manifest {
         Ok((EVIDENCE_MANIFEST.into(), serde_json::to_vec_pretty(&manifest)?))
     }
 
+    /// What its evidence was made with.
+    pub(super) fn made_with(&self) -> &Provenance {
+        &self.made_with
+    }
+
     /// Whether a `folder` has one.
     pub fn is_in(folder: &Path) -> Result<bool> {
         let path = folder.join(EVIDENCE_MANIFEST);
@@ -169,12 +174,21 @@ impl Manifest {
 
     /// Fails unless its evidence holds all that a run from scratch would make for the `study`.
     pub(super) fn check_fits(&self, study: &Study) -> Result<()> {
+        self.check_fits_in(study, |_| true)
+    }
+
+    /// The same, if the study had its targets.
+    pub(super) fn check_fits_but_for_targets(&self, study: &Study) -> Result<()> {
+        self.check_fits_in(study, |name| name != TARGETS)
+    }
+
+    fn check_fits_in(&self, study: &Study, counts: fn(&str) -> bool) -> Result<()> {
         let then = |name: &str| self.made_with.get(name).map_or("unknown", String::as_str);
         let build = digests::evidence().name;
         let difference = |(name, now): (&String, &String)| {
             let change = format!("{name} was {}, and is now {now}", then(name));
             match (name.as_str(), &self.windows, &study.extent) {
-                _ if then(name) == now || *name == build => None,
+                _ if then(name) == now || *name == build || !counts(name) => None,
                 // Another version may have had to use another index of the same reference.
                 (INDEX_DIGEST, ..)
                     if CallerVersion::of_digest(then(&build)) != CallerVersion::this() =>
@@ -223,15 +237,26 @@ impl Manifest {
         }
     }
 
+    /// Whether the `other` was made with the same settings, and has just a part of its windows.
+    pub(super) fn is_wider_than(&self, other: &Self) -> bool {
+        let build = digests::evidence().name;
+        let [own, theirs] = [self, other].map(|it| {
+            it.made_with
+                .iter()
+                .filter(|(name, _)| ![TARGETS, TASK_SIZE, &build].contains(&name.as_str()))
+        });
+        own.eq(theirs) && self.has_windows_of(other) && !other.has_windows_of(self)
+    }
+
     pub(super) fn samples(&self) -> &[Entry] {
         &self.samples
     }
 
-    /// Its samples, each with its maker.
-    pub(super) fn into_samples(self) -> impl Iterator<Item = (Entry, Maker)> {
+    /// Takes its samples out, each with its maker.
+    pub(super) fn take_samples(&mut self) -> impl Iterator<Item = (Entry, Maker)> + use<> {
         let usual = self.made_with.get(&digests::evidence().name).cloned().unwrap_or_default();
         let has_format_1 = self.format == format_1::FORMAT;
-        self.samples.into_iter().map(move |entry| {
+        std::mem::take(&mut self.samples).into_iter().map(move |entry| {
             let evidence = entry.made_by.clone().unwrap_or_else(|| usual.clone());
             let cram = entry.cram.as_ref().map(|it| it.digest.clone());
             (entry, Maker { evidence, cram, has_format_1 })

@@ -1,6 +1,10 @@
 //! `evidence/provenance.json`: what the output was made from. It is mostly for people.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result};
 use logstep_api::Setting;
@@ -63,6 +67,7 @@ struct Origin<'a> {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub struct Recorded {
+    command: Vec<String>,
     settings: BTreeMap<String, String>,
     samples: Vec<RecordedSample>,
 }
@@ -84,6 +89,23 @@ impl Recorded {
     /// Whether it was given `--mix-callers`.
     pub fn has_mixed_callers(&self) -> bool {
         self.settings.get("--mix-callers").is_some_and(|it| it == "true")
+    }
+
+    /// Where the output was made, from the root of the file system. The sheet's two spellings show the working folder.
+    pub fn place(&self) -> Option<PathBuf> {
+        let (output, sheet) = (self.path_after("--output")?, self.path_after("--samples")?);
+        if output.is_absolute() {
+            return Some(output.into());
+        }
+        let steps = sheet.iter().filter(|&it| it != ".").count();
+        let working = Path::new(self.settings.get("--samples")?).ancestors().nth(steps)?;
+        sheet.is_relative().then(|| working.join(output))
+    }
+
+    fn path_after(&self, option: &str) -> Option<&Path> {
+        let mut words = self.command.iter();
+        let word = words.find(|it| it.split('=').next() == Some(option))?;
+        word.split_once('=').map(|it| it.1).or(words.next().map(String::as_str)).map(Path::new)
     }
 
     /// How many files each sample was made from.

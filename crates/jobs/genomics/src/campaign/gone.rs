@@ -5,7 +5,7 @@
 
 use std::{
     collections::HashMap,
-    fs, io,
+    io,
     path::{Path, PathBuf},
 };
 
@@ -14,6 +14,7 @@ use logstep_api::{Item, Listed, NoFiles, Source, parallel, shell_word};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
+    kept,
     reuse::unless_trouble,
     work::{Rows, Work},
 };
@@ -25,7 +26,7 @@ use crate::{
 };
 
 /// Samples that are checked at once. Each may take some megabytes.
-const THREADS: usize = 8;
+pub const THREADS: usize = 8;
 
 /// A refusal names so many folders that are kept.
 const MOST_KEPT: usize = 5;
@@ -195,14 +196,9 @@ impl Project<'_> {
         )
     }
 
-    /// Names those beside the output. They are not opened.
+    /// Names those beside the output.
     fn kept_folders(&self) -> String {
-        let parent = self.options.output.with_file_name("");
-        let names = fs::read_dir(parent.join(".")).into_iter().flatten().flatten();
-        let names =
-            names.map(|it| it.file_name()).filter(|it| it.to_string_lossy().contains(".replaced-"));
-        let mut kept = Vec::<PathBuf>::from_iter(names.map(|it| parent.join(it)));
-        kept.sort();
+        let kept = kept::all_in(&self.options.output.with_file_name(""));
         let kept = Vec::from_iter(kept.iter().take(MOST_KEPT).map(shell_word));
         match kept.is_empty() {
             true => String::new(),

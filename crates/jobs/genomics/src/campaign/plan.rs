@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Caller, Campaign, finished,
     gone::Project,
+    kept,
     reuse::{self, Candidates},
     work::Rows,
 };
@@ -66,6 +67,7 @@ pub fn make(
         let place = || format!("{}: line {}", project.sheet.display(), pin.line);
         candidates.check_pinned(sample, pin, project).with_context(place)?;
     }
+    kept::check_none_is_lost((&sheet, &study.samples), &candidates, project)?;
     let mut dropped = outputs.names();
     dropped.extend(earlier.iter().flat_map(|it| &it.0.samples).map(|it| &*it.name));
     let former_names =

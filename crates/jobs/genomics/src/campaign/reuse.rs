@@ -11,7 +11,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use logstep_api::{BadGroup, Context, Damage, Trust, print_line};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +22,7 @@ use crate::{
         Archived, Candidate, Catalogue, Comparison, Maker, Receipt, Section, provenance::Recorded,
     },
     cram::ArchivedCram,
-    sheet::{Digest, Files, Pin, is_absence},
+    sheet::{Digest, Files, Folders, Pin, RowSet, is_absence},
     study::{Sample, Study},
 };
 
@@ -49,10 +49,10 @@ pub struct Candidates {
 }
 
 impl<'a> Outputs<'a> {
-    /// An output that the user has named must fit. The one that is replaced need not.
+    /// An output that the user has named must fit, but for its targets. The one that is replaced need not.
     pub fn open(study: &Study, options: &'a Options, own: &BTreeSet<String>) -> Result<Self> {
         let outputs = reused_folders::outputs_to_reuse(study, options, own)?;
-        let named = Catalogue::open(&outputs, Some(study))?;
+        let named = Catalogue::open_for_any_targets(&outputs, study)?;
         let open = |study| unless_trouble(Catalogue::open(options.replaces.as_slice(), study));
         let (replaced, misfit) = match open(Some(study))? {
             Ok(replaced) => (Some(replaced), None),
@@ -73,7 +73,7 @@ impl<'a> Outputs<'a> {
         for sample in samples {
             Catalogue::describe_pinned(self.replaced.iter().chain([&self.named]), sample, cram);
             let named = self.named.find(sample, cram);
-            for candidate in named.iter().filter(|it| !it.lacks_cram) {
+            for candidate in named.iter().filter(|it| !it.lacks_cram && it.unfit.is_none()) {
                 self.check_maker(sample, candidate)?;
                 unused.retain(|&output| !candidate.archived.output.starts_with(output));
             }
@@ -84,6 +84,11 @@ impl<'a> Outputs<'a> {
             let unfit = self.misfit.clone().or(other_maker);
             own.iter_mut().for_each(|it| (it.is_own, it.unfit) = (true, unfit.clone()));
             let mut found = [own, named].concat();
+            if found.iter().all(|it| it.unfit.is_some()) {
+                check_none_is_too_narrow(
+                    found.iter().chain(&self.named.find_by_name(sample, cram)),
+                )?;
+            }
             found.sort_by_cached_key(|it| it.maker.other_version().map(Reverse));
             all.push(Candidates {
                 all: found,
@@ -159,18 +164,14 @@ impl Candidates {
                 dates: options.trust.dates || candidate.unfit.is_some(),
                 ..options.trust.clone()
             };
-            let readable = candidate.archived.check_names_its_files();
             // The user has not named the job's own output, so whatever is wrong with that costs only an alignment.
-            let comparison =
-                if candidate.is_own && unless_trouble(readable)?.is_err() {
-                    let has_lost = candidate.has_same_rows()
-                        && files.count() < candidate.archived.receipt.files();
-                    if has_lost { Comparison::Lost { has_some: true } } else { Comparison::Other }
-                } else {
-                    candidate.compare((&rows.sets, files), folders, &trust, false).with_context(|| {
-                    format!("--reuse must compare the files of sample {sample} with its evidence")
-                })?
-                };
+            let comparison = match candidate.is_own {
+                true => compare_despite_damage(candidate, (&rows.sets, files), folders, &trust),
+                false => candidate.compare((&rows.sets, files), folders, &trust, false),
+            };
+            let comparison = comparison.with_context(|| {
+                format!("--reuse must compare the files of sample {sample} with its evidence")
+            })?;
             compared.push((candidate, comparison));
         }
         let loss = Comparison::first_loss(&Vec::from_iter(compared.iter().map(|it| it.1)));
@@ -222,6 +223,29 @@ impl Candidates {
         let found = self.all.iter().find(is_listed);
         Ok(&found.context("the plan lacks the evidence that was listed")?.maker)
     }
+}
+
+/// A folder of `--reuse` whose targets are too narrow is passed over only where another has the sample.
+fn check_none_is_too_narrow<'a>(all: impl Iterator<Item = &'a Candidate>) -> Result<()> {
+    let mut named = all.filter(|it| !it.is_own);
+    match named.find_map(|it| Some((&it.archived.output, it.unfit.as_ref()?))) {
+        Some((output, why)) => bail!("--reuse {}: {why}", output.display()),
+        None => Ok(()),
+    }
+}
+
+/// Compares a `candidate` with the `files` of some `sets` of rows, or only counts them if its evidence is damaged.
+pub fn compare_despite_damage(
+    candidate: &Candidate,
+    (sets, files): (&[RowSet], &Files),
+    folders: &Folders,
+    trust: &Trust,
+) -> Result<Comparison> {
+    if unless_trouble(candidate.archived.check_names_its_files())?.is_ok() {
+        return candidate.compare((sets, files), folders, trust, false);
+    }
+    let has_lost = candidate.has_same_rows() && files.count() < candidate.archived.receipt.files();
+    Ok(if has_lost { Comparison::Lost { has_some: true } } else { Comparison::Other })
 }
 
 /// Says why a `sample` is aligned though it has been `compared` with some evidence.

@@ -4,6 +4,7 @@ use std::{
     collections::{HashMap, HashSet},
     fs,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,9 +12,9 @@ use logstep_api::{Trust, parallel};
 
 use super::Given;
 use crate::{
-    archive::{Candidate, Catalogue, Comparison, Recogniser, format_1},
+    archive::{Candidate, Catalogue, Comparison, Recogniser, format_1, provenance::Recorded},
     campaign::{reused_folders, unless_trouble},
-    sheet::{EvidenceId, Files, LaneFile, Pin, RowSet, Sex, writer::Basis},
+    sheet::{Digest, EvidenceId, Files, LaneFile, Pin, RowSet, Sex, writer::Basis},
     study::Sample,
 };
 
@@ -38,6 +39,8 @@ pub(super) struct Lookup {
     catalogue: Catalogue,
     /// How many reads each sample of each folder has, as far as its `qc.tsv` says.
     reads: HashMap<PathBuf, HashMap<String, u64>>,
+    /// The folder in which each was made, and the one in which it lies now, as far as its provenance says.
+    moves: HashMap<PathBuf, OnceLock<Option<[PathBuf; 2]>>>,
     only_gone: bool,
     names_files: bool,
 }
@@ -107,6 +110,7 @@ impl Lookup {
         let reads = parallel::map(&folders, |it| reads_in(it));
         Ok(Self {
             catalogue,
+            moves: folders.iter().map(|it| (it.clone(), OnceLock::new())).collect(),
             reads: folders.into_iter().zip(reads).collect(),
             only_gone,
             names_files,
@@ -128,7 +132,7 @@ impl Lookup {
             });
         }
         let namesakes = self.find_by_name(wanted)?;
-        let Some(evidence) = namesakes.first() else {
+        if namesakes.is_empty() {
             if self.only_gone || wanted.has_all_files()? {
                 return unpinned("no folder has a sample of that name");
             }
@@ -138,23 +142,14 @@ impl Lookup {
                  name. Add the folder that has, or give its old name in a column `was`. If its reads are late, leave \
                  it out, or add --only-gone"
             );
-        };
+        }
         let left = RowSet::files_left(sets, &given.folders)?;
         if self.only_gone && !left.is_empty() && self.has_lost_nothing(wanted, &namesakes)? {
             return unpinned("its files are all there");
         }
 
+        let evidence = self.only_version(&namesakes)?;
         let id = evidence.archived.receipt.id()?;
-        if let Some(other) = namesakes.iter().find(|it| it.id() != evidence.id()) {
-            let [one, other] =
-                [evidence, other].map(|it| format!("{}, {}", it.id(), self.describe(it)));
-            bail!(
-                "sample {} has two versions, from other reads, dates of files, targets or callers: {one}; and {other}. \
-                 Leave the wrong one's folder out of --reuse, or give \
-                 the sample one row, with the right id in a column `evidence`",
-                evidence.sample
-            );
-        }
         Candidate::check_one_is_meant_for(&namesakes, sought, was)?;
         let is_all_there = check_files_are_its(evidence, &left, wanted)?;
         // The user's word stands in for the rows.
@@ -162,13 +157,17 @@ impl Lookup {
             self.check_rows_are_nobody_elses(wanted)?;
             check_rows_name_its_files(evidence, wanted)?;
         }
+        if was.is_empty() {
+            self.check_is_of_these_rows(&namesakes, &left, wanted)?;
+        }
         // Evidence of format 1 names no file.
         if let files @ 1.. = evidence.archived.receipt.files() {
             RowSet::check_lanes_allow(sets, files, &evidence.archived.output, &given.folders)?;
         }
         // That may be a correction under another name, or a path that has been used again.
         let others = self.catalogue.find(sought, false).into_iter();
-        let mut others = others.filter(|it| it.has_same_rows() && it.id() != evidence.id());
+        let mut others =
+            others.filter(|it| it.has_same_rows() && !self.catalogue.is_part_of(it, evidence));
         let other = others.next().map(|it| {
             format!(". But {} in {} had the same rows", it.sample, it.archived.output.display())
         });
@@ -176,6 +175,64 @@ impl Lookup {
             id: Some(id),
             account: format!("{id}, {}{}", self.describe(evidence), other.unwrap_or_default()),
         })
+    }
+
+    /// The one among some `namesakes` of which all others are copies or parts.
+    fn only_version<'a>(&self, namesakes: &'a [Candidate]) -> Result<&'a Candidate> {
+        let is_part_of = |part, whole| self.catalogue.is_part_of(part, whole);
+        let wider = |one, other| {
+            if !is_part_of(other, one) && is_part_of(one, other) { other } else { one }
+        };
+        let has_all = |&whole: &&'a Candidate| namesakes.iter().all(|it| is_part_of(it, whole));
+        if let Some(whole) = namesakes.iter().find(has_all) {
+            return Ok(whole);
+        }
+        let one = namesakes.iter().reduce(wider).context("a sample has no evidence")?;
+        let other = namesakes.iter().find(|&it| !is_part_of(it, one)).unwrap_or(one);
+        let [first, second] = [one, other].map(|it| format!("{}, {}", it.id(), self.describe(it)));
+        bail!(
+            "sample {} has two versions, from other reads, dates of files, targets or callers: {first}; and {second}. \
+             Leave the wrong one's folder out of --reuse, or give \
+             the sample one row, with the right id in a column `evidence`",
+            one.sample
+        )
+    }
+
+    /// Two sites may have the same names and rows. So one of some `copies` must have been made from the very paths of the
+    /// sheet, or have moved along with it, or have been made from the files that are `left`.
+    fn check_is_of_these_rows(
+        &self,
+        copies: &[Candidate],
+        left: &[LaneFile],
+        wanted @ Wanted { given, sets, sought, number }: &Wanted,
+    ) -> Result<()> {
+        let had = |copy, paths: Digest| {
+            self.catalogue.paths_of(copy).is_some_and(|it| it.files == paths.files)
+        };
+        let knows_what_is_left =
+            |it: &Candidate| !left.is_empty() && it.archived.receipt.files() > 0;
+        if copies.iter().any(|it| had(it, sought.paths.absolute) || knows_what_is_left(it)) {
+            return Ok(());
+        }
+        let files = unless_trouble(Files::find(sets, &given.folders))?.ok();
+        for copy @ Candidate { archived, .. } in copies {
+            let places = self.moves[&archived.output].get_or_init(|| move_of(&archived.output));
+            let before = places
+                .as_ref()
+                .map(|[was, is]| given.sheet.paths_before_move(*number as u32, was, is));
+            if before.transpose()?.is_some_and(|it| had(copy, it))
+                || files.as_ref().is_some_and(|it| archived.is_of_just(it))
+            {
+                return Ok(());
+            }
+        }
+        let output = copies.first().context("a sample has no evidence")?.archived.output.display();
+        bail!(
+            "the sample {name} in {output} was made from other paths than its rows lead to, so it may be another site's. \
+             Restore its files, or add the folder that has its evidence. If only the sheet or the reads have moved, give \
+             {name} in a column `was`, or take its row from that output's samples.csv",
+            name = wanted.name()
+        )
     }
 
     /// The evidence that has the name under `was`, or else the sample's own.
@@ -299,6 +356,12 @@ fn check_rows_name_its_files(
             name = wanted.name()
         ),
     }
+}
+
+/// The folder in which an `output` was made, and the one in which it lies now.
+fn move_of(output: &Path) -> Option<[PathBuf; 2]> {
+    let (was, is) = (Recorded::read(output).ok()?.place()?, fs::canonicalize(output).ok()?);
+    Some([was.parent()?.into(), is.parent()?.into()])
 }
 
 /// How many reads each sample of a `folder` has. What is kept of an unfinished job has no table.

@@ -102,6 +102,15 @@ impl Sheet {
         }
         Ok(all)
     }
+
+    /// The absolute paths that a `sample` had, if the sheet has moved along with the folder that `was` elsewhere and
+    /// `is` here now. Both start from the root of the file system.
+    pub fn paths_before_move(&self, sample: u32, was: &Path, is: &Path) -> Result<Digest> {
+        let (folder, mut paths) =
+            (was.join(way_between(is, &canonical(&self.folder)?)), Digest::default());
+        self.rows_of(sample).iter().for_each(|row| paths += row.digest(|path| folder.join(path)));
+        Ok(paths)
+    }
 }
 
 impl Row {

@@ -786,7 +786,7 @@ It followed the new filters, contigs' roles and inputs, with simulated reads unl
 | SNPs between two insertions of one chromosome | 25 of 25 | 7 | Mended |
 | True losses of copies, with 10% of another person's reads | All | Only two short ones | Mended |
 | Steps in copies within a gain | 4 of 4 | 0 | Mended |
-| Deletions with an intron's ends, and SNPs between replaced blocks, at uneven depth | 50 of 50 | 40 | [Open](bugs/call-true-variants-taken-for-foreign.md): 38 on another seed |
+| Deletions with an intron's ends, and SNPs between replaced blocks, at uneven depth | 50 of 50 | 40 | [Mended](bugs/call-true-variants-taken-for-foreign.md) |
 | The X of a human reference with yeast added | | An autosome | Mended |
 | d638dbd3's evidence, made with other ALT contigs than today's | | Reused | Refused |
 | Primers that an unknown tool has clipped, in logstep's CRAM or for another reference | | 25 of 65 calls wrong | Mended, and refused |

@@ -67,4 +67,12 @@ A lone skip is an intron if it has the usual ends, `GT` and `AG`, and has not lo
 - **It remains a matter of depth.** Between two replaced blocks of 400 bases on one chromosome, 4 of 25 SNPs are lost at 30x, and 5 of 23 at 15x. Of two long deletions within a kilobase, none is lost at 30x, and 5 of 49 at 15x.
   The other way, eight spliced copies gave 5 false calls at 12x, against 28 before. At 30x, seven kinds of gene gave 7, against 192.
 
-**Left open.** An exon of over a kilobase is no island, or `--cnv` would lose true gains. A spliced copy's differences there pass unless the mask takes them.
+## Weighing the shape and the depth
+
+The shares above [lost true variants](bugs/call-true-variants-taken-for-foreign.md), and are gone. They judged some 30 reads against the whole pile's depth. Now `pile/foreign/depth.rs` gives odds, from three things that the shares left out:
+
+- **A chromosome that leaves the reference comes back,** and a microbe does not. So the shape sets the odds to start from: 6 dB for foreign reads without a return, and 19 dB against with one, or less if what is skipped has an intron's ends.
+- **It is missing all the way.** The depth is taken over the whole stretch up to that return, which has several times the reads of an edge.
+- **Its reads take the place of others.** That stretch must have half its own flanks' depth, and a skipping allele as many reads as the other. No depth counts as rarer than by 12 dB, since libraries are uneven.
+
+An exon of over a kilobase is an island too, if it is deeper than usual and its reads go on further along the genome. Its middle has only reads that may be anybody's, so its variants are filtered.

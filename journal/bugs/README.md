@@ -489,7 +489,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [Phase flipped at a region's border](call-phase-flips-at-a-border.md).
 - [Insertions from 70 bases were filtered, though reads spanned them](call-spanned-insertion-filtered.md).
 - [A duplicate's supplementary record may lack the flag](call-supplementary-duplicate-unflagged.md).
-- [A chromosome's own reads may be dropped as foreign](call-true-variants-taken-for-foreign.md). **Open.**
+- [A chromosome's own reads were dropped as foreign](call-true-variants-taken-for-foreign.md)
 - [With two mitochondria, variants were called twice](call-two-mitochondria.md).
 - [One truncated lane kept the whole cluster idle under `--keep-going`](cut-lane-holds-back-everybody.md).
 - [A delivered folder outlives swapped mates, or its own repair](delivery-keeps-a-stale-folder.md).

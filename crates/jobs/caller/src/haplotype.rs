@@ -2,6 +2,7 @@
 //!
 //! 1. The haplotypes are those that the reads spell (`proposals`), and those that their soft clips
 //!    assemble into (`assembly`, `loose_ends`). A clip that leads elsewhere is cut off (`breakpoint`).
+//!    A SNP in a long repeat gets a shorter repeat for its rival (`early_flank`).
 //! 2. Each read is laid on each haplotype (`candidates`), and each pair of haplotypes gets a
 //!    likelihood that allows for slips (`diplotypes`).
 //!    If several reads fit neither of the best pair, they are assembled too (`divergence`).
@@ -18,6 +19,7 @@ mod diplotypes;
 mod divergence;
 mod dosage;
 pub mod duplication;
+pub mod early_flank;
 mod event;
 pub mod fading;
 pub mod loose_ends;

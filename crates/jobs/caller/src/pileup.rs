@@ -160,12 +160,18 @@ impl<'a> Pileup<'a> {
             self.pile.reference.wrap(self.genome, self.origin, mitochondrion.clone());
             sites = sites.start.max(mitochondrion.start)..sites.end.min(mitochondrion.end);
         } else {
-            self.pile.drop_foreign_reads(|pile, read, reads| {
-                findings.coverage.add(read.span.clone(), read.sure, reads);
-                for (start, gap) in pile.gaps(read) {
-                    findings.coverage.add(start..start + i32::from(gap.deleted), read.sure, -reads);
-                }
-            });
+            let doubts =
+                self.pile.drop_foreign_reads(self.genome, self.origin, |pile, read, reads| {
+                    findings.coverage.add(read.span.clone(), read.sure, reads);
+                    for (start, gap) in pile.gaps(read) {
+                        findings.coverage.add(
+                            start..start + i32::from(gap.deleted),
+                            read.sure,
+                            -reads,
+                        );
+                    }
+                });
+            doubts.into_iter().for_each(|it| self.shadows.cover(it));
         }
         self.columns.load(&self.pile);
         let indels = Indel::all(&self.pile);

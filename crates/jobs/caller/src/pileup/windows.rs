@@ -8,7 +8,7 @@ use crate::{
     errors::Slippage,
     evidence::heteroplasmy,
     haplotype::{
-        self, Assembled, Breakpoint, Event, Window, fading,
+        self, Assembled, Breakpoint, Event, Window, early_flank, fading,
         loose_ends::{self, LooseEnd},
     },
     pile::{Pile, Read, Side},
@@ -40,6 +40,9 @@ pub fn find(
         }
     }
     seeds.extend(snps.iter().map(|snp| seed(snp.replaced(), 0)));
+    for rival in snps.iter().flat_map(|snp| early_flank::rivals(snp, &pile.reference)) {
+        seeds.extend(around_events(pile, &[rival]));
+    }
     seeds.sort_by_key(|seed| seed.span.start);
 
     let mut windows = Vec::<Window>::new();

@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use fastrand::Rng;
+use logstep_genomics::Caller::Builtin;
 
-use crate::cohort::{Cohort, Edit, random_bases};
+use crate::cohort::{Cohort, Edit, random_bases, record_at};
 
 const GENOME: usize = 40_000;
 
@@ -102,9 +103,7 @@ fn a_snp_between_two_long_insertions_of_its_chromosome_is_called() {
     );
 }
 
-/// An open bug: see `journal/reads-that-mislead.md`.
 #[test]
-#[should_panic(expected = "a spliced copy's SNP passes")]
 fn a_spliced_copy_makes_no_variant_in_an_exon_of_over_a_kilobase() {
     let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(8));
     person(&mut cohort, &[], &[]);
@@ -112,10 +111,57 @@ fn a_spliced_copy_makes_no_variant_in_an_exon_of_over_a_kilobase() {
     let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)];
     cohort.shear("a", &copy.concat(), 30);
     assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
+    // Nothing tells whose SNP it is, so it is listed.
+    assert!(record_at(&cohort.call(Builtin, ""), 9900)[6].starts_with("LowMQ"));
 }
 
 #[test]
-#[should_panic(expected = "a true deletion is taken for an intron")]
+fn a_long_exon_is_known_on_both_sides_of_a_regions_border() {
+    let exons = [60_000..60_150, 64_400..66_800, 69_000..69_200];
+    let sites = [(60_150, "GT"), (64_398, "AG"), (66_800, "GT"), (68_998, "AG")];
+    let (mut cohort, mut rng) = (Cohort::new(&[90_000], &sites), Rng::with_seed(9));
+    cohort.shear("a", &cohort.chromosome(45_000..85_000, &[]), 40);
+    let snps = [cohort.snp(65_200), cohort.snp(66_000)];
+    let [first, long, last] = exons;
+    let spliced = [(first, &[][..]), (long, &snps), (last, &[])];
+    let spliced = spliced.map(|(exon, edits)| cohort.chromosome(exon, edits)).concat();
+    let copy = [random_bases(600, &mut rng), spliced, random_bases(600, &mut rng)];
+    cohort.shear("a", &copy.concat(), 20);
+    assert_eq!(cohort.passing(), []);
+}
+
+#[test]
+fn a_gain_that_has_been_put_in_nearby_is_no_exon() {
+    let mut cohort = Cohort::new(&[GENOME], &[]);
+    let copied = cohort.genome[10_000..12_500].to_owned();
+    let edits = [cohort.snp(11_200), (20_000, 0, &*copied)];
+    person(&mut cohort, &[], &edits);
+    assert_eq!(cohort.passing(), [(11_200, "0/1".to_owned())]);
+}
+
+#[test]
+fn what_lies_between_two_replaced_blocks_is_called_however_deep_the_place() {
+    let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(10));
+    let starts = Vec::from_iter((3000..GENOME - 3000).step_by(4000));
+    let blocks =
+        Vec::from_iter(starts.iter().map(|_| [(); 2].map(|()| random_bases(400, &mut rng))));
+    let edits = starts.iter().zip(&blocks).map(|(&start, [first, second])| {
+        [(start, 400, &**first), cohort.snp(start + 500), (start + 600, 400, &**second)]
+    });
+    let edits = Vec::from_iter(edits);
+    person(&mut cohort, &[], edits.as_flattened());
+    for (start, own) in starts.iter().zip(&edits).step_by(3) {
+        for edits in [&[][..], own] {
+            cohort.shear("a", &cohort.chromosome(start - 1000..start + 2000, edits), 20);
+        }
+    }
+    let passing = cohort.passing();
+    for start in starts {
+        assert!(passing.contains(&(start + 500, "0/1".to_owned())), "{start}: {passing:?}");
+    }
+}
+
+#[test]
 fn a_deletion_with_an_introns_ends_is_called_where_both_chromosomes_are_deep() {
     let mut cohort = Cohort::new(&[GENOME], &[(9_999, "AGT"), (10_098, "AG")]);
     let deletion = [(10_000, 100, "")];

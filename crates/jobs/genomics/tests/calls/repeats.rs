@@ -2,7 +2,7 @@
 
 use logstep_genomics::Caller::Builtin;
 
-use crate::cohort::{Cohort, READ, value};
+use crate::cohort::{Cohort, READ, reverse_complement, value};
 
 /// A genome with a run of 20 A from position 1500 on.
 fn with_run() -> Cohort {
@@ -44,4 +44,22 @@ fn a_read_that_is_misread_beside_a_longer_run_does_not_count_for_the_reference()
     let [record] = &cohort.call(Builtin, "")[..] else { panic!("not one record") };
     assert_eq!(value(record, 0, "GT"), "1/1");
     assert!(value(record, 0, "AD").starts_with("0,"), "{record:?}");
+}
+
+#[test]
+fn reads_that_end_just_past_a_shortened_repeat_show_its_length_and_no_snp() {
+    let repeat = format!("GACGTG{}GAGCAT", "TTC".repeat(24));
+    let mut cohort = Cohort::new(&[3000], &[(1494, &repeat)]);
+    // The repeat has 72 bases, or 54. Only the last reads of each length end beyond it.
+    let mut all = reads(&cohort, &[], 1468..1478);
+    all.extend(reads(&cohort, &[(1500, 18, "")], 1455..1456));
+    let reversed = |start: usize| {
+        reverse_complement(&cohort.chromosome(1400..1700, &[(1500, 18, "")])[start..start + READ])
+    };
+    all.extend([55, 99].map(reversed));
+    all.push(cohort.chromosome(1499..1700, &[(1500, 18, "")])[..READ].to_owned());
+    cohort.add_lane("a", &[all]);
+    let [record] = &cohort.call(Builtin, "")[..] else { panic!("not one record") };
+    assert_eq!((&*record[1], record[3].len(), record[4].len()), ("1500", 19, 1), "{record:?}");
+    assert_eq!(value(record, 0, "GT"), "0/1");
 }

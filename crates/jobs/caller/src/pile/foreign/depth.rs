@@ -1,0 +1,247 @@
+//! Weighs the depth beside the edges at which reads leave the reference.
+//!
+//! If they are a chromosome's own, the stretch that they pass over has half the depth of its flanks. If they
+//! are foreign, it has the usual depth, and they come on top of that. A library's depth varies from place to
+//! place, so the flanks say more than the usual depth does.
+
+use std::ops::Range;
+
+use crate::{
+    errors::phred,
+    pile::{Pile, Read, Side},
+    read::packed::Gap,
+};
+
+/// Where a chromosome is missing if the reads that leave at an edge are its own.
+#[derive(Clone, Copy)]
+pub struct Absence {
+    /// The side on which they leave.
+    pub side: Side,
+    pub edge: i32,
+    /// Unless it does not come back nearby.
+    pub length: Option<i32>,
+}
+
+/// A depth before thinning, and the number of fragments that tell it.
+#[derive(Clone, Copy)]
+pub struct Measure {
+    pub mean: f32,
+    fragments: usize,
+}
+
+/// A read goes straight on at a place if it has so many bases on each side, and no gap as long.
+const FLANK: i32 = 12;
+
+/// The distance between the positions at which a depth is taken.
+const STEP: usize = 40;
+
+/// An absence that has no end in sight is measured for so many positions.
+const SAMPLED: i32 = 240;
+
+/// The standard deviations of a depth's logarithm, beyond chance: from that of its flanks, from that of
+/// the other allele, and from the usual.
+const LOCAL_SPREAD: f64 = 0.06;
+const ALLELES_SPREAD: f64 = 0.1;
+const GENERAL_SPREAD: f64 = 0.12;
+
+/// The same where a stretch has too few reads. A shorter allele may amplify much better than the other.
+const SHORTFALL_SPREAD: f64 = 0.25;
+
+/// The share of the reads across a skip that have enough bases beyond it to show that.
+const SEEN_TO_SKIP: f32 = 0.93;
+
+/// No depth is rarer than by these decibels, given baits, amplicons and biases of GC.
+const UNEVEN: f64 = 12.0;
+
+/// With less than this share of the usual depth, at least one chromosome is surely missing.
+const LEAST_SHARE: f32 = 0.55;
+
+impl Pile {
+    /// The decibels that the depth gives for no chromosome's being missing on either side of an island.
+    pub(super) fn odds_of_absences(&self, absences: &[Absence], usual: f32) -> f64 {
+        let across = self.ordinary_depth(absences.iter().map(|it| it.edge));
+        let beyond = self.ordinary_depth(absences.iter().flat_map(|it| it.positions()));
+        // The flank may be a short exon, which the median passes over.
+        let flank = |absence: &Absence| {
+            let length = absence.length?;
+            let positions = [100, 175, 250, 325, 400].map(|it| absence.at(length + it));
+            let mut depths = positions.map(|it| self.whole_depth([it]).mean);
+            depths.sort_by(f32::total_cmp);
+            Some(Measure { mean: depths[2], ..self.whole_depth(positions) })
+        };
+        let flanks = absences.iter().filter_map(flank).reduce(Measure::with);
+        // An exome has few reads beyond its exons, and the edges are then all that there is to go by.
+        let is_bare = flanks.is_none() && beyond.mean < 0.6 * across.mean;
+        let inside = if is_bare { across } else { beyond };
+        odds(inside, usual, || match flanks {
+            None => inside.unevenness(usual / 2.0),
+            Some(flanks) => {
+                // A flank that is shallower than usual may lack a chromosome too.
+                let flanks = Measure { mean: flanks.mean.max(usual), ..flanks };
+                inside.misfit(flanks, 0.5, LOCAL_SPREAD) + flanks.unevenness(usual)
+            }
+        })
+    }
+
+    /// The same for a `span` that some reads skip. If those are a chromosome's, they are as many as the others.
+    pub(super) fn odds_of_intron(&self, span: Range<i32>, usual: f32) -> f64 {
+        let length = Some(span.len() as i32);
+        let inside = self
+            .ordinary_depth(Absence { side: Side::Right, edge: span.start, length }.positions());
+        let skips = |read: &Read| {
+            self.leaves(read, Side::Right, span.start) || self.leaves(read, Side::Left, span.end)
+        };
+        let reads = self.over(span.start - 1..span.end + 1).map(|(_, read)| read);
+        let reads = Vec::from_iter(reads.filter(|it| skips(it)));
+        let mean = reads.iter().map(|it| it.stands_for).sum::<f32>() / SEEN_TO_SKIP;
+        let skipping = Measure { mean, fragments: reads.len() };
+        let both = inside.with(skipping);
+        odds(inside, usual, || {
+            inside.misfit(skipping, 1.0, ALLELES_SPREAD) + both.unevenness(usual / 2.0)
+        })
+    }
+
+    /// Whether most of `span` has the depth of a further copy.
+    pub(super) fn is_raised(&self, span: &Range<i32>, usual: f32) -> bool {
+        let positions = span.clone().step_by(span.len().div_ceil(32));
+        let is_deep = |&position: &i32| self.whole_depth([position]).mean >= 1.2 * usual;
+        2 * positions.clone().filter(is_deep).count() > positions.count()
+    }
+
+    /// That of the reads that go straight on at some `positions`, and never leave the reference.
+    pub(super) fn ordinary_depth(&self, positions: impl IntoIterator<Item = i32>) -> Measure {
+        let stays = |read: &Read| {
+            let is_short = |gap: Gap| gap.inserted.len().max(gap.deleted.into()) < FLANK as usize;
+            !self.has_long_clip(read, Side::Left)
+                && !self.has_long_clip(read, Side::Right)
+                && self.gaps(read).all(|(_, gap)| is_short(gap))
+        };
+        self.measure(positions, |read, position| {
+            let Range { start, end } = read.span;
+            // Each also stands for those that end too near.
+            let weight = ((end - start) as f32 / (end - start - 2 * FLANK) as f32).min(2.0);
+            (start + FLANK <= position && position + FLANK < end && stays(read)).then_some(weight)
+        })
+    }
+
+    /// From the first read's start to the last one's. Beyond that, reads may be missing.
+    pub(super) fn starts(&self) -> Range<i32> {
+        let start = |read: Option<&Read>| read.map_or(0, |it| it.span.start);
+        start(self.reads.first())..start(self.reads.last()) + 1
+    }
+
+    /// That of all reads at some `positions`.
+    fn whole_depth(&self, positions: impl IntoIterator<Item = i32>) -> Measure {
+        self.measure(positions, |read, position| read.span.contains(&position).then_some(1.0))
+    }
+
+    /// The mean at some `positions` of the reads that have a `weight` there. Those past the pile's ends are left out.
+    fn measure(
+        &self,
+        positions: impl IntoIterator<Item = i32>,
+        weight: impl Fn(&Read, i32) -> Option<f32>,
+    ) -> Measure {
+        let starts = self.starts();
+        let (mut sum, mut count, mut fragments) = (0.0, 0, Vec::new());
+        for position in positions.into_iter().filter(|it| starts.contains(it)) {
+            for (_, read) in self.over(position..position + 1) {
+                if let Some(weight) = weight(read, position) {
+                    sum += weight * read.stands_for;
+                    fragments.push(read.fragment);
+                }
+            }
+            count += 1;
+        }
+        fragments.sort_unstable();
+        fragments.dedup();
+        Measure { mean: sum / count.max(1) as f32, fragments: fragments.len() }
+    }
+
+    /// The median depth before thinning, without the bare stretches between an exome's targets.
+    pub(super) fn usual_depth(&self) -> f32 {
+        const PROBES: usize = 255;
+        let probe = |Read { span, stands_for, .. }: &Read| {
+            let reads = self.depth(span.start.midpoint(span.end)).max(1) as f32;
+            Probe { depth: stands_for * reads, bases: span.len() as f32, reads }
+        };
+        let reads = self.reads.iter().step_by(self.reads.len().div_ceil(PROBES));
+        let mut probes = Vec::from_iter(reads.map(probe));
+        probes.sort_by(|a, b| a.depth.total_cmp(&b.depth));
+        let of_bases = median(&probes, |it| it.bases);
+        let covered = &probes[probes.partition_point(|it| it.depth < of_bases / 4.0)..];
+        median(covered, |it| it.bases / it.reads)
+    }
+}
+
+/// The decibels by which the depth `inside` a stretch is likelier that of both chromosomes, given those
+/// `against_one`.
+fn odds(inside: Measure, usual: f32, against_one: impl FnOnce() -> f64) -> f64 {
+    match inside.mean < LEAST_SHARE * usual {
+        true => f64::NEG_INFINITY,
+        false => against_one() - inside.unevenness(usual),
+    }
+}
+
+/// The decibels against a `ratio` whose logarithm should be 0, with this `variance`.
+fn misfit(ratio: f32, variance: f64) -> f64 {
+    let distance = libm::log(ratio.into());
+    phred(libm::exp(-1.0)) * distance * distance / (2.0 * variance)
+}
+
+impl Absence {
+    /// The position that lies so many `steps` beyond its edge.
+    fn at(self, steps: i32) -> i32 {
+        if self.side == Side::Left { self.edge - steps } else { self.edge + steps }
+    }
+
+    /// Some that are spread over it, from its edge on.
+    fn positions(self) -> impl Iterator<Item = i32> {
+        let length = self.length.unwrap_or(SAMPLED);
+        let steps = (length as usize).div_ceil(STEP) as i32;
+        (0..=steps).map(move |step| self.at(step * length / steps))
+    }
+}
+
+impl Measure {
+    /// That of its logarithm, by chance alone.
+    fn variance(self) -> f64 {
+        1.0 / self.fragments.max(1) as f64
+    }
+
+    /// The decibels against its being `expected`, in a library whose depth varies.
+    fn unevenness(self, expected: f32) -> f64 {
+        misfit(self.mean / expected, self.variance() + GENERAL_SPREAD * GENERAL_SPREAD).min(UNEVEN)
+    }
+
+    /// The decibels against its being this `share` of an `other` nearby, give or take a `spread`.
+    fn misfit(self, other: Self, share: f32, spread: f64) -> f64 {
+        let ratio = self.mean / (share * other.mean);
+        let spread = if ratio < 1.0 { SHORTFALL_SPREAD } else { spread };
+        misfit(ratio, self.variance() + other.variance() + spread * spread)
+    }
+
+    /// The mean of both.
+    fn with(self, other: Self) -> Self {
+        Self { mean: self.mean.midpoint(other.mean), fragments: self.fragments + other.fragments }
+    }
+}
+
+/// The middle of one read.
+struct Probe {
+    /// Before thinning.
+    depth: f32,
+    /// The read's own.
+    bases: f32,
+    /// Those that thinning has left there.
+    reads: f32,
+}
+
+/// The median depth of some `probes` that are in its order, if each has this `weight`.
+fn median(probes: &[Probe], weight: impl Fn(&Probe) -> f32) -> f32 {
+    let mut left = probes.iter().map(&weight).sum::<f32>() / 2.0;
+    let middle = probes.iter().find(|it| {
+        left -= weight(it);
+        left < 0.0
+    });
+    middle.map_or(1.0, |it| it.depth)
+}

@@ -42,6 +42,29 @@ A refusal would have left such unfinished jobs with no way to resume. To link al
 
 **The last process.** An attempt ends with it. Without a tracer, the end of an inherited copy of stderr shows that. The old rule for which stages of a pipeline to await went with this.
 
+## Inherited descriptors
+
+A batch script that runs `logstep stream ... 3>>log 4<table` handed both to every command. No call names their files, so a retried task wrote its lines twice, and tasks that read descriptor 4 each got another line. Both exited with 0.
+
+| Option | Result |
+| --- | --- |
+| Refuse the launch | `exec 9>lock; flock 9` is common and harmless, and so is what MPI launchers leave open. |
+| Close them | `echo x >&3; cat` then loses its line, and still succeeds. |
+| Stop every `read` and `write` | That would cost each command's own pipes a stop too, unless each node built its own filter. Not built. |
+| A file in memory in their place, as [Python's workers](python-one-driver.md) have | Its size shows a write, but nothing shows a read. |
+| **A pipe that holds one byte** | Any other count shows a read or a write, by any program, also through `/dev/fd`. The thread that polls the command asks for it. Chosen. |
+
+Bash opens the pipe itself, so the node need not fork to move descriptors. A job that inherits nothing pays one listing of `/proc/self/fd` for each node. Sockets, devices, pipes that are only written, and host paths stay as they are.
+
+## The allocation's own folder
+
+A test had once failed with `TMPDIR=/tmp` and a `$SLURM_TMPDIR` behind a link, and was taken for a missed edit. We ran 72 resumes: six layouts, three ways to use a table, two values of `$TMPDIR`, changed and not. None missed the edit.
+But in the 18 unchanged ones where the folder or its link lay outside `/tmp`, the resume was refused needlessly, since the folder counted as shared. For `stream` it now counts as the host's own.
+That was not enough, since a resume knew only its own allocation's folder. So each launch notes the planner's, and a file that has gone together with one of those is no change. The same refusal had hit any `$TMPDIR` outside `/tmp`.
+
+That alone would have brought a wrong answer, and so showed one that was there: the listing of the host's `$TMPDIR` itself was never compared, so `cat $SLURM_TMPDIR/*.fq` missed a new file wherever the two variables are equal.
+That rule dated from when tasks kept their own files there. The listing is now compared, less the names that programs give their temporary files. [`/tmp` itself](bugs/used-names-in-tmp.md) is still left out.
+
 ## What it has replaced
 
 About 2,200 lines went: the journal of changes and its weights, the signs, the following of files that are open for an update, `O_DSYNC`, and the excuses in the table's one rule.
@@ -49,4 +72,4 @@ What is left of them reads [the tables of earlier releases](../crates/inputs/src
 
 ## Not tried
 
-R, pysam, Apptainer, bubblewrap, Lustre and RHEL's kernel. A descriptor that a process has inherited or been sent is not fenced, since no call names its file.
+R, pysam, Apptainer, bubblewrap, Lustre and RHEL's kernel. A descriptor that a server sends to a task is not fenced, like all else that a server does.

@@ -563,7 +563,8 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`undo` does not bring back delivered folders](undo-leaves-delivered-folders.md).
 - [`undo` could not take back the `--overwrite` of a finished job, and could take back an older one](undo-of-finished-job-refused.md).
 - [An upgrade discarded a campaign, and `--trust-dates` did not keep it](upgrade-discards-campaign.md).
-- [A file's date changed, and mixed a resume](used-date-mixes-resume.md). **Open.**
+- [A file's date changed, and mixed a resume](used-date-mixes-resume.md). The rest is outside the contract.
+- [A new name directly in `/tmp` mixes a resume](used-names-in-tmp.md). **Open.**
 - [`$WINDOW` differed between hosts, and Snakemake's variables cost all saved work](used-everyday-variables.md)
 - [A finished job stood under a `PATH` that found another tool](used-finished-job-other-path.md).
 - [A moved project resumed with another tool, or lost its work](used-move-mixes-versions.md).
@@ -674,7 +675,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [A task's thread or program is killed while it still writes](python-task-leaves-work-running.md).
 - [A rerun passes an output that was edited](rerun-passes-an-edited-output.md)
 - [A swap of two names opens a file that the user had closed](swap-of-names-opens-a-closed-file.md)
-- [Files that are used through `ssh`, `srun` or `docker` are not compared](used-through-a-server.md). **Open.**
+- [Files that are used through `ssh`, `srun` or `docker` are not compared](used-through-a-server.md). Outside the contract.
 - [A resume fails if saved samples' reads are archived as it starts](archiving-at-a-launch-fails-a-resume.md). **Open.**
 - [`call` refuses its own CRAM file if two lanes had the same read names](call-refuses-its-own-cram.md).
 - [A top-up of a CRAM file counted as another library](call-top-up-of-a-cram-splits-its-library.md).

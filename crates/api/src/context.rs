@@ -42,6 +42,8 @@ pub struct Context {
     sink: Option<Arc<dyn AppendSink>>,
     /// Present if it may be ended before its range of keys is.
     stint: Option<Arc<Stint>>,
+    /// Present if it is a combiner's.
+    combined_task: Option<TaskId>,
 }
 
 /// Sums that a job keeps, by name.
@@ -108,7 +110,14 @@ struct Gate {
 impl Context {
     /// The context of a new call, which can be cancelled apart from all others.
     pub fn new(node: Arc<NodeContext>) -> Self {
-        Self { node, call: Arc::default(), outputs: None, sink: None, stint: None }
+        Self {
+            node,
+            call: Arc::default(),
+            outputs: None,
+            sink: None,
+            stint: None,
+            combined_task: None,
+        }
     }
 
     /// The same call, allowed to make named outputs.
@@ -128,6 +137,17 @@ impl Context {
     #[must_use]
     pub fn with_stint(&self, stint: Arc<Stint>) -> Self {
         Self { stint: Some(stint), ..self.clone() }
+    }
+
+    /// The same call, for the combiner of a `task`.
+    #[must_use]
+    pub fn combining(&self, task: TaskId) -> Self {
+        Self { combined_task: Some(task), ..self.clone() }
+    }
+
+    /// In [`Job::combine`](crate::Job::combine), the task whose pairs it has.
+    pub fn combined_task(&self) -> Option<TaskId> {
+        self.combined_task
     }
 
     /// The limits of a call of the last reducer, unless it is one of a serial run.
@@ -481,6 +501,7 @@ impl Context {
     pub fn fork(&self) -> Self {
         let call = Call { cancelled: self.call.cancelled.clone(), ..Call::default() };
         Self {
+            combined_task: None,
             node: self.node.clone(),
             call: Arc::new(call),
             outputs: None,

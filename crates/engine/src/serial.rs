@@ -371,6 +371,7 @@ impl<'a> Serial<'a> {
                 return Ok(mapped);
             }
             let (mapped, mut combined) = (Heap::sorted(vec![mapped]), Heap::for_task(task));
+            let cx = &cx.combining(TaskId(task));
             panics::catch("combine", || {
                 self.job.combine(&mut Pairs::new(&mut mapped.reader()), &mut combined, cx)
             })?;

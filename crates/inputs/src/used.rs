@@ -115,6 +115,9 @@ struct Head {
     /// Without this, the table is [of an earlier release](unfenced).
     #[serde(default)]
     is_fenced: bool,
+    /// The planner's `$TMPDIR` and its like, if the job took them for the host's own.
+    #[serde(default)]
+    allocations_folders: Vec<OsString>,
 }
 
 impl Head {

@@ -240,6 +240,7 @@ fn map_and_combine(
             .for_combiner(largest_bytes);
     let combined = pair_reader.next_group().and_then(|any| match any {
         Some(_) => {
+            let cx = &cx.combining(TaskId(task));
             panics::catch("combine", || job.combine(&mut Pairs::new(&mut pair_reader), out, cx))
         }
         None => Ok(()),

@@ -127,10 +127,16 @@ impl Folders {
     /// The same, with a folder that is shared wherever it lies, unless it is the host's own by name.
     #[must_use]
     pub fn sharing(mut self, folder: &Path) -> Self {
-        let before = self.known.len();
-        self.add(folder, Kind::Shared);
-        let added = self.known.len() - before;
-        self.known.rotate_right(added);
+        self.add_unless_known(folder, Kind::Shared);
+        self
+    }
+
+    /// The same, with the folder that Slurm gives an allocation on each host. A working folder there is still shared.
+    #[must_use]
+    pub fn with_allocations_folder(mut self) -> Self {
+        if let Some(folder) = env::var_os("SLURM_TMPDIR").filter(|it| !it.is_empty()) {
+            self.add_unless_known(folder.as_ref(), Kind::Local);
+        }
         self
     }
 
@@ -210,6 +216,11 @@ impl Folders {
         self.kind_of(&self.working.join(path)) == Kind::Shared
     }
 
+    /// Whether the fence lets any task change a real path.
+    pub fn lets_tasks_change(&self, real: &Path) -> bool {
+        matches!(self.kind_of(real), Kind::HostPath | Kind::Ignored)
+    }
+
     /// How much of a path is compared. It goes by the name alone.
     pub fn place_of(&self, path: &Path) -> Place {
         match self.kind_of(&self.working.join(path)) {
@@ -219,9 +230,10 @@ impl Folders {
         }
     }
 
-    /// Whether a folder of the host's own is one that all programs fill, as `/tmp` is.
-    pub(crate) fn is_common(&self, folder: &Path) -> bool {
-        folder == "/var/tmp" || self.known.iter().any(|(known, _)| known == folder)
+    /// Whether a name in a `folder` is that of some program's own file in the host's `$TMPDIR`, or the like.
+    pub(crate) fn has_as_temporary(&self, folder: &Path, name: impl AsRef<Path>) -> bool {
+        self.known.iter().any(|(known, kind)| *kind == Kind::Local && known == folder)
+            && is_temporary(&folder.join(name), folder)
     }
 
     /// The name directly in the likes of `/tmp` that an absolute path starts with, if that is the host's own.
@@ -245,6 +257,13 @@ impl Folders {
         self.known.push((without_dots(&path), kind));
         self.known.push((with_real_folder(&path), kind));
         self.known.extend(fs::canonicalize(&path).map(|real| (real, kind)));
+    }
+
+    fn add_unless_known(&mut self, path: &Path, kind: Kind) {
+        let before = self.known.len();
+        self.add(path, kind);
+        let added = self.known.len() - before;
+        self.known.rotate_right(added);
     }
 
     pub(crate) fn working(&self) -> &Path {
@@ -275,6 +294,11 @@ impl Folders {
             holder => holder.map_or(Kind::Shared, |it| it.1),
         }
     }
+}
+
+/// Whether a real folder of the host's own is one that all its programs fill, as `/tmp` is.
+pub(crate) fn is_common(folder: &Path) -> bool {
+    COMMON.iter().chain(LOCAL).any(|it| fs::canonicalize(it).is_ok_and(|real| real == folder))
 }
 
 /// By its first name within a `folder`.

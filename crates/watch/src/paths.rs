@@ -22,7 +22,7 @@ use rustix::io::Errno;
 pub use self::record::files_held_by;
 use crate::{
     Gate, Rules,
-    folders::{Folders, Kind, with_real_folder},
+    folders::{Folders, Kind, is_common, with_real_folder},
 };
 
 /// What a system call does with a path.
@@ -161,7 +161,7 @@ impl Paths {
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
         let path = match (self.classify(named, access), access) {
-            ((Kind::Local, path), Access::List) if self.folders.is_common(&path) => return Ok(()),
+            ((Kind::Local, path), Access::List) if is_common(&path) => return Ok(()),
             ((Kind::Shared | Kind::Local, path), _) => path,
             (
                 (Kind::Sealed, _),
@@ -354,6 +354,7 @@ impl Paths {
                 let real = (!self.logs.is_empty()).then(|| self.real_path(&folder, true));
                 names.retain(|name, _| {
                     self.folders.place_of(&folder.join(name)) == place
+                        && !self.folders.has_as_temporary(&folder, name)
                         || real.as_ref().is_some_and(|it| self.logs.contains(&it.join(name)))
                 });
                 self.uses.push(Use { path, version: Version::Listing(names) });

@@ -20,6 +20,20 @@ const FOLDERS: [&str; 2] = ["TMPDIR", "SLURM_TMPDIR"];
 const NUMBERS: [&str; 6] =
     ["SLURM_ARRAY_JOB_ID", "SLURM_JOB_ID", "FLUX_JOB_ID", "PBS_JOBID", "JOB_ID", "LSB_JOBID"];
 
+/// Each of the [`FOLDERS`] that is set, as it is named and without links.
+static PLACES: LazyLock<Vec<(&str, PathBuf)>> = LazyLock::new(|| {
+    let given = FOLDERS.into_iter().filter_map(|name| Some((name, PathBuf::from(value(name)?))));
+    given
+        .clone()
+        .chain(given.filter_map(|(name, it)| Some((name, fs::resolve(it).ok()?))))
+        .collect()
+});
+
+/// The folders that this allocation has on this host.
+pub fn allocations_folders() -> impl Iterator<Item = &'static Path> {
+    PLACES.iter().map(|(_, folder)| folder.as_path())
+}
+
 /// That of a file in a host's own folders, such as `/${TMPDIR}/table`, if it has one.
 pub fn name_of(file: &Path) -> Option<PathBuf> {
     Some(name_of_folder(file.parent()?)?.join(file.file_name()?))
@@ -27,14 +41,6 @@ pub fn name_of(file: &Path) -> Option<PathBuf> {
 
 /// The same for a folder.
 pub fn name_of_folder(path: &Path) -> Option<PathBuf> {
-    static PLACES: LazyLock<Vec<(&str, PathBuf)>> = LazyLock::new(|| {
-        let given =
-            FOLDERS.into_iter().filter_map(|name| Some((name, PathBuf::from(value(name)?))));
-        given
-            .clone()
-            .chain(given.filter_map(|(name, it)| Some((name, fs::resolve(it).ok()?))))
-            .collect()
-    });
     let within = |(name, place): &(&str, PathBuf)| {
         Some(Path::new("/").join(blank(name)).join(path.strip_prefix(place).ok()?))
     };

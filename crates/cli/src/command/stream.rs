@@ -45,7 +45,7 @@ pub struct Args {
     // Gains a smaller shuffle; that was not measured. Off, because logstep cannot know whether
     // reducing in two steps gives the same answer. Give it for sums, counts and the like. It has no
     // journal entry: see docs/streaming.md.
-    /// Shrinks each task's sorted lines before they travel
+    /// Shrinks each task's sorted lines before they travel. It has its mapper's variables and folders
     #[arg(long, value_name = "CMD")]
     combine: Option<String>,
 

@@ -127,6 +127,42 @@ fn any_other_change_fails_the_task_by_name_before_it_happens() {
     });
 }
 
+/// Starts logstep with descriptors of a log, a table, a pipe that it reads, a lock and a pipe that it writes.
+const WITH_DESCRIPTORS: [&str; 4] = [
+    "bash",
+    "-c",
+    r#"exec "$@" 3>>data/log 4<data/table 5< <(seq 3) 200>data/lock 6> >(cat >&2)"#,
+    "bash",
+];
+const DESCRIBED: &str = "echo keep | tee log >table; : >lock";
+
+#[test]
+fn a_task_that_uses_a_descriptor_of_the_batch_script_fails_by_name() {
+    let uses = [
+        ["echo x >&3; true", "data/log through descriptor 3"],
+        ["seq 100000 >/dev/fd/3; true", "data/log through descriptor 3"],
+        ["perl -e 'open F, q(>&=3); print F 1'", "data/log through descriptor 3"],
+        ["read -r line <&4; echo $line", "data/table through descriptor 4"],
+        ["cat /dev/fd/5", "may not use descriptor 5"],
+    ];
+    side_by_side(&uses, |[script, said]| {
+        let job = in_data(DESCRIBED, script);
+        job.start_under(&WITH_DESCRIPTORS, "--threads 1").wait().assert_refused(&["task 0", said]);
+        assert_eq!(job.sh("cat data/log"), "keep\n", "{script}");
+        job.assert_no_output();
+    });
+}
+
+#[test]
+fn one_that_is_unused_or_of_a_host_path_or_a_server_does_no_harm() {
+    for options in ["--serial", "--threads 1"] {
+        let job = in_data(DESCRIBED, "echo x >&3; echo y >&6; flock 200; echo key");
+        let options = format!("{options} --host-path data/log");
+        job.finish([job.start_under(&WITH_DESCRIPTORS, &options)]);
+        assert_eq!(job.sh("uniq data/log"), "keep\nx\n");
+    }
+}
+
 #[test]
 fn so_it_does_in_a_combiner_a_reducer_and_a_serial_run_and_a_host_path_lets_it_happen() {
     for option in ["--map", "--combine", "--reduce"] {

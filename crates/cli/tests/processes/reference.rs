@@ -2,9 +2,16 @@
 
 use std::fs;
 
+use rustix::io::Errno;
 use tempfile::TempDir;
 
-use crate::{harness::Job, python::PYTHON};
+use crate::{
+    harness::{
+        Job,
+        file_faults::{Calls, Fault},
+    },
+    python::PYTHON,
+};
 
 #[test]
 fn alt_contigs_are_known_by_name_or_by_a_list_and_a_finished_job_notices_a_new_one() {
@@ -239,4 +246,48 @@ fn an_index_that_is_made_again_keeps_its_kind_unless_another_is_named() {
         }
     }
     assert_eq!(index("--full"), full);
+}
+
+/// A campaign whose reference has a copy of some of its first contig, which only `ref.fa.alt` makes an ALT contig.
+fn with_a_listed_copy(data: &TempDir) -> Job {
+    let job = Job::call(data.path(), "--patients 1 --genome-size 20k --depth 15");
+    let (data, answer) = (data.path().display(), job.answer);
+    job.sh(&format!(
+        "(cd '{data}' && sed -n '2,80p' ref.fa | sed '1i>copy' >copy && cat copy >>ref.fa && logstep index ref.fa)
+        for list in '' copy; do
+            echo $list >'{data}/ref.fa.alt'; mv expected unlisted; rm -r serial
+            logstep call --reference '{data}/ref.fa' --samples '{data}/samples.csv' --output serial --serial
+            (cd serial && {answer}) >expected
+        done
+        calls() {{ grep -v '^#' $1 | cut -f1,2,4,5,7; }}; [ \"$(calls expected)\" != \"$(calls unlisted)\" ]"
+    ));
+    job
+}
+
+/// Has each of some calls fail in turn. The job may then fail, but must give no other calls.
+fn strike_in_turn(name: &str, path: &str, error: Errno) {
+    let data = TempDir::new().unwrap();
+    let job = with_a_listed_copy(&data);
+    for number in 1.. {
+        let calls = Calls { name, path, numbers: number..=number };
+        match job.start_faulty(calls, Fault::Error(error), "--threads 1").wait().status.success() {
+            true => job.assert_answer(),
+            false => job.assert_no_output(),
+        }
+        if job.matching_calls() < number {
+            job.assert_answer();
+            return assert!(number > 1, "no call has failed");
+        }
+        job.reset();
+    }
+}
+
+#[test]
+fn no_failed_look_at_the_list_of_alt_contigs_changes_the_calls() {
+    strike_in_turn("@(statx|open64)", "*ref.fa.alt", Errno::STALE);
+}
+
+#[test]
+fn nor_does_a_file_of_the_reference_that_a_node_misses_once() {
+    strike_in_turn("open64", "*/logstep-shared-*/ref.fa*", Errno::NOENT);
 }

@@ -132,3 +132,15 @@ fn a_file_of_many_times_the_memory_fits() {
     job.sh(&format!("{make} | cksum >expected"));
     assert_fits(&job, "--nodes 2 --threads 2");
 }
+
+#[test]
+fn a_combiner_can_name_its_files_after_its_task_and_its_input() {
+    let combine = r#"tee "$LOGSTEP_OUT/$LOGSTEP_TASK-$(basename "$LOGSTEP_INPUT")""#;
+    for options in ["--serial", "--threads 2"] {
+        let stream = ["logstep", "stream", "--input", "in", "--whole-files", "--combine", combine];
+        let job = Job::new().args(stream).comparing();
+        job.sh("mkdir in; echo x >in/a; echo y >in/b; cat in/* >expected");
+        job.finish([job.start(options)]);
+        assert_eq!(job.sh("cd out/files; grep . *"), "0-a:x\n1-b:y\n");
+    }
+}

@@ -1,8 +1,14 @@
 //! All tasks of a `stream` job see one version of each file, folder or absence that they really use.
 
-use std::thread;
+use std::{path::Path, thread};
 
-use crate::harness::{Exit, Host, Job, machine, wait_until};
+use rustix::io::Errno;
+
+use crate::harness::{
+    Exit, Host, Job,
+    file_faults::{Calls, Fault},
+    machine, wait_until,
+};
 
 const WITH_PATH: [&str; 4] = ["sh", "-c", r#"PATH=$PWD/bin:$PATH exec "$@""#, "sh"];
 const MODULES: [&str; 5] =
@@ -568,5 +574,61 @@ fn so_is_a_name_that_only_the_later_allocation_has_there() {
         );
         let host = job.start_under(&["sh", "-c", &allocation(2, "echo | tee a b"), "sh"], "");
         host.wait().assert_refused(&[named]);
+    }
+}
+
+/// Saves three tasks that read `$SLURM_TMPDIR/*.fq`, which is a link in the folder `links` to one in `folders`.
+/// Gives the job, and the script of a later allocation that makes an edit there.
+fn staged_by_slurm(tmpdir: &str, links: &Path, folders: &Path) -> (Job, impl Fn(&str) -> String) {
+    let allocation = move |number: u32, edit: &str| {
+        format!(
+            r#"export SLURM_TMPDIR={}/link{number}; export TMPDIR={tmpdir}; real={}/job{number}
+            mkdir $real; ln -s $real $SLURM_TMPDIR; (cd $real; echo old >a.fq; : >ompi.{number}; {edit})
+            "$@"; status=$?; rm -r $real $SLURM_TMPDIR; exit $status"#,
+            links.display(),
+            folders.display()
+        )
+    };
+    let map = "(cd $SLURM_TMPDIR; cat *.fq) >&2; cat";
+    let job = partly_saved(map, ":", &["sh", "-c", &allocation(1, ":"), "sh"]);
+    (job, move |edit: &str| allocation(2, edit))
+}
+
+#[test]
+fn slurms_folder_is_the_hosts_own_wherever_it_lies() {
+    let in_tmp = tempfile::tempdir_in("/tmp").unwrap();
+    let elsewhere = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    for (tmpdir, links, folders) in [
+        ("/tmp", &in_tmp, &in_tmp),
+        ("/tmp", &in_tmp, &elsewhere),
+        ("$SLURM_TMPDIR", &elsewhere, &elsewhere),
+    ] {
+        let (job, later) = staged_by_slurm(tmpdir, links.path(), folders.path());
+        let edited = job.start_under(&["sh", "-c", &later("echo new >a.fq"), "sh"], "").wait();
+        edited.assert_refused(&["link2/a.fq"]);
+        assert_resumes(&job, &["sh", "-c", &later(":"), "sh"], "");
+    }
+}
+
+#[test]
+fn the_names_in_the_hosts_own_tmpdir_are_compared() {
+    let local = tempfile::tempdir_in("/tmp").unwrap();
+    let (job, later) = staged_by_slurm("$SLURM_TMPDIR", local.path(), local.path());
+    let added = job.start_under(&["sh", "-c", &later(": >b.fq"), "sh"], "").wait();
+    added.assert_refused(&["entry b.fq"]);
+}
+
+#[test]
+fn one_failed_look_at_a_script_costs_no_saved_work() {
+    let set_up = "printf '#!/bin/sh\ncat' >map.sh; chmod +x map.sh";
+    for call in ["statx", "open64"] {
+        let job = partly_saved("./map.sh", set_up, &[]);
+        let (look, options) = (Calls::first(call, "*map.sh"), "--threads 1 --overwrite");
+        if !job.start_faulty(look, Fault::Error(Errno::IO), options).wait().status.success() {
+            job.run(options).assert_success();
+        }
+        assert!(job.matching_calls() > 0, "no {call} has failed");
+        job.assert_answer();
+        assert_eq!(job.attempts(), [3], "{call}");
     }
 }

@@ -26,6 +26,8 @@ pub struct Examiner<'a> {
     comparer: &'a Comparer,
     /// The folder that the job ran in.
     old_working: &'a Path,
+    /// Those of its allocation's own folders that are gone.
+    gone_folders: Vec<&'a Path>,
     /// See [`Watching::patterns`](logstep_api::Watching::patterns).
     patterns: Vec<Pattern>,
     is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
@@ -48,8 +50,10 @@ impl<'a> Examiner<'a> {
         is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
     ) -> Self {
         let patterns = patterns.iter().flat_map(|it| Pattern::new(it)).collect();
+        let is_gone = |folder: &&Path| matches!(logstep_io::fs::try_exists(folder), Ok(false));
         Self {
             comparer,
+            gone_folders: head.allocations_folders.iter().map(Path::new).filter(is_gone).collect(),
             old_working: head.working.as_ref(),
             patterns,
             is_excused,
@@ -117,10 +121,11 @@ impl<'a> Examiner<'a> {
         Ok(now)
     }
 
-    /// Each host's own folders are emptied between launches.
+    /// Each host's own folders are emptied between launches, and an allocation's go with it.
     fn is_past_use(&self, Use { path, .. }: &Use, now: &Version) -> bool {
         *now == Version::Absent
-            && self.comparer.place_of(path) == Place::Local
+            && (self.comparer.place_of(path) == Place::Local
+                || self.gone_folders.iter().any(|it| path.starts_with(it)))
             && !path.starts_with(self.old_working)
             && !self.comparer.trust.assumes(path)
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{Watching, parallel, portable, shell_word};
+use logstep_api::{Place, Watching, parallel, portable, shell_word};
 use logstep_io::fs;
 use logstep_protocol::saved::ledger::Ledger;
 use logstep_state::{JobSpec, plans, refusal::listed, warn};
@@ -124,6 +124,10 @@ impl Review {
             search_paths: Some(environment.map(SearchPaths::of).unwrap_or_default()),
             moved_by: has_moved.then_some(launch).or(earlier.as_ref().and_then(|it| it.moved_by)),
             is_fenced: true,
+            allocations_folders: portable::allocations_folders()
+                .filter(|it| spec.job.place_of(it) == Place::Local)
+                .map(Into::into)
+                .collect(),
         };
         journal::create_twice(anchor, &folder.join(HEAD), &journal::frame(&head)?)?;
         if let Some(environment) = environment.filter(|_| earlier.is_none() || has_moved) {

@@ -21,7 +21,9 @@ use rustix::{
 };
 
 use crate::{
-    Options, look,
+    Options,
+    inherited::{StandIn, Withheld},
+    look,
     marks::{marked, marked_command},
     syntax::{Script, unquoted},
 };
@@ -42,6 +44,8 @@ pub struct Bash {
     pub shared: Vec<String>,
     /// Which paths count, unless commands are not watched.
     pub folders: Option<Folders>,
+    /// What watched commands do not inherit.
+    pub withheld: Vec<Withheld>,
 }
 
 impl Bash {
@@ -63,7 +67,8 @@ impl Bash {
             .then(|| folders.clone().with_links_in(cx.shared_dir()).with_patterns(has_patterns));
         let names = options.shared.iter().filter_map(|it| it.file_name());
         let shared = names.map(|name| name.display().to_string()).collect();
-        Ok(Self { program, variables, start_up, shared, folders })
+        let withheld = folders.as_ref().map(Withheld::all).transpose()?.unwrap_or_default();
+        Ok(Self { program, variables, start_up, shared, folders, withheld })
     }
 
     /// The variables that name the same folder as the host's `$TMPDIR`.
@@ -73,8 +78,9 @@ impl Bash {
         ["TMP", "TEMP", "TEMPDIR"].into_iter().filter(is_alias)
     }
 
-    /// It waits at the [`GATE`], and then runs `script`.
-    pub fn command(&self, script: &str) -> Command {
+    /// It waits at the [`GATE`], takes its `stand_ins`, and then runs `script`.
+    pub fn command(&self, script: &str, stand_ins: &[StandIn]) -> Command {
+        let gate = GATE.to_owned() + &String::from_iter(stand_ins.iter().map(StandIn::redirection));
         let mut command = Command::new(&self.program);
         // Under `ssh host logstep ...`, bash would read `~/.bashrc` in place of `$BASH_ENV`.
         command.arg0("bash").args(["--norc", "-c"]).env_clear().envs(&self.variables);
@@ -84,10 +90,10 @@ impl Bash {
             None => unwatched_prologue() + script,
         };
         match &self.start_up {
-            None => command.arg([GATE, &text].concat()),
+            None => command.arg(gate + &text),
             // Bash reads that file before any text, so a shell without it does the waiting.
             Some(file) => command
-                .arg([GATE, r#"BASH_ENV=$2 exec -a bash "$3" --norc -c "$1""#].concat())
+                .arg(gate + r#"BASH_ENV=$2 exec -a bash "$3" --norc -c "$1""#)
                 .args([OsStr::new("bash"), text.as_ref(), file, self.program.as_ref()]),
         };
         command

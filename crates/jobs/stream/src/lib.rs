@@ -10,6 +10,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod bash;
+mod inherited;
 mod inputs;
 mod lines;
 mod look;
@@ -126,7 +127,7 @@ impl Stream {
             // The copies of shared files lie in there.
             folders = folders.with_system(state).sealing(&state.join("used"));
         }
-        Ok(self.folders.get_or_init(|| folders))
+        Ok(self.folders.get_or_init(|| folders.with_allocations_folder()))
     }
 
     /// The `script` that was given to `option`.
@@ -145,6 +146,25 @@ impl Stream {
             }
         };
         Ok(Shell::new(option, script, bash, cx))
+    }
+
+    /// Runs the mapper or the combiner of a `task`.
+    fn filter_for(
+        &self,
+        task: TaskId,
+        shell: Shell,
+        source: impl FnOnce(Sink) -> Result<()>,
+        sink: Sink,
+        cx: &Context,
+    ) -> Result<()> {
+        match Table::new(cx.plan_data())?.task(task) {
+            // The command may read the file for itself.
+            Some((file, _)) if self.options.task_size == TaskSize::WholeFile => {
+                shell.task(task).input(Some(file.path)).filter(source, sink)?;
+                cx.await_storage(|| file.note_stamp(FileStamp::of(file.path)?, cx))
+            }
+            _ => shell.task(task).filter(source, sink),
+        }
     }
 }
 
@@ -243,15 +263,11 @@ impl Job for Stream {
         let source = |sink: Sink| read::task(&table, task, &self.parked, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        let shell = |script| self.shell("--map", script, cx).map(|shell| shell.task(task));
-        match (&self.options.map, table.task(task)) {
-            (None, _) => source(sink)?,
-            // The command may read the file for itself.
-            (Some(script), Some((file, _))) if self.options.task_size == TaskSize::WholeFile => {
-                shell(script)?.input(Some(file.path)).filter(source, sink)?;
-                cx.await_storage(|| file.note_stamp(FileStamp::of(file.path)?, cx))?;
+        match &self.options.map {
+            None => source(sink)?,
+            Some(script) => {
+                self.filter_for(task, self.shell("--map", script, cx)?, source, sink, cx)?;
             }
-            (Some(script), _) => shell(script)?.filter(source, sink)?,
         }
         splitter.finish()
     }
@@ -265,7 +281,8 @@ impl Job for Stream {
         let source = |sink: Sink| lines::join(pairs, sink, cx);
         let mut splitter = Splitter::new(out, cx);
         let sink = &mut |bytes: &[u8]| splitter.push(bytes);
-        self.shell("--combine", script, cx)?.filter(source, sink)?;
+        let task = cx.combined_task().context("the combiner has no task")?;
+        self.filter_for(task, self.shell("--combine", script, cx)?, source, sink, cx)?;
         splitter.finish()
     }
 

@@ -26,7 +26,15 @@ use rustix::{
 };
 
 use self::{lingering::Lingering, reducing::Intake};
-use crate::{Sink, bash::Bash, buffer_bytes, marks::marked, memory::Sampler, warden::Ward};
+use crate::{
+    Sink,
+    bash::Bash,
+    buffer_bytes,
+    inherited::{StandIn, Withheld},
+    marks::marked,
+    memory::Sampler,
+    warden::Ward,
+};
 
 /// Four times the default. More would use up an ordinary user's allowance on a host with many cores.
 const PIPE_BYTES: usize = 256 << 10;
@@ -114,7 +122,9 @@ impl<'a> Shell<'a> {
         let _ = fcntl_setpipe_size(&stdin, PIPE_BYTES);
         let _ = fcntl_setpipe_size(&stdout, PIPE_BYTES);
 
-        let mut command = self.bash.command(self.script);
+        let stand_ins = self.bash.withheld.iter().map(Withheld::stand_in);
+        let stand_ins = stand_ins.collect::<io::Result<Vec<_>>>()?;
+        let mut command = self.bash.command(self.script, &stand_ins);
         let own @ [_, (_, temp)] = &logstep_watch::variables(self.cx, self.bash.folders.is_some())?;
         command.envs(own.clone()).envs(self.bash.aliases_of_tmpdir().map(|name| (name, temp)));
         command.envs(self.task.map(|task| ("LOGSTEP_TASK", task.to_string())));
@@ -128,6 +138,7 @@ impl<'a> Shell<'a> {
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),
             child: Ward::new(child, rules, self.cx)?,
+            stand_ins,
             lingering: None,
             interim: Interim::default(),
             started: Instant::now(),
@@ -152,6 +163,7 @@ struct Running<'a> {
     shell: Shell<'a>,
     sink: Sink<'a>,
     child: Arc<Ward>,
+    stand_ins: Vec<StandIn<'a>>,
     memory: Sampler,
     cpu: CpuWatch,
     /// Once the shell has exited, unless it was the last process.
@@ -344,6 +356,9 @@ impl Running<'_> {
     }
 
     fn check_for_fault(&mut self) -> Result<()> {
+        if let Some(refusal) = self.stand_ins.iter().find_map(|it| it.refusal().transpose()) {
+            return self.fail(&refusal?, None);
+        }
         let Some(fault) = self.child.watcher().and_then(Watcher::fault) else { return Ok(()) };
         if let Fault::Signalled { .. } = fault {
             self.check_not_cut_short(true)?;

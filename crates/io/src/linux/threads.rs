@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::Linux;
-use crate::traits::{Routine, Threads};
+use crate::traits::{Processes, Routine, Threads};
 
 thread_local! {
     /// False on threads that a job has started for itself.
@@ -20,7 +20,7 @@ thread_local! {
 impl Threads for Linux {
     fn spawn(&self, name: &str, routine: Routine<'static>) -> io::Result<()> {
         let started = thread::Builder::new().name(name.to_owned()).spawn(|| {
-            Linux.abort_on_panic(true);
+            begin_thread(true);
             routine();
         });
         started.map(drop).map_err(|error| {
@@ -34,7 +34,7 @@ impl Threads for Linux {
         let routines: Vec<_> = routines.into_iter().map(Some).map(Mutex::new).collect();
         let aborts = PANIC_ABORTS.get();
         let run = |routine: &Mutex<Option<Routine<'_>>>| {
-            PANIC_ABORTS.set(aborts);
+            begin_thread(aborts);
             routine.lock().ok().and_then(|mut it| it.take()).into_iter().for_each(|it| it());
         };
         thread::scope(|scope| {
@@ -79,7 +79,8 @@ impl Threads for Linux {
 
     fn run_event_loop(&self, main: Pin<&mut dyn Future<Output = ()>>) -> io::Result<()> {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.on_thread_start(|| _ = Linux.abort_on_panic(true));
+        runtime.on_thread_start(|| begin_thread(true));
+        seed_from_kernel();
         runtime.enable_all().build()?.block_on(main);
         Ok(())
     }
@@ -97,10 +98,40 @@ impl Threads for Linux {
     }
 }
 
+fn begin_thread(panic_aborts: bool) {
+    Linux.abort_on_panic(panic_aborts);
+    seed_from_kernel();
+}
+
+/// Names of files are drawn from each thread's `fastrand`. That seeds itself from the clock, so hosts
+/// that start in step could draw the same names.
+fn seed_from_kernel() {
+    let mut seed = [0; 8];
+    if Linux.fill_random(&mut seed).is_ok() {
+        fastrand::seed(u64::from_ne_bytes(seed));
+    }
+}
+
 struct Unpark(Thread);
 
 impl Wake for Unpark {
     fn wake(self: Arc<Self>) {
         self.0.unpark();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn event_loops_whose_threads_were_seeded_alike_draw_different_names() {
+        let first_draw = || {
+            fastrand::seed(1);
+            let mut drawn = 0;
+            Linux.run_event_loop(std::pin::pin!(async { drawn = fastrand::u64(..) })).unwrap();
+            drawn
+        };
+        assert_ne!(first_draw(), first_draw());
     }
 }

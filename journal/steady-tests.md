@@ -123,3 +123,12 @@ Many tests poll in a shell loop under the tracer, so that load grows with the sl
 **Two mistakes of the move.** The NFS scenario first ran as a `Job`, whose network is only a loopback, and so could not fetch its kernel. And a guard of 20 minutes for each test ended three sound ones on the overloaded machine. It is now 45.
 
 `sick_hosts::a_host_that_cannot_publish…` failed once in a full run. Its sick host touched a file in each trial, so the trials were given up, and a slow job let that host rejoin before the end. It now leaves the file alone if it is there, and so fails its trials until it is mended.
+
+## Two more that lost a submission
+
+The first whole run in the new layout failed two of 3,462 tests. Neither could be made to fail again, so both causes are inferred from the logs and the code.
+
+| Test | Tried | Likely cause | Now |
+| --- | --- | --- | --- |
+| `hosts_that_wait_for_others_each_write_a_note…` waited in vain for three notes, though three hosts had met | 654 runs of its scenario | Two hosts drew one name. `fastrand` seeds each thread from the clock, which here has steps of 10 ns, and the hosts leave a sync of the same folder together. Drafts, parts and logs are named in the same way | Each thread is seeded by the kernel |
+| `a_host_whose_link_is_too_slow_to_plan…`: the slow host was overtaken, but not excluded | 35 runs, some beside heavy writes. Our first guess, a slow disk, did not show | The second planner blamed the first only if its own plan took under 2.5 s. It takes about 1.3 s, and the failed job took 2 to 3 s longer than usual | The bound is the 5 s after which any plan is overdue. The first planner has then taken at least twice as long |

@@ -434,8 +434,8 @@ impl LogClient {
                 }
             },
         };
-        // A host that this one has overtaken in planning is slow only if planning is quick here.
-        if matches!(next, Next::Launch) && began.elapsed() > OVERDUE / 2 {
+        // A host that this one has overtaken in planning is slow only if this plan is not overdue too.
+        if matches!(next, Next::Launch) && began.elapsed() > OVERDUE {
             view.excluded.retain(|exclusion| !matches!(exclusion.trial, Trial::Send { .. }));
         }
         let missing = self.placement.as_ref().map(|it| it.missing_from(&view)).unwrap_or_default();

@@ -45,6 +45,7 @@ quick: test-tools
 
 test-tools:
 	@scripts/need-packages.sh $(BUILD_PACKAGES) $(TEST_PACKAGES) $(if $(IS_ROOT),$(FILE_SYSTEM_PACKAGES))
+	@scripts/test-packages.sh
 	@cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest
 
 test-crowded test-quiet: test-%:

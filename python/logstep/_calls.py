@@ -12,6 +12,7 @@ from itertools import islice
 from typing import Any, Callable, Iterable, Iterator
 
 from . import _classes, _keys, _task_files
+from ._objects import is_a
 from ._result import Result
 from ._trail import Trail
 
@@ -21,8 +22,9 @@ _SINGLE_ITEMS = 1 << 14
 # A task's pairs are grouped by key, and combined, in batches of about this size.
 _BATCH_BYTES = 32 << 20
 _PAIR_BYTES = 100
-# The engine keeps a value of up to 64 KiB in memory, and sends a larger one through storage.
-_VALUE_BYTES = 60_000
+# Without a combiner, a value of this size leaves at once, which spares it a copy.
+_ALONE_BYTES = 16 << 10
+_TABLES = "pandas.DataFrame", "polars.DataFrame", "dask.dataframe.DataFrame"
 _SCALARS = frozenset({int, float, bool, type(None)})
 _IMMUTABLE = _SCALARS | {str, bytes, complex}
 # How a pickle spells the order of bytes that is not this machine's.
@@ -46,34 +48,102 @@ class Failure(Exception):
         super().__init__(f"{call} {argument!r:.200} raised\n{heading}{''.join(lines).rstrip()}")
 
 
+class Tasks:
+    """A sequence or an earlier result, cut into the engine's tasks."""
+
+    def __init__(self, source: Iterable[Any], chunksize: int | None) -> None:
+        if is_a(source, *_TABLES):
+            raise TypeError(
+                "`tasks` is a DataFrame, which would be taken column by column: pass a list of its "
+                'rows or slices, such as `table.to_dict("records")`'
+            )
+        if chunksize is not None and (isinstance(source, Result) or chunksize < 1):
+            raise ValueError("`chunksize` must be positive, and `tasks` a sequence and no Result")
+        self.source = source if isinstance(source, Result) else list(source)
+        self._chunksize = chunksize
+
+    def count(self) -> int:
+        if isinstance(self.source, Result):
+            return self.source._task_count()
+        return -(-len(self.source) // self._items_per_task())
+
+    def items(self, number: int) -> Iterable[Any]:
+        if isinstance(self.source, Result):
+            return self.source._task(number)
+        size = self._items_per_task()
+        return self.source[number * size : (number + 1) * size]
+
+    def _items_per_task(self) -> int:
+        return self._chunksize or max(1, math.ceil(math.sqrt(len(self.source) / _SINGLE_ITEMS)))
+
+
 class Step:
+    """What a worker does for the engine.
+
+    Attributes:
+        settings: What its results depend on besides its tasks and functions, as in `Identity`.
+        packages: Those that it uses by itself.
+        pairs_made: How many the records of `reduce` have held. The worker sets it back.
+    """
+
+    settings: dict[str, str] = {}
+    packages: frozenset[str] = frozenset()
+    pairs_made = 0
+
+    def task_count(self) -> int:
+        raise NotImplementedError
+
+    def map(self, number: int, trail: Trail) -> Frames:
+        """Yields a task's keys and values. No value starts with a zero."""
+        raise NotImplementedError
+
+    def reduce(self, frames: Frames, trail: Trail) -> Frames:
+        """Yields each key's record. A frame without a key continues the one before."""
+        raise NotImplementedError
+
+    def describe(self, trail: Trail) -> str:
+        """What the worker that left this trail was at."""
+        place = trail.read()
+        if isinstance(place, str):
+            return place
+        return f"map of {next(islice(self._items(place[0]), place[1], None))!r:.200}"
+
+    def _items(self, number: int) -> Iterable[Any]:
+        raise NotImplementedError
+
+
+class _Pickled:
+    """A value that waits in a batch. Its reducer gets the value itself."""
+
+    def __init__(self, value: Any) -> None:
+        self.pickle = dumps(value)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return pickle.loads, (self.pickle,)
+
+
+class PairStep(Step):
     """One step's tasks and functions. `shared` holds their last argument, if they have one."""
 
     def __init__(
         self,
-        tasks: Result | list[Any],
+        tasks: Tasks,
         map: Function | None,
         combine: Function | None,
         reduce: Function | None,
         shared: tuple[Any, ...],
-        chunksize: int | None,
     ) -> None:
-        if chunksize is not None and (isinstance(tasks, Result) or chunksize < 1):
-            raise ValueError("`chunksize` must be positive, and `tasks` a sequence and no Result")
-        self._chunksize = chunksize
-        self._source, self._shared = tasks, shared
+        self._tasks, self._shared = tasks, shared
         self._map, self._combine, self._reduce = map, combine, reduce
 
     def task_count(self) -> int:
-        if isinstance(self._source, Result):
-            return self._source._task_count()
-        return -(-len(self._source) // self._items_per_task())
+        return self._tasks.count()
 
     def map(self, number: int, trail: Trail) -> Frames:
         """Yields each key of a task with some of its values, in the order that they were made."""
         batch: dict[Any, list[Any]] = {}
         room = _BATCH_BYTES
-        for index, task in enumerate(self._tasks(number)):
+        for index, task in enumerate(self._items(number)):
             trail.at_item(number, index)
             _task_files.begin_item()
             try:
@@ -88,9 +158,15 @@ class Step:
                     key, value = pair
                     if type(value) in _SCALARS:
                         room -= _PAIR_BYTES
-                    else:
+                    elif self._combine is not None:
                         room -= _size(value)
-                        value = _snapshot(value)
+                        value = _snapshot(value, _copied)
+                    elif (size := _size(value)) < _ALONE_BYTES:
+                        value = _snapshot(value, _Pickled)
+                        room -= size + len(value.pickle) if type(value) is _Pickled else size
+                    else:
+                        yield from self._flush({key: [*batch.pop(key, ()), value]})
+                        continue
                     if key in batch:
                         batch[key].append(value)
                     else:
@@ -106,7 +182,6 @@ class Step:
         yield from self._flush(batch)
 
     def reduce(self, frames: Frames, trail: Trail) -> Frames:
-        """Yields each key's record. A frame without a key continues the one before."""
         encoded, key, values = b"", None, []
         for next_encoded, pickled in frames:
             if not next_encoded:
@@ -118,45 +193,25 @@ class Step:
         if encoded:
             yield encoded, self._record(key, values, trail)
 
-    def describe(self, trail: Trail) -> str:
-        """What the worker that left this trail was at."""
-        place = trail.read()
-        if isinstance(place, str):
-            return place
-        return f"map of {next(islice(self._tasks(place[0]), place[1], None))!r:.200}"
-
-    def _tasks(self, number: int) -> Iterable[Any]:
-        if isinstance(self._source, Result):
-            return self._source._task(number)
-        size = self._items_per_task()
-        return self._source[number * size : (number + 1) * size]
-
-    def _items_per_task(self) -> int:
-        return self._chunksize or max(1, math.ceil(math.sqrt(len(self._source) / _SINGLE_ITEMS)))
+    def _items(self, number: int) -> Iterable[Any]:
+        return self._tasks.items(number)
 
     def _flush(self, batch: dict[Any, list[Any]]) -> Frames:
         for key, values in batch.items():
-            try:
-                encoded = _keys.encode(key)
-            except TypeError:
-                encoded = _keys.encode(_keys.plain(key))
+            encoded = _keys.encode_any(key)
             if self._combine is not None:
                 values = [self._call("combine", self._combine, key, values)]
-            pickled = _dumps((key, values))
-            if len(pickled) <= _VALUE_BYTES or len(values) == 1:
-                yield encoded, pickled
-                continue
-            step = max(1, len(values) * _VALUE_BYTES // (2 * len(pickled)))
-            for start in range(0, len(values), step):
-                yield encoded, _dumps((key, values[start : start + step]))
+            yield encoded, dumps((key, values))
         batch.clear()
 
     def _record(self, key: Any, values: list[Any], trail: Trail) -> bytes:
         if self._reduce is None:
-            return _dumps([(key, value) for value in values])
+            self.pairs_made += len(values)
+            return dumps([(key, value) for value in values])
+        self.pairs_made += 1
         trail.at_key(key)
         _task_files.begin_item()
-        return _dumps([(key, self._call("reduce", self._reduce, key, values))])
+        return dumps([(key, self._call("reduce", self._reduce, key, values))])
 
     def _call(self, name: str, function: Function, key: Any, values: list[Any]) -> Any:
         try:
@@ -177,7 +232,7 @@ def _size(value: Any) -> int:
     return _PAIR_BYTES + (size if isinstance(size, int) else 0)
 
 
-def _snapshot(value: Any) -> Any:
+def _snapshot(value: Any, preserve: Function) -> Any:
     """The value as it is now. It waits in a batch, and the function may fill the same buffer again."""
     kind, numpy = type(value), sys.modules.get("numpy")
     if kind in _IMMUTABLE:
@@ -185,18 +240,22 @@ def _snapshot(value: Any) -> Any:
     if kind in (tuple, list) and _IMMUTABLE.issuperset(map(type, value)):
         return value[:]
     if kind is tuple:
-        return tuple(map(_snapshot, value))
+        return tuple(_snapshot(it, preserve) for it in value)
     if numpy and (kind is numpy.ndarray or isinstance(value, numpy.number)):
         if not value.dtype.hasobject:
             return value.copy("A") if kind is numpy.ndarray else value
+    return preserve(value)
+
+
+def _copied(value: Any) -> Any:
     try:
-        return pickle.loads(_dumps(value))
+        return pickle.loads(dumps(value))
     except (pickle.PicklingError, TypeError):
         # A combiner may yet make something of it that pickles.
         return value
 
 
-def _dumps(value: Any) -> bytes:
+def dumps(value: Any) -> bytes:
     try:
         pickled = pickle.dumps(value, 4)
         names_own_class = _classes.NAMES and pickled.find(b"__main__") >= 0

@@ -27,6 +27,8 @@ _THREAD_LIMITS = [
         [f"{a}openblas_set_num_threads{b}" for a in ("", "scipy_") for b in ("", "64_")],
     ),
 ]
+# Other libraries size their pools by these. A worker cannot use one that the script has started.
+_READ_ON_FIRST_USE = "POLARS_MAX_THREADS", "RAYON_NUM_THREADS"
 # Packages that would wait for ever in a fork, once they have started threads of these names.
 _POOLS = {"polars": r"polars-\d|rayon|async-executor", "tensorflow": "tf_", "jax": "tf_"}
 _LOCK_SECONDS = 10
@@ -103,6 +105,10 @@ def limit_threads(limiters: list[Any]) -> None:
             limit(1)
     for variable, _, _ in _THREAD_LIMITS:
         os.environ.setdefault(variable, "1")
+    for variable in _READ_ON_FIRST_USE:
+        os.environ.setdefault(variable, "1")
+    if arrow := sys.modules.get("pyarrow"):
+        arrow.set_cpu_count(1)
     # joblib would hand its work to the script's pool, whose threads are not here.
     if pool := sys.modules.get("joblib.externals.loky.reusable_executor"):
         pool._executor = None

@@ -9,15 +9,13 @@ from pathlib import Path
 from typing import Any, Callable, Iterable
 
 from . import _engine, _exits, _frozen, _lead, _salt, _stops, _watcher
-from ._calls import Step
+from ._calls import PairStep, Step, Tasks
 from ._causes import Causes
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
 from ._files import input_places, named_inputs
 from ._identity import EARLIER, RESTARTS, RUN, Identity
 from ._inherited import refuse_lost_pools
-from ._keys import Key
-from ._objects import is_a
 from ._open_files import OpenFiles
 from ._outline import Outline
 from ._output import Output
@@ -38,13 +36,15 @@ from ._storage import (
     wait_for,
 )
 from ._superseded import Superseded
+from ._table_step import Input, TableStep
+from ._tables import load_packages
 from ._urls import refuse_urls
 from ._worker import serve
 
 _NOTHING: Any = object()
-_TABLES = "pandas.DataFrame", "polars.DataFrame", "dask.dataframe.DataFrame"
-# The outputs that this script has put in place, and so may read and replace again.
-_PUBLISHED: set[str] = set()
+# The outputs that this script has put in place, and so may read and replace again. Each has the
+# text of the notebook's cell that did, if any.
+_PUBLISHED: dict[str, str | None] = {}
 # In `assume_unchanged`: the user's word that what unwatched tasks have read and written is as it was.
 _UNWATCHED_FILES = "unwatched files"
 
@@ -75,10 +75,15 @@ class Job:
         refuse_urls(output, state)
         self._output = os.path.abspath(output)
         self._state = os.path.abspath(state or f"{self._output}.state")
+        # Nothing shows what other cells have changed since, so the work is done again.
+        if (cell := _watcher.running_cell()) and _PUBLISHED.get(self._output) == cell:
+            cluster_options.setdefault("overwrite", True)
         self._options = cluster_options
         self._as_given = {"output": output, "state": state, **cluster_options}
         self._overwrites = bool(cluster_options.get("overwrite"))
         self._results: list[Result] = []
+        # The latest that the script has asked for. A step on tables may take a sample first.
+        self._last: Result | None = None
         self._is_open = False
         self._outline = Outline()
         self._has_worked = False
@@ -203,18 +208,18 @@ class Job:
     def _end(self, error: BaseException | None) -> None:
         if isinstance(error, KeyboardInterrupt):
             _stops.stop()
-        if isinstance(error, SystemExit) and not error.code and self._results:
+        if isinstance(error, SystemExit) and not error.code and self._last:
             # Nothing tells whether the latest step was meant to be the last.
             raise JobFailed(
                 f"the script exits with status 0 inside the `with` block, before {self._output} is "
                 "made: leave the block first. Its steps are saved"
             ) from None
-        if error is None and self._results:
+        if error is None and self._last:
             try:
                 patiently(self._publish)
             except (JobFailed, OSError):
                 # A quicker host's script is free to remove the state folder once it has left.
-                is_there = self._place.launch and self._destination.is_result(self._results[-1])
+                is_there = self._place.launch and self._destination.is_result(self._last)
                 if not (is_there and wait_for(self._runs.is_removed, CACHE_SECONDS)):
                     raise
 
@@ -226,8 +231,8 @@ class Job:
         self._runs.check_folder()
         # Another command's steps may have written over this one's files.
         leads = self._lead.leads()
-        self._destination.publish(self._results[-1], self._run, self._place)
-        _PUBLISHED.add(self._output)
+        self._destination.publish(self._last, self._run, self._place)
+        _PUBLISHED[self._output] = _watcher.running_cell()
         self._frozen.forget()
         if leads:
             with suppress(OSError):
@@ -251,18 +256,23 @@ class Job:
         self,
         tasks: Iterable[Any],
         *,
-        map: Callable[..., Iterable[tuple[Key, Any]]] | None = None,
+        map: Callable[..., Any] | dict[str, Callable[..., Any]] | None = None,
         combine: Callable[..., Any] | None = None,
         reduce: Callable[..., Any] | None = None,
         shared: Any = _NOTHING,
         chunksize: int | None = None,
+        by: str | Iterable[str] | None = None,
+        ordered: bool = False,
+        spread: bool | str = False,
+        buckets: int | None = None,
+        write: str | None = None,
     ) -> Result:
         """Runs one step, unless it is saved already.
 
         Args:
             tasks: A sequence, or an earlier step's result, whose pairs are then the tasks.
-            map: `map(task)` yields `(key, value)`. Keys are bytes, strings, integers or tuples of
-                those, and keep their class, such as `bool` or an `IntEnum`.
+            map: `map(task)` yields `(key, value)`. Keys are bytes, strings, numbers, dates, None
+                or tuples of those, and keep their class, such as `bool` or an `IntEnum`.
                 Values are anything that pickles, and count as they are when yielded.
                 Without it, the tasks are the pairs.
             combine: `combine(key, values)` returns one value in place of several that neighbouring
@@ -273,6 +283,17 @@ class Job:
                 host, and are read-only.
             chunksize: How many items of a sequence a worker takes at once. By default it is 1 for
                 up to 16,384 items, 8 for a million, and 79 for a hundred million.
+            by: The column, or the columns, that make this a step on tables. `map(task)` then
+                returns DataFrames, Arrow tables or NumPy record arrays, and their rows are cut into
+                buckets by those columns. `reduce(rows)` gets one bucket's table, and the result has
+                the pairs `(bucket, value)`. If `tasks` is a dict of several inputs, `reduce` gets a
+                table of each, and `map` may be such a dict too.
+            ordered: The buckets are ascending ranges of keys, and each table comes sorted.
+            spread: The name of an input whose very common keys may be reduced in several parts,
+                each with all of the other inputs' rows for them. For a single input, it is True.
+            buckets: How many. By default there is one for each task, from 64 to 16,384.
+            write: With "parquet" or "npy", each bucket's table becomes a file, and its value is the
+                name of that in `Result.files`.
 
         Raises:
             JobFailed: A function raised an exception on every attempt, uses something that workers
@@ -282,19 +303,28 @@ class Job:
         """
         if not self._is_open:
             raise RuntimeError("use the Job in a `with` block")
-        if is_a(tasks, *_TABLES):
-            raise TypeError(
-                "`tasks` is a DataFrame, which would be taken column by column: pass a list of its "
-                'rows or slices, such as `table.to_dict("records")`'
-            )
         extra = () if shared is _NOTHING else (shared,)
+        options = {"ordered": ordered, "spread": spread, "buckets": buckets, "write": write}
         # This may run the user's own code, so it comes before the pause.
-        items = tasks if isinstance(tasks, Result) else list(tasks)
+        if by is None:
+            if any(options.values()) or isinstance(map, dict):
+                raise ValueError(f"{', '.join(options)} and a dict of maps are for steps with `by`")
+            source = Tasks(tasks, chunksize)
+            step, items = PairStep(source, map, combine, reduce, extra), source.source
+        elif combine:
+            raise ValueError("a step with `by` has no `combine`: aggregate each table in `map`")
+        else:
+            inputs = Input.all_of(tasks, map, chunksize)
+            step, items = TableStep(inputs, reduce, extra, by=by, **options), Input.items_of(inputs)
         parts = {"tasks": items, "map": map, "combine": combine, "reduce": reduce, "shared": extra}
-        step = Step(items, map, combine, reduce, extra, chunksize)
         with _watcher.paused(), self._lead.standing_by_if_storage_fails():
             self._catch_up()
-            return self._run_step(step, parts, chunksize)
+            if isinstance(step, TableStep):
+                load_packages()
+                if sampling := step.sampling():
+                    step.adopt(self._run_step(sampling, {**parts, "reduce": None}, chunksize))
+            self._last = self._run_step(step, parts, chunksize)
+            return self._last
 
     def _catch_up(self) -> None:
         """If the script has caught a step's failure, and other hosts have then finished that step."""
@@ -309,7 +339,7 @@ class Job:
         items, number = parts["tasks"], len(self._results) + 1
         folder = self._folder_of(number)
         patiently(self._runs.check_folder)
-        context, code = self._context(chunksize), self._outline.so_far()
+        context, code = {**self._context(chunksize), **step.settings}, self._outline.so_far()
         identity = patiently(
             lambda: Identity(
                 parts, number, context, code, self._state, self._frozen, self._script_inputs
@@ -446,7 +476,7 @@ class Job:
                 f"step {self._step_of_other_salt} saw sets in another order than this one would: "
                 f"use sorted lists for sets of objects, {_salt.REMEDY}, and pass overwrite=True"
             )
-        refuse_lost_pools(identity.packages)
+        refuse_lost_pools(identity.packages | step.packages)
         folder, watch = saved.folder, identity.watch()
         environment = patiently(lambda: self._frozen.for_workers(identity.words))
 

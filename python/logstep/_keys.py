@@ -6,15 +6,36 @@ anything that could follow instead; a zero within a string is therefore written 
 
 from __future__ import annotations
 
+import datetime
+import math
 import operator
+import struct
 from contextlib import suppress
 from enum import Enum
-from typing import Any, Tuple, Union
+from typing import Any, NamedTuple, Tuple, Union
 
-Key = Union[bytes, str, int, Tuple["Key", ...]]
+from ._objects import is_a
+
+Key = Union[bytes, str, int, float, datetime.date, None, Tuple["Key", ...]]
+_EPOCH = datetime.datetime(1970, 1, 1)
 
 
-def encode(key: Key) -> bytes:
+class _Moment(NamedTuple):
+    """A date is its midnight."""
+
+    has_zone: bool
+    nanoseconds: int
+
+
+def encode_any(key: Any) -> bytes:
+    """Raises TypeError if it is no key."""
+    try:
+        return encode(key)
+    except TypeError:
+        return encode(plain(key))
+
+
+def encode(key: Any) -> bytes:
     """Raises TypeError unless `key` is of just these types, as `plain` makes it."""
     if type(key) is int:
         # Longer numbers lie further from zero, so the length goes first.
@@ -28,22 +49,67 @@ def encode(key: Key) -> bytes:
         return b"\1%b\0" % key.replace(b"\0", b"\0\xff")
     if type(key) is tuple:
         return b"\5%b\0" % b"".join([encode(item) for item in key])
+    if type(key) is float:
+        return _encode_float(key)
+    if type(key) is _Moment:
+        return bytes([6 + key.has_zone]) + encode(key.nanoseconds)
+    if key is None:
+        return b"\x08"
     raise TypeError
 
 
-def plain(key: Any) -> Key:
+def _encode_float(key: float) -> bytes:
+    """It sorts among the integers, and is one key with its equal. NaN follows infinity."""
+    if not math.isfinite(key):
+        return b"\3" if key < 0 else b"\4\xff" + bytes([math.isnan(key)])
+    if key.is_integer():
+        return encode(int(key))
+    (bits,) = struct.unpack(">Q", struct.pack(">d", key))
+    return encode(math.floor(key)) + b"\xfe" + struct.pack(">Q", bits ^ (2**64 - 1) * (key < 0))
+
+
+def _moment_of(key: Any) -> _Moment | None:
+    """None for NumPy's and pandas' missing time."""
+    if key != key:
+        return None
+    if not isinstance(key, datetime.date):
+        seconds = key.astype("M8[s]")
+        rest = (key - seconds).astype("m8[ns]")
+        return _Moment(False, int(seconds.astype(int)) * 10**9 + int(rest.astype(int)))
+    days = datetime.date.toordinal(key) - _EPOCH.toordinal()
+    if not isinstance(key, datetime.datetime):
+        return _Moment(False, days * 86400 * 10**9)
+    since = datetime.timedelta(days, key.second, key.microsecond, 0, key.minute, key.hour)
+    offset = key.utcoffset()
+    microseconds = (since - (offset or datetime.timedelta())) // datetime.timedelta(0, 0, 1)
+    return _Moment(offset is not None, microseconds * 1000 + getattr(key, "nanosecond", 0))
+
+
+def plain(key: Any) -> Any:
     """What an enum, a NumPy integer, a named tuple or the like sorts as. The user gets the key itself."""
     found: Any = None
+    if key is None or is_a(key, "numpy.float16", "numpy.float32") or type(key) is float:
+        return key if key is None else float(key)
+    if isinstance(key, datetime.date) or is_a(key, "numpy.datetime64"):
+        return _moment_of(key)
     if isinstance(key, tuple):
         found = tuple(plain(item) for item in key)
     elif isinstance(key, str):
         found = "".join(key)
     elif isinstance(key, bytes):
         found = bytes(memoryview(key))
+    elif isinstance(key, float):
+        if math.isnan(found := float.__float__(key)):
+            return found
+    elif is_a(key, "numpy.bool_"):
+        found = int(key)
     elif hasattr(type(key), "__index__"):
         with suppress(TypeError):
             found = int(operator.index(key))
     # A class with its own idea of equality would be grouped one way in a task, and another way after.
     if found is None or hash(found) != hash(key) and not isinstance(key, (Enum, tuple)):
-        raise TypeError(f"a key must be bytes, a string, an integer or a tuple of those, not {key!r}")
+        raise TypeError(
+            "a key must be bytes, a string, an integer, a float, a date, None or a tuple of those, "
+            f"not {key!r}"
+        )
     return found

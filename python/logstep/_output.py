@@ -38,6 +38,9 @@ _TURN_BYTES_A_SECOND = 20e6
 _PATHS_KEPT = 1000
 # Each file is synced, and storage takes many such calls at once.
 _COPYING_THREADS = 16
+# A smaller file costs little to copy.
+_LINKED_BYTES = 256 << 10
+_ACCESS = "system.", "security."
 # Snakemake leaves this in a folder that is a rule's output.
 _TIMESTAMP = ".snakemake_timestamp"
 
@@ -194,15 +197,14 @@ class Output:
         # Nobody else can reach the draft, though it has the mode and ACL of any new folder here.
         draft = self._path.with_name(f"{self._drafts}{run}-{secrets.token_hex(8)}") / "draft"
         draft.parent.mkdir(0o700)
-        files = [*last._sizes, LIST]
         try:
             draft.mkdir()
             if missing := last._incomplete_file():
                 raise last._damage(f"{missing} is missing or of the wrong size")
-            folders = {it for name in files for it in Path(name).parents} - {Path()}
+            folders = {it for name in last._sizes for it in Path(name).parents} - {Path()}
             for folder in sorted(folders):
                 (draft / folder).mkdir()
-            _copy_files(Path(last._folder), draft, files)
+            _copy_files(Path(last._folder), draft, last._sizes)
             if (draft / LIST).read_bytes() != last._list:
                 raise JobFailed(f"another run has replaced {last._folder} while this script ran")
             try:
@@ -320,11 +322,25 @@ class Output:
         return _list_of(self._path)
 
 
-def _copy_files(source: Path, target: Path, names: list[str]) -> None:
-    """With links, whatever wrote in the one folder would change the other."""
+def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
+    """With the list. Tasks' large files are linked instead, where a copy would get the same access.
+
+    A write to such a file in the output damages the step too, which a rerun then does again. So
+    one that others may write is copied.
+    """
+    shutil.copyfile(source / LIST, target / LIST)
+    sync(target / LIST)
+    due, names = _access_of(target / LIST), list(sizes)
+    is_owners_alone = not (target / LIST).stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH)
 
     def copy(name: str) -> None:
-        shutil.copyfile(source / name, target / name)
+        if name.startswith(f"{FILES}/") and sizes[name] >= _LINKED_BYTES:
+            # It may be on another file system, or on one without links.
+            with suppress(OSError):
+                if _access_of(source / name) == due and is_owners_alone:
+                    os.link(source / name, target / name)
+        if not exists(target / name):
+            shutil.copyfile(source / name, target / name)
         sync(target / name)
 
     if len(names) < 2 * _COPYING_THREADS:
@@ -336,6 +352,17 @@ def _copy_files(source: Path, target: Path, names: list[str]) -> None:
 
     with ThreadPoolExecutor(_COPYING_THREADS) as threads:
         list(threads.map(copy, names))
+
+
+def _access_of(file: Path) -> tuple[object, ...]:
+    """Its mode, its owners, and the attributes that hold ACLs."""
+    status, attributes = file.lstat(), {}
+    try:
+        attributes = {it: os.getxattr(file, it) for it in os.listxattr(file) if it.startswith(_ACCESS)}
+    except OSError as error:
+        if error.errno != errno.ENOTSUP:
+            raise
+    return status.st_mode, status.st_uid, status.st_gid, attributes
 
 
 def _remove_draft(holder: Path) -> None:

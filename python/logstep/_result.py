@@ -20,7 +20,7 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any, Iterable, Iterator
 
-from . import _engine
+from . import _engine, _keys
 from ._errors import JobFailed, reporting_storage
 from ._keys import Key
 from ._storage import (
@@ -49,7 +49,8 @@ class Result:
     """The `(key, value)` pairs of a step, in key order.
 
     They stay on storage, and are read a little at a time. Iterate over them, as often as you
-    like, or pass them to the next `Job.run` as its tasks.
+    like, or pass them to the next `Job.run` as its tasks. `len(result)` counts them, and
+    `result[key]` looks one up.
     """
 
     def __init__(
@@ -79,6 +80,13 @@ class Result:
         self._task_starts: list[int] = [*index["task_starts"], self._part_starts[-1]]
         # An output of an earlier version has none.
         self._task_sums: list[int] | None = index.get("task_sums")
+        self._pair_count: int | None = index.get("pairs")
+        # The first key of each task that a lookup has read, encoded.
+        self._first_keys: dict[int, bytes] = {}
+
+    def __bool__(self) -> bool:
+        """Even without pairs, since it may have files."""
+        return True
 
     def __iter__(self) -> Iterator[tuple[Key, Any]]:
         for task in range(self._task_count()):
@@ -87,6 +95,44 @@ class Result:
             self._notes_reading = False
             with suppress(OSError):
                 os.mkdir(f"{self._folder}.read")
+
+    def __len__(self) -> int:
+        if self._pair_count is None:
+            self._pair_count = sum(1 for _ in iter(self))
+        return self._pair_count
+
+    def __getitem__(self, key: Key) -> Any:
+        """The key's value. Raises KeyError if it has none, and ValueError if it has several."""
+        if not (values := self.values_of(key)):
+            raise KeyError(key)
+        if len(values) > 1:
+            raise ValueError(f"{key!r} has {len(values)} values: use `values_of`, or a `reduce`")
+        return values[0]
+
+    def __contains__(self, key_or_pair: Any) -> bool:
+        with suppress(TypeError):
+            if self.values_of(key_or_pair):
+                return True
+        if isinstance(key_or_pair, tuple) and len(key_or_pair) == 2:
+            with suppress(TypeError):
+                return key_or_pair[1] in self.values_of(key_or_pair[0])
+        return False
+
+    def values_of(self, key: Key) -> list[Any]:
+        """All that the key has, in order. It reads only a few pieces of the result."""
+        wanted, low, high = _keys.encode_any(key), 0, self._task_count()
+        while high - low > 1:
+            middle = (low + high) // 2
+            if middle not in self._first_keys:
+                self._first_keys[middle] = _key_of(self._records(middle)[0])
+            low, high = (middle, high) if self._first_keys[middle] <= wanted else (low, middle)
+        records = self._records(low) if high else []
+        while len(records) > 1:
+            middle = len(records) // 2
+            records = records[middle:] if _key_of(records[middle]) <= wanted else records[:middle]
+        pairs = [pair for record in records for pair in pickle.loads(record)]
+        is_found = pairs and _keys.encode_any(pairs[0][0]) == wanted
+        return [value for _, value in pairs] if is_found else []
 
     @property
     def files(self) -> Path:
@@ -224,11 +270,21 @@ class Result:
     def _read_stretch(self, path: str, offset: int, size: int) -> memoryview:
         with reporting_storage(), open(path, "rb") as file:
             file.seek(offset)
-            data, is_replaced = file.read(size), self._read(LIST) != self._list
+            data, listed = file.read(size), self._read(LIST)
+            # A run that has given the same parts differs only in its index.
+            is_replaced = listed != self._list and _rows_of_data(listed) != _rows_of_data(self._list)
             is_own = not self._state or self._state.holds(path, os.fstat(file.fileno()))
         if is_replaced or not is_own:
             raise JobFailed(f"another run has replaced {self._folder} while this script read it")
         return memoryview(data)
+
+
+def _rows_of_data(listed: bytes) -> list[bytes]:
+    return [it for it in listed.split(b"\n") if b"\tpart-" in it or b"\tfiles/" in it]
+
+
+def _key_of(record: memoryview) -> bytes:
+    return _keys.encode_any(pickle.loads(record)[0][0])
 
 
 @lru_cache(maxsize=4)

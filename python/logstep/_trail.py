@@ -25,8 +25,12 @@ class Trail:
         self._note(marshal.dumps((task, index)))
 
     def at_key(self, key: Any) -> None:
-        note = marshal.dumps([key if type(key) in (int, str, bytes) else _keys.plain(key)])
-        self._note(note if len(note) <= _BYTES else marshal.dumps([f"{key!r:.200}"]))
+        try:
+            note = marshal.dumps([key if type(key) in (int, str, bytes) else _keys.plain(key)])
+        except ValueError:
+            # It holds a date.
+            note = b""
+        self._note(note if 0 < len(note) <= _BYTES else marshal.dumps([f"{key!r:.200}"]))
 
     def read(self) -> str | tuple[int, int]:
         """Words, or a task's number and the place of an item in it."""

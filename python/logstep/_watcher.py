@@ -65,6 +65,13 @@ def is_interactive() -> bool:
     return hasattr(sys, "ps1") or hasattr(builtins, "__IPYTHON__")
 
 
+def running_cell() -> str | None:
+    """Its text, in a notebook."""
+    shell = getattr(sys.modules.get("IPython"), "get_ipython", lambda: None)()
+    cells: list[str] = getattr(getattr(shell, "history_manager", None), "input_hist_raw", [])
+    return cells[-1] if cells else None
+
+
 def watch() -> None:
     """Has this thread watched from now on, with all that it starts."""
     if not WATCHER.is_watching:

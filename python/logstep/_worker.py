@@ -12,8 +12,8 @@ the folder for its files and of `$TMPDIR`:
 
 The worker answers with frames. The last has no key, and its value is empty or says what went wrong.
 Before it may come others with no key: a zero byte and the end of what the call wrote to `sys.stderr`,
-a byte of one if the worker asks to be replaced, a byte of two if shared storage is full, and a byte
-of three and the key after which it has stopped.
+a byte of one if the worker asks to be replaced, a byte of two if shared storage is full, a byte
+of three and the key after which it has stopped, and a byte of four and the number of a reduce's pairs.
 """
 
 from __future__ import annotations
@@ -105,7 +105,10 @@ def serve(
             else:
                 frames = step.map(task, trail)
             for key, value in frames:
-                out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
+                if len(value) < _BUFFER_BYTES:
+                    out.write(_LENGTHS.pack(len(key), len(value)) + key + value)
+                else:
+                    out.writelines([_LENGTHS.pack(len(key), len(value)) + key, value])
                 # Only its records show that a reducer which waits, as for a server, does not hang.
                 if task is None and time.monotonic() > flushed + _FLUSH_SECONDS:
                     out.flush()
@@ -141,11 +144,13 @@ def serve(
 
 def _reduce(step: Step, given: Frames, trail: Trail, bell: Bell, key_bytes: int) -> Frames:
     bell.silence()
+    step.pairs_made = 0
     for key, record in step.reduce(given, trail):
         yield key, record
         if len(key) < key_bytes and bell.has_rung():
             yield b"", b"\3" + key
             break
+    yield b"", b"\4" + step.pairs_made.to_bytes(8, "little")
     for _ in given:
         pass
 

@@ -22,6 +22,11 @@ FIRST_LINES = (
 )
 
 
+# Those of scripts/test-packages.sh. Only some scripts get them, since pandas would load Arrow.
+FROM_PYPI = str(Path(__file__).parents[2] / "target/test-packages/site-packages")
+sys.path.append(FROM_PYPI)
+
+
 def pytest_configure():
     """Saves what each of some thousands of scripts would spend on starting."""
     compileall.compile_dir(Path(__file__).parents[1] / "logstep", quiet=2)

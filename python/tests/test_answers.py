@@ -70,7 +70,7 @@ def test_a_key_keeps_its_class(run, key):
     """)
 
 
-@pytest.mark.parametrize("key", ["enum.Enum('Kind', 'A').A", "Name('A')", "(0, Name('A'))", "1.5"])
+@pytest.mark.parametrize("key", ["enum.Enum('Kind', 'A').A", "Name('A')", "(0, Name('A'))", "1.5j"])
 def test_or_is_refused(run, key):
     script = f"""
         import enum

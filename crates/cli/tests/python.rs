@@ -26,6 +26,8 @@ fn main() -> ExitCode {
 
 /// Their ids, such as `test_errors.py::test_a_name[parameter]`.
 fn all_cases() -> Vec<String> {
+    let installer = Command::new(format!("{PACKAGE}/../scripts/test-packages.sh")).status();
+    assert!(installer.is_ok_and(|it| it.success()), "scripts/test-packages.sh has failed");
     let listing = pytest(&["--collect-only"])
         .unwrap_or_else(|failure| panic!("{}", failure.message().unwrap_or_default()));
     listing.lines().take_while(|line| !line.is_empty()).map(str::to_owned).collect()

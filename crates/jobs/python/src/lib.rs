@@ -7,6 +7,8 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod borders;
+mod fragments;
+mod note;
 pub mod script;
 mod watch;
 mod worker;
@@ -24,7 +26,7 @@ use logstep_api::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::{
-    borders::Borders,
+    note::Note,
     watch::Watch,
     worker::{Request, Workers},
 };
@@ -150,16 +152,16 @@ impl Job for Step {
 
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         self.workers.call(Request::Map { task }, cx, |_, replies| {
-            replies.each(|key, values| out.emit(key, values))
+            replies.each(|key, values| fragments::emit(key, values, out)).map(drop)
         })
     }
 
     /// A part is a row of records, one for each key: a length, a checksum, and a pickle.
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
-        let (mut borders, mut content) = (Borders::default(), 0u128);
+        let mut note = Note::default();
         let first = pairs.next_pair()?.map(|it| (it.key.to_vec(), it.value.to_vec()));
         let Some((key, value)) = first else {
-            out.note = postcard::to_stdvec(&(borders.thinned(), content))?;
+            out.note = note.encode()?;
             return Ok(());
         };
         self.workers.call(Request::Reduce { first_key: &key }, cx, |requests, replies| {
@@ -170,39 +172,37 @@ impl Job for Step {
                     cx.note_progress();
                     cx.stint().inspect(|stint| stint.note_reading());
                     let checksum = crc32fast::hash(record);
-                    borders.add(key, 8 + record.len() as u64, checksum);
-                    content = content.wrapping_add(xxh3_128(record));
+                    note.borders.add(key, 8 + record.len() as u64, checksum);
+                    note.content = note.content.wrapping_add(xxh3_128(record));
                     out.write_all(&(record.len() as u32).to_le_bytes())?;
                     out.write_all(&checksum.to_le_bytes())?;
                     Ok(out.write_all(record)?)
                 });
-                feeder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(received)
+                let fed = feeder.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+                fed.and(received).map(|pairs| note.pairs = Some(pairs))
             })
         })?;
-        out.note = postcard::to_stdvec(&(borders.thinned(), content))?;
+        out.note = note.encode()?;
         Ok(())
     }
 
-    /// A note is borders, and the sum of the records' digests. Each record holds its key, so that
-    /// sum identifies the result, however it is cut into parts.
     fn merge_notes(&self, parts: &[WrittenPart], _: &Context) -> Result<Vec<u8>> {
-        let (mut borders, mut content) = (Borders::default(), 0u128);
+        let mut whole = Note::default();
         for part in parts {
-            let (its_borders, its_content) = postcard::from_bytes(&part.note)?;
-            borders.append(its_borders);
-            content = content.wrapping_add(its_content);
+            whole.append(Note::decode(&part.note)?);
         }
-        Ok(postcard::to_stdvec(&(borders.thinned(), content))?)
+        whole.encode()
     }
 
     fn finish(&self, whole: &WrittenPart, _: &Context) -> Result<Finish> {
         script::FirstVersions::check_step(&self.state)?;
-        let (borders, content): (Borders, u128) = postcard::from_bytes(&whole.note)?;
+        let Note { borders, content, pairs } = Note::decode(&whole.note)?;
         let settings = self.settings().into_iter().map(|it| (it.name, it.value.into()));
         let places = borders.of_tasks();
         let index = serde_json::json!({
             "settings": settings.collect::<serde_json::Map<_, _>>(),
             "content": format!("{content:032x}"),
+            "pairs": pairs,
             "task_starts": Vec::from_iter(places[..places.len() - 1].iter().map(|it| it.offset)),
             "task_sums": Vec::from_iter(places.windows(2).map(|it| it[1].sum.wrapping_sub(it[0].sum))),
         });

@@ -32,7 +32,7 @@ use rustix::{
     process::geteuid,
 };
 
-use crate::watch::Watch;
+use crate::{fragments, watch::Watch};
 
 /// How often a call that waits for its worker looks whether it is still wanted.
 const CANCEL_PERIOD: Duration = Duration::from_millis(100);
@@ -98,6 +98,8 @@ pub enum Request<'a> {
 pub struct Requests<'a> {
     stream: BufWriter<&'a UnixStream>,
     last_key: &'a mut Vec<u8>,
+    /// How many bytes of the current value are yet to come, in [`fragments`].
+    missing: usize,
 }
 
 /// The receiving half of a call.
@@ -153,7 +155,7 @@ impl Workers {
                 let inquest = Request::Inquest { pid: worker.pid };
                 worker.watcher.as_ref().inspect(|it| it.end_attempt());
                 let mut other = self.connect(cx).context(Died)?;
-                other.call(inquest, cx, |_, it| it.each(|_, _| Ok(()))).and(Err(error))
+                other.call(inquest, cx, |_, it| it.each(|_, _| Ok(())).map(drop)).and(Err(error))
             }
             // A change that was refused, or a program that was killed, explains what the function raised.
             Err(error) => {
@@ -285,6 +287,7 @@ impl Worker {
             Requests {
                 stream: BufWriter::with_capacity(BUFFER_BYTES, stream),
                 last_key: &mut self.reduced,
+                missing: 0,
             },
             Replies {
                 stream: replies,
@@ -333,6 +336,7 @@ impl Requests<'_> {
         {
             sent = self.send(pair.key, pair.value);
         }
+        ensure!(sent.is_err() || self.missing == 0, "some of the bytes of a value have not come");
         _ = sent
             .and_then(|()| write_frame(&mut self.stream, &[], &[]))
             .and_then(|()| self.stream.flush());
@@ -340,17 +344,27 @@ impl Requests<'_> {
     }
 
     fn send(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        if key == *self.last_key {
-            return write_frame(&mut self.stream, &[], value);
+        if self.missing > 0 {
+            self.missing = self.missing.wrapping_sub(value.len());
+            return self.stream.write_all(value);
         }
-        key.clone_into(self.last_key);
-        write_frame(&mut self.stream, key, value)
+        let new_key = if key == *self.last_key { &[] } else { key };
+        if !new_key.is_empty() {
+            key.clone_into(self.last_key);
+        }
+        match fragments::announced_by(value) {
+            Some(bytes) => {
+                self.missing = bytes;
+                write_start_of_frame(&mut self.stream, new_key, bytes)
+            }
+            None => write_frame(&mut self.stream, new_key, value),
+        }
     }
 }
 
 impl Replies<'_> {
-    /// Hands over each key and value, up to the end of the call.
-    pub fn each(mut self, take: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
+    /// Hands over each key and value, up to the end of the call. Returns how many pairs a reduce's records hold.
+    pub fn each(mut self, take: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<u64> {
         let received = self.receive(take);
         if received.is_err() {
             // Whoever feeds the worker must not wait for it to read on.
@@ -359,8 +373,8 @@ impl Replies<'_> {
         received
     }
 
-    fn receive(&mut self, mut take: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<()> {
-        let (mut frame, mut is_disk_full) = (Vec::new(), false);
+    fn receive(&mut self, mut take: impl FnMut(&[u8], &[u8]) -> Result<()>) -> Result<u64> {
+        let (mut frame, mut is_disk_full, mut pairs) = (Vec::new(), false, 0);
         loop {
             let mut lengths = [[0; 4]; 2];
             self.stream.read_exact(lengths.as_flattened_mut()).context(Died)?;
@@ -373,7 +387,7 @@ impl Replies<'_> {
             frame.resize(bytes, 0);
             self.stream.read_exact(&mut frame).context(Died)?;
             match frame.split_at(key_bytes) {
-                ([], []) => return Ok(()),
+                ([], []) => return Ok(pairs),
                 ([], [0, stderr @ ..]) => {
                     let task =
                         if let Request::Map { task } = self.request { Some(task) } else { None };
@@ -382,6 +396,7 @@ impl Replies<'_> {
                 ([], [1]) => *self.retires = true,
                 ([], [2]) => is_disk_full = true,
                 ([], [3, key @ ..]) => *self.stopped_after = Some(key.to_vec()),
+                ([], [4, count @ ..]) => pairs = u64::from_le_bytes(count.try_into()?),
                 ([], traceback) => {
                     let text = String::from_utf8_lossy(traceback).into_owned();
                     return Err(if is_disk_full { FullDisk(text).into() } else { anyhow!(text) });
@@ -419,6 +434,10 @@ fn send_descriptor(stream: &UnixStream, descriptor: &OwnedFd) -> io::Result<()> 
 }
 
 fn write_frame(stream: &mut impl Write, key: &[u8], value: &[u8]) -> io::Result<()> {
-    let lengths = [key.len(), value.len()].map(|bytes| (bytes as u32).to_le_bytes());
-    [lengths.as_flattened(), key, value].iter().try_for_each(|bytes| stream.write_all(bytes))
+    write_start_of_frame(stream, key, value.len()).and_then(|()| stream.write_all(value))
+}
+
+fn write_start_of_frame(stream: &mut impl Write, key: &[u8], value_bytes: usize) -> io::Result<()> {
+    let lengths = [key.len(), value_bytes].map(|bytes| (bytes as u32).to_le_bytes());
+    [lengths.as_flattened(), key].iter().try_for_each(|bytes| stream.write_all(bytes))
 }

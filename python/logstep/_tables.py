@@ -1,0 +1,240 @@
+"""The kinds of table that a step takes: how to cut, sort, send, join and write each.
+
+A NumPy record array is handled as it is. Every other kind is handled as an Arrow table, and is
+turned back into its own kind for `reduce`.
+"""
+
+from __future__ import annotations
+
+import importlib
+import pickle
+import struct
+import sys
+from contextlib import suppress
+from enum import IntEnum
+from pathlib import Path
+from typing import Any, Iterator, Sequence
+
+from ._objects import is_a
+
+FORMATS = "parquet", "npy"
+# Of a piece: a one, since no value may start with a zero, its kind, its input, and the size of the
+# pickled dtype that follows. The rows come after that, and are aligned.
+_HEADING = struct.Struct("<BBHI8x")
+_ALIGNMENT = 16
+
+
+class Kind(IntEnum):
+    NUMPY, ARROW, POLARS, PANDAS = range(4)
+
+
+def package(name: str) -> Any:
+    """Only steps on tables need these, so they are imported late."""
+    try:
+        return importlib.import_module(name)
+    except ImportError as error:
+        top = name.partition(".")[0]
+        raise ImportError(f"a step on such tables needs {top}: `pip install {top}`") from error
+
+
+def load_packages() -> None:
+    """In the script, so that each worker need not."""
+    package("numpy")
+    if not {"duckdb", "pandas", "polars", "pyarrow"}.isdisjoint(sys.modules):
+        # A step on record arrays does without.
+        with suppress(ImportError):
+            for name in "pyarrow.compute", "pyarrow.parquet":
+                package(name)
+
+
+class Table:
+    """Rows, with the kind that the user has given them in."""
+
+    def __init__(self, kind: Kind, rows: Any) -> None:
+        self.kind, self.rows = kind, rows
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+    @staticmethod
+    def of(thing: Any) -> Table | None:
+        """None unless it is a table."""
+        if is_a(thing, "numpy.ndarray") and thing.dtype.names:
+            if thing.ndim != 1 or thing.dtype.hasobject or is_a(thing, "numpy.ma.MaskedArray"):
+                raise TypeError(
+                    "a record array must have one dimension, no mask and no Python objects: "
+                    "use a DataFrame or an Arrow table"
+                )
+            return Table(Kind.NUMPY, package("numpy").asarray(thing))
+        if is_a(thing, "polars.DataFrame", "polars.LazyFrame"):
+            package("pyarrow")
+            return Table(Kind.POLARS, _without_views(_collected(thing).to_arrow()))
+        if is_a(thing, "pandas.DataFrame"):
+            frame = thing.reset_index() if any(thing.index.names) else thing
+            rows = package("pyarrow").Table.from_pandas(frame, preserve_index=False, nthreads=1)
+            return Table(Kind.PANDAS, rows)
+        if hasattr(thing, "__arrow_c_stream__") and not is_a(thing, "pyarrow.RecordBatchReader"):
+            return Table(Kind.ARROW, _without_views(package("pyarrow").table(thing)))
+        return None
+
+    def in_own_kind(self) -> Any:
+        if self.kind == Kind.POLARS:
+            return package("polars").from_arrow(self.rows)
+        return self.rows.to_pandas() if self.kind == Kind.PANDAS else self.rows
+
+    def names(self) -> Sequence[str]:
+        return list(self.rows.dtype.names if self.kind == Kind.NUMPY else self.rows.column_names)
+
+    def layout(self) -> Any:
+        """Its columns' names and types."""
+        return self.rows.dtype if self.kind == Kind.NUMPY else self.rows.schema
+
+    def column(self, name: str) -> Any:
+        if name not in self.names():
+            raise KeyError(f"`by` names {name!r}, but the table has only {list(self.names())}")
+        return self.rows[name]
+
+    def only(self, names: Sequence[str]) -> Table:
+        """With just these columns."""
+        columns = list(map(self.column, names))
+        if self.kind == Kind.NUMPY:
+            rows = package("numpy").rec.fromarrays(columns, names=list(names))
+            return Table(self.kind, package("numpy").asarray(rows))
+        columns = list(map(decoded, columns))
+        return Table(Kind.ARROW, package("pyarrow").Table.from_arrays(columns, list(names)))
+
+    def take(self, indices: Any) -> Table:
+        if self.kind != Kind.NUMPY and is_a(indices, "numpy.ndarray"):
+            # Arrow's own conversion would import pandas, which takes longer than most tasks.
+            arrow, numbers = package("pyarrow"), package("numpy").ascontiguousarray(indices, "i8")
+            buffers = [None, arrow.py_buffer(numbers)]
+            indices = arrow.Array.from_buffers(arrow.int64(), len(numbers), buffers)
+        return Table(self.kind, self.rows.take(indices))
+
+    def sorted_by(self, names: Sequence[str]) -> Table:
+        """Equal keys keep their order. NaN comes after all numbers, and nulls come last."""
+        if self.kind == Kind.NUMPY:
+            return self.take(_order_of(list(map(self.column, names))))
+        keys, ascending = self.only(names).rows, [(it, "ascending") for it in names]
+        return self.take(package("pyarrow.compute").sort_indices(keys, sort_keys=ascending))
+
+    def pieces(self, stretches: Sequence[tuple[int, int]], input_number: int) -> Iterator[bytes]:
+        """The rows from each start to each end, as they travel."""
+        if self.kind == Kind.NUMPY:
+            dtype = pickle.dumps(self.rows.dtype, 4)
+            dtype += bytes(-len(dtype) % _ALIGNMENT)
+            heading = _HEADING.pack(1, self.kind, input_number, len(dtype)) + dtype
+            rows = package("numpy").ascontiguousarray(self.rows)
+            yield from (b"".join([heading, rows[a:b].view("u1").data]) for a, b in stretches)
+            return
+        arrow, heading = package("pyarrow"), _HEADING.pack(1, self.kind, input_number, 0)
+        options = arrow.ipc.IpcWriteOptions(use_threads=False)
+        for start, end in stretches:
+            sink = arrow.BufferOutputStream()
+            with arrow.ipc.new_stream(sink, self.rows.schema, options=options) as stream:
+                stream.write_table(self.rows.slice(start, end - start))
+            yield b"".join([heading, sink.getvalue()])
+
+    @staticmethod
+    def from_piece(piece: bytes) -> tuple[int, Table]:
+        """With the number of its input. It shares the piece's memory."""
+        _, kind, input_number, dtype_bytes = _HEADING.unpack_from(piece)
+        start = _HEADING.size + dtype_bytes
+        if kind == Kind.NUMPY:
+            dtype = pickle.loads(piece[_HEADING.size : start])
+            rows = package("numpy").frombuffer(memoryview(piece)[start:], dtype)
+        else:
+            arrow = package("pyarrow")
+            rows = arrow.ipc.open_stream(arrow.py_buffer(piece).slice(start)).read_all()
+        return input_number, Table(Kind(kind), rows)
+
+    @staticmethod
+    def joined(tables: Sequence[Table]) -> Table:
+        """End to end. A column gets a type that holds the values of all."""
+        first = tables[0]
+        for other in tables:
+            is_alike = other.kind == first.kind and other.names() == first.names()
+            if not is_alike:
+                raise TypeError(
+                    "the tables of one input must be of one kind, with the same columns in the "
+                    f"same order. One has {list(first.names())} ({first.kind.name.lower()}), and "
+                    f"another {list(other.names())} ({other.kind.name.lower()})"
+                )
+        parts = [it.rows for it in tables]
+        if first.kind != Kind.NUMPY:
+            rows = package("pyarrow").concat_tables(parts, promote_options="permissive")
+            return Table(first.kind, rows.combine_chunks())
+        numpy, dtype = package("numpy"), first.rows.dtype
+        if any(it.dtype != dtype for it in parts):
+            return Table(first.kind, numpy.concatenate(parts))
+        # NumPy would copy field by field.
+        return Table(first.kind, numpy.concatenate([it.view("u1") for it in parts]).view(dtype))
+
+
+def write(thing: Any, path: Path) -> None:
+    """In the format that the path ends in."""
+    if path.suffix == ".npy":
+        if not is_a(thing, "numpy.ndarray"):
+            raise TypeError(f'write="npy" takes NumPy arrays, and not a {type(thing).__name__}')
+        package("numpy").save(path, thing, allow_pickle=False)
+    elif is_a(thing, "polars.DataFrame", "polars.LazyFrame"):
+        _collected(thing).write_parquet(path, compression="snappy")
+    elif (table := Table.of(thing)) is not None:
+        rows = table.rows
+        if table.kind == Kind.NUMPY:
+            rows = package("pyarrow").table(
+                {name: _for_arrow(rows[name]) for name in table.names()}
+            )
+        package("pyarrow.parquet").write_table(rows, path)
+    else:
+        raise TypeError(f'write="parquet" takes tables, and not a {type(thing).__name__}')
+
+
+def computed(thing: Any) -> Any:
+    """What `reduce` has returned, without a query that is yet to run."""
+    if is_a(thing, "duckdb.DuckDBPyRelation"):
+        return package("pyarrow").table(thing)
+    return _collected(thing)
+
+
+def decoded(column: Any) -> Any:
+    """An Arrow column, with its values in place of any codes for them."""
+    is_coded = package("pyarrow").types.is_dictionary(column.type)
+    return column.cast(column.type.value_type) if is_coded else column
+
+
+def _collected(frame: Any) -> Any:
+    return frame.collect() if is_a(frame, "polars.LazyFrame") else frame
+
+
+def _without_views(rows: Any) -> Any:
+    """A slice of such a column would carry all its strings."""
+    arrow = package("pyarrow")
+    plain = {"string_view": arrow.large_string(), "binary_view": arrow.large_binary()}
+    fields = [it.with_type(plain.get(str(it.type), it.type)) for it in rows.schema]
+    schema = arrow.schema(fields, rows.schema.metadata)
+    return rows if schema == rows.schema else rows.cast(schema)
+
+
+def _for_arrow(column: Any) -> Any:
+    """Arrow takes only this machine's order of bytes, and would end a string at its first zero."""
+    if column.dtype.kind in "SU":
+        arrow = package("pyarrow")
+        is_text = column.dtype.kind == "U"
+        return arrow.array(column.tolist(), arrow.string() if is_text else arrow.binary())
+    return column.astype(column.dtype.newbyteorder("="), copy=False)
+
+
+def _order_of(columns: list[Any]) -> Any:
+    """That of a stable sort."""
+    numpy, first = package("numpy"), columns[0]
+    if first.dtype.kind != "S":
+        return numpy.lexsort(columns[::-1])
+    # Numbers sort several times as fast as strings, and the first eight bytes decide most places.
+    starts = first.astype("S8").view(">u8").astype("u8")
+    order = starts.argsort()
+    ties = numpy.diff(starts[order]) == 0
+    is_tied = (numpy.append(ties, False) | numpy.append(False, ties))[: len(order)]
+    tied = numpy.sort(order[is_tied])
+    order[is_tied] = tied[numpy.lexsort([it[tied] for it in columns[::-1]])]
+    return order

@@ -1,0 +1,244 @@
+"""Steps on tables give what one library gives for the whole of them."""
+
+import datetime
+import os
+from pathlib import Path
+
+import logstep
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from conftest import FROM_PYPI, files_in
+
+INPUTS = """
+    import glob
+    facts, dims = (sorted(glob.glob(f"in/{it}-*")) for it in ("fact", "dim"))
+    job = logstep.Job("out", **eval(os.environ.get("SCRIPT", "dict(threads=2)")))
+"""
+
+
+@pytest.fixture(autouse=True)
+def with_the_tables_packages(monkeypatch):
+    monkeypatch.setenv("PYTHONPATH", FROM_PYPI, prepend=":")
+
+
+@pytest.fixture
+def tables():
+    """A third of the facts have one key, and some have none. The dimensions' keys are floats."""
+    rng, made = np.random.default_rng(1), {}
+    keys = np.where(rng.random(9000) < 1 / 3, 7, rng.integers(0, 500, 9000))
+    made["fact"] = pa.table({"key": pa.array(keys, mask=keys == 9), "x": np.arange(9000)})
+    made["dim"] = pa.table({"key": np.arange(0.0, 600, 2) + 1, "name": list(map(str, range(300)))})
+    os.mkdir("in")
+    for name, rows in ("fact", 1000), ("dim", 200):
+        for start in range(0, len(made[name]), rows):
+            pq.write_table(made[name].slice(start, rows), f"in/{name}-{start:04}.parquet")
+    return [it.to_pandas() for it in made.values()]
+
+
+def written():
+    names = [name for _, name in logstep.read("out")]
+    assert names == sorted(os.listdir("out/files")) and os.system("logstep verify out") == 0
+    return pd.concat([pq.read_table(f"out/files/{it}").to_pandas() for it in names])
+
+
+def assert_same(found, expected):
+    assert list(found.columns) == list(expected.columns)
+    np.testing.assert_array_equal(found.astype(float), expected.astype(float))
+
+
+@pytest.mark.parametrize(
+    "package, read, total",
+    [
+        ("polars as p", "p.read_parquet", "rows.group_by('key').agg(p.sum('x'))"),
+        ("polars as p", "p.scan_parquet", "rows.lazy().group_by('key').agg(p.sum('x'))"),
+        (
+            "pandas as p",
+            "lambda it: p.read_parquet(it).fillna(-1)",
+            "rows.groupby('key').sum().rename(index={-1: np.nan}).rename_axis('key')",
+        ),
+        (
+            "pyarrow.parquet as p",
+            "lambda it: p.ParquetFile(it).iter_batches(300)",
+            "rows.group_by('key').aggregate([('x', 'sum')]).rename_columns(['key', 'x'])",
+        ),
+        (
+            "duckdb as p",
+            "lambda it: p.connect().read_parquet(it)",
+            "p.connect().from_arrow(rows).aggregate('key, sum(x)::bigint x')",
+        ),
+    ],
+    ids=["polars", "lazy", "pandas", "arrow", "duckdb"],
+)
+def test_a_group_by(run, tables, package, read, total):
+    run(f"""{INPUTS}
+    import numpy as np, {package}
+    with job:
+        job.run(facts, map={read}, by="key", buckets=5, write="parquet",
+                reduce=lambda rows: {total})
+    """)
+    expected = tables[0].groupby("key", dropna=False, as_index=False).sum()
+    assert_same(written().sort_values("key"), expected)
+
+
+JOIN = f"""{INPUTS}
+    import polars as pl
+    def join(dim, fact):
+        return fact.join(dim.cast({{"key": int}}), on="key", how="left")
+    with job:
+        inputs = dict(fact=facts, dim=dims)
+        job.run(inputs, map=pl.read_parquet, by="key", spread="fact", write="parquet", reduce=join)
+"""
+
+
+def test_a_join_spreads_its_common_key_and_is_the_same_on_any_cluster(run, tables, monkeypatch):
+    run(JOIN)
+    assert_same(written().sort_values("x"), tables[0].merge(tables[1], how="left"))
+    assert max(pq.read_metadata(it).num_rows for it in Path("out/files").iterdir()) < 500
+    assert run(JOIN).count("is reused") == 2
+    files = files_in("out/files")
+    os.system("rm -r out out.state"), monkeypatch.setenv("SCRIPT", "dict(nodes=3, threads=1)")
+    run(JOIN)
+    assert files_in("out/files") == files
+
+
+def test_a_sort_is_stable(run, tables):
+    run(f"""{INPUTS}
+    import pyarrow.parquet as pq
+    with job: job.run(facts, map=pq.read_table, by="key", ordered=True, write="parquet")
+    """)
+    assert_same(written(), tables[0].sort_values("key", kind="stable"))
+    assert max(pq.read_metadata(it).num_rows for it in Path("out/files").iterdir()) < 500
+
+
+def test_record_arrays_need_no_arrow_and_one_steps_tables_go_into_the_next(run):
+    run("""
+        import numpy as np
+        sys.modules["pyarrow"] = None
+        def rows(n):
+            x = np.arange(n, 60_000, 3)
+            return np.rec.fromarrays([(x % 7).astype(f"S{n + 1}"), -x], names="name,x")
+        with logstep.Job("out", threads=2) as job:
+            grouped = job.run(range(3), map=rows, by="name", buckets=2)
+            job.run(grouped, by=["name", "x"], ordered=True, buckets=9, write="npy")
+    """)
+    found = np.concatenate([np.load(it) for it in sorted(Path("out/files").iterdir())])
+    assert found.tolist() == sorted((b"%d" % (x % 7), -x) for x in range(60_000))
+
+
+@pytest.mark.parametrize(
+    "arguments, refusal",
+    [
+        ("[0], map=rows, by='b'", "`by` names 'b', but the table has only ['a']"),
+        ("[0], map=rows, by='b', ordered=True", "`by` names 'b'"),
+        ("[0], map=lambda n: [(n, n)], by='a'", "`map` must give DataFrames"),
+        ("[0], map=lambda n: pa.table(dict(a=[[1]])), by='a'", "the column 'a' cannot be a key"),
+        ("[0, 1], map=rows, by='a'", "with the same columns"),
+        ("dict(x=[0], y=[]), map=rows, by='a', reduce=min", "the input 'y' has given no table"),
+        ("[0], map=rows, by='a', write='npy'", "takes NumPy arrays"),
+        ("[0], map=rows, ordered=True", "are for steps with `by`"),
+        ("dict(x=[0], y=[0]), map=rows, by='a', reduce=min, spread='z'", "one of ['x', 'y']"),
+    ],
+)
+def test_what_cannot_be_done_is_refused(run, arguments, refusal):
+    script = f"""
+        import pyarrow as pa
+        def rows(n): return pa.table(dict.fromkeys("ab"[: n + 1], [1]))
+        with logstep.Job("out", threads=1) as job: job.run({arguments})
+    """
+    assert refusal in run(script, status=1)
+
+
+def test_a_resume_keeps_saved_tasks_but_not_for_other_buckets(run):
+    script = """
+        import numpy as np
+        def rows(n):
+            assert n == 0 or os.path.exists("go")
+            open("ran", "a").write(str(n))
+            return np.rec.fromarrays([np.arange(40_000), np.full(40_000, n)], names="a,b")
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            job.run(range(2), map=rows, by="a", buckets=2, reduce=lambda it: int(it["b"].sum()))
+    """
+    run(script, status=1), Path("go").touch()
+    assert "map: buckets" in run(script.replace("buckets=2", "buckets=3"), status=1)
+    run(script)
+    assert Path("ran").read_text() == "01" and sum(it for _, it in logstep.read("out")) == 40_000
+
+
+def test_large_values_travel_in_memory_and_arrive_whole_and_in_order(run):
+    said = run("""
+        import glob, numpy as np, collections
+        SIZES = 5, 65_000, 65_536, 1 << 20, 0
+        def values(n):
+            buffer = np.zeros(1 << 20, "u1")
+            for size in SIZES:
+                buffer[:] = n + size % 7
+                yield from ((0, buffer[:size]), (0, collections.deque([buffer[:size]])))
+        def check(key, values):
+            arrays = [it if type(it) is np.ndarray else it[0] for it in values]
+            expected = [bytes([n + it % 7]) * it for n in range(4) for it in SIZES for _ in "12"]
+            stored = sum(map(os.path.getsize, glob.glob("out.state/*/runs/**", recursive=True)))
+            return list(map(bytes, arrays)) == expected, stored < 1 << 20
+        with logstep.Job("out", nodes=2, threads=1, save_every="1h") as job:
+            print(job.run(range(4), map=values, reduce=check)[0])
+    """)
+    assert said.startswith("(True, True)")
+
+
+@pytest.mark.parametrize("umask, has_own_acl", [(0o22, False), (0o22, True), (0o02, False)])
+def test_large_files_are_linked_into_the_output_if_that_opens_nothing(run, umask, has_own_acl):
+    script = f"""
+        os.umask({umask})
+        def make(n): yield n, (logstep.out() / "large").write_bytes(bytes(1 << 20))
+        with logstep.Job("project/out", state="state", threads=1) as job: job.run([0], map=make)
+    """
+    os.mkdir("project"), has_own_acl and os.system("setfacl -dm u:nobody:r project")
+    run(script)
+    large = Path("project/out/files/large")
+    assert large.samefile("state/step-1/files/large") == (umask == 0o22 and not has_own_acl)
+    assert ("system.posix_acl_access" in os.listxattr(large)) == has_own_acl
+    with large.open("r+") as file:
+        file.write("spoilt")
+    os.system("rm -r project/out"), run(script)
+    assert large.read_bytes() == bytes(1 << 20)
+
+
+def test_a_result_has_a_length_and_a_lookup(run):
+    run("""
+        import datetime
+        keys = [*range(2000), 0.5, None, datetime.date(2020, 1, 1), ("a", 1.5), 7]
+        with logstep.Job("out", threads=2) as job:
+            job.run(keys, map=lambda it: [(it, str(it))], chunksize=500)
+    """)
+    result = logstep.read("out")
+    assert len(result) == result._pair_count == len(list(result)) == 2005
+    for key in (*range(8, 2000, 37), 0, 1999, 0.5, None, datetime.date(2020, 1, 1), ("a", 1.5)):
+        assert result[key] == str(key) and key in result and (key, str(key)) in result
+    assert result.values_of(7) == ["7", "7"] and -1 not in result and (8, "9") not in result
+    (
+        pytest.raises(ValueError, result.__getitem__, 7),
+        pytest.raises(KeyError, result.__getitem__, 2000),
+    )
+
+
+def test_a_notebooks_cell_can_be_run_again(run):
+    said = run(
+        """
+        import builtins, json, types
+        builtins.__IPYTHON__, cells = True, []
+        shell = types.SimpleNamespace(history_manager=types.SimpleNamespace(input_hist_raw=cells))
+        sys.modules["IPython"] = types.SimpleNamespace(get_ipython=lambda: shell)
+        def cell(text, value):
+            cells.append(text)
+            json.V = value
+            with logstep.Job("out", threads=1) as job:
+                return job.run([0], map=lambda n: [(n, json.V)])
+        first, again = cell("one", 1), cell("one", 1)
+        print(first[0], again[0], cell("one", 2)[0], flush=True)
+        cell("another", 3)
+    """,
+        status=1,
+    )
+    assert said.startswith("1 1 2\n") and list(logstep.read("out")) == [(0, 2)]

@@ -15,7 +15,7 @@ pub mod attempt;
 mod blocking;
 mod collector;
 mod communicator;
-mod early_readings;
+mod errands;
 mod fragments;
 mod handover;
 mod inbox;

@@ -1,6 +1,6 @@
 //! A node's part in one epoch: tick after tick, a report up the tree and orders down.
 
-use std::{collections::BTreeSet, future::pending, iter, mem, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::pending, iter, sync::Arc, time::Duration};
 
 use anyhow::anyhow;
 use logstep_api::Stage;
@@ -31,7 +31,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
-    early_readings::EarlyReadings,
+    errands::Errands,
     leader::Leader,
     lister::Lister,
     local_runs,
@@ -90,8 +90,7 @@ pub async fn take_part(
         leader: (me == Rank::LEADER)
             .then(|| Leader::new(node_state.clone(), runtime.clone(), opening.clone(), position)),
         lister: Lister::new(opening.launch.id),
-        launch: opening.launch.id,
-        early_readings: EarlyReadings::default(),
+        errands: Errands::new(opening.clone()),
         seen: 0,
         not_before: Duration::ZERO,
         has_said_it_leaves: false,
@@ -156,8 +155,7 @@ struct Member<'a> {
     aggregator: Aggregator,
     leader: Option<Leader>,
     lister: Lister,
-    launch: u64,
-    early_readings: EarlyReadings,
+    errands: Errands,
     /// The sequence number of the last orders.
     seen: u64,
     /// Keeps the ticks of an idle cluster from spinning.
@@ -242,6 +240,7 @@ impl Member<'_> {
         for (child, share) in shares.enumerate() {
             share.inspect(|share| self.note_message(tree.send_down(child, share)));
         }
+        let answers_a_report = matches!(own, Some(ToChild::Orders(_)));
         let (sequence, commands) = match own {
             Some(ToChild::Orders(Orders { sequence, assignment, commands })) => {
                 let NodeState { mapper, map_output, .. } = &**self.node_state;
@@ -260,6 +259,9 @@ impl Member<'_> {
         };
         self.obey(commands);
         self.seen = sequence;
+        if answers_a_report {
+            self.errands.handle_answered_report(self.node_state);
+        }
     }
 
     fn note_message(&self, bytes: usize) {
@@ -272,8 +274,10 @@ impl Member<'_> {
     /// Whether nothing more can happen here before the next orders.
     fn has_nothing_to_wait_for(&mut self) -> bool {
         let steps = || iter::once(&self.steps).chain(self.team.as_ref().map(|team| &team.steps));
-        let answered = steps().any(Awaited::is_answered) || self.save.is_answered();
-        let at_work = steps().any(Awaited::is_at_work) || self.save.is_at_work();
+        let answered =
+            steps().any(Awaited::is_answered) || self.save.is_answered() || self.errands.has_news();
+        let at_work =
+            steps().any(Awaited::is_at_work) || self.save.is_at_work() || self.errands.is_awaited();
         let committing = self.leader.as_mut().is_some_and(Leader::is_waiting);
         // A lone node's tick waits for no other, so it is worth making for one thread.
         let is_alone = self.view.hosts.len() == 1 && self.view.node_count() == 1;
@@ -317,6 +321,7 @@ impl Member<'_> {
         let (save, step) = (self.save.take(), self.steps.take_sum());
         let teams =
             Vec::from_iter(self.team.as_mut().and_then(|it| Some((it.id, it.steps.take_sum()?))));
+        let errands = self.errands.report();
         let usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         let mut report = Report {
             claims,
@@ -326,6 +331,7 @@ impl Member<'_> {
             saving: self.save.under_way.into(),
             step,
             teams,
+            errands,
             listed: self.lister.take_results(),
             fullest,
 
@@ -396,12 +402,7 @@ impl Member<'_> {
                         self.node_state.uplink.tell_host(ToHost::Remember(failure));
                     }
                 }
-                Command::ReadBack(files) => {
-                    if let Some(runtime) = self.runtime.get().filter(|_| !files.is_empty()) {
-                        let files = files.into_iter().map(|(_, file)| file).collect();
-                        self.early_readings.start(files, self.launch, runtime.clone());
-                    }
-                }
+                Command::Errands(orders) => self.errands.obey(orders, self.runtime),
                 Command::Step(step) => {
                     let order = self.order_for(step);
                     (self.team, self.steps.under_way) = (None, self.orders.send(order).is_ok());
@@ -431,12 +432,8 @@ impl Member<'_> {
         };
         let unsaved =
             if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
-        let superseded = match &step {
-            Step::Assemble { reads_back: true, .. } => mem::take(&mut self.early_readings),
-            _ => EarlyReadings::default(),
-        };
         let counted = self.counted_in(&tasks);
-        Order { step, tasks, unsaved, counted, superseded }
+        Order { step, tasks, unsaved, counted }
     }
 
     /// What the job has counted in some held tasks. The record that saves them has that too.

@@ -145,7 +145,7 @@ impl Monitor {
     }
 
     /// Notes that bytes have gone to or from storage. They show that a reducer is at work only if no map
-    /// task or save can have moved them, or those would hide a reducer that has hung.
+    /// task, save or errand can have moved them, or those would hide a reducer that has hung.
     pub fn note_traffic(&self) {
         let state = &mut *self.state.lock();
         state.last_traffic = Some(Instant::now());
@@ -367,7 +367,7 @@ impl Monitor {
 impl Entry {
     /// Whether it goes on while reducers run, and moves bytes of its own.
     fn is_beside_reducers(&self) -> bool {
-        matches!(self.attempt.work, Work::Map(_) | Work::Save)
+        matches!(self.attempt.work, Work::Map(_) | Work::Save | Work::Assemble)
     }
 }
 

@@ -1,21 +1,16 @@
-//! A node's part in waves and in assembling the output, one step after another.
+//! A node's part in waves and repairs, one step after another.
 
 use std::{mem, sync::Arc};
 
-use anyhow::{Context as _, Error, Result, anyhow, ensure};
-use logstep_api::{BadGroup, Context, Stage, parallel};
+use anyhow::{Error, Result, anyhow, ensure};
+use logstep_api::{BadGroup, Context, Stage};
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
-use logstep_inputs::receipts;
 use logstep_net::BrokenLink;
-use logstep_output::{
-    assembly::{self, Site},
-    delivery::{Depot, outbox, parcel::Courier, twins},
-};
 use logstep_protocol::{
     message::{
         answer::{Answer, Answers, Damage, Shuffled, Survey},
         health::{Origin, Work},
-        orders::{AssemblyOp, Parcel, Step, Twins, WriteId},
+        orders::Step,
         record::EpochRecord,
         splitters::Splitters,
         usage::GroupCounters,
@@ -23,15 +18,11 @@ use logstep_protocol::{
     saved::manifest::{Manifest, Scan},
 };
 use logstep_state::{
-    cleanup,
-    commit_log::CommitLog,
     errors::{is_storage_error, origin_of, system_errors},
-    files,
     manifests::keys_of_parts,
     timeline,
 };
 use logstep_store::{
-    log::LogId,
     ranges::RangeSet,
     run::{self, KeyRange, Resolution, Sketch},
     storage::is_full,
@@ -41,7 +32,6 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
-    early_readings::EarlyReadings,
     fragments::{Fragments, Stripes},
     inbox::{Arrivals, Inbox},
     map_output::LocalRuns,
@@ -50,7 +40,6 @@ use super::{
     runtime::JobRuntime,
     witness,
 };
-use logstep_protocol::saved::intake::Reading;
 
 /// A step, with the unsaved tasks and pairs that were the node's when it was ordered.
 pub struct Order {
@@ -59,8 +48,6 @@ pub struct Order {
     pub unsaved: LocalRuns,
     /// What the job has counted in those tasks.
     pub counted: GroupCounters,
-    /// Those that the step takes over.
-    pub superseded: EarlyReadings,
 }
 
 /// With whom a node takes some steps.
@@ -77,11 +64,7 @@ pub struct Steps {
     company: Company,
     runtime: Arc<JobRuntime>,
     launch: u64,
-    log: LogId,
     epoch: Epoch,
-    keeps_losing_hosts: bool,
-    /// Whether an assembly has been ordered since the last wave.
-    is_assembling: bool,
     /// The context of all calls into the job. It is cancelled when the epoch ends.
     cx: Context,
     wave: WaveState,
@@ -114,10 +97,7 @@ impl Steps {
             cx: runtime.context(),
             runtime,
             launch: opening.launch.id,
-            log: opening.launch.log,
             epoch: opening.view.epoch,
-            keeps_losing_hosts: opening.losses.gaps().is_some(),
-            is_assembling: false,
             wave: WaveState::Idle,
             parked: Vec::new(),
         }
@@ -163,11 +143,7 @@ impl Steps {
                             Work::Store if !is_storage_error(&error) => {
                                 watched.fail_reducer(origin_of(&error), message.clone())
                             }
-                            // Whatever else a step writes to is shared, such as the folder of deliveries.
-                            _ if system_errors(&error).any(is_full) => {
-                                watched.fail(Origin::FullDisk, message.clone())
-                            }
-                            _ => watched.fail(origin_of(&error), message.clone()),
+                            _ => watched.fail(origin_in_own_work(&error), message.clone()),
                         }
                         Answer::Failed(message)
                     }
@@ -184,13 +160,11 @@ impl Steps {
         peers: &mut Communicator,
         answers: &UnboundedSender<Answers>,
     ) -> Result<Answer, Trouble> {
-        let Order { step, tasks, unsaved, counted, superseded } = order;
-        superseded.stop().await;
+        let Order { step, tasks, unsaved, counted } = order;
         let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
         let (answer, next) = match (step, mem::take(&mut self.wave)) {
             (Step::Survey { stage, keys, manifests, scans, parts_ahead, .. }, abandoned) => {
                 drop(abandoned);
-                self.is_assembling = false;
                 let (saved, members) = ((manifests, scans), peers.nodes.clone());
                 let survey = move || {
                     let ahead = Vec::from_iter(parts_ahead.into_iter().map(|(_, it)| it));
@@ -248,56 +222,10 @@ impl Steps {
                 let stripes = Stripes::new(fragments, placements, runtime, cx)?;
                 (write(stripes, peers, bytes_per_pair).await?, WaveState::Idle)
             }
-            (Step::Assemble { write_id, assembly, is_for_delivery, .. }, _) => {
-                self.is_assembling = true;
-                let (launch, name) =
-                    (self.launch, files::staging_name(epoch, write_id, self.launch));
-                let mut depot = if is_for_delivery {
-                    runtime.depot()
-                } else {
-                    Depot::new(&runtime.folders, None)
-                };
-                let only_links = assembly.iter().all(|it| matches!(it.1, AssemblyOp::Link { .. }));
-                if only_links && self.keeps_losing_hosts {
-                    depot.bookmarks = depot.bookmarks.with_small_files();
-                }
-                let assemble = move || assemble(launch, (depot, &name), &assembly, &cx, &runtime);
-                (blocking(assemble).await?, WaveState::Idle)
-            }
-            (Step::Share(twins), _) => {
-                let launch = self.launch;
-                blocking(move || share(&twins, launch, &cx, &runtime)).await;
-                (Answer::Assembled(Vec::new()), WaveState::Idle)
-            }
-            (Step::Deliver { write_id, parcels }, _) => {
-                let names = (
-                    files::staging_name(epoch, write_id, self.launch),
-                    outbox::name(self.log, self.launch, epoch),
-                );
-                let deliver = move || deliver(names, write_id, &parcels, &cx, &runtime);
-                (blocking(deliver).await?, WaveState::Idle)
-            }
-            (Step::Audit(readings), _) => {
-                (blocking(move || audit(readings, &cx, &runtime)).await?, WaveState::Idle)
-            }
-            (Step::Publish(work), _) => {
-                let log = CommitLog::anchored(runtime.folders.runs.anchor(), "node");
-                let log = log.expecting(self.log);
-                let remove = move || {
-                    for (_, folder) in &work {
-                        cleanup::remove_writers_folder(folder, &runtime.folders, &log);
-                    }
-                };
-                blocking(remove).await;
-                (Answer::Published, WaveState::Idle)
-            }
-            (Step::Verify(reported), _) => {
-                let is_costly = self.is_assembling;
-                (
-                    blocking(move || witness::verify(&reported, is_costly, &cx, &runtime)).await?,
-                    WaveState::Idle,
-                )
-            }
+            (Step::Verify { reported, is_costly }, _) => (
+                blocking(move || witness::verify(&reported, is_costly, &cx, &runtime)).await?,
+                WaveState::Idle,
+            ),
             _ => return Err(anyhow!("the leader's steps came out of order").into()),
         };
         self.wave = next;
@@ -462,81 +390,6 @@ fn check_ranks(splitters: &Splitters, nodes: usize) -> Result<()> {
     Ok(())
 }
 
-fn assemble(
-    launch: u64,
-    (depot, name): (Depot, &str),
-    assembly: &[(Rank, AssemblyOp)],
-    cx: &Context,
-    runtime: &JobRuntime,
-) -> Result<Answer, Trouble> {
-    let JobRuntime { node_state, folders, .. } = runtime;
-    let staging = depot.folder.child(name);
-    let bookmarks = depot.bookmarks.shared_by(assembly.len(), node_state.budget);
-    let site = Site { folders, staging, bookmarks, launch };
-    let progress = || go_on(cx, runtime);
-    let run = |(_, op): &(_, AssemblyOp)| assembly::run(op.clone(), &site, &progress);
-    let threads = assembly::threads_for(assembly.iter().map(|it| &it.1), node_state.budget.threads);
-    let (mut assembled, mut errors) = (Vec::new(), Vec::new());
-    for done in parallel::map_on(threads, assembly, run) {
-        match done {
-            Ok(content) => assembled.push(content),
-            Err(more) => errors.extend(more),
-        }
-    }
-    if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(errors.into()) }
-}
-
-fn share(twins: &[(Rank, Twins)], launch: u64, cx: &Context, runtime: &JobRuntime) {
-    let (Some(delivery), depot) = (runtime.job().delivery(), runtime.depot()) else { return };
-    let share =
-        |(_, it): &(_, Twins)| twins::share(it, delivery, &depot, launch, &|| go_on(cx, runtime));
-    parallel::map_on(runtime.node_state.budget.threads, twins, |it| {
-        go_on(cx, runtime).map(|()| share(it))
-    });
-}
-
-/// Notes that a long reading gets on, and fails if it is no longer wanted.
-fn go_on(cx: &Context, runtime: &JobRuntime) -> Result<(), run::Error> {
-    runtime.node_state.monitor.note_progress();
-    if cx.is_cancelled() { Err(run::Error::Cancelled) } else { Ok(()) }
-}
-
-fn deliver(
-    (staging, outbox): (String, String),
-    WriteId(batch): WriteId,
-    parcels: &[(Rank, Parcel)],
-    cx: &Context,
-    runtime: &JobRuntime,
-) -> Result<Answer> {
-    let (depot, node_state) = (&runtime.depot(), &runtime.node_state);
-    let delivery = runtime.job().delivery().context("this host was not given --deliver")?;
-    let (staging, outbox) = (depot.folder.path().join(staging), depot.folder.child(&outbox));
-    let old_output = node_state.spec.options.overwrite.then_some(&*node_state.spec.output);
-    let former_names = &runtime.plan.former_names;
-    let courier = Courier { delivery, cx, depot, staging, outbox, batch, old_output, former_names };
-    let deliver = |(_, parcel): &(_, Parcel)| {
-        cx.check_wanted()?;
-        node_state.monitor.note_progress();
-        Ok((parcel.slot, courier.deliver(parcel)?))
-    };
-    parallel::map(parcels, deliver).into_iter().collect::<Result<_>>().map(Answer::Delivered)
-}
-
-fn audit(
-    readings: Vec<(Rank, Reading)>,
-    cx: &Context,
-    runtime: &JobRuntime,
-) -> Result<Answer, Trouble> {
-    let JobRuntime { node_state, .. } = runtime;
-    let progress = |bytes| {
-        node_state.monitor.note_progress();
-        cx.count_read(bytes);
-        cx.check_wanted().map_err(std::io::Error::other)
-    };
-    let readings = Vec::from_iter(readings.into_iter().map(|(_, reading)| reading));
-    Ok(Answer::Audited(receipts::audit::check(&node_state.spec, &readings, &progress)?))
-}
-
 /// The damaged file that an error is about, which the leader can repair, or else the error.
 pub fn damage_in(error: Error, seen_by: HostId) -> Result<Damage> {
     let Some(run::Error::Damaged { path, flaw }) = error.downcast_ref() else { return Err(error) };
@@ -548,19 +401,20 @@ pub fn damage_in(error: Error, seen_by: HostId) -> Result<Damage> {
     })
 }
 
-fn all_damage(errors: Vec<Error>, seen_by: HostId) -> Result<Vec<Damage>> {
+/// The same for several, unless any is about something else.
+pub fn all_damage(errors: Vec<Error>, seen_by: HostId) -> Result<Vec<Damage>> {
     errors.into_iter().map(|error| damage_in(error, seen_by)).collect()
+}
+
+/// All that the engine itself writes to is shared, such as the folder of deliveries.
+pub fn origin_in_own_work(error: &Error) -> Origin {
+    if system_errors(error).any(is_full) { Origin::FullDisk } else { origin_of(error) }
 }
 
 fn work_of(step: &Step) -> Work {
     match step {
-        Step::Survey { .. } | Step::Sample(..) | Step::Verify(_) => Work::Plan,
+        Step::Survey { .. } | Step::Sample(..) | Step::Verify { .. } => Work::Plan,
         Step::Shuffle { .. } | Step::Write { .. } => Work::Shuffle,
         Step::Reduce { .. } => Work::Store,
-        Step::Audit(_)
-        | Step::Share(_)
-        | Step::Assemble { .. }
-        | Step::Deliver { .. }
-        | Step::Publish(_) => Work::Assemble,
     }
 }

@@ -47,6 +47,10 @@ type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), Error>;
 
 const BATCH_BYTES: u64 = 4 << 20;
 
+/// A lost writer costs its stretch of a joined file. That is no longer than this, unless there would be more than so many.
+const STRETCH_BYTES: u64 = 1 << 30;
+const MOST_STRETCHES: u64 = 1 << 14;
+
 /// These `stretches` of the `parts` of a joined file, which all lie in packs.
 pub fn stretches_of(parts: &[Body], stretches: Vec<Range<u64>>) -> Vec<Body> {
     let (mut bodies, mut start) = (Vec::new(), 0);
@@ -76,9 +80,11 @@ pub fn reads(name: &str, reading: SystemTime, rest: Range<u64>, nodes: usize) ->
     rest.clone().step_by(stretch as usize).map(read).collect()
 }
 
-/// At most one stretch of a joined file of `total` bytes for each node.
+/// The stretches of a joined file of `total` bytes. There is at most one for each node, unless those would be too
+/// much to do again.
 pub fn divide(total: u64, nodes: usize, stripe: u64) -> Vec<Range<u64>> {
-    let stretch = total.div_ceil(nodes as u64).next_multiple_of(stripe).max(stripe);
+    let longest = STRETCH_BYTES.max(total.div_ceil(MOST_STRETCHES));
+    let stretch = total.div_ceil(nodes as u64).min(longest).next_multiple_of(stripe).max(stripe);
     (0..total.max(1)).step_by(stretch as usize).map(|at| at..total.min(at + stretch)).collect()
 }
 

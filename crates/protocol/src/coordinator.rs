@@ -6,9 +6,9 @@
 //! ([`handle_outcome`]). It lives for one epoch. All that decides the answer comes from the commit
 //! log and the reports, so any node can take over.
 //!
-//! Three things go on side by side. The `map` deals tasks. The `activity` is the waves of some
-//! `teams`, or a wave of all nodes, or the output, one step after another. And `saves` write map output that has waited too long for a
-//! wave. Whatever they make durable goes through `commits`.
+//! Four things go on side by side. The `map` deals tasks. The `activity` is the waves of some `teams`, or a wave of
+//! all nodes, one step after another. The `assembly` makes a delivery or the output, and deals that as `errands`. And
+//! `saves` write map output that has waited too long for a wave. Whatever they make durable goes through `commits`.
 //!
 //! [`handle_report`]: Coordinator::handle_report
 //! [`poll_orders`]: Coordinator::poll_orders
@@ -16,10 +16,12 @@
 //! [`handle_outcome`]: Coordinator::handle_outcome
 
 mod activity;
+mod assembly;
 mod commits;
 mod damage;
 mod deliveries;
 mod effect;
+mod errands;
 mod health;
 mod homes;
 mod host_status;
@@ -45,10 +47,12 @@ mod wave;
 use std::{mem, time::Duration};
 
 use activity::Activity;
+use assembly::Assembly;
 use commits::Commits;
 use damage::Repairs;
 use deliveries::Deliveries;
 pub use effect::{Effect, Outcome, OutputOutcome};
+use errands::Presence;
 use health::Health;
 pub use health::Renewal;
 pub use host_status::HostStatus;
@@ -69,6 +73,7 @@ use crate::{
     judge::Holdup,
     members::Members,
     message::{
+        errand::ErrandOrders,
         health::{Failure, Milestone},
         orders::{Command, Orders, Slice, WriteId},
         record::{BadTasks, Halt},
@@ -98,6 +103,7 @@ pub struct Coordinator {
     saves: Saves,
     repairs: Repairs,
     deliveries: Deliveries,
+    assembly: Assembly,
     unread: unread::Unread,
     commits: Commits,
     health: Health,
@@ -106,6 +112,7 @@ pub struct Coordinator {
     leaving_since: Option<Duration>,
 
     levels: Levels,
+    presence: Presence,
     next: NextOrders,
 }
 
@@ -177,13 +184,15 @@ impl Coordinator {
             saves: Saves::new(settings.save_every.groups),
             repairs: Repairs::default(),
             deliveries: Deliveries::default(),
-            unread: <_>::default(),
+            assembly: Assembly::new(settings.task_bytes > 0),
+            unread: unread::Unread::new(settings.task_bytes > 0),
             commits: Commits::default(),
             health,
             course: Course::ToTheOutput,
             leaving_since: None,
 
             levels: Levels::default(),
+            presence: Presence::default(),
             next: NextOrders { sequence: 1, commands: Vec::new(), write_id: WriteId::default() },
         };
         // Only a wave of all nodes can be cut short to keep slow reducers within `--save-every`.
@@ -221,6 +230,8 @@ impl Coordinator {
         let are_tasks_quick = self.map.scheduler.task_time().is_some_and(|it| it < CONGESTED);
         if delay < CONGESTED || !are_tasks_quick {
             self.map.throttle.handle_delay(delay, self.pacing.is_hurried(now), now);
+            self.assembly.errands.handle_storage_delay(delay, now);
+            self.unread.errands.handle_storage_delay(delay, now);
         }
     }
 
@@ -247,6 +258,7 @@ impl Coordinator {
             saving,
             step,
             teams,
+            mut errands,
             listed,
             fullest,
             leavers,
@@ -263,6 +275,8 @@ impl Coordinator {
             fullest,
             seen,
         };
+        self.presence =
+            Presence { seen, silent: silent.clone(), loading: report.evidence.loading.clone() };
         self.repairs.handle_levels(self.levels);
         self.repairs.handle_loss(Stage::FIRST, &claims.lost);
 
@@ -313,6 +327,8 @@ impl Coordinator {
         if matches!(self.activity, Activity::Teams) {
             teams.into_iter().for_each(|(id, answers)| self.handle_team_answers(id, answers, now));
         }
+        self.handle_early_readings(&mut errands, now);
+        self.handle_assembly_errands(&mut errands, now);
     }
 
     /// Gives the orders that answer the last report.
@@ -331,6 +347,7 @@ impl Coordinator {
         let is_worthwhile = self.is_stopping() || !self.health.is_renewing();
         if self.commits.is_settled_but_for_teams() && !self.repairs.is_under_way() && is_worthwhile
         {
+            self.start_delivery(now);
             match self.activity {
                 Activity::Teams => _ = self.start_teams(now),
                 _ if self.commits.is_settled() => self.start_activity(now),
@@ -347,9 +364,8 @@ impl Coordinator {
                 self.map.poll_listing(&self.ledger, &self.members, may_commit, now);
             self.next.commands.extend((!batches.is_empty()).then_some(Command::List(batches)));
             listings.into_iter().for_each(|listings| self.commits.push(Change::Listed(listings)));
-            let read_back = self.poll_read_back(now);
-            self.next.commands.extend(read_back);
         }
+        self.order_errands(now);
 
         let mut assignment =
             self.map.poll_assignment(&self.ledger, &self.members, self.is_stopping());
@@ -359,6 +375,15 @@ impl Coordinator {
         let sequence = self.next.sequence;
         self.next.sequence += 1;
         Orders { sequence, assignment, commands: mem::take(&mut self.next.commands) }
+    }
+
+    fn order_errands(&mut self, now: Duration) {
+        let mut orders = ErrandOrders::default();
+        self.poll_early_readings(&mut orders, now);
+        self.poll_assembly_errands(&mut orders, now);
+        if !(orders.dealt.is_empty() && orders.recalled.is_empty()) {
+            self.next.commands.push(Command::Errands(orders));
+        }
     }
 
     /// Gives the next thing to do on storage, if it is time.
@@ -378,7 +403,7 @@ impl Coordinator {
             Outcome::Unlocated(ledger, manifests) => {
                 self.handle_commit(*ledger);
                 if matches!(self.activity, Activity::Idle) {
-                    self.handle_damage(&manifests);
+                    self.handle_damage(&manifests, false);
                 }
             }
             Outcome::Output(outcome) => self.handle_output(outcome),
@@ -416,16 +441,14 @@ impl Coordinator {
     /// Where the job stands. Only what is durable counts as saved.
     pub fn progress(&self) -> Progress {
         let Levels { silent, loading, .. } = self.levels;
-        let activity = self.activity.describe(&self.members);
+        let assembly = self.describe_assembly().map(str::to_owned);
+        let activity = self.activity.describe(&self.members).or(assembly);
         let activity = match activity.or_else(|| self.teams.describe(self.members.nodes())) {
             _ if self.is_stopping() => "saving before it stops".to_owned(),
             _ if silent == 1 => "going on while 1 node does not answer".to_owned(),
             _ if silent > 0 => format!("going on while {silent} nodes do not answer"),
             _ if loading == 1 => "1 node waits for the shared files".to_owned(),
             _ if loading > 0 => format!("{loading} nodes wait for the shared files"),
-            Some(_) if self.deliveries.is_under_way() && self.activity.is_for_an_output() => {
-                "delivering".to_owned()
-            }
             Some(activity) => activity,
             None if self.saves.is_under_way() || !self.commits.is_settled() => "saving".to_owned(),
             None if self.is_output_held() => "waiting for a host to check the plan".to_owned(),
@@ -447,6 +470,7 @@ impl Coordinator {
         let is_worthwhile = now >= SILENCE && !self.map.is_nearly_done();
         match self.activity {
             Activity::Teams if is_worthwhile => Admission::OpenSoon,
+            Activity::Idle if is_worthwhile && self.assembly.is_under_way() => Admission::OpenSoon,
             _ if self.is_busy() || self.saves.is_under_way() => Admission::Closed,
             _ if is_worthwhile => Admission::Open,
             _ => Admission::OnlyMany,
@@ -462,7 +486,9 @@ impl Coordinator {
 
     /// Whether a new epoch now would throw away costly work, such as a shuffle.
     fn is_busy(&self) -> bool {
-        !matches!(self.activity, Activity::Idle) || !self.commits.is_settled()
+        !matches!(self.activity, Activity::Idle)
+            || self.assembly.is_under_way()
+            || !self.commits.is_settled()
     }
 
     /// Whether hosts are about to join or leave, which would destroy work that started now.
@@ -622,6 +648,7 @@ impl Coordinator {
             (halt, _) => halt,
         };
         self.course = Course::Stopping { halt: halt.clone(), deadline: Duration::ZERO };
+        self.abandon_assembly();
         self.activity = Activity::Halted;
         self.commits.request(Effect::Halt(halt));
     }

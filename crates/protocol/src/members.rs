@@ -1,7 +1,7 @@
 //! The nodes of an epoch, as the leader shares work among them.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap},
     net::SocketAddr,
     ops::Range,
 };
@@ -9,7 +9,7 @@ use std::{
 use logstep_collective::view::{Epoch, HostId, Mounts, NodeId, Rank, View};
 use logstep_store::ranges::RangeSet;
 
-use crate::{budget::Budget, file_names, message::orders::AssemblyOp};
+use crate::budget::Budget;
 
 /// The nodes of an epoch.
 pub struct Members {
@@ -215,6 +215,14 @@ impl Members {
         self.ranks.get(&node).copied()
     }
 
+    pub(crate) fn node_at(&self, rank: Rank) -> Option<NodeId> {
+        self.nodes.get(rank.index()).copied()
+    }
+
+    pub(crate) fn node_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().copied()
+    }
+
     pub(crate) fn set_slow(&mut self, ranks: RangeSet) {
         self.slow = ranks;
     }
@@ -232,31 +240,6 @@ impl Members {
         self.able().map(|rank| (rank, self.threads[rank.index()])).collect()
     }
 
-    /// Gives each part of the output to the one of the `readers` that has begun it, or else to the node that
-    /// wrote it. It spreads the other operations evenly.
-    pub(crate) fn assign(
-        &self,
-        assembly: Vec<AssemblyOp>,
-        readers: &BTreeMap<String, Rank>,
-    ) -> Vec<(Rank, AssemblyOp)> {
-        let able: BTreeSet<_> = self.able().collect();
-        let ranks: HashMap<_, _> =
-            self.ranks.iter().map(|(node, &rank)| (node.to_string(), rank)).collect();
-        let node_of = |op: &AssemblyOp| {
-            let AssemblyOp::Link { part, .. } = op else { return None };
-            readers.get(&part.file).or_else(|| ranks.get(file_names::writer_of(&part.file)?))
-        };
-        let (mut assigned, mut others) = (Vec::new(), Vec::new());
-        for op in assembly {
-            match node_of(&op).filter(|rank| able.contains(rank)) {
-                Some(&rank) => assigned.push((rank, op)),
-                None => others.push(op),
-            }
-        }
-        assigned.extend(self.spread(others));
-        assigned
-    }
-
     /// Gives out work evenly, in runs of consecutive items.
     pub(crate) fn spread<T>(&self, items: Vec<T>) -> Vec<(Rank, T)> {
         let (able, count): (Vec<_>, _) = (self.able().collect(), items.len());
@@ -271,10 +254,15 @@ impl Members {
     /// get no share and only map. The same goes for nodes on which work has failed, unless that
     /// leaves none.
     fn able(&self) -> impl Iterator<Item = Rank> {
-        let all = || (0..self.nodes()).map(Rank);
+        self.able_but(RangeSet::default())
+    }
+
+    /// The same among all but some `absent` ranks.
+    pub(crate) fn able_but(&self, absent: RangeSet) -> impl Iterator<Item = Rank> {
+        let all = (0..self.nodes()).filter(move |&rank| !absent.contains(rank.into())).map(Rank);
         let flaws =
             |rank: &Rank| (self.avoided.contains(rank.0.into()), self.slow.contains(rank.0.into()));
-        let fewest = all().map(|rank| flaws(&rank)).min();
-        all().filter(move |rank| Some(flaws(rank)) == fewest)
+        let fewest = all.clone().map(|rank| flaws(&rank)).min();
+        all.filter(move |rank| Some(flaws(rank)) == fewest)
     }
 }

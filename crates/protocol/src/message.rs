@@ -1,6 +1,7 @@
 //! What the engine's processes tell each other and write down.
 
 pub mod answer;
+pub mod errand;
 pub mod evidence;
 pub mod handover;
 pub mod health;

@@ -6,6 +6,7 @@ pub mod killer;
 pub mod long_pause;
 pub mod schedule;
 pub mod storm;
+pub mod straggler;
 pub mod stream;
 
 use std::{cell::RefCell, time::Duration};

@@ -78,6 +78,9 @@ const TEAMS: Range<u64> = 200_000_000_000..210_000_000_000;
 /// So have these, in which one host [pauses](fault::long_pause) for long, and is not given up.
 const LONG_PAUSES: Range<u64> = 210_000_000_000..220_000_000_000;
 
+/// In these, it pauses [in an errand](fault::straggler).
+const STRAGGLERS: Range<u64> = 220_000_000_000..230_000_000_000;
+
 /// Runs a seed, and exits with its verdict.
 pub fn seed(seed: u64, is_calm: bool) -> ! {
     let storm = STORMS.into_iter().find(|it| it.0.contains(&seed)).map(|it| it.1);
@@ -90,6 +93,7 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         None if STREAMS.contains(&seed) => Spec::draw_long(),
         None if TEAMS.contains(&seed) => Spec::draw_for_teams(),
         None if LONG_PAUSES.contains(&seed) => fault::long_pause::draw_job(),
+        None if STRAGGLERS.contains(&seed) => fault::straggler::draw_job(),
         None => Spec::draw(),
     };
     if (FIRST_WITH_NAMED_GROUPS..FIRST_WITHOUT_MOUNTS).contains(&seed) {
@@ -112,6 +116,8 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         fault::stream::begin()
     } else if LONG_PAUSES.contains(&seed) {
         fault::long_pause::begin()
+    } else if STRAGGLERS.contains(&seed) {
+        fault::straggler::begin()
     } else if KILLERS.contains(&seed) {
         fault::killer::begin()
     } else {
@@ -125,9 +131,11 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         schedule::observe(event);
         fault::killer::observe(event);
         fault::storm::observe(event);
+        fault::straggler::observe(event);
     });
     see_through(&job);
     let is_edited = seed % EDITED == EDITED - 1 && (seed < TEAMS.end || job.delivers);
+    let is_edited = is_edited && !STRAGGLERS.contains(&seed);
     if is_edited && !is_calm && checker(|it| it.is_committed() && !it.output_is_taken) {
         see_through(&edit(job));
     }

@@ -207,7 +207,11 @@ impl Setting {
                 has_ended = true;
             }
             if has_ended {
+                members.wake();
                 return Ok(());
+            }
+            if members.has_sleeper() {
+                logstep_io::thread::sleep(Duration::ZERO);
             }
             // The first leader has just recorded a repair. How it came to find the damage, while
             // other hosts were publishing too, has left no trace in it.

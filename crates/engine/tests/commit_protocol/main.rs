@@ -73,6 +73,8 @@ enum Trouble {
     Failure,
     /// A part is damaged in the first staging folder, after the node has checked it.
     Damage,
+    /// The node that is to link the part falls silent. It wakes once the leader has ended.
+    Silence,
 }
 
 /// How the first leader's commits and reports interleave.
@@ -134,6 +136,11 @@ fn a_halt_breaks_no_promise() {
 #[test]
 fn a_damaged_folder_breaks_no_promise() {
     check(&[Member], 1, Trouble::Damage, CleanUp::AtOnce);
+}
+
+#[test]
+fn an_errand_that_wakes_late_breaks_no_promise() {
+    check(&[Member], 1, Trouble::Silence, CleanUp::AtOnce);
 }
 
 #[test]

@@ -17,6 +17,7 @@ use logstep_protocol::{
     file_names::{Own, WriteId, own_name},
     message::{
         answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey, UsedTasks},
+        errand::{Dealt, Errand},
         orders::{AssemblyOp, Command, Orders, Step, Supply},
         report::{Demand, Report},
         team::{Askers, Holders, TeamId, TeamStep},
@@ -62,6 +63,8 @@ pub struct Members {
     timing: Timing,
     /// The answer to a save, while that is slow.
     late_save: Option<SaveAnswers>,
+    /// The node that has fallen silent, and what it was about to do.
+    asleep: Option<(Rank, WriteId, AssemblyOp)>,
     /// The tasks that are accepted and not saved.
     held: RangeSet,
     /// That of the latest wave.
@@ -104,6 +107,7 @@ impl Members {
             trouble,
             timing,
             late_save: None,
+            asleep: None,
             held: RangeSet::default(),
             stage: Stage::FIRST,
             surveyed: BTreeMap::new(),
@@ -114,6 +118,8 @@ impl Members {
     pub fn report(&mut self) -> Report {
         let mut report = mem::take(&mut self.next);
         report.claims.demand.now = 1;
+        report.silent =
+            self.asleep.iter().map(|(Rank(it), ..)| u64::from(*it)..u64::from(it + 1)).collect();
         if self.has_teams {
             // So full that a team starts as soon as it can.
             report.fullest = 100;
@@ -165,10 +171,39 @@ impl Members {
                         self.next.teams.push((team, Answers::one(answer)));
                     }
                 }
+                Command::Errands(orders) => {
+                    orders.dealt.into_iter().try_for_each(|(rank, it)| self.attempt(rank, it))?
+                }
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// The first attempt under [`Trouble::Silence`] is put off until [`Self::wake`].
+    fn attempt(&mut self, rank: Rank, Dealt { ticket, errand, .. }: Dealt) -> Result<(), Error> {
+        let Errand::Assemble { write_id, mut ops, .. } = errand else {
+            unreachable!("so small a job needs no {errand:?}")
+        };
+        if self.trouble == Trouble::Silence && self.asleep.is_none() {
+            self.asleep = Some((rank, write_id, ops.remove(0)));
+        } else {
+            let answer = self.assemble(write_id, ops.remove(0))?;
+            self.next.errands.answers.push((ticket, answer));
+        }
+        Ok(())
+    }
+
+    /// Whether some node is silent in an errand.
+    pub fn has_sleeper(&self) -> bool {
+        self.asleep.is_some()
+    }
+
+    /// Has the silent node make its attempt after all. Nobody hears what comes of it.
+    pub fn wake(&mut self) {
+        if let Some((_, write_id, op)) = self.asleep.take() {
+            let _ = self.assemble(write_id, op);
+        }
     }
 
     fn groups_of(&self, tasks: &RangeSet) -> RangeSet {
@@ -217,10 +252,7 @@ impl Members {
                     has_more: false,
                 }
             }
-            Step::Assemble { write_id, mut assembly, .. } => {
-                self.assemble(write_id, assembly.remove(0).1)?
-            }
-            Step::Verify(reported) => {
+            Step::Verify { reported, .. } => {
                 let damaged = reported.into_iter().map(|(_, damage)| damage).collect();
                 Answer::Verified(Opinions { damaged, sound: Vec::new() })
             }

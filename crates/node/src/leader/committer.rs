@@ -168,7 +168,8 @@ impl Committer {
                 | Output::Delivering(_)
                 | Output::Staged(..),
             ) => self.start_audit(write_id, None),
-            (Effect::PrepareDelivery { write_id, groups }, _) => {
+            (Effect::PrepareDelivery { write_id, groups, outbox }, _) => {
+                self.dispatch.iter_mut().for_each(|it| it.wanted_outbox = outbox);
                 self.start_audit(write_id, Some(groups))
             }
             (Effect::Audited(findings), Output::Auditing(write_id, groups, mut audit)) => {

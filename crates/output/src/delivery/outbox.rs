@@ -9,6 +9,8 @@
 //!    then fails.
 //! 3. Nothing in an outbox is deleted before it has been renamed too, or a node could publish a parcel
 //!    that is half deleted. For that reason the usual sweep leaves outboxes alone.
+//!
+//! A leader that has given up on a node's parcels closes its own outbox in the same way, and makes one of the next number.
 
 use std::{
     io::ErrorKind,
@@ -33,8 +35,8 @@ const CLOSED: &str = "closed";
 const TRASH: &str = "grave";
 
 /// The name of an epoch's outbox in the depot. The epoch alone comes again in a copy of the state folder.
-pub fn name(log: LogId, launch: u64, epoch: Epoch) -> String {
-    format!("{}-{launch:016x}.{OPEN}", Tag { log, epoch })
+pub fn name(log: LogId, launch: u64, epoch: Epoch, number: u32) -> String {
+    format!("{}-{launch:016x}-{number}.{OPEN}", Tag { log, epoch })
 }
 
 /// Makes an outbox.

@@ -7,6 +7,7 @@ use logstep_store::ranges::RangeSet;
 
 use crate::message::{
     answer::{Answer, Answers},
+    errand::ErrandOrders,
     health::HealthOrders,
     orders::{Assignment, Command, Scope, Step},
     report::{Claims, Demand, Report},
@@ -151,7 +152,10 @@ impl Branch {
                 Command::Health(HealthOrders { retries, ..orders.clone() })
             }
             Command::Remember(failures) => Command::Remember(addressed(&self.ranks, failures)),
-            Command::ReadBack(files) => Command::ReadBack(addressed(&self.ranks, files)),
+            Command::Errands(ErrandOrders { dealt, recalled }) => Command::Errands(ErrandOrders {
+                dealt: addressed(&self.ranks, dealt),
+                recalled: recalled.clone(),
+            }),
             Command::List(batches) => Command::List(addressed(&self.ranks, batches)),
             Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(..) => {
                 command.clone()
@@ -187,20 +191,8 @@ impl Branch {
                 placements: addressed(ranks, placements),
                 bytes_per_pair: *bytes_per_pair,
             },
-            Step::Verify(damage) => Step::Verify(addressed(ranks, damage)),
-            Step::Share(twins) => Step::Share(addressed(ranks, twins)),
-            Step::Audit(readings) => Step::Audit(addressed(ranks, readings)),
-            Step::Publish(ops) => Step::Publish(addressed(ranks, ops)),
-            Step::Deliver { write_id, parcels } => {
-                Step::Deliver { write_id: *write_id, parcels: addressed(ranks, parcels) }
-            }
-            &Step::Assemble { write_id, ref assembly, is_for_delivery, reads_back } => {
-                Step::Assemble {
-                    write_id,
-                    assembly: addressed(ranks, assembly),
-                    is_for_delivery,
-                    reads_back,
-                }
+            &Step::Verify { ref reported, is_costly } => {
+                Step::Verify { reported: addressed(ranks, reported), is_costly }
             }
         }
     }

@@ -5,7 +5,8 @@ use proptest::{collection::vec, prelude::*};
 use super::*;
 use crate::message::{
     answer::{Answer, Answers, Survey},
-    orders::{AssemblyOp, Command, Scope, Step, WriteId},
+    errand::{Dealt, Errand, ErrandOrders},
+    orders::{Command, Scope, Step},
     report::{Claims, Demand},
 };
 
@@ -149,23 +150,16 @@ fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered
 }
 
 #[test]
-fn everyone_gets_a_step_but_only_the_assembly_of_its_own_ranks() {
-    let op = |rank| {
-        (
-            Rank(rank),
-            AssemblyOp::Copy { name: String::new(), offset: 0, sources: vec![], is_thorough: true },
-        )
+fn everyone_hears_of_a_recall_but_only_of_the_errands_of_its_own_ranks() {
+    let errand = |rank: u32| {
+        let errand = Errand::Publish(Vec::new());
+        (Rank(rank), Dealt { ticket: rank.into(), at: Duration::ZERO, errand })
     };
-    let step = Step::Assemble {
-        write_id: WriteId(1),
-        assembly: [1, 4, 5].map(op).into(),
-        is_for_delivery: false,
-        reads_back: false,
-    };
-    let shares =
-        command(&mut Aggregator::new(Rank(0), &[1..5, 5..9], SUSPECT_AFTER), Command::Step(step));
+    let orders = ErrandOrders { dealt: [1, 4, 5].map(errand).into(), recalled: 9.into() };
+    let mut aggregator = Aggregator::new(Rank(0), &[1..5, 5..9], SUSPECT_AFTER);
+    let shares = command(&mut aggregator, Command::Errands(orders));
     let ranks = |share: &Command| match share {
-        Command::Step(Step::Assemble { assembly, .. }) => assembly.iter().map(|c| c.0.0).collect(),
+        Command::Errands(it) if it.recalled.contains(9) => it.dealt.iter().map(|c| c.0.0).collect(),
         other => panic!("{other:?}"),
     };
     assert_eq!(shares.iter().map(ranks).collect::<Vec<Vec<_>>>(), [vec![], vec![1, 4], vec![5]]);

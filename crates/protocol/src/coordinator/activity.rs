@@ -4,9 +4,7 @@
 //!          +--> Wave --(part of a group)--> AwaitingSave --+
 //!   Idle --+      \--------------------> commit <----------+--> Idle
 //!          +--> Teams --> Idle
-//!          +--> Staging --> Assembling --> Sealing --> Publishing --> Concluding
-//!                  ^ v
-//!                Joining --(the files of some groups)--> Delivering --> Idle
+//!          +--> Assembling --> Sealing --> Publishing --> Concluding
 //! ```
 //!
 //! A step that finds damage leads to `Verifying`, and one that fails to `AwaitingEpoch`.
@@ -17,7 +15,7 @@ use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
 use super::{
-    Coordinator, Effect, OutputOutcome, audit_failed,
+    Coordinator, audit_failed,
     damage::{self, Findings},
     pacing::caution,
     wave::{Next, Wave},
@@ -26,12 +24,9 @@ use crate::{
     members::Members,
     message::{
         answer::{Answer, Answers, Damage},
-        orders::{AssemblyOp, Command, Step, WriteId},
+        orders::{Command, Step},
     },
-    saved::{
-        files::{Change, Reduced},
-        progress::Progress,
-    },
+    saved::files::{Change, Reduced},
 };
 
 pub enum Activity {
@@ -46,21 +41,12 @@ pub enum Activity {
     Verifying(Option<Answers>),
     /// A step has failed, and the next epoch will do it again.
     AwaitingEpoch,
-    /// The committer makes the folder that will become the output, or plans the next round in it.
-    Staging(WriteId),
-    /// The nodes read inputs that are in doubt.
-    Auditing(WriteId, Option<Answers>),
-    /// The nodes join a few of its files, or read them back.
-    Joining(WriteId, Option<Answers>),
-    /// The nodes link its other files.
-    Assembling(Option<Answers>),
-    /// The nodes publish a folder for each of some groups.
-    Delivering(Option<Answers>),
+    /// The job's own output is being [made](super::assembly).
+    Assembling,
     /// The committer appends the seal, and starts to publish.
     Sealing,
-    /// The nodes do their share in publishing. This cannot wait for ever: a node that never answers
-    /// ends the epoch, and then any host can finish publishing.
-    Publishing(Option<Answers>),
+    /// The nodes do their share in publishing.
+    Publishing,
     /// The committer goes on publishing.
     Concluding,
     /// The committer records that the launch has ended.
@@ -70,17 +56,12 @@ pub enum Activity {
 impl Activity {
     /// Whether the log ends with a seal, so that nothing may be added to it.
     pub fn is_sealed(&self) -> bool {
-        matches!(self, Self::Publishing(_) | Self::Concluding)
+        matches!(self, Self::Publishing | Self::Concluding)
     }
 
     /// Whether the last record of the launch has been decided.
     pub fn is_final(&self) -> bool {
         self.is_sealed() || matches!(self, Self::Sealing | Self::Halted)
-    }
-
-    /// Whether it is a step that both a delivery and the job's output may take.
-    pub fn is_for_an_output(&self) -> bool {
-        matches!(self, Self::Staging(_) | Self::Joining(..) | Self::Delivering(_))
     }
 
     /// Whether it goes only as fast as the slowest host.
@@ -102,10 +83,10 @@ impl Activity {
     /// In a few words, unless it is only mapping and saving.
     pub fn describe(&self, members: &Members) -> Option<String> {
         Some(match self {
-            Self::Idle | Self::Teams | Self::AwaitingSave(..) | Self::Halted => return None,
+            Self::Idle | Self::Teams | Self::AwaitingSave(..) => return None,
+            Self::Assembling | Self::Halted => return None,
             Self::Wave(wave) => wave.describe(members.nodes()),
             Self::Verifying(_) => "checking files that seem damaged".to_owned(),
-            Self::Auditing(..) => "checking inputs that may have changed".to_owned(),
             Self::AwaitingEpoch => "recovering from a failure".to_owned(),
             _ => "writing the output".to_owned(),
         })
@@ -115,12 +96,7 @@ impl Activity {
     fn answers(&mut self) -> Option<&mut Option<Answers>> {
         match self {
             Self::Wave(wave) => Some(&mut wave.answers),
-            Self::Verifying(answers)
-            | Self::Auditing(_, answers)
-            | Self::Joining(_, answers)
-            | Self::Assembling(answers)
-            | Self::Delivering(answers)
-            | Self::Publishing(answers) => Some(answers),
+            Self::Verifying(answers) => Some(answers),
             _ => None,
         }
     }
@@ -135,15 +111,11 @@ impl Coordinator {
                 change.into_iter().for_each(|change| self.commits.push(change));
             }
             Activity::Wave(wave) => self.keep_wave_saved(wave, now),
+            Activity::Idle if self.assembly.has_damage() => self.verify_assembly(),
             Activity::Idle if self.health.is_judging(now) || self.must_save_first(now) => {}
             Activity::Idle if self.is_output_held() => {}
             Activity::Idle if self.health.host_status.objection.is_some() => {}
-            Activity::Idle if self.start_delivery(now) => {}
-            Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => {
-                let write_id = self.next.write_id.advance();
-                self.commits.request(Effect::PrepareOutput { write_id });
-                self.activity = Activity::Staging(write_id);
-            }
+            Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => self.finish(now),
             Activity::Idle if self.is_stopping() || self.is_epoch_near() => {}
             Activity::Idle if self.start_teams(now) => {}
             Activity::Idle if self.levels.silent == 0 => self.start_wave(now),
@@ -181,11 +153,7 @@ impl Coordinator {
             return;
         };
         match (mem::replace(&mut self.activity, Activity::Idle), sum) {
-            (Activity::Publishing(_), _) => {
-                self.commits.request(Effect::Conclude);
-                self.activity = Activity::Concluding;
-            }
-            (_, Answer::Damaged(damage)) => self.handle_damage(&damage),
+            (_, Answer::Damaged(damage)) => self.handle_damage(&damage, false),
             (_, Answer::BadGroups(groups)) => self.handle_bad_groups(groups),
             (Activity::Wave(wave), answer) => self.advance_wave(wave, answer, now),
             (Activity::Verifying(_), Answer::Verified(opinions)) => {
@@ -194,94 +162,8 @@ impl Coordinator {
                 let confirmed = BTreeSet::from_iter(confirmed);
                 self.repair(opinions.damaged.iter().filter(|it| confirmed.contains(&it.file)));
             }
-            (Activity::Auditing(write_id, _), Answer::Audited(findings)) => {
-                self.commits.request(Effect::Audited(findings));
-                self.activity = Activity::Staging(write_id);
-            }
-            (Activity::Joining(write_id, _), Answer::Assembled(stretches)) => {
-                self.commits.request(Effect::Joined(stretches));
-                self.activity = Activity::Staging(write_id);
-            }
-            (Activity::Assembling(_), Answer::Assembled(_)) => {
-                self.commits.request(Effect::Seal { progress: Progress::default() });
-                self.activity = Activity::Sealing;
-            }
-            (Activity::Delivering(_), Answer::Delivered(arrivals)) => {
-                self.handle_arrivals(arrivals, now)
-            }
             _ => self.halt(audit_failed("the nodes' answers")),
         }
-    }
-
-    pub(super) fn handle_output(&mut self, outcome: OutputOutcome) {
-        match (outcome, &self.activity) {
-            (OutputOutcome::Damaged(damage), Activity::Staging(_)) => {
-                self.activity = Activity::Idle;
-                self.handle_damage(&damage);
-            }
-            (OutputOutcome::Auditing(readings), &Activity::Staging(write_id)) => {
-                let step = Step::Audit(self.members.spread(readings));
-                self.start_step(step, Activity::Auditing(write_id, None));
-            }
-            (OutputOutcome::Joining(assembly), &Activity::Staging(write_id)) => {
-                let step = self.assemble(write_id, assembly, self.deliveries.is_under_way());
-                self.start_step(step, Activity::Joining(write_id, None));
-            }
-            (OutputOutcome::Staged(assembly), &Activity::Staging(write_id)) => {
-                let step = self.assemble(write_id, assembly, false);
-                self.start_step(step, Activity::Assembling(None));
-            }
-            (OutputOutcome::Sharing(twins), &Activity::Staging(write_id)) => {
-                self.start_step(
-                    Step::Share(self.members.spread(twins)),
-                    Activity::Joining(write_id, None),
-                );
-            }
-            (OutputOutcome::Packed(parcels), &Activity::Staging(write_id)) => {
-                let parcels = self.members.spread(parcels);
-                self.start_step(Step::Deliver { write_id, parcels }, Activity::Delivering(None));
-            }
-            (OutputOutcome::Objection(halt), Activity::Staging(_)) => {
-                self.activity = Activity::Idle;
-                self.handle_objection(&halt);
-            }
-            (OutputOutcome::Abandoned, Activity::Staging(_) | Activity::Sealing) => {
-                self.activity = Activity::Idle
-            }
-            // The launch has halted or failed meanwhile.
-            (
-                OutputOutcome::Abandoned
-                | OutputOutcome::Auditing(_)
-                | OutputOutcome::Joining(_)
-                | OutputOutcome::Staged(_)
-                | OutputOutcome::Packed(_)
-                | OutputOutcome::Sharing(_)
-                | OutputOutcome::Objection(_)
-                | OutputOutcome::Damaged(_),
-                _,
-            ) => {}
-            (OutputOutcome::Delegated(ops), Activity::Sealing) => {
-                self.start_step(
-                    Step::Publish(self.members.spread(ops)),
-                    Activity::Publishing(None),
-                );
-            }
-            (OutputOutcome::Withdrawn(folder, problem), Activity::Sealing) => {
-                self.activity = Activity::Idle;
-                match self.repairs.count(&problem) {
-                    Ok(()) => self.discard(vec![folder]),
-                    Err(halt) => self.halt(halt),
-                }
-            }
-            (outcome, _) => unreachable!("{outcome:?} without a seal"),
-        }
-    }
-
-    fn assemble(&self, write_id: WriteId, ops: Vec<AssemblyOp>, is_for_delivery: bool) -> Step {
-        let reads_back =
-            !ops.iter().all(|op| matches!(op, AssemblyOp::Copy { .. } | AssemblyOp::Vet { .. }));
-        let assembly = self.members.assign(ops, &self.unread.readers);
-        Step::Assemble { write_id, assembly, is_for_delivery, reads_back }
     }
 
     fn start_step(&mut self, step: Step, activity: Activity) {
@@ -294,7 +176,7 @@ impl Coordinator {
     pub(super) fn is_wave_due(&self, now: Duration) -> bool {
         self.is_map_over()
             || self.teams.has_had_turn()
-            || self.deliveries.is_wave_due(now)
+            || self.deliveries.is_wave_due(now) && self.assembly.is_idle()
             || self.map.is_listed()
                 && self.pacing.is_tapering(self.map.time_left(&self.members), now)
             || self.pacing.is_wave_due(self.longest_wait(now), self.levels.fullest, now)
@@ -305,6 +187,9 @@ impl Coordinator {
         if let Some((stage, group)) = self.bad_group_in_the_way() {
             self.commits.push(Change::Abandoned { stage, group });
         } else if let Some((stage, mut groups)) = self.ripe_groups(is_due) {
+            if self.ledger.shape().is_last(stage) && self.is_delivering() {
+                return;
+            }
             let limit = self.pacing.limit(stage, &self.ledger, self.futile_epochs(), now);
             if let Some(limit) = limit {
                 groups = limit.groups_to_survey(stage, groups, &self.ledger);
@@ -325,6 +210,7 @@ impl Coordinator {
             self.pacing.handle_wave_start(stage, now);
             self.start_step(step, Activity::Wave(Box::new(wave)));
         } else if self.is_map_over()
+            && !self.is_delivering()
             && let Some(failure) = self.deliveries.failure(self.failure_of_the_map())
         {
             self.stop(failure, now);
@@ -468,8 +354,8 @@ impl Coordinator {
     }
 
     /// Asks other hosts for a second opinion, if there are any. A host that is alone looks again
-    /// at a flaw that may have passed.
-    pub(super) fn handle_damage(&mut self, reported: &[Damage]) {
+    /// at a flaw that may have passed. See [`Step::Verify`] for when that `is_costly`.
+    pub(super) fn handle_damage(&mut self, reported: &[Damage], is_costly: bool) {
         let Some(first) = reported.first() else {
             return self.halt(audit_failed("a report of damage"));
         };
@@ -479,8 +365,8 @@ impl Coordinator {
             Err(halt) => self.halt(halt),
             Ok(()) if is_alone && !may_have_passed => self.repair(reported.iter()),
             Ok(()) => {
-                let witnesses = damage::witnesses(reported, &self.members);
-                self.start_step(Step::Verify(witnesses), Activity::Verifying(None));
+                let reported = damage::witnesses(reported, &self.members);
+                self.start_step(Step::Verify { reported, is_costly }, Activity::Verifying(None));
             }
         }
     }
@@ -504,13 +390,14 @@ impl Coordinator {
     }
 
     /// Gives up the work that lay in these damaged files, so that it is done again.
-    fn discard(&mut self, mut files: Vec<String>) {
+    pub(super) fn discard(&mut self, mut files: Vec<String>) {
         if files.is_empty() {
             return;
         }
         files.sort();
         files.dedup();
         self.saves.void();
+        self.abandon_assembly();
         self.repairs.start(self.next.sequence);
         self.next.commands.push(Command::Forget(files.clone()));
         self.commits.push(Change::Discarded(files));

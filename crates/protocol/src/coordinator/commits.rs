@@ -19,10 +19,14 @@ pub struct Commits {
     changes: VecDeque<Change>,
     /// An effect that is not a commit, such as the seal. It starts once no change is waiting.
     request: Option<Effect>,
+    /// Whether the latest request is for a delivery, which nothing else waits for.
+    is_for_delivery: bool,
     /// Whether the committer is at work.
     is_under_way: bool,
     /// Whether its last effect had only teams' results.
     is_for_teams: bool,
+    /// Or whether that was such a request.
+    is_delivering: bool,
     /// What saves have recorded of each group's counters since its wave started. The wave's result has those too.
     recorded: GroupCounters,
 }
@@ -38,21 +42,34 @@ impl Commits {
             self.request.is_none() || matches!(effect, Effect::Halt(_)),
             "two requests at once"
         );
-        self.request = Some(effect);
+        (self.request, self.is_for_delivery) = (Some(effect), false);
+    }
+
+    /// The same for a delivery. That leaves the ledger as it is, so other work may start meanwhile.
+    pub fn request_for_delivery(&mut self, effect: Effect) {
+        self.request(effect);
+        self.is_for_delivery = true;
+    }
+
+    /// Takes a request back, unless the committer has it already.
+    pub fn withdraw_request(&mut self) {
+        self.request = None;
     }
 
     /// Whether no change is waiting to be committed, so that the ledger is up to date.
     pub fn is_settled(&self) -> bool {
-        !self.is_under_way && self.changes.is_empty()
+        (!self.is_under_way || self.is_delivering) && self.changes.is_empty()
     }
 
     /// Whether the ledger is up to date for every group that no team has.
     pub fn is_settled_but_for_teams(&self) -> bool {
-        (!self.is_under_way || self.is_for_teams) && self.changes.iter().all(Change::is_of_teams)
+        (!self.is_under_way || self.is_delivering || self.is_for_teams)
+            && self.changes.iter().all(Change::is_of_teams)
     }
 
-    pub fn is_under_way(&self) -> bool {
-        self.is_under_way
+    /// Whether the committer is at work, or has been asked for more than a commit.
+    pub fn is_taken(&self) -> bool {
+        self.is_under_way || self.request.is_some()
     }
 
     pub fn has_discard(&self) -> bool {
@@ -81,6 +98,7 @@ impl Commits {
             Effect::Commit { changes, counters, progress: Progress::default() }
         };
         self.is_under_way = true;
+        self.is_delivering = self.is_for_delivery && !matches!(effect, Effect::Commit { .. });
         self.is_for_teams = matches!(&effect, Effect::Commit { changes, .. } if changes.iter().all(Change::is_of_teams));
         Some(effect)
     }

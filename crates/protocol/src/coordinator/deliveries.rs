@@ -1,6 +1,7 @@
 //! Which groups to [deliver](logstep_api::Delivery) next, and what to do about one that cannot be.
 //!
-//! A delivery takes the output's own steps, for the groups that have finished since the last one. A group
+//! A delivery takes the output's own steps, for the groups that have finished since the last one. It goes
+//! on beside teams and waves, and only the last stage waits for it. A group
 //! that is refused, or that a reducer finds [bad](logstep_api::BadGroup), is *set aside*. The launch then
 //! fails as it would for a bad task: at once, or under `--keep-going` when all other work is done.
 
@@ -31,8 +32,10 @@ pub struct Deliveries {
     /// The groups that are to have folders. There are none unless the job delivers.
     wanted: RangeSet,
     keep_going: bool,
-    /// Those of the delivery under way. There are none while the job's own output is made.
+    /// Those of the latest delivery. There are none once the job's own output has been begun.
     under_way: RangeSet,
+    /// Numbers the outbox that parcels leave from.
+    pub outbox: u32,
     /// When the last one ended.
     ended: Duration,
     set_aside: RangeSet,
@@ -53,8 +56,19 @@ impl Deliveries {
         self.are_wanted() && now > self.ended + FALTERING
     }
 
-    pub fn is_under_way(&self) -> bool {
+    /// Whether the latest assembly is that of a delivery.
+    pub fn has_groups(&self) -> bool {
         !self.under_way.is_empty()
+    }
+
+    pub fn handle_output_start(&mut self) {
+        self.under_way = RangeSet::default();
+    }
+
+    /// Fences the nodes that have not answered for their parcels, before any is delivered again. One that woke later
+    /// could otherwise put back a folder that the user has taken away.
+    pub fn close_outbox(&mut self) {
+        self.outbox += 1;
     }
 
     pub fn set_aside(&self) -> &RangeSet {
@@ -111,9 +125,9 @@ impl Coordinator {
             && self.bad_group_in_the_way().is_none()
     }
 
-    /// Whether some groups wait only for the nodes to be free, to be delivered.
-    pub(super) fn is_delivery_due(&self) -> bool {
-        !self.is_delivery_held() && !self.undelivered().is_empty()
+    /// Whether a delivery is under way, or the next may start. It may yet set groups aside.
+    pub(super) fn is_delivering(&self) -> bool {
+        !self.assembly.is_idle() || !self.is_delivery_held() && !self.undelivered().is_empty()
     }
 
     /// The wait for other hosts to look at the inputs ends for all when it does for the output.
@@ -122,25 +136,39 @@ impl Coordinator {
         status.doubts_the_inputs && status.awaits_a_look
     }
 
-    /// Starts a delivery if one is due, and says whether the job's own output must wait.
-    pub(super) fn start_delivery(&mut self, now: Duration) -> bool {
-        let groups = self.undelivered().take(MOST_GROUPS);
-        self.deliveries.under_way = groups.clone();
-        if groups.is_empty() {
-            let failure = self.deliveries.failure(None).filter(|_| self.ledger.is_finished());
-            return failure.map(|halt| self.stop(halt, now)).is_some();
-        }
-        if self.is_delivery_held()
+    /// Starts a delivery if one is due. The ledger must have all earlier ones.
+    pub(super) fn start_delivery(&mut self, now: Duration) {
+        let is_in_trouble =
+            matches!(self.activity, Activity::Verifying(_) | Activity::AwaitingEpoch)
+                || self.activity.is_final()
+                || self.health.is_judging(now)
+                || self.health.host_status.objection.is_some();
+        let is_held = self.is_delivery_held() || self.is_output_held();
+        if !self.assembly.is_idle()
+            || is_in_trouble
+            || is_held
             || self.is_stopping()
             || self.is_epoch_near()
-            || self.levels.silent > 0
         {
-            return self.ledger.is_finished();
+            return;
         }
-        let write_id = self.next.write_id.advance();
-        self.commits.request(Effect::PrepareDelivery { write_id, groups });
-        self.activity = Activity::Staging(write_id);
-        true
+        let groups = self.undelivered().take(MOST_GROUPS);
+        if !groups.is_empty() {
+            let (write_id, outbox) = (self.next.write_id.advance(), self.deliveries.outbox);
+            self.deliveries.under_way = groups.clone();
+            self.commits.request_for_delivery(Effect::PrepareDelivery { write_id, groups, outbox });
+            self.assembly.start(write_id);
+        }
+    }
+
+    /// Starts the job's own output once every group is delivered, or fails the launch if some cannot be.
+    pub(super) fn finish(&mut self, now: Duration) {
+        if self.assembly.is_idle() && self.undelivered().is_empty() {
+            match self.deliveries.failure(None) {
+                Some(halt) => self.stop(halt, now),
+                None => self.start_output(),
+            }
+        }
     }
 
     pub(super) fn handle_arrivals(&mut self, arrivals: Vec<(u32, Arrival)>, now: Duration) {

@@ -42,6 +42,8 @@ pub enum Effect {
         write_id: WriteId,
         /// The groups.
         groups: RangeSet,
+        /// Numbers the outbox that their parcels are to leave from. Any earlier one is to be closed first.
+        outbox: u32,
     },
     /// Take what the nodes have found in a round of [`OutputOutcome::Auditing`], and plan the next.
     Audited(Findings),

@@ -165,6 +165,7 @@ impl Health {
             waves,
             saves: ledger.saved_tasks().len(),
             parts: ledger.parts().len() as u32,
+            delivered: ledger.delivered().len() as u32,
         };
         let next_key = |stage| Some(ledger.open(stage)?.1.to_vec());
         self.steps.next_keys = ledger.shape().stages().filter_map(next_key).collect();

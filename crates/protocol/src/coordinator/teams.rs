@@ -215,7 +215,7 @@ impl Coordinator {
         let is_work_for_all = self.levels.silent == 0
             && (is_due_for_all && !homeless.is_empty()
                 || self.ledger.shape().stages().skip(1).any(has_later_stage)
-                || self.is_delivery_due());
+                || self.assembly.has_damage());
         // A wave of all takes the teams' groups too. If it has most of the work anyway, and two waves in a row might
         // keep the job waiting or be cut off, they give way to it.
         let gives_way = || {
@@ -343,7 +343,7 @@ impl Coordinator {
 
     /// Has the next record take the results that are ready, unless more are worth a short wait.
     pub(super) fn commit_teams(&mut self, now: Duration) {
-        if !matches!(self.activity, Activity::Teams) || self.commits.is_under_way() {
+        if !matches!(self.activity, Activity::Teams) || self.commits.is_taken() {
             return;
         }
         let is_ending = self.is_stopping() || self.health.is_renewing();

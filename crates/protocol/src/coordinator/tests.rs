@@ -13,6 +13,7 @@ use crate::{
     file_names::{Own, own_name},
     message::{
         answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey, UsedTasks},
+        errand::{Dealt, Errand},
         health::{Attempt, Cause, HealthReport, Milestone, Origin, Work},
         orders::{AssemblyOp, Supply},
         report::{Claims, Demand},
@@ -67,6 +68,19 @@ impl Bench {
         let startup = Startup::new(&view, &mut Memory::default(), None);
         let coordinator = Coordinator::new(startup, Ledger::new(1, shape), settings);
         Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }
+    }
+
+    /// A job of one stage, whose committer is making the output's folder. A save is still under way.
+    fn with_its_output_begun() -> Self {
+        let mut bench = Self::new(1);
+        bench.finish(0..30);
+        bench.await_save();
+        bench.answer_step(surveyed(Sketch::default()));
+        bench.finish_wave();
+        assert!(matches!(bench.commit(), Some(Change::Reduced(_))));
+        bench.tick(Report::default());
+        assert!(matches!(bench.effect(), Some(Effect::PrepareOutput { .. })));
+        bench
     }
 
     fn tick(&mut self, report: Report) -> Orders {
@@ -150,6 +164,11 @@ impl Bench {
             other => panic!("{other:?}"),
         }
     }
+}
+
+fn errands_in(orders: Orders) -> Vec<(Rank, Dealt)> {
+    let dealt = |command| if let Command::Errands(it) = command { it.dealt } else { Vec::new() };
+    orders.commands.into_iter().flat_map(dealt).collect()
 }
 
 fn orders_a_save(orders: &Orders) -> bool {
@@ -440,44 +459,32 @@ fn a_lost_task_is_not_dealt_while_a_save_of_it_is_being_committed() {
 
 #[test]
 fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
-    let nodes = (0..3).map(|serial| Node { serial, port: 2 }).collect();
-    let address = ([127, 0, 0, 1], 1).into();
-    let host = Host {
-        id: HostId(1),
-        address,
-        build: Default::default(),
-        mounts: Default::default(),
-        threads: 1,
-        memory_bytes: 1 << 20,
-        nodes,
-    };
-    let members = Members::of(&View::new(Epoch(2), vec![host]));
-    let links = [2, 2, 9].map(|serial| {
+    let mut bench = Bench::with_its_output_begun();
+    bench.coordinator.members = members(3);
+    let links = [9, 2, 1].map(|serial| {
         let file = own_name(Epoch(1), NodeId { host: HostId(1), serial }, 0, Own::Part);
         AssemblyOp::Link {
             part: Content { file, ..Content::default() },
-            name: String::new(),
+            name: serial.to_string(),
             date: UNIX_EPOCH,
         }
     });
-    let ranks: Vec<_> =
-        members.assign(links.into(), &<_>::default()).into_iter().map(|(rank, _)| rank.0).collect();
-    assert_eq!(ranks, [2, 2, 0]);
+    bench.coordinator.handle_outcome(Outcome::Output(OutputOutcome::Staged(links.into())));
+    let brief = |(Rank(rank), Dealt { errand, .. })| match errand {
+        Errand::Assemble { ref ops, .. } if let [AssemblyOp::Link { name, .. }] = &ops[..] => {
+            format!("{name} on {rank}")
+        }
+        other => panic!("{other:?}"),
+    };
+    let dealt = errands_in(bench.tick(Report::default())).into_iter().map(brief);
+    assert_eq!(Vec::from_iter(dealt), ["1 on 1", "2 on 2", "9 on 0"]);
 }
 
 #[test]
 fn the_seal_counts_a_save_that_ended_together_with_the_output() {
-    let mut bench = Bench::new(1);
-    bench.finish(0..30);
-    bench.await_save();
-    bench.answer_step(surveyed(Sketch::default()));
-    bench.finish_wave();
-    assert!(matches!(bench.commit(), Some(Change::Reduced(_))));
-    bench.tick(Report::default());
-    assert!(matches!(bench.coordinator.poll_effect(), Some(Effect::PrepareOutput { .. })));
+    let mut bench = Bench::with_its_output_begun();
     bench.coordinator.handle_outcome(Outcome::Output(OutputOutcome::Staged(Vec::new())));
     bench.answer_save("pack", 0..30);
-    bench.answer_step(Answer::Assembled(Vec::new()));
     assert!(matches!(bench.commit(), Some(Change::Mapped { .. })));
     let seal = bench.effect();
     assert!(matches!(seal, Some(Effect::Seal { progress, .. }) if progress.saved_phases == 2));

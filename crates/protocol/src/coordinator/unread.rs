@@ -5,15 +5,20 @@
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use logstep_collective::view::Rank;
+use logstep_collective::view::NodeId;
 use logstep_store::ranges::RangeSet;
 use logstep_timing::DATE_LAG;
 
-use super::Coordinator;
+use super::{
+    Coordinator,
+    errands::{Errands, Purpose, shares},
+};
 use crate::{
     file_names::is_part,
-    members::Members,
-    message::orders::{Command, EarlyReading},
+    message::{
+        errand::{Errand, ErrandOrders, ErrandReport},
+        orders::EarlyReading,
+    },
     saved::files::AppendedFile,
 };
 
@@ -26,15 +31,20 @@ const LARGE_SHARE: u64 = 8;
 const LEAST_BYTES: u64 = (1 << 20) + 1;
 
 /// The large files that this epoch's waves have completed.
-#[derive(Default)]
 pub struct Unread {
-    /// Those that no node has been told to read, each with the time by which it was written.
-    files: Vec<(AppendedFile, Duration)>,
-    /// Who reads each of the others, by its saved name.
-    pub readers: BTreeMap<String, Rank>,
+    /// Those that are in no errand yet.
+    files: Vec<EarlyReading>,
+    pub errands: Errands,
+    /// Who has read each of the others, by its saved name.
+    pub readers: BTreeMap<String, NodeId>,
 }
 
 impl Unread {
+    pub fn new(is_storage_probed: bool) -> Self {
+        let errands = Errands::new(Purpose::ReadingBack, is_storage_probed);
+        Self { files: Vec::new(), errands, readers: BTreeMap::new() }
+    }
+
     /// Takes the files of a wave, in the order of their groups.
     pub fn add(&mut self, files: &[AppendedFile], now: Duration) {
         let size = |file: &AppendedFile| file.content.sum.bytes;
@@ -42,31 +52,43 @@ impl Unread {
             let largest = group.iter().map(size).max().unwrap_or(0);
             let least = (largest / LARGE_SHARE).clamp(LEAST_BYTES, LARGE_BYTES);
             let large = group.iter().filter(|it| is_part(&it.content.file) && size(it) >= least);
-            self.files.extend(large.map(|file| (file.clone(), now)));
+            self.files.extend(large.map(|AppendedFile { name, content, .. }| EarlyReading {
+                name: name.clone(),
+                part: content.clone(),
+                settled: now + DATE_LAG,
+            }));
         }
     }
 
-    /// Deals the files to all nodes. Their writers would not do, since one node starts the first file of every wave.
-    fn deal(&mut self, members: &Members, now: Duration) -> Vec<(Rank, EarlyReading)> {
-        // In this order each node gets files of every kind.
-        self.files.sort_by_key(|(file, _)| file.group);
-        let reading = |(AppendedFile { name, content, .. }, written): (_, Duration)| EarlyReading {
-            name,
-            part: content,
-            wait: (written + DATE_LAG).saturating_sub(now),
-        };
-        let dealt = members.spread(mem::take(&mut self.files).into_iter().map(reading).collect());
-        self.readers.extend(dealt.iter().map(|(rank, it)| (it.part.file.clone(), *rank)));
-        dealt
+    /// Leaves the rest to the assembly.
+    pub fn recall(&mut self) {
+        self.files.clear();
+        self.errands.recall();
     }
 }
 
 impl Coordinator {
+    pub(super) fn handle_early_readings(&mut self, report: &mut ErrandReport, now: Duration) {
+        let Unread { errands, readers, .. } = &mut self.unread;
+        for (errand, _, node) in errands.handle_report(report, (&self.members, &self.presence), now)
+        {
+            if let Errand::ReadBack(files) = errand {
+                readers.extend(files.into_iter().map(|it| (it.part.file, node)));
+            }
+        }
+    }
+
     /// A delivery reads its files by itself, and a job with a bad task will have no output.
-    pub(super) fn poll_read_back(&mut self, now: Duration) -> Option<Command> {
-        let is_wanted = !self.deliveries.are_wanted() && !self.unread.files.is_empty();
-        (is_wanted && self.map.is_over(&RangeSet::default()))
-            .then(|| Command::ReadBack(self.unread.deal(&self.members, now)))
+    pub(super) fn poll_early_readings(&mut self, orders: &mut ErrandOrders, now: Duration) {
+        if self.deliveries.are_wanted() || self.is_stopping() {
+            self.unread.recall();
+        }
+        let Unread { files, errands, .. } = &mut self.unread;
+        if !files.is_empty() && self.map.is_over(&RangeSet::default()) {
+            let shares = shares(mem::take(files), |it| it.part.sum.bytes, &self.members);
+            shares.into_iter().for_each(|files| errands.add(Errand::ReadBack(files), None));
+        }
+        errands.poll((orders, self.next.sequence), (&self.members, &self.presence), true, now);
     }
 }
 
@@ -91,9 +113,9 @@ mod tests {
             (1, "panel", 3),
             (2, "blank", 1),
         ];
-        let mut unread = Unread::default();
+        let mut unread = Unread::new(false);
         unread.add(&files.map(file), Duration::ZERO);
-        let names = Vec::from_iter(unread.files.iter().map(|(file, _)| &file.name));
+        let names = Vec::from_iter(unread.files.iter().map(|file| &file.name));
         assert_eq!(names, ["genome", "notes", "panel"]);
     }
 }

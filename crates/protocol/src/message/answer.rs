@@ -1,4 +1,4 @@
-//! The nodes' answers to a step or a save, added up on their way to the leader.
+//! The nodes' answers to a step, an errand or a save, added up on their way to the leader.
 
 use std::{cmp::Ordering, iter, path::PathBuf};
 
@@ -29,7 +29,7 @@ pub struct Answers {
     pub sum: Answer,
 }
 
-/// What came of a step. Trouble on any node outweighs the results of the others.
+/// What came of a step or an errand. Trouble on any node outweighs the results of the others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     /// A wave's pairs are gathered.
@@ -55,8 +55,8 @@ pub enum Answer {
     Assembled(Vec<Content>),
     /// What has become of some parcels.
     Delivered(Vec<(u32, Arrival)>),
-    /// The nodes have tried their share in deleting the work.
-    Published,
+    /// The nodes have tried something whose outcome the leader need not know.
+    Done,
     /// The nodes have looked for damage.
     Verified(Opinions),
     /// These files seem damaged.
@@ -201,7 +201,9 @@ impl Answers {
 }
 
 impl Answer {
-    fn plus(self, other: Self, seed: u64) -> Self {
+    /// The sum of two. `seed` decides which samples a sketch keeps.
+    #[must_use]
+    pub fn plus(self, other: Self, seed: u64) -> Self {
         use Answer::*;
         match (self, other) {
             (Failed(why), _) | (_, Failed(why)) => Failed(why),
@@ -241,7 +243,7 @@ impl Answer {
             (Assembled(a), Assembled(b)) => Assembled(joined(a, b)),
             (Audited(a), Audited(b)) => Audited(a.plus(b)),
             (Delivered(a), Delivered(b)) => Delivered(joined(a, b)),
-            (Published, Published) => Published,
+            (Done, Done) => Done,
             (Verified(a), Verified(b)) => Verified(Opinions {
                 damaged: joined(a.damaged, b.damaged),
                 sound: joined(a.sound, b.sound),

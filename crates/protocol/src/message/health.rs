@@ -171,6 +171,8 @@ pub struct Milestone {
     pub saves: u64,
     /// Changes whenever parts of the output are saved, even within a wave.
     pub parts: u32,
+    /// How many groups have been delivered.
+    pub delivered: u32,
 }
 
 /// The failures and delays of some nodes.
@@ -281,7 +283,7 @@ impl Work {
         matches!(self, Self::Map(_))
     }
 
-    /// Whether it is a step of a wave or of the output, or a part of one.
+    /// Whether it is a step of a wave, a part of one, or an errand.
     pub fn is_step(&self) -> bool {
         !matches!(self, Self::Map(_) | Self::Save | Self::Commit)
     }
@@ -368,6 +370,8 @@ impl Failure {
         match self.attempt.work {
             Work::Save => then.saves == now.saves,
             Work::Commit => then == now,
+            // Waves go on beside a delivery, and say nothing of it.
+            Work::Assemble => (then.parts, then.delivered) == (now.parts, now.delivered),
             // Other ranges' parts say nothing of a bad key, but they do end an outage.
             _ if self.is_from_outside() => (then.waves, then.parts) == (now.waves, now.parts),
             _ => then.waves == now.waves,

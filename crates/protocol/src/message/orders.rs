@@ -5,7 +5,6 @@
 use std::{
     collections::BTreeMap,
     ops::Range,
-    path::PathBuf,
     time::{Duration, SystemTime},
 };
 
@@ -21,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     answer::Damage,
+    errand::ErrandOrders,
     health::{Failure, HealthOrders},
     splitters::Splitters,
     team::{Deal, TeamStep},
@@ -29,7 +29,6 @@ use crate::{
     appended::Placement,
     saved::{
         files::{Body, Content},
-        intake::Reading,
         listing::{Batch, Listing},
         manifest::{Manifest, ManifestId, Scan},
     },
@@ -150,8 +149,8 @@ pub enum Command {
     Step(Step),
     /// The same for some teams, each step on its node. No [`Self::Step`] is under way meanwhile.
     Teams(Vec<(Rank, TeamStep)>),
-    /// Start to read these files back, each on its node. Only their bookmarks tell how far that has come.
-    ReadBack(Vec<(Rank, EarlyReading)>),
+    /// Start or stop some errands. They go on beside any step.
+    Errands(ErrandOrders),
     /// Deal with failures and delays.
     Health(HealthOrders),
     /// Have the host keep failures that otherwise only the leader's would know of.
@@ -165,11 +164,11 @@ pub struct EarlyReading {
     pub name: String,
     /// The saved file.
     pub part: Content,
-    /// For how long a file server may yet move its date, for the last write.
-    pub wait: Duration,
+    /// Until when, by the leader's clock, a file server may yet move its date for the last write.
+    pub settled: Duration,
 }
 
-/// A step of a wave, or of the output.
+/// A step of a wave, or of a repair.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Step {
     /// Gather the pairs of a new wave, and sketch their keys roughly.
@@ -217,32 +216,13 @@ pub enum Step {
         /// As in a shuffle.
         bytes_per_pair: u64,
     },
-    /// Delete folders of work, now that the output is in place.
-    Publish(Vec<(Rank, PathBuf)>),
-    /// Hold readings against their files, before the output is made.
-    Audit(Vec<(Rank, Reading)>),
-    /// Fill the folder that will become the output.
-    Assemble {
-        /// Names the folder.
-        write_id: WriteId,
-        /// The work, each with its node.
-        assembly: Vec<(Rank, AssemblyOp)>,
-        /// Whether it is to hold only the files of some groups, for their parcels.
-        is_for_delivery: bool,
-        /// Whether any node reads files back in it. All then stop their [`EarlyReading`]s.
-        reads_back: bool,
+    /// Look for damage that has been reported.
+    Verify {
+        /// Each with the node that is to look.
+        reported: Vec<(Rank, Damage)>,
+        /// Whether the output is being made of those files, so that the pairs behind them are gone.
+        is_costly: bool,
     },
-    /// Have the output share the files of folders that were delivered before their groups were last reduced.
-    Share(Vec<(Rank, Twins)>),
-    /// Pack the files that have been assembled into a folder for each group, and publish those.
-    Deliver {
-        /// Names the folder in which they were assembled.
-        write_id: WriteId,
-        /// The groups, each with its node.
-        parcels: Vec<(Rank, Parcel)>,
-    },
-    /// Look for damage that has been reported, each with the node that is to look.
-    Verify(Vec<(Rank, Damage)>),
 }
 
 /// Some keys of a stage.
@@ -321,6 +301,30 @@ pub enum AssemblyOp {
         /// The stretch.
         range: Range<u64>,
     },
+}
+
+impl Twins {
+    /// Their size.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().fold(0, |sum, (_, it)| sum.saturating_add(it.sum.bytes))
+    }
+}
+
+impl AssemblyOp {
+    /// How much it reads.
+    pub fn bytes(&self) -> u64 {
+        let length = |range: &Range<u64>| range.end.saturating_sub(range.start);
+        match self {
+            Self::Link { part, .. } => part.sum.bytes,
+            Self::Copy { sources, .. } => sources.iter().map(|(_, range)| length(range)).sum(),
+            Self::Vet { range, .. } | Self::Read { range, .. } => length(range),
+        }
+    }
+
+    /// Whether it goes on from the bookmark of an [`EarlyReading`].
+    pub fn reads_back(&self) -> bool {
+        matches!(self, Self::Link { .. } | Self::Read { .. })
+    }
 }
 
 impl Pace {

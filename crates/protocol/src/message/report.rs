@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     answer::{Answers, SaveAnswers},
+    errand::ErrandReport,
     evidence::Evidence,
     health::HealthReport,
     record::Halt,
@@ -32,10 +33,12 @@ pub struct Report {
     pub save: Option<SaveAnswers>,
     /// Nodes that are still at work on a save.
     pub saving: u32,
-    /// From nodes that have finished the current step of a wave or of the output.
+    /// From nodes that have finished the current step of a wave or of a repair.
     pub step: Option<Answers>,
     /// From nodes that have finished a step of their team's wave.
     pub teams: Vec<(TeamId, Answers)>,
+    /// About errands.
+    pub errands: ErrandReport,
     /// Batches of sources that they have listed.
     pub listed: Vec<BatchResult>,
     /// How full of unsaved pairs the fullest node is, in percent.
@@ -114,8 +117,9 @@ impl Report {
         let claims = Claims { outstanding, stuck, reserve, ..Claims::default() };
         let silent = self.silent.clone();
         let health = HealthReport { delays: self.health.delays.clone(), ..HealthReport::default() };
-        let evidence = self.evidence.levels();
-        Self { claims, health, evidence, seen, silent, saving, leavers, fullest, ..Self::default() }
+        let (evidence, errands) = (self.evidence.levels(), self.errands.levels());
+        let levels = Self { claims, health, evidence, errands, ..Self::default() };
+        Self { seen, silent, saving, leavers, fullest, ..levels }
     }
 
     /// How the launch is to end, if the user has stopped it or all of its `nodes` are leaving.
@@ -139,6 +143,7 @@ impl Report {
         SaveAnswers::add(&mut self.save, other.save);
         Answers::add(&mut self.step, other.step, seed);
         self.teams.extend(other.teams);
+        self.errands.add(other.errands);
         self.listed.extend(other.listed);
         self.fullest = self.fullest.max(other.fullest);
         self.stop |= other.stop;

@@ -13,6 +13,7 @@ use logstep_protocol::{
     file_names::WriteId,
     message::{
         answer::{Answer, Answers, SaveAnswers, Shuffled, Survey},
+        errand::Errand,
         evidence::{Direction, Links},
         orders::{AssemblyOp, Command, Orders, Scope, Step},
         report::Report,
@@ -135,6 +136,11 @@ impl Worker {
                     );
                     self.step = Some((now + STEP_TIME * is_slow.into(), self.take(step)));
                 }
+                Command::Errands(orders) => {
+                    let answers =
+                        orders.dealt.into_iter().map(|(_, it)| (it.ticket, run(it.errand)));
+                    self.next.errands.answers.extend(answers);
+                }
                 _ => {}
             }
         }
@@ -232,21 +238,8 @@ impl Worker {
                     parts: vec![self.part(write_id)],
                 },
             },
-            Step::Assemble { assembly, .. } => {
-                let done = assembly.into_iter().map(|(_, operation)| match operation {
-                    AssemblyOp::Link { name, .. }
-                    | AssemblyOp::Copy { name, .. }
-                    | AssemblyOp::Read { name, .. } => content(name),
-                    AssemblyOp::Vet { part, .. } => part.clone(),
-                });
-                Answer::Assembled(done.collect())
-            }
             Step::Write { .. } => Answer::Shuffled(Shuffled::default()),
-            Step::Audit(_)
-            | Step::Share(_)
-            | Step::Deliver { .. }
-            | Step::Publish(_)
-            | Step::Verify(_) => Answer::Mismatched,
+            Step::Verify { .. } => Answer::Mismatched,
         }
     }
 
@@ -307,6 +300,17 @@ impl Worker {
 
 fn group_of(task: u64) -> u64 {
     task / Source::MAX_TASKS
+}
+
+fn run(errand: Errand) -> Answer {
+    let Errand::Assemble { ops, .. } = errand else { return Answer::Done };
+    let done = ops.into_iter().map(|operation| match operation {
+        AssemblyOp::Link { name, .. }
+        | AssemblyOp::Copy { name, .. }
+        | AssemblyOp::Read { name, .. } => content(name),
+        AssemblyOp::Vet { part, .. } => part,
+    });
+    Answer::Assembled(done.collect())
 }
 
 fn content(file: String) -> Content {

@@ -168,8 +168,13 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
                         fragments: Vec::new(),
                         parts: Vec::new(),
                     },
-                    _ => Answer::Assembled(Vec::new()),
+                    _ => Answer::Mismatched,
                 }))
+            }
+            Command::Errands(orders) => {
+                let done =
+                    orders.dealt.iter().map(|(_, it)| (it.ticket, Answer::Assembled(Vec::new())));
+                report.errands.answers.extend(done);
             }
             _ => {}
         }

@@ -25,7 +25,9 @@ pub struct Dispatch {
     depot: Depot,
     slots: Slots,
     epoch: Epoch,
-    has_outbox: bool,
+    /// The number of the outbox that is open, and of the one that the delivery under way needs.
+    outbox: Option<u32>,
+    pub wanted_outbox: u32,
     /// The staging folder of the last delivery, until it is deleted.
     staging: Option<PathBuf>,
 }
@@ -42,7 +44,8 @@ impl Dispatch {
             return Ok(None);
         }
         let slots = plans::read_dependencies(&runtime.node_state.spec.state, launch.id)?.slots;
-        Ok(Some(Self { depot: runtime.depot(), slots, epoch, has_outbox: false, staging: None }))
+        let depot = runtime.depot();
+        Ok(Some(Self { depot, slots, epoch, outbox: None, wanted_outbox: 0, staging: None }))
     }
 
     /// Deletes what the last delivery has left. The job's output has no use for the second names of copies.
@@ -112,11 +115,16 @@ impl Committer {
             self.output = Output::Delivering(batch);
             return Ok(Outcome::Output(OutputOutcome::Joining(ops)));
         }
-        if let Some(dispatch) = self.dispatch.as_mut().filter(|it| !it.has_outbox) {
+        if let Some(dispatch) =
+            self.dispatch.as_mut().filter(|it| it.outbox != Some(it.wanted_outbox))
+        {
+            if dispatch.outbox.is_some() {
+                close_outboxes_before(dispatch.epoch.next(), &self.writer, &self.runtime)?;
+            }
             let launch = &self.writer.opening.launch;
-            let name = outbox::name(launch.log, launch.id, dispatch.epoch);
+            let name = outbox::name(launch.log, launch.id, dispatch.epoch, dispatch.wanted_outbox);
             outbox::open(&dispatch.depot.folder.path().join(name))?;
-            dispatch.has_outbox = true;
+            dispatch.outbox = Some(dispatch.wanted_outbox);
             // This record shows that no later epoch has begun, which would have missed the outbox.
             self.commit(&[Change::Delivered(Vec::new())], Progress::default())?;
         }

@@ -299,7 +299,9 @@ impl FailedSteps {
     }
 
     pub fn has_open_step(&self, milestone: Milestone) -> bool {
-        self.open(milestone).any(|it| !matches!(it.attempt.work, Work::Save | Work::Commit))
+        let is_of_a_wave =
+            |work: &Work| !matches!(work, Work::Save | Work::Commit | Work::Assemble);
+        self.open(milestone).any(|it| is_of_a_wave(&it.attempt.work))
     }
 
     /// Whether the next wave may well crash a node.

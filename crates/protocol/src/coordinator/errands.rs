@@ -1,0 +1,277 @@
+//! Dealing [errands](Errand): one at a time to each node that is free, as fast as storage allows.
+//!
+//! Each report lists the attempts that are at work. One that is missing from it has met a lost or a silent node, or
+//! lost orders, and its errand is dealt again. The first answer counts, and any other attempt is recalled. So an
+//! errand must do no harm if it runs twice at once, or long after it was done.
+
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    ops::Range,
+    time::Duration,
+};
+
+use logstep_collective::view::{NodeId, Rank};
+use logstep_store::ranges::RangeSet;
+use logstep_timing::FALTERING;
+
+use super::throttle::Throttle;
+use crate::{
+    members::Members,
+    message::{
+        answer::Answer,
+        errand::{Dealt, Errand, ErrandOrders, ErrandReport},
+        report::Demand,
+    },
+};
+
+/// An errand has about so many bytes for each thread: enough to outlast a tick, and little to lose.
+const BYTES_A_THREAD: u64 = 64 << 20;
+
+/// The round trips for one file count for so many bytes.
+const BYTES_A_FILE: u64 = 256 << 10;
+
+/// About what a thread has asked of storage at any moment. It decides how many start before storage has been probed.
+const BYTES_IN_FLIGHT: u64 = 2 << 20;
+
+/// Each has its own tickets and its own share of storage, so that long errands of one do not hold up another's.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Assembly,
+    ReadingBack,
+}
+
+/// The unfinished errands of one purpose.
+pub struct Errands {
+    /// By their places in the queue.
+    open: BTreeMap<u64, Open>,
+    next_place: u64,
+    /// By their tickets.
+    attempts: BTreeMap<u64, Attempt>,
+    /// All that it may use. It has used those before the next.
+    tickets: Range<u64>,
+    next_ticket: u64,
+    /// For the next orders.
+    recalled: RangeSet,
+    throttle: Throttle,
+}
+
+struct Open {
+    errand: Errand,
+    /// The node that would do it best.
+    favourite: Option<NodeId>,
+    /// Whether it has been dealt before.
+    is_tried: bool,
+}
+
+struct Attempt {
+    /// That of its errand, which may be done by now.
+    place: u64,
+    node: NodeId,
+    /// Of the orders that dealt it.
+    sequence: u64,
+    /// Since when no report has listed it, while its node is silent.
+    missing_since: Option<Duration>,
+    /// Whether it is no longer waited for.
+    is_lost: bool,
+}
+
+/// What the last report has said of the nodes.
+#[derive(Default)]
+pub struct Presence {
+    /// See [`Report::seen`](crate::message::report::Report::seen).
+    pub seen: u64,
+    pub silent: RangeSet,
+    /// The ranks that lack the shared files.
+    pub loading: RangeSet,
+}
+
+impl Errands {
+    /// Only a file server that `is_probed` is spared.
+    pub fn new(purpose: Purpose, is_probed: bool) -> Self {
+        let first = (purpose as u64) << 40;
+        Self {
+            open: BTreeMap::new(),
+            next_place: 0,
+            attempts: BTreeMap::new(),
+            tickets: first..first + (1 << 40),
+            next_ticket: first,
+            recalled: RangeSet::default(),
+            throttle: Throttle::new(if is_probed { BYTES_IN_FLIGHT } else { 0 }, None),
+        }
+    }
+
+    pub fn add(&mut self, errand: Errand, favourite: Option<NodeId>) {
+        self.open.insert(self.next_place, Open { errand, favourite, is_tried: false });
+        self.next_place += 1;
+    }
+
+    /// Whether every errand has been answered, or given up.
+    pub fn is_done(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    /// Whether no node that answers is still at work, not even on an attempt that has been recalled.
+    pub fn is_at_rest(&self) -> bool {
+        self.attempts.values().all(|it| it.is_lost || it.missing_since.is_some())
+    }
+
+    /// Gives up all errands.
+    pub fn recall(&mut self) {
+        self.open.clear();
+        self.recalled.add(&self.attempts.keys().map(|&it| it..it + 1).collect());
+    }
+
+    /// Gives up all errands if each has been tried, and no attempt is worth waiting for. Says whether there were any.
+    pub fn recall_if_all_are_lost(&mut self) -> bool {
+        let are_lost = !self.is_done()
+            && self.open.values().all(|it| it.is_tried)
+            && self.awaited().is_empty();
+        if are_lost {
+            self.recall();
+        }
+        are_lost
+    }
+
+    /// See [`Throttle::handle_delay`].
+    pub fn handle_storage_delay(&mut self, delay: Duration, now: Duration) {
+        if !self.is_done() {
+            self.throttle.handle_delay(delay, false, now);
+        }
+    }
+
+    /// Gives the errands that are done, each with the answer that counts and its node.
+    pub fn handle_report(
+        &mut self,
+        report: &mut ErrandReport,
+        (members, presence): (&Members, &Presence),
+        now: Duration,
+    ) -> Vec<(Errand, Answer, NodeId)> {
+        let mut done = Vec::new();
+        for (ticket, answer) in report.answers.extract_if(.., |it| self.tickets.contains(&it.0)) {
+            if let Some(Attempt { place, node, .. }) = self.attempts.remove(&ticket)
+                && let Some(Open { errand, .. }) = self.open.remove(&place)
+            {
+                done.push((errand, answer, node));
+            }
+        }
+        let mut unwanted = report.at_work.within(&self.tickets.clone().into());
+        let mut wanted = Vec::new();
+        self.attempts.retain(|&ticket, attempt| {
+            let is_at_work = report.at_work.contains(ticket);
+            attempt.update(is_at_work, members.rank_of(attempt.node), presence, now);
+            let is_wanted = self.open.contains_key(&attempt.place);
+            wanted.extend(is_wanted.then_some(ticket..ticket + 1));
+            is_wanted || !attempt.is_lost
+        });
+        unwanted.remove(&wanted.into_iter().collect());
+        self.recalled.add(&unwanted);
+        done
+    }
+
+    /// Adds to the `orders` of this `sequence` number. An errand is dealt again only if it `may_repeat`.
+    pub fn poll(
+        &mut self,
+        (orders, sequence): (&mut ErrandOrders, u64),
+        (members, presence): (&Members, &Presence),
+        may_repeat: bool,
+        now: Duration,
+    ) {
+        orders.recalled.add(&mem::take(&mut self.recalled));
+        let awaited = self.awaited();
+        let due = self.open.iter().filter(|(place, _)| !awaited.contains(place));
+        let mut due = Vec::from_iter(due.filter(|(_, it)| may_repeat || !it.is_tried));
+        if due.is_empty() {
+            return;
+        }
+        // A lost attempt may yet answer.
+        due.sort_by_key(|(_, it)| it.is_tried);
+        let mut free = self.free_ranks(members, presence);
+        let each = members.threads_a_node().max(1);
+        let asked = Demand { now: due.len().min(free.len()) as u64 * each, ahead: 0 };
+        let allowed = self.throttle.allow(asked, awaited.len() as u64 * each, 0).now;
+        let room = allowed.div_ceil(each) as usize;
+
+        let mut deals = Vec::new();
+        due.retain(|&(&place, open)| {
+            let favourite = open.favourite.and_then(|node| members.rank_of(node));
+            let rank = favourite.filter(|rank| deals.len() < room && free.remove(rank));
+            deals.extend(rank.map(|rank| (place, rank)));
+            rank.is_none()
+        });
+        // The leader's node has other work, and its loss costs most.
+        let others = due.iter().map(|(place, _)| **place).zip(free.into_iter().rev());
+        deals.extend(Vec::from_iter(others.take(room - deals.len())));
+        for (place, rank) in deals {
+            let (Some(open), Some(node)) = (self.open.get_mut(&place), members.node_at(rank))
+            else {
+                continue;
+            };
+            let ticket = self.next_ticket;
+            (self.next_ticket, open.is_tried) = (ticket + 1, true);
+            let attempt = Attempt { place, node, sequence, missing_since: None, is_lost: false };
+            self.attempts.insert(ticket, attempt);
+            orders.dealt.push((rank, Dealt { ticket, at: now, errand: open.errand.clone() }));
+        }
+    }
+
+    /// The places of the errands that some attempt may soon answer.
+    fn awaited(&self) -> BTreeSet<u64> {
+        let places = self.attempts.values().filter(|it| !it.is_lost).map(|it| it.place);
+        places.filter(|place| self.open.contains_key(place)).collect()
+    }
+
+    /// Nodes that are slow, or on which work has failed, get an errand only while no other can.
+    fn free_ranks(&self, members: &Members, presence: &Presence) -> BTreeSet<Rank> {
+        let mut free =
+            BTreeSet::from_iter(members.able_but(presence.silent.plus(&presence.loading)));
+        for attempt in self.attempts.values().filter(|it| !it.is_lost) {
+            members.rank_of(attempt.node).inspect(|rank| _ = free.remove(rank));
+        }
+        free
+    }
+}
+
+impl Attempt {
+    /// Its node has this `rank`, unless it is gone. A silence is mostly over in a moment.
+    fn update(&mut self, is_at_work: bool, rank: Option<Rank>, presence: &Presence, now: Duration) {
+        let is_silent = rank.is_some_and(|Rank(it)| presence.silent.contains(it.into()));
+        self.missing_since = self.missing_since.or(Some(now)).filter(|_| is_silent && !is_at_work);
+        self.is_lost = match self.missing_since {
+            Some(since) => self.is_lost || now >= since + FALTERING,
+            None => {
+                !is_at_work && (self.is_lost || rank.is_none() || presence.seen >= self.sequence)
+            }
+        };
+    }
+}
+
+/// Cuts some `items` into the shares of errands, by the `bytes` that each moves. A short list gives every node one.
+pub fn shares<T>(items: Vec<T>, bytes: impl Fn(&T) -> u64, members: &Members) -> Vec<Vec<T>> {
+    shares_of_a_list(items.len(), items, bytes, members)
+}
+
+/// The same for `items` that are part of a list of this `length`.
+pub fn shares_of_a_list<T>(
+    length: usize,
+    items: Vec<T>,
+    bytes: impl Fn(&T) -> u64,
+    members: &Members,
+) -> Vec<Vec<T>> {
+    let (threads, most) = (members.threads_a_node(), length.div_ceil(members.nodes() as usize));
+    let (mut shares, mut share, mut size) = (Vec::new(), Vec::new(), 0u64);
+    for item in items {
+        size = size.saturating_add(bytes(&item)).saturating_add(BYTES_A_FILE);
+        share.push(item);
+        if share.len() >= most || share.len() as u64 >= threads && size >= threads * BYTES_A_THREAD
+        {
+            shares.push(mem::take(&mut share));
+            size = 0;
+        }
+    }
+    shares.extend((!share.is_empty()).then_some(share));
+    shares
+}

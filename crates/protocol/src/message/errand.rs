@@ -1,0 +1,87 @@
+//! What reports and orders say of *errands*: pieces of work that any one node can do from shared storage.
+
+use std::{path::PathBuf, time::Duration};
+
+use logstep_collective::view::Rank;
+use logstep_store::ranges::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    answer::Answer,
+    orders::{AssemblyOp, EarlyReading, Parcel, Twins, WriteId},
+};
+use crate::saved::intake::Reading;
+
+/// A piece of work for all threads of one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Errand {
+    /// Read these files back before the assembly. Only their bookmarks tell how far that has come.
+    ReadBack(Vec<EarlyReading>),
+    /// Hold readings against their files, before an output is made.
+    Audit(Vec<Reading>),
+    /// Have the output share the files of folders that were delivered before their groups were last reduced.
+    Share(Vec<Twins>),
+    /// Help to fill the folder that will become the output.
+    Assemble {
+        /// Names the folder.
+        write_id: WriteId,
+        /// Whether it is to hold only the files of some groups, for their parcels.
+        is_for_delivery: bool,
+        /// The work.
+        ops: Vec<AssemblyOp>,
+    },
+    /// Pack the files that have been assembled into a folder for each group, and publish those.
+    Deliver {
+        /// Names the folder in which they were assembled.
+        write_id: WriteId,
+        /// How many outboxes the leader has closed before the one to publish them from.
+        outbox: u32,
+        /// The groups.
+        parcels: Vec<Parcel>,
+    },
+    /// Delete folders of work, now that the output is in place.
+    Publish(Vec<PathBuf>),
+}
+
+/// One attempt at an errand.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Dealt {
+    /// No other attempt under the same leader has this number.
+    pub ticket: u64,
+    /// When it was dealt, by the leader's clock.
+    pub at: Duration,
+    /// What to do.
+    pub errand: Errand,
+}
+
+/// What the leader has to say of errands.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ErrandOrders {
+    /// New attempts, each with its node.
+    pub dealt: Vec<(Rank, Dealt)>,
+    /// The tickets of attempts that are no longer wanted. Any error that they meet may come of that.
+    pub recalled: RangeSet,
+}
+
+/// What some nodes have to say of theirs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ErrandReport {
+    /// The tickets of all attempts that they have yet to answer. The leader needs no other news of a lost one.
+    pub at_work: RangeSet,
+    /// The answers since their last report, each with its ticket.
+    pub answers: Vec<(u64, Answer)>,
+}
+
+impl ErrandReport {
+    /// The part that describes a state.
+    #[must_use]
+    pub fn levels(&self) -> Self {
+        Self { at_work: self.at_work.clone(), answers: Vec::new() }
+    }
+
+    /// Takes in the report of other nodes.
+    pub fn add(&mut self, other: Self) {
+        self.at_work.add(&other.at_work);
+        self.answers.extend(other.answers);
+    }
+}

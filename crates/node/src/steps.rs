@@ -252,7 +252,10 @@ impl Steps {
         let expected =
             range.as_ref().map_or(0, |_| bytes_per_pair.saturating_mul(node_count as u64));
         let claim = outbox.claim(expected, node_count, &runtime);
-        runtime.node_state.meter.start_shuffle(mesh.deliveries(), nodes.clone());
+        // The meter goes by the epoch's ranks, and a team of one has no links.
+        if self.company == Company::All {
+            runtime.node_state.meter.start_shuffle(mesh.deliveries(), nodes.clone());
+        }
         let sending = runtime.node_state.monitor.watch(Work::Send);
         let inbox = Arc::new(Inbox::new(runtime.clone()));
         let for_sender = inbox.clone();

@@ -82,9 +82,38 @@ So a script that was upgraded in this way was less safe than before. [That has s
 
 Under that load, 40 tasks of `cat` took 9.2 and 6.8 s, against 6.7 and 6.3 s for d638dbd3 beside them. So the slowness was mostly the machine's.
 
+## Six scripts that tests have replaced
+
+These no longer meet their fault. For each, the fix was undone in today's code, and the test was seen to fail. It passes with the fix.
+
+| Script | Its test | What was undone | The test then |
+| --- | --- | --- | --- |
+| `drained-for-ever` | `attempt_history::tests::a_trial_that_is_passed_is_news_though_the_host_had_recovered_before` | A passed trial is reported | Fails |
+| | `health::tests::a_host_takes_tasks_again_if_those_that_it_failed_never_end_elsewhere` | A drain ends after a minute | Fails. The script needs both undone |
+| `stop-without-saving` | New: `startup::tests::a_leader_without_the_plan_stops_only_once_no_node_can_have_a_task_to_save` | Such a leader awaits all reports | Fails |
+| `slow-host-held-against-itself` | `judge::tests::the_slow_end_of_the_only_link_is_found_though_it_has_nothing_to_save`, and `a_slow_write_that_is_alone_in_its_save_is_not_held_against_itself` | Test writes | Both fail |
+| `python-stranger-takes-worker-socket` | `test_a_stranger_who_holds_the_workers_socket_is_not_taken_for_a_worker` | The node asks whose socket it is | Fails: the node takes the stranger's bytes for a worker's process id |
+| `alt-list-missed` | New: `reference::no_failed_look_at_the_list_of_alt_contigs_changes_the_calls`, which fails each look in turn | Only "not found" is absence | Fails, with status 0 and other calls |
+| | New: `reference::nor_does_a_file_of_the_reference_that_a_node_misses_once` | Nothing: nodes no longer open the list | It asserts that its fault has struck |
+| `script-read-error-discards-work` | New: `used_files::one_failed_look_at_a_script_costs_no_saved_work` | Only "not found" is absence | Fails: all four tasks run again |
+
+A wrong guess was that `stalls::a_job_that_is_stopped_as_its_leader_dies_saves_what_the_other_hosts_hold` guards the second. It passes without the fix, and so does the script's adapted copy, probably since the new leader now has the plan before its first report.
+So that decision got a test of its own. No test forces a real leader to be without the plan then.
+
+The first three are tests of state machines, where the scripts ran whole jobs. They need no timing, but do not show that the parts are wired together.
+
+Four scripts had no verdict. Each was run once on 99ea7528, with a host path for its signal files where it has any, and is right.
+
+| Script | Result |
+| --- | --- |
+| `churn-blames-long-task`, unchanged | The job outlasted 29 kills |
+| `drained-for-ever` | Complete 15 s after the fault |
+| `stale-failures-fail-job` | Complete |
+| `same-address-link-forged` | The job ended with its output |
+
 ## What this does not show
 
-- **Sixteen scripts say nothing about their bug on this build:** the nine without a tool, the three that meet no fault, and `churn-blames-long-task`, `drained-for-ever`, `stale-failures-fail-job` and `same-address-link-forged`. Run the last four first, on a quiet machine.
+- **Nine scripts say nothing about their bug,** since they lacked a tool.
 - **A script that accepts any refusal can pass by the fence alone.** The logs show that for `clients/stream-wal-database-edit-mixes`, `stress/i-python-background-work-cut-short`, and `failed-last-stage-counts`, `python-open-gzip-truncated` and `task-edits-shared-file` of `known`.
   A copy of `failed-last-stage-counts` with a host path is right too. Scripts that hide their job's errors were not searched for this, and no controls were run.
 - One pass shows little of a script that depends on timing.

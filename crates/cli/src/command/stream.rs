@@ -53,6 +53,14 @@ pub struct Args {
     #[arg(long, value_name = "CMD")]
     reduce: Option<String>,
 
+    // Gains reducers that need not find where a key ends. Off, because starting bash costs some
+    // milliseconds for each key. Give it for a tool that takes one region or sample at a time. See
+    // journal/reduce-each.md.
+    /// Runs once for each key, in place of --reduce. It reads that key's values, one a line, and
+    /// finds the key in $LOGSTEP_KEY. What it prints goes into OUT/part-*, in the keys' order
+    #[arg(long, value_name = "CMD", conflicts_with = "reduce")]
+    reduce_each: Option<String>,
+
     /// A file to load once on each host. Commands find it in the folder $LOGSTEP_SHARED
     #[arg(long, value_name = "FILE", num_args = 1..)]
     share: Vec<PathBuf>,
@@ -107,6 +115,7 @@ impl Args {
             map: self.map,
             combine: self.combine,
             reduce: self.reduce,
+            reduce_each: self.reduce_each,
             shared: self.share,
             watch: self.watch,
             memory_bytes: self.cluster.memory_for_planning(),

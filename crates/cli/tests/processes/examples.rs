@@ -17,13 +17,18 @@ fn script(name: &str, inputs: &str) -> Job {
 
 /// Writes `ref.fa`, and `reads.fq`: interleaved pairs from a mutant of it.
 fn simulate_reads(job: &Job, depth: u32) {
+    simulate_reads_of(job, &["chr2", "chr9", "chr10"].map(|name| (name, 20_000)), depth);
+}
+
+/// The same for these contigs, each with its length.
+fn simulate_reads_of(job: &Job, contigs: &[(&str, u32)], depth: u32) {
     let mut rng = fastrand::Rng::with_seed(1);
-    let mut contig = |name| {
+    let contig = |(name, length): &(&str, u32)| {
         let bases: String =
-            (0..20_000).map(|_| rng.choice(['A', 'C', 'G', 'T']).unwrap()).collect();
+            (0..*length).map(|_| rng.choice(['A', 'C', 'G', 'T']).unwrap()).collect();
         format!(">{name}\n{bases}\n")
     };
-    job.write("ref.fa", ["chr2", "chr9", "chr10"].map(&mut contig).concat());
+    job.write("ref.fa", String::from_iter(contigs.iter().map(contig)));
     job.sh(&format!(
         r"dwgsim -z 1 -C {depth} -1 100 -2 100 -e 0.002 -E 0.002 -r 0.002 -R 0 -y 0 ref.fa sim
         for mate in 1 2; do gzip -dc sim.bwa.read$mate.fastq.gz | paste - - - - >mate$mate; done
@@ -59,6 +64,24 @@ fn bwa_and_bcftools_find_the_planted_variants() {
     let [planted, called] = [&planted, &called].map(|sites| sites.lines().collect::<HashSet<_>>());
     let found = planted.intersection(&called).count();
     assert!(planted.len() > 50 && found * 100 >= 95 * planted.len().max(called.len()), "{found}");
+}
+
+#[test]
+fn the_guides_calls_by_window_are_those_of_one_pipeline() {
+    let guide = include_str!("../../../../docs/streaming.md");
+    let example = guide.split("\n\n").find(|it| it.starts_with("    align()")).unwrap();
+    let job = Job::new();
+    job.write("example", format!(r#"{example} "$@""#));
+    simulate_reads_of(&job, &[("chr2", 110_000), ("chr10", 5000)], 12);
+    job.sh(r"export REF_PATH=/nonexistent; bwa index ref.fa && samtools faidx ref.fa &&
+        bash example --serial && mv calls serial && rm -rf calls.state &&
+        bash example --nodes 2 --threads 1 && logstep verify calls &&
+        bwa mem -p ref.fa reads.fq | samtools sort -u - | bcftools mpileup -Ou -f ref.fa - |
+            bcftools call -mv -Ou | bcftools view -H | sort -s -k1,1 >whole");
+    assert_eq!(job.sh("cat calls/part-*"), job.sh("cat serial/part-*"));
+    let genotypes = |files| job.sh(&format!("cut -f 1,2,4,5,10 {files} | cut -d : -f 1"));
+    assert_eq!(genotypes("calls/part-*"), genotypes("whole"));
+    job.sh("awk '$1 == \"chr10\" { a++ } $2 > 100000 { b++ } END { exit !(a && b && NR > 100) }' whole");
 }
 
 #[test]

@@ -68,6 +68,7 @@ mod promises;
 mod publishing;
 mod python;
 mod recovery;
+mod reduce_each;
 mod reference;
 mod rehearsal;
 mod repeated_losses;

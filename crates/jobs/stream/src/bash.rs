@@ -55,7 +55,9 @@ impl Bash {
             None => env::vars_os().collect(),
         };
         variables.insert("LOGSTEP_SHARED".into(), cx.shared_dir().into());
-        variables.retain(|name, _| name != "LOGSTEP_TASK" && name != "LOGSTEP_INPUT");
+        variables.retain(|name, _| {
+            !["LOGSTEP_TASK", "LOGSTEP_INPUT", "LOGSTEP_KEY"].iter().any(|it| name == it)
+        });
         let start_up = variables.remove(OsStr::new("BASH_ENV"));
         let path = variables.get(OsStr::new("PATH")).map_or(OsStr::new("/usr/bin:/bin"), |it| it);
         let program = find_bash(path)?;

@@ -10,6 +10,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod bash;
+mod each_key;
 mod inherited;
 mod inputs;
 mod lines;
@@ -74,6 +75,8 @@ pub struct Options {
     pub combine: Option<String>,
     /// Turns the sorted lines of a range of keys into output.
     pub reduce: Option<String>,
+    /// In place of that, turns the values of one key into output. The key is in `$LOGSTEP_KEY`.
+    pub reduce_each: Option<String>,
     /// Files that the commands find in the folder `$LOGSTEP_SHARED`.
     pub shared: Vec<PathBuf>,
     /// How the commands are held to one version of what they use.
@@ -92,7 +95,7 @@ type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
 
 impl Options {
     fn commands(&self) -> impl Iterator<Item = &String> {
-        [&self.map, &self.combine, &self.reduce].into_iter().flatten()
+        [&self.map, &self.combine, &self.reduce, &self.reduce_each].into_iter().flatten()
     }
 
     fn variable_names(&self) -> VariableNames {
@@ -178,6 +181,9 @@ impl Job for Stream {
             command("--combine", &self.options.combine),
             command("--reduce", &self.options.reduce).for_last_reduce(),
         ];
+        if self.options.reduce_each.is_some() {
+            all.push(command("--reduce-each", &self.options.reduce_each).for_last_reduce());
+        }
         all.push(Setting::new(
             "--task-size, --task-lines or --whole-files",
             self.options.task_size,
@@ -288,9 +294,12 @@ impl Job for Stream {
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let sink = &mut |bytes: &[u8]| Ok(out.write_all(bytes)?);
-        match &self.options.reduce {
-            None => lines::join(pairs, sink, cx),
-            Some(script) => self.shell("--reduce", script, cx)?.reduce(pairs, sink),
+        match (&self.options.reduce, &self.options.reduce_each) {
+            (None, None) => lines::join(pairs, sink, cx),
+            (Some(script), _) => self.shell("--reduce", script, cx)?.reduce(pairs, sink),
+            (None, Some(script)) => {
+                each_key::reduce(&self.shell("--reduce-each", script, cx)?, pairs, sink, cx)
+            }
         }
     }
 

@@ -4,7 +4,7 @@
 //! `k` stays apart from `k<TAB>`.
 
 use anyhow::{Result, bail};
-use logstep_api::{Context, Emit, LargePair, Pairs};
+use logstep_api::{Context, Emit, LargePair, Pairs, Values};
 use memchr::{memchr, memchr_iter};
 
 use crate::{Sink, buffer_bytes};
@@ -35,28 +35,60 @@ pub fn join_up_to(
     sink: Sink,
     cx: &Context,
 ) -> Result<u64> {
-    let (mut buffer, mut given) = (Vec::with_capacity(buffer_bytes(cx)), 0);
+    let (mut joiner, mut given) = (Joiner::new(sink, cx), 0);
     while given < enough
         && let Some(pair) = pairs.next_pair()?
     {
-        let bytes = pair.key.len() + pair.value.len();
-        given += bytes as u64 + 1;
-        noted(pair.key, bytes as u64 + 1);
+        let bytes = (pair.key.len() + pair.value.len()) as u64 + 1;
+        given += bytes;
+        noted(pair.key, bytes);
+        joiner.push_line(pair.key, pair.value)?;
+    }
+    joiner.finish().map(|()| given)
+}
+
+/// Gives `sink` a line for each of a key's values, without the key and its tab.
+pub fn join_values(values: &mut Values, sink: Sink, cx: &Context) -> Result<()> {
+    let mut joiner = Joiner::new(sink, cx);
+    while let Some(value) = values.next_value()? {
+        joiner.push_line(&[], value.get(1..).unwrap_or_default())?;
+    }
+    joiner.finish()
+}
+
+/// Passes lines on, a buffer at a time.
+struct Joiner<'a> {
+    buffer: Vec<u8>,
+    sink: Sink<'a>,
+}
+
+impl<'a> Joiner<'a> {
+    fn new(sink: Sink<'a>, cx: &Context) -> Self {
+        Self { buffer: Vec::with_capacity(buffer_bytes(cx)), sink }
+    }
+
+    #[inline]
+    fn push_line(&mut self, start: &[u8], rest: &[u8]) -> Result<()> {
+        let (Self { buffer, sink }, bytes) = (self, start.len() + rest.len());
         if buffer.len() + bytes >= buffer.capacity() {
-            sink(&buffer)?;
+            sink(buffer)?;
             buffer.clear();
         }
         if bytes < buffer.capacity() {
-            buffer.extend_from_slice(pair.key);
-            buffer.extend_from_slice(pair.value);
+            buffer.extend_from_slice(start);
+            buffer.extend_from_slice(rest);
         } else {
             // There may be no room for a copy.
-            sink(pair.key)?;
-            sink(pair.value)?;
+            sink(start)?;
+            sink(rest)?;
         }
         buffer.push(b'\n');
+        Ok(())
     }
-    sink(&buffer).map(|()| given)
+
+    fn finish(self) -> Result<()> {
+        (self.sink)(&self.buffer)
+    }
 }
 
 /// The first place at which the lines of a key surely end, with that key. It is shorter than `key_bytes`. The

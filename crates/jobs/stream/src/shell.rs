@@ -7,6 +7,7 @@ mod lingering;
 mod reducing;
 
 use std::{
+    ffi::OsStr,
     fmt::Display,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
     path::Path,
@@ -65,19 +66,21 @@ const TRACER_HINT: &str = "\nA program has tried to trace another, as gdb, strac
     and logstep is tracing both. Give --unwatched to allow that.";
 
 /// A command that is yet to start.
+#[derive(Clone, Copy)]
 pub struct Shell<'a> {
     option: &'static str,
     script: &'a str,
     bash: &'a Bash,
     task: Option<TaskId>,
     input: Option<&'a Path>,
+    key: Option<&'a OsStr>,
     cx: &'a Context,
 }
 
 impl<'a> Shell<'a> {
     /// The script that was given to `option`.
     pub fn new(option: &'static str, script: &'a str, bash: &'a Bash, cx: &'a Context) -> Self {
-        Self { option, script, bash, task: None, input: None, cx }
+        Self { option, script, bash, task: None, input: None, key: None, cx }
     }
 
     pub fn task(self, task: TaskId) -> Self {
@@ -87,6 +90,11 @@ impl<'a> Shell<'a> {
     /// Names the file that its input is. It may read that instead.
     pub fn input(self, input: Option<&'a Path>) -> Self {
         Self { input, ..self }
+    }
+
+    /// Names the key whose values its input is.
+    pub fn key(self, key: &'a OsStr) -> Self {
+        Self { key: Some(key), ..self }
     }
 
     /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it has
@@ -129,6 +137,7 @@ impl<'a> Shell<'a> {
         command.envs(own.clone()).envs(self.bash.aliases_of_tmpdir().map(|name| (name, temp)));
         command.envs(self.task.map(|task| ("LOGSTEP_TASK", task.to_string())));
         command.envs(self.input.map(|path| ("LOGSTEP_INPUT", path)));
+        command.envs(self.key.map(|key| ("LOGSTEP_KEY", key)));
         // The engine has its own record of the input.
         let folders = self.bash.folders.clone().map(|folders| folders.skipping(self.input));
         let rules = folders.map(|it| Rules::fenced(it, Wording::default()));

@@ -111,3 +111,39 @@ impl Startup {
         self.requested_halt.clone().filter(|_| self.unsaved == Unsaved::Nothing)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use logstep_collective::view::{Epoch, Host, HostId, Node};
+
+    use super::*;
+    use crate::message::report::Claims;
+
+    /// Whether a leader that has been asked to stop halts after each of these reports of its two nodes.
+    fn halts_after<const N: usize>(reports: [Report; N]) -> [bool; N] {
+        let host = |number: u8| Host {
+            id: HostId(number.into()),
+            address: ([127, 0, 0, number], 1).into(),
+            build: Default::default(),
+            mounts: Default::default(),
+            threads: 1,
+            memory_bytes: 1 << 20,
+            nodes: vec![Node { serial: 0, port: 2 }],
+        };
+        let view = View::new(Epoch(2), (1..=2).map(host).collect());
+        let mut startup = Startup::new(&view, &mut Memory::default(), None);
+        reports.map(|report| {
+            startup.handle_report(Report { stop: true, ..report }, Duration::ZERO);
+            startup.halt_with_nothing_to_save().is_some()
+        })
+    }
+
+    #[test]
+    fn a_leader_without_the_plan_stops_only_once_no_node_can_have_a_task_to_save() {
+        let partial = || Report { silent: 1.into(), ..Report::default() };
+        let claims = Claims { finished: 7.into(), ..Claims::default() };
+        let holding = Report { claims, ..Report::default() };
+        assert_eq!(halts_after([partial(), holding, Report::default()]), [false; 3]);
+        assert_eq!(halts_after([partial(), Report::default()]), [false, true]);
+    }
+}

@@ -182,7 +182,10 @@ impl Running<'_> {
 
     /// Once a reducer's stint is over, gives it only the next key or two of those in its pipe.
     pub(super) fn end_if_due(&mut self) -> Result<()> {
-        let Some(stint) = self.shell.cx.stint() else { return Ok(()) };
+        // The values of one key cannot be parted, whatever they look like.
+        let Some(stint) = self.shell.cx.stint().filter(|_| self.shell.key.is_none()) else {
+            return Ok(());
+        };
         if self.intake.last_try_to_end.elapsed() < LONGEST_WAIT || !stint.is_over() {
             return Ok(());
         }

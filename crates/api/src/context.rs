@@ -4,6 +4,7 @@ mod loans;
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -44,6 +45,8 @@ pub struct Context {
     stint: Option<Arc<Stint>>,
     /// Present if it is a combiner's.
     combined_task: Option<TaskId>,
+    /// Present if it finishes a joined output.
+    parts: Option<Arc<PartReader>>,
 }
 
 /// Sums that a job keeps, by name.
@@ -77,6 +80,8 @@ pub struct NodeContext {
 /// Makes some receipts of a task durable, and gives the files that have them.
 type ReceiptWriter =
     dyn Fn(TaskId, Vec<(PathBuf, Receipt)>) -> anyhow::Result<Vec<crate::Sum>> + Send + Sync;
+
+type PartReader = dyn Fn(Range<u64>) -> anyhow::Result<Vec<u8>> + Send + Sync;
 
 type Log = dyn Fn(Option<crate::TaskId>, &str) + Send + Sync;
 
@@ -116,6 +121,7 @@ impl Context {
             outputs: None,
             sink: None,
             stint: None,
+            parts: None,
             combined_task: None,
         }
     }
@@ -130,6 +136,23 @@ impl Context {
     #[must_use]
     pub fn with_append_sink(&self, sink: Arc<dyn AppendSink>) -> Self {
         Self { sink: Some(sink), ..self.clone() }
+    }
+
+    /// The same call, allowed to [read the parts](Self::read_parts).
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_parts(&self, read: Arc<PartReader>) -> Self {
+        Self { parts: Some(read), ..self.clone() }
+    }
+
+    /// A `stretch` of the parts of a joined output, counted from the first part's start. Only
+    /// [`Job::finish`](crate::Job::finish) may ask. One process does that, so it should read little.
+    pub fn read_parts(&self, stretch: Range<u64>) -> anyhow::Result<Vec<u8>> {
+        let read = self.parts.as_ref().context("only the finish of a joined output has parts")?;
+        self.note_progress();
+        let bytes = read(stretch.clone())?;
+        ensure!(bytes.len() == stretch.clone().count(), "the parts have no bytes {stretch:?}");
+        Ok(bytes)
     }
 
     /// The same call, within these limits.
@@ -507,6 +530,7 @@ impl Context {
             outputs: None,
             sink: None,
             stint: None,
+            parts: None,
         }
     }
 

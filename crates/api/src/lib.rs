@@ -67,7 +67,7 @@ pub use logstep_store::{
 };
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
 pub use names::{Found, FrozenNames};
-pub use output::{Finish, Layout, Part, Table, WrittenPart};
+pub use output::{Finish, Layout, Part, Piece, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};

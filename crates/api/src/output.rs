@@ -1,6 +1,9 @@
 //! What the last stage writes, and how it becomes the output folder.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -37,9 +40,9 @@ pub struct WrittenPart {
 pub struct Finish {
     /// What goes after the last part, under [`Layout::Joined`].
     pub trailer: Vec<u8>,
-    /// If there are any, these files take the place of the one of [`Layout::Joined`]. Each has the header,
-    /// some stretches of the parts, and the trailer. The stretches ascend, and count from the first part's start.
-    pub shards: Vec<(String, Vec<std::ops::Range<u64>>)>,
+    /// If there are any, these files take the place of the one of [`Layout::Joined`]. Each has just its pieces,
+    /// without the header and the trailer.
+    pub shards: Vec<(String, Vec<Piece>)>,
     /// More files for the output folder, by name.
     pub files: Vec<(String, Vec<u8>)>,
     /// Tables to show in the report.
@@ -49,6 +52,15 @@ pub struct Finish {
     pub warnings: Vec<String>,
     /// A line that says what the job has done. It is printed after those.
     pub summary: Option<String>,
+}
+
+/// Some bytes of one of the [`Finish::shards`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Piece {
+    /// These bytes of the parts, counted from the first part's start.
+    Stretch(Range<u64>),
+    /// Bytes that could not be known before all parts were written.
+    Bytes(Vec<u8>),
 }
 
 /// A table of figures for the report.

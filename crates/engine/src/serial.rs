@@ -26,8 +26,8 @@ use std::{
 use anyhow::{Context as _, Result};
 use heap::Heap;
 use logstep_api::{
-    Attempt, Checksum, Context, FileStamp, Input, Job, Layout, NodeContext, Pairs, Part, Plan,
-    Stage, TaskId, WrittenPart, parallel,
+    Attempt, Checksum, Context, FileStamp, Input, Job, Layout, NodeContext, Pairs, Part, Piece,
+    Plan, Stage, TaskId, WrittenPart, parallel,
 };
 use logstep_host::allocator;
 use logstep_inputs::{
@@ -252,7 +252,7 @@ impl<'a> Serial<'a> {
             Layout::Parts => ("part-00000", Vec::new()),
             Layout::Joined(name) => (name.as_str(), self.job.header(&cx)?),
         };
-        let (mut file, note, outputs, list) = attempt::retry(&cx, || {
+        let (file, note, outputs, list) = attempt::retry(&cx, || {
             // An earlier attempt may have left files.
             let _ = fs::remove_dir_all(staging);
             fs::create_dir(staging)
@@ -276,9 +276,22 @@ impl<'a> Serial<'a> {
 
         let offset = header.len() as u64;
         let whole = WrittenPart { offset, bytes: file.bytes_written() - offset, note };
-        let finish = self.job.finish(&whole, &cx)?;
-        file.write_all(&finish.trailer)?;
         file.finish()?;
+        let path = staging.join(name);
+        let read = move |stretch: std::ops::Range<u64>| -> Result<Vec<u8>> {
+            let (mut joined, mut bytes) = (fs::File::open(&path)?, Vec::new());
+            joined.seek(SeekFrom::Start(offset + stretch.start))?;
+            joined.take(stretch.end - stretch.start).read_to_end(&mut bytes)?;
+            Ok(bytes)
+        };
+        let finish = self.job.finish(&whole, &cx.with_parts(Arc::new(read)))?;
+        if !finish.trailer.is_empty() {
+            // The file had to be complete, for the job to read it.
+            let mut file = fs::File::options().append(true).open(staging.join(name))?;
+            file.write_all(&finish.trailer).and_then(|()| file.sync_all())?;
+            let add_trailer = |sum: &mut Sum| *sum = sum.followed_by(Sum::of(&finish.trailer));
+            list.lock().0.entry(name.to_owned()).and_modify(add_trailer);
+        }
         outputs.check_finished()?;
         let write = |name: &str, bytes: &[u8]| {
             let mut file = cx.with_outputs(outputs.clone()).create_output(name)?;
@@ -303,14 +316,17 @@ impl<'a> Serial<'a> {
         }
         // These are counted apart, since one may have that file's name.
         let (outputs, shards) = named_outputs::below(staging, &self.linker);
-        for (shard, stretches) in &finish.shards {
+        for (shard, pieces) in &finish.shards {
             let mut file = cx.with_outputs(outputs.clone()).create_output(shard)?;
-            file.write_all(&header)?;
-            for stretch in stretches {
-                joined.seek(SeekFrom::Start(offset + stretch.start))?;
-                io::copy(&mut (&joined).take(stretch.end - stretch.start), &mut file)?;
+            for piece in pieces {
+                match piece {
+                    Piece::Bytes(bytes) => file.write_all(bytes)?,
+                    Piece::Stretch(stretch) => {
+                        joined.seek(SeekFrom::Start(offset + stretch.start))?;
+                        io::copy(&mut (&joined).take(stretch.end - stretch.start), &mut file)?;
+                    }
+                }
             }
-            file.write_all(&finish.trailer)?;
             file.finish()?;
         }
         drop(joined);

@@ -24,7 +24,7 @@ use rustix::io::Errno;
 
 use super::{
     begun,
-    packs::{self, PackReader},
+    packs::PackReader,
     read_back::{Bookmarks, Progress, Reading},
     vetting::Vetting,
     writer::Writer,
@@ -50,22 +50,6 @@ const BATCH_BYTES: u64 = 4 << 20;
 /// A lost writer costs its stretch of a joined file. That is no longer than this, unless there would be more than so many.
 const STRETCH_BYTES: u64 = 1 << 30;
 const MOST_STRETCHES: u64 = 1 << 14;
-
-/// These `stretches` of the `parts` of a joined file, which all lie in packs.
-pub fn stretches_of(parts: &[Body], stretches: Vec<Range<u64>>) -> Vec<Body> {
-    let (mut bodies, mut start) = (Vec::new(), 0);
-    for part in parts {
-        for stretch in &stretches {
-            let within = packs::overlap(stretch, start, part.bytes());
-            if let (Body::Packed { table, .. }, false) = (part, within.is_empty()) {
-                let range = within.start as u64..within.end as u64;
-                bodies.push(Body::Stretch { table: table.clone(), range });
-            }
-        }
-        start += part.bytes();
-    }
-    bodies
-}
 
 /// The reading of the `rest` of a file, in at most one stretch for each node. A few nodes more or less
 /// seldom change the stretches, so those that an earlier epoch has begun go on.

@@ -145,14 +145,14 @@ impl Recipe {
         recipe
     }
 
-    /// Adds a header and a trailer. Each epoch stores those in another place, so their bytes count.
-    pub fn between(mut self, header: (&[u8], Body), trailer: (&[u8], Body)) -> Self {
-        let all = postcard::to_stdvec(&(self.key, header.0, trailer.0));
-        self.key = xxh3_128(&all.expect("plain data serializes"));
-        self.bodies.insert(0, header.1);
-        self.bodies.push(trailer.1);
-        self.is_thorough = true;
-        self
+    /// One of whose `bodies` some come with their bytes, since the job has added them as it finished. Each epoch
+    /// stores those in another place, so their bytes count.
+    pub fn with_added_bytes(name: String, bodies: Vec<(Body, Option<&[u8]>)>) -> Self {
+        let contents = Vec::from_iter(bodies.iter().map(|(body, bytes)| bytes.ok_or(body)));
+        let key =
+            xxh3_128(&postcard::to_stdvec(&(&name, contents)).expect("plain data serializes"));
+        let bodies = bodies.into_iter().map(|(body, _)| body).collect();
+        Self { name, bodies, key, is_thorough: true, begun: None }
     }
 
     pub fn bytes(&self) -> u64 {

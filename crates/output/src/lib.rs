@@ -29,6 +29,7 @@ pub mod read_back;
 pub mod replaced;
 mod replacement;
 mod rounds;
+mod splicing;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -36,14 +37,14 @@ mod vetting;
 mod whereabouts;
 pub mod writer;
 
-use std::{collections::BTreeSet, mem, path::PathBuf};
+use std::{collections::BTreeSet, mem, path::PathBuf, sync::Arc};
 
 use anyhow::{Context as _, Result};
 use checksums::{LIST, List};
 pub use inspection::{Dates, Verification, check_sizes, outputs_in, verify};
-use joining::{Recipe, Workshop};
+use joining::Workshop;
 use layout::Making;
-use logstep_api::{Context, Job, Layout, Table, WrittenPart, parallel};
+use logstep_api::{Context, Job, Layout, Piece, Table, WrittenPart, parallel};
 use logstep_io::fs;
 use logstep_protocol::{message::orders::AssemblyOp, saved::files::Content};
 use logstep_state::{files::Folders, manifests::SavedOutput, panics};
@@ -64,11 +65,11 @@ pub use replacement::{
 pub use rounds::Round;
 use rounds::Rounds;
 use serde::{Deserialize, Serialize};
+use splicing::Sequence;
 pub use whereabouts::{
     Whereabouts, check_is_as_sealed, check_is_whole, has_receipt, is_withdrawn, locate,
     what_is_lost,
 };
-use writer::Writer;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A staging folder that is being filled.
@@ -197,8 +198,11 @@ pub fn stage(
     };
     let whole = notes::merge_all(&parts, folders, job, cx)?;
     let whole = WrittenPart { offset: header.len() as u64, ..whole };
-    let finish = panics::catch("finish", || job.finish(&whole, cx))?;
     let (bodies, others) = layout::of_saved(parts, appended);
+    let sequence = Arc::new(Sequence::new(bodies.clone()));
+    let (parts, own_folders) = (sequence.clone(), folders.clone());
+    let cx = cx.with_parts(Arc::new(move |it| Ok(parts.read(&it, &own_folders)?)));
+    let mut finish = panics::catch("finish", || job.finish(&whole, &cx))?;
 
     let names = others.iter().map(|it| it.name_and_size().0);
     let names = names.chain(finish.shards.iter().map(|(name, _)| &**name));
@@ -210,24 +214,14 @@ pub fn stage(
     let mut makings = match layout {
         Layout::Parts => layout::part_files(&bodies, layout::MOST_PART_FILES),
         Layout::Joined(name) => {
-            let pack = pack();
-            let write = |bytes: &[u8]| {
-                let mut writer = Writer::<_, Vec<_>>::new(&pack, 1 << 20);
-                writer.push(bytes)?;
-                packs::append_table(&pack, &writer.finish()?)
-            };
-            let (header, trailer) = (&header[..], &finish.trailer[..]);
-            let (header, trailer) = ((header, write(header)?), (trailer, write(trailer)?));
-            pack.sync()?;
-            let join = |name, bodies| {
-                Making::Join(Recipe::new(name, bodies).between(header.clone(), trailer.clone()))
-            };
             if finish.shards.is_empty() {
-                vec![join(name.clone(), bodies)]
-            } else {
-                let shards = finish.shards.into_iter();
-                shards.map(|(name, it)| join(name, assembly::stretches_of(&bodies, it))).collect()
+                let (all, trailer) = (Piece::Stretch(0..whole.bytes), Piece::Bytes(finish.trailer));
+                finish.shards.push((name.clone(), vec![Piece::Bytes(header), all, trailer]));
             }
+            let pack = pack();
+            let recipes = sequence.splice(&finish.shards, &pack)?;
+            pack.sync()?;
+            recipes.into_iter().map(Making::Join).collect()
         }
     };
     makings.extend(others);

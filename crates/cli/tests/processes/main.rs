@@ -8,6 +8,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod access;
+mod analysis;
 mod answers;
 mod appending;
 mod bad_input;

@@ -482,7 +482,7 @@ impl Job for Campaign {
 
     fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
         let settings = [self.input_options(), self.settings()].concat();
-        self.joint(cx)?.finish(whole, &settings, plan::dropped_in(cx.plan_data())?)
+        self.joint(cx)?.finish(whole, &settings, plan::dropped_in(cx.plan_data())?, cx)
     }
 
     fn warnings_in(&self, note: &[u8], slot: u32, cx: &Context) -> Result<Option<Vec<String>>> {

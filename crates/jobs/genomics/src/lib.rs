@@ -32,6 +32,7 @@ mod genotype;
 mod grid;
 pub mod index;
 mod options;
+mod pgen;
 pub mod pin;
 mod qc;
 mod scratch;

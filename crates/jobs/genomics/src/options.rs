@@ -101,6 +101,26 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=10_000))]
     pub shards: Option<u16>,
 
+    // Gains genotypes that plink2 reads as they are, in a small fraction of the VCF's size. Off, because it
+    // writes files that few pipelines expect. Turn it on for association studies. See journal/pgen.md.
+    /// Also write the genotypes for plink2: pgen/*.pgen, sites/*.vcf.gz, samples.psam and shards.bed
+    #[arg(long)]
+    pub pgen: bool,
+
+    // Gains the time and the room of the VCF, which is most of a large release. Off, because only the VCF has
+    // each sample's depths and likelihoods. Give it if genotypes are enough. See journal/pgen.md.
+    /// With --pgen, write no cohort VCF
+    #[arg(long, requires = "pgen")]
+    pub no_vcf: bool,
+
+    /// With --pgen, take a genotype of a lower GQ for missing. The cohort VCF keeps it
+    #[arg(long, value_name = "GQ", default_value_t = 0, requires = "pgen", value_parser = clap::value_parser!(u8).range(..=99))]
+    pub min_gq: u8,
+
+    /// With --pgen, take a genotype of fewer reads for missing. The cohort VCF keeps it
+    #[arg(long, value_name = "READS", default_value_t = 0, requires = "pgen")]
+    pub min_dp: u32,
+
     // Gains nearly all the CPU time of the old samples: 2.4 to 2.7 s against 35 to 43, for 1,001
     // patients over 100 kb. Off, because only the user can name an earlier output, and vouch for
     // it. Give it when you add patients to a cohort. See journal/reuse.md.
@@ -170,11 +190,16 @@ impl Options {
         let newer = [
             ("--diploid-gvcf", self.diploid_gvcf),
             ("--cnv", self.cnv),
+            ("--pgen", self.pgen),
+            ("--no-vcf", self.no_vcf),
             ("--deliver", self.deliver.is_some()),
         ];
         let newer = newer.into_iter().filter(|(_, is_given)| *is_given);
         let newer = newer.map(|(name, _)| Setting::new(name, true).for_last_reduce());
         let shards = self.shards.map(|count| Setting::new("--shards", count).for_last_reduce());
+        let masks = [("--min-gq", self.min_gq.into()), ("--min-dp", self.min_dp)];
+        let masks = masks.into_iter().filter(|&(_, least)| least > 0);
+        let masks = masks.map(|(name, least)| Setting::new(name, least).for_last_reduce());
         let is_later = !self.cram_version.is_default();
         let version = is_later.then(|| Setting::new("--cram-version", self.cram_version));
         self.evidence_settings()
@@ -183,6 +208,7 @@ impl Options {
             .chain(version)
             .chain(newer)
             .chain(shards)
+            .chain(masks)
             .collect()
     }
 

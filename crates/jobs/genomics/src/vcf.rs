@@ -7,6 +7,7 @@ mod fields;
 pub mod gvcf;
 mod index;
 pub mod shards;
+pub mod sites;
 
 use std::{
     io::{self, Write},
@@ -42,7 +43,7 @@ impl<W: Write> Writer<W> {
         Self { out: Bgzf::new(out, 3), tiles: Tiles::default(), origin: 0 }
     }
 
-    /// Writes the header. It has no date and no path, so every run gives the same.
+    /// Writes the header. It has no date and no path, so every run gives the same. A file of sites has no `samples`.
     pub fn header(
         &mut self,
         genome: &Genome,
@@ -64,7 +65,10 @@ impl<W: Write> Writer<W> {
             let md5 = u128::from_be_bytes(md5);
             writeln!(self.out, "##contig=<ID={name},length={length},md5={md5:032x}>")?;
         }
-        write!(self.out, "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT")?;
+        write!(self.out, "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO")?;
+        if !samples.is_empty() {
+            write!(self.out, "\tFORMAT")?;
+        }
         for (Sample { name, .. }, _) in samples {
             write!(self.out, "\t{name}")?;
         }
@@ -79,11 +83,23 @@ impl<W: Write> Writer<W> {
         span: Range<u64>,
         rest: impl FnOnce(&mut Bgzf<W>) -> io::Result<()>,
     ) -> io::Result<()> {
+        self.named_record(genome, span, b".", rest)
+    }
+
+    /// The same for one that has an `id`.
+    fn named_record(
+        &mut self,
+        genome: &Genome,
+        span: Range<u64>,
+        id: &[u8],
+        rest: impl FnOnce(&mut Bgzf<W>) -> io::Result<()>,
+    ) -> io::Result<()> {
         let contig = genome.contig_at(span.start);
         let span = span.start - contig.span.start..span.end - contig.span.start;
         let before = self.virtual_offset();
         let mut digits = itoa::Buffer::new();
-        for field in [contig.name, b"\t", digits.format(span.start + 1).as_bytes(), b"\t.\t"] {
+        let position = digits.format(span.start + 1).as_bytes();
+        for field in [contig.name, b"\t", position, b"\t", id, b"\t"] {
             self.out.write_all(field)?;
         }
         rest(&mut self.out)?;

@@ -33,7 +33,7 @@ fn packed(folders: &Folders, name: &str, bytes: &[u8]) -> Body {
     let pack = folders.runs.write_from(name.into(), 0).unwrap();
     let mut writer = Writer::<_, Vec<_>>::new(&pack, 700_001);
     writer.push(bytes).unwrap();
-    packs::append_table(&pack, &writer.finish().unwrap()).unwrap()
+    crate::packs::append_table(&pack, &writer.finish().unwrap()).unwrap()
 }
 
 fn own_file(folders: &Folders, name: &str, bytes: &[u8]) -> Content {

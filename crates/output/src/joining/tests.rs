@@ -203,9 +203,9 @@ fn a_file_is_joined_again_once_its_parts_have_changed() {
 fn a_header_counts_by_its_bytes_and_not_by_its_place() {
     let bench = Bench::new(1, [1; 2]);
     let key = |header: &[u8], place| {
-        let body = bench.section(place, 1);
-        let recipe = Recipe::new("name".into(), bench.files[0].clone());
-        recipe.between((header, body.clone()), (b"", body)).key
+        let bodies =
+            vec![(bench.section(place, 1), Some(header)), (bench.files[0][0].clone(), None)];
+        Recipe::with_added_bytes("name".into(), bodies).key
     };
     assert!(key(b"a", 5) == key(b"a", 6) && key(b"a", 5) != key(b"b", 5));
 }

@@ -1,5 +1,6 @@
 //! The last stage: from the evidence of all samples to the cohort's files.
 
+mod files;
 pub mod shared_lanes;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,10 @@ use logstep_align::Genome;
 use logstep_api::{Context, Finish, Pairs, Part, Result, Setting, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
 
-use self::shared_lanes::SharedLanes;
+use self::{
+    files::{Files, Placement},
+    shared_lanes::SharedLanes,
+};
 use crate::{
     Caller, Options,
     annotation::Filter,
@@ -26,11 +30,7 @@ use crate::{
     qc::{Kinships, Profile, Summary},
     sheet::writer::{self, Basis, Entry, PINNED_SHEET},
     study::{Sample, Study},
-    vcf::{
-        self,
-        cohort::Record,
-        shards::{Section, Shards},
-    },
+    vcf::cohort::Record,
 };
 
 pub struct Joint<'a> {
@@ -54,7 +54,7 @@ pub enum SampleNote {
 /// result may grow with the samples or with the genome, but not with the number of notes.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Note {
-    shards: Shards,
+    placement: Placement,
     unreliable: Bed,
     summary: Summary,
     receipts: BTreeMap<u32, (Receipt, Maker)>,
@@ -69,9 +69,9 @@ impl Note {
     pub fn merge(parts: &[WrittenPart]) -> Result<Self> {
         let mut all = Self::default();
         for part in parts {
-            let Self { shards, unreliable, summary, receipts, inputs, shared_lanes, reused } =
+            let Self { placement, unreliable, summary, receipts, inputs, shared_lanes, reused } =
                 postcard::from_bytes(&part.note)?;
-            all.shards.append(shards, part.offset);
+            all.placement.append(placement, part.offset);
             all.unreliable.append(unreliable);
             all.summary.merge(summary);
             all.receipts.extend(receipts);
@@ -92,20 +92,19 @@ impl Joint<'_> {
         let mut genotyper =
             Genotyper::new(self.genome, self.study, model, cx.scratch_bytes(), cx.scratch_dir());
         let mut output =
-            Output { joint: self, records: vcf::Writer::new(out), note: Note::default() };
+            Output { joint: self, files: Files::new(self, out, cx), note: Note::default() };
         while let Some(mut values) = pairs.next_key()? {
             match EvidenceKey::decode(values.key())? {
                 EvidenceKey::Header => output.write_headers(&mut values)?,
                 EvidenceKey::Block(block) => {
                     genotyper.genotype(block, &mut values, &mut output)?;
-                    output.records.end_block()?;
+                    output.files.end_key()?;
                 }
                 EvidenceKey::Tract(tract) => {
-                    output.enter(Section::Copies)?;
                     for locus in copies::call_tract(tract, &mut values, self.study)? {
-                        vcf::copies::write(&locus, self.genome, &mut output.records)?;
+                        output.files.write_copies(&locus)?;
                     }
-                    output.records.end_block()?;
+                    output.files.end_key()?;
                 }
                 EvidenceKey::Sample { column, .. } => {
                     self.note_sample(column, &mut values, &mut output.note)?
@@ -119,8 +118,8 @@ impl Joint<'_> {
                 }
             }
         }
-        output.note.shards.leave(&mut output.records)?;
-        output.records.finish()?.0.note = postcard::to_stdvec(&output.note)?;
+        let (part, placement) = output.files.finish()?;
+        part.note = postcard::to_stdvec(&Note { placement, ..output.note })?;
         Ok(())
     }
 
@@ -130,6 +129,7 @@ impl Joint<'_> {
         whole: &WrittenPart,
         settings: &[Setting],
         dropped: usize,
+        cx: &Context,
     ) -> Result<Finish> {
         let all = Note::merge(std::slice::from_ref(whole))?;
         ensure!(all.receipts.len() == self.study.samples.len(), "some samples have no evidence");
@@ -138,7 +138,7 @@ impl Joint<'_> {
         let makers = all.receipts.values().map(|(_, maker)| maker);
         let samples = Vec::from_iter(self.study.samples.iter().zip(makers));
         report.warnings.extend(Maker::warnings(samples.iter().copied()));
-        let mut finish = all.shards.finish(self.options, whole.bytes, self.genome)?;
+        let mut finish = all.placement.finish(self, cx)?;
         finish.files.extend([
             ("qc_mqc.tsv".into(), report.for_multiqc().into_bytes()),
             ("kinship.tsv".into(), report.kinship.into_bytes()),
@@ -204,33 +204,20 @@ impl Joint<'_> {
 /// What one reducer makes.
 struct Output<'a, W: Write> {
     joint: &'a Joint<'a>,
-    records: vcf::Writer<W>,
+    files: Files<'a, W>,
     note: Note,
 }
 
 impl<W: Write> Output<'_, W> {
     /// Only the samples' artefacts know their makers, so the headers come of a key like the rest.
     fn write_headers(&mut self, values: &mut Values) -> Result<()> {
-        let Joint { genome, dictionary, study, options, .. } = self.joint;
+        let study = self.joint.study;
         let mut makers = Vec::<Maker>::new();
         while let Some(maker) = values.next_value()? {
             makers.push(postcard::from_bytes(maker)?);
         }
         ensure!(makers.len() == study.samples.len(), "some samples have no evidence");
-        let samples = Vec::from_iter(study.samples.iter().zip(&makers));
-        let variants = vcf::cohort::definitions(options.caller, self.joint.filters());
-        let copies = options.cnv.then_some((Section::CopiesHeader, vcf::copies::DEFINITIONS));
-        let local = format!("{variants}\n{}", vcf::cohort::LOCAL_FIELDS);
-        let headers = [(Section::Header, &*variants), (Section::HeaderWithLocalAlleles, &local)];
-        for (section, definitions) in headers.into_iter().chain(copies) {
-            self.enter(section)?;
-            self.records.header(genome, dictionary, definitions, &samples)?;
-        }
-        Ok(())
-    }
-
-    fn enter(&mut self, section: Section) -> Result<()> {
-        self.note.shards.enter(section, &mut self.records)
+        self.files.write_headers(&Vec::from_iter(study.samples.iter().zip(&makers)))
     }
 }
 
@@ -246,11 +233,7 @@ impl<W: Write> Sink for Output<'_, W> {
         } else {
             self.note.summary.add_filtered(variant);
         }
-        let cuts = &self.joint.study.shard_cuts;
-        let shard = cuts.partition_point(|&cut| cut <= variant.locus.position);
-        self.enter(Section::Shard(shard as u16))?;
-        self.note.shards.has_local_alleles |= record.needs_local_alleles();
-        Ok(record.write(self.joint.genome, &mut self.records)?)
+        self.files.write_record(&record)
     }
 
     fn unreliable(&mut self, regions: Bed) {

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Options,
     archive::Catalogue,
-    bam, bcftools, cram, digests, index,
+    bam, bcftools, cram, digests, index, pgen,
     sheet::{EvidenceId, Folders, Format, Row, RowSet, Sheet},
     study::{self, Provenance, Study, TARGETS},
 };
@@ -222,6 +222,9 @@ pub fn without_sources(
 
     if let Some(odd) = sheet.samples.iter().find(|name| options.gvcf && name.contains('/')) {
         anyhow::bail!("--gvcf cannot name a file for sample {odd:?}: rename it in the sheet");
+    }
+    if options.pgen {
+        pgen::check_names(&sheet.samples)?;
     }
     if options.cram {
         cram::describe_files(&sheet, options.cram_version, &mut study)?;

@@ -81,6 +81,11 @@ impl<W: Write> Bgzf<W> {
         self.position << 16 | self.filled as u64
     }
 
+    /// What has been given the complete blocks.
+    pub fn get_mut(&mut self) -> &mut W {
+        &mut self.out
+    }
+
     /// Drops the open block.
     pub fn into_inner(self) -> W {
         self.out

@@ -25,13 +25,28 @@ pub struct Record<'a> {
 
 /// The header's lines that define the fields, and the `filters` of this `caller`.
 pub fn definitions(caller: Caller, filters: &[Filter]) -> String {
-    let mut definitions = format!("##source=logstep call --caller {caller}\n{PASS}\n");
+    let filters = filter_definitions(filters);
+    format!("##source=logstep call --caller {caller}\n{filters}{SITE_FIELDS}\n{SAMPLE_FIELDS}")
+}
+
+pub(super) fn filter_definitions(filters: &[Filter]) -> String {
+    let mut definitions = format!("{PASS}\n");
     let of_records = filters.iter().map(|filter| (filter.name, filter.description));
     let of_regions = Reason::ALL.map(|reason| (reason.name(), reason.description()));
     for (name, description) in of_records.chain(of_regions) {
         definitions += &format!("##FILTER=<ID={name},Description=\"{description}\">\n");
     }
-    definitions + FIELDS
+    definitions
+}
+
+/// `AC`, `AF` and `AN`, given the `copies` of each alternate allele, and those of all alleles.
+pub(super) fn frequencies(copies: &[u32], total: u32, fields: &mut Fields) {
+    fields.text("AC=").numbers(copies.iter().copied());
+    for (index, &count) in copies.iter().enumerate().filter(|_| total > 0) {
+        let frequency = f64::from(count) / f64::from(total);
+        fields.text(if index == 0 { ";AF=" } else { "," }).decimal(frequency, 6);
+    }
+    fields.text(";AN=").number(total);
 }
 
 impl<'a> Record<'a> {
@@ -47,16 +62,19 @@ impl<'a> Record<'a> {
     }
 
     pub fn write(&self, genome: &Genome, out: &mut Writer<impl Write>) -> io::Result<()> {
-        let Variant { locus, quality, classes, class_of, .. } = self.variant;
+        let Variant { locus, copies, classes, class_of, .. } = self.variant;
         let (span, mut reference) =
             (fields::reference_span(locus.position, &locus.alleles), vec![]);
         genome.fetch(span.clone(), &mut reference);
         out.record(genome, span, |out| {
             let mut fields = Fields::default();
             fields.alleles(&reference, &locus.alleles[1..]);
-            fields.text("\t").decimal(*quality, 0).text("\t");
-            fields.text(&self.failed.join(";")).text(if self.passes() { "PASS\t" } else { "\t" });
-            self.info(&mut fields);
+            self.quality_and_filters(&mut fields);
+            frequencies(&copies[1..], copies.iter().sum(), &mut fields);
+            self.figures(&mut fields);
+            if self.variant.imprecise_alleles().any(|is_imprecise| is_imprecise) {
+                fields.text(";IMPRECISE");
+            }
 
             let is_local = self.needs_local_alleles();
             fields.text(if is_local { "\tGT:LAA:DP:AD:GQ:LPL" } else { "\tGT:DP:AD:GQ:PL" });
@@ -82,18 +100,19 @@ impl<'a> Record<'a> {
         alleles > 16 && alleles * (alleles + 1) / 2 * samples > 100_000
     }
 
-    fn info(&self, fields: &mut Fields) {
-        let Variant { copies, classes, .. } = self.variant;
-        let total: u32 = copies.iter().sum();
-        fields.text("AC=").numbers(copies[1..].iter().copied());
-        for (index, &count) in copies[1..].iter().enumerate() {
-            let frequency = f64::from(count) / f64::from(total);
-            fields.text(if index == 0 { ";AF=" } else { "," }).decimal(frequency, 6);
-        }
+    /// QUAL and FILTER, between tabs.
+    pub(super) fn quality_and_filters(&self, fields: &mut Fields) {
+        fields.text("\t").decimal(self.variant.quality, 0).text("\t");
+        fields.text(&self.failed.join(";")).text(if self.passes() { "PASS\t" } else { "\t" });
+    }
+
+    /// What INFO says of the reads.
+    pub(super) fn figures(&self, fields: &mut Fields) {
+        let classes = &self.variant.classes;
         let depth: u64 =
             classes.iter().map(|(it, _)| u64::from(it.reads.depth) * u64::from(it.samples)).sum();
         let Annotations { quality_by_depth, mapping_quality, strand_bias, .. } = self.annotations;
-        fields.text(";AN=").number(total).text(";DP=").number(depth);
+        fields.text(";DP=").number(depth);
         let figures = [
             ("FS", Some(strand_bias)),
             ("MQ", mapping_quality),
@@ -105,9 +124,6 @@ impl<'a> Record<'a> {
         ];
         for (name, figure) in figures.into_iter().filter_map(|(name, it)| Some((name, it?))) {
             fields.text(";").text(name).text("=").decimal(figure, 2);
-        }
-        if self.variant.imprecise_alleles().any(|is_imprecise| is_imprecise) {
-            fields.text(";IMPRECISE");
         }
     }
 
@@ -142,7 +158,7 @@ impl<'a> Record<'a> {
 
 const PASS: &str = r#"##FILTER=<ID=PASS,Description="All filters passed">"#;
 
-const FIELDS: &str = r#"##INFO=<ID=AC,Number=A,Type=Integer,Description="Copies of each alternate allele in the genotypes">
+pub(super) const SITE_FIELDS: &str = r#"##INFO=<ID=AC,Number=A,Type=Integer,Description="Copies of each alternate allele in the genotypes">
 ##INFO=<ID=AF,Number=A,Type=Float,Description="Frequency of each alternate allele in the genotypes">
 ##INFO=<ID=AN,Number=1,Type=Integer,Description="Alleles in the called genotypes">
 ##INFO=<ID=DP,Number=1,Type=Integer,Description="Reads of all samples">
@@ -153,8 +169,9 @@ const FIELDS: &str = r#"##INFO=<ID=AC,Number=A,Type=Integer,Description="Copies 
 ##INFO=<ID=ExcessHet,Number=1,Type=Float,Description="Phred-scaled p-value of the exact test for excess heterozygosity">
 ##INFO=<ID=HD,Number=1,Type=Float,Description="Heterozygous SNPs per kilobase in a sample, where they are deep enough and many enough to be a paralogue's">
 ##INFO=<ID=RD,Number=1,Type=Float,Description="Relative depth: the reads of up to 16 samples, over their own median depths within a megabase">
-##INFO=<ID=IMPRECISE,Number=0,Type=Flag,Description="No read spans one of the alternate alleles, so its length is inferred">
-##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype, or missing where there are no reads">
+##INFO=<ID=IMPRECISE,Number=0,Type=Flag,Description="No read spans one of the alternate alleles, so its length is inferred">"#;
+
+const SAMPLE_FIELDS: &str = r#"##FORMAT=<ID=GT,Number=1,Type=String,Description="Genotype, or missing where there are no reads">
 ##FORMAT=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
 ##FORMAT=<ID=AD,Number=R,Type=Integer,Description="Reads that show each allele">
 ##FORMAT=<ID=GQ,Number=1,Type=Integer,Description="Phred-scaled chance that the genotype is wrong">

@@ -46,9 +46,10 @@ fn share_of(node: u32) -> Result<Note> {
         postcard::to_stdvec(&(0u32, [window, window + half % 2], offsets, 500u32))
     };
     let packed = (0..2 * WINDOWS).map(tile).collect::<Result<Vec<_>, _>>()?.concat();
-    let shards =
-        json!([{"section": {"Shard": 0}, "start": 0, "tiles": {"packed": packed, "last": null}}]);
-    let mut note = Note { shards: from_value(shards)?, ..Note::default() };
+    let (stretch, tiles) = (0..PART_BYTES, (packed, None::<()>));
+    let section = (crate::vcf::shards::Section::Shard(0), vec![stretch], PART_BYTES, tiles);
+    let placement = postcard::to_stdvec(&(vec![section], false, Vec::<()>::new()))?;
+    let mut note = Note { placement: postcard::from_bytes(&placement)?, ..Note::default() };
     for sample in (node..SAMPLES).step_by(NODES as usize) {
         let profile = filled(serde_json::to_value(crate::qc::Profile::default())?);
         note.summary.add_profile(sample, from_value(profile)?);

@@ -1,0 +1,105 @@
+//! `--pgen`, and the commands of `docs/analysis.md` as they stand there.
+
+use crate::harness::Job;
+
+const CALL: &str = "logstep call --reference ref.fa --samples samples.csv --quiet";
+const PLINK: &str = "plink2 --silent --threads 1 --memory 1000";
+
+/// The commands of the guide's section that has this `heading`.
+fn commands(heading: &str) -> String {
+    let guide = include_str!("../../../../docs/analysis.md");
+    let section = guide.split("\n#").find(|it| it.lines().next().unwrap().ends_with(heading));
+    let lines = section.unwrap().lines().filter_map(|line| line.strip_prefix("    "));
+    let script = Vec::from_iter(lines).join("\n");
+    format!("set -e\n{}\n", script.replace("plink2 ", &format!("{PLINK} ")))
+}
+
+/// Has so many people, of whom every other is a man. The second of its contigs is X, and the third is Y.
+fn with_cohort(people: usize, depth: usize) -> Job {
+    let job = Job::new().args(CALL.split(' '));
+    job.sh(&format!(
+        r#"set -e
+        logstep simulate --output . --patients {people} --genome-size 30k --depth {depth} --rare-variants
+        sed -i 's/^>chr2/>chrX/; s/^>chr3/>chrY/' ref.fa; rm ref.fa.fai; logstep index ref.fa
+        sed -i -E '1s/$/,sex/; /^P[0-9]*[13579],/s/$/,XY/; /^P[0-9]*[02468],/s/$/,XX/' samples.csv"#
+    ));
+    job
+}
+
+#[test]
+fn the_genotypes_are_those_that_bcftools_and_plink2_make_of_the_vcf() {
+    let job = with_cohort(40, 8);
+    for (masks, import) in [("", ""), ("--min-gq 20 --min-dp 6", "--vcf-min-gq 20 --vcf-min-dp 6")]
+    {
+        job.sh(&format!(
+            r#"set -e
+            rm -rf calls calls.state; {CALL} --serial --output calls --pgen {masks}
+            bcftools norm -m- -f ref.fa calls/cohort.vcf.gz |
+                bcftools annotate --set-id %CHROM:%POS:%REF:%ALT -o split.vcf
+            {PLINK} --vcf split.vcf {import} --psam calls/samples.psam --make-pgen --out theirs
+            {PLINK} --pfile theirs --export vcf --out theirs
+            {PLINK} --pgen calls/pgen/00000.pgen --pvar calls/sites/00000.vcf.gz --psam calls/samples.psam \
+                --validate --export vcf --freq counts --geno-counts --missing --out ours
+            for side in theirs ours; do grep -v '^##' $side.vcf | cut -f1-7,10- >$side.txt; done
+            cmp theirs.txt ours.txt; grep -q '1|0' ours.txt; grep -q ^chrY split.vcf
+            test $((10 * $(stat -c %s calls/pgen/00000.pgen))) -le $((12 * $(stat -c %s theirs.pgen)))"#
+        ));
+        let query = "%ID %AC %AN %NHET %NHOMALT %NHEMI\\n";
+        let stated = job
+            .sh(&format!("bcftools query -f '{query}' calls/sites/00000.vcf.gz | sed 's/\\.$/0/'"));
+        let counted = job
+            .sh("paste ours.acount ours.gcount | awk 'NR > 1 { print $2, $5, $6, $12, $13, $15 }'");
+        assert_eq!(stated, counted);
+        let stated = job.sh("bcftools query -f '%CR\\n' calls/sites/00000.vcf.gz");
+        let missed = job.sh("sed 1d ours.vmiss | cut -f5");
+        let numbers =
+            |text: &str| Vec::from_iter(text.lines().map(|it| it.parse::<f64>().unwrap()));
+        let sums = numbers(&stated).into_iter().zip(numbers(&missed)).map(|(a, b)| a + b);
+        assert!(sums.into_iter().all(|sum| (sum - 1.0).abs() < 1e-5));
+    }
+}
+
+#[test]
+fn the_files_are_the_same_on_any_nodes_after_a_kill_and_from_evidence() {
+    let job = with_cohort(12, 10);
+    // So many shards that some have no record.
+    let options = "--pgen --no-vcf --cnv --min-dp 5 --shards 150";
+    job.sh(&format!(
+        "{CALL} --serial --output single --pgen && {CALL} --serial --output serial {options}"
+    ));
+    let host =
+        job.start(&format!("{options} --nodes 1 --threads 1 --memory 32MiB --save-every 10ms"));
+    job.await_saved_over(0);
+    host.kill();
+    job.run(&format!("{options} --nodes 3 --threads 2")).assert_success();
+    job.sh(&format!(
+        r#"set -e
+        {CALL} --output release --reuse single {options} --nodes 2 --threads 1
+        for other in out release; do diff -r -x evidence -x checksums.tsv serial $other; done
+        test ! -e out/cohort; test ! -e out/cohort.vcf.gz; test $(ls out/pgen | wc -l) -lt 150
+        records() {{ gzip -dc "$@" | grep -v '^#' | cut -f1-7; }}
+        records single/sites/00000.vcf.gz >all; records out/sites/*.gz | cmp - all
+        while read contig start end shard; do
+            bcftools query --regions-overlap pos -r $contig:$((start + 1))-$end -f '%ID\n' out/sites/$shard.vcf.gz
+        done <out/shards.bed >located
+        cut -f3 all | cmp - located
+        logstep verify out
+        printf x >>$(ls out/pgen/* | head -1); if logstep verify out; then exit 1; fi"#
+    ));
+}
+
+#[test]
+fn plink2_prunes_finds_components_and_tests_associations() {
+    let job = with_cohort(60, 20);
+    job.sh("(printf '#IID\\theight\\n'; seq 60 | awk '{ printf \"P%04d\\t%d\\n\", $1, 150 + $1 * 37 % 41 }') >traits.tsv");
+    job.sh(&commands("From calls to analysis"));
+    assert_eq!(job.sh("sed 1d ancestry.eigenvec | wc -l"), "60\n");
+    job.sh("grep -q ADD study.height.glm.linear");
+}
+
+#[test]
+fn a_name_that_plink2_cannot_take_is_refused() {
+    let job = with_cohort(1, 1);
+    job.sh("sed -i 's/P0001,/P 1,/g' samples.csv");
+    job.run("--pgen").assert_refused(&["--pgen cannot name sample \"P 1\""]);
+}

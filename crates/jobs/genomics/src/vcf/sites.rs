@@ -1,0 +1,63 @@
+//! The sites of `--pgen`: a VCF without samples, which plink2 takes for a `.pvar` file.
+
+use std::io::{self, Write};
+
+use logstep_align::Genome;
+
+use super::{
+    Writer,
+    cohort::{self, Record},
+    fields::{self, Fields},
+};
+use crate::{Options, annotation::Filter, pgen::Split};
+
+/// The header's lines that define the fields, and these `filters`.
+pub fn definitions(options: &Options, filters: &[Filter]) -> String {
+    let Options { caller, min_gq, min_dp, .. } = options;
+    let (filters, site) = (cohort::filter_definitions(filters), cohort::SITE_FIELDS);
+    let masks = format!("--min-gq {min_gq} --min-dp {min_dp}");
+    format!("##source=logstep call --caller {caller} --pgen {masks}\n{filters}{site}\n{COUNTS}")
+}
+
+/// Writes one alternate allele of a `record`, with no more of the reference than that takes.
+pub fn write(
+    record: &Record,
+    split: &Split,
+    genome: &Genome,
+    out: &mut Writer<impl Write>,
+) -> io::Result<()> {
+    let locus = &record.variant.locus;
+    let allele = std::slice::from_ref(&locus.alleles[split.number as usize]);
+    let (span, mut reference) = (fields::reference_span(locus.position, allele), Vec::new());
+    genome.fetch(span.clone(), &mut reference);
+    let mut fields = Fields::default();
+    fields.alleles(&reference, allele);
+
+    let (contig, mut id) = (genome.contig_at(span.start), Fields::default());
+    id.0.extend(contig.name);
+    id.text(":").number(span.start - contig.span.start + 1).text(":");
+    id.0.extend(fields.0.iter().map(|&byte| if byte == b'\t' { b':' } else { byte }));
+
+    record.quality_and_filters(&mut fields);
+    let counts = split.counts;
+    cohort::frequencies(&[counts.copies()], counts.chromosomes, &mut fields);
+    record.figures(&mut fields);
+    if record.variant.imprecise_alleles().nth(split.number as usize - 1) == Some(true) {
+        fields.text(";IMPRECISE");
+    }
+    fields.text(";NS=").number(counts.called);
+    if counts.callable > 0 {
+        fields.text(";CR=").decimal(f64::from(counts.called) / f64::from(counts.callable), 6);
+    }
+    fields.text(";NHET=").number(counts.heterozygous).text(";NHOMALT=").number(counts.homozygous);
+    if counts.hemizygous > 0 {
+        fields.text(";NHEMI=").number(counts.hemizygous);
+    }
+    out.named_record(genome, span, &id.0, |out| out.write_all(&fields.0))
+}
+
+const COUNTS: &str = r#"##INFO=<ID=NS,Number=1,Type=Integer,Description="Samples that have a genotype">
+##INFO=<ID=CR,Number=1,Type=Float,Description="Call rate: NS over the samples that have this chromosome">
+##INFO=<ID=NHET,Number=A,Type=Integer,Description="Diploid samples with one copy of the alternate allele">
+##INFO=<ID=NHOMALT,Number=A,Type=Integer,Description="Diploid samples with two copies of it">
+##INFO=<ID=NHEMI,Number=A,Type=Integer,Description="Haploid samples that have it, if there are any">"#;

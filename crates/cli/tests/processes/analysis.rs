@@ -103,3 +103,35 @@ fn a_name_that_plink2_cannot_take_is_refused() {
     job.sh("sed -i 's/P0001,/P 1,/g' samples.csv");
     job.run("--pgen").assert_refused(&["--pgen cannot name sample \"P 1\""]);
 }
+
+#[test]
+fn more_given_sites_than_a_block_of_pgen_has_come_from_evidence_as_from_reads() {
+    let job = with_cohort(9, 4);
+    // Every SNP there can be, and from the last to the first.
+    job.sh(&format!(
+        r#"set -e
+        awk -v OFS='\t' '/^>/ {{ contig = substr($1, 2); at = 0; next }} {{
+            for (i = 1; i <= length; i++) for (j = 1; j <= 4; j++) {{
+                at += j == 1; own = toupper(substr($0, i, 1)); other = substr("ACGT", j, 1)
+                if (own != other) print contig, at, "rs" ++n, own, other
+            }} }}' ref.fa | tac | gzip >panel.vcf.gz
+        {CALL} --serial --output calls
+        {CALL} --serial --output serial --sites panel.vcf.gz --pgen"#
+    ));
+    job.run("--sites panel.vcf.gz --pgen --nodes 2 --threads 2 --memory 32MiB").assert_success();
+    job.sh(&format!(
+        r#"{}
+        diff -r -x evidence -x checksums.tsv serial out; cmp serial/cohort.vcf.gz panel/cohort.vcf.gz
+        gzip -dc panel.vcf.gz | sort >asked; test $(wc -l <asked) -gt 65536
+        gzip -dc out/cohort.vcf.gz | grep -v '^#' | cut -f1-5 | sort | cmp - asked
+        bcftools query -f '%CHROM\t%POS\t%GIVEN_ID\t%REF\t%ALT\n' out/sites/00000.vcf.gz | sort | cmp - asked
+        {PLINK} --pgen out/pgen/00000.pgen --pvar out/sites/00000.vcf.gz --psam out/samples.psam \
+            --validate --export vcf --out ours
+        {PLINK} --vcf out/cohort.vcf.gz --psam out/samples.psam --export vcf --out theirs
+        for side in theirs ours; do grep -v '^##' $side.vcf | cut -f10- >$side.txt; done
+        cmp theirs.txt ours.txt
+        head -5 asked | gzip >panel.vcf.gz"#,
+        commands("Given sites")
+    ));
+    job.run("--sites panel.vcf.gz --pgen").assert_refused(&["--sites"]);
+}

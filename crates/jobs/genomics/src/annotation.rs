@@ -93,7 +93,7 @@ impl Filter {
     const HETEROPLASMY: Self = Self {
         name: "Heteroplasmy",
         description: "A mitochondrial allele that is in a minority of the reads of every sample that has it: see AD",
-        fails: |variant, _| !variant.has_carriers(),
+        fails: |variant, _| variant.is_seen() && !variant.has_carriers(),
     };
 
     pub fn rejects(&self, variant: &Variant, figures: &Annotations) -> bool {
@@ -109,7 +109,7 @@ impl Annotations {
         let has_carriers = variant.has_carriers();
         let counts = |(class, call): &&(Class, Call)| match has_carriers {
             true => call.is_carrier(),
-            false => class.reads.notable_alleles().next().is_some(),
+            false => variant.is_seen() && class.reads.notable_alleles().next().is_some(),
         };
         for (class, call) in variant.classes.iter().filter(counts) {
             any_has_reference |= call.copies().contains(&0);
@@ -184,8 +184,8 @@ mod tests {
     #[test]
     fn a_middling_mapping_quality_will_do_only_at_the_usual_depth() {
         let locus = Locus::new(0, Kind::Snp, Vec::new(), Vec::new());
-        let (classes, class_of, copies) = Default::default();
-        let variant = Variant { locus, quality: 50.0, classes, class_of, copies };
+        let (classes, class_of, copies, minor, id) = Default::default();
+        let variant = Variant { locus, quality: 50.0, classes, class_of, copies, minor, id };
         let fails = |(quality, relative_depth)| {
             let figures =
                 Annotations::of(&variant, &Verdict { relative_depth, ..Verdict::default() });

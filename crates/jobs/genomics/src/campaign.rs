@@ -306,7 +306,8 @@ impl Job for Campaign {
             Setting::new("--mix-callers", self.options.mix_callers),
         ];
         let deliver = self.options.deliver.as_ref().map(|it| Setting::of_paths("--deliver", [it]));
-        options.into_iter().chain(deliver).collect()
+        let sites = self.options.sites.as_ref().map(|it| Setting::of_paths("--sites", [it]));
+        options.into_iter().chain(deliver).chain(sites).collect()
     }
 
     fn plan(&self) -> Result<Plan> {

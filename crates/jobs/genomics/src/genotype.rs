@@ -2,6 +2,7 @@
 //!
 //! The evidence stays encoded. One pass over a block finds the candidate loci and the unreliable
 //! regions. Further passes over each window gather every sample's reads, for as many loci as fit.
+//! Under `--sites`, the loci are the requested ones, and samples only add the alleles that may rival theirs.
 
 mod candidate;
 mod census;
@@ -10,7 +11,13 @@ mod model;
 mod unreliable;
 mod variant;
 
-use std::{cmp::Reverse, collections::BTreeMap, mem, ops::Range, path::Path};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Range,
+    path::Path,
+};
 
 use anyhow::Result;
 use logstep_align::Genome;
@@ -18,7 +25,7 @@ use logstep_api::Values;
 
 pub use self::{
     candidate::{Call, Candidate, Class, Genotypes},
-    model::call_builtin,
+    model::{call_builtin, call_given},
     unreliable::{Bed, Reason, Verdict},
     variant::Variant,
 };
@@ -29,6 +36,7 @@ use self::{
 use crate::{
     allele::{Allele, Kind},
     evidence::{Evidence, Locus, NOT_PLAIN, Site},
+    given::{Request, Wanted},
     grid::{self, Blocks},
     spool::Spool,
     study::Study,
@@ -57,6 +65,8 @@ pub struct Genotyper<'a> {
     spool: Spool<'a>,
     /// The window and the sample of each value of the spool.
     spooled: Vec<(u32, usize)>,
+    /// The window of each further value, which has requests.
+    requested: Vec<u32>,
     evidence: Evidence,
     /// Each locus takes several samples at a time, or its memory would leave the cache between them.
     readings: Vec<Reading>,
@@ -64,6 +74,8 @@ pub struct Genotyper<'a> {
     suggestions: BTreeMap<(u64, Kind), Suggestions>,
     /// Those that wait for the model.
     batch: Vec<Candidate>,
+    /// Under `--sites`, the requests at each of those, and at the loci that will join them.
+    requests: VecDeque<Vec<Request>>,
     /// What those and the loci that will join them take, and how much makes a batch.
     batch_bytes: usize,
     batch_limit: usize,
@@ -88,7 +100,7 @@ impl<'a> Genotyper<'a> {
     ) -> Self {
         let spool = Spool::new(memory_bytes / 4, spill_dir);
         let (batch_bytes, batch_limit) = (0, memory_bytes / 2);
-        let (spooled, evidence, suggestions, batch) = Default::default();
+        let (spooled, requested, evidence, suggestions, batch, requests) = Default::default();
         let readings = (0..study.samples.len().min(READINGS)).map(|_| Reading::default()).collect();
         Self {
             genome,
@@ -96,10 +108,12 @@ impl<'a> Genotyper<'a> {
             model,
             spool,
             spooled,
+            requested,
             evidence,
             readings,
             suggestions,
             batch,
+            requests,
             batch_bytes,
             batch_limit,
         }
@@ -116,6 +130,11 @@ impl<'a> Genotyper<'a> {
         let span = grid::window_start(block)..grid::window_start(block + blocks.windows());
         let mut judge = Judge::new(self.genome, self.study, span);
         while let Some(pair) = values.next_pair()? {
+            if let Some(window) = Blocks::locate_requests(pair.order) {
+                self.requested.push(window);
+                self.spool.push(pair.value)?;
+                continue;
+            }
             match blocks.locate(block, pair.order) {
                 (None, sample) => judge.add_report(sample, pair.value)?,
                 (Some(window), sample) => {
@@ -127,17 +146,23 @@ impl<'a> Genotyper<'a> {
         }
         judge.deliberate();
 
-        let mut take = |variant: Variant| sink.variant(&variant, judge.judge(&variant));
-        let mut done = 0;
-        while let Some(&(window, _)) = self.spooled.get(done) {
-            let end = self.spooled.partition_point(|&(other, _)| other <= window);
-            self.genotype_window(window, done..end, &mut take)?;
-            done = end;
-        }
+        // A site that nobody has says nothing of its region.
+        let mut take = |variant: Variant| {
+            let verdict = variant.is_seen().then(|| judge.judge(&variant));
+            sink.variant(&variant, verdict.unwrap_or_default())
+        };
+        let mut windows = match self.study.given_sites {
+            Some(_) => self.requested.clone(),
+            None => self.spooled.iter().map(|&(window, _)| window).collect(),
+        };
+        windows.dedup();
+        windows.into_iter().try_for_each(|window| self.genotype_window(window, &mut take))?;
         self.call_batch(&mut take)?;
         sink.unreliable(judge.finish());
         self.spool.clear();
         self.spooled.clear();
+        self.requested.clear();
+        self.suggestions.clear();
         Ok(())
     }
 
@@ -160,39 +185,76 @@ impl<'a> Genotyper<'a> {
         self.spool.push(bytes)
     }
 
-    /// `values` are the window's numbers in the spool. Some of its loci may be left in the batch.
+    /// Some of its loci may be left in the batch.
     fn genotype_window(
         &mut self,
         window: u32,
-        values: Range<usize>,
         take: &mut impl FnMut(Variant) -> Result<()>,
     ) -> Result<()> {
-        let end = grid::window_start(window + 1);
+        let [first, end] =
+            [window, window + 1].map(|it| self.spooled.partition_point(|own| own.0 < it));
+        let wanted = match self.study.given_sites {
+            Some(_) => self.requested_loci(window)?,
+            None => self.suggested_loci(window),
+        };
         let mut loci = Vec::new();
-        while let Some(next) = self.suggestions.first_entry().filter(|next| next.key().0 < end) {
-            let ((position, kind), Suggestions { alleles, count }) = next.remove_entry();
-            let Some(locus) = self.shortlist(position, kind, alleles) else { continue };
-            let bytes = Candidate::bytes(self.study.samples.len(), count);
+        for (locus, may_carry) in wanted {
+            let bytes = Candidate::bytes(self.study.samples.len(), may_carry);
             if self.batch_bytes + bytes > self.batch_limit {
-                self.observe(values.clone(), mem::take(&mut loci))?;
+                self.observe(first..end, mem::take(&mut loci))?;
                 self.call_batch(take)?;
             }
             self.batch_bytes += bytes;
             loci.push(locus);
         }
-        self.observe(values, loci)
+        self.observe(first..end, loci)
+    }
+
+    /// The loci of a window that are worth genotyping, each with the number of samples that may carry it.
+    fn suggested_loci(&mut self, window: u32) -> Vec<(Locus, usize)> {
+        let (end, mut loci) = (grid::window_start(window + 1), Vec::new());
+        while let Some(next) = self.suggestions.first_entry().filter(|next| next.key().0 < end) {
+            let ((position, kind), Suggestions { alleles, count }) = next.remove_entry();
+            loci.extend(self.shortlist(position, kind, alleles).map(|locus| (locus, count)));
+        }
+        loci
+    }
+
+    /// The same for those that are requested. Their requests join the queue.
+    fn requested_loci(&mut self, window: u32) -> Result<Vec<(Locus, usize)>> {
+        let number =
+            |window| self.spooled.len() + self.requested.partition_point(|&it| it < window);
+        let (values, mut all) = (number(window)..number(window + 1), Vec::new());
+        self.spool.for_each(values, |_, bytes| Request::decode(bytes, &mut all))?;
+        let mut by_locus = BTreeMap::<_, Vec<Request>>::new();
+        for request in all {
+            let locus = (request.position, request.kind());
+            request.join(by_locus.entry(locus).or_default());
+        }
+        let mut loci = Vec::new();
+        for ((position, kind), requests) in by_locus {
+            let suggestions = self.suggestions.remove(&(position, kind)).unwrap_or_default();
+            let (mut alleles, _) = worth_a_look(suggestions.alleles);
+            for Wanted(allele) in requests.iter().flat_map(|it| &it.alleles) {
+                if !alleles.contains(allele) {
+                    alleles.push(allele.clone());
+                }
+            }
+            let locus = Locus::in_genome(self.genome, position, kind, alleles);
+            if self.study.targeted(locus.extent()) > 0 {
+                loci.push((locus, suggestions.count));
+                self.requests.push_back(requests);
+            }
+        }
+        Ok(loci)
     }
 
     /// The locus with every allele that is worth genotyping, strongest first, if any is.
     fn shortlist(&self, position: u64, kind: Kind, all: BTreeMap<Allele, u32>) -> Option<Locus> {
-        let mut strong: Vec<_> = all.into_iter().filter(|&(_, sum)| sum >= WORTH_A_LOOK).collect();
-        if strong.is_empty() {
+        let (alleles, decibels) = worth_a_look(all);
+        if alleles.len() == 1 {
             return None;
         }
-        strong.sort_by_key(|&(_, sum)| Reverse(sum));
-        let decibels: f64 = strong.iter().map(|&(_, sum)| f64::from(sum)).sum();
-        let alternates = strong.into_iter().map(|(allele, _)| allele);
-        let alleles = [Allele::Reference].into_iter().chain(alternates).collect();
         let locus = Locus::in_genome(self.genome, position, kind, alleles);
         if self.study.targeted(locus.extent()) == 0 {
             return None;
@@ -233,15 +295,34 @@ impl<'a> Genotyper<'a> {
         self.batch_bytes = 0;
         let settled = (self.model)(&self.batch, self.study)?;
         let mitochondrion = self.study.karyotype.mitochondrion();
-        let variants = self.batch.drain(..).zip(settled).filter_map(|(candidate, genotypes)| {
-            match mitochondrion.contains(&candidate.locus.position) {
-                true => heteroplasmy::variant(candidate, genotypes),
-                false => Variant::new(candidate, genotypes?, &[]),
-            }
-        });
         // The allele that reached a target may have been dropped.
-        variants.filter(|it| self.study.targeted(it.locus.extent()) > 0).try_for_each(take)
+        let mut take = |variant: Variant| match self.study.targeted(variant.locus.extent()) {
+            0 => Ok(()),
+            _ => take(variant),
+        };
+        for (candidate, genotypes) in self.batch.drain(..).zip(settled) {
+            let requests = self.requests.pop_front();
+            let variant = match (mitochondrion.contains(&candidate.locus.position), genotypes) {
+                (true, genotypes) => heteroplasmy::variant(candidate, genotypes),
+                (false, Some(genotypes)) => Variant::new(candidate, genotypes, Vec::new()),
+                (false, None) => continue,
+            };
+            match requests {
+                Some(all) => all.iter().try_for_each(|it| take(variant.as_requested(it, &all)))?,
+                None => variant.in_use().map_or(Ok(()), &mut take)?,
+            }
+        }
+        Ok(())
     }
+}
+
+/// The reference's allele and then those of `all` that are worth genotyping, strongest first, with their decibels.
+fn worth_a_look(all: BTreeMap<Allele, u32>) -> (Vec<Allele>, f64) {
+    let mut strong: Vec<_> = all.into_iter().filter(|&(_, sum)| sum >= WORTH_A_LOOK).collect();
+    strong.sort_by_key(|&(_, sum)| Reverse(sum));
+    let decibels = strong.iter().map(|&(_, sum)| f64::from(sum)).sum();
+    let alternates = strong.into_iter().map(|(allele, _)| allele);
+    ([Allele::Reference].into_iter().chain(alternates).collect(), decibels)
 }
 
 /// The samples that are counted at a time.

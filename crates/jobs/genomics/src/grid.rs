@@ -54,8 +54,8 @@ pub struct Blocks {
 pub enum EvidenceKey {
     /// The VCF's header. Its values are the samples' [makers](crate::archive::Maker), by column.
     Header,
-    /// Named by its first window. Its values are histograms of depth, and then evidence by window
-    /// and sample.
+    /// Named by its first window. Its values are histograms of depth, then evidence by window
+    /// and sample, and then any sites that are given.
     Block(u32),
     /// What the output is to say of the sample in a `column`. It sorts `beside` a window.
     Sample { beside: u32, column: u32 },
@@ -89,6 +89,20 @@ impl Blocks {
     /// The same for a histogram of the sample's depths around `block`.
     pub fn place_histogram(self, block: u32, sample: u32) -> (EvidenceKey, u64) {
         (EvidenceKey::Block(block), sample.into())
+    }
+
+    /// The same for sites that are [given](crate::given) in `window`, and whose value has this `number`
+    /// among those of their file. They come after all evidence.
+    pub fn place_requests(self, window: u32, number: u64) -> (EvidenceKey, u64) {
+        (
+            self.place(window, 0).0,
+            REQUESTS + u64::from(window) * REQUESTS_A_WINDOW + number % REQUESTS_A_WINDOW,
+        )
+    }
+
+    /// The window of the given sites that have this order, if such have it.
+    pub fn locate_requests(order: u64) -> Option<u32> {
+        order.checked_sub(REQUESTS).map(|it| (it / REQUESTS_A_WINDOW) as u32)
     }
 
     /// The window and the sample that have this order in `block`. A histogram has no window.
@@ -189,6 +203,10 @@ impl EvidenceKey {
 }
 
 const NO_WINDOW: u32 = u32::MAX;
+
+/// No evidence has this order.
+const REQUESTS: u64 = 1 << 48;
+const REQUESTS_A_WINDOW: u64 = 1 << 30;
 
 /// No genome has this many regions.
 const ARCHIVED: u32 = 1 << 31;

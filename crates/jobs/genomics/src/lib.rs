@@ -29,6 +29,7 @@ mod crew;
 pub mod digests;
 pub mod fastq;
 mod genotype;
+mod given;
 mod grid;
 pub mod index;
 mod options;

@@ -33,6 +33,12 @@ pub struct Options {
     #[arg(long, value_name = "BASES", default_value_t = 0, requires = "targets")]
     pub padding: u64,
 
+    // Gains a record at every site of a panel, for imputation, pharmacogenes and scores. Off, because only the
+    // user knows the sites, and no other variant is written. See journal/given-sites.md.
+    /// Genotype just the alleles of this VCF, in everybody, whether or not anyone carries them
+    #[arg(long, value_name = "VCF")]
+    pub sites: Option<PathBuf>,
+
     /// A PLINK pedigree. A parent that the genomes contradict gets a warning in qc.tsv
     #[arg(long, value_name = "FILE")]
     pub ped: Option<PathBuf>,

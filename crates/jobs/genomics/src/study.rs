@@ -11,7 +11,7 @@ use std::{
     ops::Range,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use logstep_align::{AltContigs, Genome, IndexKind};
 use logstep_api::{Input, Setting};
 use serde::{Deserialize, Serialize};
@@ -22,8 +22,9 @@ pub use self::{
     karyotype::{Chromosomes, Inheritance, Karyotype, Ploidy},
 };
 use crate::{
-    Options,
+    Caller, Options,
     archive::Extent,
+    given,
     index::{Roles, Unlisted},
     sheet::{EvidenceId, Paths, Sex, Sheet},
 };
@@ -45,6 +46,9 @@ pub struct Study {
     /// A node that looked for itself might miss a file, and align otherwise than the rest.
     pub index_kind: IndexKind,
     pub alt_contigs: AltContigs,
+    /// The [description](given::describe) of `--sites`. A plan stores it after the study.
+    #[serde(skip)]
+    pub given_sites: Option<String>,
 }
 
 /// Everything but the reads that decides a sample's evidence, by the names that users know.
@@ -138,6 +142,11 @@ impl Study {
         }
         let extent = targets.as_ref().map(|it| Extent::of(it, karyotype.mitochondrion()));
         let mut study = Self { samples, karyotype, targets, extent, ..Self::default() };
+        if let Some(path) = &options.sites {
+            let is_builtin = options.caller == Caller::Builtin;
+            ensure!(is_builtin, "--sites needs the built-in caller: leave out --caller");
+            study.given_sites = Some(given::describe(path, genome)?);
+        }
         study.territory = study.measure_territory(genome);
         study.shard_cuts = study.cut_into(options.shards.unwrap_or(1), genome);
         Ok((study, warnings))
@@ -161,6 +170,8 @@ impl Study {
             Setting::new("the sheet's list of samples", names).for_last_reduce(),
             Setting::new("the sheet's sexes and patients", people).for_last_reduce(),
         ];
+        let sites = self.given_sites.as_ref();
+        settings.extend(sites.map(|it| Setting::new("the list of --sites", it).for_last_reduce()));
         let parents = Vec::from_iter(self.samples.iter().map(|it| &it.parents));
         if parents.iter().any(|it| !it.is_empty()) {
             settings.push(Setting::new("--ped", digest(&parents)?).for_last_reduce());

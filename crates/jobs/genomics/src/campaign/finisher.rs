@@ -25,6 +25,7 @@ use crate::{
     archive::{Chunk, Maker, Receipt, Section, Sorter, provenance::Inputs},
     cram::ArchivedCram,
     crew::Crew,
+    given,
     grid::{ArtefactKey, EvidenceKey, Kind},
     index::Dictionary,
     sheet::Inventory,
@@ -98,6 +99,9 @@ impl Finisher<'_> {
             column.into(),
             &postcard::to_stdvec(&maker)?,
         )?;
+        if let Some(sites) = options.sites.as_ref().filter(|_| column == 0) {
+            given::send(sites, (study, genome), out, cx)?;
+        }
         let mut file = match original {
             Some(it) if reuse::link_evidence(&it, column, &sample.name, cx)? => {
                 EvidenceFile::Linked(it)

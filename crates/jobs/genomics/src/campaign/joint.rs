@@ -86,6 +86,7 @@ impl Note {
 impl Joint<'_> {
     pub fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {
         let model: Model = match self.options.caller {
+            Caller::Builtin if self.options.sites.is_some() => genotype::call_given,
             Caller::Builtin => genotype::call_builtin,
             Caller::Bcftools => bcftools::call,
         };

@@ -35,6 +35,8 @@ struct Rest {
     dropped: usize,
     /// See [`Project::way_to_sheet`].
     way_to_sheet: Option<PathBuf>,
+    /// See [`Study::given_sites`].
+    given_sites: Option<String>,
 }
 
 /// The folders that the job delivers for the samples in `own` are not reused. `saved` is the data of the last launch's
@@ -76,7 +78,12 @@ pub fn make(
         dropped.remove(&**name);
     }
     let (pins, dropped) = (study.samples.iter().map(|it| it.pin).collect(), dropped.len());
-    let rest = Rest { pins, dropped, way_to_sheet: Some(project.way_to_sheet()?) };
+    let rest = Rest {
+        pins,
+        dropped,
+        way_to_sheet: Some(project.way_to_sheet()?),
+        given_sites: study.given_sites.clone(),
+    };
 
     // No listing has the files that evidence stands for, and `--overwrite` must not delete them.
     for (number, _) in
@@ -162,7 +169,8 @@ pub fn has_lost_own_output(saved: &[u8], options: &Options) -> Result<bool> {
 
 /// The study in a plan's `data`.
 pub fn study_in(data: &[u8]) -> Result<Study> {
-    let (mut study, Rest { pins, .. }) = decode(data)?;
+    let (mut study, Rest { pins, given_sites, .. }) = decode(data)?;
+    study.given_sites = given_sites;
     study.samples.iter_mut().zip(pins).for_each(|(sample, pin)| sample.pin = pin);
     Ok(study)
 }
@@ -248,6 +256,7 @@ pub fn without_sources(
         scripts: named
             .into_iter()
             .chain(options.targets.clone())
+            .chain(options.sites.clone())
             .chain(options.par.clone())
             .chain(options.input_reference.clone())
             .chain(options.ped.clone())

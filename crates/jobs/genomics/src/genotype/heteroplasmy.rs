@@ -13,8 +13,8 @@ pub fn suggestions(site: &Site) -> impl Iterator<Item = (&Site, &Allele, u32)> {
     site.notable_alleles().map(move |index| (site, &site.alleles[index].0, SURE))
 }
 
-/// The record of a mitochondrial candidate. It has no `genotypes` if the model found no carrier.
-pub fn variant(candidate: Candidate, genotypes: Option<Genotypes>) -> Option<Variant> {
+/// The variant of a mitochondrial candidate. It has no `genotypes` if the model found no carrier.
+pub fn variant(candidate: Candidate, genotypes: Option<Genotypes>) -> Variant {
     let mut genotypes = genotypes.unwrap_or_else(|| Genotypes {
         quality: 0.0,
         calls: candidate.classes.iter().map(non_carrier).collect(),
@@ -30,7 +30,7 @@ pub fn variant(candidate: Candidate, genotypes: Option<Genotypes>) -> Option<Var
             }
         }
     }
-    Variant::new(candidate, genotypes, &notable)
+    Variant::new(candidate, genotypes, notable)
 }
 
 fn non_carrier(Class { reads, ploidy, .. }: &Class) -> Call {

@@ -22,6 +22,11 @@ pub fn call_builtin(batch: &[Candidate], _: &Study) -> Result<Vec<Option<Genotyp
     Ok(batch.iter().map(call).collect())
 }
 
+/// The same model, for `--sites`. It gives genotypes even where nobody seems to be a carrier.
+pub fn call_given(batch: &[Candidate], _: &Study) -> Result<Vec<Option<Genotypes>>> {
+    Ok(batch.iter().map(|it| weigh(it, f64::NEG_INFINITY)).collect())
+}
+
 /// The decibels against an allele's being in so many chromosomes, after Watterson.
 pub fn price(locus: &Locus, allele: &Allele, chromosomes: u32) -> f64 {
     let harmonic = libm::log(chromosomes.max(2).into()) + 0.5772;
@@ -40,10 +45,15 @@ const DISCOUNT: f64 = 0.7;
 
 const ROUNDS: usize = 12;
 
-fn call(Candidate { locus, classes, .. }: &Candidate) -> Option<Genotypes> {
+fn call(candidate: &Candidate) -> Option<Genotypes> {
+    weigh(candidate, LEAST_QUALITY)
+}
+
+/// The genotypes of a candidate that has the `least` quality.
+fn weigh(Candidate { locus, classes, .. }: &Candidate, least: f64) -> Option<Genotypes> {
     let samples: Vec<_> = classes.iter().filter_map(Sample::new).collect();
     // In a large cohort nearly every position has errors enough to be a candidate. This dismisses most.
-    if samples.iter().map(Sample::most_gained).sum::<f64>() <= 0.0 {
+    if least > 0.0 && samples.iter().map(Sample::most_gained).sum::<f64>() <= 0.0 {
         return None;
     }
     let speaking = classes.iter().filter(|class| Sample::new(class).is_some());
@@ -54,14 +64,14 @@ fn call(Candidate { locus, classes, .. }: &Candidate) -> Option<Genotypes> {
     let null: f64 = samples.iter().map(|it| -it.count * f64::from(it.behind([0, 0]))).sum();
     let price = fit.alternates().map(|allele| prices[allele]).reduce(f64::min)?;
     let quality = fit.decibels - null - price;
-    if quality < LEAST_QUALITY {
+    if quality < least {
         return None;
     }
     let chooser = Chooser::new(&fit, locus);
     let call = |class: &Class| {
         Sample::new(class).map_or(Call::missing(class.ploidy), |sample| chooser.choose(&sample))
     };
-    Some(Genotypes { quality, calls: classes.iter().map(call).collect() })
+    Some(Genotypes { quality: quality.max(0.0), calls: classes.iter().map(call).collect() })
 }
 
 /// A sample that has something to say, and stands for its whole class.

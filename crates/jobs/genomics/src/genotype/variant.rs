@@ -1,10 +1,14 @@
-//! A locus that somebody turned out to carry.
+//! A locus that somebody turned out to carry, or that `--sites` asks for.
 
 use super::{Call, Candidate, Class, Genotypes};
-use crate::evidence::Locus;
+use crate::{
+    evidence::Locus,
+    given::{Request, Wanted},
+};
 
-/// One record of the VCF. Its locus has just the alleles that some genotype has, and on the
-/// mitochondrion the heteroplasmic ones.
+/// One record of the VCF, once it has just the alleles that are [in use](Self::in_use), or
+/// [requested](Self::as_requested).
+#[derive(Clone)]
 pub struct Variant {
     pub locus: Locus,
     pub quality: f64,
@@ -13,34 +17,86 @@ pub struct Variant {
     pub class_of: Vec<u32>,
     /// The copies of each allele in the genotypes, the reference's first.
     pub copies: Vec<u32>,
+    /// The numbers of the mitochondrion's alleles that some sample has a notable share of.
+    pub minor: Vec<u32>,
+    /// It is empty unless `--sites` has given one.
+    pub id: Vec<u8>,
 }
 
 impl Variant {
-    /// Drops the alleles that no sample was given, unless they are among the `minor` ones. It is no
+    pub fn new(candidate: Candidate, genotypes: Genotypes, minor: Vec<u32>) -> Self {
+        let (Candidate { locus, classes, class_of }, Genotypes { quality, calls }) =
+            (candidate, genotypes);
+        let (classes, copies, id) = (classes.into_iter().zip(calls).collect(), vec![], vec![]);
+        let mut variant = Self { locus, quality, classes, class_of, copies, minor, id };
+        variant.count_copies();
+        variant
+    }
+
+    /// Drops the alleles that no sample was given, unless they are among the minor ones. It is no
     /// variant if that leaves none.
-    pub fn new(candidate: Candidate, genotypes: Genotypes, minor: &[u32]) -> Option<Self> {
-        let Candidate { mut locus, classes, class_of } = candidate;
-        let mut classes: Vec<_> = classes.into_iter().zip(genotypes.calls).collect();
-        let mut copies = vec![0; locus.alleles.len()];
-        for (class, call) in &classes {
-            call.copies().iter().for_each(|&allele| copies[allele as usize] += class.samples);
-        }
-        let numbers = 0..copies.len() as u32;
-        let is_kept = |old: &u32| *old == 0 || copies[*old as usize] > 0 || minor.contains(old);
-        let kept: Vec<_> = numbers.filter(is_kept).collect();
+    pub fn in_use(mut self) -> Option<Self> {
+        let is_kept =
+            |old: &u32| *old == 0 || self.copies[*old as usize] > 0 || self.minor.contains(old);
+        let kept = Vec::from_iter((0..self.copies.len() as u32).filter(is_kept));
         if kept.len() == 1 {
             return None;
         }
-        if kept.len() < copies.len() {
-            let number = |old| kept.binary_search(&old).ok().map(|new| new as u32);
-            for (class, call) in &mut classes {
-                class.reads = class.reads.renumbered(number);
-                call.alleles = call.alleles.map(|pair| pair.map(|old| number(old).unwrap_or(0)));
-            }
-            locus.keep_alleles(&kept);
-            copies = kept.iter().map(|&old| copies[old as usize]).collect();
+        if kept.len() < self.copies.len() {
+            self.keep_alleles(&kept);
         }
-        Some(Self { locus, quality: genotypes.quality, classes, class_of, copies })
+        Some(self)
+    }
+
+    /// The record for one `request` of `all` at its locus. An allele of the others counts as the reference's,
+    /// as in any split VCF. A sample that has an allele of none gets no genotype.
+    pub fn as_requested(&self, request: &Request, all: &[Request]) -> Self {
+        let numbers = |request: &Request| {
+            let number =
+                |Wanted(wanted): &Wanted| self.locus.alleles.iter().position(|it| it == wanted);
+            let alternates = request.alleles.iter().filter_map(number).map(|it| it as u32);
+            Vec::from_iter([0].into_iter().chain(alternates))
+        };
+        let (kept, listed) = (numbers(request), Vec::from_iter(all.iter().flat_map(numbers)));
+        let mut variant = Self { id: request.id.clone(), ..self.clone() };
+        for (_, call) in &mut variant.classes {
+            let is_unlisted = call.copies().iter().any(|it| !listed.contains(it));
+            if is_unlisted || request.is_out_of_reach() && !call.is_carrier() {
+                *call = Call::missing(call.ploidy);
+            }
+        }
+        variant.keep_alleles(&kept);
+        if !variant.is_seen() {
+            variant.quality = 0.0;
+        }
+        variant
+    }
+
+    /// Leaves the alleles with these numbers, in this order. Any other in a genotype becomes the reference's.
+    fn keep_alleles(&mut self, kept: &[u32]) {
+        let mut numbers = vec![None; self.locus.alleles.len()];
+        (0..).zip(kept).for_each(|(new, &old)| numbers[old as usize] = Some(new));
+        let number = |old: u32| numbers[old as usize];
+        for (class, call) in &mut self.classes {
+            class.reads = class.reads.renumbered(number);
+            let pair = call.alleles.map(|pair| pair.map(|old| number(old).unwrap_or(0)));
+            call.alleles = pair.map(|[a, b]| [a.min(b), a.max(b)]);
+        }
+        self.minor = self.minor.iter().copied().filter_map(number).collect();
+        self.locus.keep_alleles(kept);
+        self.count_copies();
+    }
+
+    fn count_copies(&mut self) {
+        self.copies = vec![0; self.locus.alleles.len()];
+        for (class, call) in &self.classes {
+            call.copies().iter().for_each(|&allele| self.copies[allele as usize] += class.samples);
+        }
+    }
+
+    /// Whether any sample has an alternate allele, if only as a minor one.
+    pub fn is_seen(&self) -> bool {
+        self.has_carriers() || !self.minor.is_empty()
     }
 
     /// Whether any genotype has an alternate allele.

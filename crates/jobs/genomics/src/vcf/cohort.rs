@@ -62,11 +62,11 @@ impl<'a> Record<'a> {
     }
 
     pub fn write(&self, genome: &Genome, out: &mut Writer<impl Write>) -> io::Result<()> {
-        let Variant { locus, copies, classes, class_of, .. } = self.variant;
+        let Variant { locus, copies, classes, class_of, id, .. } = self.variant;
         let (span, mut reference) =
             (fields::reference_span(locus.position, &locus.alleles), vec![]);
         genome.fetch(span.clone(), &mut reference);
-        out.record(genome, span, |out| {
+        out.named_record(genome, span, if id.is_empty() { b"." } else { id }, |out| {
             let mut fields = Fields::default();
             fields.alleles(&reference, &locus.alleles[1..]);
             self.quality_and_filters(&mut fields);

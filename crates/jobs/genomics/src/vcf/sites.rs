@@ -16,7 +16,10 @@ pub fn definitions(options: &Options, filters: &[Filter]) -> String {
     let Options { caller, min_gq, min_dp, .. } = options;
     let (filters, site) = (cohort::filter_definitions(filters), cohort::SITE_FIELDS);
     let masks = format!("--min-gq {min_gq} --min-dp {min_dp}");
-    format!("##source=logstep call --caller {caller} --pgen {masks}\n{filters}{site}\n{COUNTS}")
+    let given = if options.sites.is_some() { GIVEN_ID } else { "" };
+    format!(
+        "##source=logstep call --caller {caller} --pgen {masks}\n{filters}{site}\n{COUNTS}{given}"
+    )
 }
 
 /// Writes one alternate allele of a `record`, with no more of the reference than that takes.
@@ -53,6 +56,10 @@ pub fn write(
     if counts.hemizygous > 0 {
         fields.text(";NHEMI=").number(counts.hemizygous);
     }
+    if !record.variant.id.is_empty() {
+        let ids = record.variant.id.iter().map(|&byte| if byte == b';' { b',' } else { byte });
+        fields.text(";GIVEN_ID=").0.extend(ids);
+    }
     out.named_record(genome, span, &id.0, |out| out.write_all(&fields.0))
 }
 
@@ -61,3 +68,6 @@ const COUNTS: &str = r#"##INFO=<ID=NS,Number=1,Type=Integer,Description="Samples
 ##INFO=<ID=NHET,Number=A,Type=Integer,Description="Diploid samples with one copy of the alternate allele">
 ##INFO=<ID=NHOMALT,Number=A,Type=Integer,Description="Diploid samples with two copies of it">
 ##INFO=<ID=NHEMI,Number=A,Type=Integer,Description="Haploid samples that have it, if there are any">"#;
+
+const GIVEN_ID: &str = r#"
+##INFO=<ID=GIVEN_ID,Number=.,Type=String,Description="Its ID in the file of --sites">"#;

@@ -139,6 +139,12 @@ impl Cohort {
 
     /// Runs the campaign serially into `out`, and gives the records' fields.
     pub fn call_with_phase(&self, caller: Caller, options: &str) -> Vec<Vec<String>> {
+        self.try_call(caller, options).unwrap();
+        self.records("out/cohort.vcf.gz")
+    }
+
+    /// Runs the campaign serially into `out`.
+    pub fn try_call(&self, caller: Caller, options: &str) -> anyhow::Result<()> {
         #[derive(Parser)]
         struct Command {
             #[command(flatten)]
@@ -158,9 +164,8 @@ impl Cohort {
             output: self.path("out"),
             state: self.path("out.state"),
             options: command.cluster,
-        })
-        .unwrap();
-        self.records("out/cohort.vcf.gz")
+        })?;
+        Ok(())
     }
 
     /// The text of a compressed file.

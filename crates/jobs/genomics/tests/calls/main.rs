@@ -10,6 +10,7 @@ mod copies;
 mod deletions;
 mod fading;
 mod foreign;
+mod given;
 mod gvcf;
 mod haplotypes;
 mod joint;

@@ -84,8 +84,9 @@ impl Segment {
         let Finisher { genome, study, options, .. } = finisher;
         let (mut decoded, mut evidence) = (Decoded::default(), Evidence::default());
         let mut records = options.gvcf.then(|| Records::new(subject, self.span));
-        // The last stage looks between a sample's sites only for the variants of others.
-        let (is_alone, mut sites) = (study.samples.len() == 1, Vec::new());
+        // The last stage looks between a sample's sites only for the variants of others, or of `--sites`.
+        let (is_alone, mut sites) =
+            (study.samples.len() == 1 && options.sites.is_none(), Vec::new());
         for window in Chunk::windows(self.windows.bytes()) {
             let (window, bytes) = window?;
             evidence.decode(bytes)?;

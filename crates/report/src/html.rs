@@ -43,7 +43,10 @@ pub fn page(report: &JobReport) -> String {
         sections.insert(1, section("Excluded hosts", &format!("<ul>{items}</ul>")));
     }
     if !report.warnings.is_empty() {
-        let items = report.warnings.iter().map(|warning| format!("<li>{}</li>", escape(warning)));
+        let (shown, rest) = report.warnings.split_at(report.warnings.len().min(tables::MOST_ROWS));
+        let more = (!rest.is_empty()).then(|| format!("report.json has {} more.", rest.len()));
+        let items =
+            shown.iter().chain(&more).map(|warning| format!("<li>{}</li>", escape(warning)));
         sections.insert(1, section("Warnings", &format!("<ul>{}</ul>", items.collect::<String>())));
     }
     if !report.is_complete {

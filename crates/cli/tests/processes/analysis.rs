@@ -135,3 +135,58 @@ fn more_given_sites_than_a_block_of_pgen_has_come_from_evidence_as_from_reads() 
     ));
     job.run("--sites panel.vcf.gz --pgen").assert_refused(&["--sites"]);
 }
+
+/// A son has a new SNP at position 2,000 of each contig. His father has that at 4,000, and his mother has hardly
+/// any reads around that at 6,000.
+const TRIO: &str = r#"
+import random
+random.seed(1)
+genome = {name: "".join(random.choices("ACGT", k=8000)) for name in ("chr1", "chrX")}
+open("ref.fa", "w").writelines(f">{name}\n{bases}\n" for name, bases in genome.items())
+people = {
+    "FATHER": ("XY", [("chr1", [4000]), ("chr1", []), ("chrX", [])]),
+    "MOTHER": ("XX", [("chr1", []), ("chr1", []), ("chrX", []), ("chrX", [])]),
+    "CHILD": ("XY", [("chr1", [2000, 4000]), ("chr1", [6000]), ("chrX", [2000])]),
+}
+with open("samples.csv", "w") as sheet:
+    print("patient,sex,sample,lane,fastq_1,fastq_2", file=sheet)
+    for name, (sex, chromosomes) in people.items():
+        print(f"{name},{sex},{name},1,{name}.fq,", file=sheet)
+        with open(f"{name}.fq", "w") as reads:
+            for number, (contig, snps) in enumerate(chromosomes):
+                bases = list(genome[contig])
+                for at in snps:
+                    bases[at - 1] = "C" if bases[at - 1] == "A" else "A"
+                for start in range(number, 7900, 5):
+                    read = "".join(bases[start : start + 100])
+                    if start % 2:
+                        read = read[::-1].translate(str.maketrans("ACGT", "TGCA"))
+                    if name != "MOTHER" or not 5800 < start < 6100 or start % 50 < 2:
+                        print(f"@{number}.{start}\n{read}\n+\n{'F' * 100}", file=reads)
+"#;
+
+#[test]
+fn the_recipes_find_a_sons_new_variants_and_annotate_the_sites() {
+    let job = Job::new();
+    job.write("trio.py", TRIO);
+    let features = [
+        ("gene", "ID=gene:G1;biotype=protein_coding;Name=ONE"),
+        ("mRNA", "ID=transcript:T1;Parent=gene:G1;biotype=protein_coding"),
+        ("exon", "Parent=transcript:T1"),
+        ("CDS", "Parent=transcript:T1"),
+    ];
+    let line = |(kind, notes)| format!("chr1\t.\t{kind}\t1901\t2200\t.\t+\t0\t{notes}\n");
+    job.write("genes.gff3", features.map(line).concat());
+    job.sh(&format!(
+        "set -e; python3 trio.py; logstep index ref.fa; {CALL} --serial --output calls --pgen
+         bcftools view -t chr1:4000 calls/sites/00000.vcf.gz -Oz -o population.vcf.gz
+         bcftools index population.vcf.gz"
+    ));
+    job.sh(&commands("De novo variants"));
+    let positions = |file| job.sh(&format!("bcftools query -f '%CHROM:%POS ' {file}"));
+    assert_eq!(positions("calls/cohort.vcf.gz"), "chr1:2000 chr1:4000 chr1:6000 chrX:2000 ");
+    assert_eq!(positions("de-novo.vcf"), "chr1:2000 chrX:2000 ");
+    job.sh(&commands("Annotating the sites"));
+    assert_eq!(positions("-i 'POP_AF > 0' annotated.vcf.gz"), "chr1:4000 ");
+    assert_eq!(job.sh("sed 1d genic.afreq | cut -f2 | cut -d: -f1,2"), "chr1:2000\n");
+}

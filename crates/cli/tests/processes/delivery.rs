@@ -94,7 +94,7 @@ fn a_bad_sample_holds_back_nobody_and_no_file_is_copied_or_touched_again() {
         "P0001.cram P0001.cram.crai P0001.g.vcf.gz P0001.g.vcf.gz.tbi checksums.tsv evidence qc.tsv "
     );
     let own = job.sh("cat dir/P0001/qc.tsv");
-    assert_eq!(own, job.sh("grep -e ^sample -e ^P0001 out/qc.tsv | cut -f 1-6,9,11-"));
+    assert_eq!(own, job.sh("grep -e ^sample -e ^P0001 out/qc.tsv | cut -f 1-6,9,11-19"));
     assert!(["ts_tv", "het_hom", "contamination"].iter().all(|it| !own.contains(it)), "{own}");
 }
 

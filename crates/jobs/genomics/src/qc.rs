@@ -27,7 +27,9 @@ use self::{genotypes::GenotypeCounts, hot_spots::HotSpots, metrics::Metrics};
 pub use self::{kinship::Kinships, profile::Profile, report::Report, tally::Tally};
 use crate::{
     genotype::Variant,
-    study::{Sample, Study},
+    pgen::Mask,
+    sheet::Sex,
+    study::{Ploidy, Sample, Study},
 };
 
 /// What some reducers of the last stage have seen.
@@ -36,19 +38,22 @@ pub struct Summary {
     profiles: BTreeMap<u32, Profile>,
     /// One for each sample, or none before the first variant.
     genotypes: Vec<GenotypeCounts>,
+    /// The records that have passed, and those of them that a woman has no chromosome for.
+    passing: u64,
+    passing_on_y: u64,
     pub hot_spots: HotSpots,
     pub kinships: Kinships,
 }
 
 /// The `qc.tsv` of one `sample` by itself. It leaves out whatever takes the cohort's genotypes.
 pub fn own_tsv(sample: &Sample, profile: &Profile, study: &Study) -> String {
-    let metrics = Metrics::new(profile, &GenotypeCounts::default(), &study.territory);
+    let metrics = Metrics::new(profile, &GenotypeCounts::default(), 0, study);
     report::own_tsv(sample, &metrics, &warnings::of_one((sample, &metrics)))
 }
 
 /// What is doubtful about one `sample` by itself, each with its label.
 pub fn own_warnings(sample: &Sample, profile: &Profile, study: &Study) -> Vec<String> {
-    let metrics = Metrics::new(profile, &GenotypeCounts::default(), &study.territory);
+    let metrics = Metrics::new(profile, &GenotypeCounts::default(), 0, study);
     let labelled = warnings::of_one((sample, &metrics))
         .into_iter()
         .map(|it| format!("{}: {}", it.label, it.message));
@@ -69,9 +74,12 @@ impl Summary {
     }
 
     /// Takes a variant that has passed the filters.
-    pub fn add_variant(&mut self, variant: &Variant, study: &Study) {
+    pub fn add_variant(&mut self, variant: &Variant, mask: Mask, study: &Study) {
+        let in_women = study.karyotype.at(variant.locus.position).ploidy(Sex::Female);
+        self.passing += 1;
+        self.passing_on_y += u64::from(in_women == Ploidy::Absent);
         self.genotypes.resize_with(variant.class_of.len(), GenotypeCounts::default);
-        GenotypeCounts::add_variant(&mut self.genotypes, variant, study);
+        GenotypeCounts::add_variant(&mut self.genotypes, variant, mask, study);
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -79,19 +87,24 @@ impl Summary {
         let samples = self.genotypes.len().max(other.genotypes.len());
         self.genotypes.resize_with(samples, GenotypeCounts::default);
         self.genotypes.iter_mut().zip(&other.genotypes).for_each(|(sum, more)| sum.merge(more));
+        self.passing += other.passing;
+        self.passing_on_y += other.passing_on_y;
         self.hot_spots.merge(other.hot_spots);
         self.kinships.merge(other.kinships);
     }
 
     /// Judges the samples, once all reducers' summaries have been merged.
     pub fn report(mut self, study: &Study, genome: &Genome) -> Report {
-        let territory = &study.territory;
         self.genotypes.resize_with(study.samples.len(), GenotypeCounts::default);
         let samples = 0..study.samples.len() as u32;
         let profiles: Vec<_> =
             samples.map(|n| self.profiles.remove(&n).unwrap_or_default()).collect();
-        let measure = |(profile, genotypes)| Metrics::new(profile, genotypes, territory);
-        let metrics: Vec<_> = profiles.iter().zip(&self.genotypes).map(measure).collect();
+        let measure = |((profile, genotypes), sample): (_, &Sample)| {
+            let absent = if sample.sex == Sex::Female { self.passing_on_y } else { 0 };
+            Metrics::new(profile, genotypes, self.passing - absent, study)
+        };
+        let metrics: Vec<_> =
+            profiles.iter().zip(&self.genotypes).zip(&study.samples).map(measure).collect();
         let warnings = warnings::of_all(&study.samples, &profiles, &metrics, &self.kinships);
         let mut report =
             Report::new(&study.samples, &metrics, &warnings, self.hot_spots.table(genome));

@@ -51,6 +51,20 @@ fn long_campaign() -> JobReport {
 }
 
 #[test]
+fn a_hundred_thousand_patients_give_a_small_page_with_those_that_stand_out() {
+    let mut report = long_campaign();
+    let table = &mut report.tables[0];
+    table.rows = (0..100_000).map(|number| (format!("P{number}"), vec![1.0, 30.0])).collect();
+    let mut warnings = vec![String::new(); 100_000];
+    warnings[77_777] = "contamination".into();
+    (table.outliers, table.remarks) = (vec![(99_999, 1)], vec![("Warnings".into(), warnings)]);
+    report.warnings = (0..100_000).map(|number| format!("sample P{number} is odd")).collect();
+    let page = page(&report);
+    assert!(page.len() < 500_000, "{} bytes", page.len());
+    assert!(["<td>P0<", "<td>P77777<", "<td>P99999<"].iter().all(|row| page.contains(row)));
+}
+
+#[test]
 fn a_long_campaign_gives_a_small_page_with_every_patient() {
     let page = page(&long_campaign());
     assert!(page.len() < 200_000, "{} bytes", page.len());

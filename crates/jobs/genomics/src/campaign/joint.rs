@@ -27,6 +27,7 @@ use crate::{
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
     grid::EvidenceKey,
     index::Dictionary,
+    pgen::Mask,
     qc::{Kinships, Profile, Summary},
     sheet::writer::{self, Basis, Entry, PINNED_SHEET},
     study::{Sample, Study},
@@ -230,7 +231,7 @@ impl<W: Write> Sink for Output<'_, W> {
     fn variant(&mut self, variant: &Variant, verdict: Verdict) -> Result<()> {
         let record = Record::new(variant, verdict, self.joint.filters());
         if record.passes() {
-            self.note.summary.add_variant(variant, self.joint.study);
+            self.note.summary.add_variant(variant, Mask::new(self.joint.options), self.joint.study);
         } else {
             self.note.summary.add_filtered(variant);
         }

@@ -1,6 +1,6 @@
 //! The breadth of a sample's coverage, and its sex chromosomes as their depths show them.
 
-use derive_more::Display;
+use derive_more::{AddAssign, Display};
 use logstep_align::Genome;
 use serde::{Deserialize, Serialize};
 
@@ -14,9 +14,19 @@ use crate::{
 /// Sums over the targets, before thinning.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Depths {
-    pub all: Covered,
+    pub all: Breadth,
     /// For each kind of [`Chromosomes`].
     pub of: [Covered; 3],
+}
+
+/// The positions with any read and with at least 10, their bases, and the positions with at least 20. Saved
+/// samples' notes have this layout, and those of earlier releases have 0 for the last.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, AddAssign)]
+pub struct Breadth {
+    positions: u64,
+    pub deep: u64,
+    pub bases: u64,
+    pub deeper: u64,
 }
 
 /// The positions that have any read. Those alone are compared, so that panels and slices work too.
@@ -48,16 +58,18 @@ impl Depths {
         let mut arrivals = u64::from(evidence.arrivals);
         for (span, _) in study.stretches(genome, origin..origin + WINDOW as u64) {
             let offsets = (span.start - origin) as u32..(span.end - origin) as u32;
-            let mut covered = Covered::default();
+            let (mut covered, mut deeper) = (Covered::default(), 0);
             for (thinned, factor) in evidence.thinning.runs(offsets) {
                 let [sure, unsure] = evidence.depths.within(thinned);
                 let depths = sure.iter().zip(unsure).map(|(a, b)| a.saturating_add(*b));
                 let with = |least| depths.clone().map(|it| u16::from(it >= least)).sum::<u16>();
                 covered.deep += u64::from(with(10));
+                deeper += u64::from(with(20));
                 covered.positions += u64::from(with(1));
                 covered.bases += (f64::from(depths.map(u32::from).sum::<u32>()) * factor) as u64;
             }
-            self.all.merge(&covered);
+            let Covered { positions, deep, bases, .. } = covered;
+            self.all += Breadth { positions, deep, bases, deeper };
             let kind = study.karyotype.chromosomes_at(span.start);
             if let Some(kind) = kind.filter(|_| covered.positions > 0) {
                 covered.arrivals = std::mem::take(&mut arrivals);
@@ -67,7 +79,7 @@ impl Depths {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        self.all.merge(&other.all);
+        self.all += other.all;
         self.of.iter_mut().zip(&other.of).for_each(|(sum, more)| sum.merge(more));
     }
 

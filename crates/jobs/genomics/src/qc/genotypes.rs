@@ -7,6 +7,7 @@ use crate::{
     allele::{Allele, Kind},
     evidence::Locus,
     genotype::{Call, Class, Variant},
+    pgen::Mask,
     study::{Inheritance, Ploidy, Study},
 };
 
@@ -15,6 +16,8 @@ use crate::{
 pub struct GenotypeCounts {
     pub variants: u64,
     pub filtered: u64,
+    /// The records of its chromosomes at which it has no genotype, or one that is masked.
+    pub missing: u64,
     pub transitions: u64,
     pub transversions: u64,
     pub heterozygous: u64,
@@ -24,7 +27,7 @@ pub struct GenotypeCounts {
 
 impl GenotypeCounts {
     /// Adds `variant` to the counts of every sample.
-    pub fn add_variant(all: &mut [Self], variant: &Variant, study: &Study) {
+    pub fn add_variant(all: &mut [Self], variant: &Variant, mask: Mask, study: &Study) {
         let Variant { locus, copies, classes, class_of, .. } = variant;
         let is_autosomal = study.karyotype.at(locus.position) == Inheritance::Autosomal;
         let is_telling = locus.kind == Kind::Snp && is_autosomal;
@@ -32,10 +35,12 @@ impl GenotypeCounts {
         // An allele that one sample has may be that person's alone. Then only its own reads tell.
         let carriers = classes.iter().filter(|(_, call)| call.is_carrier());
         let is_shared = carriers.map(|(class, _)| class.samples).sum::<u32>() > 1;
-        let of_class = |(class, call): &(Class, Call)| {
+        let of_class = |both @ (class, call): &(Class, Call)| {
             let copies = copies.filter(|_| is_shared || call.is_carrier());
             let contamination = copies.and_then(|copies| Contamination::of(&class.reads, copies));
-            (call.is_carrier() || contamination.is_some()).then(|| Self {
+            let is_missing = call.ploidy != Ploidy::Absent && !mask.keeps(both);
+            (call.is_carrier() || is_missing || contamination.is_some()).then(|| Self {
+                missing: is_missing.into(),
                 contamination: contamination.unwrap_or_default(),
                 ..Self::of_call(locus, call)
             })
@@ -64,6 +69,7 @@ impl GenotypeCounts {
     pub fn merge(&mut self, other: &Self) {
         self.variants += other.variants;
         self.filtered += other.filtered;
+        self.missing += other.missing;
         self.transitions += other.transitions;
         self.transversions += other.transversions;
         self.heterozygous += other.heterozygous;

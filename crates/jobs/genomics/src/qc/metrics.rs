@@ -1,7 +1,7 @@
 //! One sample's row of `qc.tsv`.
 
 use super::{Profile, depth::InferredSex, genotypes::GenotypeCounts, pairs::PairCounts};
-use crate::study::{Chromosomes, Territory};
+use crate::study::{Chromosomes, Study};
 
 /// Shares are from 0 to 1. A figure that cannot be had is NaN.
 pub struct Metrics {
@@ -10,6 +10,9 @@ pub struct Metrics {
     pub duplicate_fraction: f64,
     pub mean_depth: f64,
     pub breadth_10x: f64,
+    pub breadth_20x: f64,
+    pub on_target_fraction: f64,
+    pub call_rate: f64,
     /// The mean of each kind of [`Chromosomes`].
     pub depth_of: [f64; 3],
     pub autosome_breadth_10x: f64,
@@ -24,10 +27,15 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(profile: &Profile, counts: &GenotypeCounts, territory: &Territory) -> Self {
+    /// The sample's chromosomes have so many passing `records`.
+    pub fn new(profile: &Profile, counts: &GenotypeCounts, records: u64, study: &Study) -> Self {
         let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
         let ratio = |above, below| if below == 0 { f64::NAN } else { share(above, below) };
         let Profile { tally, depths, .. } = profile;
+        let territory = &study.territory;
+        let unique =
+            share(tally.mapped, tally.reads) * (1.0 - share(tally.duplicates, tally.sifted));
+        let on_target = ratio(depths.all.bases, (tally.bases as f64 * unique) as u64);
         let autosomes = Chromosomes::Autosomes as usize;
         Self {
             reads: tally.reads,
@@ -35,6 +43,12 @@ impl Metrics {
             duplicate_fraction: share(tally.duplicates, tally.sifted),
             mean_depth: share(depths.all.bases, territory.all),
             breadth_10x: share(depths.all.deep, territory.all).min(1.0),
+            breadth_20x: share(depths.all.deeper, territory.all).min(1.0),
+            on_target_fraction: study
+                .targets
+                .as_ref()
+                .map_or(f64::NAN, |_| on_target.clamp(0.0, 1.0)),
+            call_rate: 1.0 - ratio(counts.missing, records),
             depth_of: std::array::from_fn(|kind| ratio(depths.of[kind].bases, territory.of[kind])),
             autosome_breadth_10x: ratio(depths.of[autosomes].deep, territory.of[autosomes])
                 .clamp(0.0, 1.0),

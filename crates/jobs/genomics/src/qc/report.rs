@@ -32,7 +32,7 @@ struct Column {
     slight: fn(f64) -> f64,
 }
 
-const COLUMNS: [Column; 15] = {
+const COLUMNS: [Column; 18] = {
     const fn figure(
         names: [&'static str; 2],
         decimals: usize,
@@ -60,6 +60,9 @@ const COLUMNS: [Column; 15] = {
         figure(["variants", "Variants"], 0, |it| it.variants as f64),
         figure(["autosome_depth", "Autosomes' depth"], 3, |it| it.depth_of[Autosomes as usize]),
         share(["autosome_breadth_10x", "Autosomes at 10x (%)"], |it| it.autosome_breadth_10x),
+        share(["breadth_20x", "At 20x (%)"], |it| it.breadth_20x),
+        share(["on_target_fraction", "On target (%)"], |it| it.on_target_fraction),
+        share(["call_rate", "Call rate (%)"], |it| it.call_rate),
         figure(["x_depth", "Depth of X"], 3, |it| it.depth_of[X as usize]),
         figure(["y_depth", "Depth of Y"], 3, |it| it.depth_of[Y as usize]),
     ]
@@ -69,10 +72,12 @@ const COLUMNS: [Column; 15] = {
 const CONTAMINATION: usize = 7;
 
 /// The columns that end a row of `qc.tsv`.
-const LAST: [usize; 6] = [8, 9, 11, 12, 13, 14];
+const LAST: [usize; 9] = [8, 9, 11, 12, 16, 17, 13, 14, CALL_RATE];
+
+const CALL_RATE: usize = 15;
 
 /// From this column on, the sexes differ, so nobody is an outlier.
-const X_DEPTH: usize = 13;
+const X_DEPTH: usize = 16;
 
 /// From this column on, outliers are sought only where there are many variants.
 const TS_TV: usize = 5;
@@ -127,7 +132,8 @@ pub fn own_tsv(sample: &Sample, metrics: &Metrics, warnings: &[Warning]) -> Stri
     let labels = Vec::from_iter(warnings.iter().map(|it| it.label.as_str())).join(";");
     let whole = tsv(slice::from_ref(sample), slice::from_ref(metrics), &[labels]);
     let headings = whole.lines().next().unwrap_or_default().split('\t');
-    let is_own = |heading| COLUMNS[TS_TV..=CONTAMINATION].iter().all(|it| it.names[0] != heading);
+    let of_cohort = || COLUMNS[TS_TV..=CONTAMINATION].iter().chain([&COLUMNS[CALL_RATE]]);
+    let is_own = |heading| of_cohort().all(|it| it.names[0] != heading);
     let own_cells = |line: &str| {
         let cells = line.split('\t').zip(headings.clone()).filter(|&(_, heading)| is_own(heading));
         Vec::from_iter(cells.map(|(cell, _)| cell)).join("\t") + "\n"

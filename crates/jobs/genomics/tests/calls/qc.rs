@@ -50,17 +50,36 @@ fn depth_and_breadth_are_over_the_targets_or_the_known_bases() {
     let expected = "sample\treads\tmapped_fraction\tduplicate_fraction\tmean_depth\tbreadth_10x\t\
                     ts_tv\thet_hom\tinferred_sex\tcontamination\twarnings\t\
                     proper_pair_fraction\tinsert_size\t\
-                    autosome_depth\tautosome_breadth_10x\tx_depth\ty_depth\n\
+                    autosome_depth\tautosome_breadth_10x\tx_depth\ty_depth\t\
+                    breadth_20x\ton_target_fraction\tcall_rate\n\
                     a\t200\t0.9050\t0.0000\t4.524\t0.2275\t1.000\t0.000\tNA\tNA\t\tNA\tNA\t\
-                    4.524\t0.2275\tNA\tNA\n\
+                    4.524\t0.2275\tNA\tNA\t0.2010\tNA\t1.0000\n\
                     empty\t0\t0.0000\t0.0000\t0.000\t0.0000\tNA\tNA\tNA\tNA\tno_reads\tNA\tNA\t\
-                    0.000\t0.0000\tNA\tNA\n";
+                    0.000\t0.0000\tNA\tNA\t0.0000\tNA\t0.0000\n";
     assert_eq!(fs::read_to_string(cohort.path("out/qc.tsv")).unwrap(), expected);
 
     fs::write(cohort.path("panel.bed"), "c0\t1200\t1500\nc0\t4500\t4600\n").unwrap();
     cohort.call(Builtin, &format!("--targets {}", cohort.path("panel.bed").display()));
     let row = &table(&cohort)["a"];
     assert_eq!([&row["mean_depth"], &row["breadth_10x"]], ["14.985", "0.7500"]);
+    // The targets have 300 of the 1,000 positions that were read, and all but the ends are equally deep.
+    assert_eq!(row["on_target_fraction"], "0.3312");
+}
+
+#[test]
+fn the_call_rate_is_over_a_samples_own_chromosomes_and_after_the_masks() {
+    let mut cohort = Cohort::with_names(&["1", "X", "Y"], &[3000, 4000, 5000], &[]);
+    let snps = [500, 1500, 2000, 2500, 4500].map(|it| cohort.snp(it));
+    cohort.tile("man", 0..3000, &snps[..4]);
+    cohort.tile("man", 4000..5000, &snps[4..]);
+    cohort.tile("woman", 1000..3000, &[]);
+    cohort.tile("woman", 2200..3000, &[]);
+    for (options, expected) in
+        [("", ["1.0000", "0.7500"]), ("--pgen --min-dp 30", ["0.0000", "0.2500"])]
+    {
+        cohort.call(Builtin, options);
+        assert_eq!(["man", "woman"].map(|it| table(&cohort)[it]["call_rate"].clone()), expected);
+    }
 }
 
 #[test]

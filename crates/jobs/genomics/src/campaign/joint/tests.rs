@@ -26,14 +26,16 @@ const PART_BYTES: u64 = 300 << 20;
 /// What a node has counted for each sample, in about 600 of its variants.
 fn genotypes() -> Result<Note> {
     let counts = json!({
-        "variants": 600, "filtered": 30, "transitions": 350, "transversions": 170,
+        "variants": 600, "filtered": 30, "missing": 20, "transitions": 350, "transversions": 170,
         "heterozygous": 320, "homozygous": 200,
         "contamination": {"slopes": vec![-20_000; 9], "telltales": 5000},
     });
     let genotypes = vec![counts; SAMPLES as usize];
     let hot_spots = Summary::default().hot_spots;
-    let summary =
-        json!({"profiles": {}, "genotypes": genotypes, "hot_spots": hot_spots, "kinships": []});
+    let summary = json!({
+        "profiles": {}, "genotypes": genotypes, "passing": 11_000, "passing_on_y": 0,
+        "hot_spots": hot_spots, "kinships": [],
+    });
     Ok(Note { summary: from_value(summary)?, ..Note::default() })
 }
 

@@ -1,6 +1,6 @@
 # Errands
 
-Code: `crates/protocol/src/coordinator/{errands,assembly}.rs`, `crates/protocol/src/message/errand.rs` and `crates/node/src/errands.rs`. This is step 7 of [teams](teams.md).
+Code: `crates/protocol/src/coordinator/{errands,assembly,ranges}.rs`, `crates/protocol/src/message/errand.rs` and `crates/node/src/errands.rs`. This is step 7 of [teams](teams.md).
 
 ## The problem
 Auditing, joining, reading back, delivering and clearing up were *steps*. The leader cut a list into one share for each node, and waited for all nodes, even those with an empty share.
@@ -43,6 +43,31 @@ The assembly is no longer an activity of all nodes. Three things had relied on t
 
 The last stage still waits for the deliveries, since one may find an input changed, or set a group aside.
 
+## The last stage
+It was a wave of all nodes. A loss ended it, and kept only the parts that had been committed. A silent host held it up, and no wave started while one was silent.
+Its pairs are all on storage, so any node could reduce any range. But a range has a little of every run.
+
+| Option | Outcome |
+| --- | --- |
+| Every range is read from storage | Not built. For 1,000 small patients on 8,000 nodes it is 8 million reads of a few bytes, each of which costs a block and an index. The shuffle reads nothing, since nodes keep copies of what they have saved. |
+| Teams of several, each of which shuffles a range | Not built. Each team needs a mesh, and reads every index. With 100,000 runs a team also needs over 100 members, or each has more runs than one merge can read. Such a team is lost nearly as often as a wave. |
+| Merge the runs first, a few hundred at a time | Not built. It writes all evidence again, in every calm run, and needs a new entry in the log. |
+| **Shuffle if that can be had, and deal the reducing as errands** | Chosen. The shuffle only fills each node's memory. A range whose node is lost is read from storage, once. |
+
+So a calm run moves the same bytes as before. The shuffle is left out if one has been cut off, if two epochs have saved nothing, or if a node has been silent for 3 s.
+Errands then sketch the runs, each index once, and the leader cuts ranges from that.
+
+**No storm of small reads.** Ranges are as many as it takes to fit a node's memory. There are more only while a range still reads 256 KiB of each run, or all of them make at most 8,192 reads. A lost range goes to four nodes at most.
+A node merges a few runs at a time into its inbox, as if each few were one sender, so it opens no more files than a merge may, and spills nothing for their number.
+
+**Exactly once.** A range has one attempt whose parts count. When that is lost, its ticket counts no more, and the keys that it has not reported become new ranges.
+An early report of parts may be lost as the tree is built anew, so the answer repeats them all, and the leader drops those that it has.
+
+**What it costs at size, by arithmetic.** For 100,000 runs of 600 MB on nodes of 100 GB, ranges from storage read 500 KB of each run, and its whole index, which may be 1.3 MB. That is up to 3.6 times the evidence, or 5% of the campaign's bytes.
+Most of an index is its sketch, which a range does not need, but one checksum covers both. Each range also reads every manifest. Split the index first, if campaigns meet this path often.
+
+**Not mended.** A host that falls silent during the shuffle itself holds it up until it is dropped. A job of one stage keeps its waves, since its pairs are not all on storage.
+
 ## Checks
-Seeds from 220,000,000,000 pause a host in an errand, with `--suspect-after` so long that it is never dropped. The job must end without it, or it wakes some calls later. If it was packing a parcel, the user takes that folder away just before.
+Seeds from 220,000,000,000 pause a host in a range or another errand, with `--suspect-after` so long that it is never dropped. The job must end without it, or it wakes some calls later. If it was packing a parcel, the user takes that folder away just before.
 The model checker has a node that falls silent in the link, and makes it once its leader has ended, in every interleaving with a rival. `crates/sim/old-bugs.toml` plants the risks under "Errands".

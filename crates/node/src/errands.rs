@@ -4,32 +4,45 @@
 //! error counts only once the leader has answered a later report, and has not recalled the attempt.
 
 mod output;
+mod ranges;
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use anyhow::Error;
 use logstep_api::Context;
-use logstep_io::time::Instant;
-use logstep_protocol::message::{
-    answer::Answer,
-    errand::{Dealt, Errand, ErrandOrders, ErrandReport},
-    health::Work,
-    record::EpochRecord,
+use logstep_io::{sync::Mutex, time::Instant};
+use logstep_protocol::{
+    message::{
+        answer::Answer,
+        errand::{Dealt, Errand, ErrandOrders, ErrandReport},
+        health::Work,
+        record::EpochRecord,
+    },
+    saved::{files::SavedPart, manifest::Manifest},
 };
-use logstep_state::timeline;
+use logstep_state::{
+    errors::{is_storage_error, origin_of},
+    timeline,
+};
+use logstep_store::run;
 use logstep_timing::CANCELLATION;
+pub use ranges::HeldRange;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
     blocking::blocking,
     monitor::Watched,
     node_state::NodeState,
-    runtime::RuntimeSlot,
+    runtime::{JobRuntime, RuntimeSlot},
     steps::{all_damage, origin_in_own_work},
 };
 
+/// See [`ErrandReport::parts`].
+type EarlyParts = Vec<(u64, Vec<SavedPart>)>;
+
 /// The attempts that a node has yet to answer. They are cancelled when this is dropped.
 pub struct Errands {
+    node_state: Arc<NodeState>,
     opening: Arc<EpochRecord>,
     /// By their tickets.
     attempts: BTreeMap<u64, Attempt>,
@@ -37,21 +50,32 @@ pub struct Errands {
     ended: UnboundedReceiver<(u64, Result<Answer, Error>)>,
     /// For the next report.
     answers: Vec<(u64, Answer)>,
+    parts: Arc<Mutex<EarlyParts>>,
+}
+
+/// Makes one attempt, on as many threads as the node has.
+struct Runner<'a> {
+    runtime: &'a Arc<JobRuntime>,
+    opening: &'a EpochRecord,
+    cx: &'a Context,
+    /// See [`ErrandOrders::manifests`].
+    manifests: &'a [Manifest],
 }
 
 struct Attempt {
     cx: Context,
     /// Nothing waits for an early reading, so that may take any time.
     watched: Option<Watched>,
+    has_reducers: bool,
     recalled: Option<Instant>,
     /// What it has ended in, before the last report.
     error: Option<Error>,
 }
 
 impl Errands {
-    pub fn new(opening: Arc<EpochRecord>) -> Self {
-        let (ends, ended) = unbounded_channel();
-        Self { opening, attempts: BTreeMap::new(), ends, ended, answers: Vec::new() }
+    pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>) -> Self {
+        let ((ends, ended), (attempts, answers, parts)) = (unbounded_channel(), <_>::default());
+        Self { node_state, opening, attempts, ends, ended, answers, parts }
     }
 
     /// Whether the leader waits for any that is still running.
@@ -64,7 +88,8 @@ impl Errands {
     }
 
     /// A node that lacks the plan starts nothing, and the leader sees that from its next report.
-    pub fn obey(&mut self, ErrandOrders { dealt, recalled }: ErrandOrders, runtime: &RuntimeSlot) {
+    pub fn obey(&mut self, orders: ErrandOrders, runtime: &RuntimeSlot) {
+        let ErrandOrders { dealt, recalled, manifests } = orders;
         for (_, attempt) in
             self.attempts.iter_mut().filter(|(ticket, _)| recalled.contains(**ticket))
         {
@@ -72,27 +97,41 @@ impl Errands {
             attempt.watched = None;
             attempt.recalled.get_or_insert_with(Instant::now);
         }
-        let Some(runtime) = runtime.get() else { return };
-        for (_, dealt) in dealt {
-            let Dealt { ticket, errand, .. } = &dealt;
-            timeline::mark(errand);
-            let (ticket, cx, node_state) = (*ticket, runtime.context(), &runtime.node_state);
-            let is_awaited = !matches!(errand, Errand::ReadBack(_));
-            let watched = is_awaited.then(|| node_state.monitor.watch(Work::Assemble));
-            self.attempts
-                .insert(ticket, Attempt { cx: cx.clone(), watched, recalled: None, error: None });
-            let (runtime, opening, ends) =
-                (runtime.clone(), self.opening.clone(), self.ends.clone());
-            drop(blocking(move || {
-                let node_state = &runtime.node_state;
-                let runner = output::Runner { runtime: &runtime, opening: &opening, cx: &cx };
-                let damage = |errors| all_damage(errors, node_state.uplink.id.host);
-                let answer =
-                    runner.run(dealt).or_else(|errors| damage(errors).map(Answer::Damaged));
-                let _ = ends.send((ticket, answer));
-                node_state.uplink.news.notify_one();
-            }));
+        if self.node_state.held_range.lock().is_some() {
+            self.node_state.meter.end_shuffle();
         }
+        if let Some(runtime) = runtime.get() {
+            let manifests = Arc::from(manifests);
+            dealt
+                .into_iter()
+                .for_each(|(_, it)| self.start(it, Arc::clone(&manifests), runtime.clone()));
+        }
+    }
+
+    fn start(&mut self, dealt: Dealt, manifests: Arc<[Manifest]>, runtime: Arc<JobRuntime>) {
+        timeline::mark(&dealt.errand);
+        let (ticket, cx) = (dealt.ticket, runtime.context());
+        let work = match dealt.errand {
+            Errand::ReadBack(_) => None,
+            Errand::Survey { .. } => Some(Work::Plan),
+            Errand::Reduce(_) => Some(Work::Store),
+            _ => Some(Work::Assemble),
+        };
+        let has_reducers = work == Some(Work::Store);
+        let watched = work.map(|work| self.node_state.monitor.watch(work));
+        let attempt =
+            Attempt { cx: cx.clone(), watched, has_reducers, recalled: None, error: None };
+        self.attempts.insert(ticket, attempt);
+        let (opening, ends, parts) = (self.opening.clone(), self.ends.clone(), self.parts.clone());
+        drop(blocking(move || {
+            let uplink = &runtime.node_state.uplink;
+            let runner =
+                Runner { runtime: &runtime, opening: &opening, cx: &cx, manifests: &manifests };
+            let answer = runner.run(dealt, &|more| parts.lock().push((ticket, more)));
+            let damage = |errors| all_damage(errors, uplink.id.host).map(Answer::Damaged);
+            let _ = ends.send((ticket, answer.or_else(damage)));
+            uplink.news.notify_one();
+        }));
     }
 
     /// One that is recalled is listed until it has left its bookmarks, or seems to hang.
@@ -111,18 +150,62 @@ impl Errands {
         self.attempts
             .retain(|_, it| it.recalled.is_none_or(|since| since.elapsed() < CANCELLATION));
         let at_work = self.attempts.keys().map(|&it| it..it.saturating_add(1)).collect();
-        ErrandReport { at_work, answers: mem::take(&mut self.answers) }
+        let (answers, parts) = (mem::take(&mut self.answers), mem::take(&mut *self.parts.lock()));
+        ErrandReport { at_work, answers, parts }
     }
 
     /// Call this once the orders that answer the last report have been obeyed.
-    pub fn handle_answered_report(&mut self, node_state: &NodeState) {
+    pub fn handle_answered_report(&mut self) {
         for (ticket, mut attempt) in self.attempts.extract_if(.., |_, it| it.error.is_some()) {
             if let Some((error, watched)) = attempt.error.take().zip(attempt.watched.take()) {
-                let message = node_state.uplink.describe(&error);
-                watched.fail(origin_in_own_work(&error), message.clone());
+                let message = self.node_state.uplink.describe(&error);
+                match attempt.has_reducers && !is_storage_error(&error) {
+                    // One of its reducers has timed out, and that has been reported.
+                    _ if attempt.cx.is_cancelled() => {}
+                    true => watched.fail_reducer(origin_of(&error), message.clone()),
+                    false => watched.fail(origin_in_own_work(&error), message.clone()),
+                }
                 self.answers.push((ticket, Answer::Failed(message)));
             }
         }
+    }
+}
+
+impl Runner<'_> {
+    /// Fails with every error that it has met, so that one repair can cover all damage.
+    fn run(
+        &self,
+        Dealt { errand, at, .. }: Dealt,
+        report: &(dyn Fn(Vec<SavedPart>) + Sync),
+    ) -> Result<Answer, Vec<Error>> {
+        match errand {
+            Errand::Survey { keys, scans, parts_ahead, resolution } => {
+                self.survey((&keys, resolution), &scans, &parts_ahead)
+            }
+            Errand::Reduce(range) => self.reduce(range, report),
+            Errand::ReadBack(files) => Ok(self.read_early(files, at)),
+            Errand::Audit(readings) => self.audit(&readings).map_err(|error| vec![error]),
+            Errand::Share(twins) => Ok(self.share(&twins)),
+            Errand::Assemble { write_id, is_for_delivery, ops } => {
+                self.assemble(write_id, is_for_delivery, &ops)
+            }
+            Errand::Deliver { write_id, outbox, parcels } => {
+                self.deliver(write_id, outbox, &parcels).map_err(|error| vec![error])
+            }
+            Errand::Publish(folders) => Ok(self.remove(&folders)),
+        }
+    }
+
+    /// Notes that long work gets on, and fails if it is no longer wanted.
+    fn go_on(&self) -> Result<(), run::Error> {
+        self.runtime.node_state.monitor.note_traffic();
+        self.cx.check_wanted().map_err(|_| run::Error::Cancelled)
+    }
+}
+
+impl Drop for Errands {
+    fn drop(&mut self) {
+        self.node_state.held_range.lock().take();
     }
 }
 

@@ -90,7 +90,7 @@ pub async fn take_part(
         leader: (me == Rank::LEADER)
             .then(|| Leader::new(node_state.clone(), runtime.clone(), opening.clone(), position)),
         lister: Lister::new(opening.launch.id),
-        errands: Errands::new(opening.clone()),
+        errands: Errands::new(node_state.clone(), opening.clone()),
         seen: 0,
         not_before: Duration::ZERO,
         has_said_it_leaves: false,
@@ -260,7 +260,7 @@ impl Member<'_> {
         self.obey(commands);
         self.seen = sequence;
         if answers_a_report {
-            self.errands.handle_answered_report(self.node_state);
+            self.errands.handle_answered_report();
         }
     }
 

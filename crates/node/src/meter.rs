@@ -66,7 +66,7 @@ impl Meter {
         self.0.lock().shuffle = Some(Shuffle { began: Instant::now(), deliveries, before, nodes });
     }
 
-    /// Stops measuring links. Call it only when the next step begins: a node that is done early must
+    /// Stops measuring links. Call it only when the next work begins: a node that is done early must
     /// go on reporting its rates, since the slow ones are compared with them.
     pub fn end_shuffle(&self) {
         self.0.lock().shuffle = None;

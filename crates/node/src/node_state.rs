@@ -15,8 +15,8 @@ use logstep_state::{JobSpec, files::listings};
 use rustix::process::{Resource, getrlimit};
 
 use super::{
-    handover::HandoverService, map_output::MapOutputStore, mapper::Mapper, meter::Meter,
-    monitor::Monitor, node_files::NodeFiles, uplink::Uplink,
+    errands::HeldRange, handover::HandoverService, map_output::MapOutputStore, mapper::Mapper,
+    meter::Meter, monitor::Monitor, node_files::NodeFiles, uplink::Uplink,
 };
 
 /// The parts of a node that outlive epochs, shared by all its threads.
@@ -30,6 +30,8 @@ pub struct NodeState {
     pub monitor: Arc<Monitor>,
     pub handovers: HandoverService,
     pub map_output: MapOutputStore,
+    /// It is let go of when the leader that ordered its shuffle is gone.
+    pub held_range: Mutex<Option<HeldRange>>,
     pub meter: Meter,
     /// What it needs to know of earlier epochs if it leads.
     pub memory: Mutex<Memory>,
@@ -65,6 +67,7 @@ impl NodeState {
                 spec.options.suspect_after,
             ),
             map_output: MapOutputStore::new(budget),
+            held_range: Mutex::default(),
             meter: Meter::default(),
             memory: Mutex::default(),
             items: Arc::new(ItemTable::new(listings(&files.anchor))),

@@ -28,12 +28,12 @@ use logstep_output::{
 use logstep_protocol::{
     file_names::Own,
     message::{
-        answer::{Answer, Answers},
+        answer::Answer,
         health::Work,
         orders::{Supply, WriteId},
         usage::Usage,
     },
-    saved::files::SavedRuns,
+    saved::files::{SavedPart, SavedRuns},
     shape::prefix,
 };
 use logstep_state::{panics, timeline};
@@ -41,7 +41,6 @@ use logstep_store::{
     run::{KeyRange, KeySet, MergeLimits, OwnedFile, Piece, Reservation, Sorter, Ties},
     sum::Sum,
 };
-use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
     collector::Collector,
@@ -100,8 +99,8 @@ pub struct Reduction<'a> {
     pub has_whole_groups: bool,
     /// How long a call of the last reducer may go on.
     pub stint: Duration,
-    /// For [early](Answers::early) ones.
-    pub answers: &'a UnboundedSender<Answers>,
+    /// Takes the parts that become durable while it reduces on.
+    pub early: &'a (dyn Fn(Vec<SavedPart>) + Sync),
 }
 
 impl Input {

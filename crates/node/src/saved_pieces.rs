@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use logstep_api::parallel;
 use logstep_collective::view::NodeId;
 use logstep_io::sync::Mutex;
 use logstep_protocol::saved::{
@@ -50,7 +51,8 @@ impl OwnPieces {
         members: impl Iterator<Item = NodeId>,
         folders: &Folders,
     ) -> Result<Share, Vec<Error>> {
-        let (mut share, mut errors) = (Share::default(), Vec::new());
+        let members: HashSet<_> = members.filter(|_| !scans.is_empty()).collect();
+        let mut share = scan(manifests, scans, |piece| !members.contains(&piece.writer), folders)?;
         for manifest in manifests {
             let all = self.0.lock();
             let mut own =
@@ -58,20 +60,39 @@ impl OwnPieces {
             own.retain(|piece| !piece.units.meets(&manifest.left_out));
             share.add(own, manifest);
         }
-        let members: HashSet<_> = members.filter(|_| !scans.is_empty()).collect();
-        for scan in scans {
-            let Some(manifest) = manifests.iter().find(|it| it.id == scan.id) else { continue };
-            let reader = ManifestReader::open(manifest, folders);
-            match reader.and_then(|reader| reader.pieces(scan.pieces.clone())) {
-                Ok(mut pieces) => {
-                    pieces.retain(|piece| !members.contains(&piece.writer));
-                    share.add(pieces, manifest);
-                }
-                Err(error) => errors.push(error),
-            }
-        }
-        if errors.is_empty() { Ok(share) } else { Err(errors) }
+        Ok(share)
     }
+}
+
+/// All the pieces that some `scans` of the `manifests` name.
+pub fn scanned(
+    manifests: &[Manifest],
+    scans: &[Scan],
+    folders: &Folders,
+) -> Result<Share, Vec<Error>> {
+    scan(manifests, scans, |_| true, folders)
+}
+
+fn scan(
+    manifests: &[Manifest],
+    scans: &[Scan],
+    is_wanted: impl Fn(&SavedPiece) -> bool,
+    folders: &Folders,
+) -> Result<Share, Vec<Error>> {
+    let by_id =
+        BTreeMap::from_iter(manifests.iter().filter(|_| !scans.is_empty()).map(|it| (it.id, it)));
+    let scans = Vec::from_iter(scans.iter().filter_map(|scan| Some((*by_id.get(&scan.id)?, scan))));
+    let read = |&(manifest, scan): &(_, &Scan)| {
+        ManifestReader::open(manifest, folders)?.pieces(scan.pieces.clone())
+    };
+    let (mut share, mut errors) = (Share::default(), Vec::new());
+    for (pieces, (manifest, _)) in parallel::map(&scans, read).into_iter().zip(&scans) {
+        match pieces {
+            Ok(pieces) => share.add(pieces.into_iter().filter(&is_wanted).collect(), manifest),
+            Err(error) => errors.push(error),
+        }
+    }
+    if errors.is_empty() { Ok(share) } else { Err(errors) }
 }
 
 impl Share {

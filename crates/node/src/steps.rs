@@ -10,12 +10,12 @@ use logstep_protocol::{
     message::{
         answer::{Answer, Answers, Damage, Shuffled, Survey},
         health::{Origin, Work},
-        orders::Step,
+        orders::{Step, WriteId},
         record::EpochRecord,
         splitters::Splitters,
         usage::GroupCounters,
     },
-    saved::manifest::{Manifest, Scan},
+    saved::manifest::{Manifest, ManifestId, Scan},
 };
 use logstep_state::{
     errors::{is_storage_error, origin_of, system_errors},
@@ -32,6 +32,7 @@ use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
+    errands::HeldRange,
     fragments::{Fragments, Stripes},
     inbox::{Arrivals, Inbox},
     map_output::LocalRuns,
@@ -164,7 +165,7 @@ impl Steps {
         let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
         let (answer, next) = match (step, mem::take(&mut self.wave)) {
             (Step::Survey { stage, keys, manifests, scans, parts_ahead, .. }, abandoned) => {
-                drop(abandoned);
+                drop((abandoned, runtime.node_state.held_range.lock().take()));
                 let (saved, members) = ((manifests, scans), peers.nodes.clone());
                 let survey = move || {
                     let ahead = Vec::from_iter(parts_ahead.into_iter().map(|(_, it)| it));
@@ -185,10 +186,17 @@ impl Steps {
                 let (sketch, outbox) = blocking(sample).await?;
                 (Answer::Sampled(sketch, resolution), WaveState::Sampled(outbox))
             }
-            (Step::Shuffle { splitters, bytes_per_pair, giants }, WaveState::Sampled(outbox)) => {
+            (
+                Step::Shuffle { splitters, bytes_per_pair, giants, held_for },
+                WaveState::Sampled(outbox),
+            ) => {
                 let (shuffled, delivery) =
                     self.shuffle(outbox, peers, splitters, giants, bytes_per_pair).await?;
-                (Answer::Shuffled(shuffled), WaveState::Shuffled(delivery))
+                let next = match held_for {
+                    Some(write_id) => self.hold(delivery, write_id),
+                    None => WaveState::Shuffled(delivery),
+                };
+                (Answer::Shuffled(shuffled), next)
             }
             (
                 Step::Reduce { write_id, even_if_empty, has_whole_groups, stint },
@@ -206,7 +214,7 @@ impl Steps {
                         even_if_empty,
                         has_whole_groups,
                         stint,
-                        answers: &answers,
+                        early: &|parts| _ = answers.send(Answers::early(parts)),
                     }
                     .run(delivery)
                     .and_then(|reduced| runtime.sync_uses().map(|()| reduced))
@@ -230,6 +238,15 @@ impl Steps {
         };
         self.wave = next;
         Ok(answer)
+    }
+
+    /// Ends a wave, and leaves what it has brought to the errand of this id.
+    fn hold(&mut self, delivery: Delivery, write_id: WriteId) -> WaveState {
+        let (id, _parked) =
+            (ManifestId { epoch: self.epoch, write_id }, mem::take(&mut self.parked));
+        *self.runtime.node_state.held_range.lock() =
+            Some(HeldRange { id, delivery: Some(delivery), _parked });
+        WaveState::Idle
     }
 
     /// Sends this node's pairs and receives its own. If its sending or receiving fails, it still

@@ -30,6 +30,7 @@ mod map;
 mod memory;
 mod pacing;
 mod planner;
+mod ranges;
 mod saves;
 mod scheduler;
 mod second_attempts;
@@ -60,10 +61,12 @@ use logstep_api::Stage;
 use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{CANCELLATION, CONGESTED, OVERDUE, SILENCE};
+use lost_reducers::Reducers;
 use map::Map;
 pub use memory::Memory;
 use pacing::Pacing;
 pub use pacing::SaveLimits;
+use ranges::Ranges;
 use saves::{Saved, Saves};
 pub use startup::Startup;
 use teams::Teams;
@@ -103,6 +106,7 @@ pub struct Coordinator {
     saves: Saves,
     repairs: Repairs,
     deliveries: Deliveries,
+    ranges: Ranges,
     assembly: Assembly,
     unread: unread::Unread,
     commits: Commits,
@@ -184,6 +188,7 @@ impl Coordinator {
             saves: Saves::new(settings.save_every.groups),
             repairs: Repairs::default(),
             deliveries: Deliveries::default(),
+            ranges: Ranges::new(settings.task_bytes > 0, startup.has_lost_a_shuffle),
             assembly: Assembly::new(settings.task_bytes > 0),
             unread: unread::Unread::new(settings.task_bytes > 0),
             commits: Commits::default(),
@@ -213,10 +218,14 @@ impl Coordinator {
         let load = if let Activity::Wave(wave) = &self.activity { wave.load() } else { None };
         memory.timings = self.pacing.retire(load, now);
         memory.orphans.handle_epoch_end(self.map.scheduler.dealt());
-        if let Activity::Wave(wave) = self.activity
-            && let Some((scope, splitters)) = wave.into_reducers()
-        {
-            memory.lost_reducers.handle_epoch_end(self.members, scope, splitters);
+        memory.has_lost_a_shuffle = self.ranges.has_lost_a_shuffle
+            || matches!(&self.activity, Activity::Wave(it) if self.ledger.shape().has_ranges(it.stage()));
+        let reducers = match self.activity {
+            Activity::Wave(wave) => wave.into_reducers().map(|it| Reducers::Wave(it.0, it.1)),
+            _ => self.ranges.reducers(),
+        };
+        if let Some(reducers) = reducers {
+            memory.lost_reducers.handle_epoch_end(self.members, reducers);
         }
         memory.bad_groups = self.deliveries.bad_groups;
         memory.window = self.map.throttle.retire(now);
@@ -231,6 +240,7 @@ impl Coordinator {
         if delay < CONGESTED || !are_tasks_quick {
             self.map.throttle.handle_delay(delay, self.pacing.is_hurried(now), now);
             self.assembly.errands.handle_storage_delay(delay, now);
+            self.ranges.errands.handle_storage_delay(delay, now);
             self.unread.errands.handle_storage_delay(delay, now);
         }
     }
@@ -327,6 +337,7 @@ impl Coordinator {
         if matches!(self.activity, Activity::Teams) {
             teams.into_iter().for_each(|(id, answers)| self.handle_team_answers(id, answers, now));
         }
+        self.handle_range_errands(&mut errands, now);
         self.handle_early_readings(&mut errands, now);
         self.handle_assembly_errands(&mut errands, now);
     }
@@ -379,6 +390,7 @@ impl Coordinator {
 
     fn order_errands(&mut self, now: Duration) {
         let mut orders = ErrandOrders::default();
+        self.poll_range_errands(&mut orders, now);
         self.poll_early_readings(&mut orders, now);
         self.poll_assembly_errands(&mut orders, now);
         if !(orders.dealt.is_empty() && orders.recalled.is_empty()) {
@@ -442,7 +454,8 @@ impl Coordinator {
     pub fn progress(&self) -> Progress {
         let Levels { silent, loading, .. } = self.levels;
         let assembly = self.describe_assembly().map(str::to_owned);
-        let activity = self.activity.describe(&self.members).or(assembly);
+        let activity = self.activity.describe(&self.members);
+        let activity = activity.or_else(|| self.ranges.describe(self.members.nodes())).or(assembly);
         let activity = match activity.or_else(|| self.teams.describe(self.members.nodes())) {
             _ if self.is_stopping() => "saving before it stops".to_owned(),
             _ if silent == 1 => "going on while 1 node does not answer".to_owned(),
@@ -576,7 +589,7 @@ impl Coordinator {
     fn may_reducers_end(&self) -> bool {
         let are_at_work = match &self.activity {
             Activity::Wave(wave) => wave.has_reducers_work(),
-            other => matches!(other, Activity::Teams),
+            other => matches!(other, Activity::Teams | Activity::Ranges),
         };
         are_at_work && self.levels.silent == 0
     }

@@ -16,7 +16,7 @@ pub struct WriteId(pub u32);
 pub enum Own {
     /// A run that did not fit in memory.
     Spill,
-    /// The pairs that it has made for the next stage, as a team by itself.
+    /// What would be its share of a pack, when it works by itself: a team's pairs, or the parts of a range.
     Run,
     /// Large pairs.
     Large,

@@ -68,7 +68,9 @@ fn a_sample_that_fits_a_host_is_reduced_there_and_a_paused_host_delays_no_other(
 #[test]
 fn others_do_the_errand_of_a_paused_host_and_it_does_no_harm_when_it_wakes() {
     let printed = simulate("seeds 60 --first 220000000000");
-    for corner in ["errands that woke late", "folders taken from under a late parcel"] {
+    for corner in
+        ["pauses in ranges", "errands that woke late", "folders taken from under a late parcel"]
+    {
         assert!(count(&printed, corner) > 0, "no {corner}:\n{printed}");
     }
 }

@@ -182,15 +182,22 @@ impl Members {
 
     /// The first attempt under [`Trouble::Silence`] is put off until [`Self::wake`].
     fn attempt(&mut self, rank: Rank, Dealt { ticket, errand, .. }: Dealt) -> Result<(), Error> {
-        let Errand::Assemble { write_id, mut ops, .. } = errand else {
-            unreachable!("so small a job needs no {errand:?}")
+        let answer = match errand {
+            Errand::Assemble { write_id, mut ops, .. }
+                if self.trouble == Trouble::Silence && self.asleep.is_none() =>
+            {
+                self.asleep = Some((rank, write_id, ops.remove(0)));
+                return Ok(());
+            }
+            Errand::Assemble { write_id, mut ops, .. } => self.assemble(write_id, ops.remove(0))?,
+            Errand::Survey { scans, .. } => {
+                let pieces = scans.iter().map(|it| it.pieces.end - it.pieces.start).sum();
+                Answer::Surveyed(Survey { pieces, ..Survey::default() })
+            }
+            Errand::Reduce(range) => self.write_part(range.write_id)?,
+            other => unreachable!("so small a job needs no {other:?}"),
         };
-        if self.trouble == Trouble::Silence && self.asleep.is_none() {
-            self.asleep = Some((rank, write_id, ops.remove(0)));
-        } else {
-            let answer = self.assemble(write_id, ops.remove(0))?;
-            self.next.errands.answers.push((ticket, answer));
-        }
+        self.next.errands.answers.push((ticket, answer));
         Ok(())
     }
 
@@ -230,16 +237,7 @@ impl Members {
             Step::Sample(_, resolution) => Answer::Sampled(Sketch::default(), resolution),
             Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
             Step::Reduce { write_id, .. } if self.stage == self.last_stage => {
-                let file = part_name(self.epoch, write_id);
-                self.write(&file)?;
-                let body = Body::File(Content { sum: Sum::of(file.as_bytes()), file, offset: 0 });
-                let parts = vec![SavedPart { bodies: vec![body], ..SavedPart::default() }];
-                Answer::Reduced {
-                    saved_runs: SavedRuns::default(),
-                    fragments: Vec::new(),
-                    parts,
-                    has_more: false,
-                }
+                self.write_part(write_id)?
             }
             Step::Reduce { write_id, .. } => {
                 let name = if team.is_some() { team_pairs_name } else { pairs_name };
@@ -258,6 +256,15 @@ impl Members {
             }
             other => unreachable!("so small a job needs no {other:?}"),
         })
+    }
+
+    fn write_part(&self, write_id: WriteId) -> Result<Answer, Error> {
+        let file = part_name(self.epoch, write_id);
+        self.write(&file)?;
+        let body = Body::File(Content { sum: Sum::of(file.as_bytes()), file, offset: 0 });
+        let parts = vec![SavedPart { bodies: vec![body], ..SavedPart::default() }];
+        let (saved_runs, fragments, has_more) = Default::default();
+        Ok(Answer::Reduced { saved_runs, fragments, parts, has_more })
     }
 
     fn assemble(&mut self, write_id: WriteId, op: AssemblyOp) -> Result<Answer, Error> {

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Error, Result};
-use logstep_api::{Context, parallel};
+use logstep_api::parallel;
 use logstep_inputs::receipts;
 use logstep_io::{thread, time::Instant};
 use logstep_output::{
@@ -15,7 +15,6 @@ use logstep_output::{
 use logstep_protocol::{
     message::{
         answer::Answer,
-        errand::{Dealt, Errand},
         orders::{AssemblyOp, EarlyReading, Parcel, Twins, WriteId},
         record::EpochRecord,
     },
@@ -25,35 +24,13 @@ use logstep_state::{cleanup, commit_log::CommitLog, files};
 use logstep_store::{run, storage::is_local};
 use logstep_timing::POLL;
 
+use super::Runner;
 use crate::runtime::JobRuntime;
 
-/// Makes one attempt, on as many threads as the node has.
-pub struct Runner<'a> {
-    pub runtime: &'a JobRuntime,
-    pub opening: &'a EpochRecord,
-    pub cx: &'a Context,
-}
-
 impl Runner<'_> {
-    /// Fails with every error that it has met, so that one repair can cover all damage.
-    pub fn run(&self, Dealt { errand, at, .. }: Dealt) -> Result<Answer, Vec<Error>> {
-        match errand {
-            Errand::ReadBack(files) => Ok(self.read_early(files, at)),
-            Errand::Audit(readings) => self.audit(&readings).map_err(|error| vec![error]),
-            Errand::Share(twins) => Ok(self.share(&twins)),
-            Errand::Assemble { write_id, is_for_delivery, ops } => {
-                self.assemble(write_id, is_for_delivery, &ops)
-            }
-            Errand::Deliver { write_id, outbox, parcels } => {
-                self.deliver(write_id, outbox, &parcels).map_err(|error| vec![error])
-            }
-            Errand::Publish(folders) => Ok(self.remove(&folders)),
-        }
-    }
-
     /// The assembly goes on from the bookmarks, and it alone judges a file. So an error here costs only time.
-    fn read_early(&self, mut files: Vec<EarlyReading>, dealt_at: Duration) -> Answer {
-        let JobRuntime { node_state, folders, .. } = self.runtime;
+    pub(super) fn read_early(&self, mut files: Vec<EarlyReading>, dealt_at: Duration) -> Answer {
+        let JobRuntime { node_state, folders, .. } = &**self.runtime;
         let (folder, budget, launch) = (&folders.out, node_state.budget, self.opening.launch.id);
         let (began, has_a_server) = (Instant::now(), !is_local(folder.path()));
         let bookmarks = Bookmarks::new(&node_state.spec.state).shared_by(files.len(), budget);
@@ -73,7 +50,7 @@ impl Runner<'_> {
         Answer::Done
     }
 
-    fn audit(&self, readings: &[Reading]) -> Result<Answer> {
+    pub(super) fn audit(&self, readings: &[Reading]) -> Result<Answer> {
         let progress = |bytes| {
             self.cx.count_read(bytes);
             self.go_on().map_err(std::io::Error::other)
@@ -82,7 +59,7 @@ impl Runner<'_> {
         receipts::audit::check(spec, readings, &progress).map(Answer::Audited)
     }
 
-    fn share(&self, twins: &[Twins]) -> Answer {
+    pub(super) fn share(&self, twins: &[Twins]) -> Answer {
         if let Some(delivery) = self.runtime.job().delivery() {
             let (depot, launch) = (self.runtime.depot(), self.opening.launch.id);
             let share = |it| twins::share(it, delivery, &depot, launch, &|| self.go_on());
@@ -94,13 +71,13 @@ impl Runner<'_> {
         Answer::Assembled(Vec::new())
     }
 
-    fn assemble(
+    pub(super) fn assemble(
         &self,
         write_id: WriteId,
         is_for_delivery: bool,
         ops: &[AssemblyOp],
     ) -> Result<Answer, Vec<Error>> {
-        let JobRuntime { node_state, folders, .. } = self.runtime;
+        let JobRuntime { node_state, folders, .. } = &**self.runtime;
         let Depot { folder, mut bookmarks, .. } =
             if is_for_delivery { self.runtime.depot() } else { Depot::new(folders, None) };
         let only_links = ops.iter().all(|it| matches!(it, AssemblyOp::Link { .. }));
@@ -125,8 +102,13 @@ impl Runner<'_> {
         if errors.is_empty() { Ok(Answer::Assembled(assembled)) } else { Err(errors) }
     }
 
-    fn deliver(&self, write_id: WriteId, outbox: u32, parcels: &[Parcel]) -> Result<Answer> {
-        let Self { runtime, opening: EpochRecord { launch, view, .. }, cx } = *self;
+    pub(super) fn deliver(
+        &self,
+        write_id: WriteId,
+        outbox: u32,
+        parcels: &[Parcel],
+    ) -> Result<Answer> {
+        let Self { runtime, opening: EpochRecord { launch, view, .. }, cx, .. } = *self;
         let (depot, spec) = (&runtime.depot(), &runtime.node_state.spec);
         let courier = Courier {
             delivery: runtime.job().delivery().context("this host was not given --deliver")?,
@@ -145,7 +127,7 @@ impl Runner<'_> {
         parallel::map(parcels, deliver).into_iter().collect::<Result<_>>().map(Answer::Delivered)
     }
 
-    fn remove(&self, work: &[PathBuf]) -> Answer {
+    pub(super) fn remove(&self, work: &[PathBuf]) -> Answer {
         let folders = &self.runtime.folders;
         let log =
             CommitLog::anchored(folders.runs.anchor(), "node").expecting(self.opening.launch.log);
@@ -155,11 +137,5 @@ impl Runner<'_> {
 
     fn staging_name(&self, write_id: WriteId) -> String {
         files::staging_name(self.opening.view.epoch, write_id, self.opening.launch.id)
-    }
-
-    /// Notes that long work gets on, and fails if it is no longer wanted.
-    fn go_on(&self) -> Result<(), run::Error> {
-        self.runtime.node_state.monitor.note_traffic();
-        self.cx.check_wanted().map_err(|_| run::Error::Cancelled)
     }
 }

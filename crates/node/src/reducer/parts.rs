@@ -15,21 +15,22 @@ use logstep_output::{
 };
 use logstep_protocol::{
     file_names::Own,
-    message::answer::Answers,
     saved::files::{Body, Content, SavedPart},
 };
 use logstep_state::panics;
 use logstep_store::{
-    run::{Appender, Extent, KeyRange},
+    run::{Appender, Extent, KeyRange, OwnedFile},
     sum::Summer,
 };
 
 use super::{Input, Reduction};
-use crate::pair_reader::PairReader;
+use crate::{pair_reader::PairReader, steps::Company};
 
 /// Where a node's calls put their bytes, and wait to be reported.
 struct Shelf {
     pack: Appender,
+    /// If that is a file of the node's own. It is deleted unless some part lies in it.
+    owner: Option<Arc<OwnedFile>>,
     has_own_files: bool,
     /// It is locked while they are made durable. If that fails, it has the error instead, since a
     /// second sync of the pack could succeed without the bytes.
@@ -60,8 +61,16 @@ impl Reduction<'_> {
     /// Calls `Job::reduce` on each subrange, and makes what they wrote durable. Gives the parts that it has not
     /// reported yet, and whether it has left keys since the job is stopping.
     pub(super) fn reduce_all(&self, place: u32, input: &Input) -> Result<(Vec<SavedPart>, bool)> {
+        let (pack, owner) = match self.company {
+            Company::All => (self.runtime.pack(self.epoch, self.write_id), None),
+            Company::Team => {
+                let name = self.runtime.node_state.files.new_name(Own::Run);
+                self.runtime.folders.runs.create(name).map(|(file, owner)| (file, Some(owner)))?
+            }
+        };
         let shelf = Shelf {
-            pack: self.runtime.pack(self.epoch, self.write_id),
+            pack,
+            owner,
             // Past so many parts the output's files are joined, so a file for each would gain nothing.
             has_own_files: self.runtime.plan.layout == Layout::Parts
                 && place as usize * input.subranges.len() < MOST_PART_FILES,
@@ -129,7 +138,7 @@ impl Reduction<'_> {
     fn report(&self, calls: Vec<Finished>, shelf: &Shelf) -> Result<()> {
         let parts = self.make_parts(calls, shelf)?;
         self.runtime.sync_uses()?;
-        let _ = self.answers.send(Answers::early(parts));
+        (self.early)(parts);
         Ok(())
     }
 
@@ -141,6 +150,7 @@ impl Reduction<'_> {
         let parts = rows.map(|row| self.make_part(row, shelf)).collect::<Result<Vec<_>>>()?;
         if !parts.is_empty() {
             shelf.pack.sync()?;
+            shelf.owner.as_ref().inspect(|file| file.keep());
         }
         Ok(parts)
     }

@@ -152,10 +152,11 @@ impl Branch {
                 Command::Health(HealthOrders { retries, ..orders.clone() })
             }
             Command::Remember(failures) => Command::Remember(addressed(&self.ranks, failures)),
-            Command::Errands(ErrandOrders { dealt, recalled }) => Command::Errands(ErrandOrders {
-                dealt: addressed(&self.ranks, dealt),
-                recalled: recalled.clone(),
-            }),
+            Command::Errands(ErrandOrders { dealt, recalled, manifests }) => {
+                let dealt = addressed(&self.ranks, dealt);
+                let manifests = if dealt.is_empty() { Vec::new() } else { manifests.clone() };
+                Command::Errands(ErrandOrders { dealt, recalled: recalled.clone(), manifests })
+            }
             Command::List(batches) => Command::List(addressed(&self.ranks, batches)),
             Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(..) => {
                 command.clone()
@@ -181,10 +182,11 @@ impl Branch {
                 *own_groups = own_groups.within(&scope.groups);
                 Step::Sample(Scope { groups: own_groups.clone(), ..scope.clone() }, *resolution)
             }
-            Step::Shuffle { splitters, bytes_per_pair, giants } => Step::Shuffle {
+            Step::Shuffle { splitters, bytes_per_pair, giants, held_for } => Step::Shuffle {
                 splitters: splitters.needed_by(ranks, own_groups),
                 bytes_per_pair: *bytes_per_pair,
                 giants: giants.clone(),
+                held_for: *held_for,
             },
             Step::Reduce { .. } => step.clone(),
             Step::Write { placements, bytes_per_pair } => Step::Write {

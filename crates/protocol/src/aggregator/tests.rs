@@ -155,7 +155,11 @@ fn everyone_hears_of_a_recall_but_only_of_the_errands_of_its_own_ranks() {
         let errand = Errand::Publish(Vec::new());
         (Rank(rank), Dealt { ticket: rank.into(), at: Duration::ZERO, errand })
     };
-    let orders = ErrandOrders { dealt: [1, 4, 5].map(errand).into(), recalled: 9.into() };
+    let orders = ErrandOrders {
+        dealt: [1, 4, 5].map(errand).into(),
+        recalled: 9.into(),
+        manifests: Vec::new(),
+    };
     let mut aggregator = Aggregator::new(Rank(0), &[1..5, 5..9], SUSPECT_AFTER);
     let shares = command(&mut aggregator, Command::Errands(orders));
     let ranks = |share: &Command| match share {

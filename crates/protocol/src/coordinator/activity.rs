@@ -4,6 +4,7 @@
 //!          +--> Wave --(part of a group)--> AwaitingSave --+
 //!   Idle --+      \--------------------> commit <----------+--> Idle
 //!          +--> Teams --> Idle
+//!          +--> (Wave -->) Ranges --> Idle
 //!          +--> Assembling --> Sealing --> Publishing --> Concluding
 //! ```
 //!
@@ -34,6 +35,8 @@ pub enum Activity {
     Wave(Box<Wave>),
     /// Some [teams](super::teams) are at work, or their results are being committed. More may start meanwhile.
     Teams,
+    /// The last stage's [ranges](super::ranges) are being dealt.
+    Ranges,
     /// A wave has reduced part of a group. Later waves must reduce the rest from the same map
     /// output, even after a failure, so this change is committed only once these tasks are saved.
     AwaitingSave(Option<Change>, RangeSet),
@@ -84,7 +87,7 @@ impl Activity {
     pub fn describe(&self, members: &Members) -> Option<String> {
         Some(match self {
             Self::Idle | Self::Teams | Self::AwaitingSave(..) => return None,
-            Self::Assembling | Self::Halted => return None,
+            Self::Ranges | Self::Assembling | Self::Halted => return None,
             Self::Wave(wave) => wave.describe(members.nodes()),
             Self::Verifying(_) => "checking files that seem damaged".to_owned(),
             Self::AwaitingEpoch => "recovering from a failure".to_owned(),
@@ -118,6 +121,7 @@ impl Coordinator {
             Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => self.finish(now),
             Activity::Idle if self.is_stopping() || self.is_epoch_near() => {}
             Activity::Idle if self.start_teams(now) => {}
+            Activity::Idle if self.start_ranges_from_storage(now) => {}
             Activity::Idle if self.levels.silent == 0 => self.start_wave(now),
             unchanged => self.activity = unchanged,
         }
@@ -190,7 +194,9 @@ impl Coordinator {
             if self.ledger.shape().is_last(stage) && self.is_delivering() {
                 return;
             }
+            // A loss costs ranges nothing once they have been shuffled, and they can do without that.
             let limit = self.pacing.limit(stage, &self.ledger, self.futile_epochs(), now);
+            let limit = limit.filter(|_| !self.ledger.shape().has_ranges(stage));
             if let Some(limit) = limit {
                 groups = limit.groups_to_survey(stage, groups, &self.ledger);
             }
@@ -229,7 +235,7 @@ impl Coordinator {
     }
 
     /// How many epochs before this one have saved nothing, if only waves are left to save anything.
-    fn futile_epochs(&self) -> u32 {
+    pub(super) fn futile_epochs(&self) -> u32 {
         let last_saved = self.ledger.all_manifests().map(|it| it.id.epoch).max();
         let last_saved = last_saved.filter(|_| self.map.scheduler.held().is_empty());
         last_saved
@@ -263,6 +269,7 @@ impl Coordinator {
                     false => self.commits.push(change),
                 }
             }
+            Next::Ranges(plan, starts) => self.start_held_ranges(*plan, starts, now),
             Next::Stopped(change) => {
                 self.activity = Activity::AwaitingSave(change, wave.unsaved().clone());
             }

@@ -42,6 +42,7 @@ const BYTES_IN_FLIGHT: u64 = 2 << 20;
 pub enum Purpose {
     Assembly,
     ReadingBack,
+    Ranges,
 }
 
 /// The unfinished errands of one purpose.
@@ -63,6 +64,8 @@ struct Open {
     errand: Errand,
     /// The node that would do it best.
     favourite: Option<NodeId>,
+    /// Whether that has its input in memory. Storage then need not be spared, and no other node gets it at first.
+    is_held: bool,
     /// Whether it has been dealt before.
     is_tried: bool,
 }
@@ -105,8 +108,35 @@ impl Errands {
     }
 
     pub fn add(&mut self, errand: Errand, favourite: Option<NodeId>) {
-        self.open.insert(self.next_place, Open { errand, favourite, is_tried: false });
+        self.insert(Open { errand, favourite, is_held: false, is_tried: false });
+    }
+
+    /// The same for an errand whose input this node holds.
+    pub fn add_for(&mut self, errand: Errand, holder: Option<NodeId>) {
+        self.insert(Open { errand, favourite: holder, is_held: true, is_tried: false });
+    }
+
+    fn insert(&mut self, open: Open) {
+        self.open.insert(self.next_place, open);
         self.next_place += 1;
+    }
+
+    /// Each attempt that may soon answer, by its errand and its node.
+    pub fn at_work(&self) -> impl Iterator<Item = (&Errand, NodeId)> {
+        let attempts = self.attempts.values().filter(|it| !it.is_lost);
+        attempts.filter_map(|it| Some((&self.open.get(&it.place)?.errand, it.node)))
+    }
+
+    /// Whether the errand of the attempt with this ticket is still open.
+    pub fn counts(&self, ticket: u64) -> bool {
+        self.attempts.get(&ticket).is_some_and(|it| self.open.contains_key(&it.place))
+    }
+
+    /// Gives up each errand that has been tried and has no attempt worth waiting for, and gives those.
+    pub fn take_lost(&mut self) -> Vec<Errand> {
+        let awaited = self.awaited();
+        let lost = self.open.extract_if(.., |place, it| it.is_tried && !awaited.contains(place));
+        lost.map(|(_, it)| it.errand).collect()
     }
 
     /// Whether every errand has been answered, or given up.
@@ -180,8 +210,15 @@ impl Errands {
         may_repeat: bool,
         now: Duration,
     ) {
-        orders.recalled.add(&mem::take(&mut self.recalled));
+        self.poll_recalls(orders);
+        let held = self.open.iter().filter(|(_, it)| it.is_held && !it.is_tried);
+        let held =
+            held.map(|(&place, it)| (place, it.favourite.and_then(|node| members.rank_of(node))));
+        for (place, rank) in Vec::from_iter(held) {
+            self.deal((place, rank), (orders, sequence), members, now);
+        }
         let awaited = self.awaited();
+        let reading = awaited.iter().filter(|place| !self.open[place].is_held).count() as u64;
         let due = self.open.iter().filter(|(place, _)| !awaited.contains(place));
         let mut due = Vec::from_iter(due.filter(|(_, it)| may_repeat || !it.is_tried));
         if due.is_empty() {
@@ -192,7 +229,7 @@ impl Errands {
         let mut free = self.free_ranks(members, presence);
         let each = members.threads_a_node().max(1);
         let asked = Demand { now: due.len().min(free.len()) as u64 * each, ahead: 0 };
-        let allowed = self.throttle.allow(asked, awaited.len() as u64 * each, 0).now;
+        let allowed = self.throttle.allow(asked, reading * each, 0).now;
         let room = allowed.div_ceil(each) as usize;
 
         let mut deals = Vec::new();
@@ -206,16 +243,33 @@ impl Errands {
         let others = due.iter().map(|(place, _)| **place).zip(free.into_iter().rev());
         deals.extend(Vec::from_iter(others.take(room - deals.len())));
         for (place, rank) in deals {
-            let (Some(open), Some(node)) = (self.open.get_mut(&place), members.node_at(rank))
-            else {
-                continue;
-            };
-            let ticket = self.next_ticket;
-            (self.next_ticket, open.is_tried) = (ticket + 1, true);
-            let attempt = Attempt { place, node, sequence, missing_since: None, is_lost: false };
-            self.attempts.insert(ticket, attempt);
-            orders.dealt.push((rank, Dealt { ticket, at: now, errand: open.errand.clone() }));
+            self.deal((place, Some(rank)), (orders, sequence), members, now);
         }
+    }
+
+    /// The same without dealing any.
+    pub fn poll_recalls(&mut self, orders: &mut ErrandOrders) {
+        orders.recalled.add(&mem::take(&mut self.recalled));
+    }
+
+    /// An errand that has no rank to go to counts as lost.
+    fn deal(
+        &mut self,
+        (place, rank): (u64, Option<Rank>),
+        (orders, sequence): (&mut ErrandOrders, u64),
+        members: &Members,
+        now: Duration,
+    ) {
+        let Some(open) = self.open.get_mut(&place) else { return };
+        open.is_tried = true;
+        let Some((rank, node)) = rank.and_then(|it| Some((it, members.node_at(it)?))) else {
+            return;
+        };
+        let ticket = self.next_ticket;
+        self.next_ticket += 1;
+        self.attempts
+            .insert(ticket, Attempt { place, node, sequence, missing_since: None, is_lost: false });
+        orders.dealt.push((rank, Dealt { ticket, at: now, errand: open.errand.clone() }));
     }
 
     /// The places of the errands that some attempt may soon answer.

@@ -8,7 +8,10 @@ use std::{collections::BTreeSet, net::SocketAddr};
 
 use logstep_api::Stage;
 use logstep_collective::view::{HostId, Rank};
-use logstep_store::{ranges::RangeSet, run::KeyRange};
+use logstep_store::{
+    ranges::RangeSet,
+    run::{KeyRange, KeySet},
+};
 
 use crate::{
     members::{MemberHost, Members},
@@ -21,9 +24,15 @@ const MACHINES: usize = 6;
 /// It outlives epochs, in the leader's [`Memory`](super::Memory).
 #[derive(Default)]
 pub struct LostReducers {
-    /// The wave that was reducing when the last epoch ended.
-    wave: Option<(Members, Scope, Splitters)>,
+    /// Who was reducing when the last epoch ended.
+    wave: Option<(Members, Reducers)>,
     leads: Vec<Lead>,
+}
+
+/// Who has which keys.
+pub enum Reducers {
+    Wave(Scope, Splitters),
+    Ranges(Stage, Vec<(HostId, KeyRange)>),
 }
 
 /// What those leads mean for one epoch.
@@ -46,14 +55,14 @@ struct Lead {
 }
 
 impl LostReducers {
-    /// Takes the wave that is reducing as an epoch ends.
-    pub fn handle_epoch_end(&mut self, members: Members, scope: Scope, splitters: Splitters) {
-        self.wave = Some((members, scope, splitters));
+    /// Takes those that are at work as an epoch ends.
+    pub fn handle_epoch_end(&mut self, members: Members, reducers: Reducers) {
+        self.wave = Some((members, reducers));
     }
 
     /// Takes the hosts that the next epoch has lost.
     pub fn handle_epoch(&mut self, lost: &BTreeSet<HostId>) {
-        let Some((members, scope, splitters)) = self.wave.take() else { return };
+        let Some((members, reducers)) = self.wave.take() else { return };
         // Many hosts are bound to have some keys in common with the last.
         if lost.is_empty() || lost.len() > members.hosts().len().div_ceil(8) {
             return;
@@ -61,8 +70,8 @@ impl LostReducers {
         let mut leads = Vec::new();
         for (place, host) in members.hosts().iter().enumerate().filter(|it| lost.contains(&it.1.id))
         {
-            let Some(keys) = keys_of(host, &scope, &splitters) else { continue };
-            let new = Lead { stage: scope.stage, keys, machines: [host.address].into(), place };
+            let Some((stage, keys)) = reducers.keys_of(host) else { continue };
+            let new = Lead { stage, keys, machines: [host.address].into(), place };
             let followed: Vec<_> = self.leads.iter().filter_map(|old| old.follow(&new)).collect();
             leads.extend(if followed.is_empty() { vec![new] } else { followed });
         }
@@ -105,11 +114,24 @@ impl Lead {
     }
 }
 
-/// Keys and ranks ascend together, so a host's keys are one range.
-fn keys_of(host: &MemberHost, scope: &Scope, splitters: &Splitters) -> Option<KeyRange> {
-    let from = splitters.first_from(Rank(host.ranks.start))?;
-    let to = splitters.first_from(Rank(host.ranks.end)).or_else(|| scope.keys.to.clone());
-    Some(KeyRange { from, to }).filter(|keys| keys.contains(&keys.from))
+impl Reducers {
+    /// One range that has all of a host's keys. In a wave it has no others, since keys and ranks ascend together.
+    fn keys_of(&self, host: &MemberHost) -> Option<(Stage, KeyRange)> {
+        match self {
+            Self::Wave(scope, splitters) => {
+                let from = splitters.first_from(Rank(host.ranks.start))?;
+                let to =
+                    splitters.first_from(Rank(host.ranks.end)).or_else(|| scope.keys.to.clone());
+                Some((scope.stage, KeyRange { from, to }))
+                    .filter(|(_, keys)| keys.contains(&keys.from))
+            }
+            Self::Ranges(stage, ranges) => {
+                let own =
+                    ranges.iter().filter(|(id, _)| *id == host.id).map(|(_, keys)| keys.clone());
+                Some((*stage, KeySet::from_iter(own).span()?))
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -135,7 +157,7 @@ mod tests {
                 keys: KeyRange::ALL,
                 reduced: <_>::default(),
             };
-            lost_reducers.handle_epoch_end(members, scope, splitters);
+            lost_reducers.handle_epoch_end(members, Reducers::Wave(scope, splitters));
             lost_reducers.handle_epoch(&[HostId(lost)].into());
             hosts.push(lost);
             verdict.is_some()

@@ -25,6 +25,8 @@ pub struct Memory {
     /// The groups that reducers have found bad, each with its cause.
     pub(super) bad_groups: Vec<(u32, String)>,
     pub(super) teams: History,
+    /// See [`Ranges::has_lost_a_shuffle`](super::ranges::Ranges::has_lost_a_shuffle).
+    pub(super) has_lost_a_shuffle: bool,
     /// The throttle's.
     pub(super) window: Option<f64>,
 }

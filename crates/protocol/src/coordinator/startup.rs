@@ -35,6 +35,7 @@ pub struct Startup {
     pub(super) window: Option<f64>,
     pub(super) bad_groups: Vec<(u32, String)>,
     pub(super) teams: History,
+    pub(super) has_lost_a_shuffle: bool,
     unsaved: Unsaved,
     requested_halt: Option<Halt>,
 }
@@ -64,6 +65,7 @@ impl Startup {
             window: memory.window,
             bad_groups: memory.bad_groups.clone(),
             teams: memory.teams.clone(),
+            has_lost_a_shuffle: memory.has_lost_a_shuffle,
             unsaved: Unsaved::Unknown,
             requested_halt: None,
         }

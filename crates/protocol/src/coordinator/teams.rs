@@ -306,7 +306,7 @@ impl Coordinator {
         team.load = team.load.or(team.wave.load());
         match next {
             Next::Step(step) if !team.wave.is_partial() => self.teams.order(id, team, step),
-            Next::Step(_) | Next::Stopped(_) => self.give_up(team, now),
+            Next::Step(_) | Next::Stopped(_) | Next::Ranges(..) => self.give_up(team, now),
             Next::Commit(result) => self.go_on(id, team, *result, now),
             Next::AuditFailed(what) => self.halt(audit_failed(what)),
         }

@@ -1,3 +1,5 @@
+mod ranges;
+
 use std::{ops::Range, time::UNIX_EPOCH};
 
 use logstep_api::{Counters, Plan, Source};

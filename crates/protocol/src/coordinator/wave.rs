@@ -9,6 +9,8 @@
 //! 4. *Reduce*: the job's reducers run, and their parts or pairs are made durable. In the last stage, a long
 //!    reduce has its parts committed as it goes, and a later wave passes over their keys.
 //! 5. *Write*, only if several nodes have [appended](crate::appended) to one file: that is written.
+//!
+//! The last of several stages ends its waves with the shuffle, and has [its ranges](super::ranges) dealt as errands.
 
 use std::{iter, mem, time::Duration};
 
@@ -22,6 +24,7 @@ use logstep_timing::FOR_EVER;
 
 use super::{
     pacing::{Limit, Load},
+    ranges::Plan,
     splitters,
 };
 use crate::{
@@ -95,6 +98,8 @@ pub struct Wave {
 pub enum Next {
     Step(Step),
     Commit(Box<Reduced>),
+    /// The nodes hold the ranges with these starts, and reduce them as errands.
+    Ranges(Box<Plan>, Vec<(Vec<u8>, Rank)>),
     /// The job is stopping, and its reducers have come only so far.
     Stopped(Option<Change>),
     AuditFailed(&'static str),
@@ -105,6 +110,8 @@ enum Kind {
     /// Holds how many bytes the node with the least room can take, and the [room](Survey::room) of a thread.
     Sample(u64, u64),
     Shuffle(Splitters),
+    /// A shuffle that no step follows. Holds what [`Next::Ranges`] needs.
+    LastShuffle(Sketch, WriteId, Vec<(Vec<u8>, Rank)>),
     /// Also holds the id that names its files.
     Reduce(Splitters, WriteId),
     /// Holds the result, which counts once the files that it names are written.
@@ -202,6 +209,10 @@ impl Wave {
         &self.scope.groups
     }
 
+    pub fn stage(&self) -> Stage {
+        self.scope.stage
+    }
+
     pub fn is_partial(&self) -> bool {
         self.partial
     }
@@ -233,7 +244,7 @@ impl Wave {
     pub fn describe(&self, nodes: u32) -> String {
         let doing = match self.step {
             Kind::Survey | Kind::Sample(..) => "planning",
-            Kind::Shuffle(_) => "shuffling",
+            Kind::Shuffle(_) | Kind::LastShuffle(..) => "shuffling",
             Kind::Reduce(..) | Kind::Write(_) => "reducing",
         };
         let (stage, waiting) = (
@@ -288,7 +299,8 @@ impl Wave {
                     &self.scope.keys.from,
                     &reducers,
                 );
-                let splitters = Splitters::new(starts, ledger.shape().has_prefix(self.scope.stage));
+                let splitters =
+                    Splitters::new(starts.clone(), ledger.shape().has_prefix(self.scope.stage));
                 // What one node sends to one reducer, on average.
                 let bytes_per_pair = bytes / u64::from(members.nodes()) / reducers.len() as u64;
                 let giant = room.max(PARKED_BYTES * u64::from(members.nodes()));
@@ -297,11 +309,21 @@ impl Wave {
                 } else {
                     Vec::new()
                 };
-                self.step = Kind::Shuffle(splitters.clone());
-                Next::Step(Step::Shuffle { splitters, bytes_per_pair, giants })
+                let held_for =
+                    ledger.shape().has_ranges(self.scope.stage).then(|| write_id.advance());
+                self.step = match held_for {
+                    Some(write_id) => Kind::LastShuffle(sketch, write_id, starts),
+                    None => Kind::Shuffle(splitters.clone()),
+                };
+                Next::Step(Step::Shuffle { splitters, bytes_per_pair, giants, held_for })
             }
-            (Kind::Shuffle(_) | Kind::Write(_), Answer::Shuffled(it)) if it.sent != it.received => {
-                Next::AuditFailed("a shuffle")
+            (_, Answer::Shuffled(it)) if it.sent != it.received => Next::AuditFailed("a shuffle"),
+            (Kind::LastShuffle(sketch, write_id, starts), Answer::Shuffled(shuffled)) => {
+                let mut measures =
+                    WaveMeasures { shuffling: took, ..mem::take(&mut self.measures) };
+                measures.set_loads(shuffled.loads);
+                let scope = self.scope.clone();
+                Next::Ranges(Box::new(Plan { scope, sketch, write_id, measures }), starts)
             }
             (Kind::Shuffle(splitters), Answer::Shuffled(shuffled)) => {
                 let write_id = write_id.advance();

@@ -2,19 +2,40 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use logstep_api::Stage;
 use logstep_collective::view::Rank;
-use logstep_store::ranges::RangeSet;
+use logstep_store::{
+    ranges::RangeSet,
+    run::{KeyRange, KeySet, Resolution},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
     answer::Answer,
     orders::{AssemblyOp, EarlyReading, Parcel, Twins, WriteId},
 };
-use crate::saved::intake::Reading;
+use crate::saved::{
+    files::SavedPart,
+    intake::Reading,
+    manifest::{Manifest, Scan},
+};
 
 /// A piece of work for all threads of one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Errand {
+    /// Sketch some of the last stage's pairs.
+    Survey {
+        /// The keys that are left.
+        keys: KeyRange,
+        /// Which pieces of [the manifests](ErrandOrders::manifests).
+        scans: Vec<Scan>,
+        /// Manifests of parts, whose keys are reduced already.
+        parts_ahead: Vec<Manifest>,
+        /// How finely.
+        resolution: Resolution,
+    },
+    /// Reduce a range of the last stage's keys, and make its parts durable.
+    Reduce(RangeErrand),
     /// Read these files back before the assembly. Only their bookmarks tell how far that has come.
     ReadBack(Vec<EarlyReading>),
     /// Hold readings against their files, before an output is made.
@@ -43,6 +64,36 @@ pub enum Errand {
     Publish(Vec<PathBuf>),
 }
 
+/// See [`Errand::Reduce`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RangeErrand {
+    /// The last stage.
+    pub stage: Stage,
+    /// The range.
+    pub keys: KeyRange,
+    /// Those of its keys that are left out, since they are reduced already.
+    pub reduced: KeySet,
+    /// About how many ranges come before it.
+    pub place: u32,
+    /// Where its pairs are.
+    pub pairs: Pairs,
+    /// Names the shuffle that may have brought those, and the packs.
+    pub write_id: WriteId,
+    /// How long a call of the reducer may go on.
+    pub stint: Duration,
+}
+
+/// Where a node finds the pairs of a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pairs {
+    /// A shuffle has brought them to it. If it has let go of those, they are also stored.
+    Held,
+    /// In the runs that [the manifests](ErrandOrders::manifests) list.
+    Stored,
+    /// The stage has none, and the reducer is called without any.
+    None,
+}
+
 /// One attempt at an errand.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dealt {
@@ -61,6 +112,8 @@ pub struct ErrandOrders {
     pub dealt: Vec<(Rank, Dealt)>,
     /// The tickets of attempts that are no longer wanted. Any error that they meet may come of that.
     pub recalled: RangeSet,
+    /// Those of the last stage's pairs, if any of the new attempts is of that stage.
+    pub manifests: Vec<Manifest>,
 }
 
 /// What some nodes have to say of theirs.
@@ -70,18 +123,21 @@ pub struct ErrandReport {
     pub at_work: RangeSet,
     /// The answers since their last report, each with its ticket.
     pub answers: Vec<(u64, Answer)>,
+    /// The parts that attempts have made durable meanwhile, and that their answers will have again.
+    pub parts: Vec<(u64, Vec<SavedPart>)>,
 }
 
 impl ErrandReport {
     /// The part that describes a state.
     #[must_use]
     pub fn levels(&self) -> Self {
-        Self { at_work: self.at_work.clone(), answers: Vec::new() }
+        Self { at_work: self.at_work.clone(), ..Self::default() }
     }
 
     /// Takes in the report of other nodes.
     pub fn add(&mut self, other: Self) {
         self.at_work.add(&other.at_work);
         self.answers.extend(other.answers);
+        self.parts.extend(other.parts);
     }
 }

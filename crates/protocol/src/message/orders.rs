@@ -197,6 +197,8 @@ pub enum Step {
         bytes_per_pair: u64,
         /// Keys too heavy for any inbox, ascending. Senders leave their values on storage.
         giants: Vec<Vec<u8>>,
+        /// If no step follows, nodes hold what has come for the [errands](super::errand::Pairs::Held) of this id.
+        held_for: Option<WriteId>,
     },
     /// Reduce what arrived, and make the result durable.
     Reduce {

@@ -137,9 +137,10 @@ impl Worker {
                     self.step = Some((now + STEP_TIME * is_slow.into(), self.take(step)));
                 }
                 Command::Errands(orders) => {
-                    let answers =
-                        orders.dealt.into_iter().map(|(_, it)| (it.ticket, run(it.errand)));
-                    self.next.errands.answers.extend(answers);
+                    for (_, dealt) in orders.dealt {
+                        let answer = self.run(dealt.errand);
+                        self.next.errands.answers.push((dealt.ticket, answer));
+                    }
                 }
                 _ => {}
             }
@@ -231,15 +232,39 @@ impl Worker {
                         self.received.iter().map(|group| self.fragment(group)).collect();
                     Answer::Reduced { fragments, saved_runs, parts: Vec::new(), has_more: false }
                 }
-                _ => Answer::Reduced {
-                    has_more: false,
-                    fragments: Vec::new(),
-                    saved_runs: <_>::default(),
-                    parts: vec![self.part(write_id)],
-                },
+                _ => Answer::Mismatched,
             },
             Step::Write { .. } => Answer::Shuffled(Shuffled::default()),
             Step::Verify { .. } => Answer::Mismatched,
+        }
+    }
+
+    fn run(&mut self, errand: Errand) -> Answer {
+        let name = |operation| match operation {
+            AssemblyOp::Link { name, .. }
+            | AssemblyOp::Copy { name, .. }
+            | AssemblyOp::Read { name, .. } => content(name),
+            AssemblyOp::Vet { part, .. } => part,
+        };
+        match errand {
+            Errand::Survey { keys, scans, resolution, .. } => {
+                let (stage, (groups, reduced)) = (Stage::FIRST.next(), <_>::default());
+                let sketch =
+                    self.sketch(&Scope { stage, groups, keys, reduced }, resolution.stride);
+                let pieces = scans.iter().map(|it| it.pieces.end - it.pieces.start).sum();
+                Answer::Surveyed(Survey { pieces, sketch, ..Survey::default() })
+            }
+            Errand::Reduce(range) => {
+                let (saved_runs, fragments, has_more) = Default::default();
+                Answer::Reduced {
+                    saved_runs,
+                    fragments,
+                    parts: vec![self.part(range.write_id)],
+                    has_more,
+                }
+            }
+            Errand::Assemble { ops, .. } => Answer::Assembled(ops.into_iter().map(name).collect()),
+            _ => Answer::Done,
         }
     }
 
@@ -300,17 +325,6 @@ impl Worker {
 
 fn group_of(task: u64) -> u64 {
     task / Source::MAX_TASKS
-}
-
-fn run(errand: Errand) -> Answer {
-    let Errand::Assemble { ops, .. } = errand else { return Answer::Done };
-    let done = ops.into_iter().map(|operation| match operation {
-        AssemblyOp::Link { name, .. }
-        | AssemblyOp::Copy { name, .. }
-        | AssemblyOp::Read { name, .. } => content(name),
-        AssemblyOp::Vet { part, .. } => part,
-    });
-    Answer::Assembled(done.collect())
 }
 
 fn content(file: String) -> Content {

@@ -93,6 +93,11 @@ pub fn note_last_stage() {
     INVOLVED.with_borrow_mut(|involved| involved.is_over = true);
 }
 
+/// Whether any has.
+pub fn has_last_stage_begun() -> bool {
+    INVOLVED.with_borrow(|involved| involved.is_over)
+}
+
 pub fn observe(event: Event<'_>) {
     if let Event::Stored(pid, Call::Link, path) = event
         && path.strip_prefix(STATE).is_ok_and(|it| it.starts_with("log"))

@@ -37,6 +37,9 @@ const LEAST_PAUSE: Duration = Duration::from_secs(5);
 /// Time enough for the calls that are left of a parcel.
 const MOMENT: Duration = Duration::from_millis(400);
 
+/// Stands in the place of a path for a call of the last reducer.
+const REDUCER: &str = "a reducer";
+
 #[derive(Default)]
 enum State {
     #[default]
@@ -52,6 +55,8 @@ enum State {
 enum Work {
     Assembly,
     Parcel,
+    /// A range of the last stage.
+    Range,
 }
 
 struct Pause {
@@ -59,7 +64,7 @@ struct Pause {
     since: Duration,
     /// The folder that it was packing, if any.
     folder: Option<PathBuf>,
-    /// It wakes once the others have made so many more calls on a staging folder, or on the output.
+    /// It wakes once the others have made so many more calls of a reducer, on a staging folder, or on the output.
     calls_left: u64,
 }
 
@@ -70,6 +75,7 @@ pub fn draw_job() -> Spec {
     let mut job = Spec::draw_for_teams();
     (job.names_groups, job.has_sources, job.stages) = (true, true, 3);
     (job.delivers, job.hosts) = (chance::one_in(2), Some(4));
+    job.value_time = Duration::from_millis(chance::among([0, 20]));
     job.task_time = job.task_time.min(Duration::from_millis(300));
     job
 }
@@ -80,15 +86,28 @@ pub fn begin() {
         site.clusters = vec![Cluster::draw(&site.job, 0, site.suspect_after)];
         site.job.delivers
     });
-    let work = if delivers && chance::one_in(2) { Work::Parcel } else { Work::Assembly };
-    STATE.set(State::Lurking(work, chance::number(0..=chance::among([4, 40]))));
+    let work = chance::among([
+        if delivers { Work::Parcel } else { Work::Assembly },
+        Work::Assembly,
+        Work::Range,
+    ]);
+    let most_passes = if work == Work::Range { 2 } else { chance::among([4, 40]) };
+    STATE.set(State::Lurking(work, chance::number(0..=most_passes)));
 }
 
 pub fn observe(event: Event<'_>) {
-    let Event::Stored(pid, call, path) = event else { return };
-    let is_arrival = |folder: &Path| call == Call::Rename && path == folder;
+    let (pid, call, path) = match event {
+        Event::Stored(pid, call, path) => (pid, Some(call), path),
+        Event::ReduceStarted(pid) if storm::has_last_stage_begun() => {
+            (pid, None, Path::new(REDUCER))
+        }
+        _ => return,
+    };
+    let is_arrival = |folder: &Path| call == Some(Call::Rename) && path == folder;
     let next = match STATE.take() {
-        State::Lurking(work, 0) if work.is_done_by(pid, path) => pause(machines::of(pid), path),
+        State::Lurking(work, 0) if work.is_done_by(pid, path) => {
+            pause(machines::of(pid), work, path)
+        }
         State::Lurking(work, passes) if work.is_done_by(pid, path) => {
             State::Lurking(work, passes - 1)
         }
@@ -118,6 +137,7 @@ impl Work {
     fn is_done_by(self, pid: Pid, path: &Path) -> bool {
         let is_of_the_work = match self {
             Self::Assembly => path.ancestors().any(is_staging),
+            Self::Range => path == REDUCER,
             Self::Parcel => folder_for(path).is_some(),
         };
         is_of_the_work && !processes::is_command(pid) && Some(machines::of(pid)) != storm::leader()
@@ -128,7 +148,7 @@ impl Pause {
     fn is_brought_nearer_its_end_by(&self, path: &Path) -> bool {
         self.folder.is_none()
             && executor::now() > self.since + LEAST_PAUSE
-            && (path.ancestors().any(is_staging) || path.starts_with(OUTPUT))
+            && (path.ancestors().any(is_staging) || path.starts_with(OUTPUT) || path == REDUCER)
     }
 }
 
@@ -140,17 +160,18 @@ fn folder_for(path: &Path) -> Option<PathBuf> {
     Some(Path::new(DESTINATION).join(format!("group {slot}")))
 }
 
-fn pause(machine: MachineId, path: &Path) -> State {
+fn pause(machine: MachineId, work: Work, path: &Path) -> State {
     note!(Events, "FAULT {:?} of machine {machine}, in {}", Fault::PauseHost, path.display());
-    trace::count("pauses in errands", 1);
+    trace::count("pauses in ranges", (work == Work::Range).into());
     note_struck(Fault::PauseHost, machine);
     Fault::PauseHost.grant_excuses(machine, Term::For(LONGEST_PAUSE));
     processes::on(machine).into_iter().for_each(processes::pause);
     let (since, folder) = (executor::now(), folder_for(path));
-    let delivers = site(|site| site.job.delivers);
+    // During a delivery, it may have samples of its own.
+    let is_needed = work != Work::Range && site(|site| site.job.delivers);
     executor::after(LONGEST_PAUSE, move || {
         if let State::Paused(_) = STATE.with_borrow_mut(mem::take) {
-            if !delivers && !checker(|checker| checker.is_committed()) {
+            if !is_needed && !checker(|checker| checker.is_committed()) {
                 violation("a paused host holds up the output");
             }
             wake(machine, since);

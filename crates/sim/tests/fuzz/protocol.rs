@@ -11,6 +11,7 @@ use logstep_protocol::{
     members::Members,
     message::{
         answer::{Answer, Answers, SaveAnswers, Shuffled, Survey},
+        errand::Errand,
         orders::{Command, Orders, Step, ToChild},
         record::Record,
         report::Report,
@@ -162,18 +163,16 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
                     }
                     Step::Sample(_, resolution) => Answer::Sampled(sketch, *resolution),
                     Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
-                    Step::Reduce { .. } => Answer::Reduced {
-                        has_more: false,
-                        saved_runs: <_>::default(),
-                        fragments: Vec::new(),
-                        parts: Vec::new(),
-                    },
+                    Step::Reduce { .. } => nothing_reduced(),
                     _ => Answer::Mismatched,
                 }))
             }
             Command::Errands(orders) => {
-                let done =
-                    orders.dealt.iter().map(|(_, it)| (it.ticket, Answer::Assembled(Vec::new())));
+                let answer = |errand: &Errand| match errand {
+                    Errand::Reduce(_) => nothing_reduced(),
+                    _ => Answer::Assembled(Vec::new()),
+                };
+                let done = orders.dealt.iter().map(|(_, it)| (it.ticket, answer(&it.errand)));
                 report.errands.answers.extend(done);
             }
             _ => {}
@@ -183,6 +182,11 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
         task_queue.handle_batch_end(id, &tasks, now + TICK);
     }
     report
+}
+
+fn nothing_reduced() -> Answer {
+    let (saved_runs, fragments, parts, has_more) = Default::default();
+    Answer::Reduced { saved_runs, fragments, parts, has_more }
 }
 
 #[test]

@@ -21,6 +21,22 @@ impl KeySet {
         self.0.into_iter().chain(other.0).collect()
     }
 
+    /// Adds the keys of some ranges.
+    pub fn add(&mut self, ranges: impl Iterator<Item = KeyRange>) {
+        let mut ranges = ranges.peekable();
+        if ranges.peek().is_some() {
+            *self = std::mem::take(&mut self.0).into_iter().chain(ranges).collect();
+        }
+    }
+
+    /// Its keys that lie in a range.
+    #[must_use]
+    pub fn within(&self, whole: &KeyRange) -> Self {
+        let ranges =
+            self.ending_after(&whole.from).iter().take_while(|it| !whole.ends_by(&it.from));
+        ranges.filter_map(|range| range.within(whole)).collect()
+    }
+
     /// The narrowest range that holds all its keys, if it has any.
     pub fn span(&self) -> Option<KeyRange> {
         Some(KeyRange { from: self.0.first()?.from.clone(), to: self.0.last()?.to.clone() })

@@ -25,7 +25,7 @@ impl Bench {
     fn tick(&mut self, answered: &[u64]) -> (usize, ErrandOrders) {
         answered.iter().for_each(|&ticket| self.at_work.remove(&ticket.into()));
         let answers = answered.iter().map(|&ticket| (ticket, Answer::Done)).collect();
-        let mut report = ErrandReport { at_work: self.at_work.clone(), answers };
+        let mut report = ErrandReport { at_work: self.at_work.clone(), answers, parts: Vec::new() };
         let (nodes, mut orders) = ((&self.members, &self.presence), ErrandOrders::default());
         let done = self.errands.handle_report(&mut report, nodes, self.now);
         self.sequence += 1;

@@ -1,0 +1,174 @@
+//! The last stage of a job of two, on three hosts.
+
+use logstep_store::run::{KeyRange, KeySet};
+use logstep_timing::FALTERING;
+
+use super::*;
+use crate::{
+    message::{
+        errand::{ErrandReport, Pairs, RangeErrand},
+        orders::Step,
+    },
+    saved::{files::SavedPart, ledger::fixtures},
+};
+
+/// An attempt at a range.
+type Attempt = (u64, RangeErrand);
+
+/// Its first stage is saved, in so many runs.
+fn bench(runs: u32) -> Bench {
+    let mut bench = Bench::with_hosts(2, 3);
+    let waves = (0..runs).map(|run| fixtures::reduced(Stage::FIRST, 0..3, None, 100 + run));
+    bench.coordinator.handle_commit(fixtures::ledger(shape(2), waves));
+    bench
+}
+
+/// The keys from 0 to 119.
+fn sketch(bytes_a_key: u64) -> Sketch {
+    (0..120u8).map(|key| ([key], bytes_a_key)).collect()
+}
+
+/// Takes it through its shuffle, and gives each host's attempt.
+fn shuffled() -> (Bench, Vec<Attempt>) {
+    let mut bench = bench(1);
+    bench.tick(Report::default());
+    let survey = Survey { pieces: 1, sketch: sketch(1), room: 1000, ..Survey::default() };
+    let sample = Answer::Sampled(sketch(1), Resolution { stride: 1, max_bytes: 1000 });
+    let answers = [Answer::Surveyed(survey), sample, Answer::Shuffled(<_>::default())];
+    let [.., orders] = answers
+        .map(|sum| bench.tick(Report { step: Some(Answers { nodes: 3, sum }), ..<_>::default() }));
+    (bench, ranges_in(orders))
+}
+
+fn ranges_in(orders: Orders) -> Vec<Attempt> {
+    let range = |(_, Dealt { ticket, errand, .. })| match errand {
+        Errand::Reduce(range) => (ticket, range),
+        other => panic!("{other:?}"),
+    };
+    errands_in(orders).into_iter().map(range).collect()
+}
+
+fn part(keys: &KeyRange) -> SavedPart {
+    let bodies = vec![crate::saved::files::Body::File(Content::default())];
+    SavedPart { keys: Some(keys.clone()), bodies, ..SavedPart::default() }
+}
+
+fn keys(range: Range<u8>) -> KeyRange {
+    KeyRange { from: vec![range.start], to: Some(vec![range.end]) }
+}
+
+fn answer(ticket: u64, parts: Vec<SavedPart>) -> (u64, Answer) {
+    let (saved_runs, fragments, has_more) = Default::default();
+    (ticket, Answer::Reduced { saved_runs, fragments, parts, has_more })
+}
+
+/// Has these attempts, and all that follow, answered. Gives the keys of the parts that the stage's record has.
+fn finish(bench: &mut Bench, mut attempts: Vec<Attempt>) -> Vec<KeyRange> {
+    while !attempts.is_empty() {
+        let answers = attempts.iter().map(|(ticket, it)| answer(*ticket, vec![part(&it.keys)]));
+        let errands = ErrandReport { answers: answers.collect(), ..ErrandReport::default() };
+        attempts = ranges_in(bench.tick(Report { errands, ..Report::default() }));
+    }
+    let Some(Change::Reduced(result)) = bench.commit() else { panic!("the stage has not ended") };
+    result.parts.into_iter().filter_map(|it| it.keys).collect()
+}
+
+#[track_caller]
+fn assert_each_key_is_in_one(parts: &[KeyRange]) {
+    for key in 0..120 {
+        let count = parts.iter().filter(|it| it.contains(&[key])).count();
+        assert!(count == 1, "key {key} is in {count} parts: {parts:?}");
+    }
+}
+
+#[test]
+fn a_silent_node_costs_only_what_it_has_not_reported_and_its_late_parts_do_not_count() {
+    let (mut bench, mut attempts) = shuffled();
+    assert!(attempts.iter().all(|(_, it)| it.pairs == Pairs::Held));
+    let (silent, own) = attempts.remove(1);
+    assert_eq!(own.keys, keys(40..80));
+    let early = |range| vec![(silent, vec![part(&keys(range))])];
+    let at_work = RangeSet::from(silent - 1..silent + 2);
+    let errands =
+        ErrandReport { at_work: at_work.clone(), parts: early(40..50), answers: Vec::new() };
+    bench.tick(Report { errands, ..Report::default() });
+
+    for wait in [Duration::ZERO, FALTERING] {
+        bench.now += wait;
+        let errands = ErrandReport { at_work: at_work.minus(&silent.into()), ..<_>::default() };
+        bench.tick(Report { errands, silent: 1.into(), ..Report::default() });
+    }
+    let late = vec![answer(silent, vec![part(&keys(50..80))])];
+    let errands = ErrandReport {
+        at_work: at_work.minus(&silent.into()),
+        parts: early(50..60),
+        answers: late,
+    };
+    let heirs = ranges_in(bench.tick(Report { errands, ..Report::default() }));
+    assert!(matches!(&heirs[..], [(_, it)] if it.pairs == Pairs::Stored && it.keys.from == [50]));
+    attempts.extend(heirs);
+    assert_each_key_is_in_one(&finish(&mut bench, attempts));
+}
+
+#[test]
+fn parts_count_once_whether_or_not_their_early_report_has_come() {
+    let (mut bench, mut attempts) = shuffled();
+    let (ticket, _) = attempts.remove(1);
+    let at_work = RangeSet::from(ticket - 1..ticket + 2);
+    let parts = vec![(ticket, vec![part(&keys(40..50))])];
+    let answers = vec![answer(ticket, [40..50, 50..60, 60..80].map(|it| part(&keys(it))).into())];
+    for errands in [
+        ErrandReport { at_work: at_work.clone(), parts, answers: Vec::new() },
+        ErrandReport { at_work, parts: Vec::new(), answers },
+    ] {
+        bench.tick(Report { errands, ..Report::default() });
+    }
+    assert_each_key_is_in_one(&finish(&mut bench, attempts));
+}
+
+#[test]
+fn a_stage_without_pairs_has_its_reducer_called_once() {
+    let (mut bench, attempts) = shuffled();
+    let answers = attempts.iter().map(|(ticket, _)| answer(*ticket, Vec::new())).collect();
+    let errands = ErrandReport { answers, ..ErrandReport::default() };
+    let last = ranges_in(bench.tick(Report { errands, ..Report::default() }));
+    assert!(matches!(&last[..], [(_, it)] if it.pairs == Pairs::None));
+    assert_eq!(finish(&mut bench, last), [KeyRange::ALL]);
+}
+
+/// Has it surveyed by errands, and gives the first attempts at ranges.
+fn surveyed_from_storage(bench: &mut Bench, bytes_a_key: u64, reduced: KeySet) -> Vec<Attempt> {
+    bench.coordinator.ranges.has_lost_a_shuffle = true;
+    let orders = bench.tick(Report::default());
+    assert!(!orders.commands.iter().any(|it| matches!(it, Command::Step(Step::Survey { .. }))));
+    let (mut sketch, mut reduced) = (sketch(bytes_a_key), reduced);
+    let survey = |(_, Dealt { ticket, errand, .. })| {
+        let Errand::Survey { scans, .. } = errand else { panic!("{errand:?}") };
+        let pieces = scans.iter().map(|it| it.pieces.end - it.pieces.start).sum();
+        let (sketch, reduced) = (mem::take(&mut sketch), mem::take(&mut reduced));
+        (ticket, Answer::Surveyed(Survey { pieces, sketch, reduced, ..Survey::default() }))
+    };
+    let answers = errands_in(orders).into_iter().map(survey).collect();
+    let errands = ErrandReport { answers, ..ErrandReport::default() };
+    ranges_in(bench.tick(Report { errands, ..Report::default() }))
+}
+
+#[test]
+fn many_small_runs_are_read_by_few_nodes_but_no_range_outgrows_a_node() {
+    for (runs, bytes_a_key, ranges) in [(10, 1, 3..=3), (5000, 1, 1..=1), (5000, 30_000, 11..=14)] {
+        let mut bench = bench(runs);
+        let attempts = surveyed_from_storage(&mut bench, bytes_a_key, KeySet::default());
+        let parts = finish(&mut bench, attempts);
+        assert!(ranges.contains(&parts.len()), "{runs} runs in {} ranges", parts.len());
+        assert_each_key_is_in_one(&parts);
+    }
+}
+
+#[test]
+fn keys_that_an_earlier_leader_has_saved_are_left_out() {
+    let saved = KeySet::from_iter([keys(10..20), keys(70..110)]);
+    let attempts = surveyed_from_storage(&mut bench(1), 1, saved);
+    let due = attempts.iter().flat_map(|(_, it)| it.reduced.gaps_in(&it.keys));
+    let all = due.chain([keys(10..20), keys(70..110)]);
+    assert_each_key_is_in_one(&Vec::from_iter(all));
+}

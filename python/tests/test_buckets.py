@@ -89,7 +89,7 @@ def test_ranges_of_keys_ascend_and_their_tables_sort_stably():
             table_of(*(make(rng.choices(VALUES[it], k=rows), it) for it in types))
             for rows in (rng.choice([0, 1, 3, 100]), 200)
         )
-        buckets = Buckets.by_ranges(sample, rng.choice([1, 2, 7, 64])).spreading(sample, 9)
+        buckets = Buckets.by_ranges(sample, rng.choice([1, 2, 7, 64])).spreading(table, 9)
         found = buckets.of(table, table.names()).tolist()
         keys = [tuple(map(in_order, it)) for it in rows_of(table)]
         assert len(set(zip(keys, found))) == len(set(keys)), seed

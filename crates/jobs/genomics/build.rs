@@ -27,6 +27,7 @@ pub(crate) const JOINT: &[&str] = &[
     "logstep-genomics/src/qc/outliers",
     "logstep-genomics/src/qc/profile",
     "logstep-genomics/src/qc/report",
+    "logstep-genomics/src/qc/sources",
     "logstep-genomics/src/qc/warnings",
     "logstep-genomics/src/vcf",
 ];

@@ -12,6 +12,7 @@ use logstep_genomics::{Caller, Campaign, Options};
 /// its own folder. A sample may have many rows, fastq_2 may be empty, and a path may be a pattern
 /// such as p1/*_R1.fq.gz. Files are plain, gzip or BGZF, of any size: large ones are spread over
 /// the cluster. A column bam or cram may stand for the FASTQ columns: its reads are aligned afresh.
+/// So may a column gvcf, with one sample's gVCF of any caller: its genotypes are kept as they are.
 /// Every file that a row names must be there. Once reads are archived, `logstep pin` writes a sheet
 /// that names their evidence instead.
 #[derive(clap::Args)]

@@ -21,6 +21,10 @@ fn the_guide_leads_through_two_releases_and_a_withdrawal() {
         printf 'P0002\r\n' >withdrawn.txt
         printf 'F %s 0 0 2 0\n' P0001 P0003 >families.ped
         printf '#IID SEX\nP0001 2\nP0003 2\n' >sexes.txt
+        logstep simulate --output far --reference ref.fa --patients 1 --depth 10 --seed 7 >/dev/null
+        logstep index ref.fa; logstep call --reference ref.fa --samples far/samples.csv --output far/out --cram --serial
+        bcftools mpileup -f ref.fa -a AD,DP -g 5 far/out/samples/P0001.cram | bcftools call -m -g 5 -Oz -o far.g.vcf.gz
+        printf 'patient,sex,sample,gvcf\nfar,XX,far,far.g.vcf.gz\n' >partner.csv
         printf 'chr1\t5000\t20000\n' >genes.bed"#);
     let script = commands().join("\n").replace("plink2 ", "plink2 --memory 1000 ");
     job.write("multiqc_config.yaml", "no_version_check: true\n");
@@ -31,6 +35,11 @@ fn the_guide_leads_through_two_releases_and_a_withdrawal() {
     let passed = job.sh("bcftools query -i 'FILTER=\"PASS\"' -f '%CHROM\\t%POS\\n' all.vcf.gz");
     assert!(passed.contains("_random\t") && passed.contains("chrX\t"));
     assert_eq!(job.sh("cat 0*.pvar | grep -v '^#'").lines().count(), passed.lines().count());
+    let carried = |vcf| {
+        job.sh(&format!("bcftools view -H -i 'GT[0]=\"alt\" && TYPE=\"snp\"' {vcf} | cut -f 1,2"))
+    };
+    job.sh("bcftools view -s far joint/cohort.vcf.gz >far.vcf; grep '^far.*bcftools' joint/qc.tsv");
+    assert!(!carried("far.vcf").is_empty() && carried("far.vcf") == carried("far.g.vcf.gz"));
     job.sh("grep -q P0002 multiqc/multiqc_report.html");
 }
 

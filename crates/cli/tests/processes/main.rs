@@ -38,6 +38,7 @@ mod file_sweep;
 mod file_systems;
 mod gateways;
 mod groups;
+mod gvcf_input;
 mod half_files;
 mod harness;
 mod hidden_folder;

@@ -10,6 +10,7 @@ pub struct Writer<'a> {
 }
 
 /// Reads what a [`Writer`] wrote.
+#[derive(Clone)]
 pub struct Reader<'a> {
     bytes: &'a [u8],
     position: usize,

@@ -12,6 +12,7 @@ pub mod heteroplasmy;
 mod imbalance;
 mod observation;
 mod site;
+mod stated;
 mod thinning;
 mod unknown_bases;
 pub mod weight;
@@ -22,6 +23,7 @@ pub use self::{
     findings::Findings,
     observation::{Locus, NOT_PLAIN, Observation, Plain},
     site::{Phase, Sighting, Site, Support, genotype_index, genotypes},
+    stated::{Band, Changes, DECIBELS_A_READ, Stated, Statement},
     thinning::Thinning,
     weight::{Weight, in_16_bits},
 };
@@ -42,6 +44,8 @@ pub struct Evidence {
     /// The last may run on to the window's end. The sites' likelihoods allow for this already.
     pub doubt_borders: Vec<u32>,
     pub breakpoints: Vec<Breakpoint>,
+    /// It has one if it comes from a gVCF. It then has nothing else but sites, and the depths that follow from this.
+    pub statement: Option<Statement>,
 }
 
 /// A place at which several fragments leave the reference.
@@ -76,7 +80,8 @@ pub struct StrayGap {
 impl Evidence {
     /// The alleles that this sample may carry, each with the decibels that speak for it.
     pub fn suggestions(&self) -> impl Iterator<Item = (&Site, &Allele, u32)> {
-        self.sites.iter().flat_map(|site| {
+        let weighed = self.sites.iter().filter(|site| site.stated.is_none());
+        self.stated_suggestions().chain(weighed.flat_map(|site| {
             // Two alleles may explain the reads about as well. That is no reason to look at neither.
             let strongest = (1..site.alleles.len()).max_by_key(|&index| site.evidence_for(index));
             site.alleles.iter().enumerate().skip(1).filter_map(move |(index, (allele, _))| {
@@ -91,7 +96,7 @@ impl Evidence {
                 };
                 (decibels > 0).then_some((site, allele, decibels as u32))
             })
-        })
+        }))
     }
 
     /// The site at `offset`, if the reads were weighed there.

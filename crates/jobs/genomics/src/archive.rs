@@ -25,7 +25,7 @@ pub use self::{
     contents::{Contents, Recogniser, Sorter, StoredContents, excerpts_vouch_for},
     extent::Extent,
     maker::Maker,
-    manifest::{INDEX_DIGEST, Manifest},
+    manifest::{INDEX_DIGEST, Manifest, REFERENCE},
     pack::{Receipt, Section, read},
     renamed::former_files,
 };

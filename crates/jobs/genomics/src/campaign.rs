@@ -5,6 +5,7 @@ mod delivery;
 mod finished;
 mod finisher;
 mod gone;
+mod imports;
 mod joint;
 mod kept;
 mod novelties;
@@ -27,7 +28,7 @@ use std::{
 };
 
 use anyhow::{Context as _, anyhow, ensure};
-use logstep_align::Index;
+use logstep_align::{Genome, Index};
 use logstep_api::{
     Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Listed, Pairs, Part, Plan,
     Proportions, Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
@@ -51,7 +52,7 @@ use crate::{
     digests,
     fastq::{LaneReads, Reader, Reads},
     grid::Regions,
-    index::{self, Dictionary},
+    index::{self, Dictionary, Sharing},
     pileup,
     sheet::{self, Folders, Format, Lane, Sheet},
     sieve::RegionReads,
@@ -69,7 +70,7 @@ pub struct Campaign {
     index: OnceLock<Index>,
     opening_index: Mutex<()>,
     study: OnceLock<Study>,
-    dictionary: OnceLock<Dictionary>,
+    letters: OnceLock<(Genome, Dictionary)>,
     input_reference: bam::InputReference,
     /// See [`Delivery::note_own`].
     own_deliveries: Mutex<BTreeSet<String>>,
@@ -100,7 +101,7 @@ impl Campaign {
 
     /// A campaign over the sample sheet at `sheet`, against a `reference` that has been indexed.
     pub fn new(reference: PathBuf, sheet: PathBuf, options: Options) -> Self {
-        let (index, opening_index, study, dictionary, crew, weighers) = Default::default();
+        let (index, opening_index, study, letters, crew, weighers) = Default::default();
         let folders = Folders::new(sheet::folder_of(&sheet));
         Self {
             reference,
@@ -110,7 +111,7 @@ impl Campaign {
             index,
             opening_index,
             study,
-            dictionary,
+            letters,
             input_reference: Default::default(),
             own_deliveries: Mutex::default(),
             crew,
@@ -146,16 +147,21 @@ impl Campaign {
         cx.shared_dir().join(self.reference.file_name().map_or(Path::new(""), Path::new))
     }
 
-    fn dictionary(&self, cx: &Context) -> Result<&Dictionary> {
-        if let Some(dictionary) = self.dictionary.get() {
-            return Ok(dictionary);
-        }
-        let dictionary = Dictionary::load(&self.index_prefix(cx))?;
-        Ok(self.dictionary.get_or_init(|| dictionary))
+    /// The reference as its file has it, opened on first use.
+    fn letters(&self, cx: &Context) -> Result<(&Genome, &Dictionary)> {
+        let _turn = self.opening_index.lock().unwrap_or_else(PoisonError::into_inner);
+        let (genome, dictionary) = match self.letters.get() {
+            Some(letters) => letters,
+            None => {
+                let letters = self.study(cx)?.sharing.open(&self.index_prefix(cx))?;
+                self.letters.get_or_init(|| letters)
+            }
+        };
+        Ok((genome, dictionary))
     }
 
     fn cram<'a>(&'a self, slot: u32, cx: &'a Context) -> Result<Cram<'a>> {
-        let (genome, dictionary) = (self.index(cx)?.unmasked_genome(), self.dictionary(cx)?);
+        let (genome, dictionary) = self.letters(cx)?;
         Cram::new(genome, dictionary, self.study(cx)?, slot, &self.options, cx)
     }
 
@@ -197,7 +203,7 @@ impl Campaign {
         };
         let receipts = match (lane.format, &lane.files[..]) {
             (Format::Bam, [_]) => {
-                let own = (index.unmasked_genome(), self.dictionary(cx)?);
+                let own = self.letters(cx)?;
                 let other = self.input_reference.get(self.options.input_reference.as_deref())?;
                 let reference = bam::Reference::new(other, own);
                 let keeps_duplicates = self.options.keep_duplicates;
@@ -257,13 +263,17 @@ impl Campaign {
     }
 
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
-        let (genome, study) = (self.index(cx)?.unmasked_genome(), self.study(cx)?);
+        let ((genome, dictionary), study) = (self.letters(cx)?, self.study(cx)?);
         let (options, folder) = (&self.options, self.folders.root());
-        Ok(Joint { genome, dictionary: self.dictionary(cx)?, study, options, folder })
+        Ok(Joint { genome, dictionary, study, options, folder })
     }
 
     fn weigh(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (genome, study) = (self.index(cx)?.genome(), self.study(cx)?);
+        let study = self.study(cx)?;
+        let genome = match study.sharing {
+            Sharing::Index => self.index(cx)?.genome(),
+            Sharing::Letters | Sharing::Fasta => self.letters(cx)?.0,
+        };
         let mut weigher = Weigher::new(genome, study, &self.options, cx);
         let mut workspace = Workspace::default();
         while let Some(mut values) = pairs.next_key()? {
@@ -450,6 +460,13 @@ impl Job for Campaign {
 
     fn map(&self, task: TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         match Work::of(task, cx)? {
+            Work::Lane(lane, _) if lane.format == Format::Gvcf => imports::map(
+                (&lane, self.folders.root()),
+                self.letters(cx)?,
+                self.study(cx)?,
+                out,
+                cx,
+            ),
             Work::Lane(lane, slice) => self.align(&lane, slice, out, cx),
             Work::Archived { sample, archived } => self.reload((task, sample), &archived, out, cx),
         }
@@ -466,10 +483,9 @@ impl Job for Campaign {
         if stage == Stage::FIRST {
             return self.weigh(pairs, out, cx);
         }
-        let (genome, study) = (self.index(cx)?.unmasked_genome(), self.study(cx)?);
+        let ((genome, dictionary), study) = (self.letters(cx)?, self.study(cx)?);
         let (options, crew) = (&self.options, &self.weighers);
-        let finisher =
-            Finisher { genome, dictionary: self.dictionary(cx)?, study, options, crew, cx };
+        let finisher = Finisher { genome, dictionary, study, options, crew, cx };
         finisher.reduce(pairs, out, |slot, summaries| self.cram(slot, cx)?.index(summaries))
     }
 
@@ -488,8 +504,8 @@ impl Job for Campaign {
 
     fn warnings_in(&self, note: &[u8], slot: u32, cx: &Context) -> Result<Option<Vec<String>>> {
         let joint::SampleNote::Evidence(all) = postcard::from_bytes(note)? else { return Ok(None) };
-        let study = self.study(cx)?;
-        Ok(Some(crate::qc::own_warnings(study.in_slot(slot, cx)?, &all.0, study)))
+        let ((profile, _, maker), study) = (*all, self.study(cx)?);
+        Ok(Some(crate::qc::own_warnings(study.in_slot(slot, cx)?, &profile.made_by(&maker), study)))
     }
 
     fn delivery(&self) -> Option<&dyn Delivery> {
@@ -506,6 +522,7 @@ impl Job for Campaign {
         };
         let sample = &self.study(cx).ok()?.in_slot(lane.sample, cx).ok()?.name;
         Some(match slice {
+            _ if lane.format == Format::Gvcf => format!("the gVCF of {sample}"),
             Slice { count: 1, .. } => format!("a lane of {sample}"),
             Slice { index, count, .. } if index >= count => {
                 format!("mates far apart in a lane of {sample}")

@@ -15,6 +15,9 @@ pub const JOINT: &str = env!("JOINT_DIGEST");
 /// Of the evidence's code, and that which writes CRAM files.
 pub const CRAM: &str = env!("CRAM_DIGEST");
 
+/// Evidence that comes from a gVCF has this and its caller's name in the place of a digest.
+pub(crate) const OF_GVCF: &str = "gvcf:";
+
 /// A row for each digest that has been released: its caller version, the digest, and more.
 const VERSIONS: &str = include_str!("../caller-versions.tsv");
 
@@ -26,6 +29,9 @@ pub enum CallerVersion {
     /// Any other digest is a version of its own.
     #[display("unlisted-{_0}")]
     Unlisted(String),
+    /// The evidence is what this caller has said in a gVCF.
+    #[display("gVCF of {_0}")]
+    Gvcf(String),
 }
 
 impl CallerVersion {
@@ -36,6 +42,9 @@ impl CallerVersion {
 
     /// That of the code with this [`EVIDENCE`] digest.
     pub fn of_digest(digest: &str) -> Self {
+        if let Some(source) = digest.strip_prefix(OF_GVCF) {
+            return Self::Gvcf(source.to_owned());
+        }
         let version_in = |row: &str| {
             let mut fields = row.split('\t');
             fields.next()?.parse().ok().filter(|_| fields.next() == Some(digest))

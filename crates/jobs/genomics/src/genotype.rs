@@ -8,6 +8,7 @@ mod candidate;
 mod census;
 mod heteroplasmy;
 mod model;
+mod stated;
 mod unreliable;
 mod variant;
 
@@ -79,6 +80,8 @@ pub struct Genotyper<'a> {
     /// What those and the loci that will join them take, and how much makes a batch.
     batch_bytes: usize,
     batch_limit: usize,
+    /// Whether it has met evidence of a gVCF.
+    has_stated: bool,
 }
 
 /// What the samples suggest at one locus.
@@ -116,6 +119,7 @@ impl<'a> Genotyper<'a> {
             requests,
             batch_bytes,
             batch_limit,
+            has_stated: false,
         }
     }
 
@@ -168,6 +172,7 @@ impl<'a> Genotyper<'a> {
 
     fn load(&mut self, window: u32, sample: usize, bytes: &[u8]) -> Result<()> {
         self.evidence.decode_sites(bytes)?;
+        self.has_stated |= self.evidence.statement.is_some();
         self.evidence.ignore_deleted_unknown_bases(self.genome, window);
         let position = |site: &Site| grid::window_start(window) + u64::from(site.offset);
         let mitochondrion = self.study.karyotype.mitochondrion();
@@ -199,7 +204,8 @@ impl<'a> Genotyper<'a> {
         };
         let mut loci = Vec::new();
         for (locus, may_carry) in wanted {
-            let bytes = Candidate::bytes(self.study.samples.len(), may_carry);
+            let unusual = may_carry + if self.has_stated { stated::KINDS_OF_BLOCK } else { 0 };
+            let bytes = Candidate::bytes(self.study.samples.len(), unusual);
             if self.batch_bytes + bytes > self.batch_limit {
                 self.observe(first..end, mem::take(&mut loci))?;
                 self.call_batch(take)?;
@@ -302,6 +308,7 @@ impl<'a> Genotyper<'a> {
         };
         for (candidate, genotypes) in self.batch.drain(..).zip(settled) {
             let requests = self.requests.pop_front();
+            let genotypes = stated::overrule(&candidate, genotypes);
             let variant = match (mitochondrion.contains(&candidate.locus.position), genotypes) {
                 (true, genotypes) => heteroplasmy::variant(candidate, genotypes),
                 (false, Some(genotypes)) => Variant::new(candidate, genotypes, Vec::new()),

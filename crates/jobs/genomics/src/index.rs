@@ -7,6 +7,7 @@ mod dictionary;
 mod fasta;
 mod roles;
 mod scratch;
+mod sequence;
 
 use std::{
     collections::BTreeMap,
@@ -32,6 +33,7 @@ use self::roles::Titles;
 pub(crate) use self::{
     dictionary::Dictionary,
     roles::{Cast, Role, Roles, Unlisted},
+    sequence::{Sharing, Unindexed, is_indexed},
 };
 
 /// What an index was made from.
@@ -171,19 +173,28 @@ pub fn check(reference: &Path) -> Result<Manifest> {
     Ok(manifest)
 }
 
-/// The letters of a FASTA file that has no index. They lie in a temporary file that has no name.
+/// The letters of a FASTA file that has no index, and its dictionary.
 pub(crate) fn pack_letters(path: &Path) -> Result<(Genome, Dictionary)> {
-    let (stamp, folder) = (FileStamp::of(path)?, tempfile::tempdir()?);
-    let prefix = folder.path().join("reference");
-    let packed = fasta::load(path)?.0.finish(&prefix);
-    packed.with_context(|| format!("cannot write in {}: set TMPDIR", folder.path().display()))?;
-    let dictionary = Dictionary::of(fasta::open(path)?)?;
+    let stamp = FileStamp::of(path)?;
+    let (genome, dictionary) = (pack(path)?.0, Dictionary::of(fasta::open(path)?)?);
     stamp.check_same(FileStamp::of(path)?, path)?;
-    Ok((Genome::open(&prefix)?, dictionary))
+    Ok((genome, dictionary))
+}
+
+/// The letters lie in a temporary file that has no name.
+fn pack(path: &Path) -> Result<(Genome, Titles)> {
+    let folder = tempfile::tempdir()?;
+    let (prefix, (letters, titles)) = (folder.path().join("reference"), fasta::load(path)?);
+    let packed = letters.finish(&prefix);
+    packed.with_context(|| format!("cannot write in {}: set TMPDIR", folder.path().display()))?;
+    Ok((Genome::open(&prefix)?, titles))
 }
 
 /// The files that the nodes will probably need. It is a guess, for the budget of memory alone.
 pub fn likely_files(reference: &Path) -> Vec<PathBuf> {
+    if matches!(is_indexed(reference), Ok(false)) {
+        return vec![reference.to_owned()];
+    }
     let manifest = fs::read(with_suffix(reference, MANIFEST)).unwrap_or_default();
     let kind = serde_json::from_slice(&manifest).map_or(IndexKind::Fast, |it: Manifest| it.kind());
     files(reference, kind)

@@ -10,6 +10,7 @@
 //! | reduce | a window of all samples | records of the VCF | `genotype`, `annotation`, `vcf` |
 //!
 //! `read` is in [`logstep_reads`]. `pileup` and `evidence` are in [`logstep_caller`], the built-in caller.
+//! A sample that the sheet gives as a gVCF becomes evidence in its one map task, by `import`.
 //! `baseline` tells the last stage how deep each sample usually is.
 //!
 //! Every step is a function of the input alone, down to the last bit of each number.
@@ -31,6 +32,7 @@ pub mod fastq;
 mod genotype;
 mod given;
 mod grid;
+mod import;
 pub mod index;
 mod options;
 mod pgen;

@@ -147,8 +147,8 @@ pub struct Options {
     // Gains a cohort that can grow after an upgrade, though its reads are gone. Off, because the VCF is
     // then not that of a run from scratch, and versions may differ as batches do. Give it if aligning
     // everybody again costs more than that. See journal/sample-as-the-unit.md.
-    /// Accept evidence or saved samples of another caller version. The VCF's header then records
-    /// each sample's
+    /// Accept evidence or saved samples of another caller version, or gVCFs beside samples that logstep
+    /// has called from reads. The VCF's header then records each sample's caller
     #[arg(long)]
     pub mix_callers: bool,
 

@@ -15,6 +15,7 @@ mod outliers;
 mod pairs;
 mod profile;
 mod report;
+mod sources;
 mod tally;
 mod warnings;
 
@@ -26,6 +27,8 @@ use serde::{Deserialize, Serialize};
 use self::{genotypes::GenotypeCounts, hot_spots::HotSpots, metrics::Metrics};
 pub use self::{kinship::Kinships, profile::Profile, report::Report, tally::Tally};
 use crate::{
+    archive::Maker,
+    evidence::Changes,
     genotype::Variant,
     pgen::Mask,
     sheet::Sex,
@@ -41,6 +44,8 @@ pub struct Summary {
     /// The records that have passed, and those of them that a woman has no chromosome for.
     passing: u64,
     passing_on_y: u64,
+    /// Of the samples that come from gVCFs.
+    pub changes: BTreeMap<u32, Changes>,
     pub hot_spots: HotSpots,
     pub kinships: Kinships,
 }
@@ -84,6 +89,7 @@ impl Summary {
 
     pub fn merge(&mut self, other: Self) {
         self.profiles.extend(other.profiles);
+        self.changes.extend(other.changes);
         let samples = self.genotypes.len().max(other.genotypes.len());
         self.genotypes.resize_with(samples, GenotypeCounts::default);
         self.genotypes.iter_mut().zip(&other.genotypes).for_each(|(sum, more)| sum.merge(more));
@@ -94,11 +100,14 @@ impl Summary {
     }
 
     /// Judges the samples, once all reducers' summaries have been merged.
-    pub fn report(mut self, study: &Study, genome: &Genome) -> Report {
+    pub fn report(mut self, study: &Study, makers: &[&Maker], genome: &Genome) -> Report {
         self.genotypes.resize_with(study.samples.len(), GenotypeCounts::default);
-        let samples = 0..study.samples.len() as u32;
-        let profiles: Vec<_> =
-            samples.map(|n| self.profiles.remove(&n).unwrap_or_default()).collect();
+        let profile = |(column, maker)| {
+            let mut profile = self.profiles.remove(&column).unwrap_or_default().made_by(maker);
+            profile.changes = self.changes.remove(&column).unwrap_or_default();
+            profile
+        };
+        let profiles = Vec::from_iter((0..).zip(makers.iter().copied()).map(profile));
         let measure = |((profile, genotypes), sample): (_, &Sample)| {
             let absent = if sample.sex == Sex::Female { self.passing_on_y } else { 0 };
             Metrics::new(profile, genotypes, self.passing - absent, study)

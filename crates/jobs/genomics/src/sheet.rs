@@ -92,6 +92,10 @@ struct Place {
     heading: Cow<'static, str>,
 }
 
+/// Why a sample with a gVCF may have no other file.
+pub const ONE_GVCF: &str =
+    "a sample with a gVCF has only that one file. Join the parts of one with `bcftools concat`";
+
 /// The headings end within so many.
 const HEADER_BYTES: u64 = 1 << 20;
 
@@ -126,6 +130,11 @@ impl Sheet {
         &rows[..rows.partition_point(|row| row.sample == sample)]
     }
 
+    /// The first sample that it gives as a gVCF.
+    pub fn first_with_gvcf(&self) -> Option<&str> {
+        self.rows.iter().find(|it| it.is_gvcf()).map(|it| &*self.samples[it.sample as usize])
+    }
+
     fn parse(text: &[u8], folder: &Path) -> Result<Self> {
         let (names, phenotypes, pins, mut rows) = read_rows(text)?;
         let (sexes, warning) = phenotypes.finish();
@@ -135,6 +144,18 @@ impl Sheet {
             ensure!(seen.insert(Glob::new(&root, text)), "{place}: {text} is listed twice");
         }
         rows.sort_by(|a, b| (a.sample, a.first_path()).cmp(&(b.sample, b.first_path())));
+        for own in
+            rows.chunk_by(|a, b| a.sample == b.sample).filter(|it| it.iter().any(Row::is_gvcf))
+        {
+            if let [one, other, ..] = own {
+                let [first, second] = [one, other].map(|it| it.files[0].place.line);
+                bail!(
+                    "line {}: line {} has this sample too, and {ONE_GVCF}",
+                    first.max(second),
+                    first.min(second)
+                );
+            }
+        }
         Ok(Self {
             samples,
             patients,
@@ -157,6 +178,11 @@ impl Row {
     pub fn named_results(&self) -> impl Iterator<Item = &str> {
         let cells = self.files.iter().filter(|_| self.format != Format::Fastq);
         cells.map(|it| &*it.text).filter(|it| !pattern::is_pattern(it))
+    }
+
+    /// Whether it names a gVCF in place of reads.
+    pub fn is_gvcf(&self) -> bool {
+        self.format == Format::Gvcf
     }
 
     fn first_path(&self) -> &Path {

@@ -25,7 +25,7 @@ use crate::{
     Caller, Options,
     archive::Extent,
     given,
-    index::{Roles, Unlisted},
+    index::{Roles, Sharing, Unlisted},
     sheet::{EvidenceId, Paths, Sex, Sheet},
 };
 
@@ -49,6 +49,9 @@ pub struct Study {
     /// The [description](given::describe) of `--sites`. A plan stores it after the study.
     #[serde(skip)]
     pub given_sites: Option<String>,
+    /// And so it does this.
+    #[serde(skip)]
+    pub sharing: Sharing,
 }
 
 /// Everything but the reads that decides a sample's evidence, by the names that users know.

@@ -3,6 +3,8 @@
 //! Saved evidence must decode for good. So what a later version adds goes in a tail, behind a bit that
 //! is 1. A window without a tail ends in bits that are 0, or in none.
 
+mod stated;
+
 use anyhow::{Result, ensure};
 use logstep_align::Simd;
 use smallvec::SmallVec;
@@ -24,6 +26,10 @@ impl Evidence {
         bytes.clear();
         let mut out = Writer::new(bytes);
         out.number(self.arrivals, 6);
+        if let Some(statement) = &self.statement {
+            stated::write(&mut out, &self.sites, statement);
+            return out.finish();
+        }
         write_levels(&mut out, &self.thinning.0);
         write_list(&mut out, &self.sites, |site| site.offset, write_site);
         write_list(
@@ -63,6 +69,9 @@ impl Evidence {
 
     /// The same without what is known of the positions between the sites, which is nine tenths of it.
     pub fn encode_sites(&mut self, bytes: &mut Vec<u8>) {
+        if self.statement.is_some() {
+            return self.encode(bytes);
+        }
         let (thinning, sites) = (self.thinning.clone(), std::mem::take(&mut self.sites));
         let brief = Self { arrivals: self.arrivals, thinning, sites, ..Self::default() };
         brief.encode(bytes);
@@ -90,6 +99,9 @@ impl Evidence {
     }
 
     fn decode_rest(&mut self, mut bits: Reader) -> Result<()> {
+        if self.statement.is_some() {
+            return stated::read_bands(&mut bits, self);
+        }
         read_list(&mut bits, &mut self.strays, |bits, offset| {
             let both = bits.fixed(6)? as u8;
             Ok(Stray { offset, base: BASES[usize::from(both & 3)], quality: both & !3 })
@@ -124,8 +136,13 @@ impl Evidence {
         let mut bits = Reader::new(bytes);
         self.arrivals = bits.number(6)?;
         if layout == Layout::Current {
+            let mut ahead = bits.clone();
+            if ahead.number(1)? == stated::MARK {
+                return stated::read_head(&mut ahead, self).map(|()| ahead);
+            }
             read_levels(&mut bits, &mut self.thinning.0)?;
         }
+        self.statement = None;
         read_list(&mut bits, &mut self.sites, |bits, offset| read_site(bits, offset, layout))?;
         Ok(bits)
     }

@@ -20,14 +20,17 @@ impl Site {
     /// The indexes of its alternate alleles that are [notable](is_notable).
     pub fn notable_alleles(&self) -> impl Iterator<Item = usize> {
         let all = self.reads();
-        (1..self.alleles.len()).filter(move |&index| is_notable(self.alleles[index].1.reads, all))
+        // A gVCF's genotype is all that counts of it.
+        let weighed = if self.stated.is_none() { self.alleles.len() } else { 0 };
+        (1..weighed).filter(move |&index| is_notable(self.alleles[index].1.reads, all))
     }
 }
 
 impl Observation {
     /// The numbers of its alternate alleles that are [notable](is_notable).
     pub fn notable_alleles(&self) -> impl Iterator<Item = u32> {
-        let (alternates, all) = (self.alleles.iter().skip(1), self.reads());
+        let alternates = self.alleles.iter().skip(1).filter(|_| self.stated.is_none());
+        let all = self.reads();
         alternates.filter(move |(_, it)| is_notable(it.reads, all)).map(|&(number, _)| number)
     }
 }

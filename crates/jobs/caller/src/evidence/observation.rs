@@ -6,8 +6,8 @@ use logstep_align::Genome;
 use smallvec::SmallVec;
 
 use super::{
-    Depth, Evidence, Phase, Site, StrayGap, Support, Weight, doubt, genotype_index, genotypes,
-    weight,
+    Band, Depth, Evidence, Phase, Site, Stated, StrayGap, Support, Weight, doubt, genotype_index,
+    genotypes, weight,
 };
 use crate::{
     allele::{Allele, Kind},
@@ -42,6 +42,8 @@ pub struct Observation {
     pub likelihoods: SmallVec<[u16; 6]>,
     /// By the alleles' numbers. It holds only if the sample is given that genotype.
     pub phase: Option<Phase>,
+    /// By the alleles' numbers, if the sample comes from a gVCF.
+    pub stated: Option<Stated>,
 }
 
 /// All that decides the [`Observation`] of a sample whose reads show only the reference, or all but one do.
@@ -52,6 +54,8 @@ pub struct Plain {
     is_doubtful: bool,
     /// That read's base and quality.
     stray: Option<[u8; 2]>,
+    /// What a gVCF says here. Nothing else then counts.
+    band: Option<Band>,
 }
 
 /// See [`Evidence::plain_depths`].
@@ -133,7 +137,8 @@ impl Observation {
     pub fn renumbered(&self, number: impl Fn(u32) -> Option<u32>) -> Self {
         let alleles = self.alleles.iter().map(|&(old, support)| (number(old), support));
         let phase = self.phase.and_then(|phase| phase.renumbered(&number));
-        Self { phase, ..Self::new(self.depth, alleles, &self.likelihoods) }
+        let stated = self.stated.map(|stated| stated.renumbered(&number));
+        Self { phase, stated, ..Self::new(self.depth, alleles, &self.likelihoods) }
     }
 
     /// Keeps those `alleles` that have a number, and their share of `likelihoods`.
@@ -154,7 +159,7 @@ impl Observation {
         let best = likelihoods.iter().copied().min().unwrap_or(0);
         likelihoods.iter_mut().for_each(|likelihood: &mut u16| *likelihood -= best);
         let alleles = kept.iter().map(|&(number, support, _)| (number, support)).collect();
-        Self { depth, alleles, likelihoods, phase: None }
+        Self { depth, alleles, likelihoods, phase: None, stated: None }
     }
 }
 
@@ -173,11 +178,12 @@ impl Evidence {
     /// What this sample's reads say about `locus`, which lies at `offset` of this window.
     pub fn observe(&self, offset: u32, locus: &Locus) -> Observation {
         match self.site(offset, locus.kind) {
-            Some(Site { alleles, depth, likelihoods, phase, .. }) => {
+            Some(Site { alleles, depth, likelihoods, phase, stated, .. }) => {
                 let number = |index: u32| locus.number(&alleles[index as usize].0);
                 let phase = phase.and_then(|phase| phase.renumbered(number));
                 let alleles = alleles.iter().map(|(allele, reads)| (locus.number(allele), *reads));
-                Observation { phase, ..Observation::new(*depth, alleles, likelihoods) }
+                let stated = stated.map(|stated| stated.renumbered(number));
+                Observation { phase, stated, ..Observation::new(*depth, alleles, likelihoods) }
             }
             None => {
                 let strays = self.strays_at(offset).map(|it| [it.base, it.quality]);
@@ -203,6 +209,9 @@ impl Evidence {
     /// For each offset, all that [`plain`](Self::plain) would say of a SNP there, as one byte: the depth.
     /// It is [`NOT_PLAIN`] where there is more to say.
     pub fn plain_depths(&self) -> [u8; WINDOW] {
+        if self.statement.is_some() {
+            return [NOT_PLAIN; WINDOW];
+        }
         let ([sure, unsure], mut all) = (self.depths.within(0..WINDOW as u32), [0; WINDOW]);
         for ((depth, &sure), &unsure) in all.iter_mut().zip(sure).zip(unsure) {
             // Without a branch, this is a vector loop.
@@ -216,6 +225,9 @@ impl Evidence {
     }
 
     fn depths(&self, offset: u32, locus: &Locus) -> Plain {
+        if let Some(statement) = &self.statement {
+            return Plain { band: Some(statement.band_at(offset)), ..Plain::of_depth(0) };
+        }
         let at = self.depths.at(offset);
         let crossing = if locus.reach == 0 { at } else { self.depths.across(offset, locus.reach) };
         Plain {
@@ -223,6 +235,7 @@ impl Evidence {
             crossing,
             is_doubtful: self.is_doubtful(offset),
             stray: None,
+            band: None,
         }
     }
 }
@@ -230,7 +243,13 @@ impl Evidence {
 impl Plain {
     /// That of a byte of [`Evidence::plain_depths`].
     pub fn of_depth(depth: u32) -> Self {
-        Self { depth, crossing: Depth { sure: depth, unsure: 0 }, is_doubtful: false, stray: None }
+        Self {
+            depth,
+            crossing: Depth { sure: depth, unsure: 0 },
+            is_doubtful: false,
+            stray: None,
+            band: None,
+        }
     }
 
     /// What [`Evidence::observe`] would say.
@@ -246,6 +265,9 @@ impl Plain {
         gaps: impl Iterator<Item = &'a StrayGap>,
         locus: &Locus,
     ) -> Observation {
+        if let Some(band) = self.band {
+            return band.observe();
+        }
         let mut weights = SmallVec::<[Weight; 4]>::from_slice(&[Weight::default()]);
         let mut numbers = SmallVec::<[Option<u32>; 4]>::from_slice(&[Some(0)]);
         let mut add_stray = |number: Option<usize>, weight| {

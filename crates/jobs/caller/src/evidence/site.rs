@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 
 use super::{
-    Weight, doubt,
+    Stated, Weight, doubt,
     imbalance::{self, Minority},
     weight,
 };
@@ -32,6 +32,8 @@ pub struct Site {
     pub is_lopsided: bool,
     /// That of its likeliest genotype, if reads link it to another heterozygote.
     pub phase: Option<Phase>,
+    /// By the indexes of its alleles, if it comes from a gVCF.
+    pub stated: Option<Stated>,
 }
 
 /// Which chromosome has which allele of a heterozygote, as against the others of its phase set.
@@ -89,8 +91,8 @@ impl Site {
 
     /// A site without phase, all of whose reads show one of the `alleles`.
     pub fn new(offset: u32, kind: Kind, alleles: Alleles, likelihoods: Likelihoods) -> Self {
-        let (depth, is_lopsided, phase) = Default::default();
-        let site = Self { offset, kind, alleles, depth, likelihoods, is_lopsided, phase };
+        let (depth, is_lopsided, phase, stated) = Default::default();
+        let site = Self { offset, kind, alleles, depth, likelihoods, is_lopsided, phase, stated };
         Self { depth: site.reads(), ..site }
     }
 
@@ -133,6 +135,9 @@ impl Site {
 
     /// The best genotype of its own alleles.
     pub fn likeliest(&self) -> Option<[usize; 2]> {
+        if let Some(stated) = self.stated {
+            return stated.alleles.map(|pair| pair.map(|index| index as usize));
+        }
         let all = genotypes(self.alleles.len()).zip(&self.likelihoods);
         all.min_by_key(|&(_, likelihood)| likelihood).map(|(pair, _)| pair)
     }

@@ -15,7 +15,7 @@ impl Evidence {
     /// so it holds for the evidence of any version.
     pub fn ignore_deleted_unknown_bases(&mut self, genome: &Genome, window: u32) {
         let mut after = Vec::new();
-        for site in &mut self.sites {
+        for site in self.sites.iter_mut().filter(|it| it.stated.is_none()) {
             let start = grid::window_start(window) + u64::from(site.offset) + 1;
             for index in (1..site.alleles.len()).rev() {
                 let length = site.alleles[index].0.deleted();

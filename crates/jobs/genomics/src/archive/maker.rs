@@ -39,6 +39,16 @@ impl Maker {
         Self::new("d30769cc8a73df30", "057b6da0e10e91b7", options)
     }
 
+    /// The caller that has written a gVCF. Any build may go on from its genotypes.
+    pub fn of_gvcf(source: &str) -> Self {
+        Self { evidence: format!("{}{source}", digests::OF_GVCF), cram: None, has_format_1: false }
+    }
+
+    /// That caller, if it is one.
+    pub fn source(&self) -> Option<&str> {
+        self.evidence.strip_prefix(digests::OF_GVCF)
+    }
+
     /// The build that has these among its [`digests::settings`].
     pub fn of_settings(settings: &[Setting]) -> Self {
         let digest = |code| {
@@ -59,7 +69,7 @@ impl Maker {
 
     /// Fails unless `what` it has made is as this build would make it, or the user accepts that it is not.
     pub fn check(&self, what: &str, options: &Options) -> Result<()> {
-        if options.mix_callers {
+        if options.mix_callers || self.source().is_some() {
             return Ok(());
         }
         if let Some(version) = self.other_version() {
@@ -87,7 +97,7 @@ impl Maker {
     pub fn warnings<'a>(samples: impl Iterator<Item = (&'a Sample, &'a Self)>) -> Vec<String> {
         let mut names = BTreeMap::<_, Vec<&str>>::new();
         for (sample, maker) in samples {
-            if let Some(version) = maker.other_version() {
+            if let Some(version) = maker.other_version().filter(|_| maker.source().is_none()) {
                 names.entry(version).or_default().push(&sample.name);
             }
         }

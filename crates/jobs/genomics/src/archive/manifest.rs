@@ -63,6 +63,9 @@ pub(super) struct CramEntry {
 /// The name under which the provenance has the digest of the index's files.
 pub const INDEX_DIGEST: &str = "the index's digest";
 
+/// That under which it has the size and the digest of the reference itself.
+pub const REFERENCE: &str = "the reference";
+
 /// The version of the folder's layout: of this file, and of the frames in the others. What the
 /// frames hold is covered by the evidence's digest.
 pub(super) const FORMAT: u32 = 4;
@@ -183,6 +186,16 @@ impl Manifest {
     }
 
     fn check_fits_in(&self, study: &Study, counts: fn(&str) -> bool) -> Result<()> {
+        let is_of_gvcf =
+            |it: &Entry| it.made_by.as_ref().is_some_and(|it| it.starts_with(digests::OF_GVCF));
+        let has_only_gvcfs = self.samples.iter().all(is_of_gvcf);
+        ensure!(
+            has_only_gvcfs || study.provenance.contains_key(INDEX_DIGEST),
+            "it has samples that were aligned, and the reference's index is missing: run `logstep index`"
+        );
+        // No aligner or caller of ours has had a say in what a gVCF gives.
+        let counts =
+            |name: &str| counts(name) && (!has_only_gvcfs || [REFERENCE, TARGETS].contains(&name));
         let then = |name: &str| self.made_with.get(name).map_or("unknown", String::as_str);
         let build = digests::evidence().name;
         let difference = |(name, now): (&String, &String)| {
@@ -212,8 +225,10 @@ impl Manifest {
             }
         };
         let mut differences = Vec::from_iter(study.provenance.iter().filter_map(difference));
-        let dropped =
-            self.made_with.iter().filter(|(name, _)| !study.provenance.contains_key(*name));
+        let dropped = self
+            .made_with
+            .iter()
+            .filter(|(name, _)| counts(name) && !study.provenance.contains_key(*name));
         differences
             .extend(dropped.map(|(name, then)| format!("{name} was {then}, and is now none")));
         ensure!(

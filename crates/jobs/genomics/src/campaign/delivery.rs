@@ -57,7 +57,7 @@ impl Delivery for Campaign {
         let (profile, receipt, maker) = *all;
         Ok(vec![
             (SETTINGS.into(), settings),
-            ("qc.tsv".into(), qc::own_tsv(sample, &profile, study).into_bytes()),
+            ("qc.tsv".into(), qc::own_tsv(sample, &profile.made_by(&maker), study).into_bytes()),
             Manifest::write(study, [(sample, (receipt, maker))])?,
         ])
     }

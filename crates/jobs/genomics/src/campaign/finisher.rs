@@ -109,7 +109,9 @@ impl Finisher<'_> {
             _ => EvidenceFile::Written(Section::create(&sample.name, cx)?.into()),
         };
         let subject = Subject { sample, study, genome, is_diploid: options.diploid_gvcf };
-        let gvcf = options.gvcf.then(|| Gvcf::create(subject, &maker, self.dictionary, cx));
+        // A sample that comes from a gVCF has one already, which says more than its evidence.
+        let wants_gvcf = options.gvcf && maker.source().is_none();
+        let gvcf = wants_gvcf.then(|| Gvcf::create(subject, &maker, self.dictionary, cx));
         let mut gvcf = gvcf.transpose()?;
         let mut rest = Rest::new(cx);
         let mitochondrion = study.karyotype.mitochondrion();
@@ -127,6 +129,9 @@ impl Finisher<'_> {
         let Rest { counts, archived_cram, inventory: marks, contents: stored, is_reused } = rest;
         if is_reused {
             self.tell(column, &SampleNote::Reused, out)?;
+        }
+        if maker.source().is_some() {
+            self.tell(column, &SampleNote::Imported { changes: profile.changes, is_reused }, out)?;
         }
         let inventory = Inventory::from_bytes(&marks);
         drop(marks);

@@ -24,6 +24,7 @@ use crate::{
         provenance::{self, Inputs},
     },
     bcftools, copies,
+    evidence::Changes,
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
     grid::EvidenceKey,
     index::Dictionary,
@@ -49,6 +50,11 @@ pub enum SampleNote {
     Evidence(Box<(Profile, Receipt, Maker)>),
     Inputs(Inputs),
     Reused,
+    /// Its evidence is of a gVCF.
+    Imported {
+        changes: Changes,
+        is_reused: bool,
+    },
 }
 
 /// What a reducer tells whoever finishes the output. Notes are merged as they are collected, so the
@@ -63,6 +69,8 @@ pub struct Note {
     shared_lanes: SharedLanes,
     /// How many samples have come from evidence.
     reused: usize,
+    /// How many others have come from gVCFs.
+    imported: usize,
 }
 
 impl Note {
@@ -70,8 +78,16 @@ impl Note {
     pub fn merge(parts: &[WrittenPart]) -> Result<Self> {
         let mut all = Self::default();
         for part in parts {
-            let Self { placement, unreliable, summary, receipts, inputs, shared_lanes, reused } =
-                postcard::from_bytes(&part.note)?;
+            let Self {
+                placement,
+                unreliable,
+                summary,
+                receipts,
+                inputs,
+                shared_lanes,
+                reused,
+                imported,
+            } = postcard::from_bytes(&part.note)?;
             all.placement.append(placement, part.offset);
             all.unreliable.append(unreliable);
             all.summary.merge(summary);
@@ -79,6 +95,7 @@ impl Note {
             all.inputs.extend(inputs);
             all.shared_lanes.merge(shared_lanes);
             all.reused += reused;
+            all.imported += imported;
         }
         Ok(all)
     }
@@ -135,9 +152,9 @@ impl Joint<'_> {
     ) -> Result<Finish> {
         let all = Note::merge(std::slice::from_ref(whole))?;
         ensure!(all.receipts.len() == self.study.samples.len(), "some samples have no evidence");
-        let mut report = all.summary.report(self.study, self.genome);
+        let makers = Vec::from_iter(all.receipts.values().map(|(_, maker)| maker));
+        let mut report = all.summary.report(self.study, &makers, self.genome);
         report.warnings.extend(all.shared_lanes.check(&self.study.samples)?);
-        let makers = all.receipts.values().map(|(_, maker)| maker);
         let samples = Vec::from_iter(self.study.samples.iter().zip(makers));
         report.warnings.extend(Maker::warnings(samples.iter().copied()));
         let mut finish = all.placement.finish(self, cx)?;
@@ -149,8 +166,11 @@ impl Joint<'_> {
         ]);
         finish.files.push(provenance::file(self.study, settings, &samples, all.inputs)?);
         finish.files.push(self.pinned_sheet(all.receipts.values().map(|(receipt, _)| receipt))?);
-        let (reused, aligned) = (all.reused, samples.len() - all.reused);
-        let summary = format!("samples: {aligned} aligned, {reused} reused, {dropped} dropped");
+        let (reused, aligned) = (all.reused, samples.len() - all.reused - all.imported);
+        let mut summary = format!("samples: {aligned} aligned, {reused} reused, {dropped} dropped");
+        if all.imported > 0 {
+            summary += &format!(", {} read from gVCFs", all.imported);
+        }
         let receipts = self.study.samples.iter().zip(all.receipts.into_values());
         finish.files.push(Manifest::write(self.study, receipts)?);
         Ok(Finish {
@@ -189,6 +209,10 @@ impl Joint<'_> {
                     note.receipts.insert(column, (receipt, maker));
                 }
                 SampleNote::Reused => note.reused += 1,
+                SampleNote::Imported { changes, is_reused } => {
+                    note.summary.changes.insert(column, changes);
+                    note.imported += usize::from(!is_reused);
+                }
                 SampleNote::Inputs(inputs) => note.inputs.entry(column).or_default().merge(inputs),
             }
         }

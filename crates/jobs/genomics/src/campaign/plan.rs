@@ -14,14 +14,16 @@ use serde::{Deserialize, Serialize};
 use super::{
     Caller, Campaign, finished,
     gone::Project,
-    kept,
+    imports, kept,
     reuse::{self, Candidates},
     work::Rows,
 };
 use crate::{
     Options,
-    archive::Catalogue,
-    bam, bcftools, cram, digests, index, pgen,
+    archive::{Catalogue, REFERENCE},
+    bam, bcftools, cram, digests,
+    index::{self, Roles, Sharing, Unindexed},
+    pgen,
     sheet::{EvidenceId, Folders, Format, Row, RowSet, Sheet},
     study::{self, Provenance, Study, TARGETS},
 };
@@ -37,6 +39,7 @@ struct Rest {
     way_to_sheet: Option<PathBuf>,
     /// See [`Study::given_sites`].
     given_sites: Option<String>,
+    sharing: Sharing,
 }
 
 /// The folders that the job delivers for the samples in `own` are not reused. `saved` is the data of the last launch's
@@ -69,6 +72,7 @@ pub fn make(
         let place = || format!("{}: line {}", project.sheet.display(), pin.line);
         candidates.check_pinned(sample, pin, project).with_context(place)?;
     }
+    imports::check_mix(&sheet, &candidates, options)?;
     kept::check_none_is_lost((&sheet, &study.samples), &candidates, project)?;
     let mut dropped = outputs.names();
     dropped.extend(earlier.iter().flat_map(|it| &it.0.samples).map(|it| &*it.name));
@@ -83,6 +87,7 @@ pub fn make(
         dropped,
         way_to_sheet: Some(project.way_to_sheet()?),
         given_sites: study.given_sites.clone(),
+        sharing: study.sharing,
     };
 
     // No listing has the files that evidence stands for, and `--overwrite` must not delete them.
@@ -169,8 +174,8 @@ pub fn has_lost_own_output(saved: &[u8], options: &Options) -> Result<bool> {
 
 /// The study in a plan's `data`.
 pub fn study_in(data: &[u8]) -> Result<Study> {
-    let (mut study, Rest { pins, given_sites, .. }) = decode(data)?;
-    study.given_sites = given_sites;
+    let (mut study, Rest { pins, given_sites, sharing, .. }) = decode(data)?;
+    (study.given_sites, study.sharing) = (given_sites, sharing);
     study.samples.iter_mut().zip(pins).for_each(|(sample, pin)| sample.pin = pin);
     Ok(study)
 }
@@ -216,11 +221,11 @@ pub fn without_sources(
     options: &Options,
     say: fn(&str),
 ) -> Result<(Plan, Sheet, Study)> {
-    let manifest = index::check(reference)?;
     let named = [reference, sheet].map(Path::to_owned);
     let sheet = Sheet::read(sheet)?;
-    let genome = Genome::open(reference)?;
-    let roles = manifest.roles(reference, &genome)?;
+    imports::check_options(&sheet, options)?;
+    let Reference { genome, roles, mut inputs, sharing, manifest } =
+        Reference::open(reference, &sheet, options)?;
     if !options.is_quiet {
         say(&roles.summary(reference, &genome));
     }
@@ -238,20 +243,23 @@ pub fn without_sources(
         cram::describe_files(&sheet, options.cram_version, &mut study)?;
     }
 
-    (study.index_kind, study.alt_contigs) = (manifest.kind(), roles.listed.clone());
-    let mut inputs = evidence_inputs(&manifest, &study.alt_contigs, options.caller)?;
+    study.index_kind = manifest.as_ref().map(index::Manifest::kind).unwrap_or_default();
+    (study.alt_contigs, study.sharing) = (roles.listed.clone(), sharing);
     inputs.extend(study.karyotype.chosen_mitochondrion(&genome));
     study.provenance = provenance(&inputs, &study, options)?;
     let second_copies = study.shun_second_copies(roles.unlisted(&genome))?;
     let novelties = super::novelties::of(&study, second_copies.as_ref());
     inputs.extend(second_copies);
 
+    let shared = sharing.files(reference, study.index_kind);
+    let mut checksums = manifest.map(|it| it.checksums(reference)).unwrap_or_default();
+    checksums.retain(|file, _| shared.contains(file));
     let plan = Plan {
         stages: 3,
         novelties,
         inputs,
-        shared: index::files(reference, manifest.kind()),
-        checksums: manifest.checksums(reference),
+        shared,
+        checksums,
         settings: study.settings()?,
         scripts: named
             .into_iter()
@@ -267,6 +275,39 @@ pub fn without_sources(
     Ok((plan, sheet, study))
 }
 
+/// What a campaign takes of its reference.
+struct Reference {
+    genome: Genome,
+    roles: Roles,
+    /// What a sample's evidence depends on.
+    inputs: Vec<Input>,
+    sharing: Sharing,
+    manifest: Option<index::Manifest>,
+}
+
+impl Reference {
+    /// It needs an index only if the `sheet` has reads.
+    fn open(path: &Path, sheet: &Sheet, options: &Options) -> Result<Self> {
+        let has_reads = sheet.rows.iter().any(|it| !it.is_gvcf());
+        if !has_reads && !index::is_indexed(path)? {
+            let Unindexed { genome, roles, digest } = Unindexed::read(path)?;
+            let inputs = vec![reference_input(genome.size(), &digest)];
+            return Ok(Self { genome, roles, inputs, sharing: Sharing::Fasta, manifest: None });
+        }
+        let (manifest, genome) = (index::check(path)?, Genome::open(path)?);
+        let roles = manifest.roles(path, &genome)?;
+        let inputs = evidence_inputs(&manifest, &roles.listed, options.caller)?;
+        // Saved work depends on what is shared, and a sheet of evidence may yet be given reads.
+        let has_only_gvcfs = !has_reads && !sheet.rows.is_empty();
+        let sharing = if has_only_gvcfs { Sharing::Letters } else { Sharing::Index };
+        Ok(Self { genome, roles, inputs, sharing, manifest: Some(manifest) })
+    }
+}
+
+fn reference_input(bases: u64, digest: &str) -> Input {
+    Input::of_all_tasks(REFERENCE, format!("{bases} bases ({digest})"))
+}
+
 /// What a sample's evidence depends on, apart from its reads and the options.
 fn evidence_inputs(
     index: &index::Manifest,
@@ -278,7 +319,7 @@ fn evidence_inputs(
         spans => format!("{} contigs ({})", spans.len(), study::digest(&spans)?),
     };
     let mut inputs = vec![
-        Input::of_all_tasks("the reference", format!("{} bases ({})", index.bases, index.digest)),
+        reference_input(index.bases, &index.digest),
         Input::of_all_tasks("the index's fast path", index.fast_path),
         Input::of_all_tasks(crate::archive::INDEX_DIGEST, index.digest_of_files()),
         Input::of_all_tasks("the list of ALT contigs", alt_contigs),

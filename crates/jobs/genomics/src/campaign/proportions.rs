@@ -40,6 +40,10 @@ struct Reads {
 const ALIGNED_READ: Reads =
     Reads { file_bytes: 80.0, count: 1.0, bases: 150.0, name_bytes: 37.0, quality_bytes: 25.0 };
 
+/// Those of a gVCF in BGZF.
+const OF_GVCF: Proportions =
+    Proportions { mapped: 0.25, chained: 0.25, appended: 0.0, reduced: 0.4 };
+
 /// The mean over lanes from all through the sheet, weighted by their sizes.
 pub fn estimate(sources: &[Source], project: Project) -> Result<Proportions> {
     let mut lanes = Vec::new();
@@ -82,6 +86,7 @@ fn of_item(item: Item, folder: &Path, options: &Options) -> Result<Proportions> 
             let path = folder.join(path);
             Reads::of_head(&path).with_context(|| format!("cannot read {}", path.display()))?
         }
+        (Format::Gvcf, _) => return Ok(OF_GVCF),
         _ => ALIGNED_READ,
     };
     Ok(reads.proportions(options))

@@ -44,6 +44,9 @@ const ORIGIN: u64 = CONTENTS + 1;
 /// That of its [`ArchivedCram`].
 const CRAM: u64 = ORIGIN + 1;
 
+/// That of the [`Maker`] of a gVCF that this job has read.
+const IMPORT: u64 = CRAM + 1;
+
 /// That of the first possible [`Mark`].
 const MARKS: u64 = 1 << 63;
 
@@ -94,6 +97,20 @@ fn emit_tally(sample: u32, tally: &Tally, files: &Inventory, out: &mut dyn Emit)
     files.pieces().try_for_each(|piece| out.emit_ordered(&key, INVENTORY, piece))
 }
 
+/// Passes a `chunk` of the sample's evidence on, which may be empty.
+pub fn emit_windows(sample: u32, chunk: &[u8], out: &mut dyn Emit) -> Result<()> {
+    if chunk.is_empty() {
+        return Ok(());
+    }
+    let region = Chunk::first_window(chunk)? / WINDOWS_A_KEY;
+    out.emit(&ReadKey::Archived { sample, region }.encode(), chunk)
+}
+
+/// Says that the sample's evidence is of a gVCF that has this `maker`.
+pub fn note_import(sample: u32, maker: &Maker, out: &mut dyn Emit) -> Result<()> {
+    out.emit_ordered(&ReadKey::Tally { sample }.encode(), IMPORT, &postcard::to_stdvec(maker)?)
+}
+
 /// The map task of a sample that is reused, for the whole genome or an `extent` of it. It has emitted the contents of
 /// its `files`. Those and their inventory may be `as_stored`.
 pub fn reload(
@@ -111,9 +128,7 @@ pub fn reload(
         let chunk = recoded.as_ref().map_or(chunk, Chunk::bytes);
         let narrowed = extent.map(|extent| extent.narrow(chunk)).transpose()?;
         is_unchanged &= narrowed.as_ref().is_none_or(|it| it.bytes().len() == chunk.len());
-        let chunk @ [_, ..] = narrowed.as_ref().map_or(chunk, Chunk::bytes) else { return Ok(()) };
-        let region = Chunk::first_window(chunk)? / WINDOWS_A_KEY;
-        out.emit(&ReadKey::Archived { sample, region }.encode(), chunk)
+        emit_windows(sample, narrowed.as_ref().map_or(chunk, Chunk::bytes), out)
     })?;
     let origin =
         Origin { maker: maker.clone(), original: is_unchanged.then(|| archived.receipt.clone()) };
@@ -147,6 +162,7 @@ pub fn sum_tallies(
                 origin = postcard::from_bytes(pair.value)?;
                 artefact.add(Piece::Reused, &[], out)?;
             }
+            IMPORT => origin.maker = postcard::from_bytes(pair.value)?,
             SEAMS => seams += u64::from_le_bytes(pair.value.try_into()?),
             NOTE => lanes.add_note(postcard::from_bytes(pair.value)?),
             MARKS.. => lanes.add_mark(postcard::from_bytes(pair.value)?),

@@ -10,7 +10,7 @@ use crate::{
     Options,
     archive::{Archived, Candidate},
     bam,
-    sheet::{EvidenceId, Lane, Roll, RowSet},
+    sheet::{EvidenceId, Format, Lane, ONE_GVCF, Roll, RowSet},
     slice::Slice,
     study::Sample,
 };
@@ -104,6 +104,10 @@ impl Rows {
             return add(item_of(slot, candidates.pinned().map_err(|it| mark(it, is_gone()))?)?);
         }
         let files = project.files(sample, sets, &candidates.all)?;
+        let has_gvcf = sets.iter().flat_map(RowSet::libraries).any(|it| it.0 == Format::Gvcf);
+        if let Some(set) = sets.first().filter(|_| has_gvcf && files.count() > 1) {
+            bail!("{} matches {} files, and {ONE_GVCF}", set.name().display(), files.count());
+        }
         let evidence = candidates.made_from(self, &files, project);
         if let Some(evidence) =
             evidence.map_err(|it| mark(it, candidates.has_lost_that_of(&files)))?

@@ -33,7 +33,11 @@ pub fn variant(candidate: Candidate, genotypes: Option<Genotypes>) -> Variant {
     Variant::new(candidate, genotypes, notable)
 }
 
-fn non_carrier(Class { reads, ploidy, .. }: &Class) -> Call {
+/// The genotype of a class at a locus where the model has found no variant.
+pub fn non_carrier(class @ Class { reads, ploidy, .. }: &Class) -> Call {
+    if let Some(call) = class.stated_call() {
+        return call;
+    }
     // Where the commoner molecule lacks the site, all its reads may show the rarer one's allele.
     if reads.support(0).reads == 0 && reads.notable_alleles().next().is_none() {
         return Call::missing(*ploidy);

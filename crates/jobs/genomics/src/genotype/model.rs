@@ -46,6 +46,13 @@ const DISCOUNT: f64 = 0.7;
 const ROUNDS: usize = 12;
 
 fn call(candidate: &Candidate) -> Option<Genotypes> {
+    let mut all = candidate.classes.iter().map(|it| &it.reads);
+    // Where only gVCFs speak, there is nothing to decide.
+    if all.clone().any(|it| it.stated.is_some())
+        && all.all(|it| it.stated.is_some() || it.reads() == 0)
+    {
+        return None;
+    }
     weigh(candidate, LEAST_QUALITY)
 }
 

@@ -104,6 +104,11 @@ impl Variant {
         self.copies.iter().skip(1).any(|&copies| copies > 0)
     }
 
+    /// Whether any of those genotypes comes from a gVCF.
+    pub fn has_stated_carriers(&self) -> bool {
+        self.classes.iter().any(|(class, _)| class.is_stated_carrier())
+    }
+
     /// For each alternate allele, whether its length is [imprecise] in every sample that shows it.
     ///
     /// [imprecise]: crate::evidence::Support::is_imprecise

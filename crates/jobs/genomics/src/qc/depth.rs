@@ -53,6 +53,9 @@ pub enum InferredSex {
 /// It takes so many reads to tell one copy of a chromosome from two, or from none.
 const TELLING_READS: u64 = 200;
 
+/// A gVCF does not count its reads, so they are taken to have so many bases.
+const USUAL_READ: u64 = 150;
+
 impl Depths {
     pub fn add(&mut self, origin: u64, evidence: &Evidence, study: &Study, genome: &Genome) {
         let mut arrivals = u64::from(evidence.arrivals);
@@ -70,6 +73,9 @@ impl Depths {
             }
             let Covered { positions, deep, bases, .. } = covered;
             self.all += Breadth { positions, deep, bases, deeper };
+            if evidence.statement.is_some() {
+                arrivals = bases.div_ceil(USUAL_READ);
+            }
             let kind = study.karyotype.chromosomes_at(span.start);
             if let Some(kind) = kind.filter(|_| covered.positions > 0) {
                 covered.arrivals = std::mem::take(&mut arrivals);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     allele::{self, Allele},
-    evidence::Evidence,
+    evidence::{Evidence, Site},
     grid::{WINDOW, window_start},
     study::Study,
 };
@@ -67,7 +67,8 @@ impl Fingerprint {
         if covered == 0 {
             return;
         }
-        for site in evidence.sites.iter().filter(|site| site.likelihoods[0] >= PROOF) {
+        let is_proven = |site: &&Site| site.stated.is_some() || site.likelihoods[0] >= PROOF;
+        for site in evidence.sites.iter().filter(is_proven) {
             let (position, [low, high]) =
                 (origin + u64::from(site.offset), site.likeliest().unwrap_or_default());
             let carried = if low == high { &[(low, 2)][..] } else { &[(low, 1), (high, 1)] };

@@ -36,7 +36,8 @@ impl GenotypeCounts {
         let carriers = classes.iter().filter(|(_, call)| call.is_carrier());
         let is_shared = carriers.map(|(class, _)| class.samples).sum::<u32>() > 1;
         let of_class = |both @ (class, call): &(Class, Call)| {
-            let copies = copies.filter(|_| is_shared || call.is_carrier());
+            let copies =
+                copies.filter(|_| (is_shared || call.is_carrier()) && class.reads.stated.is_none());
             let contamination = copies.and_then(|copies| Contamination::of(&class.reads, copies));
             let is_missing = call.ploidy != Ploidy::Absent && !mask.keeps(both);
             (call.is_carrier() || is_missing || contamination.is_some()).then(|| Self {

@@ -1,7 +1,10 @@
 //! One sample's row of `qc.tsv`.
 
 use super::{Profile, depth::InferredSex, genotypes::GenotypeCounts, pairs::PairCounts};
-use crate::study::{Chromosomes, Study};
+use crate::{
+    evidence::Changes,
+    study::{Chromosomes, Study},
+};
 
 /// Shares are from 0 to 1. A figure that cannot be had is NaN.
 pub struct Metrics {
@@ -24,9 +27,21 @@ pub struct Metrics {
     pub inferred_sex: InferredSex,
     pub contamination: f64,
     pub contamination_is_certain: bool,
+    /// The caller of its gVCF, if it comes from one. It then has no figures of reads.
+    pub source: Option<String>,
+    pub changes: Changes,
+    /// Of the passing records, those at which it has a heterozygous SNP, any genotype, and a chromosome.
+    pub heterozygous: u64,
+    pub called: u64,
+    pub records: u64,
 }
 
 impl Metrics {
+    /// Its number of reads, which a gVCF does not tell.
+    pub fn known_reads(&self) -> f64 {
+        if self.source.is_some() { f64::NAN } else { self.reads as f64 }
+    }
+
     /// The sample's chromosomes have so many passing `records`.
     pub fn new(profile: &Profile, counts: &GenotypeCounts, records: u64, study: &Study) -> Self {
         let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
@@ -37,10 +52,11 @@ impl Metrics {
             share(tally.mapped, tally.reads) * (1.0 - share(tally.duplicates, tally.sifted));
         let on_target = ratio(depths.all.bases, (tally.bases as f64 * unique) as u64);
         let autosomes = Chromosomes::Autosomes as usize;
+        let of_reads = |figure| if profile.source.is_some() { f64::NAN } else { figure };
         Self {
             reads: tally.reads,
-            mapped_fraction: share(tally.mapped, tally.reads),
-            duplicate_fraction: share(tally.duplicates, tally.sifted),
+            mapped_fraction: of_reads(share(tally.mapped, tally.reads)),
+            duplicate_fraction: of_reads(share(tally.duplicates, tally.sifted)),
             mean_depth: share(depths.all.bases, territory.all),
             breadth_10x: share(depths.all.deep, territory.all).min(1.0),
             breadth_20x: share(depths.all.deeper, territory.all).min(1.0),
@@ -60,6 +76,11 @@ impl Metrics {
             inferred_sex: depths.sex(territory),
             contamination: counts.contamination.estimate().unwrap_or(f64::NAN),
             contamination_is_certain: counts.contamination.is_certain(),
+            source: profile.source.clone(),
+            changes: profile.changes,
+            heterozygous: counts.heterozygous,
+            called: records.saturating_sub(counts.missing),
+            records,
         }
     }
 }

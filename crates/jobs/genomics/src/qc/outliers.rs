@@ -21,7 +21,7 @@ pub fn find(values: &[f64], slight: impl Fn(f64) -> f64) -> Vec<usize> {
     (0..values.len()).filter(|&index| (values[index] - usual).abs() > limit).collect()
 }
 
-fn median(mut values: Vec<f64>) -> f64 {
+pub fn median(mut values: Vec<f64>) -> f64 {
     let middle = values.len() / 2;
     *values.select_nth_unstable_by(middle, f64::total_cmp).1
 }

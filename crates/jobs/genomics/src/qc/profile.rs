@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Tally, depth::Depths, fingerprint::Fingerprint, kinship};
 use crate::{
-    evidence::Evidence,
+    archive::Maker,
+    evidence::{Changes, Evidence},
     grid::{self, WINDOW},
     study::{Inheritance, Study},
 };
@@ -21,15 +22,27 @@ pub struct Profile {
     pub lacks_copy_numbers: bool,
     pub(super) depths: Depths,
     pub(super) fingerprint: Fingerprint,
+    /// The caller of its gVCF, if it comes from one. Saved samples have the layout of earlier releases, so this is taken
+    /// from their [maker](Self::made_by), and the next travels by itself.
+    #[serde(skip)]
+    pub(super) source: Option<String>,
+    #[serde(skip)]
+    pub changes: Changes,
 }
 
 impl Profile {
     pub fn add_window(&mut self, window: u32, evidence: &Evidence, study: &Study, genome: &Genome) {
         let origin = grid::window_start(window);
+        evidence.statement.iter().for_each(|it| self.changes += it.changes);
         self.depths.add(origin, evidence, study, genome);
         if study.karyotype.at(origin + WINDOW as u64 / 2) == Inheritance::Autosomal {
             self.fingerprint.add(window, evidence, study);
         }
+    }
+
+    /// The same, once it knows whether its sample comes from a gVCF.
+    pub fn made_by(self, maker: &Maker) -> Self {
+        Self { source: maker.source().map(str::to_owned), ..self }
     }
 
     /// Gives its fingerprint up to the reducers that compare the samples. It is that of `column`.
@@ -46,6 +59,7 @@ impl Profile {
 
     /// Adds the sums over other windows.
     pub fn merge(&mut self, other: Self) {
+        self.changes += other.changes;
         self.depths.merge(&other.depths);
         self.fingerprint.merge(other.fingerprint);
     }

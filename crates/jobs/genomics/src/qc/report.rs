@@ -4,7 +4,7 @@ use std::slice;
 
 use logstep_api::Table;
 
-use super::{metrics::Metrics, outliers, warnings::Warning};
+use super::{metrics::Metrics, outliers, sources, warnings::Warning};
 use crate::study::{
     Chromosomes::{Autosomes, X, Y},
     Sample,
@@ -44,7 +44,7 @@ const COLUMNS: [Column; 18] = {
         Column { names, scale: 100.0, decimals: 4, value, slight: |_| 0.1 }
     }
     [
-        figure(["reads", "Reads"], 0, |it| it.reads as f64),
+        figure(["reads", "Reads"], 0, Metrics::known_reads),
         share(["mapped_fraction", "Mapped (%)"], |it| it.mapped_fraction),
         share(["duplicate_fraction", "Duplicates (%)"], |it| it.duplicate_fraction),
         figure(["mean_depth", "Depth"], 3, |it| it.mean_depth),
@@ -98,6 +98,10 @@ impl Report {
         for &(row, column) in outliers.iter().filter(|&&(_, column)| column < CONTAMINATION) {
             labels[row].push(format!("outlier:{}", COLUMNS[column].names[0]));
         }
+        let differences = sources::differences(metrics);
+        for difference in &differences {
+            difference.rows.iter().for_each(|&row| labels[row].push(difference.label.into()));
+        }
         let labels: Vec<_> = labels.iter().map(|labels| labels.join(";")).collect();
         let tsv = tsv(samples, metrics, &labels);
 
@@ -117,6 +121,7 @@ impl Report {
         let messages = samples.iter().zip(warnings).flat_map(|(Sample { name, .. }, warnings)| {
             warnings.iter().map(move |warning| format!("sample {name}: {}", warning.message))
         });
+        let messages = differences.into_iter().map(|it| it.message).chain(messages);
         let (tables, warnings) = (vec![table, hot_spots], messages.collect());
         Self { tsv, kinship: String::new(), tables, warnings }
     }
@@ -133,7 +138,10 @@ pub fn own_tsv(sample: &Sample, metrics: &Metrics, warnings: &[Warning]) -> Stri
     let whole = tsv(slice::from_ref(sample), slice::from_ref(metrics), &[labels]);
     let headings = whole.lines().next().unwrap_or_default().split('\t');
     let of_cohort = || COLUMNS[TS_TV..=CONTAMINATION].iter().chain([&COLUMNS[CALL_RATE]]);
-    let is_own = |heading| of_cohort().all(|it| it.names[0] != heading);
+    // Nor does a sample's note have its counts of changed genotypes.
+    let is_own = |heading: &str| {
+        !heading.ends_with("_genotypes") && of_cohort().all(|it| it.names[0] != heading)
+    };
     let own_cells = |line: &str| {
         let cells = line.split('\t').zip(headings.clone()).filter(|&(_, heading)| is_own(heading));
         Vec::from_iter(cells.map(|(cell, _)| cell)).join("\t") + "\n"
@@ -155,11 +163,13 @@ fn find_outliers(metrics: &[Metrics]) -> Vec<(usize, usize)> {
 }
 
 fn tsv(samples: &[Sample], metrics: &[Metrics], warnings: &[String]) -> String {
-    let line = |sample: &str, cell: &dyn Fn(&Column) -> String, sex: &str, warnings: &str| {
+    let mut sources = sources::columns(metrics);
+    let mut line = |sample: &str, cell: &dyn Fn(&Column) -> String, sex: &str, warnings: &str| {
         let cells: Vec<_> = COLUMNS[..CONTAMINATION].iter().map(cell).collect();
         let (cells, contamination) = (cells.join("\t"), cell(&COLUMNS[CONTAMINATION]));
         let last = LAST.map(|column| cell(&COLUMNS[column])).join("\t");
-        format!("{sample}\t{cells}\t{sex}\t{contamination}\t{warnings}\t{last}\n")
+        let source = sources.next().unwrap_or_default();
+        format!("{sample}\t{cells}\t{sex}\t{contamination}\t{warnings}\t{last}{source}\n")
     };
     let mut text = line("sample", &|column| column.names[0].into(), "inferred_sex", "warnings");
     for ((sample, metrics), warnings) in samples.iter().zip(metrics).zip(warnings) {

@@ -34,9 +34,14 @@ pub fn of_all(
     kinships: &Kinships,
 ) -> Vec<Vec<Warning>> {
     let mut warnings: Vec<_> = samples.iter().zip(metrics).map(of_one).collect();
-    for (own, _) in warnings.iter_mut().zip(profiles).filter(|(_, it)| it.lacks_copy_numbers) {
-        let message = "its depth is too low or too uneven for --cnv, which takes a whole genome \
-                       at about 4x or more";
+    for (own, profile) in warnings.iter_mut().zip(profiles).filter(|(_, it)| it.lacks_copy_numbers)
+    {
+        let message = match profile.source {
+            Some(_) => "--cnv gives it no copy numbers, since it comes from a gVCF",
+            None => {
+                "its depth is too low or too uneven for --cnv, which takes a whole genome at about 4x or more"
+            }
+        };
         own.push(Warning { label: "no_copy_numbers".into(), message: message.into() });
     }
     let is_mismatch = |pair: &&Pair| match pair.samples.map(|it| samples[it].person) {
@@ -110,7 +115,7 @@ pub fn of_one((sample, metrics): (&Sample, &Metrics)) -> Vec<Warning> {
     let &Metrics { reads, inferred_sex, contamination, .. } = metrics;
     let mut warnings = Vec::new();
     let mut warn = |label: &str, message| warnings.push(Warning { label: label.into(), message });
-    if reads == 0 {
+    if reads == 0 && metrics.source.is_none() {
         warn("no_reads", "its files hold no reads".to_owned());
     } else if metrics.mapped_fraction < 0.5 {
         let mapped = 100.0 * metrics.mapped_fraction;

@@ -1,4 +1,4 @@
-//! The columns that name a row's files: `fastq_1` and `fastq_2`, or `bam`, or `cram`.
+//! The columns that name a row's files: `fastq_1` and `fastq_2`, or `bam`, or `cram`, or `gvcf`.
 
 use anyhow::{Result, bail, ensure};
 
@@ -8,7 +8,7 @@ use super::{
 };
 
 pub(super) struct FileColumns {
-    /// Those of `fastq_1`, `bam` and `cram` that the sheet has.
+    /// Those of `fastq_1`, `bam`, `cram` and `gvcf` that the sheet has.
     firsts: Vec<Column>,
     second: Option<Column>,
     /// The cell that is blamed in a row that names nothing.
@@ -18,7 +18,7 @@ pub(super) struct FileColumns {
 impl FileColumns {
     pub(super) fn new(headings: &Headings) -> Result<Self> {
         let column = |heading| headings.require(heading);
-        let mut firsts: Vec<_> = ["bam", "cram"].into_iter().flat_map(&column).collect();
+        let mut firsts: Vec<_> = ["bam", "cram", "gvcf"].into_iter().flat_map(&column).collect();
         if let Some(blamed) = firsts.first().copied().or(headings.find("evidence"))
             && column("fastq_1").is_err()
             && column("fastq_2").is_err()
@@ -43,20 +43,30 @@ impl FileColumns {
         let mut files: Vec<_> = self.firsts.iter().filter_map(filled).collect();
         let Some(first) = files.first() else { bail!("{}: it is empty", cell(self.blamed).place) };
         let heading = first.place.heading.clone();
-        let format = if heading == "fastq_1" { Format::Fastq } else { Format::Bam };
+        let format = match &*heading {
+            "fastq_1" => Format::Fastq,
+            "gvcf" => Format::Gvcf,
+            _ => Format::Bam,
+        };
         let second = self.second.as_ref().and_then(filled);
-        if let Some(extra) = files.get(1).or(second.as_ref().filter(|_| format == Format::Bam)) {
+        if let Some(extra) = files.get(1).or(second.as_ref().filter(|_| format != Format::Fastq)) {
             bail!("{}: the row has a file under {heading} already: empty one of them", extra.place);
         }
         files.extend(second);
         for Cell { text, place } in &files {
             let is_misplaced =
-                format == Format::Fastq && (text.ends_with(".bam") || text.ends_with(".cram"));
+                format != Format::Bam && (text.ends_with(".bam") || text.ends_with(".cram"));
             ensure!(
                 !text.contains("**"),
                 "{place}: `**` does not search all folders: give a row for each depth, with `*`"
             );
             ensure!(!is_misplaced, "{place}: {text} belongs in a column `bam` or `cram`");
+            let is_gvcf =
+                [".vcf", ".vcf.gz", ".gvcf", ".gvcf.gz"].iter().any(|it| text.ends_with(it));
+            ensure!(
+                !is_gvcf || format == Format::Gvcf,
+                "{place}: {text} belongs in a column `gvcf`"
+            );
         }
         Ok((format, files))
     }

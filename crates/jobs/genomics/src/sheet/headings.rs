@@ -7,9 +7,9 @@ use csv::{Reader, ReaderBuilder, StringRecord, Trim};
 pub(super) type Column = (usize, &'static str);
 
 /// The columns that are read. Any others are ignored.
-const KNOWN: [&str; 15] = [
+const KNOWN: [&str; 16] = [
     "patient", "sample", "lane", "lanes", "library", "platform", "fastq_1", "fastq_2", "bam",
-    "cram", "sex", "gender", "status", "evidence", "was",
+    "cram", "gvcf", "sex", "gender", "status", "evidence", "was",
 ];
 
 /// Headings are compared by their letters and digits alone, in any case: `Fastq 1` is `fastq_1`.

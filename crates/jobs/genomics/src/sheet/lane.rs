@@ -33,6 +33,8 @@ pub enum Format {
     Fastq,
     /// In one BAM or CRAM file.
     Bam,
+    /// Not at all: its one file is a gVCF, which is all of its sample.
+    Gvcf,
 }
 
 impl Lane {
@@ -51,7 +53,8 @@ impl Lane {
     /// A task for each of its slices, of `size` if that is given, and any that pair strays.
     pub fn into_item(self, size: Option<NonZeroU64>) -> Result<Item> {
         let sizes: Vec<_> = self.files.iter().map(|(_, stamp)| stamp.bytes).collect();
-        let tasks = self.tasks(Slice::count(&sizes, size));
+        let tasks =
+            if self.format == Format::Gvcf { 1 } else { self.tasks(Slice::count(&sizes, size)) };
         let data = postcard::to_stdvec(&(self.sample, &self.name, self.format, self.source))?;
         let data =
             self.numbering.iter().try_fold(data, |data, it| postcard::to_extend(it, data))?;

@@ -52,6 +52,8 @@ pub(super) fn frequencies(copies: &[u32], total: u32, fields: &mut Fields) {
 impl<'a> Record<'a> {
     pub fn new(variant: &'a Variant, verdict: Verdict, filters: &[Filter]) -> Self {
         let annotations = Annotations::of(variant, &verdict);
+        // Its own caller has passed it.
+        let filters = if variant.has_stated_carriers() { &[] } else { filters };
         let failed = filters.iter().filter(|filter| filter.rejects(variant, &annotations));
         let failed = failed.map(|filter| filter.name).chain(verdict.reason.map(Reason::name));
         Self { variant, annotations, verdict, failed: failed.collect() }
@@ -114,7 +116,11 @@ impl<'a> Record<'a> {
         let Annotations { quality_by_depth, mapping_quality, strand_bias, .. } = self.annotations;
         fields.text(";DP=").number(depth);
         let figures = [
-            ("FS", Some(strand_bias)),
+            (
+                "FS",
+                (mapping_quality.is_some() || !self.variant.has_stated_carriers())
+                    .then_some(strand_bias),
+            ),
             ("MQ", mapping_quality),
             ("QD", Some(quality_by_depth)),
             ("AB", self.verdict.allele_balance),

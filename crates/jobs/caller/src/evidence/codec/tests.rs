@@ -33,6 +33,7 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
             likelihoods,
             is_lopsided: rng.bool(),
             phase,
+            stated: None,
         }
     };
     let track = |rng: &mut Rng| {
@@ -68,6 +69,7 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
             .into_iter()
             .map(|offset| Breakpoint { offset, rises: rng.bool() })
             .collect(),
+        statement: None,
     }
 }
 

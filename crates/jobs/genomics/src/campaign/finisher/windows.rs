@@ -100,8 +100,13 @@ impl Segment {
                 evidence.encode_sites(&mut sites);
                 decoded.windows.push(window, &sites)?;
             }
-            decoded.binned.extend(options.cnv.then(|| Track::bin(window, &evidence)));
             decoded.profile.add_window(window, &evidence, study, genome);
+            // A block's depth is the least of many positions, which says little of copies.
+            if evidence.statement.is_some() {
+                records = None;
+                continue;
+            }
+            decoded.binned.extend(options.cnv.then(|| Track::bin(window, &evidence)));
             decoded.levels.push((window, Level::of(&evidence)));
             if let Some(records) = &mut records {
                 evidence.ignore_deleted_unknown_bases(genome, window);

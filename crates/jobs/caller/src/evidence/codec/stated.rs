@@ -1,0 +1,79 @@
+//! The layout of a window that comes from a gVCF.
+//!
+//! It starts as any other, with a [`MARK`] in the place of its number of levels. Its sites and its bands follow.
+
+use anyhow::{Result, ensure};
+
+use super::{Layout, read_list, read_site, read_tail, write_list, write_site, write_tail};
+use crate::{
+    bits::{Reader, Writer},
+    evidence::{Band, Changes, Evidence, Site, Stated, Statement},
+    grid::WINDOW,
+};
+
+/// No window has so many levels of thinning.
+pub const MARK: u32 = 8 * WINDOW as u32;
+
+pub fn write(out: &mut Writer, sites: &[Site], Statement { bands, changes }: &Statement) {
+    out.number(MARK, 1);
+    write_list(
+        out,
+        sites,
+        |site| site.offset,
+        |out, site| {
+            write_site(out, site);
+            write_tail(out, site);
+            let Stated { alleles, is_haploid, quality } = site.stated.unwrap_or_default();
+            out.flag(alleles.is_some());
+            alleles.iter().flatten().for_each(|&allele| out.number(allele, 1));
+            out.fixed(u32::from(quality) << 1 | u32::from(is_haploid), 8);
+        },
+    );
+    for count in [changes.split, changes.spanned, changes.unnamed] {
+        out.number(count, 0);
+    }
+    write_list(
+        out,
+        bands,
+        |band| band.0,
+        |out, &(_, Band { depth, quality, is_haploid })| {
+            out.number(depth.into(), 5);
+            out.fixed(quality.map_or(0, |it| u32::from(it) + 1) << 1 | u32::from(is_haploid), 8);
+        },
+    );
+}
+
+/// Reads what follows the mark, up to the bands.
+pub fn read_head(bits: &mut Reader, evidence: &mut Evidence) -> Result<()> {
+    read_list(bits, &mut evidence.sites, |bits, offset| {
+        let mut site = read_site(bits, offset, Layout::Current)?;
+        read_tail(bits, &mut site)?;
+        let alleles = if bits.flag()? { Some([bits.number(1)?, bits.number(1)?]) } else { None };
+        let are_its_own = alleles.iter().flatten().all(|&it| (it as usize) < site.alleles.len());
+        ensure!(are_its_own, "a genotype is damaged");
+        let both = bits.fixed(8)? as u8;
+        site.stated = Some(Stated { alleles, is_haploid: both & 1 == 1, quality: both >> 1 });
+        Ok(site)
+    })?;
+    let (split, spanned, unnamed) = (bits.number(0)?, bits.number(0)?, bits.number(0)?);
+    evidence.statement.get_or_insert_default().changes = Changes { split, spanned, unnamed };
+    evidence.thinning.0.clear();
+    Ok(())
+}
+
+pub fn read_bands(bits: &mut Reader, evidence: &mut Evidence) -> Result<()> {
+    let Evidence { statement, strays, stray_gaps, depths, doubt_borders, breakpoints, .. } =
+        evidence;
+    let statement = statement.get_or_insert_default();
+    read_list(bits, &mut statement.bands, |bits, offset| {
+        let (depth, both) = (bits.number(5)? as u16, bits.fixed(8)? as u8);
+        Ok((offset, Band { depth, quality: (both >> 1).checked_sub(1), is_haploid: both & 1 == 1 }))
+    })?;
+    statement.fill_depths(&mut depths.0[0]);
+    depths.0[1].clear();
+    strays.clear();
+    stray_gaps.clear();
+    doubt_borders.clear();
+    breakpoints.clear();
+    Ok(())
+}

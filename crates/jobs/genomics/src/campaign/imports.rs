@@ -1,0 +1,112 @@
+//! The samples that the sheet gives as gVCFs: what they rule out, and their map task.
+
+use std::path::Path;
+
+use anyhow::{Context as _, Result, bail, ensure};
+use logstep_align::Genome;
+use logstep_api::{Context, Emit, InputFile, print_line};
+use logstep_compressed::Reader;
+
+use super::{relay, reuse::Candidates};
+use crate::{
+    Caller, Options,
+    archive::{Chunk, Contents, Maker},
+    fastq,
+    grid::{WINDOW, window_start},
+    import,
+    index::Dictionary,
+    sheet::{Lane, Sheet},
+    study::Study,
+};
+
+/// Refuses options that take reads, if a row of the `sheet` has a gVCF.
+pub fn check_options(sheet: &Sheet, options: &Options) -> Result<()> {
+    let Some(sample) = sheet.first_with_gvcf() else { return Ok(()) };
+    ensure!(
+        !options.cram,
+        "sample {sample} is a gVCF, which has no reads for --cram. Leave that out, or call any reads in a batch of \
+         their own, and join the two with --reuse"
+    );
+    ensure!(
+        options.caller == Caller::Builtin,
+        "sample {sample} is a gVCF, whose genotypes are kept as they are: leave out --caller"
+    );
+    Ok(())
+}
+
+/// Refuses gVCFs beside samples that logstep has called from reads, unless the user accepts that. Each sample of the
+/// `sheet` has some `candidates`.
+pub fn check_mix(sheet: &Sheet, candidates: &[Candidates], options: &Options) -> Result<()> {
+    let is_imported = |&number: &usize| match sheet.rows_of(number as u32).first() {
+        Some(row) => row.is_gvcf(),
+        None => candidates[number].all.first().is_some_and(|it| it.maker.source().is_some()),
+    };
+    let mut numbers = 0..sheet.samples.len();
+    match (numbers.clone().find(is_imported), numbers.find(|it| !is_imported(it))) {
+        (Some(imported), Some(own)) if !options.mix_callers => bail!(
+            "sample {} comes from a gVCF, and logstep calls sample {} from its reads. Callers differ as batches do. Give \
+             --mix-callers to accept that: qc.tsv then names each sample's source",
+            sheet.samples[imported],
+            sheet.samples[own]
+        ),
+        _ => Ok(()),
+    }
+}
+
+/// The map task of the gVCF that a `lane` has, whose path starts from `folder`.
+pub fn map(
+    (lane, folder): (&Lane, &Path),
+    reference: (&Genome, &Dictionary),
+    study: &Study,
+    out: &mut dyn Emit,
+    cx: &Context,
+) -> Result<()> {
+    let listed @ (name, stamp) = lane.files.first().context("its listing is damaged")?;
+    let (path, sample) = (folder.join(name), &study.in_slot(lane.sample, cx)?.name);
+    relay::name_files(lane, out)?;
+    let file = InputFile::open_even_if_touched(folder, name, *stamp, cx)?;
+    file.expect(0..stamp.bytes);
+
+    // A chunk's windows must have no other's between them.
+    let (mut chunk, mut next) = (Chunk::default(), 0);
+    let take = |window: u32, evidence: &[u8]| {
+        let start = window_start(window);
+        if !study.needs_evidence(start..start + WINDOW as u64) {
+            return Ok(());
+        }
+        if chunk.is_full() || window != next && !is_within_a_contig(reference.0, next, window) {
+            cx.check_wanted()?;
+            relay::emit_windows(lane.sample, std::mem::take(&mut chunk).bytes(), out)?;
+        }
+        next = window + 1;
+        chunk.push(window, evidence)
+    };
+    let read = || {
+        let mut reader = Reader::new(file.clone(), stamp.bytes)?;
+        reader.borrow_from(fastq::source::lender(1, cx));
+        import::read(reader.into_stream(), reference, take)
+    };
+    let header =
+        read().with_context(|| format!("cannot take {} for sample {sample}", path.display()))?;
+    relay::emit_windows(lane.sample, chunk.bytes(), out)?;
+    let receipt = file.receipt_of(0..stamp.bytes)?;
+    file.close()?;
+    relay::emit_contents(lane.sample, &Contents::of(listed, receipt), out)?;
+
+    if header.sample != *sample && study.samples.iter().any(|it| it.name == header.sample) {
+        print_line(&format!(
+            "logstep: warning: the sheet gives {} to sample {sample}, and its header names sample {}, whom the sheet has \
+             too. Check that the sheet's columns have stayed together",
+            path.display(),
+            header.sample
+        ));
+    }
+    relay::note_import(lane.sample, &Maker::of_gvcf(&header.source), out)
+}
+
+/// Whether the windows from the one before `next` up to a later `window` all lie in one contig. None that has been
+/// passed over can then come later.
+fn is_within_a_contig(genome: &Genome, next: u32, window: u32) -> bool {
+    let contig = genome.contig_at(window_start(window)).span;
+    next < window && contig.start <= window_start(next.saturating_sub(1))
+}

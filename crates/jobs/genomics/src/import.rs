@@ -1,0 +1,116 @@
+//! Turns one sample's gVCF, of any caller, into evidence.
+//!
+//! The file is read once, from end to end. Its [`header`] must fit the reference. Each [`record`] says something of a
+//! stretch of positions, and may have [`sites`], whose alleles are taken apart into [`atoms`]. Both are gathered by
+//! [`windows`]. See `journal/gvcf-input.md`.
+
+mod atoms;
+mod header;
+mod lines;
+mod record;
+mod sites;
+#[cfg(test)]
+mod tests;
+mod windows;
+
+use std::{collections::HashMap, io::BufRead, ops::Range};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_align::Genome;
+
+pub use self::header::Header;
+use self::{
+    lines::Lines,
+    record::{Layout, Record},
+    windows::Windows,
+};
+use crate::index::Dictionary;
+
+/// What to do about a file of another reference.
+const OTHER_REFERENCE: &str =
+    "it was called against another reference. Give --reference the one that it was";
+
+/// The records of one file, as they come.
+struct Importer<'a, F> {
+    genome: &'a Genome,
+    /// The positions of each contig that has had no record yet.
+    unseen: HashMap<&'a [u8], Range<u64>>,
+    /// The name and the positions of the last record's.
+    contig: (&'a [u8], Range<u64>),
+    layout: Layout,
+    windows: Windows<F>,
+    has_blocks: bool,
+}
+
+/// Gives `take` the number and the encoded evidence of each window that the gVCF in `text` says anything of. They
+/// ascend, apart from those at the ends of contigs, unless the file has its contigs in another order.
+pub fn read(
+    text: impl BufRead,
+    (genome, dictionary): (&Genome, &Dictionary),
+    take: impl FnMut(u32, &[u8]) -> Result<()>,
+) -> Result<Header> {
+    let mut lines = Lines::new(text);
+    let header = Header::read(&mut lines, genome, dictionary)?;
+    let mut importer = Importer {
+        genome,
+        unseen: genome.contigs().map(|it| (it.name, it.span)).collect(),
+        contig: (&[], 0..0),
+        layout: Layout::default(),
+        windows: Windows::new(take),
+        has_blocks: false,
+    };
+    while let Some((number, line)) = lines.next()? {
+        importer.add(line).with_context(|| format!("line {number}"))?;
+    }
+    ensure!(
+        importer.has_blocks,
+        "it has no reference blocks, so it does not tell where the sample is 0/0 and where it has no data. Give the \
+         caller's gVCF, and not its plain VCF"
+    );
+    importer.windows.finish().map(|()| header)
+}
+
+impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
+    fn add(&mut self, line: &[u8]) -> Result<()> {
+        if line.is_empty() {
+            return Ok(());
+        }
+        let record = Record::parse(line, &mut self.layout)?;
+        // freebayes gives a contig's last block the next one's name, and no REF.
+        if record.reference == b"." && record.is_block() {
+            return Ok(());
+        }
+        if record.contig != self.contig.0 || self.contig.1.is_empty() {
+            self.enter(record.contig)?;
+        }
+        let (name, contig) = &self.contig;
+        let length = contig.end - contig.start;
+        ensure!(
+            record.span.end <= length,
+            "it reaches position {} of {}, which has {length} bases: {OTHER_REFERENCE}",
+            record.span.end,
+            String::from_utf8_lossy(name),
+        );
+        let span = contig.start + record.span.start..contig.start + record.span.end;
+        self.windows.advance_to(span.start)?;
+        if record.is_block() {
+            self.has_blocks = true;
+            self.windows.cover(span, record.band()?);
+            return Ok(());
+        }
+        sites::add(&record, (self.genome, contig.clone()), &mut self.windows)
+    }
+
+    fn enter(&mut self, name: &[u8]) -> Result<()> {
+        let shown = String::from_utf8_lossy(&name[..name.len().min(100)]);
+        let Some(contig) = self.unseen.remove_entry(name) else {
+            if self.genome.contigs().any(|it| it.name == name) {
+                bail!("{shown} comes a second time: sort the file, as `bcftools sort` does");
+            }
+            bail!("the reference has no contig {shown}: {OTHER_REFERENCE}");
+        };
+        self.windows.enter(contig.1.clone())?;
+        self.contig = contig;
+        Ok(())
+    }
+}

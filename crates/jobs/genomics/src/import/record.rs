@@ -1,0 +1,253 @@
+//! The fields of one record, as far as they are needed.
+//!
+//! Nearly all records are reference blocks, and a genome has up to some hundred million. So nothing is copied, and a
+//! FORMAT is looked into only when it differs from the last. `journal/gvcf-input.md` has the time of a library's parser.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result, bail, ensure};
+use smallvec::SmallVec;
+
+use crate::{
+    evidence::{Band, DECIBELS_A_READ},
+    lanes::{self, LANES},
+};
+
+/// One line of a gVCF.
+pub struct Record<'a> {
+    pub contig: &'a [u8],
+    /// The positions that it speaks of, counted from its contig's 0.
+    pub span: Range<u64>,
+    pub reference: &'a [u8],
+    alternates: &'a [u8],
+    quality: &'a [u8],
+    filter: &'a [u8],
+    /// By [`Key`]. One that is missing is empty.
+    values: [&'a [u8]; KEYS.len()],
+}
+
+/// The fields of FORMAT that are read.
+#[derive(Clone, Copy)]
+pub enum Key {
+    Genotype,
+    Quality,
+    Depth,
+    LeastDepth,
+    AlleleDepths,
+    Likelihoods,
+    LogLikelihoods,
+    PhaseSet,
+}
+
+const KEYS: [&[u8]; 8] = [b"GT", b"GQ", b"DP", b"MIN_DP", b"AD", b"PL", b"GL", b"PS"];
+
+/// The last FORMAT, and the place among [`KEYS`] of each of its fields.
+#[derive(Default)]
+pub struct Layout {
+    format: Vec<u8>,
+    places: Vec<Option<usize>>,
+}
+
+/// A record's `GT`.
+#[derive(Clone, Copy)]
+pub struct Genotype {
+    /// In the order in which they are written. A haploid one has its allele twice.
+    pub alleles: [Option<usize>; 2],
+    pub is_haploid: bool,
+    pub is_phased: bool,
+}
+
+/// The highest `GQ` that is kept.
+const BEST_QUALITY: u32 = 99;
+
+impl<'a> Record<'a> {
+    pub fn parse(line: &'a [u8], layout: &mut Layout) -> Result<Self> {
+        let mut columns = [&line[..0]; 10];
+        let count = split_into(line, b'\t', |place, text| {
+            columns.get_mut(place).map_or((), |it| *it = text)
+        });
+        if count != columns.len() {
+            ensure!(
+                !line.starts_with(b"#"),
+                "a header comes among the records: join files with `bcftools concat`"
+            );
+            bail!("it has {count} columns, and a record of one sample has 10");
+        }
+        let [contig, position, _, reference, alternates, quality, filter, info, format, sample] =
+            columns;
+        let position = integer(position).filter(|&it| it > 0).context("its POS is no position")?;
+        ensure!(!reference.is_empty(), "its REF is empty");
+        let start = u64::from(position - 1);
+        let end = match info.split(|&it| it == b';').find_map(|it| it.strip_prefix(b"END=")) {
+            Some(end) => integer(end)
+                .filter(|&it| it >= position)
+                .context("its END is no position from POS on")?
+                .into(),
+            None => start + reference.len() as u64,
+        };
+
+        if layout.format != format {
+            let place = |name| KEYS.iter().position(|&it| it == name);
+            *layout = Layout {
+                format: format.to_vec(),
+                places: format.split(|&it| it == b':').map(place).collect(),
+            };
+        }
+        let mut values = [&line[..0]; KEYS.len()];
+        split_into(sample, b':', |field, text| {
+            if let Some(&Some(place)) = layout.places.get(field) {
+                values[place] = text;
+            }
+        });
+        Ok(Self { contig, span: start..end, reference, alternates, quality, filter, values })
+    }
+
+    /// Whether it names no alternate allele.
+    pub fn is_block(&self) -> bool {
+        self.alternates == b"." || stands_for_any_allele(self.alternates)
+    }
+
+    /// Its alleles, the reference's first.
+    pub fn alleles(&self) -> SmallVec<[&'a [u8]; 4]> {
+        [self.reference].into_iter().chain(self.alternates.split(|&it| it == b',')).collect()
+    }
+
+    pub fn passes(&self) -> bool {
+        matches!(self.filter, b"PASS" | b".")
+    }
+
+    /// DeepVariant has this FILTER for a site that it takes for the reference.
+    pub fn is_reference_call(&self) -> bool {
+        self.filter == b"RefCall"
+    }
+
+    /// There is none if it has no such field.
+    pub fn genotype(&self) -> Result<Option<Genotype>> {
+        let text = match self.values[Key::Genotype as usize] {
+            [] => return Ok(None),
+            b"0/0" => {
+                return Ok(Some(Genotype {
+                    alleles: [Some(0); 2],
+                    is_haploid: false,
+                    is_phased: false,
+                }));
+            }
+            // Since VCF 4.4, the first allele may have a phase of its own.
+            [b'/' | b'|', text @ ..] | text => text,
+        };
+        let allele = |text: &[u8]| match text {
+            b"." => Ok(None),
+            _ => integer(text).map(|it| Some(it as usize)).context("its GT is no genotype"),
+        };
+        let mut alleles = text.split(|it| b"/|".contains(it)).map(allele);
+        let (first, second) = (alleles.next().transpose()?.flatten(), alleles.next().transpose()?);
+        ensure!(
+            alleles.next().is_none(),
+            "its GT has more than two alleles: call the sample with a ploidy of 1 or 2"
+        );
+        let (is_haploid, is_phased) = (second.is_none(), text.contains(&b'|'));
+        Ok(Some(Genotype { alleles: [first, second.unwrap_or(first)], is_haploid, is_phased }))
+    }
+
+    /// What it says as a block. Callers write `0/0` where they have no reads too, with a depth or a quality of 0.
+    pub fn band(&self) -> Result<Band> {
+        let genotype = self.genotype()?;
+        let depth = self.number(Key::LeastDepth).or_else(|| self.number(Key::Depth));
+        let quality =
+            self.genotype_quality().unwrap_or_else(|| quality_of_reads(depth.unwrap_or(0)));
+        let is_called = genotype.is_none_or(|it| it.alleles == [Some(0); 2]) && self.passes();
+        Ok(Band {
+            depth: in_16_bits(depth.unwrap_or(0)),
+            quality: (is_called && quality > 0 && depth != Some(0)).then_some(quality),
+            is_haploid: genotype.is_some_and(|it| it.is_haploid),
+        })
+    }
+
+    /// Its `GQ`, or else the lead of its best likelihood.
+    pub fn genotype_quality(&self) -> Option<u8> {
+        let of_likelihoods = || {
+            let mut all = self.likelihoods();
+            all.sort_unstable();
+            Some(u32::from(all.get(1)? - all[0]))
+        };
+        self.number(Key::Quality).or_else(of_likelihoods).map(|it| it.min(BEST_QUALITY) as u8)
+    }
+
+    /// Its `QUAL`, as if that were a genotype's.
+    pub fn site_quality(&self) -> Option<u8> {
+        number(self.quality).map(|it| it.min(BEST_QUALITY) as u8)
+    }
+
+    /// Its `PL`, or else its `GL` in the same units. It is empty if it has neither in full.
+    pub fn likelihoods(&self) -> SmallVec<[u16; 10]> {
+        let phred = self.numbers(Key::Likelihoods);
+        if !phred.is_empty() {
+            return phred.into_iter().map(in_16_bits).collect();
+        }
+        let logarithms = self.values[Key::LogLikelihoods as usize].split(|&it| it == b',');
+        let phred = logarithms.map(|it| decimal(it).map(|it| (-10.0 * it).round() as u16));
+        phred.collect::<Option<_>>().unwrap_or_default()
+    }
+
+    /// A field of one number.
+    pub fn number(&self, key: Key) -> Option<u32> {
+        number(self.values[key as usize])
+    }
+
+    /// A field of several. It is empty if any is missing.
+    pub fn numbers(&self, key: Key) -> SmallVec<[u32; 10]> {
+        let all = self.values[key as usize].split(|&it| it == b',').map(number);
+        all.collect::<Option<_>>().unwrap_or_default()
+    }
+}
+
+/// Whether an `allele` stands for all that a record does not list.
+pub fn stands_for_any_allele(allele: &[u8]) -> bool {
+    matches!(allele, b"<NON_REF>" | b"<*>" | b"<X>")
+}
+
+/// That of the reference's genotype, if nothing is known but the `depth`.
+pub fn quality_of_reads(depth: u32) -> u8 {
+    depth.saturating_mul(DECIBELS_A_READ.into()).min(BEST_QUALITY) as u8
+}
+
+/// Any larger number becomes the largest.
+pub fn in_16_bits(number: u32) -> u16 {
+    number.min(u16::MAX.into()) as u16
+}
+
+/// Gives `take` the place and the text of each field, and says how many there were. Most have a few bytes.
+#[inline(always)]
+fn split_into<'a>(text: &'a [u8], separator: u8, mut take: impl FnMut(usize, &'a [u8])) -> usize {
+    let (mut start, mut count) = (0, 0);
+    for at in (0..text.len()).step_by(LANES) {
+        let (bytes, first, own) = lanes::load(text, at);
+        let mut found = own & lanes::mask(|lane| bytes[lane] == separator);
+        while let Some(lane) = lanes::pop_lowest(&mut found) {
+            take(count, &text[start..first + lane]);
+            (start, count) = (first + lane + 1, count + 1);
+        }
+    }
+    take(count, &text[start..]);
+    count + 1
+}
+
+#[inline]
+fn integer(text: &[u8]) -> Option<u32> {
+    let add =
+        |sum: u64, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + u64::from(digit - b'0'));
+    (1..=10).contains(&text.len()).then(|| text.iter().try_fold(0, add))??.try_into().ok()
+}
+
+fn decimal(text: &[u8]) -> Option<f64> {
+    str::from_utf8(text).ok()?.parse().ok().filter(|it: &f64| !it.is_nan())
+}
+
+/// Some callers write qualities with decimals.
+#[inline]
+fn number(text: &[u8]) -> Option<u32> {
+    match text {
+        [] | b"." => None,
+        _ => integer(text).or_else(|| decimal(text).map(|it| it.round() as u32)),
+    }
+}

@@ -1,0 +1,302 @@
+//! From a record that names alternate alleles to the sites of its SNPs and indels.
+//!
+//! At each site, an allele of the record that has nothing there counts as the reference's, and so does `*`. So the copies
+//! of every alternate allele stay as the record has them.
+
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use logstep_align::Genome;
+use smallvec::{SmallVec, smallvec};
+
+use super::{
+    OTHER_REFERENCE, Windows,
+    atoms::{self, Atom, Atoms},
+    record::{Genotype, Key, Record, in_16_bits, quality_of_reads, stands_for_any_allele},
+};
+use crate::{
+    allele::{self, Allele, Kind},
+    evidence::{Band, Changes, Phase, Site, Stated, Support, genotype_index, genotypes},
+};
+
+/// Of a record with more alleles, only those of its genotype are kept. Its likelihoods grow with their square.
+const MOST_ALLELES: usize = 16;
+
+/// What one of a record's alleles is.
+enum Meaning {
+    /// The reference's has no atoms.
+    Named(Atoms),
+    /// `*`
+    Spanning,
+    /// `<NON_REF>`, or any allele that evidence cannot hold.
+    Unnamed,
+}
+
+/// What a record says, by the numbers of its own alleles.
+struct Reading {
+    meanings: SmallVec<[Meaning; 4]>,
+    /// In the order in which they are written, if they pass.
+    called: Option<[usize; 2]>,
+    is_haploid: bool,
+    quality: u8,
+    depth: u32,
+    /// One for each allele, or none.
+    reads: SmallVec<[u32; 10]>,
+    /// One for each diploid genotype or, if it is haploid, for each allele. Or none.
+    likelihoods: SmallVec<[u16; 10]>,
+    /// The position in the genome that names its phase set.
+    phase_set: Option<i64>,
+}
+
+/// Gives `windows` all that a `record` of a `contig` says.
+pub fn add<F: FnMut(u32, &[u8]) -> Result<()>>(
+    record: &Record,
+    (genome, contig): (&Genome, Range<u64>),
+    windows: &mut Windows<F>,
+) -> Result<()> {
+    let span = contig.start + record.span.start..contig.start + record.span.end;
+    let reference = record.reference.to_ascii_uppercase();
+    check_reference(&reference, genome, span.start..contig.end)?;
+    let genotype = record
+        .genotype()?
+        .context("it has no GT: give a file in which genotypes have been called")?;
+    let alleles = record.alleles();
+    ensure!(
+        genotype.alleles.iter().flatten().all(|&it| it < alleles.len()),
+        "its GT has an allele that its ALT lacks"
+    );
+    let meaning = |(number, &allele): (usize, &&[u8])| {
+        let is_kept = alleles.len() <= MOST_ALLELES || genotype.alleles.contains(&Some(number));
+        match allele {
+            _ if number == 0 => Meaning::Named(Atoms::new()),
+            b"*" => Meaning::Spanning,
+            _ if !is_kept || stands_for_any_allele(allele) => Meaning::Unnamed,
+            _ => atoms::of(
+                (&reference, &allele.to_ascii_uppercase()),
+                span.start,
+                (genome, contig.start),
+            )
+            .map_or(Meaning::Unnamed, Meaning::Named),
+        }
+    };
+    let (reading, changes) =
+        Reading::new(record, genotype, alleles.iter().enumerate().map(meaning).collect(), &contig);
+    windows.count(span.start, changes);
+
+    let band = Band {
+        depth: in_16_bits(reading.depth),
+        quality: reading.called.map(|_| reading.quality),
+        is_haploid: reading.is_haploid,
+    };
+    windows.cover(span, band);
+    windows.cover(reading.deleted_throughout(), Band { quality: None, ..band });
+    let mut places =
+        Vec::from_iter(reading.meanings.iter().flat_map(Meaning::atoms).map(Atom::place));
+    places.sort_unstable();
+    places.dedup();
+    places.into_iter().for_each(|place| windows.add_site(place.0, reading.site_at(place)));
+    Ok(())
+}
+
+/// Fails unless `letters` start what is `left` of their contig. An `N` or another ambiguous letter matches any.
+fn check_reference(letters: &[u8], genome: &Genome, left: Range<u64>) -> Result<()> {
+    let mut own = Vec::new();
+    genome.fetch(left.start..left.end.min(left.start + letters.len() as u64), &mut own);
+    let differs = |(a, b): &(&u8, &u8)| a != b && allele::is_base(**a) && allele::is_base(**b);
+    ensure!(
+        own.len() == letters.len(),
+        "its REF runs past the end of the contig: {OTHER_REFERENCE}"
+    );
+    ensure!(letters.iter().all(u8::is_ascii_uppercase), "its REF is no sequence of bases");
+    if let Some((&theirs, &ours)) = letters.iter().zip(&own).find(differs) {
+        anyhow::bail!(
+            "its REF has {} where the reference has {}: {OTHER_REFERENCE}",
+            theirs as char,
+            ours as char
+        );
+    }
+    Ok(())
+}
+
+impl Meaning {
+    fn atoms(&self) -> &[Atom] {
+        if let Self::Named(atoms) = self { atoms } else { &[] }
+    }
+}
+
+impl Reading {
+    fn new(
+        record: &Record,
+        genotype: Genotype,
+        meanings: SmallVec<[Meaning; 4]>,
+        contig: &Range<u64>,
+    ) -> (Self, Changes) {
+        let reads = Some(record.numbers(Key::AlleleDepths))
+            .filter(|it| it.len() == meanings.len())
+            .unwrap_or_default();
+        let given_depth = record.number(Key::Depth);
+        let depth =
+            given_depth.unwrap_or_else(|| reads.iter().copied().fold(0, u32::saturating_add));
+        let expected = if genotype.is_haploid {
+            meanings.len()
+        } else {
+            meanings.len() * (meanings.len() + 1) / 2
+        };
+        let likelihoods =
+            Some(record.likelihoods()).filter(|it| it.len() == expected).unwrap_or_default();
+
+        let own = genotype.alleles.map(|it| it.map_or(&Meaning::Unnamed, |it| &meanings[it]));
+        let has = |test: fn(&Meaning) -> bool| record.passes() && own.into_iter().any(test);
+        let is_carrier = has(|it| !it.atoms().is_empty());
+        let changes = Changes {
+            split: has(|it| it.atoms().len() > 1).into(),
+            spanned: has(|it| matches!(it, Meaning::Spanning)).into(),
+            unnamed: (has(|it| matches!(it, Meaning::Unnamed))
+                && genotype.alleles.iter().flatten().any(|&it| it > 0))
+            .into(),
+        };
+        let has_reference = (record.passes() || record.is_reference_call())
+            && given_depth != Some(0)
+            && own.iter().any(|it| matches!(it, Meaning::Named(atoms) if atoms.is_empty()))
+            && own.iter().all(|it| it.atoms().is_empty() && !matches!(it, Meaning::Unnamed));
+        let called = genotype
+            .alleles
+            .map(|it| it.filter(|&it| !meanings[it].atoms().is_empty()).unwrap_or(0));
+        let quality = record.genotype_quality().or(record.site_quality().filter(|_| is_carrier));
+
+        // The parts of one allele are on one chromosome, whether or not the caller has phased it with others.
+        let given_set =
+            record.number(Key::PhaseSet).filter(|_| genotype.is_phased).map(|it| i64::from(it) - 1);
+        let phase_set = given_set.or((changes.split > 0).then_some(record.span.start as i64));
+        let reading = Self {
+            called: (is_carrier || has_reference).then_some(called),
+            is_haploid: genotype.is_haploid,
+            quality: quality.unwrap_or_else(|| quality_of_reads(depth)),
+            phase_set: phase_set.map(|it| it + contig.start as i64),
+            meanings,
+            depth,
+            reads,
+            likelihoods,
+        };
+        (reading, changes)
+    }
+
+    /// The positions that no chromosome of the sample has.
+    fn deleted_throughout(&self) -> Range<u64> {
+        let deleted = |number: usize| {
+            self.meanings[number].atoms().last().map_or(0..0, |it| it.deleted.clone())
+        };
+        let [one, other] = self.called.unwrap_or_default().map(deleted);
+        one.start.max(other.start)..one.end.min(other.end)
+    }
+
+    fn site_at(&self, place @ (position, kind): (u64, Kind)) -> Site {
+        let mut alleles: SmallVec<[_; 2]> = smallvec![(Allele::Reference, Support::default())];
+        let mut index_of = |meaning: &Meaning| {
+            let Some(Atom { allele, .. }) = meaning.atoms().iter().find(|it| it.place() == place)
+            else {
+                return (!matches!(meaning, Meaning::Unnamed)).then_some(0);
+            };
+            alleles.iter().position(|it| it.0 == *allele).or_else(|| {
+                alleles.push((allele.clone(), Support::default()));
+                Some(alleles.len() - 1)
+            })
+        };
+        let indexes: SmallVec<[_; 4]> = self.meanings.iter().map(&mut index_of).collect();
+        for (index, &reads) in
+            indexes.iter().zip(&self.reads).filter_map(|(it, reads)| Some(((*it)?, reads)))
+        {
+            alleles[index].1.reads =
+                in_16_bits(alleles[index].1.reads.saturating_add(reads)).into();
+        }
+        // The allele after the last stands for all the rest.
+        let indexes: SmallVec<[_; 4]> =
+            indexes.iter().map(|it| it.unwrap_or(alleles.len())).collect();
+        let called = self.called.map(|pair| pair.map(|it| indexes[it]));
+        let likelihoods = self.likelihoods_over(&indexes, alleles.len() + 1, called);
+        let mut site = Site::new(0, kind, alleles, likelihoods);
+        site.depth = site.depth.max(self.depth);
+
+        let called = called.map(|pair| pair.map(|it| it as u32));
+        let set = self
+            .phase_set
+            .and_then(|it| i32::try_from(it - position as i64).ok())
+            .filter(|it| it.unsigned_abs() < 1 << 30);
+        site.phase =
+            set.zip(called.filter(|[a, b]| a != b)).map(|(set, alleles)| Phase { set, alleles });
+        let alleles = called.map(|[a, b]| [a.min(b), a.max(b)]);
+        site.stated = Some(Stated { alleles, is_haploid: self.is_haploid, quality: self.quality });
+        site
+    }
+
+    /// Those of the genotypes over so many `alleles`, which the record's have become by these `indexes`. Each has the
+    /// best of those that have become it. One of which the record says nothing has the worst, or is as far behind the
+    /// `called` one as the quality says.
+    fn likelihoods_over(
+        &self,
+        indexes: &[usize],
+        alleles: usize,
+        called: Option<[usize; 2]>,
+    ) -> SmallVec<[u16; 6]> {
+        let worst = self.likelihoods.iter().copied().max().unwrap_or(self.quality.into());
+        let mut all: SmallVec<[u16; 6]> = genotypes(alleles).map(|_| worst).collect();
+        let possible = genotypes(indexes.len()).filter(|[a, b]| !self.is_haploid || a == b);
+        for (&likelihood, pair) in self.likelihoods.iter().zip(possible) {
+            let best = &mut all[genotype_index(pair.map(|it| indexes[it]))];
+            *best = likelihood.min(*best);
+        }
+        if let Some(pair) = called.filter(|_| self.likelihoods.is_empty()) {
+            all[genotype_index(pair)] = 0;
+        }
+        all
+    }
+}
+
+/// One site for two that several records have at one place, as when a caller writes each allele apart. Says whether the
+/// two have more alternate alleles than a genotype holds. The `first` then keeps its own.
+pub fn merge(first: Site, second: Site) -> (Site, bool) {
+    let carried = |site: &Site| {
+        let indexes = site
+            .stated
+            .and_then(|it| it.alleles)
+            .unwrap_or_default()
+            .into_iter()
+            .filter(|&it| it > 0);
+        Vec::from_iter(indexes.map(|it| site.alleles[it as usize].clone()))
+    };
+    let (ours, theirs) = (carried(&first), carried(&second));
+    // An allele that both have is taken for the same one, written twice.
+    let copies = |all: &[(Allele, Support)], allele: &Allele| {
+        all.iter().filter(|it| it.0 == *allele).count()
+    };
+    let has_all_of = |all: &[_], part: &[(Allele, _)]| {
+        part.iter().all(|it| copies(all, &it.0) >= copies(part, &it.0))
+    };
+    match (&ours[..], &theirs[..]) {
+        ([], []) if second.stated.is_some_and(|it| it.alleles.is_none()) => (second, false),
+        _ if has_all_of(&ours, &theirs) => (first, false),
+        _ if has_all_of(&theirs, &ours) => (second, false),
+        ([one], [other]) => (with_both([&first, &second], [one.clone(), other.clone()]), false),
+        _ => (first, true),
+    }
+}
+
+/// The site of a sample that has one allele of each of two heterozygous `sites`.
+fn with_both(sites: [&Site; 2], [one, other]: [(Allele, Support); 2]) -> Site {
+    let [a, b] = sites.map(|it| it.stated.map_or(0, |it| it.quality));
+    let quality = a.min(b);
+    // A record may have counted the other allele's reads for the reference.
+    let reads = sites[0].alleles[0].1.reads.saturating_sub(other.1.reads);
+    let alleles =
+        smallvec![(Allele::Reference, Support { reads, ..Support::default() }), one, other];
+    let likelihood = |pair: [usize; 2]| match pair {
+        [1, 2] => 0,
+        [0, 0] => sites[0].likelihoods[0].max(sites[1].likelihoods[0]).max(quality.into()),
+        _ => quality.into(),
+    };
+    let mut site =
+        Site::new(sites[0].offset, sites[0].kind, alleles, genotypes(4).map(likelihood).collect());
+    site.depth = site.depth.max(sites[0].depth);
+    site.stated = Some(Stated { alleles: Some([1, 2]), is_haploid: false, quality });
+    site
+}

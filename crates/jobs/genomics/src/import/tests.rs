@@ -1,0 +1,310 @@
+use std::{collections::BTreeMap, io::BufReader, sync::LazyLock};
+
+use super::*;
+use crate::{
+    allele::{Allele, Kind},
+    evidence::{Changes, Evidence, Locus},
+    grid::{WINDOW, window_start},
+};
+
+/// The start of each contig. Position 5 is the anchor of a repeat.
+const START: &str = "GTCATGACACACTGGATCCTAGNAT";
+
+/// Contigs `a`, `b` and `c`, of 5,000 bases each.
+static REFERENCE: LazyLock<(Genome, Dictionary)> = LazyLock::new(|| {
+    let (file, mut rng) = (tempfile::NamedTempFile::new().unwrap(), fastrand::Rng::with_seed(1));
+    let rest = String::from_iter(
+        (START.len()..5000).map(|_| rng.choice("ACGT".chars().collect::<Vec<_>>()).unwrap()),
+    );
+    std::fs::write(&file, ["a", "b", "c"].map(|it| format!(">{it}\n{START}{rest}\n")).concat())
+        .unwrap();
+    crate::index::pack_letters(file.path()).unwrap()
+});
+
+const HEADER: &str =
+    "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\tS\n";
+
+/// A block that is far from all else.
+const BLOCK: &str = "c 4000 . N <*> . . END=4010 GT:GQ 0/0:30";
+
+struct Imported(BTreeMap<u32, Evidence>);
+
+fn import_text(text: &[u8]) -> Result<(Header, Imported)> {
+    let mut windows = BTreeMap::new();
+    let take = |window, bytes: &[u8]| {
+        let mut evidence = Evidence::default();
+        evidence.decode(bytes)?;
+        assert!(windows.insert(window, evidence).is_none(), "window {window} comes twice");
+        Ok(())
+    };
+    let header = read(BufReader::with_capacity(100, text), (&REFERENCE.0, &REFERENCE.1), take)?;
+    Ok((header, Imported(windows)))
+}
+
+fn text_of(records: &[&str]) -> String {
+    records.iter().fold(HEADER.to_owned(), |text, it| text + &it.replace(' ', "\t") + "\n")
+}
+
+fn import(records: &[&str]) -> Imported {
+    import_text(text_of(&[records, &[BLOCK]].concat()).as_bytes()).unwrap().1
+}
+
+impl Imported {
+    /// Each site that has an alternate allele in its genotype: its position from 1, and those alleles.
+    fn carried(&self) -> Vec<String> {
+        let mut all = Vec::new();
+        for (&window, evidence) in &self.0 {
+            for site in evidence.sites.iter().filter(|it| it.stated.unwrap().is_carrier()) {
+                let name = |index: usize| match &site.alleles[index].0 {
+                    Allele::Reference => "0".into(),
+                    Allele::Base(base) => char::from(*base).to_string(),
+                    Allele::Deletion(length) => format!("-{length}"),
+                    Allele::Insertion(bases) => format!("+{}", String::from_utf8_lossy(bases)),
+                };
+                let position = window_start(window) + u64::from(site.offset) + 1;
+                all.push(format!("{position} {}", site.likeliest().unwrap().map(name).join("/")));
+            }
+        }
+        all
+    }
+
+    /// The `GQ` of `0/0` for somebody else's SNP at a position from 1, if it has that genotype.
+    fn reference_at(&self, position: u64) -> Option<u8> {
+        let (window, offset) = ((position - 1) / WINDOW as u64, (position - 1) % WINDOW as u64);
+        let locus = Locus::new(position - 1, Kind::Snp, vec![Allele::Reference], Vec::new());
+        let stated = self.0.get(&(window as u32))?.observe(offset as u32, &locus).stated?;
+        stated.alleles.filter(|&it| it == [0, 0]).map(|_| stated.quality)
+    }
+
+    fn changes(&self) -> [u32; 3] {
+        let mut sum = Changes::default();
+        self.0.values().for_each(|it| sum += it.statement.as_ref().unwrap().changes);
+        [sum.split, sum.spanned, sum.unnamed]
+    }
+}
+
+#[test]
+fn each_callers_blocks_tell_the_reference_from_no_data() {
+    for (block, expected) in [
+        ("<NON_REF> . . END=3000 GT:DP:GQ:MIN_DP:PL 0/0:34:60:28:0,60,900", Some(60)),
+        ("<NON_REF> . . END=3000 GT:DP:GQ:MIN_DP:PL 0/0:12:0:9:0,0,200", None),
+        ("<NON_REF> . . END=3000 GT:GQ 0/0:40", Some(40)),
+        (
+            "<NON_REF> . PASS END=3000 GT:AD:DP:GQ:MIN_DP:PL:SPL:ICNT 0:19,0:19:142:15:0,42:0,45:19,0",
+            Some(99),
+        ),
+        ("<NON_REF> . LowGQ END=3000 GT:DP:GQ 0/0:3:4", None),
+        ("<NON_REF> . PASS END=3000 GT:AD:DP:SQ:MIN_DP 0/0:6,0:6:9:5", Some(15)),
+        ("<*> 0 . END=3000 GT:GQ:MIN_DP:PL 0/0:1:0:0,0,0", None),
+        ("<*> 0 . END=3000 GT:GQ:MIN_DP:PL ./.:1:39:2,0,932", None),
+        (". . . END=3000;MinDP=12 GT:DP 0/0:12", Some(36)),
+        ("<*> 0 . DP=18;END=3000;MIN_DP=16 GQ:DP:MIN_DP 1.5e+06:18:16", Some(99)),
+    ] {
+        let imported = import(&[&format!("a 2 . T {block}")]);
+        let found = [1, 2, 1024, 1025, 3000, 3001].map(|it| imported.reference_at(it));
+        assert_eq!(found, [None, expected, expected, expected, expected, None], "{block}");
+    }
+}
+
+#[test]
+fn a_block_without_a_reference_says_nothing() {
+    let imported = import(&["a 3 . C T . . . GT 0/1", "b 9 . . <*> 0 . END=9000 GQ 50"]);
+    assert_eq!(imported.reference_at(5010), None);
+}
+
+#[test]
+fn alleles_are_taken_apart_moved_left_and_counted() {
+    for (record, carried, changes) in [
+        ("3 . C T,<*> 14 PASS . GT:PL 0/1:14,0,25,990,990,990", &["3 0/T"][..], [0, 0, 0]),
+        ("3 . c t . . . GT 1", &["3 T/T"], [0, 0, 0]),
+        ("3 . C T 3 LowQual . GT 0/1", &[], [0, 0, 0]),
+        ("10 . CAC C . . . GT 0/1", &["6 0/-2"], [0, 0, 0]),
+        ("7 . ACACACT ACACACACT,ACACT . . . GT 1/2", &["6 +AC/-2"], [0, 0, 0]),
+        ("2 . TCAT GCAA . . . GT 0/1", &["2 0/G", "5 0/A"], [1, 0, 0]),
+        ("3 . CAT G,CGT . . . GT 1/2", &["3 0/G", "3 0/-2", "4 0/G"], [1, 0, 0]),
+        ("8 . CACA CG . . . GT 1/1", &["9 G/G", "9 -2/-2"], [1, 0, 0]),
+        ("1 . GT T . . . GT 0/1", &["1 0/T", "1 0/-1"], [1, 0, 0]),
+        ("3 . C *,T,<NON_REF> . . . GT 1/2", &["3 0/T"], [0, 1, 0]),
+        ("3 . C T,<NON_REF> . . . GT 1/2", &["3 0/T"], [0, 0, 1]),
+        ("3 . C <DEL> . . END=9 GT 0/1", &[], [0, 0, 1]),
+        ("3 . C CNA . . . GT 0/1", &[], [0, 0, 1]),
+    ] {
+        let imported = import(&[&format!("a {record}")]);
+        assert_eq!(imported.carried(), carried, "{record}");
+        assert_eq!(imported.changes(), changes, "{record}");
+    }
+}
+
+#[test]
+fn the_atoms_of_any_allele_make_its_haplotype() {
+    let (mut rng, mut letters) = (fastrand::Rng::with_seed(2), Vec::new());
+    REFERENCE.0.fetch(5000..5100, &mut letters);
+    letters[22] = b'A';
+    for _ in 0..5000 {
+        let start = if rng.bool() { rng.usize(..12) } else { rng.usize(30..80) };
+        let end = start + rng.usize(1..8);
+        let alternate = Vec::from_iter((0..rng.usize(1..8)).map(|_| *rng.choice(b"ACAG").unwrap()));
+        let atoms = atoms::of(
+            (&letters[start..end], &alternate),
+            5000 + start as u64,
+            (&REFERENCE.0, 5000),
+        );
+        let (mut atoms, mut made) = (atoms.unwrap(), letters.clone());
+        atoms.sort_by_key(|it| it.place().1);
+        for atom in &atoms {
+            let place = atom.position as usize - 5000;
+            match &atom.allele {
+                Allele::Base(base) => made[place] = *base,
+                indel => drop(
+                    made.splice(place + 1..place + 1 + indel.deleted(), indel.inserted().to_vec()),
+                ),
+            }
+        }
+        assert_eq!(made, [&letters[..start], &alternate, &letters[end..]].concat(), "{atoms:?}");
+    }
+}
+
+#[test]
+fn records_of_one_place_make_one_genotype() {
+    for (alleles, carried, lost) in [
+        (&["T 0/1", "G 0/1"][..], "3 T/G", 0),
+        (&["T 0/1", "T 0/1"], "3 0/T", 0),
+        (&["G 0/0", "T 1/1"], "3 T/T", 0),
+        (&["T 0/1", "G ./."], "3 0/T", 0),
+        (&["T 0/1", "G 0/1", "A 0/1"], "3 T/G", 1),
+    ] {
+        let records = Vec::from_iter(
+            alleles.iter().map(|it| format!("a 3 . C {}", it.replace(' ', " . . . GT "))),
+        );
+        let imported = import(&Vec::from_iter(records.iter().map(String::as_str)));
+        assert_eq!((imported.carried(), imported.changes()[2]), (vec![carried.to_owned()], lost));
+    }
+}
+
+#[test]
+fn a_sample_has_the_reference_within_a_deletion_only_if_a_chromosome_has() {
+    for (fields, within) in [
+        (". . GT:GQ 0/1:50", Some(20)),
+        (". . GT:GQ 1/1:50", None),
+        ("RefCall . GT:GQ 0/0:9", Some(9)),
+    ] {
+        let imported =
+            import(&[&format!("a 2 . TCAT T . {fields}"), "a 3 . C . . . END=9 GT:GQ 0/0:20"]);
+        assert_eq!(
+            [4, 5, 6].map(|it| imported.reference_at(it)),
+            [within, within, Some(20)],
+            "{fields}"
+        );
+    }
+}
+
+#[test]
+fn overlapping_blocks_give_the_least_quality_in_any_order_of_contigs() {
+    let mut rng = fastrand::Rng::with_seed(3);
+    for _ in 0..30 {
+        let (mut contigs, mut records, mut least) = ([0, 1, 2], Vec::new(), vec![None; 15_000]);
+        rng.shuffle(&mut contigs);
+        for contig in contigs {
+            let mut furthest = 0;
+            while furthest < 4900 {
+                let start =
+                    (furthest + rng.usize(..150)).saturating_sub(rng.usize(..100)).min(4999);
+                let most = if rng.u8(..20) == 0 { 3000 } else { 60 };
+                let (end, quality) = ((start + rng.usize(1..most)).min(5000), rng.u8(..4));
+                let name = ["a", "b", "c"][contig];
+                records
+                    .push(format!("{name} {} . N . . . END={end} GT:GQ 0/0:{quality}", start + 1));
+                for own in &mut least[5000 * contig..][start..end] {
+                    *own = Some(own.map_or(quality, |it: u8| it.min(quality)));
+                }
+                furthest = furthest.max(start);
+            }
+        }
+        let text = text_of(&Vec::from_iter(records.iter().map(String::as_str)));
+        let imported = import_text(text.as_bytes()).unwrap().1;
+        for (position, expected) in (1..).zip(least) {
+            assert_eq!(
+                imported.reference_at(position),
+                expected.filter(|&it| it > 0),
+                "{position}"
+            );
+        }
+    }
+}
+
+#[test]
+fn the_header_names_the_source() {
+    let gatk = "##GATKCommandLine=<ID=HaplotypeCaller,CommandLine=\"HaplotypeCaller -ERC GVCF\",Version=\"4.5.0.0\">\n";
+    for (lines, source) in [
+        (gatk, "GATK 4.5.0.0"),
+        (
+            &format!("##source=ReblockGVCF\n##source=HaplotypeCaller\n{gatk}"),
+            "GATK 4.5.0.0 reblocked",
+        ),
+        (
+            "##DRAGENCommandLine=<ID=dragen,Version=\"SW: 05.021.604.3.7.8, HW: 05\">\n",
+            "DRAGEN 05.021.604.3.7.8",
+        ),
+        ("##bcftools_viewVersion=1.2\n##DeepVariant_version=1.6.1\t<b>\n", "DeepVariant 1.6.1"),
+        ("##bcftools_callVersion=1.16+htslib-1.16\n", "bcftools 1.16"),
+        ("", "an unknown caller"),
+    ] {
+        let text =
+            format!("\u{feff}{}", text_of(&[BLOCK]).replacen('\n', &format!("\n{lines}"), 1));
+        assert_eq!(import_text(text.replace('\n', "\r\n").as_bytes()).unwrap().0.source, source);
+    }
+}
+
+#[test]
+fn a_bad_file_is_refused_with_its_cause() {
+    let with_line = |line: &str| text_of(&[BLOCK]).replacen('\n', &format!("\n{line}\n"), 1);
+    for (text, cause) in [
+        (String::new(), "truncated"),
+        ("@read\nACGT\n".into(), "no gVCF"),
+        ("BCF\x02\x02".into(), "BCF format"),
+        ("##fileformat=VCFv4.2\n".into(), "truncated"),
+        (text_of(&[BLOCK]).trim_end().into(), "truncated: line 3"),
+        (text_of(&[BLOCK]).replace("\tS\n", "\tS\tT\n"), "2 samples"),
+        (text_of(&[BLOCK]).replace("\tFORMAT\tS\n", "\n"), "no sample"),
+        (text_of(&["a 3 . C T . PASS . GT 0/1"]), "no reference blocks"),
+        (with_line("##contig=<ID=b,length=5001>"), "5001 bases"),
+        (with_line("##contig=<ID=b,length=5000,md5=00ff>"), "another MD5"),
+        (text_of(&["chra 3 . C T . . . GT 0/1"]), "no contig chra"),
+        (text_of(&["a 3 . G T . . . GT 0/1"]), "line 3: its REF has G where the reference has C"),
+        (text_of(&["a 4000 . N . . . END=5001 GT 0/0"]), "has 5000 bases"),
+        (text_of(&[BLOCK, "c 3 . C T . . . GT 0/1"]), "out of order"),
+        (
+            text_of(&["a 3 . C T . . . GT 0/1", BLOCK, "a 9 . N . . . . GT 0"]),
+            "a comes a second time",
+        ),
+        (text_of(&["a 3 . C T . . . GT 0/2"]), "ALT lacks"),
+        (text_of(&["a 3 . C T . . . GT 0/1/1"]), "more than two"),
+        (text_of(&["a 3 . C T,<*> . . . PL 9,0,9,9,9,9"]), "no GT"),
+        (text_of(&["a 3 . C T . . . GT"]), "9 columns"),
+        (text_of(&[&"a".repeat(5 << 20)]), "longer than"),
+    ] {
+        let refusal = format!("{:#}", import_text(text.as_bytes()).err().unwrap());
+        assert!(refusal.contains(cause), "no {cause:?} in: {refusal}");
+    }
+}
+
+#[test]
+fn no_damage_makes_it_panic() {
+    let sound = text_of(&[
+        "a 1 . G <NON_REF> . . END=2 GT:DP:GQ 0/0:30:60",
+        "a 3 . CAT G,CGTT,*,<NON_REF> 50 . . GT:AD:DP:GQ:PL:PS 1|2:1,9,9,0,0:19:40:90,9,9,9,0,9,9,9,9,9,9,9,9,9,9:3",
+        "b 4999 . NN N . . . GT:GL 1:-9.5,0",
+    ]);
+    let mut rng = fastrand::Rng::with_seed(4);
+    for _ in 0..20_000 {
+        let mut text = sound.clone().into_bytes();
+        for _ in 0..rng.usize(1..4) {
+            let place = rng.usize(HEADER.len()..text.len());
+            let new = rng
+                .choice(["", "0", "1", "9", "4294967295", ".", ",", "/", "*", "A", "N", "-", "e"])
+                .unwrap();
+            drop(text.splice(place..place + rng.usize(..2), new.bytes()));
+        }
+        _ = import_text(&text);
+    }
+}

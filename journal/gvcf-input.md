@@ -1,0 +1,67 @@
+# Other callers' gVCFs
+
+## The problem
+
+A consortium with a history has gVCFs, and often no longer has the reads at hand. logstep took only reads, so a trial as such a user found it fit for a pilot alone.
+The usual ways to join gVCFs are slow, and most must start again for each batch. Evidence already solves both, so the aim was to turn a gVCF into evidence, and change nothing after that.
+
+## What evidence had to learn
+
+| Option | Verdict |
+| --- | --- |
+| Take the likelihoods, and let the cohort's model call anew, as GenotypeGVCFs does | Not built. DeepVariant passes heterozygotes such as `PL=14,0,25`, which cost more than that in any large cohort. A user who has validated a caller wants its genotypes |
+| A third model, for whole cohorts of gVCFs | It cannot serve a cohort that also has reads |
+| **A site carries a *stated* genotype, which overrules the model** | Chosen. The model still sees those likelihoods, so a shallow sample of reads gains from the others' alleles. Where only gVCFs speak it does not run |
+
+Evidence infers the quality of a reference call from its depth, and a block has a quality of its own. So a stated window has *bands* of depth and `GQ` in place of depths and mismatches.
+A block's own `PL` is dropped: the last stage works on classes of equal samples, and two more free numbers would give nearly each sample its own.
+
+The format's number stays 4. A stated window begins with a count of levels that no other can have, so every earlier file decodes as it did. A tail, as earlier additions have, would not do, because the first pass over a block decodes only each window's head.
+The caller's name takes the place of the build's digest, so imported evidence needs no `--mix-callers` after an upgrade.
+
+## Alleles
+
+Evidence has SNPs and simple indels. To add multi-base alleles would have split the cohort by spelling: one caller writes `TCAT>GCAA` where another writes two SNPs. So each allele is taken apart, into the SNPs and the one gap that need the fewest changes.
+The gap moves left, but never past a SNP of its own allele, since that would be another haplotype. A seeded test rebuilds 5,000 random haplotypes from their parts.
+
+`*` counts as the reference's allele. The VCF's `./1` would be more exact, but a genotype of evidence has two alleles or none, and `1/1` would double the allele's count.
+
+Where records overlap, the less sure one counts, whatever their order. Contigs may come in any order, because only the windows that two contigs share wait for the file's end.
+
+## The parser
+
+Nearly all lines are blocks, so the time of a line is the time of the job. These are of 2.3 million lines of our own gVCFs, on one core of a busy machine.
+
+| | Nanoseconds a line |
+| --- | ---: |
+| noodles-vcf 0.98, from memory, only splitting the line | 275 |
+| The same, also reading `END`, `GT`, `GQ` and `MIN_DP` | 1,430 |
+| The whole job with our parser, inflating and all later stages included | about 1,200, for 1,000 small files |
+
+So the library alone would have taken longer than all else. It also reads a line of any length into memory. Ours is 200 lines.
+
+## No index
+
+The aligner's tables are nine tenths of the index, and take 11 GB to build. A sheet of gVCFs shares only the packed letters. With no index at all, the FASTA file is shared and each node packs it, as for `--input-reference`.
+To have the planner write the letters beside the reference or in the state folder would spare the nodes that, and was not built: the first may be read-only, and a dry run has no second.
+
+## Time
+
+`bench/gvcfs` joins 1,000 files of 60 kb at 30x. On two cores that other work shared, in the test profile, logstep took 3.7 s in each of two runs, and Hail's combiner 259 s in one.
+
+## The same person by three routes
+
+Non-reference genotypes, against those from FASTQ:
+
+| People | From FASTQ | By our CRAM | By our gVCF |
+| --- | ---: | --- | --- |
+| A real trio, 301 kb at about 40x | 1,210 | The same | All of those, and 7 more. 3 of these have a `QUAL` of 30 or more |
+| 1,000 simulated, 60 kb at 30x | 92,950 | Not run | All but 4, and 722 more. The cohort has 1,167 records for 466, and 677 have a `QUAL` under 30 |
+
+bcftools' gVCFs of two of that trio have 805 such genotypes. The cohort has just those, as `bcftools norm` spells them.
+
+## What went wrong
+
+- The first test asked that our own gVCF give exactly the genotypes of its reads. It has a heterozygote for one read in ten, with `PL=11,0,319`, which the prior removes from the cohort's VCF. To filter such records would hide DeepVariant's weak calls too, so they pass, and the guide gives the `QUAL` that finds them.
+- freebayes gives the last block of each contig the next contig's name, and was refused as of another reference. Such a block has no `REF`, and is now passed over.
+- No file of GATK, DeepVariant or DRAGEN has been run, since none of them could be installed. Their dialects are from their published examples, as handwritten records in the tests. Those of bcftools, freebayes and logstep are the tools' own.

@@ -59,6 +59,8 @@ pub struct Pile {
     reach: [i32; 2],
     /// See [`judge_strays`](Self::judge_strays).
     usual_strays: Option<usize>,
+    /// The width of the widest batch of reads so far, and its median depth before thinning.
+    widest: (usize, f32),
 }
 
 /// One read, or two mates merged.
@@ -178,7 +180,7 @@ impl Pile {
 
     pub fn clear(&mut self) {
         self.reads.clear();
-        self.usual_strays = None;
+        (self.usual_strays, self.widest) = Default::default();
         self.drop_before(i32::MAX);
     }
 

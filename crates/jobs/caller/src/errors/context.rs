@@ -34,6 +34,8 @@ pub struct Contexts {
     /// The shape of the gamma distribution of the reads' error rates. The smaller, the more they differ.
     /// There is none if they are taken to be alike.
     evenness: Option<f64>,
+    /// By its length, what [`of_read`](Self::of_read) says of a read without errors, as most are.
+    flawless: Vec<f64>,
 }
 
 type Table = [[[f64; 4]; 4]; 4];
@@ -43,6 +45,9 @@ const PRIOR_ERRORS: f64 = 6.0;
 
 /// A few ruined reads would make all others seem nearly flawless.
 const LEAST_EVENNESS: f64 = 0.4;
+
+/// That of two mates of 150 bases, merged.
+const LONGEST_USUAL_READ: usize = 300;
 
 impl Substitution {
     /// That of a `base` of this reported `quality` that faces the middle one of three of the `reference`.
@@ -113,11 +118,19 @@ impl ContextCounts {
             self.errors.map(|it| it.as_flattened().as_flattened().iter().sum::<f64>());
         let evenness =
             (poor < 0.3 * good && excess > 0.0).then(|| excess.recip().max(LEAST_EVENNESS));
-        Contexts { substitutions, errors_a_base, evenness }
+        let contexts = Contexts { substitutions, errors_a_base, evenness, flawless: Vec::new() };
+        let flawless =
+            (0..LONGEST_USUAL_READ).map(|length| contexts.of_read(length, 0.0)).collect();
+        Contexts { flawless, ..contexts }
     }
 }
 
 impl Contexts {
+    /// Whether a read's other errors count.
+    pub fn tells_reads_apart(&self) -> bool {
+        self.evenness.is_some()
+    }
+
     #[inline]
     pub fn of_substitution(&self, Substitution { codes: [a, b, c], is_good }: Substitution) -> f64 {
         self.substitutions[usize::from(is_good)][a][b][c]
@@ -127,6 +140,9 @@ impl Contexts {
     #[inline]
     pub fn of_read(&self, length: usize, errors: f32) -> f64 {
         let usual = self.errors_a_base * length as f64;
-        self.evenness.map_or(0.0, |it| phred((it + f64::from(errors)) / (it + usual)))
+        self.evenness.map_or(0.0, |it| match self.flawless.get(length) {
+            Some(&decibels) if errors == 0.0 => decibels,
+            _ => phred((it + f64::from(errors)) / (it + usual)),
+        })
     }
 }

@@ -53,6 +53,7 @@ pub struct Excerpt {
 }
 
 /// One version of the window.
+#[derive(Clone)]
 pub struct Haplotype {
     pub bases: Vec<u8>,
     /// In order.
@@ -157,7 +158,19 @@ impl<'a> Candidates<'a> {
                 costs,
                 ..*self
             };
-            self.haplotypes.iter().for_each(|it| this.push(it.bases.clone(), it.events.clone()));
+            let has_changed = |&read: &usize| self.text(read).1 != this.text(read).1;
+            let changed = Vec::from_iter((0..self.reads.len()).filter(has_changed));
+            for old in &self.haplotypes {
+                if old.duplicated > 0 {
+                    this.push(old.bases.clone(), old.events.clone());
+                    continue;
+                }
+                let (mut new, shifts) = (old.clone(), shifts(&old.events, self.reference));
+                for &read in changed.iter().filter(|&&read| old.misfits[read] > 0) {
+                    new.misfits[read] = this.place(&this.reads[read], &old.bases, &shifts).0;
+                }
+                this.haplotypes.push(new);
+            }
             this
         })
     }

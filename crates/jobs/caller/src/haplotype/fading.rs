@@ -18,12 +18,12 @@ use crate::{
 /// A read may fade after so many of one base in a row, and for so many cycles after the last such run.
 const RUN: usize = 8;
 const CYCLES: usize = 60;
+const REACH: i32 = (RUN + CYCLES) as i32;
 
 /// Whether a `snp` gives the base of a run that lies near enough for it to be an echo.
 pub fn may_be_echo(snp: &Event, reference: &Reference) -> bool {
     let Allele::Base(base) = snp.allele else { return false };
-    let reach = (RUN + CYCLES) as i32;
-    let near = reference.get(snp.position - reach..snp.position + reach);
+    let near = reference.get(snp.position - REACH..snp.position + REACH);
     near.split(|&it| it != base).any(|run| run.len() >= RUN)
 }
 
@@ -44,7 +44,13 @@ pub fn without_echoes<'a>(
         }
         _ => false,
     };
-    if best.iter().all(is_slip) {
+    // Echoes may complete a run that the reference has nearly, or spell one in the best haplotypes.
+    let near = candidates.reference.get(window.start - REACH..window.end + REACH);
+    let is_near_run = || {
+        has_run(near, RUN - 1)
+            || best.iter().any(|&it| has_run(&candidates.haplotypes[it].bases, RUN))
+    };
+    if best.iter().all(is_slip) || !is_near_run() {
         return None;
     }
     // Where an amplicon is read in one direction, nothing can tell an echo from a variant.
@@ -56,8 +62,9 @@ pub fn without_echoes<'a>(
         10 * others >= candidates.reads.len()
     };
     [false, true].into_iter().filter(has_witnesses).find_map(|is_reverse| {
+        let mut earlier = Spelling::default();
         let echoes = (0..candidates.reads.len())
-            .flat_map(|read| echoes(candidates, read, is_reverse, window, pile));
+            .flat_map(|read| echoes(candidates, read, is_reverse, window, pile, &mut earlier));
         let trial = candidates.ignoring(echoes)?;
         let posteriors =
             Diplotypes::new(&trial, pile, &model.slippage).posteriors(&trial.haplotypes);
@@ -65,6 +72,10 @@ pub fn without_echoes<'a>(
         let behind = posteriors[genotype_index(best)].1 - least;
         (behind > 0.0 && behind >= rarity(is_reverse, window, pile, model)).then_some(trial)
     })
+}
+
+fn has_run(bases: &[u8], length: usize) -> bool {
+    bases.chunk_by(u8::eq).any(|run| run.len() >= length)
 }
 
 /// The odds in decibels against a strand's having faded in `window`. A sequencer mostly knows when it is in
@@ -92,6 +103,7 @@ fn echoes(
     is_reverse: bool,
     window: &Range<i32>,
     pile: &Pile,
+    earlier: &mut Spelling,
 ) -> Vec<(usize, usize)> {
     let (read, bases) = (&pile.reads[candidates.reads[index].read], candidates.text(index).0);
     let first = window.start.max(read.extent().start);
@@ -99,15 +111,15 @@ fn echoes(
     if ![0, bases.len() - 1].iter().any(is_own) {
         return Vec::new();
     }
-    let (reach, mut earlier) = ((RUN + CYCLES) as i32, Spelling::default());
     let before = if is_reverse {
-        window.end..window.end + reach
+        window.end..window.end + REACH
     } else {
-        window.start - reach..window.start
+        window.start - REACH..window.start
     };
-    pile.spell(read, before, &mut earlier);
+    pile.spell(read, before, earlier);
     // In the order of the cycles.
-    let mut text = Vec::from_iter(earlier.bases.iter().map(|&base| (base, None)));
+    let mut text = Vec::with_capacity(earlier.bases.len() + bases.len());
+    text.extend(earlier.bases.iter().map(|&base| (base, None)));
     text.extend(bases.iter().zip(0..).map(|(&base, offset)| (base, Some(offset))));
     if is_reverse {
         text[..earlier.bases.len()].reverse();

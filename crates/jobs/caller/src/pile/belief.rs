@@ -23,7 +23,7 @@ impl Pile {
             {
                 let substitution = self.substitution(read, position, call);
                 let mut decibels = contexts.of_substitution(substitution);
-                if substitution.is_good() {
+                if substitution.is_good() && contexts.tells_reads_apart() {
                     let others = (errors - is_error(position, call.base())).max(0.0);
                     decibels += contexts.of_read(read.span.len(), others);
                 }
@@ -32,7 +32,10 @@ impl Pile {
         }
         self.corrections = corrections;
         for (read, &errors) in self.reads.iter_mut().zip(errors) {
-            read.correction = contexts.of_read(read.span.len(), errors).round() as i8;
+            read.correction = match contexts.tells_reads_apart() {
+                true => contexts.of_read(read.span.len(), errors).round() as i8,
+                false => 0,
+            };
         }
     }
 

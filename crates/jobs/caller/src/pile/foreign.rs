@@ -11,7 +11,7 @@ mod depth;
 mod edge;
 mod sequel;
 
-use std::{cell::OnceCell, collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range};
 
 use logstep_align::Genome;
 
@@ -71,7 +71,8 @@ impl Pile {
         origin: u64,
         mut recount: impl FnMut(&Self, &Read, i16),
     ) -> Vec<Range<i32>> {
-        let foreign = condemned(self.suspects(genome, origin));
+        let usual = self.usual_depth();
+        let foreign = condemned(self.suspects(genome, origin, usual));
         if foreign.is_empty() {
             return Vec::new();
         }
@@ -114,29 +115,34 @@ impl Pile {
     }
 
     /// In order.
-    fn suspects(&self, genome: &Genome, origin: u64) -> Vec<Suspect> {
-        let (edges, usual) = (self.edges(), OnceCell::new());
-        let usual = || *usual.get_or_init(|| self.usual_depth());
+    fn suspects(&self, genome: &Genome, origin: u64, usual: f32) -> Vec<Suspect> {
+        let edges = self.edges();
         let skip = |edge: &Edge| self.skip(edge, genome, origin);
         let island = |ends: &[&Edge], span| Suspect {
             span,
             is_island: true,
             edges: ends.iter().flat_map(|it| self.both_ends(it)).collect(),
-            odds: self.odds_of_island(ends, &edges, usual()),
+            odds: self.odds_of_island(ends, &edges, usual),
         };
         let mut found = Vec::new();
         for (index, left) in edges.iter().enumerate().filter(|it| it.1.side == Side::Left) {
             let later = edges[index + 1..].iter();
             let later = later.take_while(|it| it.position - left.position < LONGEST_EXON);
             let mut partners = later.filter(|it| left.encloses_with(it));
+            // A chimera is alone, but does not skip forwards, as a spliced copy's one read does.
             let is_partner = |right: &&Edge| {
-                // A chimera is alone, but does not skip forwards, as a spliced copy's one read does.
-                let skips = |it: &Edge| skip(it).is_some_and(|it| it.length > 0);
-                let is_near = ISLANDS.contains(&(right.position - left.position));
-                let are_read = left.are_well_read(right);
-                (are_read || is_near && left.exits.len() + right.exits.len() > 2)
-                    && self.sequel(left).and(self.sequel(right)).is_some()
-                    && (are_read || skips(left) && skips(right))
+                let ends = if left.exits.len() > 1 { [left, right] } else { [right, left] };
+                let have_sequels = || ends.iter().all(|it| self.sequel(it).is_some());
+                let skips = |it: &&Edge| skip(it).is_some_and(|it| it.length > 0);
+                match left.are_well_read(right) {
+                    true => have_sequels(),
+                    false => {
+                        ends[0].exits.len() > 1
+                            && have_sequels()
+                            && self.is_raised(&(left.position..right.position), usual)
+                            && ends.iter().all(skips)
+                    }
+                }
             };
             let Some(right) = partners.find(is_partner) else { continue };
             let (ends, span) = ([left, right], left.position..right.position);
@@ -147,7 +153,7 @@ impl Pile {
             };
             let is_short = ISLANDS.contains(&(span.len() as i32));
             if self.are_shores(&ends, &span, &edges)
-                && (is_short || self.is_raised(&span, usual()) && is_spliced())
+                && (is_short || self.is_raised(&span, usual) && is_spliced())
             {
                 found.push(island(&ends, span));
             }
@@ -155,7 +161,7 @@ impl Pile {
         for edge in edges.iter().filter(|it| it.exits.len() >= 2) {
             // An intron is known by its ends too, in case the exons' other ends are out of sight.
             if let Some(span) = self.intron(edge) {
-                let odds = LONE_INTRON + self.odds_of_intron(span.clone(), usual());
+                let odds = LONE_INTRON + self.odds_of_intron(span.clone(), usual);
                 let edges = self.both_ends(edge).collect();
                 found.push(Suspect { span, is_island: false, edges, odds });
             }
@@ -167,7 +173,7 @@ impl Pile {
             };
             if CUT_EXONS.contains(&(span.len() as i32))
                 && !found.iter().any(has_partner)
-                && self.is_raised(&span, usual())
+                && self.is_raised(&span, usual)
                 && self.are_shores(&[edge], &span, &edges)
                 && skip(edge).is_some_and(|it| it.is_intron)
             {
@@ -215,14 +221,16 @@ impl Pile {
     }
 }
 
-/// Those of the `suspects` that are foreign. The same reads go from one exon to the next, so an island is as
-/// surely foreign as any other with which it shares a skip.
+/// Those of the `suspects` that are foreign. The same reads go from one exon to the next, so each is as
+/// surely foreign as any other with which it shares an edge.
 fn condemned(mut suspects: Vec<Suspect>) -> Vec<Suspect> {
-    let islands = Vec::from_iter((0..suspects.len()).filter(|&it| suspects[it].is_island));
-    let forwards = islands.array_windows().copied();
-    for [from, to] in forwards.clone().chain(forwards.rev().map(|[left, right]| [right, left])) {
-        if suspects[to].odds.is_finite() && suspects[to].meets(&suspects[from]) {
-            suspects[to].odds = suspects[to].odds.max(suspects[from].odds);
+    let all = 0..suspects.len();
+    // In both directions, since a gene is a chain.
+    for to in all.clone().chain(all.rev()) {
+        let linked = suspects.iter().filter(|it| it.meets(&suspects[to]));
+        let odds = linked.map(|it| it.odds).fold(f64::NEG_INFINITY, f64::max);
+        if suspects[to].odds.is_finite() {
+            suspects[to].odds = odds;
         }
     }
     suspects.retain(|it| it.odds > 0.0);

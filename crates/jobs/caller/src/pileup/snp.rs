@@ -23,6 +23,9 @@ pub struct Column<'a>(pub &'a [Mismatch]);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mismatch(i64);
 
+/// So many matching reads outweigh a mismatch of any quality. Most columns are settled by that alone.
+const OUTVOTING: u32 = 20;
+
 impl Columns {
     pub fn load(&mut self, pile: &Pile) {
         self.0.clear();
@@ -85,15 +88,17 @@ impl Column<'_> {
         std::iter::from_fn(move || pop_lowest(&mut codes).map(|code| BASES[code]))
     }
 
-    /// About how many decibels speak for the sample's having one of its [`bases`](Self::bases).
+    /// About how many decibels speak for the sample's having one of its [`bases`](Self::bases), if any do.
     #[inline(always)]
     pub fn strength(self, base: u8, pile: &Pile, calibration: &Calibration) -> i32 {
-        let mut weight = Weight::default();
-        for mismatch in self.0 {
-            let reads = (mismatch.call().base() == base).into();
-            weight += Weight::of(reads, mismatch.quality(pile, calibration));
-        }
         let matching = pile.depth(self.position()).saturating_sub(self.0.len() as u32);
+        if matching >= OUTVOTING * self.0.len() as u32 {
+            return 0;
+        }
+        let mut weight = Weight::default();
+        for mismatch in self.0.iter().filter(|it| it.call().base() == base) {
+            weight += Weight::of(1, mismatch.quality(pile, calibration));
+        }
         weight.advantage_over(Weight::of(matching, u8::MAX))
     }
 }

@@ -157,8 +157,16 @@ impl Pile {
         Measure { mean: sum / count.max(1) as f32, fragments: fragments.len() }
     }
 
-    /// The median depth before thinning, without the bare stretches between an exome's targets.
-    pub(super) fn usual_depth(&self) -> f32 {
+    /// That of the region's widest batch so far, since one exon may be most of a narrow one.
+    pub(super) fn usual_depth(&mut self) -> f32 {
+        if self.starts().len() > self.widest.0 {
+            self.widest = (self.starts().len(), self.median_depth());
+        }
+        self.widest.1
+    }
+
+    /// Before thinning, and without the bare stretches between an exome's targets.
+    fn median_depth(&self) -> f32 {
         const PROBES: usize = 255;
         let probe = |Read { span, stands_for, .. }: &Read| {
             let reads = self.depth(span.start.midpoint(span.end)).max(1) as f32;

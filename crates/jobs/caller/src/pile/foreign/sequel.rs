@@ -67,7 +67,7 @@ impl Pile {
         (!is_own).then_some(Sequel::Elsewhere)
     }
 
-    /// That of an edge's reads, near or far. To look far takes about as long as to weigh a tenth of a region.
+    /// That of an edge's reads, near or far. To look far is slow, and comes last.
     pub(super) fn skip(&self, edge: &Edge, genome: &Genome, origin: u64) -> Option<Skip> {
         let &Edge { side, position, .. } = edge;
         if let Sequel::Skip(length) = self.sequel(edge)? {

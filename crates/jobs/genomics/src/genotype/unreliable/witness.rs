@@ -79,6 +79,12 @@ const PARALOGOUS_HETS: f64 = 0.003;
 /// A paralogue's reads thin out over so many positions beyond where the depth is surely raised.
 const SLOPE: u64 = 2 * STEP;
 
+/// Real reads stray further than chance would, so no one site's depth may score more.
+const MOST_FOR_A_SITE: f64 = 6.0;
+
+/// So many sites within a fragment, each with that score, are proof of a raised depth.
+const CLUSTER: usize = 6;
+
 /// The decibels by which a site must beat each homozygote. Noisy reads often share a wrong base.
 const MIXED: u16 = 20;
 
@@ -160,12 +166,22 @@ impl Witness {
             // Here depth can only acquit, which keeps a stretch from growing past its end.
             density + het.balance_score + by_depth(het, last).min(0.0)
         };
-        let is_raised = |het: &Het| {
-            let passed = self.raised.partition_point(|it| it.end + SLOPE <= het.position);
-            self.raised.get(passed).is_some_and(|it| it.start <= het.position + SLOPE)
+        // A repeat's few hundred bases are too few to be surely raised. But noise makes no cluster of such sites.
+        let doubled =
+            self.hets.iter().filter(|het| het.is_sure() && het.depth_score >= MOST_FOR_A_SITE);
+        let doubled = Vec::from_iter(doubled.map(|het| het.position));
+        let clusters = doubled.windows(CLUSTER).map(|it| it[0]..it[CLUSTER - 1] + 1);
+        let clusters = Vec::from_iter(clusters.filter(|it| it.end - it.start <= FRAGMENT as u64));
+        let is_near = |spans: &[Range<u64>], het: &Het| {
+            let passed = spans.partition_point(|it| it.end + SLOPE <= het.position);
+            spans.get(passed).is_some_and(|it| it.start <= het.position + SLOPE)
         };
-        let raised = self.hets.split(|het| !is_raised(het));
-        for deep in raised.flat_map(|hets| runs(hets, by_depth, SURELY_DEEP)) {
+        let raised = self.hets.split(|het| !is_near(&self.raised, het) && !is_near(&clusters, het));
+        let needed = |hets: &[Het]| match hets.iter().any(|het| is_near(&clusters, het)) {
+            true => MOST_FOR_A_SITE,
+            false => SURELY_DEEP,
+        };
+        for deep in raised.flat_map(|hets| runs(hets, by_depth, needed(hets))) {
             self.stretches
                 .extend(runs(deep, by_alleles, SURELY_SUSPECT).into_iter().map(Stretch::of));
         }
@@ -196,8 +212,7 @@ impl Witness {
 
     /// The positions of the SNPs that another sample of the same person would not miss.
     pub fn sure_heterozygotes(&self) -> impl Iterator<Item = u64> {
-        let sure = self.hets.iter().filter(|het| het.minor_reads >= (het.reads / 5).max(6));
-        sure.map(|het| het.position)
+        self.hets.iter().filter(|het| het.is_sure()).map(|het| het.position)
     }
 }
 
@@ -240,6 +255,10 @@ impl Baseline {
 }
 
 impl Het {
+    fn is_sure(&self) -> bool {
+        self.minor_reads >= (self.reads / 5).max(6)
+    }
+
     /// Indels are left out, since slips and the aligner's bias put true ones out of balance.
     fn new(
         position: u64,
@@ -285,8 +304,7 @@ impl Het {
             position,
             reads: major_reads + minor_reads,
             minor_reads,
-            // Real reads stray further than chance would, so no one site may say much.
-            depth_score: (baseline.scale() * depth_score).clamp(-6.0, 6.0),
+            depth_score: (baseline.scale() * depth_score).clamp(-MOST_FOR_A_SITE, MOST_FOR_A_SITE),
             balance_score: (baseline.scale() * balance_score).clamp(0.0, 2.0),
             is_piled_up,
             is_doubled: !is_piled_up

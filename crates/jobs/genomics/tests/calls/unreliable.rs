@@ -401,3 +401,15 @@ fn copies_of_one_person_pass_even_where_they_are_deep() {
     }
     lab.assert_all_pass("", &own);
 }
+
+#[test]
+fn a_missing_copy_of_a_short_repeat_is_masked() {
+    let (own, repeat) = (snps_with_odd(GENOME), 21_800..22_230);
+    let differences = Vec::from_iter((21_870..22_170).step_by(21));
+    let mut lab = Lab::of_one_contig();
+    lab.heterozygote("a", 0..GENOME, 30, &own);
+    lab.copy("a", repeat, 36, &differences);
+    let calls = lab.call(Builtin, "");
+    assert_eq!(calls.passing, own);
+    assert!(calls.unreliable.len() > differences.len() / 2, "{calls:?}");
+}

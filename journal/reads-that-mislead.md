@@ -19,8 +19,20 @@ So a homozygote with two misread bases looked doubled, and a sample with many of
 Damage makes sites that are surely mixed, so proof of the site is not enough. The depth at the sites is no cure either: a site with three damaged reads is, by that choice,
 about three reads deeper than usual. So each witness now sends its block the depth of every 256 bases, which no choice of sites has biased.
 
-**HLA is worse for it,** by 74 errors in one of six people. The old mask took two stretches of 223 and 561 bases there, whose depths were 0.8 and about 1.5 times the usual.
+**HLA was worse for it,** by 74 errors in one of six people. The old mask took two stretches of 223 and 561 bases there, whose depths were 0.8 and about 1.5 times the usual.
 The first was not deep, and the second is too short to prove it. A score of 2 did not bring it back, and began to mask FFPE.
+
+That second stretch is a repeat in the flank, which takes the reads of a copy that the reference lacks. Noise makes no cluster of sites with six or more reads of each allele.
+So six such sites within 300 bases, each with about twice the usual reads, now prove a raised depth by themselves.
+
+| Errors | HLA | Among missing paralogues |
+| --- | --- | --- |
+| Before | 474 | 480 |
+| Any well-read site is looked at, raised or not | 465 | 470 |
+| All sites near a cluster are | 465 | 476 |
+| **And near a cluster half the score will do** | 398 | 480 |
+
+The wrong guess was that the sites had only been passed over. Sites in one fragment share their reads, so 450 bases cannot reach the full score. On seed 407153, which played no part in this, HLA fell from 677 to 461.
 
 ## Fading
 
@@ -37,7 +49,7 @@ In twelve simulations, with each base, runs of 7 to 21, 12x to 100x, and poor or
 
 ## Foreign reads
 
-A microbe's reads and a spliced copy's are one case. They lie on an *island*, and leave the reference at both its ends. True variants make reads leave too, so each of these must hold:
+A microbe's reads and a spliced copy's are one case. They lie on an *island*, and leave the reference at both its ends. True variants make reads leave too, so each of these must hold. The shares of depth have since [given way to odds](#weighing-the-shape-and-the-depth).
 
 | Condition | What it tells an island from |
 | --- | --- |
@@ -76,3 +88,26 @@ The shares above [lost true variants](bugs/call-true-variants-taken-for-foreign.
 - **Its reads take the place of others.** That stretch must have half its own flanks' depth, and a skipping allele as many reads as the other. No depth counts as rarer than by 12 dB, since libraries are uneven.
 
 An exon of over a kilobase is an island too, if it is deeper than usual and its reads go on further along the genome. Its middle has only reads that may be anybody's, so its variants are filtered.
+
+The simulations have 60 loci of each kind, with 150-base reads. *Uneven* means that two loci in seven are 1.6 times as deep. The genes are 20, with five exons each. They were used in tuning.
+
+| At 30x, and at 15x | Shares | Odds | And exons that share a skip share their odds | And one read may end an exon, and a batch may cut it |
+| --- | --- | --- | --- | --- |
+| Deletions with an intron's ends, lost | 2, 8 | 0, 3 | 0, 3 | 0, 3 |
+| The same, uneven | 11, 15 | 0, 2 | 0, 2 | 2, 2 |
+| SNPs between replaced blocks, lost | 12, 18 | 0, 5 | 0, 5 | 0, 5 |
+| The same, uneven | 24, 20 | 0, 5 | 0, 5 | 0, 5 |
+| Two deletions and a SNP between, lost of 180 | 8, 9 | 0, 9 | 0, 9 | 0, 9 |
+| The same, uneven | 10, 18 | 1, 9 | 1, 9 | 1, 9 |
+| False calls from a microbe | 1, 1 | 1, 0 | 1, 0 | 1, 0 |
+| From spliced copies with short exons | 1, 14 | 1, 13 | 0, 12 | 0, 7 |
+| From those with exons of 1 to 3 kb too | 100, 128 | 25, 59 | 14, 31 | 10, 21 |
+
+In the even sets, no read was dropped at the losses that remain at 15x.
+
+- **A lone intron was first weighed against its flanks.** That tells two thirds from a half, which is too little. The skipping reads against the others tell one to two from one to one.
+  Even so, a lone intron of a spliced copy and a true deletion in a deep place can give the same counts. Its odds start at 16 dB against, and 19 let one false deletion of a test pass. The two true ones that are lost above are the price, and are left in doubt.
+- **A gain that was put in nearby** also leads forwards from one end. It leads back from the other, and so stays a gain.
+- **To look 200 kb for the next exon** at each pair of edges cost 8% to 20% of the calling. It now comes after the tests of depth.
+
+**Left open.** An exon is missed if no read shows one of its ends, or if both its introns are short and the depth does not decide. So is the part of a first or last exon that lies in another region than its intron.

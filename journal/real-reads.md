@@ -3,8 +3,8 @@
 **The problem.** The caller was tuned on simulated reads, and on 200 kb of deep real ones. At lower depths, or with flat qualities, nobody had looked.
 The goal was no more errors than the better rival from 7x on, and half as many from 13x. `bench/accuracy` now has a real trio, and [the guide](../docs/caller.md#a-real-trio) its figures.
 
-**The goal is met against the truth at 7x, 25x and 45x, and narrowly missed at 13x,** with 21 errors against 37, and 33 against 64 with flat qualities. It is missed for halves, with 30 against 58,
-and for Mendelian errors, where we are behind below 45x. Two of the four at 45x recur in nearly every part of the reads, so they are probably true.
+**The goal is met against the truth at 7x, 25x and 45x.** At 13x and for halves it is met on the seed that was used in tuning, and missed on a new one, with 22 errors against 32, and 36 against 55.
+It is missed for Mendelian errors, where we are behind below 45x. Yet the child has fewer errors against the truth than with either rival, at every depth. Two of the four at 45x recur in nearly every part of the reads, so they are probably true.
 
 ## What each change gained
 
@@ -30,6 +30,30 @@ Errors with seed 561204. The parents' quarters are scored against their own call
 Held out of all tuning were the two HiSeq sets, in parts of 8x to 26x. Their errors fell from 163 to 146, nearly all with flat qualities.
 
 Calling takes about 15% more CPU time, which is 3% of a serial run, and about 70% more with flat qualities.
+
+## A SNP that was a shorter repeat
+
+One locus made 4 of the 5 errors at 25x. A run of 26 TTC had lost six units, and no read crossed it with a gap. Those that ended just beyond it had the flank's first base for a mismatch, and so made a SNP.
+Now a SNP in a long repeat gets the deletion that would explain it as a rival (`haplotype/early_flank.rs`).
+
+| Errors, with seed 561204 | 7x | 13x | 25x | Halves | Mendelian, 13x |
+| --- | --- | --- | --- | --- | --- |
+| Without | 303 | 21 | 5 | 30 | 38 |
+| In repeats from 20 bases | 313 | 20 | 1 | 27 | 32 |
+| **From 40** | 301 | 18 | 1 | 28 | 33 |
+
+From 20, a true homozygous SNP in a repeat's last unit became `0/1` in six of eight parts, since one lost unit is likelier than a SNP and few reads told them apart.
+
+That gain is one locus's. On seed 407153, this and the day's other changes took 318, 24, 3, 41 and 33 to 315, 22, 1, 36 and 34. Held out were halves and quarters of the two HiSeq sets, which went from 152 to 148, and 3 Mb with simulated stutter, which stayed at 16.
+
+## Winning back the time
+
+`weighing_speed`, in the dev profile, on a busy machine, five alternating runs each. The child at 45x took 1,135 to 1,199 ns a pair, and now takes 982 to 1,084. With flat qualities at 13x nothing was gained: 1,837 to 2,102, and now 1,812 to 2,119.
+The changes were not timed one by one. They left the evidence of both sets as it was.
+
+- Echoes are sought only near a run, and only the reads that have some are laid on the haplotypes again. That test had been 13% of the profile.
+- A column is dismissed by its counts where 20 reads match for each mismatch.
+- The belief in a read without errors comes from a table.
 
 ## What failed
 

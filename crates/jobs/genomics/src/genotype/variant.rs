@@ -78,7 +78,10 @@ impl Variant {
         (0..).zip(kept).for_each(|(new, &old)| numbers[old as usize] = Some(new));
         let number = |old: u32| numbers[old as usize];
         for (class, call) in &mut self.classes {
+            let phase = call.phase(&class.reads);
+            let phase = phase.and_then(|it| it.renumbered(|old| number(old).or(Some(0))));
             class.reads = class.reads.renumbered(number);
+            class.reads.phase = phase.filter(|it| it.alleles[0] != it.alleles[1]);
             let pair = call.alleles.map(|pair| pair.map(|old| number(old).unwrap_or(0)));
             call.alleles = pair.map(|[a, b]| [a.min(b), a.max(b)]);
         }

@@ -90,6 +90,17 @@ fn the_variants_of_an_ordinary_run_keep_their_records_and_a_lone_sample_has_its_
 }
 
 #[test]
+fn two_alleles_of_one_site_keep_their_phase_on_separate_lines() {
+    let mut cohort = Cohort::new(&[3000], &[(999, "A"), (1029, "A")]);
+    cohort.tile("a", 500..1500, &[(999, 1, "T"), (1029, 1, "C")]);
+    cohort.tile("a", 500..1500, &[(1029, 1, "G")]);
+    let options = sites(&cohort, &["c0 1000 . A T", "c0 1030 . A C", "c0 1030 . A G"]);
+    let records = cohort.call_with_phase(Builtin, &options);
+    let genotypes = Vec::from_iter(records.iter().map(|it| value(it, 0, "GT")));
+    assert!([["0|1", "0|1", "1|0"], ["1|0", "1|0", "0|1"]].iter().any(|it| *it == *genotypes));
+}
+
+#[test]
 fn a_site_that_cannot_be_genotyped_is_refused_by_name() {
     let mut cohort = Cohort::new(&[3000], &[(0, "AAC"), (999, "ACG")]);
     cohort.tile("a", 500..1500, &[]);

@@ -122,12 +122,18 @@ impl Ranges {
 
 impl Round {
     /// Takes the parts of the attempt that counts for their keys. Its last answer repeats those that it has reported.
-    fn accept(&mut self, mut parts: Vec<SavedPart>) {
+    /// Says whether each is such a repeat, or has only keys that no other has.
+    #[must_use]
+    fn accept(&mut self, mut parts: Vec<SavedPart>) -> bool {
         let reduced = &mut self.plan.scope.reduced;
-        parts.retain(|part| part.first_key().is_none_or(|key| !reduced.contains(key)));
+        let new_keys = |part: &SavedPart| part.keys.as_ref().map(|keys| reduced.gaps_in(keys));
+        parts.retain(|part| new_keys(part).is_none_or(|keys| !keys.is_empty()));
+        let are_new =
+            parts.iter().all(|it| new_keys(it).is_none_or(|keys| keys == it.keys.as_slice()));
         self.has_called |= !parts.is_empty();
         reduced.add(parts.iter().filter_map(|it| it.keys.clone()));
         self.parts.extend(parts);
+        are_new
     }
 
     fn errand(&self, keys: KeyRange, place: u32, pairs: Pairs, stint: Duration) -> Errand {
@@ -244,7 +250,8 @@ impl Coordinator {
         let early = Vec::from_iter(early.filter(|(ticket, _)| ranges.errands.counts(*ticket)));
         let done = ranges.errands.handle_report(report, (&self.members, presence), now);
         let Some(mut round) = round else { return };
-        round.accept(early.into_iter().flat_map(|(_, parts)| parts).collect());
+        let are_early_sound =
+            round.accept(early.into_iter().flat_map(|(_, parts)| parts).collect());
         let (mut trouble, mut unfinished) = (None::<Answer>, ranges.errands.take_lost());
         let mut parts = Vec::new();
         for (errand, answer, _) in done {
@@ -259,7 +266,9 @@ impl Coordinator {
                 }
             }
         }
-        round.accept(parts);
+        if !(are_early_sound && round.accept(parts)) {
+            return self.halt(audit_failed("the parts of a range"));
+        }
         match trouble {
             Some(trouble) => self.give_up_ranges(trouble),
             None => self.go_on_with_ranges(round, unfinished, now),

@@ -6,9 +6,11 @@ import platform
 import re
 import resource
 import statistics
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import asdict, dataclass
+from pathlib import Path
 
 from . import tools
 
@@ -121,6 +123,38 @@ def publish(options, results, plot, headlines):
     path.with_suffix(".svg").write_text(plot)
     tools.say(f"\nThe results are in {path}, and the plot is beside them.")
     tools.say("\n".join(record["headlines"]))
+
+
+class IdleCores:
+    """A context manager that notes how long our cores have been idle, ten times a second."""
+
+    def __enter__(self):
+        self.samples, self.done = [], threading.Event()
+        self.cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+        self.thread = threading.Thread(target=self._watch)
+        self.thread.start()
+        return self
+
+    def __exit__(self, *_):
+        self.done.set()
+        self.thread.join()
+
+    def share_of_last(self, seconds):
+        end, idle_at_end = self.samples[-1]
+        start, idle_at_start = min(self.samples[:-1], key=lambda it: abs(end - seconds - it[0]))
+        return (idle_at_end - idle_at_start) / (end - start) / len(self.cores)
+
+    def _watch(self):
+        self._sample()
+        while not self.done.wait(0.1):
+            self._sample()
+        self._sample()
+
+    def _sample(self):
+        rows = map(str.split, Path("/proc/stat").read_text().splitlines())
+        # The two columns are idle and iowait.
+        ticks = sum(int(row[4]) + int(row[5]) for row in rows if row[0] in self.cores)
+        self.samples.append((time.monotonic(), ticks / os.sysconf("SC_CLK_TCK")))
 
 
 def _children_cpu():

@@ -17,6 +17,12 @@ pub struct Person {
     skew: f64,
 }
 
+/// Some of the reference.
+pub struct Stretch {
+    pub contig: usize,
+    pub span: Range<usize>,
+}
+
 struct Chromosome {
     name: String,
     bases: Vec<u8>,
@@ -67,12 +73,36 @@ impl Person {
         }
     }
 
-    /// The variants, as VCF.
-    pub fn truth(&self, sample: &str) -> String {
+    /// Each contig, whole.
+    pub fn contigs(&self) -> Vec<Stretch> {
+        let whole =
+            |(contig, it): (usize, &Chromosome)| Stretch { contig, span: 0..it.bases.len() };
+        self.chromosomes.iter().enumerate().map(whole).collect()
+    }
+
+    /// The number of the contig of this `name`.
+    pub fn contig(&self, name: &str) -> Option<usize> {
+        self.chromosomes.iter().position(|it| it.name == name)
+    }
+
+    /// The bases of both, over about this stretch.
+    pub fn haplotypes(&self, Stretch { contig, span }: &Stretch) -> [Vec<u8>; 2] {
+        [0, 1].map(|haplotype| {
+            let mut bases = Vec::new();
+            self.chromosomes[*contig].spell(haplotype, span.start, span.len(), &mut bases);
+            bases
+        })
+    }
+
+    /// The variants in these `stretches`, as VCF.
+    pub fn truth(&self, stretches: &[Stretch]) -> String {
         let columns = "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT";
-        let mut vcf = format!("##fileformat=VCFv4.2\n{columns}\t{sample}\n");
-        for Chromosome { name, bases, variants } in &self.chromosomes {
-            for Variant { replaces, with, is_on } in variants {
+        let mut vcf = format!("##fileformat=VCFv4.2\n{columns}\tpatient\n");
+        for Stretch { contig, span } in stretches {
+            let Chromosome { name, bases, variants } = &self.chromosomes[*contig];
+            let before = |end: usize| variants.partition_point(|it| it.replaces.start < end);
+            for Variant { replaces, with, is_on } in &variants[before(span.start)..before(span.end)]
+            {
                 let [old, new] = [&bases[replaces.clone()], with].map(String::from_utf8_lossy);
                 let (at, first) = (replaces.start + 1, u8::from(*is_on == [true; 2]));
                 let _ = writeln!(vcf, "{name}\t{at}\t.\t{old}\t{new}\t.\tPASS\t.\tGT\t{first}/1");

@@ -9,17 +9,16 @@ use crate::person::{Person, any_base, exponential, other_base};
 pub const READ_LENGTH: usize = 150;
 
 /// What is read past the end of a short molecule. After it there is no light, which reads as G.
-const ADAPTER: &[u8] = b"AGATCGGAAGAGCACACGTCTGAACTCCAGTCAC";
+pub const ADAPTER: &[u8] = b"AGATCGGAAGAGCACACGTCTGAACTCCAGTCAC";
 
 /// The FASTQ text of these pairs' first mates, and that of their second.
 pub fn sequence(person: &Person, pairs: Range<u64>, seed: u64) -> (Vec<u8>, Vec<u8>) {
-    let generator = |number: u64| Rng::with_seed(Rng::with_seed(seed << 40 ^ number).u64(..));
-    let rng = &mut generator(!pairs.start);
+    let rng = &mut generator(seed, !pairs.start);
     let (mut texts, mut molecule) = ([Vec::new(), Vec::new()], Vec::new());
     for pair in pairs {
         // One pair in twenty is a duplicate of an earlier one.
         let original = if rng.u8(..20) == 0 { rng.u64(..=pair) } else { pair };
-        draw_molecule(person, &mut generator(original), &mut molecule);
+        draw_molecule(person, &mut generator(seed, original), &mut molecule);
         let (tile, row, column) = (1101 + pair / 500_000, pair / 500 % 1000, pair % 500);
         let (x, y) = (1000 + 60 * column + rng.u64(..60), 1000 + 16 * row);
         for (mate, text) in (1..).zip(&mut texts) {
@@ -29,6 +28,11 @@ pub fn sequence(person: &Person, pairs: Range<u64>, seed: u64) -> (Vec<u8>, Vec<
         }
     }
     texts.into()
+}
+
+/// The random numbers of one molecule, or of one chunk of reads.
+pub fn generator(seed: u64, number: u64) -> Rng {
+    Rng::with_seed(Rng::with_seed(seed << 40 ^ number).u64(..))
 }
 
 /// One in a hundred is a chimera, and three in a thousand are not from the patient.
@@ -69,7 +73,7 @@ fn read(molecule: &[u8], rng: &mut Rng, text: &mut Vec<u8>) {
     [&bases[..], b"\n+\n", &qualities, b"\n"].iter().for_each(|it| text.extend_from_slice(it));
 }
 
-fn reverse_complement(bases: &mut [u8]) {
+pub fn reverse_complement(bases: &mut [u8]) {
     bases.reverse();
     for base in bases {
         *base = match *base {

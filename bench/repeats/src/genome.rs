@@ -1,6 +1,9 @@
 //! Deals the made-up repeats out over chromosomes, among random bases.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
 use fastrand::Rng;
 use rayon::prelude::*;
@@ -15,14 +18,16 @@ const CHROMOSOMES: [(&str, usize); 23] = [
     ("16", 90), ("17", 83), ("18", 80), ("19", 59), ("21", 47), ("22", 51), ("X", 156), ("Y", 72),
 ];
 
-/// The shares of a chromosome that are interspersed repeats, satellite, and recent duplications.
+/// The shares of a chromosome that are interspersed repeats, each kind of satellite, and recent duplications.
 const INTERSPERSED: f64 = 0.27;
-const SATELLITE: f64 = 0.02;
+const ALPHA: f64 = 0.02;
+const SIMPLE: f64 = 0.004;
 const DUPLICATED: f64 = 0.025;
 
-/// Writes chromosomes of `bases` in all, in the proportions of the human ones.
+/// Writes chromosomes of `bases` in all, in the proportions of the human ones. Their arrays of satellite go to `bed`.
 pub fn write(
     out: &mut impl Write,
+    bed: &mut impl Write,
     repeats: &Repeats,
     bases: usize,
     rng: &mut Rng,
@@ -31,17 +36,28 @@ pub fn write(
     let plans = CHROMOSOMES.map(|(_, length)| (bases / total * length, rng.u64(..)));
     let make = |(size, seed)| chromosome(repeats, size, &mut Rng::with_seed(seed));
     let made: Vec<_> = plans.into_par_iter().with_max_len(1).map(make).collect();
-    CHROMOSOMES.iter().zip(made).try_for_each(|((name, _), bases)| write_contig(out, name, &bases))
+    for ((name, _), (bases, arrays)) in CHROMOSOMES.iter().zip(made) {
+        write_contig(out, name, &bases)?;
+        for (Range { start, end }, kind) in arrays.into_iter().zip(["alpha", "simple"]) {
+            writeln!(bed, "{name}\t{start}\t{end}\t{kind}")?;
+        }
+    }
+    Ok(())
 }
 
-fn chromosome(repeats: &Repeats, size: usize, rng: &mut Rng) -> Vec<u8> {
+/// Its bases, and where its two arrays lie.
+fn chromosome(repeats: &Repeats, size: usize, rng: &mut Rng) -> (Vec<u8>, Vec<Range<usize>>) {
     let share = |bases: usize, share: f64| (bases as f64 * share) as usize;
     let mut bases = Vec::with_capacity(size + MILLION);
     let (mut interspersed, mut duplicated) = (0, 0);
-    let mut centromere = Some(satellite::array(rng, share(size, SATELLITE)));
+    let mut arrays = Vec::new();
     while bases.len() < size {
-        if bases.len() > size / 3 {
-            bases.extend(centromere.take().unwrap_or_default());
+        if bases.len() > size / 3 && arrays.is_empty() {
+            let alpha = satellite::array(rng, share(size, ALPHA));
+            for array in [alpha, satellite::simple_array(rng, share(size, SIMPLE))] {
+                arrays.push(bases.len()..bases.len() + array.len());
+                bases.extend(array);
+            }
         }
         if duplicated + 25_000 < share(bases.len(), DUPLICATED) {
             let length = rng.usize(5_000..25_000);
@@ -58,5 +74,5 @@ fn chromosome(repeats: &Repeats, size: usize, rng: &mut Rng) -> Vec<u8> {
         bases.extend((0..unique.max(200)).map(|_| b"AAATTTCCGG"[rng.usize(..10)]));
     }
     bases.truncate(size);
-    bases
+    (bases, arrays)
 }

@@ -39,6 +39,9 @@ struct Args {
     /// Write chromosomes in place of those contigs, up to this many million bases in all
     #[arg(long, value_name = "MILLIONS", conflicts_with_all = ["satellite", "random"])]
     genome: Option<usize>,
+    /// List those chromosomes' arrays of satellite in this file
+    #[arg(long, value_name = "FILE.bed", requires = "genome")]
+    arrays: Option<PathBuf>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -60,7 +63,9 @@ fn main() -> Result<()> {
     if let Some(millions) = args.genome {
         let bases = (millions * MILLION).checked_sub(known.len() + MILLION);
         let bases = bases.with_context(|| format!("--genome must be larger than {path}"))?;
-        genome::write(&mut out, &repeats, bases, rng)?;
+        let mut bed = Vec::new();
+        genome::write(&mut out, &mut bed, &repeats, bases, rng)?;
+        args.arrays.map_or(Ok(()), |path| fs::write(path, bed))?;
         return Ok(out.flush()?);
     }
     write_contigs(&mut out, "filler", args.filler, 10, rng, |rng, size| repeats.walk(rng, size))?;

@@ -5,7 +5,7 @@ use std::{num::NonZeroU64, path::PathBuf};
 use logstep_api::{Setting, Trust, size::parse_task_size};
 use logstep_cram::Version;
 
-use crate::Caller;
+use crate::{Caller, vcf::gvcf::Bands};
 
 /// The options of `logstep call` that decide its answer.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -94,6 +94,11 @@ pub struct Options {
     /// As --gvcf, but with haploid genotypes written as diploid homozygotes, which GLnexus needs
     #[arg(long)]
     pub diploid_gvcf: bool,
+    // Finer bands gain the exact confidence of positions that are sure already. Off, because they make the
+    // file several times as large. Add 50,60 for GATK's bands above 40. See journal/real-genome.md.
+    /// The values of GQ at which a gVCF's reference blocks are cut
+    #[arg(long, value_name = "GQ,...", default_value_t, requires = "gvcf")]
+    pub gvcf_bands: Bands,
 
     // Gains deletions and duplications of a kilobase or more. Off, because it takes whole genomes of even
     // depth, and writes a file that few pipelines expect. Turn it on for those. See journal/copy-number.md.
@@ -180,7 +185,14 @@ pub struct Options {
 /// Saved tasks depend on this option, and so does the order of a CRAM file's records, but no evidence.
 pub(crate) const TASK_SIZE: &str = "--task-size";
 
+pub(crate) const GVCF_BANDS: &str = "--gvcf-bands";
+
 impl Options {
+    /// The gVCFs' bands, unless they are the default.
+    pub(crate) fn other_bands(&self) -> Option<Bands> {
+        (self.gvcf_bands != Bands::default()).then_some(self.gvcf_bands)
+    }
+
     /// Whether evidence may take the place of some sample's reads.
     pub(crate) fn may_reuse(&self) -> bool {
         !self.reuse.is_empty() || self.replaces.is_some()
@@ -215,6 +227,7 @@ impl Options {
             .chain(newer)
             .chain(shards)
             .chain(masks)
+            .chain(self.other_bands().map(|it| Setting::new(GVCF_BANDS, it).for_last_reduce()))
             .collect()
     }
 

@@ -20,7 +20,7 @@ use crate::{
     Options,
     archive::{self, Candidate, Catalogue, Chunk, Manifest, Section},
     cram, digests,
-    options::TASK_SIZE,
+    options::{GVCF_BANDS, TASK_SIZE},
     qc,
     sheet::RowSet,
     study::{self, Provenance, Sample, Study},
@@ -182,6 +182,7 @@ fn settings(sample: &Sample, study: &Study, options: &Options) -> Result<Provena
     let mut settings = study.provenance.clone();
     settings.remove(&digests::evidence().name);
     settings.extend(own.map(|(name, value)| (name.to_owned(), value)));
+    settings.extend(options.other_bands().map(|it| (GVCF_BANDS.to_owned(), it.to_string())));
     Ok(settings)
 }
 

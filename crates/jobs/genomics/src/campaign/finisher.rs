@@ -108,7 +108,8 @@ impl Finisher<'_> {
             }
             _ => EvidenceFile::Written(Section::create(&sample.name, cx)?.into()),
         };
-        let subject = Subject { sample, study, genome, is_diploid: options.diploid_gvcf };
+        let (is_diploid, bands) = (options.diploid_gvcf, options.gvcf_bands);
+        let subject = Subject { sample, study, genome, is_diploid, bands };
         // A sample that comes from a gVCF has one already, which says more than its evidence.
         let wants_gvcf = options.gvcf && maker.source().is_none();
         let gvcf = wants_gvcf.then(|| Gvcf::create(subject, &maker, self.dictionary, cx));

@@ -3,6 +3,7 @@
 //! Every position is in a record: a variant with the extra allele `<NON_REF>`, or a block of
 //! positions that look like the reference about equally surely.
 
+mod bands;
 mod block;
 mod confidence;
 mod merge;
@@ -15,7 +16,7 @@ use anyhow::Result;
 use logstep_align::Genome;
 use logstep_api::{Context, OutputFile};
 
-pub use self::segment::Records;
+pub use self::{bands::Bands, segment::Records};
 use super::{END_OF_FILE, Tiles, Writer, fields};
 use crate::{
     archive::Maker,
@@ -38,6 +39,7 @@ pub struct Subject<'a> {
     pub genome: &'a Genome,
     /// Whether a haploid genotype is written as a diploid homozygote.
     pub is_diploid: bool,
+    pub bands: Bands,
 }
 
 impl Subject<'_> {
@@ -49,14 +51,14 @@ impl Subject<'_> {
 
 impl Gvcf {
     pub fn create(
-        Subject { sample, genome, .. }: Subject,
+        Subject { sample, genome, bands, .. }: Subject,
         maker: &Maker,
         dictionary: &Dictionary,
         cx: &Context,
     ) -> Result<Self> {
         let name = format!("samples/{}.g.vcf.gz", sample.name);
         let mut out = Writer::new(cx.appender(&name)?);
-        let definitions = format!("{FIELDS}\n{}", block::definitions());
+        let definitions = format!("{FIELDS}\n{}", bands.definitions());
         out.header(genome, dictionary, &definitions, &[(sample, maker)])?;
         let (file, tiles) = out.finish()?;
         Ok(Self { name, file, tiles })

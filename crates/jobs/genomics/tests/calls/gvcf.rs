@@ -81,6 +81,29 @@ fn no_block_is_so_long_that_glnexus_would_skip_it() {
 }
 
 #[test]
+fn blocks_are_cut_at_the_borders_of_the_bands_and_nowhere_else() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    // The depth climbs to 25 at the start, and a quality is about three times that.
+    let reads = (1000..1900).step_by(4).map(|at| cohort.genome[at..at + 100].to_owned());
+    cohort.add_lane("a", &[reads.collect()]);
+    for (option, borders) in [
+        ("", &[1, 10, 20, 30, 40][..]),
+        ("--gvcf-bands 1,10,20,30,40,50,60", &[1, 10, 20, 30, 40, 50, 60]),
+        ("--gvcf-bands 25", &[25]),
+    ] {
+        cohort.call(Builtin, &format!("--gvcf {option}"));
+        let band = |block: &Vec<String>| {
+            let quality = block[9].split(':').nth(2).unwrap().parse().unwrap();
+            borders.iter().filter(|&&border| border <= quality).count()
+        };
+        let blocks = cohort.records("out/samples/a.g.vcf.gz");
+        let up = usize::from(borders[0] == 1)..=borders.len();
+        let expected = Vec::from_iter(up.clone().chain(up.rev().skip(1)));
+        assert_eq!(Vec::from_iter(blocks[1..blocks.len() - 1].iter().map(band)), expected);
+    }
+}
+
+#[test]
 fn only_the_targets_are_covered() {
     let mut cohort = Cohort::new(&[5000], &[(1200, "T")]);
     cohort.tile("a", 1000..2000, &[(1200, 1, "G")]);

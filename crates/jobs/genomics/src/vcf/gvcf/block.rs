@@ -4,7 +4,7 @@ use std::{io, ops::Range};
 
 use logstep_align::{Contig, Genome};
 
-use super::{Writer, confidence::Confidence};
+use super::{Bands, Writer, confidence::Confidence};
 use crate::{genotype::Call, grid::WINDOW, study::Ploidy};
 
 /// Neighbouring positions whose qualities lie in one band.
@@ -16,7 +16,7 @@ pub struct Block {
     pub bases: u64,
 }
 
-/// Writes the lines of blocks, in the genome's order. There is one for every 27 bases at 30x.
+/// Writes the lines of blocks, in the genome's order.
 pub struct Lines<'a> {
     genome: &'a Genome,
     /// The contig of the last block, and its `letters` from position `first` on.
@@ -36,32 +36,10 @@ struct Text<'a> {
 /// The most positions of a block. GLnexus skips any record of 100,000.
 pub const LONGEST: u64 = 99_000;
 
-/// The lowest quality of each band.
-const BANDS: [u32; 8] = [0, 1, 10, 20, 30, 40, 50, 60];
-
-/// The header's lines for the bands, which GATK's tools need to combine files.
-pub fn definitions() -> String {
-    let lines = BANDS.iter().zip(BANDS[1..].iter().chain(&[100])).map(|(low, high)| {
-        format!("##GVCFBlock{low}-{high}=minGQ={low}(inclusive),maxGQ={high}(exclusive)")
-    });
-    lines.collect::<Vec<_>>().join("\n")
-}
-
-/// Positions without reads have a band of their own, so that they can be told from doubtful ones.
-#[inline(always)]
-fn band(confidence: Confidence, ploidy: Ploidy) -> u8 {
-    band_of_grade(grade(confidence, ploidy))
-}
-
 /// The quality plus 1, or 0 without reads. As bytes, a vector takes four times as many to their bands.
 #[inline(always)]
 pub fn grade(confidence: Confidence, ploidy: Ploidy) -> u8 {
     if confidence.depth == 0 { 0 } else { quality(confidence, ploidy) as u8 + 1 }
-}
-
-#[inline(always)]
-pub fn band_of_grade(grade: u8) -> u8 {
-    BANDS.iter().map(|&low| u8::from((low as u8) < grade)).sum()
 }
 
 #[inline(always)]
@@ -72,8 +50,9 @@ fn quality(Confidence { against: [one, two], .. }: Confidence, ploidy: Ploidy) -
 
 impl Block {
     /// Takes in the `next`, if that is of its band and there is room.
-    pub fn extend(&mut self, next: &Self) -> bool {
-        let fits = band(next.least, self.ploidy) == band(self.least, self.ploidy)
+    pub fn extend(&mut self, next: &Self, bands: Bands) -> bool {
+        let band = |least| bands.of_grade(grade(least, self.ploidy));
+        let fits = band(next.least) == band(self.least)
             && next.span.end - self.span.start <= LONGEST;
         if fits {
             self.span.end = next.span.end;

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::{
     Subject,
-    block::{self, Block, Lines, band_of_grade, grade},
+    block::{self, Block, Lines, grade},
     confidence::{Confidence, Confidences},
     record::Record,
 };
@@ -179,8 +179,9 @@ impl<'a> Records<'a> {
         for (offset, own) in (offsets.start..end).zip(&mut bands[offsets.start..]) {
             *own = grade(self.confidences.get(offset), ploidy);
         }
+        let borders = self.subject.bands;
         for own in &mut bands[offsets.start..end] {
-            *own = band_of_grade(*own);
+            *own = borders.of_grade(*own);
         }
         let mut from = offsets.start;
         for first in offsets.clone().step_by(LANES) {
@@ -223,7 +224,7 @@ impl<'a> Records<'a> {
     }
 
     fn add_block(&mut self, block: Block) -> Result<()> {
-        if !self.block.as_mut().is_some_and(|open| open.extend(&block)) {
+        if !self.block.as_mut().is_some_and(|open| open.extend(&block, self.subject.bands)) {
             self.end_block()?;
             self.block = Some(block);
         }

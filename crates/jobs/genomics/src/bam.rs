@@ -4,9 +4,10 @@
 //! at a time, and aligns the pairs that a chunk holds whole: in a file sorted by name or by position, nearly all.
 //! The *strays*, whose mates are in other chunks, go to a scratch file, divided by a hash of the
 //! name. A few more tasks each pair one share of all slices' strays. A read whose mate is nowhere is
-//! aligned alone. Each whole pair leaves a short mark there, which shows if it comes twice.
+//! aligned alone. Each pair also sends a short [mark](marks), which shows if it comes twice.
 
 mod blocks;
+pub mod marks;
 mod read_groups;
 mod reference;
 mod samples;
@@ -17,7 +18,7 @@ mod templates;
 use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, Cursor, Handover, InputFile, Receipt, SequenceId};
+use logstep_api::{Context, Cursor, Emit, Handover, InputFile, Receipt, SequenceId};
 use logstep_cram::{Bookmark, Limits, Reader, flags};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -26,7 +27,7 @@ use self::{
     samples::OneSample,
     sorter::{Sorted, Sorter},
     strays::StrayFiles,
-    templates::{Entry, Kind, Templates},
+    templates::{Entry, Kind, Rest, Templates},
 };
 pub use self::{
     read_groups::{Numbering, check_libraries, number as number_read_groups},
@@ -52,7 +53,7 @@ const CHUNK_BYTES: usize = 48 << 20;
 const FEW_CLIPS: u64 = 100;
 
 /// Aligns some reads, which may be paired.
-type Align<'f> = dyn FnMut(&mut dyn Reads, bool) -> Result<()> + 'f;
+type Align<'f> = dyn FnMut(&mut dyn Reads, bool, &mut dyn Emit) -> Result<()> + 'f;
 
 type TakeChunk<'f> = dyn FnMut(&Sorted) -> Result<()> + 'f;
 
@@ -94,36 +95,47 @@ pub fn stray_tasks(slices: u64) -> u64 {
 
 impl Task<'_> {
     /// Gives `align` the task's pairs, and then its single reads if there are any.
-    pub fn run(&self, align: &mut Align) -> Result<Share> {
+    pub fn run(&self, align: &mut Align, out: &mut dyn Emit) -> Result<Share> {
+        if self.slice.index == 0 {
+            self.sender().introduce(out)?;
+        }
         let (strays, share) = match self.slice.index.checked_sub(self.slice.count) {
-            None => self.align_slice(self.slice, align)?,
+            None => self.align_slice(self.slice, align, out)?,
             Some(share) => (Some(self.sort_strays(share)?), Share::default()),
         };
         if let Some(strays) = strays {
-            self.align_sorted(&strays, Kind::Stray, None, align)?;
+            self.align_sorted(&strays, Kind::Stray, None, align, out)?;
         }
         Ok(share)
     }
 
-    /// Aligns the pairs among some reads, and then any of the `lone` kind. `rest` gets strays and marks.
+    /// Aligns the pairs among some reads, and then any of the `lone` kind. For a chunk, it sends the marks and keeps the `strays`.
     fn align_sorted(
         &self,
         sorted: &Sorted,
         lone: Kind,
-        rest: Option<&mut Sorter>,
+        strays: Option<&mut Sorter>,
         align: &mut Align,
+        out: &mut dyn Emit,
     ) -> Result<()> {
         let path = self.folder.join(&self.lane.files[0].0);
+        let mut marks = self.sorter(1);
+        let rest = strays.map(|strays| Rest { strays, marks: &mut marks });
         let mut pairs = Templates::new(sorted, Kind::Pair, rest, &path)?;
-        align(&mut pairs, true)?;
+        align(&mut pairs, true, out)?;
         if pairs.has_seen(lone) {
-            align(&mut Templates::new(sorted, lone, None, &path)?, false)?;
+            align(&mut Templates::new(sorted, lone, None, &path)?, false, out)?;
         }
-        Ok(())
+        self.sender().send(&marks.finish()?, out)
     }
 
     /// Aligns a slice's reads, and writes its strays. A lane's only slice gives them instead.
-    fn align_slice(&self, slice: Slice, align: &mut Align) -> Result<(Option<Sorted>, Share)> {
+    fn align_slice(
+        &self,
+        slice: Slice,
+        align: &mut Align,
+        out: &mut dyn Emit,
+    ) -> Result<(Option<Sorted>, Share)> {
         let join = |sequence| anyhow::Ok(self.cx.handover(self.id(sequence)?, slice.index));
         let mut handovers = match slice.count {
             1 => None,
@@ -131,10 +143,10 @@ impl Task<'_> {
         };
         let (path, stamp) = &self.lane.files[0];
         let file = InputFile::open_even_if_touched(self.folder, path, *stamp, self.cx)?;
-        let (mut rest, mut is_aligning) = (self.sorter(1), false);
+        let (mut rest, mut is_aligning) = (self.sorter(1).packing(), false);
         let starts = handovers.as_mut().map(|(starts, _)| &mut **starts);
         let groups = self.read_slice(&file, slice, starts, &mut |chunk| {
-            let aligned = self.align_sorted(chunk, Kind::Single, Some(&mut rest), align);
+            let aligned = self.align_sorted(chunk, Kind::Single, Some(&mut rest), align, out);
             aligned.inspect_err(|_| is_aligning = true)
         });
         file.check()?;
@@ -253,7 +265,7 @@ impl Task<'_> {
 
     /// Sorts one share of the strays of all slices.
     fn sort_strays(&self, share: u64) -> Result<Sorted> {
-        let (files, mut sorter) = (self.stray_files()?, self.sorter(2));
+        let (files, mut sorter) = (self.stray_files()?, self.sorter(2).packing());
         for index in 0..self.slice.count {
             ensure!(!self.cx.is_cancelled(), "the task was cancelled");
             let mut progress = 0;
@@ -265,16 +277,24 @@ impl Task<'_> {
             self.cx.handover(self.id(Sequence::Strays)?, index + 1).wait(self.cx)?;
             files.refresh();
             if copy()?.is_err() {
-                self.align_slice(Slice { index, ..self.slice }, &mut |reads, _| skip(reads))?;
+                self.align_slice(
+                    Slice { index, ..self.slice },
+                    &mut |reads, _, _| skip(reads),
+                    &mut Discard,
+                )?;
                 copy()??;
             }
         }
         sorter.finish()
     }
 
-    /// One that has so many `eighths` of the scratch space. A task may have three at once.
+    /// One that has so many `eighths` of the scratch space. A task may have four at once.
     fn sorter(&self, eighths: usize) -> Sorter {
         Sorter::new(self.cx.scratch_bytes() / 8 * eighths, self.cx.scratch_dir())
+    }
+
+    fn sender(&self) -> marks::Sender<'_> {
+        marks::Sender::new(self.lane, self.slice.count)
     }
 
     fn stray_files(&self) -> Result<StrayFiles> {
@@ -292,6 +312,15 @@ impl Task<'_> {
             self.keeps_duplicates,
         );
         Ok(SequenceId(xxh3_128(&postcard::to_stdvec(&identity)?)))
+    }
+}
+
+/// Takes the pairs of a slice whose own task has emitted them.
+struct Discard;
+
+impl Emit for Discard {
+    fn emit_ordered(&mut self, _: &[u8], _: u64, _: &[u8]) -> Result<()> {
+        Ok(())
     }
 }
 

@@ -183,7 +183,7 @@ impl Campaign {
         }
         let (index, folder) = (self.index(cx)?, self.folders.root());
         let mut all_hashes = Vec::new();
-        let mut align = |reads: &mut dyn Reads, paired| {
+        let mut align = |reads: &mut dyn Reads, paired, out: &mut dyn Emit| {
             let circle = self.study(cx)?.karyotype.mitochondrion();
             let router =
                 Router::new(lane.sample, paired, &self.options, index.genome(), circle, out);
@@ -208,7 +208,7 @@ impl Campaign {
                 let reference = bam::Reference::new(other, own);
                 let keeps_duplicates = self.options.keep_duplicates;
                 let task = bam::Task { folder, lane, slice, reference, keeps_duplicates, cx };
-                let share = task.run(&mut align)?;
+                let share = task.run(&mut align, out)?;
                 if self.options.cram {
                     self.cram(lane.sample, cx)?
                         .emitter(&lane.name)?
@@ -219,7 +219,7 @@ impl Campaign {
             (_, files) => {
                 let mut reader = Reader::open_slice(folder, files, slice, cx)?
                     .allow_missing_end(self.options.allow_missing_eof);
-                align(&mut reader, files.len() == 2)?;
+                align(&mut reader, files.len() == 2, out)?;
                 relay::note_seams(lane.sample, reader.seams(), out)?;
                 reader.finish()?
             }

@@ -19,6 +19,11 @@ pub enum ReadKey {
         sample: u32,
         region: u32,
     },
+    /// Some of the [marks](crate::bam::marks) of the pairs in its BAM and CRAM files.
+    Marks {
+        sample: u32,
+        share: u32,
+    },
     Tally {
         sample: u32,
     },
@@ -114,8 +119,10 @@ impl Blocks {
 
 impl ReadKey {
     pub fn sample(self) -> u32 {
-        let (Self::Region { sample, .. } | Self::Archived { sample, .. } | Self::Tally { sample }) =
-            self;
+        let (Self::Region { sample, .. }
+        | Self::Archived { sample, .. }
+        | Self::Marks { sample, .. }
+        | Self::Tally { sample }) = self;
         sample
     }
 
@@ -123,6 +130,7 @@ impl ReadKey {
         match self {
             Self::Region { sample, region } => join(sample, region),
             Self::Archived { sample, region } => join(sample, ARCHIVED + region),
+            Self::Marks { sample, share } => join(sample, MARKS + share),
             Self::Tally { sample } => join(sample, TALLY),
         }
     }
@@ -130,6 +138,7 @@ impl ReadKey {
     pub fn decode(key: &[u8]) -> Result<Self> {
         Ok(match split(key)? {
             (sample, TALLY) => Self::Tally { sample },
+            (sample, number @ MARKS..) => Self::Marks { sample, share: number - MARKS },
             (sample, number @ ARCHIVED..) => Self::Archived { sample, region: number - ARCHIVED },
             (sample, region) => Self::Region { sample, region },
         })
@@ -210,6 +219,7 @@ const REQUESTS_A_WINDOW: u64 = 1 << 30;
 
 /// No genome has this many regions.
 const ARCHIVED: u32 = 1 << 31;
+const MARKS: u32 = 3 << 30;
 const TALLY: u32 = u32::MAX;
 
 /// No cohort has this many samples.

@@ -27,6 +27,7 @@ pub struct Sorter {
     sorted: Sorted,
     limit_bytes: usize,
     folder: PathBuf,
+    packs: bool,
 }
 
 /// Entries that can be read in order any number of times.
@@ -54,7 +55,12 @@ impl Sorter {
     /// Holds about `limit_bytes`, and spills into `folder`.
     pub fn new(limit_bytes: usize, folder: &Path) -> Self {
         let limit_bytes = limit_bytes.clamp(4 * BLOCK_BYTES, 1 << 30);
-        Self { sorted: Sorted::default(), limit_bytes, folder: folder.to_owned() }
+        Self { sorted: Sorted::default(), limit_bytes, folder: folder.to_owned(), packs: false }
+    }
+
+    /// The same, but its runs are compressed. That takes as long as aligning them, so it suits only a few of the reads.
+    pub fn packing(self) -> Self {
+        Self { packs: true, ..self }
     }
 
     /// Uses the pages of entries that are not needed any more.
@@ -89,14 +95,17 @@ impl Sorter {
     fn spill(&mut self) -> Result<()> {
         self.sort();
         let Sorted { bytes, index, runs } = &mut self.sorted;
-        runs.push((write_run(Merge::new(bytes, index, &[])?, &self.folder)?, 0));
+        runs.push((write_run(Merge::new(bytes, index, &[])?, &self.folder, self.packs)?, 0));
         bytes.clear();
         index.clear();
         while let Some(first) = runs.len().checked_sub(FAN_IN)
             && runs[first].1 == runs[runs.len() - 1].1
         {
             let merged = runs.split_off(first);
-            runs.push((write_run(Merge::new(&[], &[], &merged)?, &self.folder)?, merged[0].1 + 1));
+            runs.push((
+                write_run(Merge::new(&[], &[], &merged)?, &self.folder, self.packs)?,
+                merged[0].1 + 1,
+            ));
         }
         Ok(())
     }
@@ -159,11 +168,11 @@ impl<'a> Merge<'a> {
     }
 }
 
-fn write_run(mut entries: Merge, folder: &Path) -> Result<File> {
+fn write_run(mut entries: Merge, folder: &Path, packs: bool) -> Result<File> {
     let mut write = || {
         let _ = fs::create_dir(folder);
         let (file, mut entry) = (crate::scratch::file_in(folder)?.into_file(), Vec::new());
-        let mut writer = blocks::Writer::new(Place { file: &file, offset: 0, seed: 0 });
+        let mut writer = blocks::Writer::new(Place { file: &file, offset: 0, seed: 0 }, packs);
         while entries.next(&mut entry)? {
             writer.push(&entry)?;
         }
@@ -181,12 +190,12 @@ mod tests {
         let (folder, mut dice) = (tempfile::TempDir::new().unwrap(), fastrand::Rng::with_seed(1));
         let mut random = |_| (0..dice.usize(8..600)).map(|_| dice.u8(..2)).collect();
         let mut entries: Vec<Vec<u8>> = (0..20_000).map(&mut random).collect();
-        let sort = |limit_bytes| {
-            let mut sorter = Sorter::new(limit_bytes, folder.path());
+        let sort = |limit_bytes, packs| {
+            let mut sorter = Sorter { packs, ..Sorter::new(limit_bytes, folder.path()) };
             entries.iter().for_each(|entry| sorter.push(entry).unwrap());
             sorter.finish().unwrap()
         };
-        let all = [sort(0), sort(1 << 30)];
+        let all = [sort(0, false), sort(1 << 30, false), sort(0, true)];
         assert!((2..2 * FAN_IN).contains(&all[0].runs.len()) && all[1].runs.is_empty());
         entries.sort();
         for sorted in &all {

@@ -1,5 +1,4 @@
-//! The scratch files in which each slice leaves the reads whose mates it lacks, and the marks
-//! of its whole pairs.
+//! The scratch files in which each slice leaves the reads whose mates it lacks.
 //!
 //! A file starts with the offset of each share, and each share is a checksummed list. Its content
 //! depends on the input alone, so any attempt may write it, and one that is lost is made again.
@@ -16,8 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     blocks::{self, Place},
+    marks::Mark,
     sorter::{Sorted, Sorter},
-    templates::Mark,
 };
 
 /// The files of one lane.
@@ -42,7 +41,7 @@ impl StrayFiles {
         let mut has_entry = strays.next(&mut entry)?;
         for share in 0..self.shares {
             let mut writer =
-                blocks::Writer::new(self.place(file, slice, share, offsets[share as usize]));
+                blocks::Writer::new(self.place(file, slice, share, offsets[share as usize]), true);
             while has_entry
                 && let Some(mark) = entry.first_chunk()
                 && self.share_of(mark) == share
@@ -80,10 +79,10 @@ impl StrayFiles {
             {
                 seen += 1;
                 if seen > *copied {
-                    cx.count_read(entry.len() as u64);
                     (*copied, pushed) = (seen, sorter.push(entry));
                 }
             }
+            cx.count_read(reader.offset() - place.offset);
             anyhow::Ok(())
         };
         let read = read().with_context(|| format!("cannot read {}", path.display()));

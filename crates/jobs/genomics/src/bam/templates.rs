@@ -7,7 +7,10 @@ use logstep_align::Simd;
 use logstep_cram::{StoredRead, flags};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::sorter::{Merge, Sorted, Sorter};
+use super::{
+    marks::{Mark, STRAY, WHOLE},
+    sorter::{Merge, Sorted, Sorter},
+};
 use crate::{
     fastq::{Batch, LONGEST_READ, Reads, cluster_name, without_mark},
     sheet::{Library, ReadOrigin},
@@ -31,12 +34,6 @@ pub struct Entry<'a> {
     letters: &'a [u8],
 }
 
-/// A hash of a read group and a name. Among three billion pairs, two share one in one file of 10^10.
-///
-/// By itself it stands for a pair that its chunk had whole. The marks of all chunks meet with their
-/// strays, so a pair that comes twice is found out, though no one chunk has both copies.
-pub type Mark = [u8; 12];
-
 /// The bit of an entry's number that says that it may have namesakes.
 const NAMESAKES: u8 = 0x80;
 
@@ -52,12 +49,17 @@ pub enum Kind {
     Stray,
 }
 
+/// What a chunk leaves to be compared with the others.
+pub struct Rest<'a> {
+    pub strays: &'a mut Sorter,
+    pub marks: &'a mut Sorter,
+}
+
 /// One pass over sorted entries, which gives those of one kind.
 pub struct Templates<'a> {
     merge: Merge<'a>,
     wanted: Kind,
-    /// Gets the strays, and the marks of the pairs.
-    rest: Option<&'a mut Sorter>,
+    rest: Option<Rest<'a>>,
     path: &'a Path,
     /// The latest read, and its mate if it is a pair's.
     current: [Vec<u8>; 2],
@@ -144,7 +146,7 @@ impl<'a> Templates<'a> {
     pub fn new(
         sorted: &'a Sorted,
         wanted: Kind,
-        rest: Option<&'a mut Sorter>,
+        rest: Option<Rest<'a>>,
         path: &'a Path,
     ) -> Result<Self> {
         let (mut merge, mut next) = (sorted.merge()?, Vec::new());
@@ -165,30 +167,33 @@ impl<'a> Templates<'a> {
                 Some(namesake) => self.current[0] = namesake,
                 None => self.take(0)?,
             }
-            if self.current[0].len() == size_of::<Mark>() {
-                self.refuse_more_of_marked_pair()?;
-                continue;
-            }
             let kind = self.classify()?;
             self.seen[kind as usize] = true;
-            let (is_pair, mut is_unique) = (kind == Kind::Pair, true);
+            let is_pair = kind == Kind::Pair;
             if is_pair {
                 self.take(1)?;
                 let mate = Entry::decode(&self.current[1])?;
-                is_unique = !mate.may_have_namesakes;
-                if is_unique && let Some(number @ 1..) = self.number_of_next(&mate) {
+                if !mate.may_have_namesakes
+                    && let Some(number @ 1..) = self.number_of_next(&mate)
+                {
                     return Err(self.twice(&mate, number));
                 }
                 if mate.number == 1 {
                     self.current.swap(0, 1);
                 }
             }
-            match (&mut self.rest, kind) {
-                (Some(rest), Kind::Pair) if is_unique => {
-                    rest.push(&self.current[0][..size_of::<Mark>()])?
+            if let Some(Rest { strays, marks }) =
+                self.rest.as_mut().filter(|_| kind != Kind::Single)
+            {
+                let read = Entry::decode(&self.current[0])?;
+                if !read.may_have_namesakes {
+                    let mut entry = [if is_pair { WHOLE } else { STRAY }; size_of::<Mark>() + 1];
+                    entry[..size_of::<Mark>()].copy_from_slice(read.key);
+                    marks.push(&entry)?;
                 }
-                (Some(rest), Kind::Stray) => rest.push(&self.current[0])?,
-                _ => {}
+                if !is_pair {
+                    strays.push(&self.current[0])?;
+                }
             }
             if kind == self.wanted {
                 return Ok(Some(&self.current[..1 + usize::from(is_pair)]));
@@ -224,21 +229,6 @@ impl<'a> Templates<'a> {
             _ if read.may_have_namesakes => Ok(Kind::Stray),
             (number, _) => Err(self.twice(&read, number)),
         }
-    }
-
-    /// A mark sorts just before all else that has it.
-    fn refuse_more_of_marked_pair(&self) -> Result<()> {
-        if !self.next.starts_with(&self.current[0]) {
-            return Ok(());
-        }
-        Err(match Entry::decode(&self.next) {
-            Ok(stray) => self.twice(&stray, stray.number),
-            Err(_) => anyhow!(
-                "{} has two primary records for each mate of some pair, far apart, so its reads \
-                 cannot be paired. `samtools sort -n` brings them together",
-                self.path.display()
-            ),
-        })
     }
 
     /// The next entry's number in its pair, if it has the name of `read`.

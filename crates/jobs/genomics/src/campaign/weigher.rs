@@ -11,7 +11,7 @@ use super::{
 use crate::{
     Caller, Options,
     archive::Maker,
-    bcftools,
+    bam, bcftools,
     evidence::Findings,
     grid::{self, ReadKey, WINDOW},
     pileup::Pileup,
@@ -68,6 +68,7 @@ impl<'a> Weigher<'a> {
                 }
                 Ok(())
             }
+            ReadKey::Marks { sample, .. } => bam::marks::check(sample, values),
             ReadKey::Tally { sample: slot } => {
                 let sample = &self.study.in_slot(slot, self.cx)?.name;
                 let Counts { tally, twins } = relay::sum_tallies(

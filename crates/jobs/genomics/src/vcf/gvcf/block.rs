@@ -52,8 +52,8 @@ impl Block {
     /// Takes in the `next`, if that is of its band and there is room.
     pub fn extend(&mut self, next: &Self, bands: Bands) -> bool {
         let band = |least| bands.of_grade(grade(least, self.ploidy));
-        let fits = band(next.least) == band(self.least)
-            && next.span.end - self.span.start <= LONGEST;
+        let fits =
+            band(next.least) == band(self.least) && next.span.end - self.span.start <= LONGEST;
         if fits {
             self.span.end = next.span.end;
             self.least = self.least.min(next.least);

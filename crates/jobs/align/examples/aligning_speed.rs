@@ -1,7 +1,7 @@
 //! Times the aligner alone, on one thread: `aligning_speed REF.fa R1.fq R2.fq >hits.txt`.
 //!
 //! It prints each read's hit, so that `cmp` shows whether a change has altered any. The FASTQ files
-//! are plain, and the fragments are taken to be those of `bench/patient`.
+//! are plain. As in a job, the fragments may have any usual length, and a read's bases break ties.
 
 use std::{
     env, fs,
@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use logstep_align::{Aligner, Alignments, AltContigs, Index, IndexKind, InsertSize, Query, Simd};
 use rustix::time::{ClockId, clock_gettime};
 
-const INSERT: InsertSize = InsertSize { mean: 408, deviation: 105, least: 1, most: 900 };
+const INSERT: InsertSize = InsertSize { mean: 400, deviation: 250, least: 1, most: 1500 };
 const BATCH_READS: usize = 1024;
 
 fn main() -> Result<()> {
@@ -28,8 +28,8 @@ fn main() -> Result<()> {
     let (mut out, mut spent) = (BufWriter::new(io::stdout().lock()), Duration::ZERO);
     for batch in reads.chunks(BATCH_READS) {
         // In a job, the text has just been inflated, and so is in the cache.
-        let batch = Vec::from_iter(batch.iter().map(|read| read.map(Vec::from)));
-        let queries = Vec::from_iter(batch.iter().map(|[name, bases]| Query { name, bases }));
+        let batch = Vec::from_iter(batch.iter().map(|read| Vec::from(*read)));
+        let queries = Vec::from_iter(batch.iter().map(|bases| Query { name: bases, bases }));
         let start = cpu_time()?;
         aligner.align(&queries, Some(INSERT), &mut hits);
         spent += cpu_time()? - start;
@@ -41,10 +41,9 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// The name and the bases of each read.
-fn records(text: &str) -> impl Iterator<Item = [&str; 2]> {
-    let names = text.lines().step_by(4).filter_map(|title| title.get(1..)?.split(' ').next());
-    names.zip(text.lines().skip(1).step_by(4)).map(<[_; 2]>::from)
+/// The bases of each read.
+fn records(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().skip(1).step_by(4)
 }
 
 fn cpu_time() -> Result<Duration> {

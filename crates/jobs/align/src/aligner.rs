@@ -1,8 +1,8 @@
 //! A batch of reads in, their alignments out.
 
 use crate::{
-    Alignments, Index, InsertSize, Method, Query, Sensitivity, Simd, fast, index::Tables, lean,
-    minibwa,
+    Alignments, Hit, Index, InsertSize, Method, Query, Sensitivity, Simd, fast, index::Tables,
+    lean, minibwa,
 };
 
 /// Aligns reads on one thread.
@@ -27,6 +27,7 @@ impl<'a> Aligner<'a> {
             genome,
             alt,
             ordinary: &index.ordinary,
+            arrays: &index.arrays,
             simd,
         };
         let general = |fm_index| minibwa::Aligner::new(fm_index, alt, genome);
@@ -38,6 +39,11 @@ impl<'a> Aligner<'a> {
             Tables::Seeds(seeds) => Aligners::Lean(lean::Aligner::new(reference(seeds))),
         };
         Self { index, aligners }
+    }
+
+    /// Whether a `hit` touches an [array of satellite](Index::arrays_within).
+    pub fn is_in_array(&self, hit: &Hit) -> bool {
+        hit.quality == 0 && !self.index.arrays_within(hit.start..hit.end).is_empty()
     }
 
     /// Sets the fast path's sensitivity, which is high at first. Returns what it was.
@@ -63,6 +69,9 @@ impl<'a> Aligner<'a> {
                     _ => out.confine(read, mask.end as i64..self.index.genome().size() as i64),
                 }
             }
+        }
+        if let Some(table) = self.index.seed_table() {
+            out.doubt_where(|position| self.index.arrays.contains(position, &table));
         }
     }
 

@@ -120,6 +120,15 @@ impl Alignments {
         self.methods[read]
     }
 
+    /// Gives a quality of 0 to each hit that has an end where it `is_doubtful`.
+    pub(crate) fn doubt_where(&mut self, is_doubtful: impl Fn(u64) -> bool) {
+        for (hit, _) in self.hits.iter_mut().flatten() {
+            if is_doubtful(hit.start) || is_doubtful(hit.end.wrapping_sub(1)) {
+                hit.quality = 0;
+            }
+        }
+    }
+
     /// Starts a batch of this many reads, all unmapped and left to minibwa.
     pub(crate) fn reset(&mut self, reads: usize) {
         self.hits.clear();

@@ -12,8 +12,10 @@
 //! | `penalty`, `place`, `extension`, `gaps` | How well a read fits one place, without gaps and with them |
 //! | `seeds`, `lookup`, `queues`, `rescue` | Where one read might lie |
 //! | `candidate`, `mate`, `findings` | Which of those places matter |
+//! | `arrays` | Where no effort would tell a read's place |
 //! | `plain`, `pairing`, `search` | Where the pair lies, how surely, and when to stop looking |
 
+mod arrays;
 mod candidate;
 mod extension;
 mod findings;
@@ -33,16 +35,17 @@ mod search;
 mod seeds;
 pub mod table;
 
-use self::{
-    candidate::Candidates, lookup::Lookup, plain::Lack, search::Search, seeds::Seeds,
-    table::SeedTable,
-};
 pub use self::{
+    arrays::Arrays,
     planes::LONGEST_READ,
     reference::{Ordinary, Reference},
     table::SeedFile,
 };
-use crate::{Alignments, InsertSize, Query, Sensitivity};
+use self::{
+    candidate::Candidates, lookup::Lookup, plain::Lack, search::Search, seeds::Seeds,
+    table::SeedTable,
+};
+use crate::{Alignments, InsertSize, Method, Query, Sensitivity};
 
 /// So many reads go through the table together.
 const GROUP: usize = 128;
@@ -122,11 +125,18 @@ impl<'a> Group<'a> {
         }
         self.prefetch_short_lists(&reference.table);
         for &(read, _) in self.pending.iter().step_by(mates) {
-            let (reads, name) = (&mut self.reads[read..read + mates], queries[read].name);
-            let Some(method) = self.search.run(reads, name, insert, reference) else { continue };
-            for (mate, seeds) in reads.iter().enumerate() {
-                out.methods[first + read + mate] = method;
-                self.search.report(mate, seeds, reference, (out, first + read + mate));
+            // The mate of a read that failed is sought alone.
+            let is_dark = |mate: usize| usize::from(self.reads[read + mate].strands[0].is_dark());
+            let lit = read + is_dark(0)..read + mates - is_dark(mates - 1);
+            let (insert, name) = (insert.filter(|_| lit.len() == mates), queries[read].name);
+            let method = match self.reads.get_mut(lit.clone()) {
+                Some(reads @ [_, ..]) => self.search.run(reads, name, insert, reference),
+                _ => Some(Method::Search),
+            };
+            let Some(method) = method else { continue };
+            out.methods[first + read..][..mates].fill(method);
+            for (mate, read) in lit.enumerate() {
+                self.search.report(mate, &self.reads[read], reference, (out, first + read));
             }
         }
     }

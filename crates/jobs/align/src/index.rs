@@ -1,12 +1,12 @@
 //! All that the aligners read, mapped from an index's files.
 
-use std::{path::Path, sync::Arc};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use anyhow::Result;
 
 use crate::{
     AltContigs, Genome, IndexKind,
-    fast::{Ordinary, SeedFile},
+    fast::{Arrays, Ordinary, SeedFile, table::SeedTable},
     files,
     minibwa::FmIndex,
     with_suffix,
@@ -18,6 +18,7 @@ pub struct Index {
     masked: Genome,
     pub(crate) alt: AltContigs,
     pub(crate) ordinary: Ordinary,
+    pub(crate) arrays: Arrays,
     pub(crate) tables: Tables,
 }
 
@@ -42,7 +43,8 @@ impl Index {
         };
         let masked = genome.with_masked(&alt.masked);
         let ordinary = Ordinary::new(masked.with_masked(alt.spans()).known_stretches());
-        Ok(Self { masked, ordinary, alt, tables, genome })
+        let arrays = Arrays::new(genome.size());
+        Ok(Self { masked, ordinary, arrays, alt, tables, genome })
     }
 
     /// Whether an aligner has found it damaged, in which case no alignment is to be trusted.
@@ -54,6 +56,19 @@ impl Index {
     /// each base of both strands.
     pub fn is_sound_throughout(&self) -> bool {
         self.fm_index().is_none_or(|it| it.transform().is_free_of_circles())
+    }
+
+    /// The parts of `span` that lie in long arrays of satellite, in order and apart. No read that touches one
+    /// has a mapping quality. An index without the fast path knows of none.
+    pub fn arrays_within(&self, span: Range<u64>) -> Vec<Range<u64>> {
+        self.seed_table().map_or_else(Vec::new, |table| self.arrays.within(span, &table))
+    }
+
+    pub(crate) fn seed_table(&self) -> Option<SeedTable<'_>> {
+        match &self.tables {
+            Tables::Both(seeds, _) | Tables::Seeds(seeds) => Some(seeds.table()),
+            Tables::FmIndex(_) => None,
+        }
     }
 
     fn fm_index(&self) -> Option<&FmIndex> {

@@ -319,6 +319,22 @@ fn short_reads_are_placed_as_by_minibwa_and_foreign_ones_are_dismissed_without_i
 }
 
 #[test]
+fn a_read_that_is_all_g_lies_nowhere_and_its_mate_where_it_would_alone() {
+    let (own, dark) = (WORLD.letters[5000..5150].to_vec(), [b'G'; 150].to_vec());
+    let reads = [&own, &dark, &dark, &own, &dark, &dark];
+    for mut aligner in [fast(), lean()] {
+        let (queries, mut hits) =
+            (reads.map(|it| Query { name: it, bases: it }), Alignments::default());
+        aligner.align(&queries, Some(INSERT), &mut hits);
+        let found = [0, 1, 2, 3, 4, 5]
+            .map(|read| hits.get(read).map(|it| (it.start, it.quality, it.proper)));
+        let alone = Some((5000, 60, false));
+        assert_eq!(found, [alone, None, None, alone, None, None]);
+        assert!((0..6).all(|read| hits.method(read) != Method::Minibwa));
+    }
+}
+
+#[test]
 fn no_alignment_leaves_its_contig() {
     let (letters, border) = (&WORLD.letters, WORLD.letters.len() - 1000);
     let overhanging =

@@ -105,7 +105,7 @@ fn weigh(genome: &Genome, regions: &[Region]) -> Result<Vec<Vec<u8>>> {
     for Region { number, reads, values } in regions {
         let (origin, mut rest) = (REGIONS.span(*number).start, &values[..]);
         duplicates.clear();
-        pileup.weigh(origin, &mut findings, |mut keep| {
+        pileup.weigh(origin, &[], &mut findings, |mut keep| {
             for &(order, length) in reads {
                 let (start, value) = (REGIONS.start(*number, order), rest.split_off(..length));
                 let (envelope, body) = Envelope::open(value.unwrap_or_default(), start)?;

@@ -44,6 +44,8 @@ pub struct Evidence {
     /// The last may run on to the window's end. The sites' likelihoods allow for this already.
     pub doubt_borders: Vec<u32>,
     pub breakpoints: Vec<Breakpoint>,
+    /// Whether it lies in an array of satellite. Its reads then give a depth, and show no allele.
+    pub is_in_array: bool,
     /// It has one if it comes from a gVCF. It then has nothing else but sites, and the depths that follow from this.
     pub statement: Option<Statement>,
 }

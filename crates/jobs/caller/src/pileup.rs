@@ -34,7 +34,7 @@ use crate::{
     allele::{Allele, Kind},
     errors::ErrorModel,
     evidence::{Findings, Sighting, Site, Stray, StrayGap, Thinning},
-    grid::Regions,
+    grid::{Regions, counted_from},
     haplotype::{Event, Verdict},
     pile::{Kept, Pile},
 };
@@ -82,10 +82,12 @@ impl<'a> Pileup<'a> {
         }
     }
 
-    /// Weighs the region at `origin`, whose reads `sift` hands over.
+    /// Weighs the region at `origin`, whose reads `sift` hands over. Those that touch one of the `arrays` of
+    /// satellite count only towards the depth.
     pub fn weigh(
         &mut self,
         origin: u64,
+        arrays: &[Range<u64>],
         findings: &mut Findings,
         sift: impl FnOnce(&mut dyn FnMut(Kept) -> Result<()>) -> Result<Thinning>,
     ) -> Result<()> {
@@ -97,6 +99,10 @@ impl<'a> Pileup<'a> {
         };
         self.is_near_mitochondrion = meets(-size..2 * size);
         self.junctions = meets(0..size).then(|| Junctions::new(self.genome, origin, mitochondrion));
+        findings.arrays = arrays.iter().map(|array| counted_from(origin, array)).collect();
+        for array in &findings.arrays {
+            self.shadows.cover(array.start - PADDING..array.end + PADDING);
+        }
         let thinning = sift(&mut |read| self.add(read, findings))?;
         self.weigh_until(REGIONS.size as i32, findings);
         self.pile.clear();
@@ -119,6 +125,11 @@ impl<'a> Pileup<'a> {
         if self.pile.bytes() > PILE_BYTES && complete > self.done + 4 * PADDING {
             self.weigh_until(complete, findings);
             self.pile.drop_before(complete - PADDING);
+        }
+        let within = |it: &Range<i32>| it.start.max(read.span.start)..it.end.min(read.span.end);
+        if let Some(span) = findings.arrays.iter().map(within).find(|it| !it.is_empty()) {
+            findings.coverage.add(span, false, 1);
+            return Ok(());
         }
         findings.coverage.add(read.span.clone(), read.label.is_sure(), 1);
         if let Some(read) = self.pile.add(read)?.cloned() {

@@ -143,6 +143,13 @@ impl Campaign {
         Ok(self.index.get_or_init(|| index))
     }
 
+    fn index_if_shared(&self, cx: &Context) -> Result<Option<&Index>> {
+        match self.study(cx)?.sharing {
+            Sharing::Index => self.index(cx).map(Some),
+            Sharing::Letters | Sharing::Fasta => Ok(None),
+        }
+    }
+
     fn index_prefix(&self, cx: &Context) -> PathBuf {
         cx.shared_dir().join(self.reference.file_name().map_or(Path::new(""), Path::new))
     }
@@ -265,16 +272,16 @@ impl Campaign {
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
         let ((genome, dictionary), study) = (self.letters(cx)?, self.study(cx)?);
         let (options, folder) = (&self.options, self.folders.root());
-        Ok(Joint { genome, dictionary, study, options, folder })
+        Ok(Joint { index: self.index_if_shared(cx)?, genome, dictionary, study, options, folder })
     }
 
     fn weigh(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let study = self.study(cx)?;
-        let genome = match study.sharing {
-            Sharing::Index => self.index(cx)?.genome(),
-            Sharing::Letters | Sharing::Fasta => self.letters(cx)?.0,
+        let (study, index) = (self.study(cx)?, self.index_if_shared(cx)?);
+        let genome = match index {
+            Some(index) => index.genome(),
+            None => self.letters(cx)?.0,
         };
-        let mut weigher = Weigher::new(genome, study, &self.options, cx);
+        let mut weigher = Weigher::new((genome, index), study, &self.options, cx);
         let mut workspace = Workspace::default();
         while let Some(mut values) = pairs.next_key()? {
             match Bin::of_key(values.key()).filter(|_| self.options.cram) {

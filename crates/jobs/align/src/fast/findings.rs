@@ -13,11 +13,27 @@ use super::{
 };
 use crate::InsertSize;
 
-/// Of the candidates that come together, so many become places. More would tell nothing.
-const BEST_CANDIDATES: usize = 8;
+/// How much one round may do.
+#[derive(Clone, Copy, Default)]
+pub struct Budget {
+    /// Of the candidates that come together, so many become places, or half as many beside the mate.
+    candidates: usize,
+    /// Beside how many places it may seek the mate.
+    rescues: usize,
+    /// How many places of a mate may be aligned with gaps at one time.
+    pub extensions: usize,
+    /// Whether a flank may have more than one gap.
+    pub allows_many_gaps: bool,
+}
 
-/// Beside how many places one round may seek the mate.
-const RESCUES: usize = 3;
+impl Budget {
+    /// More would tell nothing.
+    pub const FULL: Self =
+        Self { candidates: 8, rescues: 3, extensions: 3, allows_many_gaps: true };
+    /// It finds a place, and nothing of its rivals.
+    pub const LEAST: Self =
+        Self { candidates: 2, rescues: 1, extensions: 1, allows_many_gaps: false };
+}
 
 /// So many diagonals are prefetched at once.
 const CHUNK: usize = 64;
@@ -27,6 +43,7 @@ const CHUNK: usize = 64;
 pub struct Findings {
     pub mates: [Mate; 2],
     pub pairs: Vec<Pair>,
+    budget: Budget,
     candidates: Candidates,
     extender: Extender,
 }
@@ -45,7 +62,8 @@ struct Spacing {
 
 impl Findings {
     #[inline(always)]
-    pub fn reset(&mut self) {
+    pub fn reset(&mut self, budget: Budget) {
+        self.budget = budget;
         self.mates[0].reset();
         self.mates[1].reset();
         self.pairs.clear();
@@ -114,7 +132,7 @@ impl Findings {
     ) {
         let [first, second] = &mut self.mates;
         let (mate, other) = if this == 0 { (first, second) } else { (second, first) };
-        let mut room = if rescued { BEST_CANDIDATES / 2 } else { BEST_CANDIDATES };
+        let mut room = self.budget.candidates >> u8::from(rescued);
         for Candidate { estimate, has_mate, diagonal } in self.candidates.best_first() {
             let middle = (diagonal.origin + reads[this].len() as i64 / 2) as u64;
             if mate.place_on(diagonal).is_some() || !rescued && reference.alt.contains(middle) {
@@ -140,11 +158,12 @@ impl Findings {
     /// Tries gaps, pairs the places, and seeks each mate beside the best of the other's.
     #[inline(always)]
     pub fn settle(&mut self, reads: &[Seeds], insert: Option<InsertSize>, reference: &Reference) {
-        for rescues_left in (0..=RESCUES).rev() {
+        let rescues = self.budget.rescues;
+        for rescues_left in (0..=rescues).rev() {
             let mut has_news = false;
             for (mate, read) in self.mates.iter_mut().zip(reads) {
-                if rescues_left == RESCUES || !mate.is_settled {
-                    mate.settle(read, &mut self.extender, reference);
+                if rescues_left == rescues || !mate.is_settled {
+                    mate.settle(read, self.budget, &mut self.extender, reference);
                     has_news = true;
                 }
             }

@@ -14,6 +14,9 @@ use super::{
 /// Windows this far apart have nearly all the minimizers that every window would.
 const DENSE_STEP: usize = 4;
 
+/// So many guesses are looked up together. With more, the processor has forgotten a list's page when it is read.
+const GUESSES: usize = 32;
+
 /// Which k-mers to look up for a read that is too far from the genome to share a minimizer with it.
 #[derive(Clone, Copy)]
 pub enum Guess {
@@ -139,12 +142,15 @@ impl Lookup {
                 }
             }
         }
-        reference.table.find_buckets(&self.keys, &mut self.buckets);
-        for index in 0..self.keys.len() {
-            let (number, seed) = self.seed(index, reference);
-            if (1..=longest_list).contains(&seed.list.len()) && reads[number].is_known(seed.offset)
+        for (keys, sources) in self.keys.chunks(GUESSES).zip(self.sources.chunks(GUESSES)) {
+            reference.table.find_buckets(keys, &mut self.buckets);
+            for ((&key, &(number, offset)), &bucket) in keys.iter().zip(sources).zip(&self.buckets)
             {
-                reads[number].seeds.push(seed);
+                let list = reference.table.list(key, bucket, reference.simd);
+                let (read, offset) = (&mut reads[usize::from(number)], offset.into());
+                if (1..=longest_list).contains(&list.len()) && read.is_known(offset) {
+                    read.seeds.push(Seed { list, flipped: key.flipped, offset, checked: false });
+                }
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use super::{
     extension::Extender,
+    findings::Budget,
     gaps::WIDEST_GAP,
     minimizer::{K, WINDOW},
     penalty::{self, DECISIVE, INFINITE, LEAST_SCORE, MISMATCH, UNPAIRED},
@@ -11,9 +12,6 @@ use super::{
     seeds::Seeds,
 };
 use crate::Operation;
-
-/// How many places may be aligned with gaps at one time.
-const MOST_EXTENSIONS: usize = 3;
 
 /// What is known of one read.
 #[derive(Default)]
@@ -97,13 +95,20 @@ impl Mate {
     /// Aligns with gaps those places that gaps could make the best or its rival, and works out
     /// [`unseen`](Self::unseen).
     #[inline(always)]
-    pub fn settle(&mut self, read: &Seeds, extender: &mut Extender, reference: &Reference) {
-        for _ in 0..MOST_EXTENSIONS {
+    pub fn settle(
+        &mut self,
+        read: &Seeds,
+        budget: Budget,
+        extender: &mut Extender,
+        reference: &Reference,
+    ) {
+        for _ in 0..budget.extensions {
             let Some(index) = self.most_hopeful() else {
                 self.is_settled = true;
                 break;
             };
-            let limit = self.limit(self.places[index].rescued);
+            let limit =
+                if budget.allows_many_gaps { self.limit(self.places[index].rescued) } else { 0 };
             let place = &mut self.places[index];
             let strand = &read.strands[usize::from(place.reverse)];
             let tried = place.origins[0];

@@ -168,6 +168,13 @@ impl Strand {
         differs.zip(self.extent, |differs, extent| differs & extent)
     }
 
+    /// Whether nine bases in ten are G, as where a sequencer of two colours has seen no light.
+    #[inline(always)]
+    pub fn is_dark(&self) -> bool {
+        let is_g = Bits(self.planes.map(|[low, high]| !low & high));
+        10 * is_g.zip(self.extent, |is_g, extent| is_g & extent).count() as usize > 9 * self.len
+    }
+
     /// Both planes of the 32 bases from `at` on.
     #[inline(always)]
     pub fn window(&self, at: usize) -> [u32; 2] {

@@ -2,9 +2,13 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
-
-use super::{mate::Mate, minimizer::K, place::Diagonal, planes::Bits, seeds::Seeds};
+use super::{
+    mate::Mate,
+    minimizer::K,
+    place::Diagonal,
+    planes::Bits,
+    seeds::{Seed, Seeds},
+};
 
 /// The places to check next, for each mate.
 #[derive(Default)]
@@ -74,6 +78,23 @@ impl Queues {
         added > 0
     }
 
+    /// Adds the places of all seeds that have at most so many, and a few of each read's rarest other seed.
+    /// They do not count as checked.
+    #[inline(always)]
+    pub fn add_closest(&mut self, reads: &[Seeds], longest_list: usize, name: &[u8]) {
+        const SAMPLE: usize = 2;
+        for (read, queue) in reads.iter().zip(&mut self.diagonals) {
+            let is_rare = |seed: &&Seed| seed.list.len() <= longest_list;
+            for seed in read.seeds.iter().filter(is_rare) {
+                queue.extend(seed.list.iter().map(|entry| seed.diagonal(entry, read.len())));
+            }
+            let others = read.seeds.iter().filter(|it| !is_rare(it));
+            if let Some(seed) = others.min_by_key(|seed| seed.list.len()) {
+                queue.extend(seed.sample(SAMPLE, read.len(), name));
+            }
+        }
+    }
+
     /// Adds `size` places of the rarest unchecked seed of each of `mates`, and says if there was one.
     #[inline(always)]
     pub fn add_sample(
@@ -88,9 +109,7 @@ impl Queues {
             let (len, unchecked) =
                 (reads[mate].len(), reads[mate].seeds.iter().filter(|it| !it.checked));
             let Some(seed) = unchecked.min_by_key(|seed| seed.list.len()) else { continue };
-            let first = xxh3_64(name) as usize % (seed.list.len().saturating_sub(size) + 1);
-            let sample = seed.list[first..].iter().take(size);
-            self.diagonals[mate].extend(sample.map(|entry| seed.diagonal(entry, len)));
+            self.diagonals[mate].extend(seed.sample(size, len, name));
             any = true;
         }
         any

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::table::SeedTable;
+use super::{arrays::Arrays, table::SeedTable};
 use crate::{AltContigs, Genome, Simd};
 
 /// The parts of the index that the fast path reads, and the instructions that it may use.
@@ -12,7 +12,16 @@ pub struct Reference<'a> {
     pub genome: &'a Genome,
     pub alt: &'a AltContigs,
     pub ordinary: &'a Ordinary,
+    pub arrays: &'a Arrays,
     pub simd: Simd,
+}
+
+impl Reference<'_> {
+    /// Whether `span` starts in an array of satellite, and is [ordinary](Ordinary).
+    #[inline(always)]
+    pub fn is_in_array(&self, span: Range<i64>) -> bool {
+        self.arrays.contains(span.start as u64, &self.table) && self.ordinary.contains(span)
+    }
 }
 
 /// The stretches of contigs, other than ALT contigs, that have no `N`.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use self::Seeding::{Dense, Guessed, Sparse};
 use super::{
-    findings::Findings,
+    findings::{Budget, Findings},
     gaps::WIDEST_GAP,
     lookup::{Guess, Lookup},
     mate::Mate,
@@ -14,7 +14,7 @@ use super::{
     place::Place,
     queues::Queues,
     reference::Reference,
-    seeds::Seeds,
+    seeds::{Seed, Seeds},
     table::Entry,
 };
 use crate::{Alignments, Hit, InsertSize, Method, Operation, Sensitivity};
@@ -104,7 +104,10 @@ impl Search {
         let shortest = reads.iter().map(Seeds::len).min().filter(|&len| len > 0)?;
         let is_keen = self.sensitivity != Sensitivity::Low;
         let prefers_minibwa = self.has_fallback && is_keen && shortest < SHORTEST_TO_GUESS;
-        self.found.reset();
+        if self.place_in_array(reads, name, insert, reference) {
+            return Some(Method::Search);
+        }
+        self.found.reset(Budget::FULL);
         self.queues.reset();
         self.verdict = Verdict::default();
         let mut has_enough = false;
@@ -138,6 +141,9 @@ impl Search {
                 self.found.check(&mut self.queues.diagonals, reads, reference);
                 self.found.settle(reads, insert, reference);
                 self.verdict = Verdict::new(&self.found.mates, &self.found.pairs, name);
+                if self.is_in_array(reads.len(), reference) {
+                    return Some(Method::Search);
+                }
                 if self.is_final(reads.len()) {
                     break;
                 }
@@ -152,6 +158,59 @@ impl Search {
         let stands =
             !self.has_fallback || self.is_sound(reference) || self.is_foreign(reads, reference);
         stands.then_some(method)
+    }
+
+    /// Gives reads some place in an array of satellite, if their seeds lead to none that is better.
+    #[inline(always)]
+    fn place_in_array<'a>(
+        &mut self,
+        reads: &mut [Seeds<'a>],
+        name: &[u8],
+        insert: Option<InsertSize>,
+        reference: &Reference<'a>,
+    ) -> bool {
+        let leads_there = |seed: &Seed| match seed.list {
+            [first, ..] if seed.list.len() <= RARE => {
+                reference.arrays.contains(Entry::decode(first).position().into(), &reference.table)
+            }
+            list => reference.arrays.is_crowded(list),
+        };
+        if !reads.iter().flat_map(|read| &read.seeds).any(leads_there) {
+            return false;
+        }
+        self.found.reset(Budget::LEAST);
+        self.copies = None;
+        for is_second_try in [false, true] {
+            if is_second_try {
+                self.lookup.densify(reads, reference);
+            }
+            self.queues.add_closest(reads, RARE, name);
+            self.found.check(&mut self.queues.diagonals, reads, reference);
+            self.found.settle(reads, insert, reference);
+            self.verdict = Verdict::new(&self.found.mates, &self.found.pairs, name);
+            if self.spans().any(|span| !reference.is_in_array(span)) {
+                break;
+            }
+            if self.is_in_array(reads.len(), reference) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Whether all `mates` have been placed in arrays of satellite, where no other copy would be any surer.
+    #[inline(always)]
+    fn is_in_array(&self, mates: usize, reference: &Reference) -> bool {
+        let both = self.spans().reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+        self.spans().filter(|span| reference.is_in_array(span.clone())).count() == mates
+            && (!self.verdict.proper || both.is_some_and(|it| reference.ordinary.contains(it)))
+    }
+
+    /// Those of the chosen places.
+    #[inline(always)]
+    fn spans(&self) -> impl Iterator<Item = Range<i64>> {
+        let choices = self.found.mates.iter().zip(self.verdict.choices);
+        choices.filter_map(|(mate, choice)| Some(mate.places[choice?.place].span()))
     }
 
     /// Tells `out` where [`run`](Self::run) has put mate number `mate`, which is its read `number`.

@@ -2,6 +2,8 @@
 
 use std::hint::select_unpredictable;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::{
     minimizer::{K, WINDOW},
     place::Diagonal,
@@ -110,6 +112,13 @@ impl Seed<'_> {
             origin: i64::from(entry.position()) - self.offset_on(reverse, len) as i64,
             reverse,
         }
+    }
+
+    /// Where a read of `len` bases lies at `size` of its places, which the read's `name` chooses.
+    #[inline(always)]
+    pub fn sample(&self, size: usize, len: usize, name: &[u8]) -> impl Iterator<Item = Diagonal> {
+        let first = xxh3_64(name) as usize % (self.list.len().saturating_sub(size) + 1);
+        self.list[first..].iter().take(size).map(move |entry| self.diagonal(entry, len))
     }
 
     /// Where it starts in one strand of a read of `len` bases.

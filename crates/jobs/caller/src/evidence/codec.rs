@@ -49,20 +49,23 @@ impl Evidence {
                 || write_depths(&mut out, track),
             );
         }
-        if self.sites.iter().any(has_tail) || !self.breakpoints.is_empty() {
+        if self.sites.iter().any(has_tail) || !self.breakpoints.is_empty() || self.is_in_array {
             out.flag(true);
             self.sites.iter().for_each(|site| write_tail(&mut out, site));
         }
         let snps = self.sites.iter().filter(|site| site.kind == Kind::Snp);
         let imprecise = snps.flat_map(|site| &site.alleles[1..]).map(|it| it.1.is_imprecise);
         let has_imprecise_snp = imprecise.clone().any(|is_imprecise| is_imprecise);
-        if !self.breakpoints.is_empty() || has_imprecise_snp {
+        if !self.breakpoints.is_empty() || has_imprecise_snp || self.is_in_array {
             out.flag(true);
             write_list(&mut out, &self.breakpoints, |it| it.offset, |out, it| out.flag(it.rises));
         }
-        if has_imprecise_snp {
+        if has_imprecise_snp || self.is_in_array {
             out.flag(true);
             imprecise.for_each(|is_imprecise| out.flag(is_imprecise));
+        }
+        if self.is_in_array {
+            out.flag(true);
         }
         out.finish();
     }
@@ -129,12 +132,13 @@ impl Evidence {
                 support.is_imprecise = bits.flag()?;
             }
         }
+        self.is_in_array = !bits.is_at_end() && bits.flag()?;
         Ok(())
     }
 
     fn decode_head<'b>(&mut self, bytes: &'b [u8], layout: Layout) -> Result<Reader<'b>> {
         let mut bits = Reader::new(bytes);
-        self.arrivals = bits.number(6)?;
+        (self.arrivals, self.is_in_array) = (bits.number(6)?, false);
         if layout == Layout::Current {
             let mut ahead = bits.clone();
             if ahead.number(1)? == stated::MARK {

@@ -21,6 +21,8 @@ pub struct Findings {
     pub doubts: Vec<Range<u32>>,
     /// By offset.
     pub breakpoints: Vec<Breakpoint>,
+    /// The arrays of satellite in and around the region. Each covers whole windows.
+    pub arrays: Vec<Range<i32>>,
     /// In the genome.
     mitochondrion: Range<u64>,
     evidence: Evidence,
@@ -28,9 +30,19 @@ pub struct Findings {
 
 impl Findings {
     pub fn new(region_size: u64, mitochondrion: Range<u64>) -> Self {
-        let (sites, strays, stray_gaps, doubts, breakpoints, evidence) = Default::default();
+        let (sites, strays, stray_gaps, doubts, breakpoints, arrays, evidence) = Default::default();
         let coverage = Coverage::new(region_size);
-        Self { coverage, sites, strays, stray_gaps, doubts, breakpoints, mitochondrion, evidence }
+        Self {
+            coverage,
+            sites,
+            strays,
+            stray_gaps,
+            doubts,
+            breakpoints,
+            arrays,
+            mitochondrion,
+            evidence,
+        }
     }
 
     /// The positions, counted from `origin`, at which any [notable](super::heteroplasmy) allele must
@@ -61,6 +73,7 @@ impl Findings {
             take_window(window, &mut gaps, &mut evidence.stray_gaps, |gap| &mut gap.offset);
             take_window(window, &mut breakpoints, &mut evidence.breakpoints, |it| &mut it.offset);
             let (start, end) = ((window * WINDOW) as u32, ((window + 1) * WINDOW) as u32);
+            evidence.is_in_array = self.arrays.iter().any(|it| it.contains(&(start as i32)));
             let doubts = self.doubts.iter().filter(|span| span.start < end && start < span.end);
             let borders = doubts.flat_map(|span| [span.start.max(start), span.end]);
             evidence.doubt_borders = borders.filter(|&it| it < end).map(|it| it - start).collect();

@@ -228,6 +228,9 @@ impl Evidence {
         if let Some(statement) = &self.statement {
             return Plain { band: Some(statement.band_at(offset)), ..Plain::of_depth(0) };
         }
+        if self.is_in_array {
+            return Plain::of_depth(0);
+        }
         let at = self.depths.at(offset);
         let crossing = if locus.reach == 0 { at } else { self.depths.across(offset, locus.reach) };
         Plain {

@@ -44,7 +44,8 @@ impl Splits {
     ) {
         self.parts.clear();
         for (read, query) in reads.iter().enumerate() {
-            let Some(hit) = hits.get(read) else { continue };
+            // In a satellite, a clip shows only that the read is of another copy.
+            let Some(hit) = hits.get(read).filter(|it| !aligner.is_in_array(it)) else { continue };
             let [head, tail] = as_sequenced(hit.clipped, hit.reverse);
             let others = |clip: u32| (query.bases.len() as u32 - clip).saturating_sub(OVERLAP);
             let origin = if hit.reverse {

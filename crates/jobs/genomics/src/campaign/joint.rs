@@ -8,7 +8,7 @@ mod tests;
 use std::{collections::BTreeMap, io::Write};
 
 use anyhow::{Context as _, ensure};
-use logstep_align::Genome;
+use logstep_align::{Genome, Index};
 use logstep_api::{Context, Finish, Pairs, Part, Result, Setting, Values, WrittenPart};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,8 @@ use crate::{
 };
 
 pub struct Joint<'a> {
+    /// There is none if all samples come from gVCFs.
+    pub index: Option<&'a Index>,
     pub genome: &'a Genome,
     pub dictionary: &'a Dictionary,
     pub study: &'a Study,
@@ -142,6 +144,12 @@ impl Joint<'_> {
         Ok(())
     }
 
+    /// The arrays of satellite among the positions that are called, each within one contig.
+    fn arrays(&self) -> impl Iterator<Item = std::ops::Range<u64>> {
+        let called = self.study.stretches(self.genome, 0..self.genome.size());
+        called.filter_map(|(span, _)| Some(self.index?.arrays_within(span))).flatten()
+    }
+
     /// The outputs that the job was given have `dropped` samples that this one has not.
     pub fn finish(
         &self,
@@ -162,7 +170,10 @@ impl Joint<'_> {
             ("qc_mqc.tsv".into(), report.for_multiqc().into_bytes()),
             ("kinship.tsv".into(), report.kinship.into_bytes()),
             ("qc.tsv".into(), report.tsv.into_bytes()),
-            (Bed::FILE.into(), all.unreliable.text(self.genome).into_bytes()),
+            (
+                Bed::FILE.into(),
+                all.unreliable.with_arrays(self.arrays()).text(self.genome).into_bytes(),
+            ),
         ]);
         finish.files.push(provenance::file(self.study, settings, &samples, all.inputs)?);
         finish.files.push(self.pinned_sheet(all.receipts.values().map(|(receipt, _)| receipt))?);

@@ -1,7 +1,7 @@
 //! The first stage: from one sample's reads to its artefact.
 
 use anyhow::bail;
-use logstep_align::Genome;
+use logstep_align::{Genome, Index};
 use logstep_api::{BadGroup, Context, Emit, Result, Values};
 
 use super::{
@@ -22,6 +22,8 @@ use crate::{
 /// Reduces a range of keys, which are all one sample's.
 pub struct Weigher<'a> {
     genome: &'a Genome,
+    /// There is none if no sample has reads.
+    index: Option<&'a Index>,
     study: &'a Study,
     caller: Caller,
     maker: Maker,
@@ -35,13 +37,19 @@ pub struct Weigher<'a> {
 }
 
 impl<'a> Weigher<'a> {
-    pub fn new(genome: &'a Genome, study: &'a Study, options: &Options, cx: &'a Context) -> Self {
+    pub fn new(
+        (genome, index): (&'a Genome, Option<&'a Index>),
+        study: &'a Study,
+        options: &Options,
+        cx: &'a Context,
+    ) -> Self {
         let (caller, regions) = (options.caller, options.caller.regions());
         let sieve = Sieve::new(caller, options.keep_duplicates, study.karyotype.mitochondrion());
         let (pileup, findings) =
             (Pileup::new(genome), Findings::new(regions.size, study.karyotype.mitochondrion()));
         Self {
             genome,
+            index,
             study,
             caller,
             maker: Maker::this(options),
@@ -98,7 +106,7 @@ impl<'a> Weigher<'a> {
 
     /// Weighs a region's reads. [`send`](Self::send) must follow.
     pub fn weigh(&mut self, region: u32, reads: &mut (impl RegionReads + ?Sized)) -> Result<()> {
-        let Self { genome, study, caller, cx, sieve, pileup, findings, .. } = self;
+        let Self { genome, index, study, caller, cx, sieve, pileup, findings, .. } = self;
         let span = caller.regions().span(region);
         match caller {
             // Its reads still count towards the sample's figures.
@@ -106,7 +114,10 @@ impl<'a> Weigher<'a> {
                 sieve.sift(region, reads, |_| Ok(())).map(drop)
             }
             Caller::Builtin => {
-                pileup.weigh(span.start, findings, |keep| sieve.sift(region, reads, keep))
+                let padding = caller.regions().padding;
+                let around = span.start.saturating_sub(padding)..span.end + padding;
+                let arrays = index.map(|it| it.arrays_within(around)).unwrap_or_default();
+                pileup.weigh(span.start, &arrays, findings, |keep| sieve.sift(region, reads, keep))
             }
             Caller::Bcftools => {
                 bcftools::weigh(genome, span.start, findings, cx.shared_dir(), |keep| {

@@ -21,6 +21,7 @@ mod phase;
 mod qc;
 mod references;
 mod repeats;
+mod satellites;
 mod targets;
 mod unreliable;
 

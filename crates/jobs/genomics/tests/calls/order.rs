@@ -125,7 +125,7 @@ fn count_records(cohort: &Cohort, sample: &str, flags: &str) -> usize {
 }
 
 /// The records of a sample's CRAM file that pass a `filter` of samtools.
-fn view(cohort: &Cohort, sample: &str, filter: [&str; 2]) -> String {
+pub fn view(cohort: &Cohort, sample: &str, filter: [&str; 2]) -> String {
     let mut view = Command::new("samtools");
     view.arg("view").args(filter).arg("-T").env("REF_PATH", "/nonexistent");
     view.args(["ref.fa", &format!("out/samples/{sample}.cram")].map(|it| cohort.path(it)));

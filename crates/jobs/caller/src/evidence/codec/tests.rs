@@ -69,6 +69,7 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
             .into_iter()
             .map(|offset| Breakpoint { offset, rises: rng.bool() })
             .collect(),
+        is_in_array: rng.bool(),
         statement: None,
     }
 }

@@ -14,6 +14,8 @@ pub struct Bed(Vec<(Range<u64>, Reason)>);
 pub enum Reason {
     ExcessHet,
     Imbalance,
+    /// It is an array of satellite, and so has no records and no filter.
+    Satellite,
 }
 
 impl Bed {
@@ -22,6 +24,21 @@ impl Bed {
     /// Adds regions that lie further on.
     pub fn append(&mut self, mut later: Self) {
         self.0.append(&mut later.0);
+    }
+
+    /// Adds these `arrays` of satellite, which must ascend, where it has no other region.
+    pub fn with_arrays(self, arrays: impl Iterator<Item = Range<u64>>) -> Self {
+        let (mut all, mut own) = (Vec::new(), self.0.into_iter().peekable());
+        for Range { mut start, end } in arrays {
+            while start < end {
+                start = start.max(all.last().map_or(0, |(last, _): &(Range<u64>, _)| last.end));
+                let next = own.next_if(|(next, _)| next.start < end);
+                let free = start..next.as_ref().map_or(end, |(next, _)| next.start);
+                all.extend((!free.is_empty()).then_some((free, Reason::Satellite)));
+                all.extend(next);
+            }
+        }
+        Self(all.into_iter().chain(own).collect())
     }
 
     /// The file. Regions that only a block's border parts are joined.
@@ -67,12 +84,14 @@ impl Bed {
 }
 
 impl Reason {
+    /// Those that filter records.
     pub const ALL: [Self; 2] = [Self::ExcessHet, Self::Imbalance];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::ExcessHet => "DeepExcessHet",
             Self::Imbalance => "DeepImbalance",
+            Self::Satellite => "Satellite",
         }
     }
 
@@ -84,6 +103,7 @@ impl Reason {
             Self::Imbalance => {
                 "In unreliable.bed: deeper than usual (RD), with alleles out of balance (AB)"
             }
+            Self::Satellite => "In unreliable.bed: an array of satellite",
         }
     }
 }

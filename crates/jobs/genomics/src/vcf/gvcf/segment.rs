@@ -71,6 +71,9 @@ impl<'a> Records<'a> {
         );
         self.allow_for_doubts(origin, evidence);
         self.allow_for_strays(origin, evidence);
+        if evidence.is_in_array {
+            self.confidences.against = [[0; WINDOW]; 2];
+        }
         for sites in evidence.sites.chunk_by(|a, b| a.offset == b.offset) {
             self.add_sites(origin, sites, evidence)?;
         }

@@ -115,6 +115,8 @@ fn only_the_targets_are_covered() {
     assert_eq!(outline(&cohort, "a"), expected.map(|span| format!("c0 {span}")));
 }
 
+const FINE_BANDS: &str = "--gvcf --gvcf-bands 1,10,20,30,40,50,60";
+
 /// The GQ of the block that has `position`.
 fn quality_at(cohort: &Cohort, sample: &str, position: usize) -> u8 {
     let records = cohort.records(&format!("out/samples/{sample}.g.vcf.gz"));
@@ -134,7 +136,7 @@ fn nothing_is_sure_of_the_reference_where_a_chromosomes_reads_are_lost() {
     for place in [4000, 9500] {
         cohort.tile("carrier", place - 300..place + 300, &[(place, 1, cohort.other_base(place))]);
     }
-    let records = cohort.call(Builtin, "--gvcf");
+    let records = cohort.call(Builtin, FINE_BANDS);
     let qualities =
         [4000, 8100, 9500, 10_900, 15_000].map(|at| quality_at(&cohort, "divergent", at));
     assert_eq!(qualities.map(|it| it.min(50)), [50, 10, 10, 10, 50]);
@@ -153,7 +155,7 @@ fn reads_that_fit_two_places_prove_the_reference_at_neither() {
     for span in [0..2000, 0..2000, 2501..4500, 2501..4500] {
         cohort.tile("a", span, &[]);
     }
-    cohort.call(Builtin, "--gvcf");
+    cohort.call(Builtin, FINE_BANDS);
     assert_eq!([250, 1000].map(|at| quality_at(&cohort, "a", at).min(50)), [50, 10]);
 }
 

@@ -1,0 +1,80 @@
+# A real genome's cost
+
+**The problem.** Our headline was a made-up patient whose satellites equal the reference's, with kind qualities and few duplicates. A profile of d638dbd3 on real reads, with satellites and microbes added, took 1.9 times as long a pair.
+And a CRAM input passed through storage 4.7 times, most of which the report did not count.
+
+## The benchmark
+
+`bench/mix` was written and committed before any change below. Its reads cover stretches of 50 kb all over a genome of 3.1 Gb, so a few million pairs meet the whole index, and still have the depth of 30x.
+Each pair takes its two strings of qualities from a real pair of the trio, and errs more often where low qualities crowd together. Those rates were fitted once, by eye, to the trio's mismatches.
+
+| With d638dbd3 | The trio at 30x | Ordinary pairs |
+| --- | --- | --- |
+| Reads placed by proof | 92.9% | 92.3% |
+| Bytes a read: CRAM, gVCF, evidence | 20.9, 2.32, 1.46 | 20.7, 2.50, 1.50 |
+| Duplicates | 13% to 19% | 16% |
+| Bytes shuffled a pair | 137 | 134 |
+| µs to align a pair | 3.4 | 3.3 |
+
+- The trio has to be thinned for this. At its own 45x its gVCFs have 0.4 bytes a read, since nearly every position is in the highest band.
+- The shares of the classes are guesses, and so are the satellites. The simple one costs 216 µs a pair to align, where real HSat2 and HSat3 had cost 27, and 50 more in the caller. So this mix is harder than the one that it was modelled on.
+- Foreign pairs are random bases. Nothing here replaces one public genome on GRCh38.
+
+## Arrays of satellite
+
+They were 6% of the pairs and 63% of the aligner's time. Times are µs a pair of the aligner alone (`aligning_speed`), on the whole index in huge pages, in single runs on a crowded machine. "Sure" is a mapping quality of 10 or more.
+
+| | Alpha | Diverged alpha | Diverged simple | Sure, of each |
+| --- | --- | --- | --- | --- |
+| Before | 33 | 68 | 216 | 11%, 8%, 29% |
+| No long lists and no guesses, once there is a proper pair | 30 | 50 | 130 | 11%, 8%, 28% |
+| Also 3 candidates, 1 scan and 1 extension a round | 21 | 32 | 69 | 22%, 13%, 40% |
+| Only the first seeds, with that budget | 15 | 15 | 48 | 58%, 86%, 79% |
+| A full search only if two rare seeds agree, or one fits well | 14 | 35 | 108 | 8%, 7%, 28% |
+| A map of arrays: one cheap try if all its places lie in them | 13 | 35 | 155 | None |
+| The try counts if its best places do, and any round may end the search | 8 | 12 | 66 | None |
+| One gap a flank in that try | 8 | 11 | 63 | None |
+| **A second try with all minimizers, and no test for a wide gap** | **8** | **12** | **47** | None |
+
+We first hoped to keep the calls. But a smaller budget finds fewer rivals, and so makes reads *surer*: in the fourth row, most of the sure reads lay elsewhere than the full search put them. The vote of rare seeds was sound, but left half of the cost,
+and still lost a third of alpha's sure reads. So arrays are given up, and that is said in the output.
+
+**Where the map comes from.** A mark in the index would have needed a new format, and old indexes would give other calls. It follows from the seed table instead, and each tile of 8 kb is worked out on first use.
+A seed is *crowded* if twelve of its places lie 32 times closer together than so many would by chance. A tile is in an array if half of 16 seeds are crowded, in it and in both neighbours.
+That finds 72.4 Mb, where 73.0 Mb were planted. All tiles take a CPU second, which the job pays once more as it writes `unreliable.bed`.
+
+The caller skips those reads, but for their depth, and their clips are not aligned again. What is left of the simple satellite's cost is probably the ends of its short arrays, which are not on the map and get the full search.
+A reference that is over a thirtieth one array shows none, and is aligned as before.
+
+## Failed mates and foreign pairs
+
+| µs to align a pair | Before | After |
+| --- | --- | --- |
+| A mate that is nine tenths G is left out, and the other is sought alone | 29 | 6 |
+| A foreign pair's 560 guesses are looked up 32 at a time | 96 | 74 to 78 |
+
+With all guesses prefetched at once, each list's page had to be found twice. Lots of 64 and 128 took 89 and 94. No alignment changes by that. What is left is two pages a guess.
+Skipping the guessed transitions takes 17, but then 92% of the reads 10% from the reference map, for 96%. We did not take that, so **the goal of 20 µs is missed** for this class.
+A table keyed by purine or pyrimidine would find all transitions in one look-up, and needs a new index. Telling microbes by their CpG would only suit people, and our made-up genome has no such bias to test it on.
+
+## Passes over a CRAM input
+
+Beside the file, each pair left a mark of 16 bytes on storage, and each stray its 390 bytes of text. The task that paired the strays read both, spilled them, and read them again.
+
+| Option | Passes, by adding up the bytes |
+| --- | --- |
+| Before | 3.5 |
+| Merge the slices' files, and never spill | 2.3 |
+| Also deflate them | 1.7 |
+| Shorter marks | They need 80 bits, or a sound file is refused by chance |
+| No marks | A pair that comes twice would be refused with one `--task-size`, and accepted with another |
+| **Marks through the shuffle, and deflated strays** | 1.15, or 1.3 where the strays spill |
+
+Only the last was built. A mark is now a pair of the first shuffle, and a repeated pair fails its sample there, and not a task. The message no longer has the read's name if the copies lie in different chunks.
+
+## Not built
+
+- **One value for each pair,** for the caller and the CRAM. Outside the satellites the profile is flat: no function of packing, sorting or duplicates takes over 0.4 µs of an ordinary pair's 10.
+- **Cutting noisy tails before the search.** The prototype saved 0.55 µs on other real reads, and changed 80 of 3,068 genotypes. The trio's pairs align in 2.6 µs, so there is less to gain.
+- **Smaller CRAMs.** HG002's has 19.5 bytes a read, and samtools' 18.4 without `NM`. The gap is spread over ten columns, and is mostly the tables of containers of 4,000 reads. Four of those are encoded side by side for speed.
+- **Profile-guided builds.**

@@ -131,7 +131,7 @@ impl Reads {
             false => (0.1 * bases, 0.0),
         };
         let (evidence, vcf) = (0.011 * bases, 0.002 * bases);
-        let gvcf = if options.gvcf { 0.015 * bases } else { 0.0 };
+        let gvcf = if options.gvcf { 0.005 * bases } else { 0.0 };
         let [mapped, chained, appended, reduced] =
             [mapped, evidence, cram, evidence + vcf + gvcf].map(|it| it / file_bytes.max(1.0));
         Proportions { mapped, chained, appended, reduced }

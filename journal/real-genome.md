@@ -43,7 +43,7 @@ and still lost a third of alpha's sure reads. So arrays are given up, and that i
 A seed is *crowded* if twelve of its places lie 32 times closer together than so many would by chance. A tile is in an array if half of 16 seeds are crowded, in it and in both neighbours.
 That finds 72.4 Mb, where 73.0 Mb were planted. All tiles take a CPU second, which the job pays once more as it writes `unreliable.bed`.
 
-The caller skips those reads, but for their depth, and their clips are not aligned again. What is left of the simple satellite's cost is probably the ends of its short arrays, which are not on the map and get the full search.
+The caller skips those reads, but for their depth, and their clips are not aligned again. At first that depth would have passed for the reference's allele wherever `--sites` or another sample asked, so the evidence now marks such windows with one bit. What is left of the simple satellite's cost is probably the ends of its short arrays, which are not on the map and get the full search.
 A reference that is over a thirtieth one array shows none, and is aligned as before.
 
 ## Failed mates and foreign pairs

@@ -272,7 +272,7 @@ impl Campaign {
     fn joint(&self, cx: &Context) -> Result<Joint<'_>> {
         let ((genome, dictionary), study) = (self.letters(cx)?, self.study(cx)?);
         let (options, folder) = (&self.options, self.folders.root());
-        Ok(Joint { index: self.index_if_shared(cx)?, genome, dictionary, study, options, folder })
+        Ok(Joint { genome, dictionary, study, options, folder })
     }
 
     fn weigh(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
@@ -506,7 +506,13 @@ impl Job for Campaign {
 
     fn finish(&self, whole: &WrittenPart, cx: &Context) -> Result<Finish> {
         let settings = [self.input_options(), self.settings()].concat();
-        self.joint(cx)?.finish(whole, &settings, plan::dropped_in(cx.plan_data())?, cx)
+        self.joint(cx)?.finish(
+            whole,
+            self.index_if_shared(cx)?,
+            &settings,
+            plan::dropped_in(cx.plan_data())?,
+            cx,
+        )
     }
 
     fn warnings_in(&self, note: &[u8], slot: u32, cx: &Context) -> Result<Option<Vec<String>>> {

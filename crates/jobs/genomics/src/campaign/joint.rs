@@ -36,8 +36,6 @@ use crate::{
 };
 
 pub struct Joint<'a> {
-    /// There is none if all samples come from gVCFs.
-    pub index: Option<&'a Index>,
     pub genome: &'a Genome,
     pub dictionary: &'a Dictionary,
     pub study: &'a Study,
@@ -145,15 +143,17 @@ impl Joint<'_> {
     }
 
     /// The arrays of satellite among the positions that are called, each within one contig.
-    fn arrays(&self) -> impl Iterator<Item = std::ops::Range<u64>> {
+    fn arrays(&self, index: Option<&Index>) -> impl Iterator<Item = std::ops::Range<u64>> {
         let called = self.study.stretches(self.genome, 0..self.genome.size());
-        called.filter_map(|(span, _)| Some(self.index?.arrays_within(span))).flatten()
+        called.filter_map(move |(span, _)| Some(index?.arrays_within(span))).flatten()
     }
 
-    /// The outputs that the job was given have `dropped` samples that this one has not.
+    /// The outputs that the job was given have `dropped` samples that this one has not. There is no `index`
+    /// if all samples come from gVCFs.
     pub fn finish(
         &self,
         whole: &WrittenPart,
+        index: Option<&Index>,
         settings: &[Setting],
         dropped: usize,
         cx: &Context,
@@ -172,7 +172,7 @@ impl Joint<'_> {
             ("qc.tsv".into(), report.tsv.into_bytes()),
             (
                 Bed::FILE.into(),
-                all.unreliable.with_arrays(self.arrays()).text(self.genome).into_bytes(),
+                all.unreliable.with_arrays(self.arrays(index)).text(self.genome).into_bytes(),
             ),
         ]);
         finish.files.push(provenance::file(self.study, settings, &samples, all.inputs)?);

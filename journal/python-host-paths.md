@@ -21,7 +21,7 @@ A task may write through a descriptor that the script has opened, as with `loggi
 ## What is not promised
 
 - What others do there between launches, such as a purge.
-- A later step that only appends, or a script that updates a file in place. A retry repeats such writes too.
+- A later step that only appends, or a script that updates or truncates a file that it has opened with `"r+"` or `"a"`. A retry repeats such writes too.
 - Files in a folder that a task has renamed into place, until that folder itself is removed.
 - What the tasks of d638dbd3 have written, since they left no list.
 - The script's clearing is not stopped, so the refusal can come after the work is lost. To stop it would take the history of the script's files again.

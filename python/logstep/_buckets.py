@@ -221,5 +221,9 @@ def _places(values: Any, known: Any) -> Any:
     numpy = package("numpy")
     if not len(known):
         return numpy.zeros(len(values), int)
+    kinds = {values.dtype.kind, known.dtype.kind}
+    if len(kinds) > 1 and kinds <= {*"iuf"} and abs(known.astype(float)).max() >= 2**53:
+        # NumPy would compare them as floats.
+        values, known = values.astype(object), known.astype(object)
     below = numpy.searchsorted(known, values)
     return 2 * below + (known.take(below, mode="clip") == values)

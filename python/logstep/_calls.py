@@ -26,6 +26,7 @@ _PAIR_BYTES = 100
 _ALONE_BYTES = 16 << 10
 _TABLES = "pandas.DataFrame", "polars.DataFrame", "dask.dataframe.DataFrame"
 _SCALARS = frozenset({int, float, bool, type(None)})
+_PLAIN_KEYS = frozenset({int, str, bytes})
 _IMMUTABLE = _SCALARS | {str, bytes, complex}
 # How a pickle spells the order of bytes that is not this machine's.
 _FOREIGN_ORDER = b"\x8c\x01>" if sys.byteorder == "little" else b"\x8c\x01<"
@@ -142,6 +143,8 @@ class PairStep(Step):
     def map(self, number: int, trail: Trail) -> Frames:
         """Yields each key of a task with some of its values, in the order that they were made."""
         batch: dict[Any, list[Any]] = {}
+        # By their encodings. Some keys are one, though Python finds them unequal, as two NaNs.
+        first_keys: dict[bytes, Any] = {}
         room = _BATCH_BYTES
         for index, task in enumerate(self._items(number)):
             trail.at_item(number, index)
@@ -156,6 +159,8 @@ class PairStep(Step):
                             f"`map` must give (key, value) pairs, and gave {pair!r:.50}"
                         )
                     key, value = pair
+                    if type(key) not in _PLAIN_KEYS and key not in batch:
+                        key = first_keys.setdefault(_keys.encode_any(key), key)
                     if type(value) in _SCALARS:
                         room -= _PAIR_BYTES
                     elif self._combine is not None:
@@ -173,6 +178,7 @@ class PairStep(Step):
                         batch[key] = [value]
                     if room < 0:
                         yield from self._flush(batch)
+                        first_keys.clear()
                         room = _BATCH_BYTES
             except (Failure, GeneratorExit):
                 raise

@@ -17,6 +17,7 @@ from . import _keys, _tables, _task_files
 from ._buckets import Buckets
 from ._calls import Failure, Frames, Function, Step, Tasks, dumps
 from ._errors import JobFailed
+from ._objects import is_a
 from ._result import Result
 from ._storage import digest
 from ._tables import Table, package
@@ -41,6 +42,8 @@ class Input:
         """From those arguments of `Job.run`."""
         named = tasks if isinstance(tasks, dict) else {"": tasks}
         maps = map if isinstance(map, dict) else dict.fromkeys(named, map)
+        if not all(isinstance(it, str) for it in named):
+            raise TypeError("the names of the inputs must be strings")
         if maps.keys() != named.keys():
             raise ValueError(f"`map` must have a function for each input, {list(named)}")
         if any(isinstance(it, (str, bytes)) for it in named.values()):
@@ -148,7 +151,7 @@ class TableStep(Step):
                 tables = [it.sorted_by(self._by) for it in tables]
             _task_files.begin_item()
             try:
-                value = self._value_of(number, [it.in_own_kind() for it in tables])
+                value = self._value_of(number, [it.in_own_kind(self._by) for it in tables])
             except BaseException as error:
                 raise Failure("reduce of bucket", number, error) from None
             del tables
@@ -162,6 +165,9 @@ class TableStep(Step):
             value = _tables.computed(self._reduce(*self._as_arguments(tables), *self._shared))
         if self._write is None or value is None:
             return value
+        if is_a(value, "pandas.DataFrame") and not len(value):
+            # Its columns' types are guesses, with which the files could not be read together.
+            return None
         digits = max(5, len(str(sum(self.buckets.parts))))
         name = f"{number:0{digits}}.{self._write}"
         (folder := _task_files.out()).mkdir(exist_ok=True)

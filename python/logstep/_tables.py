@@ -22,6 +22,8 @@ FORMATS = "parquet", "npy"
 # pickled dtype that follows. The rows come after that, and are aligned.
 _HEADING = struct.Struct("<BBHI8x")
 _ALIGNMENT = 16
+# The Arrow types from which pandas gets back the same objects.
+_KEPT_OBJECTS = "string", "large_", "binary", "null", "bool", "date", "time64", "decimal"
 
 
 class Kind(IntEnum):
@@ -68,19 +70,30 @@ class Table:
             return Table(Kind.NUMPY, package("numpy").asarray(thing))
         if is_a(thing, "polars.DataFrame", "polars.LazyFrame"):
             package("pyarrow")
-            return Table(Kind.POLARS, _without_views(_collected(thing).to_arrow()))
+            frame = _collected(thing)
+            _refuse_objects([name for name, it in frame.schema.items() if str(it) == "Object"])
+            return Table(Kind.POLARS, _without_views(frame.to_arrow()))
         if is_a(thing, "pandas.DataFrame"):
             frame = thing.reset_index() if any(thing.index.names) else thing
             rows = package("pyarrow").Table.from_pandas(frame, preserve_index=False, nthreads=1)
+            kinds = zip(rows.schema, frame.dtypes)
+            held = (it for it, dtype in kinds if dtype.name == "object")
+            _refuse_objects([it.name for it in held if not str(it.type).startswith(_KEPT_OBJECTS)])
             return Table(Kind.PANDAS, rows)
         if hasattr(thing, "__arrow_c_stream__") and not is_a(thing, "pyarrow.RecordBatchReader"):
             return Table(Kind.ARROW, _without_views(package("pyarrow").table(thing)))
         return None
 
-    def in_own_kind(self) -> Any:
+    def in_own_kind(self, by: Sequence[str] = ()) -> Any:
         if self.kind == Kind.POLARS:
             return package("polars").from_arrow(self.rows)
-        return self.rows.to_pandas() if self.kind == Kind.PANDAS else self.rows
+        if self.kind != Kind.PANDAS:
+            return self.rows
+        frame = self.rows.to_pandas()
+        # `groupby` would give a row for each category in every bucket.
+        for name in (it for it in by if it in frame and frame[it].dtype.name == "category"):
+            frame[name] = frame[name].cat.remove_unused_categories()
+        return frame
 
     def names(self) -> Sequence[str]:
         return list(self.rows.dtype.names if self.kind == Kind.NUMPY else self.rows.column_names)
@@ -163,10 +176,18 @@ class Table:
         parts = [it.rows for it in tables]
         if first.kind != Kind.NUMPY:
             rows = package("pyarrow").concat_tables(parts, promote_options="permissive")
+            if rows.schema != first.rows.schema:
+                # It has the first one's types.
+                rows = rows.replace_schema_metadata()
             return Table(first.kind, rows.combine_chunks())
         numpy, dtype = package("numpy"), first.rows.dtype
         if any(it.dtype != dtype for it in parts):
-            return Table(first.kind, numpy.concatenate(parts))
+            rows = numpy.concatenate(parts)
+            for name in (it for it in first.names() if rows.dtype[it].kind == "f"):
+                whole = (it[name] for it in parts if it.dtype[name].kind in "iu" and len(it))
+                if any(max(int(it.max()), -int(it.min())) > 2**53 for it in whole):
+                    raise TypeError(f"the column {name!r} would be rounded: give it one type")
+            return Table(first.kind, rows)
         # NumPy would copy field by field.
         return Table(first.kind, numpy.concatenate([it.view("u1") for it in parts]).view(dtype))
 
@@ -185,6 +206,11 @@ def write(thing: Any, path: Path) -> None:
             rows = package("pyarrow").table(
                 {name: _for_arrow(rows[name]) for name in table.names()}
             )
+        if table.kind == Kind.PANDAS:
+            # A column of strings that has none here would not fit the other files.
+            text = package("pyarrow").string()
+            fields = [it.with_type(text) if str(it.type) == "null" else it for it in rows.schema]
+            rows = rows.cast(package("pyarrow").schema(fields, rows.schema.metadata))
         package("pyarrow.parquet").write_table(rows, path)
     else:
         raise TypeError(f'write="parquet" takes tables, and not a {type(thing).__name__}')
@@ -201,6 +227,14 @@ def decoded(column: Any) -> Any:
     """An Arrow column, with its values in place of any codes for them."""
     is_coded = package("pyarrow").types.is_dictionary(column.type)
     return column.cast(column.type.value_type) if is_coded else column
+
+
+def _refuse_objects(names: list[str]) -> None:
+    if names:
+        raise TypeError(
+            f"the column {names[0]!r} holds Python objects, which would not arrive as they are: "
+            "give it a type of its own, such as Int64, or drop it"
+        )
 
 
 def _collected(frame: Any) -> Any:

@@ -157,6 +157,26 @@ def test_a_frames_columns_come_back_as_they_were(package):
         assert found.astype(str).values.tolist() == pd.concat(frames).astype(str).values.tolist()
 
 
+def test_what_would_arrive_changed_is_refused():
+    for objects in [2**60, None], [{"a": 1}], [(1, 2)]:
+        pytest.raises(TypeError, Table.of, pd.DataFrame({"a": pd.Series(objects, dtype=object)}))
+    pytest.raises(TypeError, Table.of, pl.DataFrame({"a": pl.Series([{1}], dtype=pl.Object)}))
+    large = [table_of(np.array([2**60 + 1], it)) for it in ("i8", "u8")]
+    pytest.raises(TypeError, Table.joined, large)
+
+
+def test_large_integers_of_two_types_are_compared_exactly():
+    buckets = Buckets.by_ranges(table_of(pa.array([2**60, 2**60 + 5])), 2)
+    keys = table_of(pa.array([2**60 + 4, 2**60 + 5], "uint64"))
+    assert buckets.of(keys, "a").tolist() == [0, 1]
+
+
+def test_a_pandas_bucket_has_only_its_own_categories_and_a_type_for_all_its_tables():
+    frame = pd.DataFrame({"k": pd.Categorical(["a", "b"]), "x": pd.array([1, 2], "Int64")})
+    whole = Table.joined([Table.of(frame[:1]), Table.of(frame[:1].assign(x=0.5))])
+    assert whole.in_own_kind(["k"]).groupby("k", observed=False).x.sum().to_dict() == {"a": 1.5}
+
+
 def test_pairs_keys_sort_as_in_python():
     numbers = [-math.inf, -(10**400), -1e300, -2, -1.5, -1, -1e-300, 0, 1e-300, 0.5, 1, 2**53 + 1]
     late = MIDNIGHT.replace(microsecond=1)

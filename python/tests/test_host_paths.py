@@ -7,6 +7,7 @@ from pathlib import Path
 import logstep
 import pytest
 from test_lead import ends_of, launch  # noqa: F401
+from test_resumes import Stale
 
 CHUNKS = """
     import glob, logging, shutil
@@ -62,6 +63,8 @@ def assert_is_refused_or_done_again(run, script):
     [
         ("between", "clear()"),
         ("between", "os.rename(FOLDER, FOLDER + str(time.time_ns())), os.mkdir(FOLDER)"),
+        ("between", "os.system('ln -sfn chunks link; rm link/0')"),
+        ("between", "os.system('truncate -s0 chunks/0')"),
         ("before", "clear()"),
         ("later", "put(f'{FOLDER}/{n}', '2')"),
         ("later", "open(f'{FOLDER}/{n}', 'r+').write('2')"),
@@ -81,6 +84,13 @@ def test_nor_over_those_of_some_saved_tasks(run, monkeypatch, anywhere, place):
     run(script := chunks(**{place: "clear()"}), status=1)
     monkeypatch.delenv("FAIL")
     assert_is_refused_or_done_again(run, script)
+
+
+@pytest.mark.xfail(strict=True, raises=Stale, reason="the call that empties it is not traced")
+def test_nor_over_one_that_the_script_empties_after_opening_it_for_an_update(start, run):
+    run(script := chunks(after="open(FOLDER + '/0', 'r+').truncate(0)"))
+    if "step 1 is reused" in start(script).communicate(timeout=120)[1]:
+        raise Stale
 
 
 def test_nor_does_the_rerun_of_a_finished_job(run):

@@ -103,7 +103,7 @@ def test_what_a_killed_program_leaves_behind_has_been_given_up(run):
     [
         "kept(futures.ThreadPoolExecutor, 2).submit(abs, n).result()",
         "kept(futures.ProcessPoolExecutor, 2).submit(abs, n).result()",
-        "kept(open, 'ran', 'w'), kept(multiprocessing.Pool, 2).map(abs, [n])",
+        "kept(open, os.devnull, 'w'), kept(multiprocessing.Pool, 2).map(abs, [n])",
         "joblib.Parallel(2)(joblib.delayed(abs)(it) for it in range(4))",
         "kept(multiprocessing.get_context('spawn').Pool, 1).map(abs, [n])",
         "multiprocessing.Process(target=os.system, args=['sleep 600'], daemon=True).start()",

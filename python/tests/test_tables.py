@@ -104,6 +104,24 @@ def test_a_join_spreads_its_common_key_and_is_the_same_on_any_cluster(run, table
     assert files_in("out/files") == files
 
 
+def test_files_of_pandas_fit_together_though_some_buckets_keep_no_row_or_string(run):
+    run("""
+        import pandas as pd
+        rows = pd.DataFrame({"key": range(4), "text": [None, "a", "b", "c"]})
+        with logstep.Job("out", threads=1) as job:
+            job.run([rows], by="key", write="parquet", reduce=lambda it: it[it.key < 2])
+    """)
+    assert set(pq.read_table("out/files")["text"].to_pylist()) == {None, "a"}
+
+
+def test_keys_that_are_one_keep_their_values_in_order(run):
+    run("""
+        def pairs(_): return zip([*(nans := [float("nan"), float("nan")]), *nans], range(4))
+        with logstep.Job("out", threads=1) as job: job.run([0], map=pairs)
+    """)
+    assert [value for _, value in logstep.read("out")] == [0, 1, 2, 3]
+
+
 def test_a_sort_is_stable(run, tables):
     run(f"""{INPUTS}
     import pyarrow.parquet as pq
@@ -138,6 +156,7 @@ def test_record_arrays_need_no_arrow_and_one_steps_tables_go_into_the_next(run):
         ("[0, 1], map=rows, by='a'", "with the same columns"),
         ("dict(x=[0], y=[]), map=rows, by='a', reduce=min", "the input 'y' has given no table"),
         ("[0], map=rows, by='a', write='npy'", "takes NumPy arrays"),
+        ("{0: [0], 1: [0]}, map=rows, by='a', reduce=min", "must be strings"),
         ("[0], map=rows, ordered=True", "are for steps with `by`"),
         ("dict(x=[0], y=[0]), map=rows, by='a', reduce=min, spread='z'", "one of ['x', 'y']"),
     ],

@@ -131,9 +131,10 @@ impl Paths {
             _ => Act::Look,
         };
         if place != Kind::Shared {
-            let clears = entry.is_some_and(|it| {
-                matches!(act, Act::Remove | Act::Move) || act == Act::Begin && it.len() > 0
-            });
+            let writes =
+                act == Act::Begin || act == Act::Retouch && matches!(access, Access::Open { .. });
+            let clears = entry
+                .is_some_and(|it| matches!(act, Act::Remove | Act::Move) || writes && it.len() > 0);
             return Ok(clears.then_some((real, Act::Clear, None)));
         }
         let fails_with = match access {

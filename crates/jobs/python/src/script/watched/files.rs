@@ -79,8 +79,9 @@ impl Script {
         if let Some(before) = before.as_ref().filter(|_| act.is_change()) {
             self.list(path, How::of(act, before))?;
             self.earlier.lock().part_from_holders(path, act)?;
-            if act == Act::Move {
-                // A host path may lie below it.
+            let has_content = before.stamp().is_some_and(|it| it.bytes > 0);
+            if matches!(act, Act::Move | Act::Remove) || act == Act::Begin && has_content {
+                // A host path may lie below it, or a link may have led into one.
                 self.note_clearing(path)?;
             }
         }

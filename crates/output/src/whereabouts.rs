@@ -133,10 +133,12 @@ fn check_has_no_impostor(state: &Anchor, sealed: &Sealed) -> Result<()> {
         let list = List::read_sealed(&Folder::new(output, Arc::default()), sealed.list)?;
         let patterns = HashSet::<_>::from_iter(list.0.keys().map(|it| pattern_of(it)));
         let subfolders = named::subfolders(list.0.keys().map(String::as_str));
-        for folder in subfolders.into_iter().chain([Path::new("")]) {
+        for folder in subfolders.iter().copied().chain([Path::new("")]) {
             let is_impostor = |name: &str| {
                 let name = folder.join(name).display().to_string();
-                !list.0.contains_key(&name) && patterns.contains(&pattern_of(&name))
+                let is_its_own =
+                    list.0.contains_key(&name) || subfolders.contains(Path::new(&name));
+                !is_its_own && patterns.contains(&pattern_of(&name))
             };
             let path = output.join(folder);
             if let Some(extra) =

@@ -43,6 +43,17 @@ fn so_do_those_of_every_stage_of_a_rust_job() {
 }
 
 #[test]
+fn a_finished_job_takes_none_of_its_own_folders_for_a_stray_file() {
+    let map =
+        r#"cd "$LOGSTEP_OUT"; n=$LOGSTEP_TASK; mkdir folder-$n; cat >folder-$n/rows; : >file-$n"#;
+    let job = leaving_files(2, map, "cat");
+    job.finish([job.start("--threads 1")]);
+    job.run("--threads 1").assert_success();
+    job.sh(": >out/files/stray");
+    assert!(job.run("--threads 1").stderr.contains("stray would pass for a file of the output"));
+}
+
+#[test]
 fn a_reducer_is_not_run_for_files_alone_and_overwrite_replaces_them() {
     let map = "cat >$LOGSTEP_OUT/$LOGSTEP_TASK";
     let mut job = leaving_files(6, map, "exit 1");

@@ -68,6 +68,28 @@ Most of an index is its sketch, which a range does not need, but one checksum co
 
 **Not mended.** A host that falls silent during the shuffle itself holds it up until it is dropped. A job of one stage keeps its waves, since its pairs are not all on storage.
 
+## Measured
+`bench/many-hosts --hosts 32 --patients 120 --seed 9311 --fault pause`, with all hosts on four cores of a crowded machine, in turn, twice. Tests shared those cores at times. Every output equalled the serial run's.
+These are the seconds from the first epoch, with the bytes to storage over the calm run's in brackets. Any loss still opened an epoch.
+
+| | Before | The output by errands | The last stage too |
+| --- | --- | --- | --- |
+| Calm | 33.7, 41.8 | 34.8, 33.2 | 33.6, 33.7 |
+| A pause every 6 s | 73.9 (1.45), 61.9 (1.52) | 74.1 (**1.93**), 71.1 (1.47) | 66.6 (1.62), 60.9 (1.54) |
+
+**So calm runs cost the same, and any gain under pauses is within the noise.** A paused host is dropped there in under 2 s, before its errand would be dealt again, and the new epoch ends all errands. They pay off only where the epoch goes on.
+In the simulator, a pause of 100 s in an errand held the output up for as long, and now does not outlast the job. The throttle has only its unit test: these files are too small to be read early, and we had no 250 machines.
+
 ## Checks
 Seeds from 220,000,000,000 pause a host in a range or another errand, with `--suspect-after` so long that it is never dropped. The job must end without it, or it wakes some calls later. If it was packing a parcel, the user takes that folder away just before.
 The model checker has a node that falls silent in the link, and makes it once its leader has ended, in every interleaving with a rival. `crates/sim/old-bugs.toml` plants the risks under "Errands".
+
+A build in which no last stage shuffles passed 200 seeds with named groups, and the tests of teams, shards, appending, and 2,000 samples in 32 MiB. On real processes, no test forces that path yet.
+
+**What the checks found.** With late parts planted, keys were *missing* from the output, where we had expected them twice: the leader dropped any part whose first key it had. It now halts unless a part is wholly new or wholly known.
+One fresh seed in 250 met an older crash. A team whose shuffle lasted a second had its links measured by the epoch's ranks.
+
+## What remains
+- The leader alone merges the notes, runs `Job::finish` and makes the last check. An output under 128 MiB is still read twice, the second time by the leader.
+- Rounds of joining still end with a barrier, and the leader sleeps 2 s before it dates joined files. Records wait meanwhile, though teams work on.
+- An errand that hangs on a host that answers still ends the epoch after 20 s. It could be dealt again, as a straggling task is.

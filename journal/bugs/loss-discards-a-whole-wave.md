@@ -15,6 +15,8 @@ Waves of any stage may now aim at a quarter of a second. Four things had still g
 - A survey read the indexes of all groups that were left. It now covers two to four times what the wave can take.
 - If one key outlasted a quarter of the gap, waves shrank until one thread had work. They no longer shrink once that gains no time, and in the last stage they keep a key for each thread.
 
+The last of several stages has since been [dealt as ranges](../errands.md#the-last-stage), which wait for no silent host, and need no shuffle once one has been cut off.
+
 **Measured.** See [250 hosts](../scale-on-one-machine.md#250-hosts-and-a-loss-every-5-s). Eight hosts whose reducers need 20 s, with the leader killed every 5 s, took 56 s instead of about 100.
 A lone host that was killed every second took 50 s for the same, and 45 s before, so the shorter waves gained nothing there. Each is one run.
 With `bench/many-hosts --hosts 250 --every 5 --slow-keys 3000`, on a machine with a load of 170 to 650, neither 0.2.0 nor a build just before 6ac0e018 ended in 600 s. In both, waves shrank to a few keys.

@@ -47,7 +47,15 @@ To have the planner write the letters beside the reference or in the state folde
 
 ## Time
 
-`bench/gvcfs` joins 1,000 files of 60 kb at 30x. On two cores that other work shared, in the test profile, logstep took 3.7 s in each of two runs, and Hail's combiner 259 s in one.
+`bench/gvcfs` joins 1,000 files of 60 kb at 30x. This is one round, on two cores that other work shared, with logstep in the test profile. The aim was ten times as fast.
+
+| | Seconds | Of CPU |
+| --- | ---: | ---: |
+| Hail's combiner | 259 | Not counted |
+| `bcftools merge -g`, to BGZF | 367 | 297 |
+| logstep | 5.1 | 3.4 |
+
+An earlier trial, with other files on a quieter machine, had Hail at 120 s and bcftools at 113 s. Two more runs of logstep took 3.7 s each.
 
 ## The same person by three routes
 
@@ -63,5 +71,6 @@ bcftools' gVCFs of two of that trio have 805 such genotypes. The cohort has just
 ## What went wrong
 
 - The first test asked that our own gVCF give exactly the genotypes of its reads. It has a heterozygote for one read in ten, with `PL=11,0,319`, which the prior removes from the cohort's VCF. To filter such records would hide DeepVariant's weak calls too, so they pass, and the guide gives the `QUAL` that finds them.
-- freebayes gives the last block of each contig the next contig's name, and was refused as of another reference. Such a block has no `REF`, and is now passed over.
+- freebayes gives the last block of each contig the next contig's name, and was refused as of another reference. A first fix passed over blocks without a `REF`. An independent test showed that they have one if the next contig is longer, so the first block under each new name is passed over.
+- That test also put one allele on both chromosomes, in two phased records, and got a heterozygote: an allele that came twice was taken for written twice. Phase now decides, and the rest is counted.
 - No file of GATK, DeepVariant or DRAGEN has been run, since none of them could be installed. Their dialects are from their published examples, as handwritten records in the tests. Those of bcftools, freebayes and logstep are the tools' own.

@@ -40,6 +40,8 @@ struct Importer<'a, F> {
     layout: Layout,
     windows: Windows<F>,
     has_blocks: bool,
+    /// In a file of freebayes, the last new name of a contig.
+    last_misnamed: Option<Vec<u8>>,
 }
 
 /// Gives `take` the number and the encoded evidence of each window that the gVCF in `text` says anything of. They
@@ -58,6 +60,7 @@ pub fn read(
         layout: Layout::default(),
         windows: Windows::new(take),
         has_blocks: false,
+        last_misnamed: header.source.starts_with("freebayes").then(Vec::new),
     };
     while let Some((number, line)) = lines.next()? {
         importer.add(line).with_context(|| format!("line {number}"))?;
@@ -76,11 +79,10 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
             return Ok(());
         }
         let record = Record::parse(line, &mut self.layout)?;
-        // freebayes gives a contig's last block the next one's name, and no REF.
-        if record.reference == b"." && record.is_block() {
-            return Ok(());
-        }
         if record.contig != self.contig.0 || self.contig.1.is_empty() {
+            if self.may_be_misnamed(&record) {
+                return Ok(());
+            }
             self.enter(record.contig)?;
         }
         let (name, contig) = &self.contig;
@@ -99,6 +101,14 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
             return Ok(());
         }
         sites::add(&record, (self.genome, contig.clone()), &mut self.windows)
+    }
+
+    /// freebayes gives a contig's last block the next contig's name. So the first block under each later name says nothing.
+    fn may_be_misnamed(&mut self, record: &Record) -> bool {
+        let Some(last) = &mut self.last_misnamed else { return false };
+        let is_suspect = record.is_block() && !self.contig.1.is_empty() && last != record.contig;
+        record.contig.clone_into(last);
+        is_suspect
     }
 
     fn enter(&mut self, name: &[u8]) -> Result<()> {

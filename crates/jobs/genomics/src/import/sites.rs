@@ -252,8 +252,8 @@ impl Reading {
     }
 }
 
-/// One site for two that several records have at one place, as when a caller writes each allele apart. Says whether the
-/// two have more alternate alleles than a genotype holds. The `first` then keeps its own.
+/// One site for two that several records have at one place, as when a caller writes each allele apart. Says whether an
+/// allele may have been lost. The one with more alternate alleles, or else the `first`, then keeps its own.
 pub fn merge(first: Site, second: Site) -> (Site, bool) {
     let carried = |site: &Site| {
         let indexes = site
@@ -265,7 +265,6 @@ pub fn merge(first: Site, second: Site) -> (Site, bool) {
         Vec::from_iter(indexes.map(|it| site.alleles[it as usize].clone()))
     };
     let (ours, theirs) = (carried(&first), carried(&second));
-    // An allele that both have is taken for the same one, written twice.
     let copies = |all: &[(Allele, Support)], allele: &Allele| {
         all.iter().filter(|it| it.0 == *allele).count()
     };
@@ -274,11 +273,26 @@ pub fn merge(first: Site, second: Site) -> (Site, bool) {
     };
     match (&ours[..], &theirs[..]) {
         ([], []) if second.stated.is_some_and(|it| it.alleles.is_none()) => (second, false),
+        (_, []) => (first, false),
+        ([], _) => (second, false),
+        ([one], [other]) => match (are_on_one_chromosome(&first, &second), one.0 == other.0) {
+            (Some(false), _) | (None, false) => {
+                (with_both([&first, &second], [one.clone(), other.clone()]), false)
+            }
+            // One chromosome may have the same indel twice, but not the same SNP.
+            (Some(true), true) if first.kind == Kind::Snp => (first, false),
+            _ => (first, true),
+        },
         _ if has_all_of(&ours, &theirs) => (first, false),
         _ if has_all_of(&theirs, &ours) => (second, false),
-        ([one], [other]) => (with_both([&first, &second], [one.clone(), other.clone()]), false),
-        _ => (first, true),
+        _ => (if theirs.len() > ours.len() { second } else { first }, true),
     }
+}
+
+/// Whether the alternate alleles of two heterozygotes are, if their phase tells.
+fn are_on_one_chromosome(one: &Site, other: &Site) -> Option<bool> {
+    let (one, other) = one.phase.zip(other.phase).filter(|(a, b)| a.set == b.set)?;
+    Some((one.alleles[0] == 0) == (other.alleles[0] == 0))
 }
 
 /// The site of a sample that has one allele of each of two heterozygous `sites`.
@@ -287,16 +301,24 @@ fn with_both(sites: [&Site; 2], [one, other]: [(Allele, Support); 2]) -> Site {
     let quality = a.min(b);
     // A record may have counted the other allele's reads for the reference.
     let reads = sites[0].alleles[0].1.reads.saturating_sub(other.1.reads);
-    let alleles =
-        smallvec![(Allele::Reference, Support { reads, ..Support::default() }), one, other];
+    let mut alleles: SmallVec<[_; 2]> =
+        smallvec![(Allele::Reference, Support { reads, ..Support::default() }), one];
+    match &mut alleles[1] {
+        (allele, support) if *allele == other.0 => {
+            support.reads = in_16_bits(support.reads + other.1.reads).into()
+        }
+        _ => alleles.push(other),
+    }
+    let called = [1, alleles.len() - 1];
     let likelihood = |pair: [usize; 2]| match pair {
-        [1, 2] => 0,
+        _ if pair == called => 0,
         [0, 0] => sites[0].likelihoods[0].max(sites[1].likelihoods[0]).max(quality.into()),
         _ => quality.into(),
     };
-    let mut site =
-        Site::new(sites[0].offset, sites[0].kind, alleles, genotypes(4).map(likelihood).collect());
+    let likelihoods = genotypes(alleles.len() + 1).map(likelihood).collect();
+    let mut site = Site::new(sites[0].offset, sites[0].kind, alleles, likelihoods);
     site.depth = site.depth.max(sites[0].depth);
-    site.stated = Some(Stated { alleles: Some([1, 2]), is_haploid: false, quality });
+    site.stated =
+        Some(Stated { alleles: Some(called.map(|it| it as u32)), is_haploid: false, quality });
     site
 }

@@ -107,9 +107,37 @@ fn each_callers_blocks_tell_the_reference_from_no_data() {
 }
 
 #[test]
-fn a_block_without_a_reference_says_nothing() {
-    let imported = import(&["a 3 . C T . . . GT 0/1", "b 9 . . <*> 0 . END=9000 GQ 50"]);
-    assert_eq!(imported.reference_at(5010), None);
+fn the_block_that_freebayes_gives_the_next_contigs_name_counts_for_neither() {
+    let text = text_of(&[
+        "a 1 . G <*> 0 . END=3000 GQ 50",
+        "b 3001 . N <*> 0 . END=5000 GQ 50",
+        "b 1 . G <*> 0 . END=9 GQ 40",
+        "c 10 . . <*> 0 . END=9000 GQ 50",
+    ]);
+    let text = text.replacen('\n', "\n##source=freeBayes v1.3.6\n", 1);
+    let imported = import_text(text.as_bytes()).unwrap().1;
+    let found = [3000, 3001, 5009, 8001, 10_010].map(|it| imported.reference_at(it));
+    assert_eq!(found, [Some(50), None, Some(40), None, None]);
+}
+
+#[test]
+fn phase_tells_whether_two_records_have_an_allele_on_both_chromosomes() {
+    for (records, carried, lost) in [
+        (["2 . TC GG 0|1", "3 . C G 1|0"], "3 G/G", 0),
+        (["2 . TC GG 0|1", "3 . C G 0|1"], "3 0/G", 0),
+        (["6 . GAC G 0|1", "10 . CAC C 1|0"], "6 -2/-2", 0),
+        (["6 . GAC G 0|1", "10 . CAC C 0|1"], "6 0/-2", 1),
+        (["6 . GAC G 0|1", "10 . C CAC 0|1"], "6 0/-2", 1),
+    ] {
+        let records = records.map(|it| it.rsplit_once(' ').unwrap());
+        let [one, other] =
+            records.map(|(site, genotype)| format!("a {site} . . . GT:PS {genotype}:2"));
+        let imported = import(&[&one, &other]);
+        assert_eq!(
+            (imported.carried().pop().unwrap(), imported.changes()[2]),
+            (carried.into(), lost)
+        );
+    }
 }
 
 #[test]
@@ -168,7 +196,7 @@ fn the_atoms_of_any_allele_make_its_haplotype() {
 fn records_of_one_place_make_one_genotype() {
     for (alleles, carried, lost) in [
         (&["T 0/1", "G 0/1"][..], "3 T/G", 0),
-        (&["T 0/1", "T 0/1"], "3 0/T", 0),
+        (&["T 0/1", "T 0/1"], "3 0/T", 1),
         (&["G 0/0", "T 1/1"], "3 T/T", 0),
         (&["T 0/1", "G ./."], "3 0/T", 0),
         (&["T 0/1", "G 0/1", "A 0/1"], "3 T/G", 1),

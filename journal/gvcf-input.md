@@ -36,9 +36,9 @@ Nearly all lines are blocks, so the time of a line is the time of the job. These
 | --- | ---: |
 | noodles-vcf 0.98, from memory, only splitting the line | 275 |
 | The same, also reading `END`, `GT`, `GQ` and `MIN_DP` | 1,430 |
-| The whole job with our parser, inflating and all later stages included | about 1,200, for 1,000 small files |
+| The whole job with our parser, inflating and all later stages included | 1,140 for a whole genome, and 1,200 for 1,000 small files |
 
-So the library alone would have taken longer than all else. It also reads a line of any length into memory. Ours is 200 lines.
+So the library alone would have taken longer than the whole job does. It also reads a line of any length into memory. Ours is 200 lines.
 
 ## No index
 
@@ -57,6 +57,9 @@ To have the planner write the letters beside the reference or in the state folde
 
 An earlier trial, with other files on a quieter machine, had Hail at 120 s and bcftools at 113 s. Two more runs of logstep took 3.7 s each.
 
+One made-up gVCF of 3 Gb has 189 million lines, in 2.2 GB of BGZF and 16 GB of text. With no index, one run took 223 s and 215 s of CPU, and its node 1.3 GB. It left 0.55 GB of evidence.
+That is nearly all on one thread: the planner packs the reference, the node packs it again, and one task reads the file. To cut a large file into tasks, as a FASTQ file is, was not built, since a cohort has more files than cores.
+
 ## The same person by three routes
 
 Non-reference genotypes, against those from FASTQ:
@@ -73,4 +76,5 @@ bcftools' gVCFs of two of that trio have 805 such genotypes. The cohort has just
 - The first test asked that our own gVCF give exactly the genotypes of its reads. It has a heterozygote for one read in ten, with `PL=11,0,319`, which the prior removes from the cohort's VCF. To filter such records would hide DeepVariant's weak calls too, so they pass, and the guide gives the `QUAL` that finds them.
 - freebayes gives the last block of each contig the next contig's name, and was refused as of another reference. A first fix passed over blocks without a `REF`. An independent test showed that they have one if the next contig is longer, so the first block under each new name is passed over.
 - That test also put one allele on both chromosomes, in two phased records, and got a heterozygote: an allele that came twice was taken for written twice. Phase now decides, and the rest is counted.
-- No file of GATK, DeepVariant or DRAGEN has been run, since none of them could be installed. Their dialects are from their published examples, as handwritten records in the tests. Those of bcftools, freebayes and logstep are the tools' own.
+- A plain VCF that is cut down to one sample has sites without an ALT, which passed for blocks. A gVCF must now have `<NON_REF>`, `<*>` or a block of some length.
+- No file of GATK, DeepVariant or DRAGEN has been run, since none of them was at hand. Their dialects are from their published examples, as handwritten records in the tests. Those of bcftools, freebayes and logstep are the tools' own.

@@ -49,6 +49,7 @@ The id needed no new format. It is the `xxh128` that every release has had in it
 
 - A finished job's command fails once its reads are gone, until its sheet is pinned.
 - `pin` cannot tell archived reads from another person's that had the same name and absolute paths. Nor can it tell a moved project from a second site that has put a copy of the first's output in the same place beside its own sheet.
+- A sample that is put back with lanes gone is a first run if no folder of the command, nor one that is kept beside those, has had it. That is so after it was left out of a new output, or once an output is renamed away from its kept folder. The column `lanes` is the guard.
 - Delivered folders, and outputs of 0.1.0, do not say where they were made. Once a project has moved and its reads are gone, they take `was`.
 - `pin` trusts the folders that it is given. With only the batch that has a mix-up, it pins the mix-up. It prints the files and the number of reads, and the refusal that leads to it names any kept folders nearby.
 - An id depends on the names and dates of the reads' files. So two runs from copies with other dates have different `samples.csv`, and `pin` takes them for two versions.
@@ -96,5 +97,7 @@ follows the `pin` command of a refusal, and writes ids by hand.
 | 1 to 32 | 31 | A finished job whose pinned rows were put back to reads that are gone was refused as changed, and only `--overwrite` then showed the `pin` command. Mended |
 | 1000 to 1063 | 59 | The model did not yet know that `--only-gone` leaves a late sample its rows |
 | 2000 to 2299 | 299 | The model read the count of an earlier output, which the same command had first put in place |
+
+Since kept folders refuse and `pin` tells sites apart, the model holds them to both. Seeds 10000 to 10023, 20000 to 20299 and 21000 to 21299 all held.
 
 None had a wrong sample or lost a last copy. The aim was some thousands of seeds, at about 40 a minute on three cores.

@@ -236,7 +236,8 @@ fn our_own_gvcf_gives_the_genotypes_of_its_reads_and_mixes_with_them_only_if_ask
 #[test]
 fn a_source_whose_calls_differ_is_named() {
     let job = project();
-    for (sample, source) in [("A", "HaplotypeCaller"), ("B", "HaplotypeCaller"), ("C", "freeBayes")]
+    for (sample, source) in
+        [("A", "HaplotypeCaller"), ("B", "HaplotypeCaller"), ("C", "logstep call --gvcf")]
     {
         let record = |it: usize| {
             let genotype =
@@ -256,7 +257,7 @@ fn a_source_whose_calls_differ_is_named() {
     job.sh("sh sheet A B C");
     let said = call(&job, "--output out");
     assert!(
-        said.contains("call rate is 0.5000 in samples from freebayes (n = 1), and 1.0000"),
+        said.contains("call rate is 0.5000 in samples from logstep (n = 1), and 1.0000"),
         "{said}"
     );
     assert_eq!(

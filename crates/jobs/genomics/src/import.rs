@@ -96,7 +96,7 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
         let span = contig.start + record.span.start..contig.start + record.span.end;
         self.windows.advance_to(span.start)?;
         if record.is_block() {
-            self.has_blocks = true;
+            self.has_blocks |= record.is_only_in_a_gvcf();
             self.windows.cover(span, record.band()?);
             return Ok(());
         }

@@ -107,6 +107,12 @@ impl<'a> Record<'a> {
         self.alternates == b"." || stands_for_any_allele(self.alternates)
     }
 
+    /// Whether it is a block that no plain VCF has. One that is cut down to a sample has sites without an ALT too.
+    pub fn is_only_in_a_gvcf(&self) -> bool {
+        let has_length = self.span.end - self.span.start > self.reference.len() as u64;
+        stands_for_any_allele(self.alternates) || self.alternates == b"." && has_length
+    }
+
     /// Its alleles, the reference's first.
     pub fn alleles(&self) -> SmallVec<[&'a [u8]; 4]> {
         [self.reference].into_iter().chain(self.alternates.split(|&it| it == b',')).collect()

@@ -294,7 +294,10 @@ fn a_bad_file_is_refused_with_its_cause() {
         (text_of(&[BLOCK]).trim_end().into(), "truncated: line 3"),
         (text_of(&[BLOCK]).replace("\tS\n", "\tS\tT\n"), "2 samples"),
         (text_of(&[BLOCK]).replace("\tFORMAT\tS\n", "\n"), "no sample"),
-        (text_of(&["a 3 . C T . PASS . GT 0/1"]), "no reference blocks"),
+        (
+            text_of(&["a 3 . C T . PASS . GT 0/1", "a 4 . AT . . PASS . GT 0/0"]),
+            "no reference blocks",
+        ),
         (with_line("##contig=<ID=b,length=5001>"), "5001 bases"),
         (with_line("##contig=<ID=b,length=5000,md5=00ff>"), "another MD5"),
         (text_of(&["chra 3 . C T . . . GT 0/1"]), "no contig chra"),

@@ -13,6 +13,10 @@ Evidence already answers for any position. The question was how 100 million site
 
 Planning reads the file through to refuse mistakes before any work, and keeps its digest. The finisher fails if it finds another. Both read on one thread.
 
+**At size.** Every possible SNP of 34 Mb, 102 million sites, was genotyped in two people with `--pgen --no-vcf`, on one node with two threads and `--memory 256MiB`. That took 573 s of CPU time, of which planning was about 40. The node reported a peak of 77 MB, and its resident size reached 310 MB with the mapped index. The people had reads over only 500 kb of it.
+
+Given its own sites, a cohort of 25 real people at 2x to 4x had the same VCF as without. With those sites split, it had the genotypes of `bcftools norm -m-`.
+
 ## The genotypes
 
 **Other alleles stay in the model.** If a site is given as `A>C` and a sample is `C/G`, a model of those two alleles alone takes the `G` reads for errors, and calls `C/C`. So a locus has the alleles that an ordinary run would weigh, and then the given ones.

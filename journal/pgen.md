@@ -35,10 +35,14 @@ The genotypes equal those of `bcftools norm -m- -f` and plink2's import in each 
 | --- | --- | --- | --- | --- | --- |
 | 1,000 simulated people at 15x, 100 kb, with rare variants | 1,571 | 4,432,631 | 104,378 | 104,380 | 72,920 |
 | The same with `--min-gq 20 --min-dp 10` | 1,571 | 4,432,631 | 220,306 | 220,496 | 84,435 |
+| 20,000 simulated people at 12x, 5 kb | 307 | 10,710,941 | 74,757 | 74,842 | 11,598 |
+| 25 real people at 2x to 4x, 100 kb | 339, and 353 once split | 53,851 | 3,498 | 3,518 | 17,081 |
 
-The sites compress poorly there, since each kilobase ends a BGZF block and has 16 records. Simulated people have little linkage, so real cohorts will lose more than these by the short chains.
+Among 1,000 people the sites compress poorly, since each kilobase ends a BGZF block and has 16 records. Simulated people have little linkage, so real cohorts will lose more than these by the short chains.
 
 From the 1,000 people's evidence, three runs each in turn on two shared cores took 2.85 to 2.93 s of user time with the VCF alone, 2.86 to 2.97 with both, and 2.70 to 2.75 with `--no-vcf`. So at this width the VCF is a twentieth of the work, and the rest is [moving old evidence](old-evidence.md).
+
+The 20,000 ran on two nodes with `--memory 256MiB`, whose peak was 88 MB. No cohort of 100,000 was run, and only a unit test has records of over 65,535 samples.
 
 ## What failed
 

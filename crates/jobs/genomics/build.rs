@@ -15,7 +15,6 @@ pub(crate) const JOINT: &[&str] = &[
     "logstep-genomics/src/campaign/joint",
     "logstep-genomics/src/copies",
     "logstep-genomics/src/genotype",
-    "logstep-genomics/src/given",
     "logstep-genomics/src/pgen",
     "logstep-genomics/src/qc/contamination",
     "logstep-genomics/src/qc/depth",

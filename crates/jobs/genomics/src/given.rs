@@ -53,11 +53,6 @@ impl Request {
         self.alleles.first().map_or(Kind::Snp, Wanted::kind)
     }
 
-    /// Whether the caller would miss one of its alleles in a carrier, since that is too long.
-    pub fn is_out_of_reach(&self) -> bool {
-        self.alleles.iter().any(|Wanted(it)| it.deleted() > 300 || it.inserted().len() > 150)
-    }
-
     /// Adds those of one of the values that [`send`] has emitted.
     pub fn decode(mut bytes: &[u8], all: &mut Vec<Self>) -> Result<()> {
         while !bytes.is_empty() {

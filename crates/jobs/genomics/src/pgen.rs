@@ -9,7 +9,7 @@ mod record;
 
 use std::{collections::BTreeMap, fmt::Write as _, io::Write};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use logstep_align::Genome;
 use logstep_api::{Context, Piece};
 use serde::{Deserialize, Serialize};
@@ -183,18 +183,6 @@ impl Batches {
         let batches = self.0.get(&shard).map_or(&[][..], Vec::as_slice);
         file::pieces(batches, samples, &|stretch| cx.read_parts(stretch))
     }
-}
-
-/// Fails if plink2 cannot take one of the samples' `names`.
-pub fn check_names(names: &[String]) -> Result<()> {
-    if let Some(odd) = names.iter().find(|it| it.contains(' ') || it.starts_with('#') || *it == "0")
-    {
-        bail!(
-            "--pgen cannot name sample {odd:?}, since plink2 takes no name that has a space, starts \
-             with # or is 0: rename it in the sheet"
-        );
-    }
-    Ok(())
 }
 
 /// The name and the bytes of the list of samples.

@@ -23,7 +23,6 @@ use crate::{
     archive::{Catalogue, REFERENCE},
     bam, bcftools, cram, digests,
     index::{self, Roles, Sharing, Unindexed},
-    pgen,
     sheet::{EvidenceId, Folders, Format, Row, RowSet, Sheet},
     study::{self, Provenance, Study, TARGETS},
 };
@@ -236,8 +235,12 @@ pub fn without_sources(
     if let Some(odd) = sheet.samples.iter().find(|name| options.gvcf && name.contains('/')) {
         anyhow::bail!("--gvcf cannot name a file for sample {odd:?}: rename it in the sheet");
     }
-    if options.pgen {
-        pgen::check_names(&sheet.samples)?;
+    let is_unfit = |name: &&String| name.contains(' ') || name.starts_with('#') || *name == "0";
+    if let Some(odd) = sheet.samples.iter().find(is_unfit).filter(|_| options.pgen) {
+        anyhow::bail!(
+            "--pgen cannot name sample {odd:?}, since plink2 takes no name that has a space, starts \
+             with # or is 0: rename it in the sheet"
+        );
     }
     if options.cram {
         cram::describe_files(&sheet, options.cram_version, &mut study)?;

@@ -2,7 +2,8 @@
 
 use super::{Call, Candidate, Class, Genotypes};
 use crate::{
-    evidence::Locus,
+    allele::Kind,
+    evidence::{Locus, Support},
     given::{Request, Wanted},
 };
 
@@ -59,9 +60,13 @@ impl Variant {
         };
         let (kept, listed) = (numbers(request), Vec::from_iter(all.iter().flat_map(numbers)));
         let mut variant = Self { id: request.id.clone(), ..self.clone() };
-        for (_, call) in &mut variant.classes {
+        let mut locus = self.locus.clone();
+        locus.keep_alleles(&kept);
+        let is_out_of_reach = is_out_of_reach(&locus);
+        for (class, call) in &mut variant.classes {
             let is_unlisted = call.copies().iter().any(|it| !listed.contains(it));
-            if is_unlisted || request.is_out_of_reach() && !call.is_carrier() {
+            let is_in_doubt = is_out_of_reach && !call.is_carrier() || is_unplaced(class, &locus);
+            if is_unlisted || is_in_doubt && class.reads.stated.is_none() {
                 *call = Call::missing(call.ploidy);
             }
         }
@@ -131,4 +136,22 @@ impl Variant {
     pub fn of_sample(&self, sample: usize) -> &(Class, Call) {
         &self.classes[self.class_of[sample] as usize]
     }
+}
+
+/// Whether the caller may miss one of a locus's alleles in a carrier: a long deletion, or an allele that hardly any
+/// read spans together with its repeat.
+fn is_out_of_reach(locus: &Locus) -> bool {
+    const LONGEST_DELETION: usize = 300;
+    const LONGEST_SPANNED: i32 = 100;
+    let tract = locus.extent().count() as i32 - 1;
+    let mut alternates = locus.alleles[1..].iter();
+    alternates.any(|it| it.deleted() > LONGEST_DELETION || tract + it.change() > LONGEST_SPANNED)
+}
+
+/// Whether many of a class's reads show another base, and yet were not weighed. They then fit other places as
+/// well, and may be those of any copy.
+fn is_unplaced(Class { reads, .. }: &Class, locus: &Locus) -> bool {
+    let is_passed_over =
+        |it: Support| it.known() == 0 && it.reads >= 3 && 5 * it.reads >= reads.reads();
+    locus.kind == Kind::Snp && reads.alleles.iter().skip(1).any(|&(_, it)| is_passed_over(it))
 }

@@ -5,7 +5,7 @@ use std::fs;
 use logstep_genomics::Caller::Builtin;
 
 use crate::{
-    cohort::{Cohort, value},
+    cohort::{Cohort, random_bases, value},
     qc,
 };
 
@@ -98,6 +98,22 @@ fn two_alleles_of_one_site_keep_their_phase_on_separate_lines() {
     let records = cohort.call_with_phase(Builtin, &options);
     let genotypes = Vec::from_iter(records.iter().map(|it| value(it, 0, "GT")));
     assert!([["0|1", "0|1", "1|0"], ["1|0", "1|0", "0|1"]].iter().any(|it| *it == *genotypes));
+}
+
+#[test]
+fn no_genotype_is_guessed_in_an_exact_copy_or_in_a_repeat_that_no_read_spans() {
+    let copy = format!("A{}", random_bases(2000, &mut fastrand::Rng::with_seed(7)));
+    let copy = format!("{}{}", &copy[1000..], &copy[..1000]);
+    let repeat = format!("T{}T", "CAG".repeat(30));
+    let mut cohort = Cohort::new(&[12_000], &[(1000, &copy), (5000, &copy), (9000, &repeat)]);
+    let added = "CAG".repeat(15);
+    for _ in 0..2 {
+        let bases = cohort.chromosome(0..12_000, &[(2001, 1, "C"), (9001, 0, &added)]);
+        cohort.shear("a", &bases, 20);
+    }
+    let lines = ["c0 2002 . A C".to_owned(), format!("c0 9001 . T T{added}")];
+    let records = cohort.call(Builtin, &sites(&cohort, &lines));
+    assert_eq!(Vec::from_iter(records.iter().map(|it| value(it, 0, "GT"))), ["./."; 2]);
 }
 
 #[test]

@@ -101,7 +101,7 @@ def was_last_or_outside(events, end):
     if cured < command["t"]:
         return False
     lines = [it for it in select(events, "stderr") if it["t"] > command["t"]]
-    signs = [it["t"] for it in lines if re.search(r"epoch \d+:", it["text"])]
+    signs = [it["t"] for it in lines if re.search(r"epoch \d+[:,]", it["text"])]
     signs += [it["t"] for it in select(lines, "stderr", command=end["command"])]
     if harms[-1]["hides_state"] and harms[-1]["t"] < min(signs, default=math.inf):
         return True

@@ -1,24 +1,24 @@
 # Teams
 
-Code: `crates/protocol/src/coordinator/{commits,homes,teams}.rs`, `crates/protocol/src/message/team.rs` and `crates/node/src/member.rs`.
+Code: `crates/protocol/src/coordinator/{commits,homes,teams,revision,strays}.rs`, `crates/protocol/src/message/team.rs` and `crates/node/src/{epoch,team}.rs`.
 
 ## The problem
 On 250 machines, a loss every 10 s made a campaign 1.8 to 2.5 times as long, and with one every 5 s it did not end. A host's own work was only 5% to 18% of what its loss cost.
 The rest was the wave of all hosts: any loss discards it, and any silent host stops it. The lowest tasks went to any free thread, so a sample of 1.4 MB lay on ten hosts, and 500 of them moved 2.4 GB.
 
-The plan has eight steps. The first made the stalls into tests. This page has the next three, and the design of the rest.
+The plan has eight steps. The first made the stalls into tests. This page has the next four, and the design of the rest.
 
 | Step | | State |
 | --- | --- | --- |
 | 2 | One record takes all that is ready | Done |
 | 3 | A sample is dealt to one node | Done |
 | 4 | Teams of one, side by side | Done |
-| 5 | A loss opens no epoch | [To do](#step-5-losses-without-epochs) |
+| 5 | A loss opens no epoch | [Done](#revisions), in jobs with teams |
 | 6 | Teams of several | [To do](#step-6-teams-of-several) |
 | 7 | The last stage and the output by teams | [To do](#step-7-the-last-stage-and-the-output) |
 | 8 | Repair within a team | Only if wanted |
 
-**So a loss still ends every team's wave.** What is gained is for samples that a node reduces in less than the time between two losses. Larger ones go as they did.
+**A sample that fits no node still takes a wave of all nodes, which any loss ends.** It goes as it did.
 
 ## Group commit
 A record has a list of entries. A discard is alone in its record, since what it costs is worked out from the ledger, which lacks the entries before it.
@@ -68,14 +68,14 @@ A team runs the same `Wave` and `Steps` as all nodes do, with `Members::only` an
 | A reducer fails in a team | It is reported to nobody, and all nodes try the group | For the same reason, one bad sample would have had each host excluded in turn. |
 | A group takes down its host | After three epochs have ended under its team, it is left to all nodes | `lost_reducers` then names it. The same rule catches a team that is too slow for the losses. |
 | How many at once, while hosts keep being lost? | As many as nodes may map | With no limit, 32 hosts on a crowded machine saved nothing for 24 s, at a kill every 3 s. We took it that the teams swamped the server and all ended late, but the machine's load may have been the cause. |
-| Hosts wait to join | `Admission::OpenSoon` stops new teams | Teams need never all be between waves. |
+| Hosts wait to join | `Admission::OpenSoon` stopped new teams, until revisions made that needless | Teams need never all be between waves. |
 
 `splitters::fewest` was to go with this step. It stays, for the waves of all that are small.
 
 **Two wrong guesses.** At the end of the map, a wave of all first took every complete group if any was spread, to spare one round. A job of under 15 s then had no team at all: 0 of 128 samples in the simulator. It now takes them only if half are spread.
 It did the same whenever hosts were lost often. One spread sample then kept all teams from starting, the wave of all fell behind, and the saves that followed spread every other. Saves now spare groups that are at home, unless those are overdue themselves.
 
-## Measured
+## Steps 2 to 4, measured
 `bench/many-hosts --patients 200 --seed 8123`, on 32 quiet cores of an AMD EPYC, three runs of each, in turn with d638dbd3. The first four rows have 32 hosts on four cores, behind a server of 25 MB/s.
 The last two have 8 hosts on eight cores, with no limit on storage, and genomes of 400 kb. Every output equalled the serial run's. These are the seconds from the first epoch, with the median MB on the network in brackets.
 
@@ -102,32 +102,67 @@ The eight entries of `crates/sim/old-bugs.toml` under "Group commit" and "Teams"
 
 The checker's teams have one stage, and its nodes are stand-ins. Teams of two stages are checked by seeds and on real processes.
 
+## Revisions
+With teams of one, a loss still opened an epoch, and that ended every team and the commit under way. At a kill a second, the simulator's campaign of 128 samples on 32 hosts never ended.
+
+Membership is now as it was, but if the leader stays, its host appends the new view as a *revision*, with the same epoch. The committer passes over such a record, and over no other.
+File names, sweeps, seals and `undo` all go by the epoch, and needed no change. What counts or orders views goes by `ViewId`: gossip, links' labels, and the failures that `health` adds up.
+
+| Option | Outcome |
+| --- | --- |
+| Ranks with holes, a tree that mends, and orphaned tasks by subtree | The first design, and not built. Ranks would grow by one for each loss, 86,400 a day. A dead inner node loses its subtree's reports all the same, so each repair below is needed anyway. |
+| Open an epoch as before, and have it adopt the teams' results | Not built. The commit under way would die each second, and a congested server takes longer than that. |
+| Count each view as an epoch, and name files by a new "term" | Not built. Six places in `planning` and `output` take the last record's epoch for that of the files. |
+| The committer writes the change of members | Not built. The host must be able to append anyway, and a committer that hangs would keep a dead host in the view. |
+| **Number the ranks afresh, build the tree anew, and keep all else** | Chosen. Nodes claim their tasks again, and hosts repeat their failures, as for a new leader. So no new rule decides which attempt counts. |
+
+| What a new tree loses | Repair |
+| --- | --- |
+| A team's step, or its answer | Steps are numbered. The leader repeats the latest, with the number of answers that it has, and the node sends the rest. |
+| A first survey | That team is dropped, since its node may get the order before its tasks are accepted again. Any later step holds its own pairs, so the team goes on even if another attempt at a task is accepted. |
+| An errand's answer | The node repeats its last. |
+| Who has which task | Homes stay. Tasks that were dealt are held back until every node has reported or counts as silent, so the tree need not wait for first reports, and teams do not. |
+| Listings | They go only to nodes that are not known to have them. A biobank's are about 10 MB. |
+
+**Files.** No epoch sweeps, so the committer does. It keeps the highest serial number that any record names for each node, and deletes a lost node's later files. That reads no manifest, and so does not grow with the campaign. An older spill stays until the next epoch.
+
+**Links.** After a revision, the first shuffle of all opens the mesh. So a loss costs each node one connection, and a host that cannot reach a few others stops no team when it rejoins.
+
+**Pacing.** A team is lost only with its own host or the leader's. Its limits, its period and the saves of its tasks now go by the gap between losses times half the hosts. If two of the last four losses were leaders', they go by those.
+
+**An epoch still opens** if the loss meets a wave of all nodes, a repair, a stall or a stop, or the job has no teams. Nothing else is then at work, and the epoch's sweep deletes that wave's files, which lie on every host.
+The host goes by the leader's last word. If that was out of date, the leader gives up and asks for an epoch.
+
+### Strays
+Revisions alone saved 464 of 512 tasks in 33 s, and then stalled: at 127 s the first stage had only just ended. The last samples are spread, so that no thread is idle, and no wave of all fitted between two losses.
+So while losses are frequent, such a sample's tasks are saved, and a team of one reads them back. With that, both stages of that seed ended at 35 s, where the whole calm run takes 42 s.
+The same takes a later stage of any size, after two epochs that have saved nothing. One call of 20 s among dying bystanders then took 29.8 s and 27.8 s in all, against 26.7 s and 25.7 s when calm. It had never ended.
+
+Not to spread the last samples would have been simpler. It was not tried, since a home that is slow or drained then keeps its sample, and a lost leader spreads samples too.
+
+### What went wrong on the way
+- Under a silent loss a second, the last 16 tasks were never dealt. Their retries waited for silent nodes' failures for the first 5 s of each view, and no view lasted so long. An unbroken wait now goes on from view to view, and ends.
+- All hosts were leaving, another joined by a revision, and the job stopped all the same. A job that is stopping now takes no revision.
+- The simulator's power cut zeroed what a dead machine had written and not synced, even if another had written it again and synced. Errands do that when they are dealt again.
+- Seeds with frequent revisions crashed a node whose team had waited a second after its shuffle. That bug was older.
+
+### Revisions, measured
+In the simulator: 128 samples on 32 hosts, with the last stage dealt as ranges. Each row is one seed, and neither ended before.
+
+| A loss a second | Calm | With losses | Losses | Epochs | Bytes stored, against calm |
+| --- | --- | --- | --- | --- | --- |
+| Kills, the leader's too (410000000000) | 42.8 s | 70.6 s | 71 | 11 | 1.38 |
+| Silent (430000000000) | 35.3 s | 77.2 s | 78 | 1 | 1.15 |
+
+### Checks of revisions
+The model checker replaces the leader's fellow at each tick of a job with teams, before and after a waiting commit, and at two ticks races that against a new epoch. The lost node's team answers late.
+Seeds from 240,000,000,000 lose hosts and nodes in every way for 20 s, on clusters of any shape. The entries of `old-bugs.toml` under "Revisions" plant the risks, and `fence-stepped-over` has moved with the fence.
+
 ## What remains
-Two tests of the simulator that expect a stall mark the way: `a_kill_a_second_neither_stalls_a_campaign_nor_doubles_what_it_stores` needs steps 5 and 7, and `one_long_call_outlasts_the_loss_of_bystanders` steps 5 and 6.
-
-### Step 5: losses without epochs
-An epoch becomes one leader's term. Only the loss of the leader's host, or a renewal that `health` asks for, opens another. Land it in this order. The first three parts change nothing that a user sees.
-
-1. **Ranks with holes.** `View` gets `gone: RangeSet` and a `revision`. Ranks never move within an epoch, and a host that joins gets new ones at the end. `Members::nodes` must then be told from the number of ranks:
-   every `answers.nodes >= members.nodes()`, `able`, `spread`, `requested_halt` and `Saves::handle_answers` counts the living. `Members::only` already makes a dense numbering from a sparse one, and `Members::of_ranks(&RangeSet)` generalises it.
-2. **A mesh for each wave.** A wave of all becomes the team of all living ranks: `Step::Survey` names its members, and `member.rs` opens their `Communicator` from a `View` of just those, as `Communicator::alone` does. `net::Label` needs the `TeamId` beside its epoch.
-   Keep the last mesh while its members are the same, so a calm job dials nothing new. A broken link then fails that team, and is reported as now.
-3. **A tree that mends.** `Tree` dials the nearest living ancestor when told of a revision. The new parent adds a `Branch` as `Turn::Unheard`. The orphan's whole subtree calls `TaskQueue::handle_epoch`, so that its next report claims and inherits all that it has.
-4. **The record.** `membership/verdict` still decides, but for a view that keeps the leader, its host hands that to the leader's node and appends nothing. The coordinator pushes `Change::Members(view)`, and the committer writes it in turn.
-   Only when it is durable do hosts hear of it, by the gossip that spreads an opening. `EpochLog`, `status`, `report` and `Losses::carried_on` read it as they do an opening. A host that finds the leader silent opens an epoch as today, so the fence is unchanged.
-5. **The coordinator's `handle_members`.** It needs to know what the lost ranks had. Their parent's `Branch::tasks` has that, for the whole subtree. Report it as `Claims::orphaned`. The scheduler treats those tasks as `lost`, but deals them only after
-   the subtree's survivors have reported or count as silent. Those claim theirs again, and are accepted as second attempts are. No save, and no wave of a group with an orphaned task, may be under way across that: void the save, and drop the team.
-   `Homes` forgets the lost ranks' groups *without* spreading them, since none of their tasks counts any more. `Teams` drops their teams, and keeps the results that are ready. `Planner` and `Unread` deal those ranks' work again.
-
-| Risk | Rule | Check |
-| --- | --- | --- |
-| A dropped team wakes | Its `TeamId` is unknown, so its answers are ignored, and no manifest has its `WriteId`. Its files have its node's name. That holds today. | The checker: a stand-in that answers after `Change::Members` |
-| A subtree misses an order as it changes parent | It claims all again, as above. Send it the last `Settle` and all `Listed` anew, and drop its teams. | Seeds that kill inner nodes of a tree of fan-out 2 |
-| Two writers | A member's loss goes only through the committer. | `fence-stepped-over`, with a change of members in the scenario |
-| Sweeps go by epoch | After `Change::Members` is durable, delete the lost nodes' own files that neither the ledger nor `Teams::ready` nor the record under way names. | `check_was_kept` in the simulator |
-| A task or key that kills hosts | Feed `Orphans::handle_epoch_end` with the orphaned tasks, and `History::handle_cut_off` with the dropped teams' groups. `health` counts failures by epochs, and must count by revisions. | Seeds from 300,000,000,000 |
-
-`Admission`, `is_epoch_near` and the roll call for a lost member then go. `Pacing` must divide the losses by the team's share of the hosts, or saves and limits stay as hurried as now.
+- A silent node still holds up the teams below it in the tree until it is dropped. On average that is about four nodes among 8,000.
+- Each revision carries the whole view: by its size, 360 kB at 8,000 hosts, to a dozen peers each. Gossip could carry the difference.
+- A host that cannot reach a few others still ends each wave of all that it is in, and its trial still asks a witness and not its accusers.
+- `Admission` and `is_epoch_near` stay, to guard waves of all and saves. They go with step 6.
 
 ### Step 6: teams of several
 - `Homes::ranks` maps a group to a `RangeSet`, of as many free nodes as `Fit` finds that it needs. `Dealer::give` deals to each that asks. `Holders` must then tell a few ranks from many: send the lowest and the highest, and take teams as runs of ranks.

@@ -172,7 +172,7 @@ This is traffic that the engine handles badly, and it showed two faults.
 - **Such a host keeps coming back.** It rejoins twice before it is excluded, and then passes its trial, which sends to a witness and not to the hosts that accused it. It passed 29 times.
   From epoch 15 on, the same sixteen hosts or so left and joined in turn, and each turn cost everybody about 22 s.
 
-Neither is mended. We had guessed that the tunnels' delays would only slow the first wave.
+Neither is mended for a wave of all nodes, though [teams now go on](teams.md#revisions). We had guessed that the tunnels' delays would only slow the first wave.
 
 ## With losses
 

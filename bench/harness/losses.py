@@ -12,7 +12,7 @@ from pathlib import Path
 from . import tools
 from .hosts import Hosts
 
-EPOCH, SAVED = re.compile(r"epoch \d+: "), re.compile(r"saved phase \d+")
+EPOCH, SAVED = re.compile(r"epoch \d+(?:, view \d+)?: "), re.compile(r"saved phase \d+")
 AWAY_SECONDS = {"kill": 3, "pause": 15, "vanish": 15}
 # Packets to the addresses in this set get no answer, not even a refusal.
 FIREWALL = """

@@ -15,7 +15,7 @@
 //!
 //! Call `handle_*` with the time, then [`Membership::poll_action`] until it is empty, and
 //! [`Membership::handle_timeout`] at [`Membership::poll_timeout`]. `O` is the log's record that
-//! opens an epoch, called an *opening* here and in the engine, and `E` says how a launch ended.
+//! holds a view, called an *opening* here and in the engine, and `E` says how a launch ended.
 //! Both are only passed along.
 //!
 //! A failure that one host has met alone may come of its own mounts, so it ends no other. They try
@@ -57,7 +57,7 @@ use self::{
     roll::{Author, RollCall},
     seats::Seats,
 };
-use crate::view::{Epoch, Exclusion, Host, View};
+use crate::view::{Exclusion, Host, View, ViewId};
 
 /// So many hosts try to launch a job, unless others are known to be able to.
 const LAUNCHERS: usize = 8;
@@ -71,16 +71,16 @@ pub struct Membership<O, E> {
     host_state: HostState,
     role: Role,
     opening: Option<O>,
-    /// An epoch that had already ended when this host started, or that its members have deserted. Its
+    /// A view that had already ended when this host started, or that its members have deserted. Its
     /// ending belongs to an earlier launch, and must not make this host exit.
-    ended_before_start: Option<Epoch>,
+    ended_before_start: Option<ViewId>,
     log_requests: LogRequests,
     /// Why this host could not launch the job. It ends with that if no other host can either.
     refusal: Option<E>,
     /// What another host has failed with, alone. It counts only if storage never lets this one try, and
     /// no other is left to.
     hearsay: Option<E>,
-    /// When members have stepped down, in earlier epochs.
+    /// When members have stepped down, in earlier views.
     hand_overs: Vec<Duration>,
     stopping: bool,
     ended: bool,
@@ -167,7 +167,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         Self {
             host_state,
             role: Role::Outsider(Outsider::newcomer(first.ending.is_some(), first.heartbeat)),
-            ended_before_start: view.filter(|_| first.ending.is_some()).map(|view| view.epoch),
+            ended_before_start: view.filter(|_| first.ending.is_some()).map(|view| view.id()),
             opening: first.opening,
             log_requests: LogRequests::default(),
             refusal: None,
@@ -199,16 +199,16 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             Body::Beat => {}
             Body::Ping => links.handle_ping(seat, *now + timing.suspect_after),
             Body::Opened(opening) => self.adopt(opening),
-            Body::Gossip(gossip) if header.epoch == self.epoch() => {
+            Body::Gossip(gossip) if header.view_id == self.view_id() => {
                 let HostState { roll, seats, now, .. } = &mut self.host_state;
                 roll.merge(&gossip, is_same_roster, seats, *now);
             }
             Body::Gossip(_) => {}
-            Body::Ended { epoch, ending } => self.end_epoch(epoch, ending),
+            Body::Ended { view_id, ending } => self.end_view(view_id, ending),
             // That is another command, which may have other options or other mounts.
             Body::Refused(_) | Body::GaveUp(_) if !is_same_roster => {}
-            Body::Refused(ending) if header.epoch == self.epoch() => self.refuse(ending),
-            Body::GaveUp(ending) if header.epoch == self.epoch() => self.hearsay = Some(ending),
+            Body::Refused(ending) if header.view_id == self.view_id() => self.refuse(ending),
+            Body::GaveUp(ending) if header.view_id == self.view_id() => self.hearsay = Some(ending),
             Body::Refused(_) | Body::GaveUp(_) => {}
         }
     }
@@ -234,8 +234,8 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Local::Admission(admission), Role::Member(member)) => {
                 member.handle_admission(admission)
             }
-            (Local::LinkBroken { epoch, peer, timed_out }, Role::Member(member)) => {
-                if let Some(view) = view.filter(|view| view.epoch == epoch) {
+            (Local::LinkBroken { view_id, peer, timed_out }, Role::Member(member)) => {
+                if let Some(view) = view.filter(|view| view.id() == view_id) {
                     member.handle_broken_link(&self.host_state, view, peer.host, timed_out);
                 }
             }
@@ -249,7 +249,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Local::Renew, Role::Member(member)) => member.handle_renewal(),
             (Local::Fenced, _) => self.log_requests.look_now = true,
             (Local::Stop, Role::Member(_)) => self.host_state.roll.raise_stop(),
-            (Local::Ended(ending), Role::Member(_)) => self.conclude(self.epoch(), ending),
+            (Local::Ended(ending), Role::Member(_)) => self.conclude(self.view_id(), ending),
             (Local::StepDown(ending), Role::Member(member)) => {
                 let has_company = view.is_some_and(|view| view.hosts.len() > 1);
                 let stepping_down = self.host_state.roll.stepping_down().count();
@@ -263,11 +263,11 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
                     // It may meet its error many times while another takes over.
                     Tenure::StepsDown => {}
                     Tenure::HasNoSuccessor if stepping_down <= 1 => self.give_up(ending),
-                    _ => self.conclude(self.epoch(), ending),
+                    _ => self.conclude(self.view_id(), ending),
                 }
             }
-            (Local::EndedEarlier(epoch), Role::Outsider(_)) => {
-                self.ended_before_start = Some(epoch)
+            (Local::EndedEarlier(view_id), Role::Outsider(_)) => {
+                self.ended_before_start = Some(view_id)
             }
             _ => {}
         }
@@ -371,7 +371,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         self.has_input = true;
     }
 
-    /// The record of the latest epoch that this host knows.
+    /// The record of the latest view that this host knows.
     pub fn opening(&self) -> Option<&O> {
         self.opening.as_ref()
     }
@@ -396,7 +396,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         !self.is_member() && (is_another_able || roll.has_able_member())
     }
 
-    /// Whether this host leads, and will propose a new epoch as soon as its leader's [`Admission`]
+    /// Whether this host leads, and will propose a new view as soon as its leader's [`Admission`]
     /// allows. Waves may follow each other with no gap, so the leader has to be asked to leave one.
     pub fn is_epoch_due(&self) -> bool {
         matches!(&self.role, Role::Member(member) if member.is_epoch_due())
@@ -438,8 +438,8 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         }
     }
 
-    fn epoch(&self) -> Epoch {
-        self.opening.as_ref().map_or(Epoch(0), |opening| opening.as_ref().epoch)
+    fn view_id(&self) -> ViewId {
+        self.opening.as_ref().map_or(ViewId(0), |opening| opening.as_ref().id())
     }
 
     fn advance(&mut self, now: Duration) {
@@ -502,14 +502,14 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
     }
 
     fn talk(&mut self) {
-        let header = self.host_state.config.header(self.epoch());
+        let header = self.host_state.config.header(self.view_id());
         let HostState { links, seats, roll, now, .. } = &mut self.host_state;
         links.maintain(seats, *now, &mut self.actions);
         links.flush(header, self.opening.as_ref(), roll, &mut self.actions);
     }
 
     fn handle_log_status(&mut self, LogStatus { opening, ending, heartbeat }: LogStatus<O, E>) {
-        let epoch = opening.as_ref().map(|opening| opening.as_ref().epoch);
+        let view_id = opening.as_ref().map(|opening| opening.as_ref().id());
         if let Some(opening) = opening {
             self.adopt(opening);
         }
@@ -517,27 +517,27 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             outsider.handle_heartbeat(heartbeat, self.host_state.now);
         }
         if let Role::Outsider(outsider) = &mut self.role
-            && self.ended_before_start == self.opening.as_ref().map(|it| it.as_ref().epoch)
+            && self.ended_before_start == self.opening.as_ref().map(|it| it.as_ref().id())
             && ending.is_some()
         {
             outsider.handle_earlier_end();
         }
-        if let Some((epoch, ending)) = epoch.zip(ending) {
-            self.conclude(epoch, ending);
+        if let Some((view_id, ending)) = view_id.zip(ending) {
+            self.conclude(view_id, ending);
         }
     }
 
     fn adopt(&mut self, opening: O) {
         let view = opening.as_ref();
-        if view.epoch <= self.epoch() || self.ended {
+        if view.id() <= self.view_id() || self.ended {
             return;
         }
         (self.refusal, self.hearsay) = (None, None);
         self.hand_overs.extend(self.host_state.roll.stepping_down().map(|_| self.host_state.now));
-        // An applicant that skipped an epoch may have been a member of it, so its nodes must be
+        // An applicant that skipped a view may have been a member of it, so its nodes must be
         // replaced too.
-        let may_have_served =
-            self.is_member() || (view.epoch > self.epoch().next() && self.host_state.has_applied());
+        let may_have_served = self.is_member()
+            || (view.id() > self.view_id().next() && self.host_state.has_applied());
         let host_state = &mut self.host_state;
         let before = self.opening.as_ref().map(AsRef::as_ref);
         if let Some(before) = before {
@@ -564,7 +564,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Role::Member(_), None, _) => unreachable!("a member has a view"),
         };
         host_state.roll = RollCall::new(Some(view), &host_state.config.roster, host_state.now);
-        host_state.links.handle_new_epoch();
+        host_state.links.handle_new_view();
         self.log_requests.no_proposal_before = Duration::ZERO;
         if index.is_some() {
             self.actions.push_back(Action::Enter(opening.clone()));
@@ -579,32 +579,32 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         self.opening = Some(opening);
     }
 
-    /// Takes the ending that an epoch's own members have come to.
-    fn conclude(&mut self, epoch: Epoch, ending: E) {
+    /// Takes the ending that a view's own members have come to.
+    fn conclude(&mut self, view_id: ViewId, ending: E) {
         let view = self.opening.as_ref().map(AsRef::as_ref);
-        let was_alone = view.is_some_and(|view| view.epoch == epoch && view.hosts.len() == 1);
+        let was_alone = view.is_some_and(|view| view.id() == view_id && view.hosts.len() == 1);
         if !was_alone || !ending.is_failure() {
-            self.end_epoch(epoch, ending);
+            self.end_view(view_id, ending);
         } else if self.is_member() {
             self.give_up(ending);
-        } else if Some(epoch) > self.ended_before_start {
+        } else if Some(view_id) > self.ended_before_start {
             self.hearsay = Some(ending);
         }
     }
 
-    fn end_epoch(&mut self, epoch: Epoch, ending: E) {
-        let latest = self.epoch();
-        if epoch < latest || Some(epoch) <= self.ended_before_start {
+    fn end_view(&mut self, view_id: ViewId, ending: E) {
+        let latest = self.view_id();
+        if view_id < latest || Some(view_id) <= self.ended_before_start {
             return;
         }
         match &mut self.role {
-            // It has yet to learn of the epoch that has left it out.
-            _ if ending.spares_outsiders() && epoch > latest => self.log_requests.look_now = true,
+            // It has yet to learn of the view that has left it out.
+            _ if ending.spares_outsiders() && view_id > latest => self.log_requests.look_now = true,
             Role::Outsider(outsider) if ending.spares_outsiders() => {
-                self.ended_before_start = Some(epoch);
+                self.ended_before_start = Some(view_id);
                 outsider.handle_earlier_end();
             }
-            _ => self.end(Body::Ended { epoch, ending: ending.clone() }, ending),
+            _ => self.end(Body::Ended { view_id, ending: ending.clone() }, ending),
         }
     }
 
@@ -634,9 +634,9 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             return;
         }
         self.ended = true;
-        // A peer must hear of an epoch before its end, or it takes that for an older launch's.
+        // A peer must hear of a view before its end, or it takes that for an older launch's.
         self.talk();
-        let header: Header = self.host_state.config.header(self.epoch());
+        let header: Header = self.host_state.config.header(self.view_id());
         let links = &self.host_state.links;
         let mut send =
             |seat, body| self.actions.push_back(Action::Send(seat, Message { header, body }));

@@ -1,11 +1,11 @@
-//! Who takes part in an epoch, and in which order.
+//! Who takes part in a job, and in which order.
 
 use std::{net::SocketAddr, ops::Range, time::Duration};
 
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-/// The members of one epoch.
+/// The members, from one change to the next. An epoch has one view, and then any number of *revisions* of it.
 ///
 /// Hosts are listed by seniority, the longest-serving first, so that a newcomer never displaces the
 /// leader. Ranks count the nodes in that order.
@@ -13,6 +13,12 @@ use serde::{Deserialize, Serialize};
 pub struct View {
     /// The epoch whose record holds this view.
     pub epoch: Epoch,
+    /// How many revisions the job has had in all its epochs, up to and including this view.
+    #[serde(default)]
+    pub revisions: u32,
+    /// Whether it goes on with the epoch of the view before, and so with the same leader.
+    #[serde(default)]
+    pub is_revision: bool,
     /// Every host has at least one node.
     pub hosts: Vec<Host>,
     /// Hosts that are alive, and left out because something is wrong with them.
@@ -92,7 +98,7 @@ pub struct Node {
     pub port: u16,
 }
 
-/// Numbers the views of a job. The first is 1.
+/// Numbers the terms of a job's leaders. The first is 1.
 #[derive(
     Clone,
     Copy,
@@ -109,7 +115,24 @@ pub struct Node {
 )]
 pub struct Epoch(pub u32);
 
-/// A node's place in a view. It means nothing in any other epoch.
+/// Numbers the views of a job, whether they open an epoch or revise one. The first is 1.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Display,
+)]
+pub struct ViewId(pub u32);
+
+/// A node's place in a view. It means nothing in any other.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Display,
 )]
@@ -137,7 +160,24 @@ pub struct NodeId {
 impl View {
     /// A view with no exclusions.
     pub fn new(epoch: Epoch, hosts: Vec<Host>) -> Self {
-        Self { epoch, hosts, excluded: Vec::new() }
+        Self { epoch, revisions: 0, is_revision: false, hosts, excluded: Vec::new() }
+    }
+
+    /// The view that opens the epoch after that of the one `before`, if there was any.
+    pub fn after(before: Option<&Self>, hosts: Vec<Host>, excluded: Vec<Exclusion>) -> Self {
+        let (epoch, revisions) = before.map_or((Epoch(0), 0), |it| (it.epoch, it.revisions));
+        Self { epoch: epoch.next(), revisions, is_revision: false, hosts, excluded }
+    }
+
+    /// Turns a view that would open the next epoch into a revision of the one `before`. Its id stays the same.
+    pub fn revise(&mut self, before: &Self) {
+        (self.epoch, self.revisions) = (before.epoch, before.revisions.saturating_add(1));
+        self.is_revision = true;
+    }
+
+    /// Its number.
+    pub fn id(&self) -> ViewId {
+        ViewId(self.epoch.0.saturating_add(self.revisions))
     }
 
     /// The number of nodes.
@@ -203,6 +243,14 @@ impl Exclusion {
 
 impl Epoch {
     /// The epoch after this one.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl ViewId {
+    /// That of the view after this one.
     #[must_use]
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))

@@ -154,7 +154,7 @@ impl Conduct {
         if let Some(LoggedEpoch { opening, .. }) = &log_status.opening {
             self.launched_before = Some(opening.launch.id);
             if let Some(Ending::Halted(_)) = log_status.ending {
-                self.tell(Local::EndedEarlier(opening.view.epoch));
+                self.tell(Local::EndedEarlier(opening.view.id()));
             }
         }
         self.handle_reply(Reply::Looked(Some(log_status)));

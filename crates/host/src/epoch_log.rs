@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use logstep_collective::{
     membership::LogStatus,
-    view::{Epoch, View},
+    view::{Epoch, View, ViewId},
 };
 use logstep_protocol::{
     losses::Losses,
@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::messages::Ending;
 
-/// A durable record that opens an epoch.
+/// A durable record that opens an epoch, or revises its view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LoggedEpoch {
     /// The record.
@@ -110,7 +110,7 @@ impl EpochLog {
         let len_when_judged = self.len;
         self.look(heartbeat)?;
         let latest = self.opened.as_ref().map(|opened| &*opened.opening);
-        if latest.map_or(Epoch(0), |latest| latest.view.epoch).next() != view.epoch {
+        if latest.map_or(ViewId(0), |latest| latest.view.id()).next() != view.id() {
             return Ok(Next::Yield);
         }
         // Survivors come first in a view, so it is enough to look at its first host.
@@ -128,6 +128,17 @@ impl EpochLog {
             (None, Last::Open | Last::Halt(_)) if self.len == len_when_judged => Next::Launch,
             _ => Next::Yield,
         })
+    }
+
+    /// Makes a `view` that [continues](Next::Continue) the launch a revision, if the latest is of this `epoch` and has
+    /// the same leader.
+    pub fn revise(&self, view: &mut View, epoch: Epoch) {
+        let latest = self.opened.as_ref().map(AsRef::<View>::as_ref).filter(|it| it.epoch == epoch);
+        if let Some(latest) = latest.filter(|it| it.node_ids().next() == view.node_ids().next())
+            && !self.follows_a_seal(view)
+        {
+            view.revise(latest);
+        }
     }
 
     /// The losses so far, if `view` were opened at this time. A job that has failed, or that its user has
@@ -150,7 +161,7 @@ impl EpochLog {
         opening.launch.log = known.unwrap_or(LogId(opening.launch.id));
         let record = Record::Epoch(opening);
         // The old leader may take this position with a phase. If the launch goes on, try the next
-        // position until the record is in, which fences that leader.
+        // position until the record is in, which fences that leader unless it is a revision.
         while let Some(Record::Phase(_)) = self.append(&record)?
             && matches!(next, Next::Continue(_))
         {}

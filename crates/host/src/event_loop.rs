@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use logstep_collective::{
     membership::{Action, Config, LinkEvent, Local, LogStatus, Seat},
-    view::{HostId, Trial},
+    view::{Epoch, HostId, Trial},
 };
 use logstep_io::{
     process::{self, Signal, Signals},
@@ -70,6 +70,8 @@ pub(super) struct EventLoop {
     started: Instant,
     events: UnboundedReceiver<Event>,
     conduct: Conduct,
+    /// The epoch whose leader is on this host, and would go on in a revised view.
+    revisable: Option<Epoch>,
     /// Those at the last launch that this host has led.
     late_looks: Option<LateLooks>,
     witness: Arc<Witness>,
@@ -114,6 +116,7 @@ impl EventLoop {
             started: Instant::now(),
             events,
             conduct: Conduct::new(config, log_status, log_client.is_blind),
+            revisable: None,
             late_looks: None,
             witness,
             sender: sender.clone(),
@@ -378,7 +381,7 @@ impl EventLoop {
         let witness = Arc::clone(&self.witness);
         self.spawn(async move {
             let diagnosis = witness.check_mount(&epoch, missed).await;
-            let is_moot = may_end_the_launch && witness.is_left_behind(epoch.view.epoch).await;
+            let is_moot = may_end_the_launch && witness.is_left_behind(epoch.view.id()).await;
             Event::MountChecked(if is_moot { Diagnosis::LeftBehind } else { diagnosis })
         });
         self.tell_status();
@@ -413,10 +416,11 @@ impl EventLoop {
             self.progress_reporter.handle_full_disk(cause);
         }
         match message {
-            ToHost::LinkBroken { epoch, peer, timed_out } => {
-                tracing::debug!(%epoch, %peer, timed_out, "a node's link broke");
-                self.tell(Local::LinkBroken { epoch, peer, timed_out });
+            ToHost::LinkBroken { view_id, peer, timed_out } => {
+                tracing::debug!(%view_id, %peer, timed_out, "a node's link broke");
+                self.tell(Local::LinkBroken { view_id, peer, timed_out });
             }
+            ToHost::MayRevise(epoch) => self.revisable = epoch,
             ToHost::Renew { epoch, without } if epoch == self.conduct.entered_epoch() => {
                 without.into_iter().for_each(|exclusion| self.tell(Local::Exclude(exclusion)));
                 self.tell(Local::Renew);
@@ -496,8 +500,8 @@ impl EventLoop {
             Action::Propose(view) => {
                 self.namesakes.check(view.hosts.len(), self.workload.state())?;
                 let accusations = self.conduct.membership.accusations();
-                tracing::info!(epoch = %view.epoch, hosts = view.hosts.len(), ?accusations, "proposing");
-                self.visit_log(LogRequest::Propose(view));
+                tracing::info!(view = %view.id(), hosts = view.hosts.len(), ?accusations, "proposing");
+                self.visit_log(LogRequest::Propose(view, self.revisable));
             }
             Action::Enter(opened) => self.enter(opened)?,
             Action::Leave if self.conduct.stop().is_some() => {
@@ -539,7 +543,7 @@ impl EventLoop {
     fn enter(&mut self, opened: LoggedEpoch) -> Result<()> {
         let LoggedEpoch { opening, position } = opened.clone();
         tracing::debug!(epoch = %opening.view.epoch, position, "entering");
-        self.storage_threads.handle_entry(opening.view.epoch);
+        self.storage_threads.handle_entry(opening.view.id());
         self.workload.check_command(&opening.launch)?;
         let mut hosts = opening.view.hosts.iter().enumerate();
         if let Some((index, host)) = hosts.find(|(_, host)| host.id == self.id) {

@@ -1,4 +1,4 @@
-//! The line that announces an epoch.
+//! The line that announces a view.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -25,7 +25,9 @@ impl HostNames {
     /// Says who is in a view, and how that differs from the one before it in the launch.
     pub fn describe(&self, before: Option<&View>, view: &View) -> String {
         let (nodes, hosts) = (count(view.node_count(), "node"), count(view.hosts.len(), "host"));
-        let mut line = format!("epoch {}: {nodes} on {hosts}", view.epoch);
+        let revision =
+            if view.is_revision { format!(", view {}", view.id()) } else { String::new() };
+        let mut line = format!("epoch {}{revision}: {nodes} on {hosts}", view.epoch);
         if let Some(before) = before {
             for (verb, with, without) in [("lost", before, view), ("joined by", view, before)] {
                 if let Some(difference) = self.only_in(with, without) {

@@ -4,7 +4,7 @@ use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use logstep_collective::{
     membership::{self, Admission},
-    view::{Epoch, Exclusion, NodeId},
+    view::{Epoch, Exclusion, NodeId, ViewId},
 };
 use logstep_inputs::shared::Loaded;
 use logstep_net::Secret;
@@ -42,7 +42,7 @@ pub struct NodeConfig {
 /// From a host to one of its nodes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToNode {
-    /// An epoch with this node in it has opened. A node that is left out of one is killed instead,
+    /// An epoch with this node in it has opened, or its view has been revised. A node that is left out of one is killed instead,
     /// so none ever comes back with old state.
     Epoch {
         /// The record.
@@ -54,8 +54,8 @@ pub enum ToNode {
     Loaded(Loaded),
     /// The host's record of failures, which this node is to pass to the leader in its next report.
     History {
-        /// The epoch.
-        epoch: Epoch,
+        /// The view.
+        view_id: ViewId,
         /// Failures on this host that the leader may not know of.
         failures: Vec<Failure>,
         /// Whether a task has succeeded here since the last of them.
@@ -96,10 +96,10 @@ pub enum ToHost {
     Terminated,
     /// All that the node has finished is saved, and other hosts stay to go on with the job.
     MayLeave,
-    /// A link failed, so this epoch cannot go on.
+    /// A link failed, so this view cannot go on.
     LinkBroken {
-        /// The epoch.
-        epoch: Epoch,
+        /// The view.
+        view_id: ViewId,
         /// The node at the other end.
         peer: NodeId,
         /// Whether the link fell silent, as in a cut, rather than closed, as in a crash.
@@ -140,9 +140,11 @@ pub enum ToHost {
     Remember(Failure),
     /// A call that is no longer wanted does not heed its cancellation, so the node must be replaced.
     Stuck,
-    /// The leader asks for a new epoch, in which to do failed work again.
+    /// The leader says of which epoch, if any, the next view may be a revision.
+    MayRevise(Option<Epoch>),
+    /// The leader asks for a new view, in which to do failed work again.
     Renew {
-        /// The epoch that is to end.
+        /// The epoch that it leads.
         epoch: Epoch,
         /// The hosts that are unfit for the next.
         without: Vec<Exclusion>,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use logstep_collective::view::{Epoch, Node, NodeId};
+use logstep_collective::view::{Node, NodeId, ViewId};
 use logstep_inputs::shared::Loaded;
 use logstep_io::{
     net::ReadHalf,
@@ -64,9 +64,9 @@ pub(super) struct Nodes {
     first_kill: Option<Duration>,
     milestone: Milestone,
     changed: bool,
-    /// The latest epoch that the nodes have been told of.
-    epoch: Epoch,
-    /// What the first of them has been told in that epoch.
+    /// The latest view that the nodes have been told of.
+    view_id: ViewId,
+    /// What the first of them has been told in that view.
     status: Option<HostStatus>,
     /// Why a node could not begin to work. It stands until the nodes are retired.
     inability: Option<String>,
@@ -146,7 +146,7 @@ impl Nodes {
             first_kill: None,
             milestone: Milestone::default(),
             changed: false,
-            epoch: Epoch::default(),
+            view_id: ViewId::default(),
             status: None,
             inability: None,
             history: AttemptHistory::default(),
@@ -307,7 +307,7 @@ impl Nodes {
     /// Tells those of `members` that are still alive of their new epoch.
     pub fn enter(&mut self, members: &[Node], hosts: usize, status: HostStatus, epoch: &ToNode) {
         if let ToNode::Epoch { opening, .. } = epoch {
-            (self.epoch, self.status) = (opening.view.epoch, None);
+            (self.view_id, self.status) = (opening.view.id(), None);
         }
         // A trial's nodes hold what may be an earlier launch's plan, so they must never work as
         // members. Their replacements join in the next epoch.
@@ -320,7 +320,7 @@ impl Nodes {
         let is_alive =
             |node: &&Node| self.processes.get(&node.serial).is_some_and(Process::is_alive);
         if let Some(first) = members.iter().find(is_alive).filter(|_| !failures.is_empty()) {
-            let history = ToNode::History { epoch: self.epoch, failures, has_recovered: false };
+            let history = ToNode::History { view_id: self.view_id, failures, has_recovered: false };
             self.processes[&first.serial].send(&pipe::encode(&history));
         }
         self.write_coalescer.enter(hosts, members.len());
@@ -460,7 +460,7 @@ impl Nodes {
     /// Passes this host's failures, or its recovery from them, to a node that will report them to
     /// the leader.
     fn pass_on(&self, failures: Vec<Failure>, has_recovered: bool) {
-        self.tell_first(&ToNode::History { epoch: self.epoch, failures, has_recovered });
+        self.tell_first(&ToNode::History { view_id: self.view_id, failures, has_recovered });
     }
 
     fn tell_first(&self, message: &ToNode) {
@@ -501,8 +501,10 @@ impl Nodes {
             _ if is_killed => Exit::Killed(how),
             _ => Exit::Crashed(how),
         };
-        let (id, place) =
-            (NodeId { serial, ..self.node_config.id }, (self.epoch, &*self.node_config.host_name));
+        let (id, place) = (
+            NodeId { serial, ..self.node_config.id },
+            (self.view_id, &*self.node_config.host_name),
+        );
         let failures = self.history.handle_exit(id, exit, place, self.now);
         let calls = failures.iter().filter(|it| it.is_crash() && it.attempt.work.is_call());
         let calls: Vec<_> = calls.map(|it| it.attempt.work.to_string()).collect();

@@ -4,7 +4,7 @@ use std::{collections::HashMap, net::SocketAddr, time::Duration};
 
 use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Seat},
-    view::{Epoch, Host, HostId},
+    view::{Host, HostId, ViewId},
 };
 use logstep_io::{
     task::{self, AbortHandle, JoinSet},
@@ -132,7 +132,7 @@ impl Peers {
 
 impl Dialer {
     async fn dial(&self, address: SocketAddr, host: Option<HostId>) -> Result<Link, LinkError> {
-        let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: self.me.0 };
+        let label = Label { view_id: ViewId(0), channel: Channel::Membership, from: self.me.0 };
         let dial = self.endpoint.dial(address, host.map(|id| id.0), label, self.patience);
         // If the network is cut in mid-handshake, neither end may have unacknowledged bytes, and
         // TCP would never time out.

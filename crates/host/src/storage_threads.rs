@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use logstep_collective::{
     membership::{LogStatus, Reply},
-    view::{Epoch, Exclusion, HostId, Trial, View},
+    view::{Epoch, Exclusion, HostId, Trial, View, ViewId},
 };
 use logstep_io::{
     fs, process,
@@ -62,7 +62,8 @@ use super::{
 pub(super) enum LogRequest {
     Learn(LoggedEpoch),
     Look,
-    Propose(View),
+    /// As a revision of this epoch, if it has the same leader.
+    Propose(View, Option<Epoch>),
     Halt {
         epoch: Epoch,
         halt: Halt,
@@ -81,8 +82,8 @@ pub(super) struct StorageThreads {
     signs: mpsc::SyncSender<Sign>,
     launches: mpsc::Sender<Option<u64>>,
     planning_since: Arc<Mutex<Option<Instant>>>,
-    /// The latest epoch that this host has entered.
-    entered: Arc<Mutex<Epoch>>,
+    /// The latest view that this host has entered.
+    entered: Arc<Mutex<ViewId>>,
 }
 
 /// A sign of life, for the state folder.
@@ -103,8 +104,8 @@ pub(super) struct LogClient {
     pub reap_lock: ReapLock,
     placement: Option<Placement>,
     planning_since: Arc<Mutex<Option<Instant>>>,
-    /// The latest epoch that this host has entered.
-    entered: Arc<Mutex<Epoch>>,
+    /// The latest view that this host has entered.
+    entered: Arc<Mutex<ViewId>>,
     /// The launch that `--overwrite` applies to: the latest when this host started. Any later one is
     /// of a newer command, which a host that was paused must not undo.
     overwritable: Arc<Mutex<Option<u64>>>,
@@ -161,7 +162,7 @@ impl StorageThreads {
         let entered = Arc::clone(&log_client.entered);
         serve("log", request_queue, move |request| {
             *busy_since.lock() = Some(Instant::now());
-            let is_proposal = matches!(request, LogRequest::Propose(_));
+            let is_proposal = matches!(request, LogRequest::Propose(..));
             let reply = log_client.run(request);
             *busy_since.lock() = None;
             let _ = events.send(match reply {
@@ -199,9 +200,9 @@ impl StorageThreads {
         self.planning_since.lock().take_if(|since| since.elapsed() > OVERDUE).is_some()
     }
 
-    /// Ends any planning of an epoch up to this one. As a member, this host may have to propose the next.
-    pub fn handle_entry(&self, epoch: Epoch) {
-        *self.entered.lock() = epoch;
+    /// Ends any planning of a view up to this one. As a member, this host may have to propose the next.
+    pub fn handle_entry(&self, view_id: ViewId) {
+        *self.entered.lock() = view_id;
     }
 
     pub fn probe(&self) {
@@ -332,7 +333,7 @@ impl LogClient {
 
     /// Once this host has been a member, it knows which launch is its own.
     fn owes_first_look(&self) -> bool {
-        self.is_blind && *self.entered.lock() == Epoch(0)
+        self.is_blind && *self.entered.lock() == ViewId(0)
     }
 
     fn may_overwrite(&self) -> bool {
@@ -358,7 +359,7 @@ impl LogClient {
     fn run(&mut self, request: LogRequest) -> Result<Option<Event>> {
         match request {
             LogRequest::Learn(opened) => self.epoch_log.learn(opened),
-            LogRequest::Look | LogRequest::Propose(_) if self.owes_first_look() => {
+            LogRequest::Look | LogRequest::Propose(..) if self.owes_first_look() => {
                 let log_status = self.first_look()?;
                 self.is_blind = self.is_log_hidden();
                 return Ok(Some(match self.is_blind {
@@ -367,7 +368,9 @@ impl LogClient {
                 }));
             }
             LogRequest::Look => return Ok(Some(Event::Reply(Reply::Looked(Some(self.look()?))))),
-            LogRequest::Propose(view) => return Ok(Some(Event::Reply(self.propose(view)?))),
+            LogRequest::Propose(view, revisable) => {
+                return Ok(Some(Event::Reply(self.propose(view, revisable)?)));
+            }
             LogRequest::Halt { epoch, halt, done } => {
                 self.epoch_log.halt(epoch, halt)?;
                 let _ = done.send(());
@@ -381,7 +384,11 @@ impl LogClient {
         Ok(None)
     }
 
-    fn propose(&mut self, mut view: View) -> Result<Reply<LoggedEpoch, Ending>> {
+    fn propose(
+        &mut self,
+        mut view: View,
+        revisable: Option<Epoch>,
+    ) -> Result<Reply<LoggedEpoch, Ending>> {
         // Its seniors may have been publishing, or waiting for another host to.
         if self.epoch_log.follows_a_seal(&view) {
             view.excluded.retain(|it| !self.blames_storage(it));
@@ -412,11 +419,12 @@ impl LogClient {
             Next::Yield => None,
             Next::Continue(launch) => {
                 self.check_is_no_copy()?;
+                revisable.inspect(|&epoch| self.epoch_log.revise(&mut view, epoch));
                 Some(Launch::clone(launch))
             }
             Next::Launch => match self.prepare_patiently(&mut view) {
                 Ok(launch) => Some(launch),
-                Err(_) if *self.entered.lock() >= view.epoch => None,
+                Err(_) if *self.entered.lock() >= view.id() => None,
                 Err(refusal) => {
                     // Another launch may have finished the job meanwhile, and made its output.
                     let heartbeat = self.heartbeat()?;
@@ -425,7 +433,7 @@ impl LogClient {
                         _ if self.is_log_hidden() => None,
                         // A former member has the job's own command, though a shared file may have a new date.
                         _ if planning::is_still_running(&refusal)
-                            && *self.entered.lock() > Epoch(0) =>
+                            && *self.entered.lock() > ViewId(0) =>
                         {
                             None
                         }
@@ -475,8 +483,8 @@ impl LogClient {
 
     /// Tries again through an outage. If that is this host's alone, another overtakes it meanwhile.
     fn prepare_patiently(&self, view: &mut View) -> Result<Launch> {
-        let epoch = view.epoch;
-        let may_pass = |error: &Error| may_be_an_outage(error) && *self.entered.lock() < epoch;
+        let view_id = view.id();
+        let may_pass = |error: &Error| may_be_an_outage(error) && *self.entered.lock() < view_id;
         Outlast::Outage.errors(may_pass, telling_of_full_disk(|| self.prepare(view)))
     }
 
@@ -506,11 +514,11 @@ impl LogClient {
             Outset { records: self.epoch_log.records(), overwrites, hosts: (started, named) };
         let (launch, unfit) =
             witness.with_peers(me.mounts, others.collect(), |workload, state, peers| {
-                let (entered, epoch) = (Arc::clone(&self.entered), view.epoch);
+                let (entered, view_id) = (Arc::clone(&self.entered), view.id());
                 let (log, began) = (CommitLog::anchored(state, "planner"), Instant::now());
                 // A host that has been cut off hears of no epoch, and this thread is the log's only reader.
                 peers.is_overtaken = Box::new(move || {
-                    *entered.lock() >= epoch
+                    *entered.lock() >= view_id
                         || began.elapsed() > OVERDUE
                             && log.has_epoch_after(outset.records).unwrap_or(false)
                 });

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::view::{Epoch, HostId, Mounts, Trial};
+use logstep_collective::view::{Epoch, HostId, Mounts, Trial, ViewId};
 use logstep_inputs::names::{self, Name};
 use logstep_io::{
     fs::{self, File},
@@ -258,7 +258,7 @@ impl Witness {
     }
 
     /// Whether the log shows in time that an epoch after this one has opened without this host.
-    pub async fn is_left_behind(&self, epoch: Epoch) -> bool {
+    pub async fn is_left_behind(&self, view_id: ViewId) -> bool {
         let (state, me) = (self.state.clone(), self.me);
         let look = move || {
             refresh(&state.home().join("log"));
@@ -266,7 +266,7 @@ impl Witness {
             let mut records = log.backwards(log.count().ok()?).map_while(Result::ok);
             records.find_map(|record| match record {
                 Record::Epoch(EpochRecord { view, .. }) => {
-                    Some(view.epoch > epoch && view.hosts.iter().all(|host| host.id != me))
+                    Some(view.id() > view_id && view.hosts.iter().all(|host| host.id != me))
                 }
                 _ => None,
             })
@@ -406,7 +406,7 @@ impl Witness {
         peer: SocketAddr,
         request: &Request,
     ) -> Result<(Sender, Receiver), LinkError> {
-        let label = Label { epoch: Epoch(0), channel: Channel::Witness, from: self.me.0 };
+        let label = Label { view_id: ViewId(0), channel: Channel::Witness, from: self.me.0 };
         let link = self.endpoint.dial(peer, None, label, OUTAGE).await?;
         let (mut sender, receiver) = link.split(TRIAL_BYTES);
         sender.send(&postcard::to_stdvec(request).map_err(io::Error::other)?).await?;

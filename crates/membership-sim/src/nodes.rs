@@ -89,7 +89,7 @@ impl Shift {
                     (true, is_over.then_some(host.nodes[0].serial)?)
                 };
             let peer = NodeId { host: host.id, serial };
-            Some(Local::LinkBroken { epoch: view.epoch, peer, timed_out })
+            Some(Local::LinkBroken { view_id: view.id(), peer, timed_out })
         })
     }
 

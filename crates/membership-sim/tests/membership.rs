@@ -253,7 +253,7 @@ fn of_two_hosts_that_fall_out_the_one_with_more_timeouts_goes_even_if_it_is_seni
         for (from, to) in [(sound, sick), (sick, second), (sick, third)] {
             let to = world.hosts[world.process_on(to).expect("a host")].id;
             let peer = view.node_ids().find(|node| node.host == to).expect("a node");
-            let broken = Local::LinkBroken { epoch: view.epoch, peer, timed_out: true };
+            let broken = Local::LinkBroken { view_id: view.id(), peer, timed_out: true };
             world.tell(world.process_on(from).expect("a host"), broken);
         }
         expect_work(world, 7, SUSPECT_AFTER + SOON);

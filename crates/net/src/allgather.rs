@@ -15,7 +15,7 @@ use std::{collections::HashMap, io, sync::Arc, time::Duration};
 
 use logstep_collective::{
     swarm::{Action, Chunk, Notice, Request, Swarm},
-    view::{Epoch, HostId, View},
+    view::{HostId, View, ViewId},
 };
 use logstep_io::{
     task,
@@ -88,7 +88,7 @@ impl Allgather {
         let Peers { endpoint, me, launch, mut views, .. } = peers;
         let members = members(&views.borrow_and_update());
         let (sender, events) = mpsc::unbounded_channel();
-        let label = Label { epoch: Epoch(0), channel: Channel::Allgather, from: launch };
+        let label = Label { view_id: ViewId(0), channel: Channel::Allgather, from: launch };
         let context = Context { endpoint, label, patience, replica, events: sender };
         Ok(Self {
             swarm: Swarm::new(me, members, context.replica.chunks(), patience, Duration::ZERO),

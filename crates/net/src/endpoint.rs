@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::view::Epoch;
+use logstep_collective::view::ViewId;
 use logstep_io::{
     net::{self, Listener, SocketOptions, Stream},
     sync::{Mutex, MutexGuard},
@@ -149,10 +149,10 @@ impl Endpoint {
         }
     }
 
-    /// Closes the unclaimed links of older epochs, and any that come later. Epoch 0 is exempt.
-    pub fn retire_before(&self, epoch: Epoch) {
+    /// Closes the unclaimed links of older views, and any that come later. View 0 is exempt.
+    pub fn retire_before(&self, view_id: ViewId) {
         let mut parked = self.lobby.parked();
-        let oldest = parked.oldest.max(epoch);
+        let oldest = parked.oldest.max(view_id);
         parked.oldest = oldest;
         parked.links.retain(|(label, _)| is_current(label, oldest));
     }
@@ -195,7 +195,7 @@ struct Lobby {
 #[derive(Debug, Default)]
 struct Parked {
     links: VecDeque<(Label, Link)>,
-    oldest: Epoch,
+    oldest: ViewId,
 }
 
 impl Lobby {
@@ -225,14 +225,14 @@ fn socket_options(channel: Channel, patience: Duration) -> SocketOptions {
         patience: Some(patience),
         // The allgather has few links, and needs a window that fits the network.
         buffer_bytes: (channel != Channel::Allgather).then_some(BUFFER_BYTES),
-        // Each epoch closes every shuffle link. A reset leaves none of them in TIME_WAIT.
+        // Each view closes every shuffle link. A reset leaves none of them in TIME_WAIT.
         reset_on_close: channel == Channel::Shuffle,
         ..SocketOptions::default()
     }
 }
 
-fn is_current(label: &Label, oldest: Epoch) -> bool {
-    label.epoch == Epoch(0) || label.epoch >= oldest
+fn is_current(label: &Label, oldest: ViewId) -> bool {
+    label.view_id == ViewId(0) || label.view_id >= oldest
 }
 
 /// Runs the handshake of each incoming connection, as two tasks in turn. Any error just closes the

@@ -1,14 +1,14 @@
 //! What a link is for, and who is at its ends.
 
-use logstep_collective::view::{Epoch, NodeId};
+use logstep_collective::view::{NodeId, ViewId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What a link is for. It is authenticated in the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Label {
-    /// Epoch 0 is for links that outlive every view.
-    pub epoch: Epoch,
+    /// View 0 is for links that outlive every view.
+    pub view_id: ViewId,
     /// The protocol that the link will carry.
     pub channel: Channel,
     /// Who dials, in that protocol's terms: a rank or an identity.

@@ -1,4 +1,4 @@
-//! The links of one epoch's control tree.
+//! The links of one view's control tree.
 //!
 //! They are connections of their own, so that nothing on them queues behind a shuffle. Each is
 //! served by a task of its own, so that a peer which is slow, silent or gone holds up no other.
@@ -45,7 +45,7 @@ impl Tree {
     pub fn open(endpoint: &Endpoint, view: &View, me: Rank, patience: Duration) -> Self {
         let place = Place::of(me, view.node_count() as u32);
         let label =
-            |from: Rank| Label { epoch: view.epoch, channel: Channel::Tree, from: from.0.into() };
+            |from: Rank| Label { view_id: view.id(), channel: Channel::Tree, from: from.0.into() };
         let ((arrive, arrivals), mut links) = (unbounded_channel(), JoinSet::new());
         let to_parent = place.parent.and_then(|peer| {
             let ((id, address), endpoint, label) =

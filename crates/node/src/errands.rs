@@ -50,6 +50,8 @@ pub struct Errands {
     ended: UnboundedReceiver<(u64, Result<Answer, Error>)>,
     /// For the next report.
     answers: Vec<(u64, Answer)>,
+    /// Those of the last, until orders show that it has arrived.
+    reported: Vec<(u64, Answer)>,
     parts: Arc<Mutex<EarlyParts>>,
 }
 
@@ -75,7 +77,16 @@ struct Attempt {
 impl Errands {
     pub fn new(node_state: Arc<NodeState>, opening: Arc<EpochRecord>) -> Self {
         let ((ends, ended), (attempts, answers, parts)) = (unbounded_channel(), <_>::default());
-        Self { node_state, opening, attempts, ends, ended, answers, parts }
+        Self { node_state, opening, attempts, ends, ended, answers, reported: Vec::new(), parts }
+    }
+
+    /// Repeats the answers that may have been lost with the tree, and says whether any attempt goes on.
+    pub fn handle_revision(&mut self, opening: Arc<EpochRecord>) -> bool {
+        self.opening = opening;
+        self.answers.append(&mut self.reported);
+        // The errand for it may have been lost too, and would then be dealt from storage.
+        self.node_state.held_range.lock().iter_mut().for_each(|held| held.delivery = None);
+        !self.attempts.is_empty()
     }
 
     /// Whether the leader waits for any that is still running.
@@ -150,12 +161,17 @@ impl Errands {
         self.attempts
             .retain(|_, it| it.recalled.is_none_or(|since| since.elapsed() < CANCELLATION));
         let at_work = self.attempts.keys().map(|&it| it..it.saturating_add(1)).collect();
-        let (answers, parts) = (mem::take(&mut self.answers), mem::take(&mut *self.parts.lock()));
-        ErrandReport { at_work, answers, parts }
+        self.reported = mem::take(&mut self.answers);
+        ErrandReport {
+            at_work,
+            answers: self.reported.clone(),
+            parts: mem::take(&mut *self.parts.lock()),
+        }
     }
 
     /// Call this once the orders that answer the last report have been obeyed.
     pub fn handle_answered_report(&mut self) {
+        self.reported.clear();
         for (ticket, mut attempt) in self.attempts.extract_if(.., |_, it| it.error.is_some()) {
             if let Some((error, watched)) = attempt.error.take().zip(attempt.watched.take()) {
                 let message = self.node_state.uplink.describe(&error);

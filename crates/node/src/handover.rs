@@ -11,7 +11,7 @@ mod client;
 use std::{sync::Arc, time::Duration};
 
 use logstep_api::{Cursor, Handover, Handovers, SequenceId};
-use logstep_collective::view::Epoch;
+use logstep_collective::view::ViewId;
 use logstep_io::task::{self, JoinSet};
 use logstep_net::{Channel, Endpoint, Label};
 use logstep_protocol::message::record::EpochRecord;
@@ -57,7 +57,7 @@ impl HandoverService {
                         let Some(session) = session else { return };
                         clients.spawn(session.run(endpoint.clone(), epochs.clone(), patience));
                     }
-                    // Drop all links at a new epoch. Living tasks join again, and those of lost
+                    // Drop all links at a new view. Living tasks join again, and those of lost
                     // nodes are forgotten.
                     Ok(()) = epochs.changed() => served = JoinSet::new(),
                     (_, link) = endpoint.accept_if(is_current) => {
@@ -87,13 +87,13 @@ impl Handovers for HandoverService {
     }
 }
 
-fn label(epoch: Epoch) -> Label {
-    Label { epoch, channel: Channel::Handover, from: 0 }
+fn label(view_id: ViewId) -> Label {
+    Label { view_id, channel: Channel::Handover, from: 0 }
 }
 
 fn is_current(
     epochs: &watch::Receiver<Option<Arc<EpochRecord>>>,
 ) -> impl Fn(&Label) -> bool + use<> {
-    let current = epochs.borrow().as_ref().map(|opening| label(opening.view.epoch));
+    let current = epochs.borrow().as_ref().map(|opening| label(opening.view.id()));
     move |found| Some(*found) == current
 }

@@ -7,7 +7,11 @@ mod epoch_writer;
 mod latency_probe;
 mod outages;
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{
+    mem,
+    sync::{Arc, mpsc::TryRecvError},
+    time::Duration,
+};
 
 use bad_task_note::BadTaskNote;
 use committer::Committer;
@@ -17,7 +21,7 @@ use logstep_collective::{membership::Admission, view::Epoch};
 use logstep_host::messages::ToHost;
 use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
-    coordinator::{Coordinator, Outcome, Renewal, SaveLimits, Settings, Startup},
+    coordinator::{Coordinator, Memory, Outcome, Renewal, SaveLimits, Settings, Startup},
     message::{
         health::{Delays, Running, Work},
         orders::Orders,
@@ -57,6 +61,8 @@ enum State {
     /// Another thread reads the log. If that fails, or the launch is halted, nothing comes back.
     Recovering(Startup, mpsc::Receiver<(Committer, Ledger)>),
     Leading(Box<Leading>),
+    /// The view has been revised just as that became impossible. It only asks for a new epoch.
+    Resigned(Startup),
     /// Stands in while one state turns into the next.
     Changing,
 }
@@ -69,6 +75,8 @@ struct Leading {
     log_len: u64,
     /// When the host last heard of the progress, and what it heard of admission.
     told_host: Option<(Instant, Admission)>,
+    /// The latest revision and its position, unless the committer knows of it.
+    revision: Option<(Arc<EpochRecord>, u64)>,
 }
 
 enum Whereabouts {
@@ -85,8 +93,7 @@ impl Leader {
         opening: Arc<EpochRecord>,
         position: u64,
     ) -> Self {
-        let startup =
-            Startup::new(&opening.view, &mut node_state.memory.lock(), opening.losses.gaps());
+        let startup = Startup::new(&opening.view, &mut node_state.memory.lock(), opening.gaps());
         let (epoch, since_crash) = (opening.view.epoch, opening.losses.since_crash);
         let bad_task_note = BadTaskNote::new(opening.launch.id, epoch);
         let state =
@@ -106,7 +113,43 @@ impl Leader {
         }
     }
 
-    /// The earliest time in the epoch at which to answer reports. The leader is normally ready in a
+    /// Takes the record at `position`, which revises the view.
+    pub fn handle_revision(&mut self, opening: Arc<EpochRecord>, position: u64) {
+        self.advance();
+        self.bad_task_note.handle_revision();
+        let (node_state, view) = (self.node_state.clone(), &opening.view);
+        let (memory, age) = (&mut *node_state.memory.lock(), node_state.mapper.started.elapsed());
+        match &mut self.state {
+            State::Leading(leading) if leading.coordinator.can_be_revised() => {
+                leading.coordinator.handle_revision(
+                    (view, opening.gaps()),
+                    (memory, age),
+                    self.started.elapsed(),
+                );
+                (leading.revision, leading.told_host) = (Some((opening, position)), None);
+            }
+            _ => {
+                self.retire(memory);
+                memory.handle_view(view, age);
+                (self.state, self.started) =
+                    (State::Resigned(Startup::new(view, memory, opening.gaps())), Instant::now());
+                ask_for_an_epoch(&node_state, self.epoch);
+            }
+        }
+    }
+
+    /// Hands back to the node what the next epoch's leader is to know.
+    fn retire(&mut self, memory: &mut Memory) {
+        match mem::replace(&mut self.state, State::Changing) {
+            State::Loading(startup, _)
+            | State::Recovering(startup, _)
+            | State::Resigned(startup) => startup.retire(memory),
+            State::Leading(leading) => leading.coordinator.retire(memory, self.started.elapsed()),
+            State::Changing => {}
+        }
+    }
+
+    /// The earliest time in the view at which to answer reports. The leader is normally ready in a
     /// moment, and until then it could only ask the nodes to report again.
     pub fn first_tick(&self) -> Duration {
         if matches!(self.state, State::Leading(_)) { Duration::ZERO } else { ROUND }
@@ -126,7 +169,9 @@ impl Leader {
         let now = self.started.elapsed();
         let host_status = self.node_state.uplink.host_status();
         let (orders, renewal) = match &mut self.state {
-            State::Loading(startup, _) | State::Recovering(startup, _) => {
+            State::Loading(startup, _)
+            | State::Recovering(startup, _)
+            | State::Resigned(startup) => {
                 startup.handle_host_status(host_status);
                 let decided = startup.handle_report(report, now);
                 for failure in startup.poll_findings() {
@@ -174,6 +219,7 @@ impl Leader {
                 leading.take_outcome(&self.node_state, self.started.elapsed());
                 State::Leading(leading)
             }
+            resigned @ State::Resigned(_) => resigned,
             State::Changing => unreachable!("a change of state was left unfinished"),
         };
     }
@@ -232,6 +278,8 @@ impl Leader {
             committer: Whereabouts::Here(Box::new(committer)),
             latency_probe: reads_storage.then(|| LatencyProbe::start(spec.state.join("log"))),
             told_host: None,
+
+            revision: None,
         }))
     }
 }
@@ -277,6 +325,9 @@ impl Leading {
         else {
             unreachable!("the coordinator asked for two effects at once");
         };
+        if let Some((opening, position)) = self.revision.take() {
+            committer.handle_revision(opening, position);
+        }
         let watched = node_state.monitor.watch_commit(self.coordinator.milestone());
         drop(blocking(move || {
             watched.wait_for_host();
@@ -288,13 +339,19 @@ impl Leading {
     }
 
     fn take_outcome(&mut self, node_state: &NodeState, now: Duration) {
-        if let Whereabouts::Away(back) = &self.committer
-            && let Ok((committer, outcome)) = back.try_recv()
-        {
-            self.coordinator.handle_outcome(outcome);
-            self.log_len = committer.log_len();
-            self.committer = Whereabouts::Here(committer);
-            self.tell_host(node_state, now);
+        let Whereabouts::Away(back) = &self.committer else { return };
+        match back.try_recv() {
+            Ok((committer, outcome)) => {
+                self.coordinator.handle_outcome(outcome);
+                self.log_len = committer.log_len();
+                self.committer = Whereabouts::Here(committer);
+                self.tell_host(node_state, now);
+            }
+            // It has told the host why it has given up, but what that meant to do about it has lapsed with the view.
+            Err(TryRecvError::Disconnected) if self.revision.take().is_some() => {
+                ask_for_an_epoch(node_state, node_state.files.epoch())
+            }
+            Err(_) => {}
         }
     }
 
@@ -311,14 +368,15 @@ impl Leading {
 }
 
 impl Drop for Leader {
-    /// Hands back to the node what the next epoch's leader is to know.
     fn drop(&mut self) {
-        self.node_state.uplink.usage().add(mem::take(&mut self.usage));
-        let memory = &mut *self.node_state.memory.lock();
-        match mem::replace(&mut self.state, State::Changing) {
-            State::Loading(startup, _) | State::Recovering(startup, _) => startup.retire(memory),
-            State::Leading(leading) => leading.coordinator.retire(memory, self.started.elapsed()),
-            State::Changing => {}
-        }
+        let node_state = self.node_state.clone();
+        node_state.uplink.usage().add(mem::take(&mut self.usage));
+        self.retire(&mut node_state.memory.lock());
     }
+}
+
+/// Has the host end this `epoch`, and not merely revise its view.
+fn ask_for_an_epoch(node_state: &NodeState, epoch: Epoch) {
+    node_state.uplink.tell_host(ToHost::MayRevise(None));
+    node_state.uplink.tell_host(ToHost::Renew { epoch, without: Vec::new() });
 }

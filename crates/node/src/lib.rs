@@ -3,8 +3,9 @@
 //! Its event loop only handles ticks and routes shuffles. All calls into the job and to storage are
 //! on other threads, so a node that is busy or whose storage has stalled still answers.
 //!
-//! What it does alone outlives epochs (`mapper`, `map_output`). What it is doing
-//! with others does not (`member`, `steps`, `leader`): a new epoch simply drops it.
+//! What it does alone outlives epochs (`mapper`, `map_output`). Its `team` and its duty as the `leader`
+//! outlive only revisions of the view. What it is doing with all others does not even that (`member`, `steps`): a new
+//! view simply drops it.
 
 #![cfg_attr(
     not(test),
@@ -15,6 +16,7 @@ pub mod attempt;
 mod blocking;
 mod collector;
 mod communicator;
+mod epoch;
 mod errands;
 mod fragments;
 mod handover;
@@ -42,6 +44,7 @@ mod runtime;
 mod saved_pieces;
 mod steps;
 mod subranges;
+mod team;
 mod test_writes;
 mod trial;
 mod uplink;
@@ -54,6 +57,8 @@ use std::{
 };
 
 use blocking::blocking;
+use epoch::Site;
+use logstep_collective::view::Epoch;
 use logstep_host::{
     Bootstrap,
     messages::{ToHost, ToNode},
@@ -67,6 +72,7 @@ use logstep_state::{JobSpec, timeline};
 use logstep_store::log::Log;
 use node_state::NodeState;
 use runtime::{JobRuntime, RuntimeSlot};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 /// Obeys the host's messages until the channel from it closes.
 pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
@@ -77,6 +83,8 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
     }
     let (runtime, mut starting) = (RuntimeSlot::default(), None);
     let mut epoch: Pin<Box<dyn Future<Output = ()>>> = Box::pin(pending());
+    // The epoch that this node is in, and where the revisions of its view go.
+    let mut revisions: Option<(Epoch, _)> = None;
     let mut silence = pin!(node_state.mapper.watch_for_silence());
     let monitor = node_state.monitor.clone();
     task::spawn(async move { monitor.enforce_timeout().await });
@@ -89,7 +97,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
         };
         match message {
             Some(ToNode::Epoch { opening, position }) => {
-                endpoint.retire_before(opening.view.epoch);
+                endpoint.retire_before(opening.view.id());
 
                 // No copy of the state folder that was made before this epoch has its record.
                 node_state
@@ -97,13 +105,21 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                     .anchor
                     .expect(Log::anchored(&node_state.files.anchor, "").path(position));
                 node_state.handovers.enter(opening.clone());
-                epoch = Box::pin(member::take_part(
-                    node_state.clone(),
-                    runtime.clone(),
-                    endpoint.clone(),
-                    opening,
-                    position,
-                ));
+                match &revisions {
+                    Some((current, sender)) if *current == opening.view.epoch => {
+                        _ = UnboundedSender::send(sender, (opening, position))
+                    }
+                    _ => {
+                        let (sender, later) = unbounded_channel();
+                        revisions = Some((opening.view.epoch, sender));
+                        let site = Site {
+                            node_state: node_state.clone(),
+                            runtime: runtime.clone(),
+                            endpoint: endpoint.clone(),
+                        };
+                        epoch = Box::pin(epoch::take_part(site, (opening, position), later));
+                    }
+                }
             }
             Some(ToNode::Loaded(loaded)) => {
                 timeline::mark(&"Map");
@@ -116,8 +132,8 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
                     })
                 }));
             }
-            Some(ToNode::History { epoch, failures, has_recovered }) => {
-                node_state.monitor.handle_history(epoch, failures, has_recovered);
+            Some(ToNode::History { view_id, failures, has_recovered }) => {
+                node_state.monitor.handle_history(view_id, failures, has_recovered);
             }
             Some(ToNode::Trial { tasks, is_timed }) => {
                 let (node_state, runtime) = (node_state.clone(), runtime.clone());

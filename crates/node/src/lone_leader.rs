@@ -38,13 +38,18 @@ impl LoneLeader {
         let endpoint = Endpoint::bind(config.address, Rank::LEADER.0.into(), config.secret)?;
         let (to_host, told) = HostLine::tapped();
         let node_state = Arc::new(NodeState::new(spec, config, &endpoint, to_host));
-        node_state.enter(&opening.view);
+        node_state.enter(&opening.view, |_| false);
         let (took, tally) = Default::default();
         let loaded = Loaded { dir: shared, took, tally };
         let runtime = RuntimeSlot::default();
         let _ = runtime.set(JobRuntime::open(&node_state, loaded)?);
         let leader = Leader::new(node_state, runtime, opening, position);
         Ok(Self { leader, told: Box::new(told) })
+    }
+
+    /// Takes a record that revises the view.
+    pub fn handle_revision(&mut self, LoggedEpoch { opening, position }: LoggedEpoch) {
+        self.leader.handle_revision(opening, position);
     }
 
     /// Takes a sum of reports, starts any storage work that is due, and returns the orders.

@@ -57,8 +57,8 @@ impl Mapper {
         result
     }
 
-    pub fn handle_epoch(&self) {
-        self.with_task_queue(|task_queue, _| task_queue.handle_epoch());
+    pub fn handle_view(&self) {
+        self.with_task_queue(|task_queue, _| task_queue.handle_view());
     }
 
     /// Notes that the leader has been heard from.

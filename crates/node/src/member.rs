@@ -1,16 +1,18 @@
-//! A node's part in one epoch: tick after tick, a report up the tree and orders down.
+//! A node's part in one view: tick after tick, a report up the tree and orders down.
 
-use std::{collections::BTreeSet, future::pending, iter, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, convert::Infallible, future::pending, iter, sync::Arc, time::Duration,
+};
 
 use anyhow::anyhow;
 use logstep_api::Stage;
-use logstep_collective::view::{Epoch, Rank, View};
+use logstep_collective::view::{Rank, View, ViewId};
 use logstep_host::messages::ToHost;
 use logstep_io::{
     process, task,
     time::{Instant, sleep, sleep_until, thread_time},
 };
-use logstep_net::{Endpoint, LinkError, Received, Tree};
+use logstep_net::{LinkError, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
     message::{
@@ -19,18 +21,19 @@ use logstep_protocol::{
         orders::{Command, Orders, Slice, Step, ToChild, WriteId},
         record::EpochRecord,
         report::{Claims, Report},
-        team::{Askers, Holders, TeamId, TeamStep},
+        team::{Askers, Holders},
         usage::{GroupCounters, Usage},
     },
 };
 use logstep_state::errors::origin_of;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{HICCUP, IDLE_TICK, ROUND};
+use logstep_timing::{IDLE_TICK, ROUND};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
     blocking::blocking,
     communicator::{Break, Communicator},
+    epoch::{Duties, Site},
     errands::Errands,
     leader::Leader,
     lister::Lister,
@@ -39,6 +42,7 @@ use super::{
     node_state::NodeState,
     runtime::RuntimeSlot,
     steps::{Company, Order, Steps},
+    team::Teams,
     test_writes::TestWrites,
     uplink::Uplink,
 };
@@ -46,28 +50,18 @@ use super::{
 /// A node this full of unsaved pairs, in percent, takes no task while a wave is about to free some.
 const FULL: u8 = 60;
 
-/// Takes part in an epoch until the future is dropped for the next.
-pub async fn take_part(
-    node_state: Arc<NodeState>,
-    runtime: RuntimeSlot,
-    endpoint: Endpoint,
-    opening: Arc<EpochRecord>,
-    position: u64,
-) {
-    let view = &opening.view;
+/// Takes part in a view until the future is dropped for the next.
+pub async fn take_part(site: &Site, opening: &EpochRecord, duties: &mut Duties) -> Infallible {
+    let (Site { node_state, runtime, endpoint }, view, patience) =
+        (site, &opening.view, site.patience());
     let Some(me) = view.rank_of(node_state.uplink.id) else { return pending().await };
-    node_state.enter(view);
-    // Wait a little longer than a host does, so that a paused node is reported first by its own
-    // host.
-    let patience = node_state.spec.options.suspect_after + HICCUP;
     let (orders, ordered) = unbounded_channel();
     let (answers, answered) = unbounded_channel();
-    let (new_teams, mut teams) = unbounded_channel();
-    let mut tree = Tree::open(&endpoint, view, me, patience);
+    let mut tree = Tree::open(endpoint, view, me, patience);
     let mut communicator = Communicator::open(
         &node_state.uplink,
         node_state.spec.options.radix.clone(),
-        &endpoint,
+        endpoint,
         view,
         patience,
     );
@@ -76,61 +70,54 @@ pub async fn take_part(
         neighbours.chain(tree.peers().filter_map(|rank| Some(view.node_at(rank)?.0))).collect();
     node_state.uplink.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
 
-    // A broken link ends waves for this epoch, but mapping goes on over the rest of the tree. Keep
-    // the other links open until the next epoch, since closing them would look like a failure to
+    // A broken link ends waves for this view, but mapping goes on over the rest of the tree. Keep
+    // the other links open until the next view, since closing them would look like a failure to
     // every neighbour.
     let (breaks, mut broken) = unbounded_channel();
+    let aggregator = Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after);
     let member = Member {
-        node_state: &node_state,
-        runtime: &runtime,
+        site,
+        node_state,
+        runtime,
         view,
         me,
         started: Instant::now(),
-        aggregator: Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after),
-        leader: (me == Rank::LEADER)
-            .then(|| Leader::new(node_state.clone(), runtime.clone(), opening.clone(), position)),
+        aggregator: if view.is_revision { aggregator.without_a_first_wait() } else { aggregator },
+        leader: duties.leader.as_mut(),
+        teams: &mut duties.teams,
         lister: Lister::new(opening.launch.id),
-        errands: Errands::new(node_state.clone(), opening.clone()),
+        errands: &mut duties.errands,
         seen: 0,
         not_before: Duration::ZERO,
         has_said_it_leaves: false,
         orders,
         steps: Awaited::on(answered),
-        team: None,
-        new_teams,
+
         save: Awaited::new().1,
         test_writes: TestWrites::new(view, me),
     };
     let stepping = async {
         let Some(communicator) = &mut communicator else { return Ok(()) };
-        communicator.connect().await?;
-        let steps = Steps::new(runtime.wait().await.clone(), &opening, Company::All);
+        // Teams may go through many revisions without a wave of all, so there the first shuffle opens the links.
+        if !view.is_revision {
+            communicator.connect().await?;
+        }
+        let steps = Steps::new(runtime.wait().await.clone(), opening, Company::All);
         steps.serve(communicator, ordered, answers).await
     };
     let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
-    // A team needs no link of the epoch's mesh, so it goes on whatever becomes of those.
-    let in_teams = async {
-        let mut alone = None;
-        while let Some((ordered, answers)) = teams.recv().await {
-            alone = alone
-                .or_else(|| Communicator::alone(&node_state.uplink, &endpoint, view, patience));
-            let steps = Steps::new(runtime.wait().await.clone(), &opening, Company::Team);
-            steps.serve(alone.as_mut()?, ordered, answers).await.ok()?;
-        }
-        Some(())
-    };
     let reporting = async {
         // Report only the first break. Later ones are mostly its consequences.
         if let Some(first) = broken.recv().await {
-            report_break(&node_state.uplink, view.epoch, first).await;
+            report_break(&node_state.uplink, view.id(), first).await;
         }
     };
-    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, in_teams, reporting);
+    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, reporting);
     pending().await
 }
 
-async fn report_break(uplink: &Uplink, epoch: Epoch, Break { peer, link }: Break) {
-    tracing::debug!(%epoch, error = %link, "a link broke");
+async fn report_break(uplink: &Uplink, view_id: ViewId, Break { peer, link }: Break) {
+    tracing::debug!(%view_id, error = %link, "a link broke");
     if let LinkError::TooLarge { .. } = link.error {
         uplink.fail_for_good(&anyhow!(
             "{}: please report this, with the job's counts of hosts, threads and samples",
@@ -142,20 +129,22 @@ async fn report_break(uplink: &Uplink, epoch: Epoch, Break { peer, link }: Break
         sleep(ROUND).await;
     }
     if let Some(peer) = peer {
-        uplink.tell_host(ToHost::LinkBroken { epoch, peer, timed_out });
+        uplink.tell_host(ToHost::LinkBroken { view_id, peer, timed_out });
     }
 }
 
 struct Member<'a> {
+    site: &'a Site,
     node_state: &'a Arc<NodeState>,
     runtime: &'a RuntimeSlot,
     view: &'a View,
     me: Rank,
     started: Instant,
     aggregator: Aggregator,
-    leader: Option<Leader>,
+    leader: Option<&'a mut Leader>,
+    teams: &'a mut Teams,
     lister: Lister,
-    errands: Errands,
+    errands: &'a mut Errands,
     /// The sequence number of the last orders.
     seen: u64,
     /// Keeps the ticks of an idle cluster from spinning.
@@ -164,20 +153,9 @@ struct Member<'a> {
     has_said_it_leaves: bool,
     orders: UnboundedSender<Order>,
     steps: Awaited<Answers>,
-    /// The latest that it has been in, until all nodes take a step.
-    team: Option<Team>,
-    /// Takes the other ends of each team's channels.
-    new_teams: UnboundedSender<(UnboundedReceiver<Order>, UnboundedSender<Answers>)>,
     /// The latest save. The leader has given up on any before it.
     save: Awaited<SaveAnswers>,
     test_writes: TestWrites,
-}
-
-/// A node's part in a team. Dropping it lets go of what the team's last step has left.
-struct Team {
-    id: TeamId,
-    orders: UnboundedSender<Order>,
-    steps: Awaited<Answers>,
 }
 
 /// The answers to one kind of command, of which one at a time is under way.
@@ -193,7 +171,7 @@ impl Member<'_> {
             let is_ready = self.has_nothing_to_wait_for();
             let earliest = self
                 .not_before
-                .max(self.leader.as_ref().map_or(Duration::ZERO, Leader::first_tick));
+                .max(self.leader.as_deref().map_or(Duration::ZERO, Leader::first_tick));
             let deadline = self.aggregator.poll_deadline(is_ready).map(|at| at.max(earliest));
             tokio::select! {
                 biased;
@@ -273,12 +251,15 @@ impl Member<'_> {
 
     /// Whether nothing more can happen here before the next orders.
     fn has_nothing_to_wait_for(&mut self) -> bool {
-        let steps = || iter::once(&self.steps).chain(self.team.as_ref().map(|team| &team.steps));
-        let answered =
-            steps().any(Awaited::is_answered) || self.save.is_answered() || self.errands.has_news();
-        let at_work =
-            steps().any(Awaited::is_at_work) || self.save.is_at_work() || self.errands.is_awaited();
-        let committing = self.leader.as_mut().is_some_and(Leader::is_waiting);
+        let answered = self.steps.is_answered()
+            || self.teams.is_answered()
+            || self.save.is_answered()
+            || self.errands.has_news();
+        let at_work = self.steps.is_at_work()
+            || self.teams.is_at_work()
+            || self.save.is_at_work()
+            || self.errands.is_awaited();
+        let committing = self.leader.as_deref_mut().is_some_and(Leader::is_waiting);
         // A lone node's tick waits for no other, so it is worth making for one thread.
         let is_alone = self.view.hosts.len() == 1 && self.view.node_count() == 1;
         let idle = || {
@@ -309,7 +290,7 @@ impl Member<'_> {
             }
             let hungry = loaded && !(fullest >= FULL && task_queue.pace().relief_due);
             evidence.tasks.extend(task_queue.poll_sample(now).map(|timed| (self.me, timed)));
-            (task_queue.poll_claims(hungry, now), task_queue.as_leaver())
+            (task_queue.poll_claims(hungry, now), task_queue.as_leaver(self.me == Rank::LEADER))
         });
         self.sign(&mut claims);
         node_state.monitor.end_stints(node_state.mapper.is_closed());
@@ -319,14 +300,14 @@ impl Member<'_> {
         }
         // The answers come first. The last may lead to the seal, after which no usage is recorded.
         let (save, step) = (self.save.take(), self.steps.take_sum());
-        let teams =
-            Vec::from_iter(self.team.as_mut().and_then(|it| Some((it.id, it.steps.take_sum()?))));
+        let teams = self.teams.poll_answers();
         let errands = self.errands.report();
         let usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         let mut report = Report {
             claims,
             seen: self.seen,
             silent: RangeSet::default(),
+            unheard: RangeSet::default(),
             save,
             saving: self.save.under_way.into(),
             step,
@@ -388,7 +369,7 @@ impl Member<'_> {
                         self.lister.start(batch, self.node_state.clone(), self.runtime.clone());
                     }
                 }
-                Command::Listed(listings) => self.node_state.items.insert(&listings),
+                Command::Listed(_, listings) => self.node_state.items.insert(&listings),
                 Command::Release(manifests) => self.node_state.files.own_pieces.forget(&manifests),
                 Command::Forget(files) => mapper.with_task_queue(|task_queue, _| {
                     let tasks = map_output.tasks_in(&files);
@@ -404,42 +385,17 @@ impl Member<'_> {
                 }
                 Command::Errands(orders) => self.errands.obey(orders, self.runtime),
                 Command::Step(step) => {
-                    let order = self.order_for(step);
-                    (self.team, self.steps.under_way) = (None, self.orders.send(order).is_ok());
+                    let order = order_for(step, self.site);
+                    self.teams.leave();
+                    self.steps.under_way = self.orders.send(order).is_ok();
                 }
                 Command::Teams(steps) => {
-                    steps.into_iter().for_each(|(_, it)| self.start_team_step(it))
+                    for (_, step) in steps {
+                        self.teams.handle_step(step, |it| order_for(it, self.site));
+                    }
                 }
             }
         }
-    }
-
-    fn start_team_step(&mut self, TeamStep { team: id, step }: TeamStep) {
-        let mut team = self.team.take().filter(|team| team.id == id).unwrap_or_else(|| {
-            let ((orders, ordered), (answers, steps)) = (unbounded_channel(), Awaited::new());
-            let _ = self.new_teams.send((ordered, answers));
-            Team { id, orders, steps }
-        });
-        team.steps.under_way = team.orders.send(self.order_for(step)).is_ok();
-        self.team = Some(team);
-    }
-
-    fn order_for(&mut self, step: Step) -> Order {
-        let NodeState { mapper, map_output, .. } = &**self.node_state;
-        let tasks = match &step {
-            Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
-            _ => RangeSet::default(),
-        };
-        let unsaved =
-            if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
-        let counted = self.counted_in(&tasks);
-        Order { step, tasks, unsaved, counted }
-    }
-
-    /// What the job has counted in some held tasks. The record that saves them has that too.
-    fn counted_in(&self, tasks: &RangeSet) -> GroupCounters {
-        let shape = self.runtime.get().filter(|_| !tasks.is_empty()).map(|it| &it.plan.shape);
-        shape.map(|shape| self.node_state.map_output.counted_in(tasks, shape)).unwrap_or_default()
     }
 
     fn obey_health(&mut self, HealthOrders { retries, standing }: HealthOrders) {
@@ -458,7 +414,8 @@ impl Member<'_> {
         let (node_state, epoch, (answers, awaited)) =
             (self.node_state.clone(), self.view.epoch, Awaited::new());
         let (tasks, has_more) = local_runs::tasks_of(slice, &node_state);
-        let (local_runs, counted) = (node_state.map_output.select(&tasks), self.counted_in(&tasks));
+        let (local_runs, counted) =
+            (node_state.map_output.select(&tasks), counted_in(&tasks, self.site));
         self.save = Awaited { under_way: true, ..awaited };
         let watched = node_state.monitor.watch(Work::Save);
         drop(blocking(move || {
@@ -483,6 +440,25 @@ impl Member<'_> {
             node_state.uplink.news.notify_one();
         }));
     }
+}
+
+/// A step, with what the node holds for it just now.
+fn order_for(step: Step, site: &Site) -> Order {
+    let NodeState { mapper, map_output, .. } = &*site.node_state;
+    let tasks = match &step {
+        Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
+        _ => RangeSet::default(),
+    };
+    let unsaved = if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
+
+    let counted = counted_in(&tasks, site);
+    Order { step, tasks, unsaved, counted }
+}
+
+/// What the job has counted in some held tasks. The record that saves them has that too.
+fn counted_in(tasks: &RangeSet, site: &Site) -> GroupCounters {
+    let shape = site.runtime.get().filter(|_| !tasks.is_empty()).map(|it| &it.plan.shape);
+    shape.map(|shape| site.node_state.map_output.counted_in(tasks, shape)).unwrap_or_default()
 }
 
 /// Sleeps until the deadline, or for ever if there is none. A deadline that has passed only yields,

@@ -11,7 +11,7 @@ use std::{
 };
 
 use logstep_api::Context;
-use logstep_collective::view::{Epoch, NodeId, Rank};
+use logstep_collective::view::{NodeId, Rank, ViewId};
 use logstep_host::{
     HostLine,
     messages::{NodeConfig, ToHost},
@@ -44,7 +44,7 @@ struct State {
     /// By serial, and so the oldest first.
     running: BTreeMap<u64, Entry>,
     next_serial: u64,
-    epoch: Epoch,
+    view_id: ViewId,
     milestone: Milestone,
     has_worked: bool,
     last_report: Option<Instant>,
@@ -66,9 +66,9 @@ struct State {
     last_send: Option<Instant>,
     /// For the next report.
     failures: Vec<Failure>,
-    /// Failures that the host has passed on, each for a report of the given epoch, which may not
+    /// Failures that the host has passed on, each for a report of the given view, which may not
     /// have begun yet. The flag says that the host has recovered since.
-    history: Vec<(Epoch, Vec<Failure>, bool)>,
+    history: Vec<(ViewId, Vec<Failure>, bool)>,
 }
 
 struct Entry {
@@ -156,11 +156,13 @@ impl Monitor {
         }
     }
 
-    /// Only map tasks outlive an epoch. Whatever else is stuck is no longer waited for.
-    pub fn handle_epoch(&self, epoch: Epoch) {
+    /// Map tasks outlive a view, and so does any work that `goes_on`. Whatever else is stuck is no longer waited for.
+    pub fn handle_view(&self, view_id: ViewId, goes_on: impl Fn(&Work) -> bool) {
         let mut state = self.state.lock();
-        state.epoch = epoch;
-        let abandoned = state.running.extract_if(.., |_, entry| !entry.attempt.work.is_map());
+        state.view_id = view_id;
+        let abandoned = state.running.extract_if(.., |_, entry| {
+            !entry.attempt.work.is_map() && !goes_on(&entry.attempt.work)
+        });
         let abandoned: Vec<_> = abandoned.collect();
         abandoned.iter().for_each(|(_, entry)| state.handle_end(entry));
     }
@@ -169,8 +171,8 @@ impl Monitor {
         self.state.lock().milestone = milestone;
     }
 
-    pub fn handle_history(&self, epoch: Epoch, failures: Vec<Failure>, has_recovered: bool) {
-        self.state.lock().history.push((epoch, failures, has_recovered));
+    pub fn handle_history(&self, view_id: ViewId, failures: Vec<Failure>, has_recovered: bool) {
+        self.state.lock().history.push((view_id, failures, has_recovered));
     }
 
     /// For how long no map task here has computed, or moved a byte. Time in which storage has stalled is left out.
@@ -209,7 +211,8 @@ impl Monitor {
         let state = &mut *self.state.lock();
         let mut report =
             HealthReport { failures: mem::take(&mut state.failures), ..Default::default() };
-        for (_, failures, has_recovered) in state.history.extract_if(.., |it| it.0 <= state.epoch) {
+        for (_, failures, has_recovered) in state.history.extract_if(.., |it| it.0 <= state.view_id)
+        {
             report.failures.extend(failures);
             if has_recovered {
                 report.recovered = u64::from(me.0).into();
@@ -345,7 +348,7 @@ impl Monitor {
             attempt,
             node: self.node,
             host_name: self.host_name.clone(),
-            epoch: state.epoch,
+            view_id: state.view_id,
             cause,
             origin,
             message: Failure::abridge(message),
@@ -444,7 +447,7 @@ impl Watched {
         self.monitor.state.lock().running.get(&self.serial).is_some_and(|it| it.has_timed_out)
     }
 
-    /// Reports that the work has failed, unless its epoch is over.
+    /// Reports that the work has failed, unless it has ended with its view.
     pub fn fail(self, origin: Origin, message: String) {
         self.fail_as(|_| {}, origin, message);
     }

@@ -9,7 +9,10 @@ use logstep_inputs::listing::ItemTable;
 use logstep_io::sync::Mutex;
 use logstep_net::Endpoint;
 use logstep_protocol::{
-    budget::Budget, coordinator::Memory, message::usage::Usage, task_queue::Attempts,
+    budget::Budget,
+    coordinator::Memory,
+    message::{health::Work, usage::Usage},
+    task_queue::Attempts,
 };
 use logstep_state::{JobSpec, files::listings};
 use rustix::process::{Resource, getrlimit};
@@ -77,14 +80,14 @@ impl NodeState {
         }
     }
 
-    pub fn enter(&self, view: &View) {
-        let epoch = view.epoch;
-        self.files.handle_epoch(epoch);
-        self.mapper.handle_epoch();
+    /// Enters a view, in which some of its work `goes_on` beside the map's.
+    pub fn enter(&self, view: &View, goes_on: impl Fn(&Work) -> bool) {
+        self.files.handle_epoch(view.epoch);
+        self.mapper.handle_view();
         self.map_output.memory.handle_epoch(view.nodes().count());
         self.meter.handle_epoch();
-        self.memory.lock().handle_epoch(view, self.mapper.started.elapsed());
-        self.monitor.handle_epoch(epoch);
+        self.memory.lock().handle_view(view, self.mapper.started.elapsed());
+        self.monitor.handle_view(view.id(), goes_on);
     }
 
     /// What the node has used since this was last asked.

@@ -340,7 +340,9 @@ fn has_gone_on(commit_log: &CommitLog, sealed: &Sealed) -> Result<bool> {
             Record::Sealed(it) if it.staging.file_name() == sealed.staging.file_name() => {
                 return Ok(later > 0);
             }
-            Record::Epoch(it) => return Ok(it.view.epoch > cleanup::epoch_of_seal(sealed)),
+            Record::Epoch(it) if !it.view.is_revision => {
+                return Ok(it.view.epoch > cleanup::epoch_of_seal(sealed));
+            }
             _ => {}
         }
     }

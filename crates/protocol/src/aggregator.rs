@@ -28,7 +28,7 @@ use crate::message::{
     report::Report,
 };
 
-/// One node's part of the tree, for one epoch. Times are counted from the epoch's start.
+/// One node's part of the tree, for one view. Times are counted from the view's start.
 #[derive(Debug)]
 pub struct Aggregator {
     /// The node itself, and then each child.
@@ -38,6 +38,8 @@ pub struct Aggregator {
     height: u32,
     /// How long a branch may be late before it counts as silent.
     patience: Duration,
+    /// How long each level waits for the first reports.
+    first_wait: Duration,
     /// When the next sum is due. `None` while the last sum has not been answered.
     due: Option<Duration>,
     pause: Duration,
@@ -48,13 +50,22 @@ impl Aggregator {
     pub fn new(me: Rank, children: &[Range<u32>], suspect_after: Duration) -> Self {
         let ranks = iter::once(me.0..me.0 + 1).chain(children.iter().cloned());
         let below: usize = children.iter().map(Range::len).sum();
+        let patience = (suspect_after / 8).clamp(HICCUP, EPOCH_COST);
         Self {
             branches: ranks.map(Branch::new).collect(),
             height: below.checked_ilog(FAN_OUT as usize).map_or(0, |levels| levels + 1),
-            patience: (suspect_after / 8).clamp(HICCUP, EPOCH_COST),
+            patience,
+            first_wait: patience,
             due: Some(Duration::ZERO),
             pause: Duration::ZERO,
         }
+    }
+
+    /// The same for a view that revises another. Teams are at work, and must not wait for other nodes' first reports.
+    /// The leader itself holds back the tasks that those may have.
+    #[must_use]
+    pub fn without_a_first_wait(self) -> Self {
+        Self { first_wait: LATE_REPORT, ..self }
     }
 
     /// Takes the report of the child with this index.
@@ -72,7 +83,7 @@ impl Aggregator {
         let wait_for = |branch: &Branch| match branch.turn {
             // Wait longer for an epoch's first report. It names the tasks that the branch already
             // has, which the leader would otherwise deal again.
-            Turn::Unheard => self.patience * self.height,
+            Turn::Unheard => due.max(self.first_wait * self.height),
             Turn::Expected => due + self.pause.max(LATE_REPORT) * self.height,
             Turn::Reported(_) => Duration::ZERO,
             Turn::Late(_) | Turn::Silent | Turn::Summed { .. } => due,

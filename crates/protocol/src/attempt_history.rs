@@ -1,6 +1,6 @@
 //! What a host remembers of its nodes' attempts. No I/O.
 //!
-//! A node cannot report its own crash, and a new leader knows nothing of earlier epochs. The host
+//! A node cannot report its own crash, and a new leader knows nothing of earlier views. The host
 //! outlives both. So a node tells its host before each call into the job and each commit, and the host keeps every
 //! failure.
 
@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::view::{Epoch, NodeId};
+use logstep_collective::view::{NodeId, ViewId};
 use logstep_timing::FORGIVEN;
 
 use crate::message::health::{Attempt, Cause, Failure, Origin, Work};
@@ -99,12 +99,12 @@ impl AttemptHistory {
         &mut self,
         node: NodeId,
         exit: Exit,
-        (epoch, host_name): (Epoch, &str),
+        (view_id, host_name): (ViewId, &str),
         now: Duration,
     ) -> Vec<Failure> {
         let calls = (node.serial, 0)..=(node.serial, u64::MAX);
         let mut calls: Vec<_> = self.running.extract_if(calls, |_, _| true).collect();
-        // Slow commits of earlier epochs may not have ended yet, but the node has crashed only once.
+        // Slow commits of earlier views may not have ended yet, but the node has crashed only once.
         let last_commit =
             calls.iter().rfind(|(_, it)| it.work == Work::Commit).map(|(key, _)| *key);
         calls.retain(|(key, attempt)| attempt.work != Work::Commit || Some(*key) == last_commit);
@@ -127,7 +127,7 @@ impl AttemptHistory {
             attempt,
             node,
             host_name: host_name.to_owned(),
-            epoch,
+            view_id,
             cause,
             has_worked: self.has_worked,
             has_recovered: false,
@@ -176,7 +176,7 @@ mod tests {
         }
         let node = NodeId { host: HostId(0), serial: 0 };
         let crashes =
-            history.handle_exit(node, Exit::Crashed("crashed"), (Epoch(3), ""), Duration::ZERO);
+            history.handle_exit(node, Exit::Crashed("crashed"), (ViewId(3), ""), Duration::ZERO);
         assert_eq!(Vec::from_iter(crashes.iter().map(|it| it.attempt.serial)), [1, 2]);
     }
 
@@ -187,7 +187,7 @@ mod tests {
         for serial in 0..=last {
             history.handle_start(serial, Attempt::new(0, Work::Commit, <_>::default()));
             let node = NodeId { host: HostId(0), serial };
-            history.handle_exit(node, Exit::Killed("was killed"), (Epoch(3), ""), at(serial));
+            history.handle_exit(node, Exit::Killed("was killed"), (ViewId(3), ""), at(serial));
         }
         assert_eq!(history.replay(at(last))[0].age, at(last));
     }

@@ -3,7 +3,7 @@
 //! Once a tick, the caller passes in the sum of the nodes' reports ([`handle_report`]) and sends
 //! the resulting orders down the tree ([`poll_orders`]). The coordinator asks for one storage
 //! operation at a time ([`poll_effect`]), and relies on it only after hearing that it is durable
-//! ([`handle_outcome`]). It lives for one epoch. All that decides the answer comes from the commit
+//! ([`handle_outcome`]). It lives for one epoch, through each `revision` of its view. All that decides the answer comes from the commit
 //! log and the reports, so any node can take over.
 //!
 //! Four things go on side by side. The `map` deals tasks. The `activity` is the waves of some `teams`, or a wave of
@@ -31,11 +31,13 @@ mod memory;
 mod pacing;
 mod planner;
 mod ranges;
+mod revision;
 mod saves;
 mod scheduler;
 mod second_attempts;
 mod splitters;
 mod startup;
+mod strays;
 mod teams;
 #[cfg(test)]
 mod tests;
@@ -52,7 +54,7 @@ use assembly::Assembly;
 use commits::Commits;
 use damage::Repairs;
 use deliveries::Deliveries;
-pub use effect::{Effect, Outcome, OutputOutcome};
+pub use effect::{Effect, Litter, Outcome, OutputOutcome};
 use errands::Presence;
 use health::Health;
 pub use health::Renewal;
@@ -61,12 +63,13 @@ use logstep_api::Stage;
 use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{CANCELLATION, CONGESTED, OVERDUE, SILENCE};
-use lost_reducers::Reducers;
+
 use map::Map;
 pub use memory::Memory;
 use pacing::Pacing;
 pub use pacing::SaveLimits;
 use ranges::Ranges;
+use revision::Informed;
 use saves::{Saved, Saves};
 pub use startup::Startup;
 use teams::Teams;
@@ -110,6 +113,9 @@ pub struct Coordinator {
     assembly: Assembly,
     unread: unread::Unread,
     commits: Commits,
+    /// What revisions of the view have left, and the committer has yet to hear of.
+    litter: Litter,
+    informed: Informed,
     health: Health,
     course: Course,
     /// Since when nodes have waited to leave.
@@ -149,6 +155,8 @@ enum Course {
 struct Levels {
     /// How many nodes do not answer.
     silent: u64,
+    /// Whether others have yet to report in a revised view.
+    has_unheard: bool,
     /// How many lack the shared files.
     loading: u64,
     leavers: Leavers,
@@ -158,7 +166,7 @@ struct Levels {
     outstanding: u64,
     /// How full of unsaved pairs the fullest is, in percent.
     fullest: u8,
-    /// The sequence number of the last orders that all have obeyed, apart from the silent.
+    /// The sequence number of the last orders that all have obeyed, apart from the silent and the unheard.
     seen: u64,
 }
 
@@ -192,6 +200,8 @@ impl Coordinator {
             assembly: Assembly::new(settings.task_bytes > 0),
             unread: unread::Unread::new(settings.task_bytes > 0),
             commits: Commits::default(),
+            litter: Litter::default(),
+            informed: Informed::default(),
             health,
             course: Course::ToTheOutput,
             leaving_since: None,
@@ -214,19 +224,9 @@ impl Coordinator {
     /// Ends the epoch, and leaves what the next leader on this node is to know.
     pub fn retire(mut self, memory: &mut Memory, now: Duration) {
         memory.teams = self.retire_teams(now);
-        self.health.retire(memory);
-        let load = if let Activity::Wave(wave) = &self.activity { wave.load() } else { None };
+        let load = self.end_view(memory);
         memory.timings = self.pacing.retire(load, now);
-        memory.orphans.handle_epoch_end(self.map.scheduler.dealt());
-        memory.has_lost_a_shuffle = self.ranges.has_lost_a_shuffle
-            || matches!(&self.activity, Activity::Wave(it) if self.ledger.shape().has_ranges(it.stage()));
-        let reducers = match self.activity {
-            Activity::Wave(wave) => wave.into_reducers().map(|it| Reducers::Wave(it.0, it.1)),
-            _ => self.ranges.reducers(),
-        };
-        if let Some(reducers) = reducers {
-            memory.lost_reducers.handle_epoch_end(self.members, reducers);
-        }
+        memory.has_lost_a_shuffle = self.ranges.has_lost_a_shuffle;
         memory.bad_groups = self.deliveries.bad_groups;
         memory.window = self.map.throttle.retire(now);
         memory.second_attempts = self.map.scheduler.second_attempts;
@@ -255,7 +255,7 @@ impl Coordinator {
         if let Activity::Wave(wave) = &self.activity {
             report.evidence.tasks.retain(|&(rank, _)| !wave.burdens(rank));
         }
-        self.teams.silent = report.silent.clone();
+        self.teams.silent = report.silent.plus(&report.unheard).plus(&report.evidence.loading);
         let reducing = self.teams.ranks_at_work();
         report.evidence.tasks.retain(|(rank, _)| !reducing.contains(rank.0.into()));
         let requested_halt = report.requested_halt(self.members.nodes());
@@ -276,8 +276,11 @@ impl Coordinator {
         } = report;
         self.leaving_since = self.leaving_since.or((leavers.nodes > 0).then_some(now));
         let (loading, outstanding) = (report.evidence.loading.len(), claims.outstanding);
+        let has_unheard = !report.unheard.is_empty();
+        self.health.awaits_claims = has_unheard;
         self.levels = Levels {
             silent: silent.len(),
+            has_unheard,
             loading,
             leavers,
             has_one_that_stays,
@@ -285,8 +288,13 @@ impl Coordinator {
             fullest,
             seen,
         };
-        self.presence =
-            Presence { seen, silent: silent.clone(), loading: report.evidence.loading.clone() };
+        self.presence = Presence {
+            seen,
+            silent: silent.plus(&report.unheard),
+            loading: report.evidence.loading.clone(),
+        };
+        self.informed.handle_report(seen, &self.teams.silent, &self.members);
+        self.release_unclaimed_tasks();
         self.repairs.handle_levels(self.levels);
         self.repairs.handle_loss(Stage::FIRST, &claims.lost);
 
@@ -350,6 +358,9 @@ impl Coordinator {
             // Teams may never all be between waves.
             let is_busy = self.is_busy() && !matches!(self.activity, Activity::Teams);
             self.health.consult_judge(is_busy, &self.members, now);
+            if self.has_failed_work() {
+                self.health.renew_for_failed_work(now);
+            }
         }
         self.next.commands.extend(self.health.poll_orders().map(Command::Health));
         self.next.commands.extend(self.health.poll_copies(&self.members));
@@ -361,6 +372,7 @@ impl Coordinator {
             self.start_delivery(now);
             match self.activity {
                 Activity::Teams => _ = self.start_teams(now),
+
                 _ if self.commits.is_settled() => self.start_activity(now),
                 _ => {}
             }
@@ -403,6 +415,14 @@ impl Coordinator {
         let mut effect = self.commits.poll_effect(self.activity.is_sealed(), &self.ledger)?;
         if let Effect::Commit { progress, .. } | Effect::Seal { progress, .. } = &mut effect {
             *progress = self.progress();
+        }
+        // A lost node's last results may still wait for a record, and name its files.
+        if let Effect::Commit { litter, .. } = &mut effect
+            && matches!(self.activity, Activity::Idle | Activity::Teams)
+            && !self.commits.has_more()
+            && !self.teams.has_results_of_the_lost()
+        {
+            *litter = mem::take(&mut self.litter);
         }
         Some(effect)
     }
@@ -478,15 +498,13 @@ impl Coordinator {
         Progress { done_tasks, activity, longest_running, groups, ..self.announced.clone() }
     }
 
-    /// Whether the epoch is worth ending for hosts that wait to join.
+    /// Whether the view is worth ending for hosts that wait to join.
     pub fn admission(&self, now: Duration) -> Admission {
         let is_worthwhile = now >= SILENCE && !self.map.is_nearly_done();
-        match self.activity {
-            Activity::Teams if is_worthwhile => Admission::OpenSoon,
-            Activity::Idle if is_worthwhile && self.assembly.is_under_way() => Admission::OpenSoon,
-            _ if self.is_busy() || self.saves.is_under_way() => Admission::Closed,
-            _ if is_worthwhile => Admission::Open,
-            _ => Admission::OnlyMany,
+        match is_worthwhile {
+            _ if self.has_work_of_all() => Admission::Closed,
+            true => Admission::Open,
+            false => Admission::OnlyMany,
         }
     }
 
@@ -504,7 +522,12 @@ impl Coordinator {
             || !self.commits.is_settled()
     }
 
-    /// Whether hosts are about to join or leave, which would destroy work that started now.
+    /// Whether a new view would, though it kept the leader.
+    fn has_work_of_all(&self) -> bool {
+        self.is_busy() && !self.wants_revisions() || self.saves.is_under_way()
+    }
+
+    /// Whether hosts are about to join or leave, which would destroy work that all nodes started now.
     fn is_epoch_near(&self) -> bool {
         self.health.host_status.is_epoch_due || self.leaving_since.is_some()
     }
@@ -512,7 +535,8 @@ impl Coordinator {
     /// Whether nodes that are leaving may go. They wait a little for the work that they would destroy.
     fn may_leave(&self, now: Duration) -> bool {
         let has_waited = self.leaving_since.is_some_and(|since| now > since + OVERDUE);
-        let is_harmless = !self.is_busy() && !self.saves.is_under_way();
+        let is_harmless =
+            !(self.has_work_of_all() || self.levels.leavers.include_leader && self.is_busy());
         self.levels.has_one_that_stays && !self.is_stopping() && (is_harmless || has_waited)
     }
 
@@ -537,7 +561,9 @@ impl Coordinator {
     fn settle(&mut self) {
         let saved = self.ledger.saved_tasks();
         let listed = self.map.handle_ledger(&self.ledger, &saved);
-        self.next.commands.extend((!listed.is_empty()).then_some(Command::Listed(listed)));
+        if !listed.is_empty() {
+            self.announce(listed, self.members.rank_set());
+        }
         self.health.handle_saved(&self.ledger);
         self.announced = self.ledger.progress(Progress::default());
         let lowest = |stage| {
@@ -551,7 +577,7 @@ impl Coordinator {
     /// is none.
     fn start_save(&mut self, now: Duration) {
         let is_draining = matches!(self.course, Course::Stopping { deadline, .. }
-            if self.levels.outstanding > 0 && now < deadline);
+            if self.levels.has_unheard || self.levels.outstanding > 0 && now < deadline);
         if is_draining || self.activity.is_final() || !self.saves.is_free(self.levels, now) {
             return;
         }
@@ -559,12 +585,13 @@ impl Coordinator {
         let hosts = self.members.hosts().len();
         // A group loses its home if it is saved, so those are not saved along with others that are overdue.
         let mut may_wait = held.within(&scheduler.homes.tasks(self.ledger.shape()));
-        if self.pacing.is_save_due(scheduler.longest_wait(&may_wait, now), hosts, now) {
+        if self.pacing.is_save_due_at_home(scheduler.longest_wait(&may_wait, now), hosts, now) {
             may_wait = RangeSet::default();
         }
         may_wait.add(&self.tasks_left_to_the_wave(now));
         let others = held.minus(&may_wait);
-        let is_due = self.saves.has_more() && !others.is_empty()
+        let is_due = (self.saves.has_more() || self.do_strays_need_a_save(now))
+            && !others.is_empty()
             || self.pacing.is_save_due(scheduler.longest_wait(&others, now), hosts, now);
         let is_needed = self.activity.needs_saved(held, now) || self.health.expects_crash(now);
         // A wave that waits for its save keeps hosts from joining, so the save must not wait for those.

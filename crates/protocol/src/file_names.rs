@@ -72,6 +72,12 @@ pub fn writer_of(name: &str) -> Option<&str> {
     name.split('-').nth(1)
 }
 
+/// The node and the serial number in such a name.
+pub fn writer_and_serial(name: &str) -> Option<(&str, u64)> {
+    let (serial, _) = name.split('-').nth(2)?.split_once('.')?;
+    Some((writer_of(name).filter(|it| it.contains('.'))?, serial.parse().ok()?))
+}
+
 /// Whether a file is one that all nodes of a host wrote together, in one phase.
 pub fn is_pack(name: &str) -> bool {
     name.ends_with(".pack")

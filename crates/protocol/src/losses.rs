@@ -1,6 +1,6 @@
 //! How often hosts have been lost lately, by which a leader sizes waves and saves.
 //!
-//! Each epoch's record carries it on from the one before. So it outlives the loss of the leader, and of all
+//! Each view's record carries it on from the one before. So it outlives the loss of the leader, and of all
 //! hosts at once. The times are by the clocks of several hosts, but a wrong one costs only time.
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 /// So many losses are remembered.
 const KEPT: usize = 4;
 
-/// What has been lost before the present epoch.
+/// What has been lost before the present view.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Losses {
-    /// The last few epochs that began without some host of the epoch before, the oldest first.
+    /// The last few views that lacked some host of the view before, the oldest first.
     recent: Vec<LostHosts>,
     /// How long ago the last epoch began that had lost all nodes, with whatever they had not saved.
     pub since_crash: Option<Duration>,
@@ -22,9 +22,12 @@ pub struct Losses {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct LostHosts {
-    /// How long before the present epoch that one began.
+    /// How long before the present view that one began.
     age: Duration,
     hosts: BTreeSet<SocketAddr>,
+    /// Whether the leader's was not among them.
+    #[serde(default)]
+    has_spared_leader: bool,
 }
 
 /// The intervals between recent losses.
@@ -32,8 +35,10 @@ struct LostHosts {
 pub struct Gaps {
     /// How many there are.
     pub count: u32,
-    /// How long before the present epoch the first began.
+    /// How long before the present view the first began.
     pub since: Duration,
+    /// A team is lost only with its own host or the leader's, and so outlasts about this many of them.
+    pub a_team: u32,
 }
 
 impl Losses {
@@ -45,7 +50,12 @@ impl Losses {
 
         let mut recent = self.recent.clone();
         recent.iter_mut().for_each(|loss| loss.age = loss.age.saturating_add(lasted));
-        recent.push(LostHosts { age: Duration::ZERO, hosts: gone.map(|it| it.address).collect() });
+        let has_spared_leader = before.hosts.first().is_some_and(|it| members.contains(&it.id));
+        recent.push(LostHosts {
+            age: Duration::ZERO,
+            hosts: gone.map(|it| it.address).collect(),
+            has_spared_leader,
+        });
         // The loss of a host that is excluded now will not recur.
         recent.retain(|loss| !loss.hosts.is_subset(&excluded));
         recent.drain(..recent.len().saturating_sub(KEPT));
@@ -58,10 +68,10 @@ impl Losses {
         Self { recent, since_crash }
     }
 
-    /// There are none until there have been two losses.
-    pub fn gaps(&self) -> Option<Gaps> {
+    /// Those of a view with so many `hosts`. There are none until there have been two losses.
+    pub fn gaps(&self, _hosts: usize) -> Option<Gaps> {
         let (first, later) = self.recent.split_first().filter(|(_, later)| !later.is_empty())?;
-        Some(Gaps { count: later.len() as u32, since: first.age })
+        Some(Gaps { count: later.len() as u32, since: first.age, a_team: 1 })
     }
 }
 
@@ -77,7 +87,7 @@ mod tests {
         let nodes = vec![Node { serial: 0, port: 1 }];
         let (id, address) = (HostId(start), ([10, 0, 0, 1], 1).into());
         let host = Host { id, address, build, mounts, threads, memory_bytes, nodes };
-        View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() }
+        View::new(Epoch(1), vec![host])
     }
 
     #[test]
@@ -85,13 +95,13 @@ mod tests {
         let (mut losses, minute) = (Losses::default(), Duration::from_secs(60));
         let gaps = [(0, 1), (1, 1), (1, 2), (2, 3), (3, 4), (4, 5)].map(|(before, after)| {
             losses = losses.carried_on(&view(before), minute, &view(after));
-            losses.gaps().map_or((0, 0), |gaps| (gaps.count, gaps.since.as_secs()))
+            losses.gaps(1).map_or((0, 0), |gaps| (gaps.count, gaps.since.as_secs()))
         });
         assert_eq!(gaps, [(0, 0), (0, 0), (1, 120), (2, 180), (3, 240), (3, 180)]);
         assert_eq!(losses.carried_on(&view(5), minute, &view(5)).since_crash, Some(minute));
 
         let mut next = view(5);
         next.excluded.push(Exclusion::for_setup(&next.hosts.remove(0), String::new()));
-        assert_eq!(losses.carried_on(&view(5), minute, &next).gaps(), None);
+        assert_eq!(losses.carried_on(&view(5), minute, &next).gaps(1), None);
     }
 }

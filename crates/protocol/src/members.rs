@@ -1,4 +1,4 @@
-//! The nodes of an epoch, as the leader shares work among them.
+//! The nodes of a view, as the leader shares work among them.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -6,14 +6,18 @@ use std::{
     ops::Range,
 };
 
-use logstep_collective::view::{Epoch, HostId, Mounts, NodeId, Rank, View};
+use logstep_collective::view::{Epoch, HostId, Mounts, NodeId, Rank, View, ViewId};
 use logstep_store::ranges::RangeSet;
 
 use crate::budget::Budget;
 
-/// The nodes of an epoch.
+/// The nodes of a view.
+#[derive(Clone)]
 pub struct Members {
     epoch: Epoch,
+    view_id: ViewId,
+    /// Whether the epoch has had no other nodes, as far as their work is concerned.
+    are_all: bool,
     ranks: HashMap<NodeId, Rank>,
     /// Worker threads, by rank.
     threads: Vec<u16>,
@@ -35,7 +39,8 @@ pub struct Members {
     nodes: Vec<NodeId>,
 }
 
-/// A host of the epoch.
+/// A host of the view.
+#[derive(Clone)]
 pub(crate) struct MemberHost {
     pub id: HostId,
     pub address: SocketAddr,
@@ -50,6 +55,21 @@ pub(crate) enum Party {
     Node(NodeId),
 }
 
+/// Takes the ranks of one view to those of a later one.
+pub(crate) struct Renumbering(Vec<Option<Rank>>);
+
+impl Renumbering {
+    /// There is none if its node is lost.
+    pub fn of(&self, rank: Rank) -> Option<Rank> {
+        *self.0.get(rank.index())?
+    }
+
+    pub fn of_all(&self, ranks: &RangeSet) -> RangeSet {
+        let ranks = ranks.iter().filter_map(|rank| self.of(Rank(rank.try_into().ok()?)));
+        ranks.map(|Rank(rank)| u64::from(rank)..u64::from(rank) + 1).collect()
+    }
+}
+
 impl MemberHost {
     pub fn rank_set(&self) -> RangeSet {
         (u64::from(self.ranks.start)..u64::from(self.ranks.end)).into()
@@ -62,6 +82,8 @@ impl Members {
         let budgets = || view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads));
         Self {
             epoch: view.epoch,
+            view_id: view.id(),
+            are_all: !view.is_revision,
             ranks: view.node_ids().zip((0..).map(Rank)).collect(),
             threads: view.nodes().map(|(host, _)| host.threads.max(1)).collect(),
             pair_bytes: budgets().map(|budget| budget.pairs).min().unwrap_or(0),
@@ -97,8 +119,14 @@ impl Members {
             places: [(node.host, 0)].into(),
             all_threads: threads.into(),
             nodes: vec![node],
+            are_all: true,
             ..*self
         })
+    }
+
+    /// The same team, for a wave that reads what other nodes have saved.
+    pub(crate) fn among_others(&self) -> Self {
+        Self { are_all: false, ..self.clone() }
     }
 
     /// Hosts with these ids and numbers of nodes. Each node has one thread, and a host's port is its id.
@@ -184,6 +212,29 @@ impl Members {
 
     pub(crate) fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    pub(crate) fn view_id(&self) -> ViewId {
+        self.view_id
+    }
+
+    /// Whether every node that has written a file in this `epoch` is among them.
+    pub(crate) fn have_all_writers_of(&self, epoch: Epoch) -> bool {
+        epoch >= self.epoch && self.are_all
+    }
+
+    /// For each of their ranks, the one that its node has among the `next` members, if any.
+    pub(crate) fn renumbering(&self, next: &Self) -> Renumbering {
+        Renumbering(self.nodes.iter().map(|&node| next.rank_of(node)).collect())
+    }
+
+    /// Those of them that are not among the `next`.
+    pub(crate) fn lost_to(&self, next: &Self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().copied().filter(|&node| next.rank_of(node).is_none())
+    }
+
+    pub(crate) fn rank_set(&self) -> RangeSet {
+        (0..self.nodes().into()).into()
     }
 
     pub(crate) fn nodes(&self) -> u32 {

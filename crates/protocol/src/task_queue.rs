@@ -223,9 +223,13 @@ impl TaskQueue {
     }
 
     /// For this node's next report.
-    pub fn as_leaver(&self) -> Leavers {
+    pub fn as_leaver(&self, is_leader: bool) -> Leavers {
         let is_leaving = self.is_leaving();
-        Leavers { nodes: is_leaving.into(), hold_tasks: is_leaving && !self.held.is_empty() }
+        Leavers {
+            nodes: is_leaving.into(),
+            hold_tasks: is_leaving && !self.held.is_empty(),
+            include_leader: is_leaving && is_leader,
+        }
     }
 
     /// Whether it is leaving, and has nothing left to save.
@@ -242,9 +246,9 @@ impl TaskQueue {
         [&self.finished, &self.claimed, &self.held].iter().all(|tasks| tasks.is_empty())
     }
 
-    /// Starts a new epoch. Its leader knows nothing of what was dealt or accepted, so the next
+    /// Starts a new view. Its tree knows nothing of what was dealt or accepted, so the next
     /// report claims every unsaved task again.
-    pub fn handle_epoch(&mut self) {
+    pub fn handle_view(&mut self) {
         self.finished.add(&mem::take(&mut self.claimed).plus(&mem::take(&mut self.held)));
         self.retries.clear();
         self.standing = Standing::Sound;
@@ -338,7 +342,7 @@ impl TaskQueue {
     /// Takes the answer to the last claims, and gives the tasks whose pairs are to be dropped.
     pub fn handle_assignment(&mut self, assignment: &Assignment, now: Duration) -> RangeSet {
         if assignment.pace.supply == Supply::Unknown {
-            self.handle_epoch();
+            self.handle_view();
             return RangeSet::default();
         }
         self.tick = (now - self.last_assignment).min(ROUND);

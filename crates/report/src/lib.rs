@@ -145,7 +145,7 @@ pub struct Event {
 pub enum EventKind {
     /// The job was started or resumed. Its first epoch follows.
     Launch,
-    /// An epoch opened. `joined` and `lost` count the nodes by which it differs from the one
+    /// An epoch opened, or its view was revised. `joined` and `lost` count the nodes by which it differs from the one
     /// before.
     Epoch { epoch: u32, hosts: usize, nodes: usize, joined: usize, lost: usize },
     /// The pairs of some tasks were saved.

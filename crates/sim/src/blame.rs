@@ -40,8 +40,8 @@ struct Record {
     exclusions: BTreeMap<MachineId, String>,
     /// Every exclusion that has been judged.
     judged: BTreeSet<(MachineId, String)>,
-    /// The number of the last epoch that each machine has announced.
-    announced: BTreeMap<MachineId, u32>,
+    /// The number of the last epoch that each machine has announced, and that of any revision.
+    announced: BTreeMap<MachineId, Vec<u32>>,
 }
 
 thread_local!(static RECORD: RefCell<Record> = RefCell::default());
@@ -67,8 +67,8 @@ impl Record {
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
             self.epochs += u32::from(!struck().is_empty());
             self.was_alone |= epoch.split(';').next().is_some_and(|it| it.ends_with(" on 1 host"));
-            self.announced
-                .extend(epoch.split(':').next().and_then(|it| Some((machine, it.parse().ok()?))));
+            let numbers = epoch.split(':').next().unwrap_or_default().split(", view ");
+            self.announced.insert(machine, numbers.filter_map(|it| it.parse().ok()).collect());
             if epoch.contains("joined by") {
                 self.exclusions.clear();
             }

@@ -83,6 +83,8 @@ pub struct Checker {
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EpochSize {
     number: usize,
+    /// That of its latest revision, if it has had any.
+    view: usize,
     pub nodes: usize,
 }
 
@@ -266,6 +268,7 @@ impl Checker {
 
     fn check_output_is_unchanged(&self) {
         if self.has_succeeded {
+            crate::fault::straggler::put_back();
             self.deliveries.check_all_are_there();
         }
         if self.committed.is_none() && self.shows_old_output() {
@@ -305,11 +308,13 @@ impl Checker {
             }
         }
         if let Some(epoch) = line.strip_prefix("logstep: epoch ") {
-            trace::count("epochs", 1);
-            let mut numbers = epoch.split([' ', ':']).filter_map(|word| word.parse().ok());
-            let [number, nodes] = [(); 2].map(|()| numbers.next().unwrap_or_default());
+            let (name, size) = epoch.split_once(": ").unwrap_or_default();
+            let (number, view) = name.split_once(", view ").unwrap_or((name, ""));
+            trace::count(if view.is_empty() { "epochs" } else { "revisions" }, 1);
+            let [number, view, nodes] = [number, view, size]
+                .map(|it| it.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or_default());
             // A host that wakes may announce an epoch that is long over.
-            self.epoch = self.epoch.max(EpochSize { number, nodes });
+            self.epoch = self.epoch.max(EpochSize { number, view, nodes });
         }
         if line.contains("this host is excluded") {
             trace::count("hosts excluded", 1);

@@ -5,6 +5,7 @@ mod files;
 pub mod killer;
 pub mod long_pause;
 pub mod schedule;
+pub mod squall;
 pub mod storm;
 pub mod straggler;
 pub mod stream;

@@ -81,6 +81,9 @@ const LONG_PAUSES: Range<u64> = 210_000_000_000..220_000_000_000;
 /// In these, it pauses [in an errand](fault::straggler).
 const STRAGGLERS: Range<u64> = 220_000_000_000..230_000_000_000;
 
+/// And these, which lose one host or node after another [for a while](fault::squall).
+const SQUALLS: Range<u64> = 240_000_000_000..250_000_000_000;
+
 /// Runs a seed, and exits with its verdict.
 pub fn seed(seed: u64, is_calm: bool) -> ! {
     let storm = STORMS.into_iter().find(|it| it.0.contains(&seed)).map(|it| it.1);
@@ -91,6 +94,7 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
     let mut job = match storm {
         Some(storm) => storm.draw_job(),
         None if STREAMS.contains(&seed) => Spec::draw_long(),
+        None if SQUALLS.contains(&seed) => Spec::draw_for_slow_teams(),
         None if TEAMS.contains(&seed) => Spec::draw_for_teams(),
         None if LONG_PAUSES.contains(&seed) => fault::long_pause::draw_job(),
         None if STRAGGLERS.contains(&seed) => fault::straggler::draw_job(),
@@ -118,6 +122,8 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         fault::long_pause::begin()
     } else if STRAGGLERS.contains(&seed) {
         fault::straggler::begin()
+    } else if SQUALLS.contains(&seed) {
+        fault::squall::begin()
     } else if KILLERS.contains(&seed) {
         fault::killer::begin()
     } else {

@@ -4,19 +4,22 @@
 //! job took them. It goes by `Pinned` paths, and descends through no symbolic link.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use logstep_api::{parallel, remove_abandoned_folders};
-use logstep_collective::view::{Epoch, View};
+use logstep_collective::view::{Epoch, NodeId, View};
 use logstep_io::fs;
 use logstep_protocol::{
-    file_names::writer_of,
+    file_names::{WriteId, writer_and_serial, writer_of},
     message::record::{Record, Sealed},
-    saved::{ledger::Ledger, manifest::Manifest},
+    saved::{
+        ledger::Ledger,
+        manifest::{Manifest, ManifestId},
+    },
 };
 use logstep_store::{
     run::{Error, Folder, MARKER},
@@ -127,6 +130,41 @@ pub fn sweep(
     parallel::map(&hosts, |folder| {
         leftovers(folder, is_litter).into_iter().for_each(|file| _ = fs::remove_file(file));
     });
+}
+
+/// Deletes what an `epoch` that goes on has no use for: the packs of `saves` that were given up, and the files that `lost`
+/// nodes have begun after the last that a record names. Each node comes with the serial number of that, if there is any.
+pub fn sweep_within(
+    epoch: Epoch,
+    lost: &[(NodeId, Option<u64>)],
+    saves: &[WriteId],
+    folders: &Folders,
+    commit_log: &CommitLog,
+) {
+    let Some(pinned @ Pinned { folders, .. }) = &Pinned::new(folders, commit_log) else { return };
+    let hosts = BTreeSet::from_iter(lost.iter().map(|(node, _)| node.host.to_string()));
+    let lost: HashMap<_, _> = lost.iter().map(|&(node, last)| (node.to_string(), last)).collect();
+    let is_of_lost_node = |name: &str| writer_of(name).is_some_and(|it| lost.contains_key(it));
+    let attempts = leftovers(&pinned.scratch.join(ATTEMPTS), is_of_lost_node);
+    parallel::map(&attempts, |folder| remove_abandoned_folders(folder));
+
+    let is_unnamed = |name: &str| {
+        writer_and_serial(name)
+            .is_some_and(|(node, serial)| lost.get(node).is_some_and(|&last| Some(serial) > last))
+    };
+    let mut litter = Vec::from_iter(
+        saves.iter().map(|&write_id| folders.packs_of(ManifestId { epoch, write_id })),
+    );
+    for root in [&folders.runs, &folders.out].map(Folder::path) {
+        let own = leftovers(root, |name| epoch_of(name) == Some(epoch) && !name.contains('.'));
+        let writers =
+            Vec::from_iter(own.iter().flat_map(|it| hosts.iter().map(|host| it.join(host))));
+        litter.extend(parallel::map(&writers, |it| leftovers(it, is_unnamed)).concat());
+        if !pinned.owns_entries_of(root) {
+            return;
+        }
+    }
+    delete_all(&litter);
 }
 
 /// Deletes staging folders of this launch. Each is renamed first, since a later leader may be taking it over.

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
+use logstep_collective::view::Epoch;
 use logstep_protocol::{
     message::record::{EpochRecord, Halt, Record, Sealed},
     saved::{ledger::Ledger, progress::Progress},
@@ -208,16 +209,33 @@ impl CommitLog {
         Ok(matches!(self.0.append(position, &stored::encode(record)?)?, Appended::Won))
     }
 
+    /// The same for the leader of an `epoch`, who moves the `position` past any revisions of that. No other record is ever
+    /// passed over, so a later epoch fences it.
+    pub fn append_in(&self, epoch: Epoch, position: &mut u64, record: &Record) -> Result<bool> {
+        let bytes = stored::encode(record)?;
+        while let Appended::Lost(rival) = self.0.append(*position, &bytes)? {
+            match stored::decode(&rival) {
+                Ok(Record::Epoch(EpochRecord { view, .. }))
+                    if view.is_revision && view.epoch == epoch =>
+                {
+                    *position += 1
+                }
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
     /// Appends a leader's last record. Its previous append at `position` may have reported an error
     /// and yet taken effect. Only the leader writes phases and seals, so one found there is its
     /// own: the record then goes after the phase, or is left out after a seal, which nothing may
     /// follow.
-    pub fn append_last(&self, position: u64, record: &Record) -> Result<bool> {
-        if self.append(position, record)? {
+    pub fn append_last(&self, epoch: Epoch, mut position: u64, record: &Record) -> Result<bool> {
+        if self.append_in(epoch, &mut position, record)? {
             return Ok(true);
         }
         match self.read(position)? {
-            Record::Phase(_) => self.append(position + 1, record),
+            Record::Phase(_) => self.append_in(epoch, &mut (position + 1), record),
             Record::Sealed(_) => Ok(true),
             Record::Epoch(_) | Record::Halt(_) => Ok(false),
         }
@@ -307,8 +325,12 @@ mod tests {
                 }),
             )
             .unwrap();
-        assert!(commit_log.append_last(0, &Record::Halt(Halt::Stopped)).unwrap());
-        assert!(!commit_log.append_last(1, &Record::Halt(Halt::Failed(String::new()))).unwrap());
+        assert!(commit_log.append_last(Epoch(1), 0, &Record::Halt(Halt::Stopped)).unwrap());
+        assert!(
+            !commit_log
+                .append_last(Epoch(1), 1, &Record::Halt(Halt::Failed(String::new())))
+                .unwrap()
+        );
         assert_eq!(commit_log.count().unwrap(), 2);
     }
 }

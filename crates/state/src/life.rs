@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_collective::view::{Epoch, Host, View};
+use logstep_collective::view::{Host, View, ViewId};
 use logstep_io::{
     net,
     process::{machine_name, random_bytes},
@@ -166,7 +166,7 @@ fn answers(doors: &[Door]) -> io::Result<BTreeSet<Life>> {
 async fn knock_at(Door { address, id, secret }: Door) -> io::Result<Life> {
     let (me, own_ip) = (fastrand::u64(..), IpAddr::from(Ipv4Addr::LOCALHOST));
     let endpoint = Endpoint::bind((own_ip, 0).into(), me, secret)?;
-    let label = Label { epoch: Epoch(0), channel: Channel::Membership, from: me };
+    let label = Label { view_id: ViewId(0), channel: Channel::Membership, from: me };
     let after = |error: io::Error| match error.kind() {
         ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset => Life::Shut,
         _ => Life::Unreachable,

@@ -14,7 +14,7 @@ use logstep_timing::{
 use serde::{Deserialize, Serialize};
 
 use super::message::Header;
-use crate::view::{Epoch, Host, View};
+use crate::view::{Host, View, ViewId};
 
 /// One host's settings.
 #[derive(Clone, Debug)]
@@ -71,10 +71,10 @@ pub(super) struct Timing {
     /// minority of the hosts to propose a view.
     pub stale: Duration,
     /// How long the heartbeat must stand still before outsiders take over, and how long a member
-    /// has to open an epoch before the next in seniority does. It outlasts the replacement of a
+    /// has to open a view before the next in seniority does. It outlasts the replacement of a
     /// silent leader.
     pub takeover: Duration,
-    /// If a host's membership or an epoch lasts less than this, the last fault has probably not
+    /// If a host's membership or a view lasts less than this, the last fault has probably not
     /// gone away.
     pub brief: Duration,
     /// Between the storage probes of the first few members, which may have to judge whether another
@@ -86,9 +86,9 @@ pub(super) struct Timing {
 }
 
 impl Config {
-    pub(super) fn header(&self, epoch: Epoch) -> Header {
+    pub(super) fn header(&self, view_id: ViewId) -> Header {
         let (roster, job) = (self.roster.fingerprint, self.job);
-        Header { roster, job, address: self.host.address, id: self.host.id, epoch }
+        Header { roster, job, address: self.host.address, id: self.host.id, view_id }
     }
 
     pub(super) fn is_peer(&self, header: &Header) -> bool {

@@ -1,6 +1,6 @@
 //! Hosts that are dropped again and again.
 //!
-//! A dropped host rejoins with the next epoch, and each loss costs the wave that is under way. So one
+//! A dropped host rejoins with the next view, and each loss costs the wave that is under way. So one
 //! that keeps being dropped is excluded instead, and then stays out for ever longer.
 
 use std::{

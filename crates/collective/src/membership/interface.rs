@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use super::{Message, Seat};
-use crate::view::{Epoch, Exclusion, Host, Node, NodeId, View};
+use crate::view::{Exclusion, Host, Node, NodeId, View, ViewId};
 
 /// How a launch has ended.
 pub trait Ending: Clone {
@@ -31,21 +31,21 @@ pub enum Action<O, E> {
     Probe,
     /// Read the heartbeat and the end of the log. Answer with [`Reply::Looked`].
     Look,
-    /// Append the record that opens this view, unless the log has moved on to that epoch or has
+    /// Append the record of this view, as it is or as a [revision](View::revise), unless the log has moved on or has
     /// ended. Answer with [`Reply::Looked`], whoever won, or with [`Reply::Refused`].
     Propose(View),
     /// Connect to these hosts to find out whether they are provably dead. Answer with
     /// [`Reply::Knocked`].
     Knock(Vec<Host>),
-    /// This host is a member of a new epoch. Tell the nodes.
+    /// This host is a member of a new view. Tell the nodes.
     Enter(O),
     /// This host was left out. Replace its nodes: one that has left a view never comes back.
     Leave,
-    /// This epoch is running without this host. Load its shared files in order to join, and then
+    /// This view is running without this host. Load its shared files in order to join, and then
     /// send [`Local::Loaded`].
     Approach(O),
     /// The user has asked some member to save and stop. Tell the nodes, now and in every later
-    /// epoch.
+    /// view.
     Stop,
     /// The launch is over. Finish sending, and exit.
     End(E),
@@ -77,10 +77,10 @@ pub enum Local<E> {
     Loaded,
     /// The leader says whether hosts may join now.
     Admission(Admission),
-    /// A node's link failed, so its epoch cannot go on.
+    /// A node's link failed, so its view cannot go on.
     LinkBroken {
-        /// The epoch.
-        epoch: Epoch,
+        /// The view.
+        view_id: ViewId,
         /// The node at the other end.
         peer: NodeId,
         /// Whether the link fell silent rather than closed.
@@ -88,7 +88,7 @@ pub enum Local<E> {
     },
     /// Whether this host, which is outside the view, is on probation. Then it may not join.
     Probation(bool),
-    /// The nodes need a new epoch, even one with the same members.
+    /// The nodes need a new view, even one with the same members.
     Renew,
     /// A member, which may be this host, is to be left out of the next view.
     Exclude(Exclusion),
@@ -105,28 +105,26 @@ pub enum Local<E> {
     Stop,
     /// A node says that the launch is over.
     Ended(E),
-    /// This host could not read the log as it started, and now finds that this epoch has ended. That
+    /// This host could not read the log as it started, and now finds that this view has ended. That
     /// may have been long ago.
-    EndedEarlier(Epoch),
+    EndedEarlier(ViewId),
     /// This member has met an error of storage, and nothing shows whose fault that is. It leaves the
     /// view without blame, so that another can try. If enough have tried, the launch ends so.
     StepDown(E),
 }
 
-/// Whether a new epoch is worth opening only to let hosts in. One that opens for any other reason
+/// Whether a new view is worth opening only to let hosts in. One that opens for any other reason
 /// lets in all that are ready.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Admission {
     /// It is.
     #[default]
     Open,
-    /// Only if they add a quarter to the members or more, since the last epoch has just opened, or
+    /// Only if they add a quarter to the members or more, since the last view has just opened, or
     /// the job is nearly done.
     OnlyMany,
     /// It would throw work away.
     Closed,
-    /// So it would, but it is worth a pause in that work, which may have none otherwise.
-    OpenSoon,
 }
 
 /// The outcome of a request.
@@ -157,11 +155,11 @@ pub enum Reply<O, E> {
 /// One look at shared storage. It may be stale.
 #[derive(Clone, Debug)]
 pub struct LogStatus<O, E> {
-    /// The record of the latest epoch.
+    /// The record of the latest view.
     pub opening: Option<O>,
-    /// How that epoch ended, if it has.
+    /// How that view ended, if it has.
     pub ending: Option<E>,
-    /// A number that keeps changing while the epoch's leader lives.
+    /// A number that keeps changing while the view's leader lives.
     pub heartbeat: u64,
 }
 

@@ -14,7 +14,7 @@ use super::{
     roll::RollCall,
     seats::Seats,
 };
-use crate::view::{Epoch, HostId};
+use crate::view::{HostId, ViewId};
 
 #[derive(Debug)]
 pub(super) struct Links {
@@ -29,9 +29,9 @@ struct Peer {
     failures: u32,
     /// Who last spoke from this seat, and when.
     heard: Option<(HostId, Duration)>,
-    /// The epoch that it is known to have reached.
-    epoch: Option<Epoch>,
-    /// Whether a dial was refused in this epoch, with no sign of life since.
+    /// The view that it is known to have reached.
+    view_id: Option<ViewId>,
+    /// Whether a dial was refused in this view, with no sign of life since.
     refused: bool,
     /// Whether the link has carried every notice but the fresh ones.
     up_to_date: bool,
@@ -62,9 +62,9 @@ impl Links {
     /// heard.
     pub fn handle_header(&mut self, seat: Seat, header: &Header, now: Duration) -> bool {
         let peer = self.peers.entry(seat).or_default();
-        let before = (peer.link, peer.epoch, peer.refused);
+        let before = (peer.link, peer.view_id, peer.refused);
         if peer.heard.is_some_and(|(id, _)| id != header.id) {
-            peer.epoch = None;
+            peer.view_id = None;
             if peer.link == Link::Up {
                 peer.link = Link::Outdated;
             }
@@ -73,9 +73,9 @@ impl Links {
             peer.link = Link::Due;
         }
         peer.heard = Some((header.id, now));
-        peer.epoch = peer.epoch.max(Some(header.epoch));
+        peer.view_id = peer.view_id.max(Some(header.view_id));
         peer.refused = false;
-        before != (peer.link, peer.epoch, peer.refused)
+        before != (peer.link, peer.view_id, peer.refused)
     }
 
     pub fn handle_ping(&mut self, seat: Seat, until: Duration) {
@@ -98,7 +98,7 @@ impl Links {
         }
     }
 
-    pub fn handle_new_epoch(&mut self) {
+    pub fn handle_new_view(&mut self) {
         for peer in self.peers.values_mut() {
             // A seat that was empty may have been taken since.
             (peer.refused, peer.up_to_date, peer.failures) = (false, false, 0);
@@ -136,9 +136,9 @@ impl Links {
         self.peers.iter().filter(|(_, peer)| peer.link == Link::Up).map(|(&seat, _)| seat)
     }
 
-    /// The open links whose peers have yet to speak, and so have been told of no epoch.
+    /// The open links whose peers have yet to speak, and so have been told of no view.
     pub fn strangers(&self) -> impl Iterator<Item = Seat> {
-        self.open().filter(|seat| self.peers[seat].epoch.is_none())
+        self.open().filter(|seat| self.peers[seat].view_id.is_none())
     }
 
     /// Opens the links that are wanted, and closes the rest.
@@ -179,9 +179,9 @@ impl Links {
         let mut everything = None;
         for (&seat, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.link == Link::Up) {
             let mut send = |body| out.push_back(Action::Send(seat, Message { header, body }));
-            if !peer.up_to_date && peer.epoch.is_some() {
+            if !peer.up_to_date && peer.view_id.is_some() {
                 peer.up_to_date = true;
-                match opening.filter(|_| peer.epoch < Some(header.epoch)) {
+                match opening.filter(|_| peer.view_id < Some(header.view_id)) {
                     Some(opening) => send(Body::Opened(opening.clone())),
                     None => peer.owed_beat = true,
                 }

@@ -20,7 +20,7 @@ use super::{
 use crate::view::{Exclusion, HostId, View};
 
 /// Each broken link between nodes earns the other host strikes. A host that has given out
-/// [`FLAKY_STRIKES`] over several epochs accuses all that it has struck, so the one whose own link is
+/// [`FLAKY_STRIKES`] over several views accuses all that it has struck, so the one whose own link is
 /// bad ends up in the most conflicts. A timeout counts for more than a close, which may only follow
 /// from another failure.
 const SILENT_STRIKES: u32 = 3;
@@ -29,7 +29,7 @@ const FLAKY_STRIKES: u32 = 6;
 
 #[derive(Debug)]
 pub(super) struct Member {
-    /// For how long a new epoch has been called for. Time in which nobody could be expected to open
+    /// For how long a new view has been called for. Time in which nobody could be expected to open
     /// it is left out.
     called_for: Duration,
     /// The place of the most senior member that has never been accused while it was first in line.
@@ -39,24 +39,24 @@ pub(super) struct Member {
     admission: Admission,
     /// What it said last, other than [`Admission::Closed`].
     between_waves: Admission,
-    /// Whether a new epoch would be proposed if no work were under way.
+    /// Whether a new view would be proposed if no work were under way.
     is_epoch_due: bool,
     /// Whether it is still at a proposal that it began as an outsider.
     is_overtaken: bool,
     index: usize,
     joined: Duration,
-    epoch_start: Duration,
+    view_start: Duration,
     neighbours: Vec<Watched>,
     /// The guests that it gossips with. The roster's own links join no two rosters.
     bridges: Vec<Seat>,
     /// Hosts to which a node's link has timed out. They are pinged until they answer.
     doubted: BTreeMap<HostId, Watched>,
-    /// Strikes against other hosts: from this epoch's broken links, and from those of the epochs just
+    /// Strikes against other hosts: from this view's broken links, and from those of the views just
     /// before that were futile.
     strikes: BTreeMap<HostId, u32>,
     old_strikes: BTreeMap<HostId, u32>,
-    /// How many epochs in a row have ended early with no node lost.
-    futile_epochs: u32,
+    /// How many views in a row have ended early with no node lost.
+    futile_views: u32,
     broken_at: Option<Duration>,
     /// A cache of which member, if any, has each seat that refused a dial.
     occupants: BTreeMap<Seat, Option<usize>>,
@@ -106,12 +106,12 @@ impl Member {
             is_overtaken: false,
             index,
             joined: host_state.now,
-            epoch_start: host_state.now,
+            view_start: host_state.now,
             neighbours,
             doubted: BTreeMap::new(),
             strikes: BTreeMap::new(),
             old_strikes: BTreeMap::new(),
-            futile_epochs: 0,
+            futile_views: 0,
             broken_at: None,
             occupants: BTreeMap::new(),
             wants_renewal: false,
@@ -121,7 +121,7 @@ impl Member {
         }
     }
 
-    /// The same member in the next epoch.
+    /// The same member in the next view.
     pub fn carry_on(
         &mut self,
         host_state: &mut HostState,
@@ -131,20 +131,20 @@ impl Member {
     ) -> Self {
         let mut next = Self::new(host_state, view, index, take(&mut self.past));
         next.joined = self.joined;
-        // A silence goes on counting, or frequent epochs would keep it from ever being too long.
+        // A silence goes on counting, or frequent views would keep it from ever being too long.
         for neighbour in &mut next.neighbours {
             if let Some(&known) = self.neighbours.iter().find(|it| it.id == neighbour.id) {
                 *neighbour = Watched { index: neighbour.index, ..known };
             }
         }
-        // The leader has yet to say more, and until then one latecomer must not end the new epoch.
+        // The leader has yet to say more, and until then one latecomer must not end the new view.
         next.admission = Admission::OnlyMany;
         for (id, doubt) in take(&mut self.doubted) {
             next.doubted.extend(place(view, id).map(|index| (id, Watched { index, ..doubt })));
         }
-        if view.hosts == before.hosts && host_state.now < self.epoch_start + host_state.timing.brief
+        if view.hosts == before.hosts && host_state.now < self.view_start + host_state.timing.brief
         {
-            next.futile_epochs = self.futile_epochs + u32::from(self.broken_at.is_some());
+            next.futile_views = self.futile_views + u32::from(self.broken_at.is_some());
             next.old_strikes = self.all_strikes();
         }
         next
@@ -258,7 +258,7 @@ impl Member {
     pub fn handle_admission(&mut self, admission: Admission) {
         (self.admission, self.between_waves) = match admission {
             Admission::Closed => (admission, self.between_waves),
-            Admission::OpenSoon => (admission, Admission::Open),
+
             Admission::OnlyMany | Admission::Open => (admission, admission),
         };
     }
@@ -269,7 +269,7 @@ impl Member {
     }
 
     /// How often to read the log. The leader's host does so regularly, in case others took over
-    /// while it was paused. Other members do only if a new epoch is long overdue: its proposer may
+    /// while it was paused. Other members do only if a new view is long overdue: its proposer may
     /// be waiting for a sealed output that has been removed, and otherwise each member would make
     /// that wait in turn.
     pub fn look_every(&self) -> Option<Duration> {
@@ -291,7 +291,7 @@ impl Member {
         self.index < 3 + self.turn(host_state)
     }
 
-    /// How many of the most senior members have had their time to open the epoch that is called
+    /// How many of the most senior members have had their time to open the view that is called
     /// for. Such a member may be alive and yet unable to, as when its writes never return.
     fn turn(&self, host_state: &HostState) -> usize {
         self.called_for.div_duration_f64(host_state.timing.takeover) as usize
@@ -310,7 +310,7 @@ impl Member {
     /// ever ending.
     fn count_the_wait(&mut self, HostState { roll, probe, now, .. }: &HostState) {
         let elapsed = *now - replace(&mut self.last_step, *now);
-        if !roll.calls_for_an_epoch() {
+        if !roll.calls_for_a_view() {
             self.called_for = Duration::ZERO;
         } else if probe.has_been_sound(*now, Duration::ZERO) && !roll.awaits_nodes() {
             self.called_for += elapsed;
@@ -328,7 +328,7 @@ impl Member {
             || host_state.settling
             || host_state.entry.nodes != view.hosts[self.index].nodes;
         // Wait a little after a broken link. Another host is usually about to report the cause.
-        let delay = REDIAL.after(self.futile_epochs);
+        let delay = REDIAL.after(self.futile_views);
         let in_doubt =
             self.doubted.values().any(|doubt| now <= doubt.since + host_state.timing.quiet);
         let renew =
@@ -337,7 +337,7 @@ impl Member {
         // It may be passed over, and must not be taken for a host whose storage is slow.
         let has_excuse = (self.is_overtaken || host_state.probe.has_errors(now))
             && self.may_propose_soon(host_state)
-            && host_state.roll.calls_for_an_epoch();
+            && host_state.roll.calls_for_a_view();
 
         let roll = &mut host_state.roll;
         let timeouts = self.all_strikes().into_values().filter(|&it| it >= SILENT_STRIKES).count();

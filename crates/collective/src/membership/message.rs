@@ -5,7 +5,7 @@ use std::{net::SocketAddr, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use super::bits::Bits;
-use crate::view::{Epoch, Exclusion, Host, HostId};
+use crate::view::{Exclusion, Host, HostId, ViewId};
 
 /// From one host to another. It names its sender, so the receiver keeps no state for a link.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub(super) struct Header {
     pub address: SocketAddr,
     pub id: HostId,
     /// The latest that the sender knows.
-    pub epoch: Epoch,
+    pub view_id: ViewId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,10 +36,10 @@ pub(super) enum Body<O, E> {
     Opened(O),
     Gossip(Arc<Gossip>),
     Ended {
-        epoch: Epoch,
+        view_id: ViewId,
         ending: E,
     },
-    /// The launch that was to follow the sender's epoch will not start.
+    /// The launch that was to follow the sender's view will not start.
     Refused(E),
     /// The sender ends with a failure that no other host has confirmed.
     GaveUp(E),
@@ -58,7 +58,7 @@ pub(super) struct Gossip {
     pub notices: Vec<Arc<Notice>>,
 }
 
-/// One host's statement, with a version. It stands until a later version replaces it, or the epoch
+/// One host's statement, with a version. It stands until a later version replaces it, or the view
 /// ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Notice {
@@ -101,7 +101,7 @@ pub(super) struct Statement {
 /// From the weakest evidence to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Suspicion {
-    /// Links between our nodes break epoch after epoch, though no node is lost.
+    /// Links between our nodes break view after view, though no node is lost.
     Flaky,
     /// A link between our nodes timed out, and then it did not answer a ping.
     Unreachable,

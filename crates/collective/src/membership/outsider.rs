@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, mem::take, time::Duration};
 use logstep_timing::{Backoff, FALTERING, FOR_EVER, LOOK_OFTEN, OVERDUE, ROUND};
 
 use super::{HostState, Intent, Seat, Waiting, message::Statement, roll::Author};
-use crate::view::{Epoch, Exclusion, Host, HostId, Trial, View};
+use crate::view::{Exclusion, Host, HostId, Trial, View};
 
 /// How many members are tested for refused connections before all are taken for dead. A wrong guess
 /// costs only unsaved work.
@@ -15,7 +15,7 @@ const SPONSORS: u64 = 2;
 #[derive(Debug, Default)]
 pub(super) struct Outsider {
     past: Past,
-    /// Whether the latest epoch is known to have ended.
+    /// Whether the latest view is known to have ended.
     halted: bool,
     heartbeat_watch: HeartbeatWatch,
     knock: Knock,
@@ -29,7 +29,7 @@ pub(super) struct Outsider {
     rivals: Option<Vec<(Seat, HostId)>>,
 }
 
-/// How far this host is with the shared files of the latest epoch, which it needs to join.
+/// How far this host is with the shared files of the latest view, which it needs to join.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum SharedFiles {
     /// It has yet to reach a member that could let it in.
@@ -93,7 +93,7 @@ impl Outsider {
         }
     }
 
-    /// An outsider to an epoch that has only just opened, and so is known to be alive.
+    /// An outsider to a view that has only just opened, and so is known to be alive.
     pub fn again(past: Past, now: Duration) -> Self {
         let heartbeat_watch =
             HeartbeatWatch { last_look: now, has_moved: true, ..HeartbeatWatch::default() };
@@ -164,7 +164,7 @@ impl Outsider {
         self.launching = Launching::Willing;
     }
 
-    /// Takes that the latest epoch had ended before this host started, so that no member is waited for.
+    /// Takes that the latest view had ended before this host started, so that no member is waited for.
     pub fn handle_earlier_end(&mut self) {
         (self.halted, self.heartbeat_watch.has_moved, self.knock) = (true, false, Knock::Due);
     }
@@ -229,12 +229,12 @@ impl Outsider {
         (may_propose && self.has_gathered(host_state, handicap)).then(|| {
             let hosts =
                 host_state.roll.able_applicants().map(|(_, says)| says.host.clone()).collect();
-            let epoch = view.map_or(Epoch(0), |view| view.epoch).next();
+
             // A planner that this host overtakes is not slow if storage has held up all hosts.
             let is_calm = host_state.probe.has_been_sound(host_state.now, 4 * OVERDUE);
             let excluded = host_state.roll.failed_launchers().flat_map(|says| &says.excludes);
             let excluded = excluded.filter(|it| is_calm || !matches!(it.trial, Trial::Send { .. }));
-            Intent::Propose(View { epoch, hosts, excluded: excluded.cloned().collect() })
+            Intent::Propose(View::after(view, hosts, excluded.cloned().collect()))
         })
     }
 

@@ -1,4 +1,4 @@
-//! The state that hosts gossip: one epoch's notices, and its latest roll call. Copies can be merged
+//! The state that hosts gossip: one view's notices, and its latest roll call. Copies can be merged
 //! in any order with the same result.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -16,12 +16,12 @@ use crate::view::{Host, View};
 pub(super) struct RollCall {
     view_size: usize,
     roster_size: usize,
-    /// 0 until the epoch's first call.
+    /// 0 until the view's first call.
     call: u32,
     /// Who has answered this call: members by their places in the view, applicants by seat.
     members: Bits,
     applicants: Bits,
-    /// Whether the nodes need a new epoch, even one with the same members.
+    /// Whether the nodes need a new view, even one with the same members.
     renew: bool,
     stop: bool,
     member_notices: BTreeMap<usize, Arc<Notice>>,
@@ -51,11 +51,11 @@ pub(super) struct LastNews {
     /// The same in the call before this one.
     of_earlier_applicants: Duration,
     pub application: Duration,
-    /// The epoch's first application of a host that is ready to join.
+    /// The view's first application of a host that is ready to join.
     pub first_ready: Option<Duration>,
     /// A member's notice that storage has stopped answering it.
     pub stall: Duration,
-    /// The epoch's first accusation that a host is silent or gone, which is the first sign of a
+    /// The view's first accusation that a host is silent or gone, which is the first sign of a
     /// cut.
     pub first_sign: Duration,
 }
@@ -166,8 +166,8 @@ impl RollCall {
         self.renew
     }
 
-    /// Whether some member has given a reason to end this epoch.
-    pub fn calls_for_an_epoch(&self) -> bool {
+    /// Whether some member has given a reason to end this view.
+    pub fn calls_for_a_view(&self) -> bool {
         let complains = |says: &Statement| {
             says.stalled || !says.accused.is_empty() || !says.excludes.is_empty()
         };
@@ -201,7 +201,7 @@ impl RollCall {
         &self.members
     }
 
-    /// Whether a member has answered that could write the next epoch's record.
+    /// Whether a member has answered that could write the next view's record.
     pub fn has_able_member(&self) -> bool {
         let stalled = self.member_statements().filter(|(_, says)| says.stalled);
         self.members.count() > stalled.filter(|&(index, _)| self.members.contains(index)).count()

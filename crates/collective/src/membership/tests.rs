@@ -9,7 +9,7 @@ use super::{
     Action, Config, Ending, LinkEvent, Local, LogStatus, Membership, Message, Reply, Roster, Seat,
     message::Body,
 };
-use crate::view::{Build, Epoch, Host, HostId, Node, View};
+use crate::view::{Build, Epoch, Host, HostId, Node, View, ViewId};
 
 const NOW: Duration = Duration::ZERO;
 
@@ -64,7 +64,7 @@ fn config_among(hosts: u16, seat: Seat) -> Config {
     }
 }
 
-/// One look at the log may show a new epoch and its end together.
+/// One look at the log may show a new view and its end together.
 #[test]
 fn a_peer_hears_of_an_epoch_before_its_end() {
     assert_eq!([true, false].map(news_of_an_end), [["opened", "ended"]; 2]);
@@ -77,7 +77,7 @@ fn news_of_an_end(has_spoken: bool) -> Vec<&'static str> {
     let mut host = Membership::<Opening, ()>::new(config(Seat(0)), NOW, empty);
     host.handle_link(NOW, peer.seat, LinkEvent::Up);
     if has_spoken {
-        host.handle_message(NOW, Message { header: peer.header(Epoch(0)), body: Body::Beat });
+        host.handle_message(NOW, Message { header: peer.header(ViewId(0)), body: Body::Beat });
     }
     host.handle_timeout(NOW);
     while host.poll_action().is_some() {}
@@ -286,7 +286,7 @@ fn the_first_applicant_gives_way_if_one_call_to_the_log_hangs() {
 
 #[test]
 fn so_it_does_if_it_cannot_read_the_log_and_never_gets_to_propose() {
-    // It has the record of an epoch that has ended, and takes that for a running one.
+    // It has the record of a view that has ended, and takes that for a running one.
     let status = |ending| {
         let gone = Host { id: HostId(9), ..config(Seat(0)).host };
         LogStatus { opening: Some(Opening(View::new(Epoch(1), vec![gone]))), ending, heartbeat: 0 }
@@ -375,7 +375,7 @@ fn an_outsider_that_storage_fails_does_not_leave_its_links_idle() {
     let status = LogStatus { opening, ending: None, heartbeat: 0 };
     let mut host = Membership::<Opening, ()>::new(config(Seat(0)), NOW, status);
     host.handle_link(NOW, member.seat, LinkEvent::Up);
-    host.handle_message(NOW, Message { header: member.header(Epoch(1)), body: Body::Beat });
+    host.handle_message(NOW, Message { header: member.header(ViewId(1)), body: Body::Beat });
     host.handle_timeout(NOW);
     while host.poll_action().is_some() {}
     assert!(host.reaches_a_member());
@@ -417,7 +417,7 @@ fn a_failure_that_one_host_has_met_alone_ends_another_only_if_storage_never_lets
         let mut host = Membership::<Opening, Failed>::new(config_of_first, NOW, empty());
         let nodes = vec![Node { serial: 0, port: 1 }];
         host.handle_local(NOW, Local::Nodes { nodes, settling: false });
-        let header = config(Seat(1)).header(Epoch(0));
+        let header = config(Seat(1)).header(ViewId(0));
         let [stall, news, recovery] = [0, 15, storage_returns].map(Duration::from_secs);
         let mut times = (0..12_000).map(|tick| stall + Duration::from_millis(100) * tick);
         let found = times.find_map(|now| {
@@ -450,7 +450,7 @@ fn nor_does_it_then_while_another_host_can_try() {
         host
     });
     // The second was started again after this, and now plans for long. Storage never answers the first.
-    let header = config(Seat(1)).header(Epoch(0));
+    let header = config(Seat(1)).header(ViewId(0));
     hosts[0].handle_message(NOW, Message { header, body: Body::GaveUp(Failed) });
     for (now, at) in (0..2400).map(|tick| (Duration::from_millis(50) * tick, tick as usize % 2)) {
         hosts[at].handle_timeout(now);

@@ -28,7 +28,7 @@ pub(super) struct ViewPlanner<'a> {
 struct Absence {
     /// How long the roll call must bring no news first.
     wait: Duration,
-    /// Those that may only be busy, and so stay. The next epoch goes on watching them.
+    /// Those that may only be busy, and so stay. The next view goes on watching them.
     doubtful: BTreeSet<usize>,
 }
 
@@ -90,7 +90,7 @@ impl<'a> ViewPlanner<'a> {
         let size = self.view.hosts.len();
         let mut stay: BTreeSet<usize> = (0..size).filter(|&index| self.is_here(index)).collect();
         let Absence { mut wait, doubtful } = self.absence(&stay);
-        // An epoch is of no use if its leader is in doubt.
+        // A view is of no use if its leader is in doubt.
         if doubtful.first().is_some_and(|&first| !self.is_overdue || first < me) {
             return None;
         }
@@ -138,17 +138,16 @@ impl<'a> ViewPlanner<'a> {
                 4 * hosts.len() >= 5 * size
                     || !hosts.iter().copied().take(size).eq(&self.view.hosts)
             }
-            Admission::Closed | Admission::OpenSoon => false,
+            Admission::Closed => false,
         };
-        // Hosts tend to come back together, and one epoch can take them all. But a long series of
+        // Hosts tend to come back together, and one view can take them all. But a long series of
         // them is not waited out.
         let gathered = hosts.len() == self.host_state.config.roster.size()
             || *now >= roll.last.application + timing.quiet
             || roll.last.first_ready.is_some_and(|first| *now >= first + timing.stale);
-        (urgent || (gathered && grows())).then(|| View {
-            epoch: self.view.epoch.next(),
-            excluded: self.exclusions(&stay, &passed_over, &hosts),
-            hosts: hosts.into_iter().cloned().collect(),
+        (urgent || (gathered && grows())).then(|| {
+            let excluded = self.exclusions(&stay, &passed_over, &hosts);
+            View::after(Some(self.view), hosts.into_iter().cloned().collect(), excluded)
         })
     }
 

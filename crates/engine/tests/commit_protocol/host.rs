@@ -25,7 +25,7 @@ use crate::{
     Scenario, Timing, Trouble,
     invariants::Claim,
     job, machine,
-    members::Members,
+    members::{Members, NEWCOMER},
     storage::{PLANS, STATE},
 };
 
@@ -126,7 +126,7 @@ impl Setting {
             machine::checkpoint(format!("{me} has voided the seal: {epochs:?}"));
         }
 
-        let view = view(last.view.epoch.next(), me);
+        let view = View { revisions: last.view.revisions, ..view(last.view.epoch.next(), me) };
         let next = epochs.consider(&view, None)?;
         let launch = match &next {
             Next::Yield => return Ok(()),
@@ -180,7 +180,20 @@ impl Setting {
         }
         let mut members =
             Members::new(&view, launch, spec, Scenario { trouble, timing, ..self.scenario });
-        for _ in 0..MOST_TICKS {
+        let (mut may_revise, mut may_resign) = (false, false);
+        for now in 0..MOST_TICKS {
+            if let Trouble::Loss { tick, hears_late } = trouble
+                && now == tick
+                && let Some(revision) = revise(me, &view)?
+            {
+                // The host may go by an earlier word of the leader's.
+                may_resign = !may_revise;
+                if hears_late {
+                    machine::let_the_committer_run();
+                }
+                members.handle_revision(&revision.opening.view);
+                leader.handle_revision(revision);
+            }
             let is_during_a_commit = machine::is_committer_waiting();
             let orders = leader.decide(members.report());
             if is_during_a_commit {
@@ -200,6 +213,11 @@ impl Setting {
                     // A call fails only if a later leader has deleted its folder.
                     ToHost::Fenced | ToHost::CannotCommit { .. } => Claim::Fenced(view.epoch),
                     ToHost::CallStarted(_) | ToHost::CallEnded { .. } => continue,
+                    ToHost::MayRevise(epoch) => {
+                        may_revise = epoch.is_some();
+                        continue;
+                    }
+                    ToHost::Renew { .. } if may_resign || has_ended => return Ok(()),
                     ToHost::WrongMount(_) => Claim::WrongMount(view.epoch),
                     other => bail!("its leader said {other:?}"),
                 };
@@ -227,6 +245,19 @@ impl Setting {
         }
         bail!("its leader is stuck")
     }
+}
+
+/// Has a newcomer take the place of the leader's fellow, unless the epoch is over.
+fn revise(me: u64, before: &View) -> Result<Option<LoggedEpoch>> {
+    let mut epochs = epoch_log(me);
+    epochs.look(None)?;
+    let mut view = View::after(Some(before), before.hosts.clone(), Vec::new());
+    view.hosts[1].id = NEWCOMER;
+    let next = epochs.consider(&view, None)?;
+    let Next::Continue(launch) = &next else { return Ok(None) };
+    epochs.revise(&mut view, before.epoch);
+    epochs.open(opening(view.clone(), launch), &next)?;
+    Ok(epochs.opened().filter(|it| it.opening.view == view).cloned())
 }
 
 fn epoch_log(host: u64) -> EpochLog {

@@ -6,11 +6,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_collective::view::Epoch;
+use logstep_collective::view::{Epoch, HostId};
 use logstep_engine::internals::{CommitLog, checksums::LIST};
 use logstep_protocol::{
     message::record::{Record, SavedPhase, Sealed},
-    saved::{entry::Entry, ledger::Ledger},
+    saved::{entry::Entry, ledger::Ledger, manifest::ManifestId},
 };
 use logstep_store::sum::Sum;
 
@@ -18,7 +18,7 @@ use crate::{
     Scenario, Timing, Trouble,
     host::Rival,
     machine,
-    members::{COUNTER, PART, folders, pairs_name, part_name, team_pairs_name},
+    members::{COUNTER, NEWCOMER, PART, folders, pairs_name, part_name, team_pairs_name},
     storage::{OUTPUT, STATE, Storage},
 };
 
@@ -47,8 +47,8 @@ pub struct Logged {
     seals: Vec<Seal>,
     /// The first epoch of the edited job.
     edited_from: Option<Epoch>,
-    /// The files that a new leader would rely on.
-    needed: Vec<PathBuf>,
+    /// The files that a new leader would rely on, each by the names that it may have.
+    needed: Vec<Vec<PathBuf>>,
     /// Whether the saved part has been in a sealed folder, whose publisher deletes its saved name.
     is_part_sealed: bool,
 }
@@ -120,8 +120,8 @@ impl Logged {
                 }
             }
         }
-        match self.needed.iter().find(|file| !storage.has(file)) {
-            Some(file) => bail!("saved work is lost: {}", file.display()),
+        match self.needed.iter().find(|names| !names.iter().any(|it| storage.has(it))) {
+            Some(names) => bail!("saved work is lost: {names:?}"),
             None => Ok(()),
         }
     }
@@ -185,6 +185,9 @@ impl Logged {
             seal.sequel = if is_edited { Sequel::Overwrite } else { Sequel::Repair };
         }
         match record {
+            Record::Epoch(opening) if opening.view.is_revision => {
+                ensure!(opening.view.epoch == self.epoch, "an epoch was revised after its end");
+            }
             Record::Epoch(opening) => {
                 self.epoch = self.epoch.next();
                 ensure!(opening.view.epoch == self.epoch, "an epoch was opened twice");
@@ -200,7 +203,10 @@ impl Logged {
                 let manifests = before.iter().flat_map(|it| it.all_manifests());
                 let shared = manifests.filter(|it| it.team_writes.len() > 1).count();
                 ensure!(
-                    shared > 1 || !scenario.has_teams || self.epoch > Epoch(1),
+                    shared > 1
+                        || !scenario.has_teams
+                        || scenario.trouble != Trouble::None
+                        || self.epoch > Epoch(1),
                     "the first epoch has ended without two records of several teams"
                 );
                 let part = before.and_then(part_of);
@@ -262,13 +268,22 @@ impl Logged {
     fn note_files(&mut self, ledger: &Ledger) {
         let mut names = Vec::new();
         for manifest in ledger.all_manifests() {
-            names.push(manifest.file());
-            let name = if manifest.team_writes.is_empty() { pairs_name } else { team_pairs_name };
+            names.push(vec![manifest.file()]);
+            let of_any_host = |id: ManifestId| match manifest.team_writes.is_empty() {
+                true => vec![pairs_name(id.epoch, id.write_id)],
+                false => Vec::from_iter(
+                    (0..=NEWCOMER.0)
+                        .map(|host| team_pairs_name(id.epoch, id.write_id, HostId(host))),
+                ),
+            };
             let writes = manifest.writes().filter(|_| manifest.pieces > 0);
-            names.extend(writes.map(|id| name(id.epoch, id.write_id)));
+            names.extend(writes.map(of_any_host));
         }
-        names.extend(part_of(ledger).filter(|_| !self.is_part_sealed));
-        self.needed = names.iter().map(|name| folders().path_of(name)).collect();
+        names.extend(part_of(ledger).filter(|_| !self.is_part_sealed).map(|it| vec![it]));
+        self.needed = names
+            .iter()
+            .map(|names| names.iter().map(|it| folders().path_of(it)).collect())
+            .collect();
     }
 }
 

@@ -75,6 +75,12 @@ enum Trouble {
     Damage,
     /// The node that is to link the part falls silent. It wakes once the leader has ended.
     Silence,
+    /// Its fellow is replaced at this tick, and its own host revises the view. A commit that waits then ends first if the
+    /// leader `hears_late`, and so meets that record unawares.
+    Loss {
+        tick: usize,
+        hears_late: bool,
+    },
 }
 
 /// How the first leader's commits and reports interleave.
@@ -121,6 +127,26 @@ fn two_entries_in_a_record_break_no_promise() {
 fn teams_that_work_during_each_others_commits_break_no_promise() {
     let timing = Timing::SlowCommits;
     Scenario { stages: 2, has_teams: true, timing, ..Scenario::of(&[Member]) }.check();
+}
+
+/// The job with teams takes no more.
+const TICKS: usize = 28;
+
+fn check_a_loss(rivals: &'static [Rival], tick: usize, hears_late: bool) {
+    let (trouble, timing) = (Trouble::Loss { tick, hears_late }, Timing::SlowCommits);
+    Scenario { stages: 2, has_teams: true, trouble, timing, ..Scenario::of(rivals) }.check();
+}
+
+#[test]
+fn a_revision_at_any_tick_breaks_no_promise() {
+    for tick in 0..TICKS {
+        [false, true].into_iter().for_each(|hears_late| check_a_loss(&[], tick, hears_late));
+    }
+}
+
+#[test]
+fn nor_does_one_that_races_a_new_epoch() {
+    [6, 9].into_iter().for_each(|tick| check_a_loss(&[Member], tick, true));
 }
 
 #[test]

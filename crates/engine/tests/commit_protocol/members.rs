@@ -48,13 +48,18 @@ pub const COUNTER: &str = "tasks";
 /// With teams, each node maps so many. Its first team then takes only some of its groups.
 const TASKS_A_TICK: u32 = 2;
 
-/// The node in the name of every file.
+/// The host that joins in a revision.
+pub const NEWCOMER: HostId = HostId(4);
+
+/// The node in the name of every file but a team's.
 const WRITER: NodeId = NodeId { host: HostId(0), serial: 0 };
 
 pub struct Members {
     epoch: Epoch,
     launch: u64,
     nodes: u32,
+    /// By rank.
+    hosts: Vec<HostId>,
     folders: Folders,
     save_every: Duration,
     last_stage: Stage,
@@ -67,6 +72,10 @@ pub struct Members {
     asleep: Option<(Rank, WriteId, AssemblyOp)>,
     /// The tasks that are accepted and not saved.
     held: RangeSet,
+    /// Those that the leader's own node has run, and that are not saved.
+    of_the_leader: RangeSet,
+    /// The serial number of each team's latest step, and the answer to that.
+    answered: BTreeMap<TeamId, (u32, Answer)>,
     /// That of the latest wave.
     stage: Stage,
     /// The tasks of the latest wave of each team, or of all nodes.
@@ -85,8 +94,8 @@ pub fn pairs_name(epoch: Epoch, write_id: WriteId) -> String {
 }
 
 /// The file that a team writes its pairs in.
-pub fn team_pairs_name(epoch: Epoch, write_id: WriteId) -> String {
-    own_name(epoch, WRITER, write_id.0.into(), Own::Run)
+pub fn team_pairs_name(epoch: Epoch, write_id: WriteId, host: HostId) -> String {
+    own_name(epoch, NodeId { host, serial: 0 }, write_id.0.into(), Own::Run)
 }
 
 pub fn folders() -> Folders {
@@ -100,6 +109,9 @@ impl Members {
             epoch: view.epoch,
             launch,
             nodes: view.node_count() as u32,
+            hosts: view.hosts.iter().map(|it| it.id).collect(),
+            of_the_leader: RangeSet::default(),
+            answered: BTreeMap::new(),
             folders: folders(),
             save_every: spec.options.save_every.limits(false)[1],
             last_stage: Stage(stages - 1),
@@ -113,6 +125,17 @@ impl Members {
             surveyed: BTreeMap::new(),
             next: Report::default(),
         }
+    }
+
+    /// The fellow's tasks are lost, and so is the report that was on its way. Only the fellow's team is still heard, as
+    /// if it had woken late.
+    pub fn handle_revision(&mut self, view: &View) {
+        self.hosts = view.hosts.iter().map(|it| it.id).collect();
+        let mut teams = mem::take(&mut self.next).teams;
+        teams.retain(|(team, _)| !self.surveyed[&Some(*team)].meets(&self.of_the_leader));
+        (self.held, self.next.teams) = (RangeSet::default(), teams);
+        self.next.claims.finished = self.of_the_leader.clone();
+        self.next.claims.holders = Holders::one(Rank::LEADER, &self.of_the_leader);
     }
 
     pub fn report(&mut self) -> Report {
@@ -142,12 +165,18 @@ impl Members {
             self.next.claims.finished = assignment.now;
             for (rank, deal) in assignment.deals {
                 self.next.claims.finished.add(&deal.now);
+                if rank == Rank::LEADER {
+                    self.of_the_leader.add(&deal.now);
+                }
                 self.next.claims.holders.add(Holders::one(rank, &deal.now));
             }
         }
         for command in commands {
             match command {
-                Command::Settle { saved, .. } => self.held.remove(&saved),
+                Command::Settle { saved, .. } => {
+                    self.held.remove(&saved);
+                    self.of_the_leader.remove(&saved);
+                }
                 Command::Save(id, _) => {
                     let runs = self.write_pairs(pairs_name(self.epoch, id), &self.held)?;
                     let saved = Ok((self.used(self.held.clone()), runs));
@@ -166,8 +195,12 @@ impl Members {
                         Some(Answers { nodes: self.nodes, sum: self.take(step, None)? });
                 }
                 Command::Teams(steps) => {
-                    for (_, TeamStep { team, step }) in steps {
-                        let answer = self.take(step, Some(team))?;
+                    for (rank, TeamStep { team, serial, step, .. }) in steps {
+                        let answer = match self.answered.get(&team) {
+                            Some((latest, answer)) if *latest == serial => answer.clone(),
+                            _ => self.take(step, Some((team, self.hosts[rank.index()])))?,
+                        };
+                        self.answered.insert(team, (serial, answer.clone()));
                         self.next.teams.push((team, Answers::one(answer)));
                     }
                 }
@@ -225,7 +258,8 @@ impl Members {
         used
     }
 
-    fn take(&mut self, step: Step, team: Option<TeamId>) -> Result<Answer, Error> {
+    fn take(&mut self, step: Step, team: Option<(TeamId, HostId)>) -> Result<Answer, Error> {
+        let (team, host) = team.unzip();
         Ok(match step {
             Step::Survey { stage, unsaved, manifests, .. } => {
                 self.stage = stage;
@@ -240,9 +274,12 @@ impl Members {
                 self.write_part(write_id)?
             }
             Step::Reduce { write_id, .. } => {
-                let name = if team.is_some() { team_pairs_name } else { pairs_name };
+                let name = match host {
+                    Some(host) => team_pairs_name(self.epoch, write_id, host),
+                    None => pairs_name(self.epoch, write_id),
+                };
                 let groups = self.groups_of(&self.surveyed[&team]);
-                let saved_runs = self.write_pairs(name(self.epoch, write_id), &groups)?;
+                let saved_runs = self.write_pairs(name, &groups)?;
                 Answer::Reduced {
                     saved_runs,
                     fragments: Vec::new(),

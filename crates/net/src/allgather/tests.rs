@@ -3,7 +3,7 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering},
 };
 
-use logstep_collective::view::Host;
+use logstep_collective::view::{Epoch, Host};
 use logstep_io::fs::File;
 use tokio::task::JoinHandle;
 

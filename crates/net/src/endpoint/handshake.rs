@@ -25,7 +25,7 @@ use crate::{Label, Link, LinkError, Secret, frame::Cipher};
 
 /// Its last byte is the version of every protocol that runs over links. Raise it with each release that
 /// changes a message. The hello and its tag must stay as they are, so that versions know each other.
-const MAGIC: [u8; 8] = *b"logstep\x07";
+const MAGIC: [u8; 8] = *b"logstep\x08";
 /// Every message is a padded body and a tag, so that a peer has no say in how much is read.
 const BODY_BYTES: usize = 64;
 

@@ -17,8 +17,8 @@ fn bind(me: u64, secret: Secret) -> Endpoint {
     Endpoint::bind(([127, 0, 0, me as u8], 0).into(), me, secret).unwrap()
 }
 
-fn label(epoch: u32) -> Label {
-    Label { epoch: Epoch(epoch), channel: Channel::Tree, from: 1 }
+fn label(view_id: u32) -> Label {
+    Label { view_id: ViewId(view_id), channel: Channel::Tree, from: 1 }
 }
 
 async fn join(caller: &Endpoint, answerer: &Endpoint, label: Label) -> (Link, Link) {
@@ -171,9 +171,9 @@ async fn callers_that_displace_each_other_all_get_a_link_that_works() {
 #[tokio::test]
 async fn links_of_retired_epochs_are_closed() {
     let (caller, target) = (bind(1, SECRET), bind(2, SECRET));
-    let dial = async |epoch| caller.dial(target.address, None, label(epoch), PATIENCE).await;
+    let dial = async |view_id| caller.dial(target.address, None, label(view_id), PATIENCE).await;
     let (_lasting, mut early) = (dial(0).await.unwrap(), dial(1).await.unwrap());
-    target.retire_before(Epoch(3));
+    target.retire_before(ViewId(3));
     let mut late = dial(2).await.unwrap();
     assert!(is_closed(&mut early.stream).await && is_closed(&mut late.stream).await);
     assert_eq!(target.accept_any(Channel::Tree).await.0, label(0));

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
-use logstep_collective::view::{Epoch, NodeId, Rank};
+use logstep_collective::view::{NodeId, Rank, ViewId};
 use logstep_io::task::JoinSet;
 
 use super::Setup;
@@ -14,7 +14,7 @@ const CONCURRENT_DIALS: usize = 16;
 #[derive(Debug)]
 pub(super) struct Dialer {
     endpoint: Endpoint,
-    epoch: Epoch,
+    view_id: ViewId,
     /// What it dials as: its rank, and above that the number of its rail.
     label: u64,
     patience: Duration,
@@ -36,11 +36,11 @@ impl Dialer {
         // Each node dials the ranks after its own first, so that they do not all dial the same one.
         to_dial.sort_unstable_by_key(|peer| me.0.wrapping_sub(peer.0));
         let find = |peer| (peer, view.node_at(peer).expect("the topology was made from the view"));
-        let (epoch, to_dial) = (view.epoch, to_dial.into_iter().map(find).collect());
+        let (view_id, to_dial) = (view.id(), to_dial.into_iter().map(find).collect());
         let to_answer = to_answer.into_iter().map(label_of).collect();
         Self {
             endpoint: endpoint.clone(),
-            epoch,
+            view_id,
             label: label_of(me),
             patience,
             to_dial,
@@ -57,7 +57,7 @@ impl Dialer {
             self.dial(peer, id, address);
         }
         let awaited = |label: &Label| {
-            (label.epoch, label.channel) == (self.epoch, Channel::Shuffle)
+            (label.view_id, label.channel) == (self.view_id, Channel::Shuffle)
                 && self.to_answer.contains(&label.from)
         };
         tokio::select! {
@@ -74,7 +74,7 @@ impl Dialer {
     }
 
     fn dial(&mut self, peer: Rank, id: NodeId, address: SocketAddr) {
-        let label = Label { epoch: self.epoch, channel: Channel::Shuffle, from: self.label };
+        let label = Label { view_id: self.view_id, channel: Channel::Shuffle, from: self.label };
         let (endpoint, patience) = (self.endpoint.clone(), self.patience);
         self.dialling.spawn(async move {
             let dialled = endpoint.dial(address, Some(identity(id)), label, patience).await;

@@ -81,7 +81,7 @@ impl Runner<'_> {
         let Depot { folder, mut bookmarks, .. } =
             if is_for_delivery { self.runtime.depot() } else { Depot::new(folders, None) };
         let only_links = ops.iter().all(|it| matches!(it, AssemblyOp::Link { .. }));
-        if only_links && self.opening.losses.gaps().is_some() {
+        if only_links && self.opening.gaps().is_some() {
             bookmarks = bookmarks.with_small_files();
         }
         let site = Site {

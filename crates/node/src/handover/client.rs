@@ -177,8 +177,7 @@ impl Session {
         let view = &opening.context("there is no epoch yet")?.view;
         let broker = broker_of(sequence, view).and_then(|rank| view.node_at(rank));
         let (node, address) = broker.context("the epoch has no members")?;
-        let link =
-            endpoint.dial(address, Some(identity(node)), label(view.epoch), patience).await?;
+        let link = endpoint.dial(address, Some(identity(node)), label(view.id()), patience).await?;
         let (mut sender, mut receiver) = link.split(MAX_FRAME_BYTES);
         sender.send(&postcard::to_stdvec(&Request::Join { sequence, position })?).await?;
         loop {

@@ -3,7 +3,12 @@
 mod deliveries;
 mod last_copies;
 
-use std::{collections::BTreeSet, io, mem, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    io, mem,
+    path::PathBuf,
+    sync::Arc,
+};
 
 use anyhow::{Error, Result};
 use logstep_api::{Input, Stage, parallel};
@@ -18,10 +23,11 @@ use logstep_inputs::{
 };
 use logstep_output::{self as output, Account, Fate, Round, Staged, Staging, delivery::Batch};
 use logstep_protocol::{
-    coordinator::{Effect, Outcome, OutputOutcome},
+    coordinator::{Effect, Litter, Outcome, OutputOutcome},
+    file_names::writer_and_serial,
     message::{
         orders::WriteId,
-        record::{Halt, Record, Sealed},
+        record::{EpochRecord, Halt, Record, Sealed},
         usage::{Usage, add_counters},
     },
     saved::{
@@ -83,6 +89,8 @@ pub struct Committer {
     /// What the audit of the inputs has to tell the user.
     warning: Option<String>,
     census: used::Census,
+    /// For each node, the serial number of the last of its own files that a record of this epoch names.
+    last_named: HashMap<String, u64>,
     /// Present if the job delivers.
     dispatch: Option<deliveries::Dispatch>,
 }
@@ -122,6 +130,7 @@ impl Committer {
         Some((
             Self {
                 census: used::Census::default(),
+                last_named: HashMap::new(),
                 dispatch,
                 writer,
                 runtime,
@@ -144,6 +153,11 @@ impl Committer {
         self.writer.log_len()
     }
 
+    /// See [`EpochWriter::handle_revision`].
+    pub fn handle_revision(&mut self, opening: Arc<EpochRecord>, position: u64) {
+        self.writer.handle_revision(opening, position);
+    }
+
     /// Carries out an effect. Returns `None` if the epoch is over, and has then told the host why.
     pub fn carry_out(&mut self, effect: Effect, usage: Usage) -> Option<Outcome> {
         self.usage.add(usage);
@@ -153,13 +167,13 @@ impl Committer {
                 unreachable!("{effect:?} would follow the seal")
             }
             (Effect::Halt(halt), _) => Err(Stop::Halt(halt)),
-            (Effect::Commit { changes, counters, progress }, output) => {
+            (Effect::Commit { changes, counters, progress, litter }, output) => {
                 self.output = output;
                 if changes.iter().any(|it| matches!(it, Change::Delivered(_))) {
                     self.dispatch.iter_mut().for_each(deliveries::Dispatch::clear_up);
                 }
                 add_counters(&mut self.usage.counters, counters);
-                self.commit(&changes, progress)
+                self.commit(&changes, progress).inspect(|_| self.sweep(&changes, litter))
             }
             (
                 Effect::PrepareOutput { write_id },
@@ -248,6 +262,24 @@ impl Committer {
         } else {
             Outcome::Unlocated(ledger, damage)
         })
+    }
+
+    /// Starts to delete the `litter`, now that these `changes` are durable.
+    fn sweep(&mut self, changes: &[Change], Litter { nodes, saves }: Litter) {
+        for (node, serial) in
+            changes.iter().flat_map(Change::files).filter_map(|it| writer_and_serial(it))
+        {
+            let last = self.last_named.entry(node.to_owned()).or_default();
+            *last = serial.max(*last);
+        }
+        let lost = Vec::from_iter(
+            nodes.into_iter().map(|it| (it, self.last_named.remove(&it.to_string()))),
+        );
+        if !lost.is_empty() || !saves.is_empty() {
+            let (epoch, folders, log) =
+                (self.writer.opening.view.epoch, self.runtime.folders.clone(), self.writer.log());
+            drop(blocking(move || cleanup::sweep_within(epoch, &lost, &saves, &folders, &log)));
+        }
     }
 
     /// The entries of one record. On return, their manifests are durable.

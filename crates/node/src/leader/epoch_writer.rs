@@ -13,10 +13,11 @@ use crate::node_state::NodeState;
 /// The leader's end of the commit log.
 pub struct EpochWriter {
     pub node_state: Arc<NodeState>,
+    /// The latest record of the epoch's view that it has been told of.
     pub opening: Arc<EpochRecord>,
     /// The position of its first record.
     pub first: u64,
-    /// The position of the next record. If another writer takes it, a new epoch has fenced this one.
+    /// The position of the next record. If a new epoch takes it, that has fenced this one.
     next: u64,
     is_in_doubt: bool,
 }
@@ -40,6 +41,15 @@ impl EpochWriter {
         Self { node_state, opening, first: next, next, is_in_doubt: false }
     }
 
+    /// Takes a later record of its epoch's view, at this `position`. Any others since its own last are such revisions too.
+    pub fn handle_revision(&mut self, opening: Arc<EpochRecord>, position: u64) {
+        assert!(
+            opening.view.epoch == self.opening.view.epoch,
+            "a leader would pass over its fence"
+        );
+        (self.opening, self.next) = (opening, self.next.max(position + 1));
+    }
+
     /// The number of records in the log.
     pub fn log_len(&self) -> u64 {
         self.next
@@ -54,7 +64,10 @@ impl EpochWriter {
     /// Succeeds only once the record is durable.
     pub fn append(&mut self, record: &Record) -> Result<(), Stop> {
         self.is_in_doubt = true;
-        if !self.outlast(|| self.log().append(self.next, record))? {
+        let (epoch, mut position) = (self.opening.view.epoch, self.next);
+        let has_won = self.outlast(|| self.log().append_in(epoch, &mut position, record));
+        self.next = position;
+        if !has_won? {
             return Err(self.why_overtaken());
         }
         (self.next, self.is_in_doubt) = (self.next + 1, false);
@@ -90,7 +103,11 @@ impl EpochWriter {
             return;
         }
         self.node_state.uplink.tell_host(
-            match self.log().append_last(self.next, &Record::Halt(halt.clone())) {
+            match self.log().append_last(
+                self.opening.view.epoch,
+                self.next,
+                &Record::Halt(halt.clone()),
+            ) {
                 Ok(false) => ToHost::Fenced,
                 Err(_) if self.opening.view.hosts.len() > 1 => ToHost::CannotRecord(halt),
                 _ => ToHost::Ended(Ending::Halted(halt)),

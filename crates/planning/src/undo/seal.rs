@@ -4,7 +4,7 @@
 //! seal is appended again. If a kill comes between those records, the next `undo` adds the rest.
 
 use anyhow::{Result, ensure};
-use logstep_collective::view::Epoch;
+use logstep_collective::view::{Epoch, View};
 use logstep_output as output;
 use logstep_protocol::message::record::{EpochRecord, Halt, Record, Sealed};
 use logstep_state::{
@@ -50,9 +50,10 @@ impl Resealing {
         }
         // The epochs that were undone keep their numbers.
         let latest = first_epoch((0..position).rev().map(|at| commit_log.read(at)))?;
-        let epoch = latest.map_or(opening.view.epoch, |it| it.view.epoch).next();
-        (opening.view.epoch, opening.launch.discards, opening.launch.review) =
-            (epoch, <_>::default(), None);
+        let latest = latest.map_or_else(|| opening.view.clone(), |it| it.view);
+        opening.view = View::after(Some(&latest), opening.view.hosts, opening.view.excluded);
+        (opening.launch.discards, opening.launch.review) = Default::default();
+        let epoch = opening.view.epoch;
         Ok(Some(Self { position, opening: Some(opening), epoch, sealed }))
     }
 

@@ -32,7 +32,7 @@ pub struct Branch {
 /// Where a branch is in its round of report and answer.
 #[derive(Debug)]
 pub enum Turn {
-    /// It has yet to report in this epoch.
+    /// It has yet to report in this view.
     Unheard,
     /// It has been answered, and its next report is worth a short wait.
     Expected,
@@ -57,6 +57,10 @@ impl Branch {
     pub fn take_report(&mut self, now: Duration, patience: Duration) -> Report {
         self.turn = match mem::replace(&mut self.turn, Turn::Silent) {
             Turn::Reported(report) => return self.note(*report),
+            Turn::Unheard if now < patience => {
+                (self.levels.unheard, self.levels.seen) = (self.rank_set(), u64::MAX);
+                Turn::Unheard
+            }
             Turn::Expected => Turn::Late(now),
             Turn::Late(since) if now < since + patience => Turn::Late(since),
             Turn::Unheard | Turn::Late(_) | Turn::Silent | Turn::Summed { .. } => {
@@ -158,9 +162,12 @@ impl Branch {
                 Command::Errands(ErrandOrders { dealt, recalled: recalled.clone(), manifests })
             }
             Command::List(batches) => Command::List(addressed(&self.ranks, batches)),
-            Command::Listed(_) | Command::Release(_) | Command::Forget(_) | Command::Save(..) => {
-                command.clone()
+            Command::Listed(ranks, listings) => {
+                let ranks = ranks.within(&self.rank_set());
+                let listings = if ranks.is_empty() { Vec::new() } else { listings.clone() };
+                Command::Listed(ranks, listings)
             }
+            Command::Release(_) | Command::Forget(_) | Command::Save(..) => command.clone(),
         }
     }
 

@@ -68,7 +68,7 @@ mod tests {
 
     use logstep_collective::{
         tree::Place,
-        view::{Epoch, HostId, NodeId, Rank},
+        view::{HostId, NodeId, Rank, ViewId},
     };
 
     use crate::{
@@ -97,7 +97,7 @@ mod tests {
             },
             node: NodeId { host: HostId(1 << 63 | u64::from(host)), serial: 0 },
             host_name: format!("node{host:04}.cluster.example.org"),
-            epoch: Epoch(1),
+            view_id: ViewId(1),
             cause: Cause::Crash { alone: false },
             origin: Origin::Unknown,
             message: "it broke".into(),

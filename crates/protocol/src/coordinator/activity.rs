@@ -122,7 +122,9 @@ impl Coordinator {
             Activity::Idle if self.is_stopping() || self.is_epoch_near() => {}
             Activity::Idle if self.start_teams(now) => {}
             Activity::Idle if self.start_ranges_from_storage(now) => {}
-            Activity::Idle if self.levels.silent == 0 => self.start_wave(now),
+            Activity::Idle if self.levels.silent == 0 && !self.levels.has_unheard => {
+                self.start_wave(now)
+            }
             unchanged => self.activity = unchanged,
         }
     }
@@ -308,6 +310,10 @@ impl Coordinator {
         if !is_overdue(held) {
             return false;
         }
+        let held = match self.pacing.are_teams_short_lived(now) {
+            true => held.clone(),
+            false => held.minus(&self.map.scheduler.homes.tasks(self.ledger.shape())),
+        };
         let complete = self.complete_groups(Stage::FIRST);
         let ripe = held.within(&self.ledger.shape().units_of(Stage::FIRST, &complete));
         complete.len() > 1 && is_overdue(&ripe)

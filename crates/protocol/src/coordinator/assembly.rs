@@ -77,6 +77,10 @@ impl Assembly {
         matches!(self.state, State::Staging | State::InRound(..))
     }
 
+    pub fn has_failed(&self) -> bool {
+        matches!(self.state, State::Failed)
+    }
+
     pub fn has_damage(&self) -> bool {
         matches!(self.state, State::Damaged(..))
     }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use logstep_api::{Counters, Stage};
 use logstep_store::ranges::RangeSet;
 
-use super::Effect;
+use super::{Effect, Litter};
 use crate::{
     message::usage::{GroupCounters, add_counters},
     saved::{files::Change, ledger::Ledger, progress::Progress},
@@ -67,6 +67,10 @@ impl Commits {
             && self.changes.iter().all(Change::is_of_teams)
     }
 
+    pub fn has_more(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
     /// Whether the committer is at work, or has been asked for more than a commit.
     pub fn is_taken(&self) -> bool {
         self.is_under_way || self.request.is_some()
@@ -95,7 +99,12 @@ impl Commits {
             let together = self.changes.iter().take_while(|it| !it.gives_work_up()).count();
             let changes = Vec::from_iter(self.changes.drain(..together.max(1)));
             let counters = self.count(&changes, ledger);
-            Effect::Commit { changes, counters, progress: Progress::default() }
+            Effect::Commit {
+                changes,
+                counters,
+                progress: Progress::default(),
+                litter: Litter::default(),
+            }
         };
         self.is_under_way = true;
         self.is_delivering = self.is_for_delivery && !matches!(effect, Effect::Commit { .. });

@@ -151,7 +151,9 @@ impl Repairs {
     }
 
     pub fn handle_levels(&mut self, levels: Levels) {
-        self.unseen_forget.take_if(|sequence| levels.silent == 0 && levels.seen >= *sequence);
+        self.unseen_forget.take_if(|sequence| {
+            levels.silent == 0 && !levels.has_unheard && levels.seen >= *sequence
+        });
     }
 
     /// Whether nodes may still hold tasks whose pairs are lost.

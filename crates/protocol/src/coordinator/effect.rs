@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use logstep_api::Counters;
+use logstep_collective::view::NodeId;
 use logstep_store::ranges::RangeSet;
 
 use crate::{
@@ -30,6 +31,8 @@ pub enum Effect {
         counters: Counters,
         /// The job's progress before them.
         progress: Progress,
+        /// What is to be deleted too, once the record is durable.
+        litter: Litter,
     },
     /// Make the folder that will become the output, and divide the work of filling it.
     PrepareOutput {
@@ -59,6 +62,15 @@ pub enum Effect {
     Conclude,
     /// Append the record that ends the launch.
     Halt(Halt),
+}
+
+/// The writers of files that no later record will name.
+#[derive(Debug, Default)]
+pub struct Litter {
+    /// Nodes that have been lost.
+    pub nodes: Vec<NodeId>,
+    /// Saves that have been given up.
+    pub saves: Vec<WriteId>,
 }
 
 /// What came of an [`Effect`] after which the epoch goes on.

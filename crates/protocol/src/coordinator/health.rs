@@ -49,7 +49,7 @@ use crate::{
 /// So many hosts after the leader's keep a copy of the failures that only that one would know of.
 const DEPUTIES: usize = 2;
 
-/// The leader's view of what is going wrong, for one epoch.
+/// What the leader knows to be going wrong, in one view.
 pub struct Health {
     keep_going: bool,
     /// Of the leader's host.
@@ -65,8 +65,14 @@ pub struct Health {
     longest: Option<Running>,
     /// Whether some host is finding out if an error of storage is its own.
     is_checking_mount: bool,
-    /// Whether the epoch is young, and some nodes have yet to say what has failed on their hosts.
+    /// When the view began, or the first of several in which it has awaited histories.
+    since: Duration,
+    /// Whether that is a short while ago, and some nodes have yet to say what has failed on their hosts.
     awaits_histories: bool,
+    /// Whether some nodes have yet to say which tasks they have, and do not count as silent.
+    pub awaits_claims: bool,
+    /// Whether the next view must open an epoch, since only that ends all work and replaces the committer.
+    needs_an_epoch: bool,
     /// For the next orders.
     orders: HealthOrders,
     /// The standing orders that were last sent.
@@ -123,7 +129,16 @@ pub struct Renewal {
 }
 
 impl Health {
-    pub fn new(mut judge: Judge, orphans: Orphans, members: &Members) -> Self {
+    /// For a view that `memory` has been told of.
+    pub fn from_memory(memory: &mut Memory, members: &Members) -> Self {
+        let (judge, orphans) = (mem::take(&mut memory.judge), mem::take(&mut memory.orphans));
+        Self {
+            suspicion: memory.lost_reducers.suspicion(members),
+            ..Self::new(judge, orphans, members)
+        }
+    }
+
+    fn new(mut judge: Judge, orphans: Orphans, members: &Members) -> Self {
         judge.handle_epoch(members);
         Self {
             keep_going: false,
@@ -137,7 +152,10 @@ impl Health {
             failures: Failures::default(),
             longest: None,
             is_checking_mount: false,
+            since: Duration::ZERO,
             awaits_histories: false,
+            awaits_claims: false,
+            needs_an_epoch: false,
             orders: HealthOrders::default(),
             standing: StandingOrders::default(),
             epoch: EpochState::Idle,
@@ -150,8 +168,15 @@ impl Health {
         self.steps.last_outage = None;
     }
 
-    pub fn retire(self, memory: &mut Memory) {
-        (memory.judge, memory.orphans) = (self.judge, self.orphans);
+    pub fn retire(&mut self, memory: &mut Memory) {
+        (memory.judge, memory.orphans) = (mem::take(&mut self.judge), mem::take(&mut self.orphans));
+    }
+
+    /// Starts afresh in a revised view. Its hosts repeat their failures, as they do to a new leader.
+    pub fn start_again(&mut self, memory: &mut Memory, members: &Members, now: Duration) {
+        // Views may follow each other so closely that some node is always silent, so an unbroken wait goes on.
+        let since = if self.awaits_histories { self.since } else { now };
+        *self = Self { keep_going: self.keep_going, since, ..Self::from_memory(memory, members) };
     }
 
     /// Updates the milestone, by which failures from before the latest saved work are told from
@@ -179,7 +204,8 @@ impl Health {
         members: &Members,
         now: Duration,
     ) {
-        self.awaits_histories = now < OVERDUE && !holdup.silent.is_empty();
+        self.awaits_histories =
+            now < self.since + OVERDUE && (self.awaits_claims || !holdup.silent.is_empty());
         let HostStatus { is_storage_stalled, has_storage_errors, .. } = self.host_status;
         if is_storage_stalled || has_storage_errors {
             self.judge.handle_outage();
@@ -228,7 +254,10 @@ impl Health {
         members: &mut Members,
         now: Duration,
     ) {
-        let crashes = self.orphans.review(scheduler.pending(), &scheduler.second_attempts, members);
+        let crashes = match self.awaits_claims {
+            true => Vec::new(),
+            false => self.orphans.review(scheduler.pending(), &scheduler.second_attempts, members),
+        };
         for failure in mem::take(&mut self.failures.early).into_iter().chain(report.failures) {
             self.handle_failure(failure, members, now);
         }
@@ -340,6 +369,12 @@ impl Health {
         self.renew(now + ROUND, Cause::LastSave);
     }
 
+    /// Ends the view for work that has answered with a failure. That may have been recorded in an earlier view, and has
+    /// then ended none.
+    pub fn renew_for_failed_work(&mut self, now: Duration) {
+        self.renew(now + ROUND, Cause::Failure);
+    }
+
     /// Ends the epoch, and with it a wave that is too long.
     pub fn renew_for_a_smaller_wave(&mut self, now: Duration) {
         self.renew(now, Cause::Verdict);
@@ -348,6 +383,11 @@ impl Health {
     /// Whether the epoch is about to end, so that nothing is worth starting.
     pub fn is_renewing(&self) -> bool {
         matches!(self.epoch, EpochState::Ending { .. } | EpochState::Over)
+    }
+
+    /// Whether it is to end with its view, whoever leads the next.
+    pub fn needs_an_epoch(&self) -> bool {
+        self.needs_an_epoch
     }
 
     /// Whether a verdict on a host is pending, which a new wave should wait for.
@@ -471,7 +511,7 @@ impl Health {
         {
             self.failures.uncopied.push(failure.clone());
         }
-        if failure.epoch == members.epoch() && !failure.is_crash() {
+        if failure.view_id == members.view_id() && !failure.is_crash() {
             // Wait a moment before ending the epoch. If other hosts fail too, this host is not the
             // cause.
             self.renew(now + ROUND, Cause::Failure);
@@ -510,6 +550,7 @@ impl Health {
     fn renew(&mut self, at: Duration, cause: Cause) {
         if !self.is_renewing() {
             self.epoch = EpochState::Ending { at, cause };
+            self.needs_an_epoch = !matches!(cause, Cause::Failure | Cause::Verdict);
         }
     }
 

@@ -18,6 +18,7 @@ use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
 use crate::{
+    members::Renumbering,
     message::{
         report::Demand,
         team::{Deal, Holders},
@@ -89,7 +90,14 @@ impl Homes {
         all.into_iter().map(|(rank, groups)| (rank, groups.into_iter().collect())).collect()
     }
 
-    /// Leaves these groups to all nodes, for the rest of the epoch.
+    /// Keeps the homes that a revised view still has. Any other group may get a new one, unless claims spread it again.
+    pub fn handle_revision(&mut self, ranks: &Renumbering) {
+        let homes = self.ranks.iter().filter_map(|(&group, &rank)| Some((group, ranks.of(rank)?)));
+        let last_given = self.last_given.and_then(|rank| ranks.of(rank));
+        *self = Self { ranks: homes.collect(), last_given, ..Self::default() };
+    }
+
+    /// Leaves these groups to all nodes, for as long as the view lasts.
     pub fn spread(&mut self, groups: &RangeSet) {
         if !self.spread.covers(groups) {
             self.spread.add(groups);

@@ -104,6 +104,16 @@ impl Map {
             .handle_claims(askers, holders, |group| fit.admits(group, ledger, &self.planner));
     }
 
+    /// Those of some `groups` that are small enough for a home.
+    pub fn small_among(&self, groups: &RangeSet, ledger: &Ledger, members: &Members) -> RangeSet {
+        let fit = self.fit(ledger, members, FEWEST_LANES);
+        groups
+            .iter()
+            .filter(|&it| fit.admits(it, ledger, &self.planner))
+            .map(|it| it..it + 1)
+            .collect()
+    }
+
     /// About how much the tasks of some groups read.
     pub fn input_bytes(&self, groups: &RangeSet, ledger: &Ledger) -> u64 {
         let tasks = ledger.shape().units_of(Stage::FIRST, groups);

@@ -15,7 +15,7 @@ use crate::judge::Judge;
 /// One node's memory of earlier epochs.
 #[derive(Default)]
 pub struct Memory {
-    /// The hosts of the latest epoch, by seniority.
+    /// The hosts of the latest view, by seniority.
     hosts: Vec<(HostId, SocketAddr)>,
     pub(super) timings: Timings,
     pub(super) judge: Judge,
@@ -32,8 +32,8 @@ pub struct Memory {
 }
 
 impl Memory {
-    /// Takes each epoch that the node is in. `now` is by the node's own clock.
-    pub fn handle_epoch(&mut self, view: &View, now: Duration) {
+    /// Takes each view that the node is in, once or more. `now` is by the node's own clock.
+    pub fn handle_view(&mut self, view: &View, now: Duration) {
         let members: BTreeSet<_> = view.hosts.iter().map(|host| host.id).collect();
         let excluded: BTreeSet<_> = view.excluded.iter().map(|it| it.address).collect();
         let is_lost =

@@ -112,6 +112,8 @@ struct Ratio(f64, f64);
 pub struct Pacing {
     save_every: SaveLimits,
     gaps: Option<Gaps>,
+    /// When the view began that they are of.
+    view_start: Duration,
     /// When this epoch's last wave of the first stage started.
     last_wave: Option<Duration>,
     /// The same for any stage.
@@ -153,6 +155,7 @@ impl Pacing {
         Self {
             save_every,
             gaps,
+            view_start: Duration::ZERO,
             last_wave: None,
             wave_start: Duration::ZERO,
             is_behind: false,
@@ -163,6 +166,17 @@ impl Pacing {
 
     /// Ends the epoch, and with it any slice, and any wave that is `under_way`.
     pub fn retire(mut self, under_way: Option<Load>, now: Duration) -> Timings {
+        self.cut_off(under_way, now);
+        self.times
+    }
+
+    /// The same for a view, which is revised into one with these `gaps`.
+    pub fn handle_revision(&mut self, under_way: Option<Load>, gaps: Option<Gaps>, now: Duration) {
+        self.cut_off(under_way, now);
+        (self.gaps, self.view_start, self.slice) = (gaps, now, None);
+    }
+
+    fn cut_off(&mut self, under_way: Option<Load>, now: Duration) {
         let lasted = now.saturating_sub(self.wave_start);
         let is_telling = lasted > self.wave_time(now).unwrap_or(EPOCH_COST);
         if let Some(Load { stage, bytes, .. }) = under_way.filter(|_| is_telling) {
@@ -171,7 +185,6 @@ impl Pacing {
         if let Some((start, bytes)) = self.slice.filter(|it| now - it.0 > self.slice_time(now)) {
             self.times.slices.add_unfinished(bytes, now - start);
         }
-        self.times
     }
 
     pub fn handle_wave_start(&mut self, stage: Stage, now: Duration) {
@@ -217,7 +230,7 @@ impl Pacing {
         self.is_behind = false;
     }
 
-    /// Takes one that the end of the epoch has cut off. On average, that is half done.
+    /// Takes one that a loss has cut off. On average, that is half done.
     pub fn handle_team_cut_off(&mut self, load: Load, lasted: Duration, now: Duration) {
         if lasted > self.team_time(now).unwrap_or(EPOCH_COST) {
             self.handle_team_end(load, 2 * lasted);
@@ -250,12 +263,27 @@ impl Pacing {
     /// How often teams start. They hold up no other node, so it is sooner than a wave of all. A loss then finds
     /// fewer at work, and their files reach storage evenly.
     pub fn team_period(&self, now: Duration) -> Duration {
-        self.period(now).min(FALTERING)
+        self.calm_or_team_period(now).min(FALTERING)
     }
 
     /// How long a team's result may wait for those of others, to share their manifest.
     pub fn linger(&self, now: Duration) -> Duration {
-        (self.period(now) / 4).min(ROUND)
+        (self.calm_or_team_period(now) / 4).min(ROUND)
+    }
+
+    /// Whether teams are lost so often that they start sooner than they otherwise would.
+    pub fn are_teams_short_lived(&self, now: Duration) -> bool {
+        self.calm_or_team_period(now) < self.save_every.groups / 4
+    }
+
+    /// Whether the losses of hosts come often, and most of them would spare a team.
+    pub fn are_teams_safer(&self, now: Duration) -> bool {
+        self.are_losses_frequent(now) && self.gaps.is_some_and(|it| it.a_team > 1)
+    }
+
+    /// See [`Job::is_chain_quick`](logstep_api::Job::is_chain_quick).
+    pub fn is_chain_quick(&self) -> bool {
+        self.save_every.is_chain_quick
     }
 
     /// Whether the losses of hosts have waves come more often than they otherwise would.
@@ -283,11 +311,26 @@ impl Pacing {
     /// often, most would be lost before `--save-every` is over, so it is due after half their mean life.
     /// After a crash of all, the time since then stands for that life.
     pub fn is_save_due(&self, waited: Option<Duration>, hosts: usize, now: Duration) -> bool {
+        waited >= Some(self.longest_unsaved(self.share_of_a_gap(1, now), hosts, now))
+    }
+
+    /// The same for tasks that a team will reduce.
+    pub fn is_save_due_at_home(
+        &self,
+        waited: Option<Duration>,
+        hosts: usize,
+        now: Duration,
+    ) -> bool {
+        waited >= Some(self.longest_unsaved(self.share_of_a_teams_life(1, now), hosts, now))
+    }
+
+    /// For tasks whose wave must fit in this `gap` between losses.
+    fn longest_unsaved(&self, gap: Option<Duration>, hosts: usize, now: Duration) -> Duration {
         let half_life = self.share_of_a_gap(2, now).map(|it| it.saturating_mul(hosts as u32));
         let SaveLimits { groups, tasks, since_crash, .. } = self.save_every;
         let after_a_crash = since_crash.map(|before| groups.max(before.saturating_add(now) / 2));
-        let to_be_cut = self.share_of_a_gap(1, now).map(|gap| groups.max(GAPS_A_GROUP * gap));
-        waited >= [Some(tasks), half_life, after_a_crash, to_be_cut].into_iter().flatten().min()
+        let to_be_cut = gap.map(|gap| groups.max(GAPS_A_GROUP * gap));
+        [half_life, after_a_crash, to_be_cut].into_iter().flatten().fold(tasks, Duration::min)
     }
 
     /// Whether waves are kept short, and tasks have `waited` for one much longer than they otherwise would.
@@ -390,7 +433,12 @@ impl Pacing {
 
     /// A team goes through several stages, each with its wave.
     fn team_time(&self, now: Duration) -> Option<Duration> {
-        self.share_of_a_gap(WAVES_A_LOSS / 2, now)
+        self.share_of_a_teams_life(WAVES_A_LOSS / 2, now)
+    }
+
+    fn calm_or_team_period(&self, now: Duration) -> Duration {
+        (self.save_every.groups / 4)
+            .min(self.share_of_a_teams_life(WAVES_A_LOSS, now).unwrap_or(Duration::MAX))
     }
 
     fn slice_time(&self, now: Duration) -> Duration {
@@ -405,8 +453,19 @@ impl Pacing {
 
     /// One of so many `parts` of the mean time between losses.
     fn share_of_a_gap(&self, parts: u32, now: Duration) -> Option<Duration> {
-        let Gaps { count, since } = self.gaps?;
-        Some((since.saturating_add(now) / count / parts).clamp(HICCUP, FOR_EVER))
+        Some((self.mean_gap(now)? / parts).clamp(HICCUP, FOR_EVER))
+    }
+
+    /// The same of the mean time between those that would end a given team.
+    fn share_of_a_teams_life(&self, parts: u32, now: Duration) -> Option<Duration> {
+        Some(
+            (self.mean_gap(now)?.saturating_mul(self.gaps?.a_team) / parts).clamp(HICCUP, FOR_EVER),
+        )
+    }
+
+    fn mean_gap(&self, now: Duration) -> Option<Duration> {
+        let Gaps { count, since, .. } = self.gaps?;
+        Some(since.saturating_add(now.saturating_sub(self.view_start)) / count)
     }
 }
 

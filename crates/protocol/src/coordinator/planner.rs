@@ -98,15 +98,11 @@ impl Planner {
     /// Counts no source as listed before [`handle_ledger`](Self::handle_ledger).
     pub fn new(ledger: &Ledger, members: &Members) -> Self {
         let sources = RangeSet::from(0..ledger.shape().sources().into());
-        let has_another =
-            |lister: &SocketAddr| members.hosts().iter().any(|it| it.address != *lister);
-        let own = ledger.listings().filter(|listing| listing.launch == ledger.launch());
+
         Self {
             waiting: sources.clone(),
             unfound: sources.clone(),
-            unseconded: own
-                .filter_map(|it| Some((it.lone_lister.filter(has_another)?, it.clone())))
-                .collect(),
+            unseconded: unseconded(ledger, members),
             tasks: if sources.is_empty() { ledger.shape().tasks() } else { RangeSet::default() },
             unlisted: numbers_of(&sources),
             uncommitted: sources,
@@ -123,6 +119,12 @@ impl Planner {
             next_host: 0,
             experience: Experience::default(),
         }
+    }
+
+    /// Has the sources that were being listed asked for again, since orders and results may be lost with a view.
+    pub fn handle_revision(&mut self, ledger: &Ledger, members: &Members) {
+        (self.waiting, self.unseconded) = (self.unfound.clone(), unseconded(ledger, members));
+        (self.requests, self.attempts) = Default::default();
     }
 
     /// The tasks that may be dealt.
@@ -370,6 +372,13 @@ impl Planner {
         self.waiting.remove(&taken);
         (!taken.is_empty()).then_some(taken)
     }
+}
+
+/// This launch's listings that one host has made alone, each with that, if another could second them.
+fn unseconded(ledger: &Ledger, members: &Members) -> Vec<(SocketAddr, Listing)> {
+    let has_another = |lister: &SocketAddr| members.hosts().iter().any(|it| it.address != *lister);
+    let own = ledger.listings().filter(|listing| listing.launch == ledger.launch());
+    own.filter_map(|it| Some((it.lone_lister.filter(has_another)?, it.clone()))).collect()
 }
 
 fn sources_of(listings: &[Listing]) -> RangeSet {

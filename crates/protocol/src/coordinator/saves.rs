@@ -1,6 +1,6 @@
 //! Saves: every node writes the pairs of tasks that it holds, and answers.
 //!
-//! A new epoch destroys the save that is under way. So each takes only a slice of the tasks, and is
+//! A new view destroys the save that is under way. So each takes only a slice of the tasks, and is
 //! committed before the next begins.
 
 use std::{mem, time::Duration};
@@ -105,7 +105,13 @@ impl Saves {
         }));
     }
 
-    /// Lets no more start in this epoch.
+    /// Gives up the one under way, if any, and returns its id.
+    pub fn abandon(&mut self) -> Option<WriteId> {
+        let State::UnderWay(save) = mem::replace(&mut self.state, State::Idle) else { return None };
+        Some(save.id)
+    }
+
+    /// Lets no more start in this view.
     pub fn close(&mut self) {
         self.state = State::Closed;
     }
@@ -131,8 +137,9 @@ impl Saves {
         let State::UnderWay(save) = &mut self.state else { return None };
         SaveAnswers::add(&mut save.answers, answers.filter(|answers| answers.id == save.id));
         let is_whole = save.answers.as_ref().is_some_and(|it| it.nodes >= members.nodes());
-        let lacks_only_the_silent =
-            levels.silent > 0 && levels.seen >= save.sequence && saving == 0;
+        let lacks_only_the_silent = (levels.silent > 0 || levels.has_unheard)
+            && levels.seen >= save.sequence
+            && saving == 0;
         if !is_whole && !lacks_only_the_silent {
             return None;
         }

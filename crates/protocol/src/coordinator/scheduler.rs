@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     ages::Ages,
-    members::Members,
+    members::{Members, Renumbering},
     message::{
         orders::{Assignment, Pace, Supply},
         report::{Claims, Demand},
@@ -42,6 +42,8 @@ pub struct Scheduler {
     pending: RangeSet,
     /// Failed or stranded tasks that no node has. They wait for [`Self::take_withheld`].
     withheld: RangeSet,
+    /// Pending tasks that are not to be dealt yet, since a node may be about to claim them, or a team to save them.
+    pub spoken_for: RangeSet,
     /// Tasks that have failed for good, so that their groups cannot be completed in this launch.
     pub bad: RangeSet,
     /// Tasks of which more than one attempt may be under way.
@@ -74,6 +76,7 @@ impl Scheduler {
             held: RangeSet::default(),
             ages: Ages::default(),
             withheld: RangeSet::default(),
+            spoken_for: RangeSet::default(),
             bad: RangeSet::default(),
             contested: RangeSet::default(),
             second_attempts,
@@ -87,6 +90,15 @@ impl Scheduler {
             nodes: members.nodes(),
             threads: members.threads(),
         }
+    }
+
+    /// Forgets what nodes have, since those of a revised view claim it all again. Call [`Self::handle_saved`] next.
+    pub fn handle_revision(&mut self, members: &Members, ranks: &Renumbering) {
+        let (spoken_for, mut homes) = (self.dealt().plus(&self.held), mem::take(&mut self.homes));
+        homes.handle_revision(ranks);
+        let fresh =
+            Self::new(mem::take(&mut self.saved), members, mem::take(&mut self.second_attempts));
+        *self = Self { spoken_for, homes, timed: self.timed, ..fresh };
     }
 
     /// Tasks with an attempt that counts.
@@ -200,7 +212,7 @@ impl Scheduler {
         let demand = if closed { Demand::default() } else { self.demand };
         let groups = shape.groups_fed_by(Stage::FIRST, &self.accepted.plus(&self.contested));
         self.begun.add(&shape.units_of(Stage::FIRST, &groups));
-        let postponed = self.postponed(shape);
+        let postponed = self.postponed(shape).plus(&self.pending.within(&self.spoken_for));
         self.pending.remove(&postponed);
 
         let (pending, done, is_all) = (&self.pending, &self.done, planner.unlistable().is_some());

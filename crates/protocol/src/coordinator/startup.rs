@@ -52,9 +52,7 @@ impl Startup {
     /// For an epoch that `memory` has been told of. Hosts have lately been lost with these `gaps`.
     pub fn new(view: &View, memory: &mut Memory, gaps: Option<Gaps>) -> Self {
         let members = Members::of(view);
-        let mut health =
-            Health::new(mem::take(&mut memory.judge), mem::take(&mut memory.orphans), &members);
-        health.suspicion = memory.lost_reducers.suspicion(&members);
+        let health = Health::from_memory(memory, &members);
         let second_attempts = mem::take(&mut memory.second_attempts);
         Self {
             members,
@@ -72,7 +70,7 @@ impl Startup {
     }
 
     /// Ends the epoch, and leaves what the next leader on this node is to know.
-    pub fn retire(self, memory: &mut Memory) {
+    pub fn retire(mut self, memory: &mut Memory) {
         self.health.retire(memory);
         (memory.timings, memory.second_attempts) = (self.timings, self.second_attempts);
     }

@@ -7,7 +7,8 @@
 //! ```
 //!
 //! A team is one node, the [home](super::homes) of its groups. Its waves are like any other, but it waits for no
-//! other node, and no other waits for it. It does only what is simple: whole groups, none of whose tasks is saved.
+//! other node, and no other waits for it. It does only what is simple: whole groups, none of whose tasks is saved, or else
+//! [strays](super::strays), all of whose are.
 //! Repairs, the cutting of a group and the blame for a failure are all left to waves of all nodes. No team is at
 //! work during one of those, so they judge hosts and keys as if there were no teams.
 
@@ -28,7 +29,7 @@ use super::{
     wave::{Next, Wave},
 };
 use crate::{
-    members::Members,
+    members::{Members, Renumbering},
     message::{
         answer::{Answer, Answers},
         orders::Step,
@@ -40,11 +41,11 @@ use crate::{
     },
 };
 
-/// A group is left to all nodes once so many epochs have ended under its team. It may take too long for the time
+/// A group is left to all nodes once so many losses have cut its team off. It may take too long for the time
 /// between two losses, or be what takes its hosts down.
 const CUT_OFFS: usize = 3;
 
-/// A leader that has led no epoch before knows nothing of those. While hosts keep being lost, it has teams only if
+/// A leader that has led no view before knows nothing of those. While hosts keep being lost, it has teams only if
 /// some have saved their work within so many epochs.
 const RECENT_EPOCHS: u32 = 2;
 
@@ -54,8 +55,8 @@ pub struct Teams {
     /// Whether the job and the cluster are such that there may be any.
     pub are_possible: bool,
     at_work: BTreeMap<TeamId, Team>,
-    /// Results for the next record, each with its team's node.
-    ready: Vec<(Rank, Reduced)>,
+    /// Results for the next record, each with its team's node unless that is lost.
+    ready: Vec<(Option<Rank>, Reduced)>,
     /// When the first of those came.
     ready_since: Duration,
     /// The nodes and the groups of the results that are being committed.
@@ -67,8 +68,10 @@ pub struct Teams {
     has_had_turn: bool,
     /// For the next orders.
     steps: Vec<(Rank, TeamStep)>,
-    /// The ranks that did not answer in the last report.
+    /// The ranks that did not answer in the last report, or could not work yet.
     pub silent: RangeSet,
+    /// The groups of those that have met trouble.
+    failed: RangeSet,
     pub history: History,
 }
 
@@ -84,6 +87,8 @@ struct Team {
     rank: Rank,
     members: Members,
     wave: Wave,
+    /// The latest that it has been ordered to take.
+    step: Option<TeamStep>,
     since: Duration,
     /// That of its first wave, once the survey has told.
     load: Option<Load>,
@@ -109,7 +114,7 @@ impl History {
 impl Teams {
     /// Whether all that any team has made is in the ledger.
     pub fn is_empty(&self) -> bool {
-        self.at_work.is_empty() && self.ready.is_empty() && self.committing.0.is_empty()
+        self.at_work.is_empty() && self.ready.is_empty() && self.committing.1.is_empty()
     }
 
     /// Those that teams have, until their results are in the ledger.
@@ -137,7 +142,7 @@ impl Teams {
 
     /// The nodes whose memory a team's result will soon free.
     pub fn relieved(&self) -> RangeSet {
-        let ready = rank_set(self.ready.iter().map(|(rank, _)| *rank));
+        let ready = rank_set(self.ready.iter().filter_map(|(rank, _)| *rank));
         self.ranks_at_work().plus(&ready).plus(&self.committing.0)
     }
 
@@ -164,8 +169,33 @@ impl Teams {
         (count > 0).then(|| format!("reducing on {count} of {nodes} nodes, each by itself"))
     }
 
-    fn order(&mut self, id: TeamId, team: Team, step: Step) {
-        self.steps.push((team.rank, TeamStep { team: id, step }));
+    /// Whether a result that is ready is of a node that has been lost since.
+    pub fn has_results_of_the_lost(&self) -> bool {
+        self.ready.iter().any(|(rank, _)| rank.is_none())
+    }
+
+    /// The groups that are to have no more teams.
+    pub fn left_to_all(&self) -> RangeSet {
+        self.history.given_up().plus(&self.failed)
+    }
+
+    /// Orders the first `step` of a new team's `wave`.
+    pub fn start(
+        &mut self,
+        (rank, members): (Rank, Members),
+        (wave, step): (Wave, Step),
+        now: Duration,
+    ) {
+        self.last_id.0 += 1;
+        let team =
+            Team { rank, members, wave, step: None, since: now, load: None, results: Vec::new() };
+        self.order(self.last_id, team, step);
+    }
+
+    fn order(&mut self, id: TeamId, mut team: Team, step: Step) {
+        let serial = team.step.as_ref().map_or(0, |it| it.serial) + 1;
+        let step = team.step.insert(TeamStep { team: id, serial, answered: 0, step });
+        self.steps.push((team.rank, step.clone()));
         self.at_work.insert(id, team);
     }
 
@@ -173,7 +203,7 @@ impl Teams {
         if self.ready.is_empty() {
             self.ready_since = now;
         }
-        self.ready.extend(results.into_iter().map(|it| (rank, it)));
+        self.ready.extend(results.into_iter().map(|it| (Some(rank), it)));
     }
 }
 
@@ -187,7 +217,7 @@ impl Coordinator {
         };
         let is_promising = || {
             teams.history.has_led
-                || !pacing.are_losses_frequent(now)
+                || !pacing.are_teams_short_lived(now)
                 || ledger.manifests(Stage::FIRST.next()).iter().rev().any(is_recent)
         };
         // A spill starts a little short of what a node holds.
@@ -199,20 +229,30 @@ impl Coordinator {
     /// If it is time, starts a team on each free node that is the home of complete groups. Says whether it is
     /// the turn of teams, and not of all nodes.
     pub(super) fn start_teams(&mut self, now: Duration) -> bool {
+        if !self.may_start_teams(now) {
+            return false;
+        }
+        let strays = self.start_strays(now);
+        self.start_teams_at_home(&strays, now) || !strays.is_empty()
+    }
+
+    /// The same without the `strays`, which are no work for all.
+    fn start_teams_at_home(&mut self, strays: &RangeSet, now: Duration) -> bool {
         let is_due_for_all = self.is_wave_due(now);
         let is_due = self.is_map_over()
             || self.levels.fullest >= CROWDED
             || now >= self.teams.last_round + self.pacing.team_period(now);
-        if !(is_due || is_due_for_all) || !self.may_start_teams(now) {
+        if !(is_due || is_due_for_all) || self.map.scheduler.homes.is_empty() && strays.is_empty() {
             return false;
         }
-        let taken = self.teams.groups();
+        let taken = self.teams.groups().plus(strays);
         let complete = self.complete_groups(Stage::FIRST).minus(&taken);
         let at_home = self.map.scheduler.homes.by_rank(&complete);
         let homeless = complete.minus(&at_home.values().collect());
         let has_later_stage = |stage| !self.complete_groups(stage).minus(&taken).is_empty();
         // A silent node holds up whatever all do together, so teams then go on instead.
         let is_work_for_all = self.levels.silent == 0
+            && !self.levels.has_unheard
             && (is_due_for_all && !homeless.is_empty()
                 || self.ledger.shape().stages().skip(1).any(has_later_stage)
                 || self.assembly.has_damage());
@@ -220,7 +260,7 @@ impl Coordinator {
         // keep the job waiting or be cut off, they give way to it.
         let gives_way = || {
             2 * homeless.len() >= complete.len()
-                && (self.is_map_over() || self.pacing.are_losses_frequent(now))
+                && (self.is_map_over() || self.pacing.are_teams_short_lived(now))
         };
         if is_work_for_all && (self.teams.has_had_turn || gives_way()) {
             return false;
@@ -250,10 +290,10 @@ impl Coordinator {
         self.activity = Activity::Teams;
     }
 
-    /// Teams that swamp storage all end late together. While hosts keep being lost, none might end in time, so
+    /// Teams that swamp storage all end late together. While teams keep being lost, none might end in time, so
     /// only as many work at once as nodes may map.
     fn most_teams(&self, now: Duration) -> usize {
-        if self.pacing.are_losses_frequent(now) {
+        if self.pacing.are_teams_short_lived(now) {
             self.map.lanes(&self.members) as usize
         } else {
             usize::MAX
@@ -263,11 +303,11 @@ impl Coordinator {
     fn may_start_teams(&self, now: Duration) -> bool {
         let has_cut_group =
             || self.ledger.shape().stages().any(|it| self.ledger.open(it).is_some());
-        let is_ending = self.is_stopping() || self.is_epoch_near();
+        let is_ending = self.is_stopping() || self.levels.leavers.include_leader;
         let is_in_trouble = || {
             self.health.is_judging(now) || self.must_save_first(now) || self.health.awaits_a_wave()
         };
-        !(self.map.scheduler.homes.is_empty() || is_ending || has_cut_group() || is_in_trouble())
+        !(is_ending || has_cut_group() || is_in_trouble())
     }
 
     fn start_team(&mut self, rank: Rank, groups: RangeSet, now: Duration) {
@@ -278,14 +318,13 @@ impl Coordinator {
         let (wave, step) = Wave::start(Stage::FIRST, groups, &self.ledger, pairs, &members, now);
         let mut wave = wave.sized_by(self.pacing.team_limit(members.threads(), now), None);
         wave.limit_for_saving = Some(self.pacing.team_limit_for_saving(members.threads()));
-        self.teams.last_id.0 += 1;
-        let team = Team { rank, members, wave, since: now, load: None, results: Vec::new() };
-        self.teams.order(self.teams.last_id, team, step);
+        self.teams.start((rank, members), (wave, step), now);
     }
 
     /// Takes answers to a team's step, and goes on once all its members have answered.
     pub(super) fn handle_team_answers(&mut self, id: TeamId, more: Answers, now: Duration) {
         let Some(mut team) = self.teams.at_work.remove(&id) else { return };
+        team.step.iter_mut().for_each(|step| step.answered += 1);
         Answers::add(&mut team.wave.answers, Some(more), 0);
         let Some(Answers { sum, .. }) =
             team.wave.answers.take_if(|it| it.nodes >= team.members.nodes())
@@ -329,6 +368,7 @@ impl Coordinator {
         } else {
             team.load
                 .into_iter()
+                .filter(|load| load.stage == Stage::FIRST)
                 .for_each(|load| self.pacing.handle_team_end(load, now - team.since));
             self.teams.make_ready(team.rank, team.results, now);
         }
@@ -337,6 +377,7 @@ impl Coordinator {
     /// Keeps what a team has made, and leaves the groups of its present wave to all nodes.
     fn give_up(&mut self, team: Team, now: Duration) {
         self.map.scheduler.homes.spread(team.wave.groups());
+        self.teams.failed.add(team.wave.groups());
         self.teams.has_had_turn = true;
         self.teams.make_ready(team.rank, team.results, now);
     }
@@ -346,7 +387,7 @@ impl Coordinator {
         if !matches!(self.activity, Activity::Teams) || self.commits.is_taken() {
             return;
         }
-        let is_ending = self.is_stopping() || self.health.is_renewing();
+        let is_ending = self.is_stopping() || self.health.needs_an_epoch();
         // Only a record frees the memory of a team's tasks.
         if is_ending || self.levels.fullest >= CROWDED {
             let so_far =
@@ -360,7 +401,7 @@ impl Coordinator {
             || teams.at_work.is_empty()
             || now >= teams.ready_since + self.pacing.linger(now)
         {
-            teams.committing.0.add(&rank_set(teams.ready.iter().map(|(rank, _)| *rank)));
+            teams.committing.0.add(&rank_set(teams.ready.iter().filter_map(|(rank, _)| *rank)));
             teams.committing.1.add(&teams.ready.iter().map(|(_, it)| &it.groups).collect());
             let mut by_stage = BTreeMap::<_, Vec<_>>::new();
             teams
@@ -378,14 +419,43 @@ impl Coordinator {
 
     /// Ends the epoch, and with it the teams that are at work.
     pub(super) fn retire_teams(&mut self, now: Duration) -> History {
-        let Teams { at_work, silent, mut history, .. } = mem::take(&mut self.teams);
-        // One that has yet to be surveyed says nothing of its groups, and a silent one nothing of its speed.
-        let begun = at_work.values().filter_map(|team| Some((team, team.load?)));
-        for (team, load) in begun.clone().filter(|(team, _)| !silent.contains(team.rank.0.into())) {
-            self.pacing.handle_team_cut_off(load, now - team.since, now);
+        let at_work = mem::take(&mut self.teams.at_work);
+        self.cut_off(at_work.into_values(), now);
+        History { has_led: true, ..self.teams.history.clone() }
+    }
+
+    /// Keeps the teams whose nodes a revised view still has. Their steps and answers may have been lost on the way, so
+    /// each is told its step again.
+    pub(super) fn revise_teams(&mut self, ranks: &Renumbering, now: Duration) {
+        let teams = &mut self.teams;
+        // A node may get its orders before its tasks are accepted again, and could then not survey those.
+        let is_lost = |_: &_, team: &mut Team| {
+            ranks.of(team.rank).is_none() || team.load.is_none() && team.wave.frees_memory()
+        };
+        let lost = Vec::from_iter(teams.at_work.extract_if(.., is_lost).map(|(_, team)| team));
+        teams.steps.clear();
+        for team in teams.at_work.values_mut() {
+            team.rank = ranks.of(team.rank).expect("the others have been dropped");
+            teams.steps.extend(team.step.clone().map(|step| (team.rank, step)));
         }
-        history.handle_cut_off(&begun.map(|(team, _)| team.wave.groups()).collect());
-        History { has_led: true, ..history }
+        teams.ready.iter_mut().for_each(|(rank, _)| *rank = rank.and_then(|it| ranks.of(it)));
+        teams.committing.0 = ranks.of_all(&teams.committing.0);
+        teams.history.has_led = true;
+        self.cut_off(lost.into_iter(), now);
+    }
+
+    /// Learns from `teams` that will never end.
+    fn cut_off(&mut self, teams: impl Iterator<Item = Team>, now: Duration) {
+        let mut groups = RangeSet::default();
+        // One that has yet to be surveyed says nothing of its groups, and a silent one nothing of its speed.
+        for team in teams {
+            let Some(load) = team.load else { continue };
+            if load.stage == Stage::FIRST && !self.teams.silent.contains(team.rank.0.into()) {
+                self.pacing.handle_team_cut_off(load, now - team.since, now);
+            }
+            groups.add(team.wave.groups());
+        }
+        self.teams.history.handle_cut_off(&groups);
     }
 }
 

@@ -5,7 +5,7 @@ use std::{ops::Range, time::UNIX_EPOCH};
 use logstep_api::{Counters, Plan, Source};
 use logstep_collective::{
     router::Audit,
-    view::{Epoch, Host, HostId, Node, NodeId, Rank, View},
+    view::{Epoch, Host, HostId, Node, NodeId, Rank, View, ViewId},
 };
 
 use logstep_store::run::{Extent, Resolution, Sketch};
@@ -192,7 +192,7 @@ fn error(host: u64, work: Work) -> Failure {
         attempt: Attempt::new(0, work, milestone),
         node: NodeId { host: HostId(host), serial: 0 },
         host_name: format!("n{host}"),
-        epoch: Epoch(1),
+        view_id: ViewId(1),
         cause: Cause::Error,
         message: "it failed".into(),
         origin: Origin::Unknown,
@@ -537,7 +537,7 @@ fn members(nodes: u32) -> Members {
         memory_bytes: 1 << 20,
         nodes,
     };
-    Members::of(&View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() })
+    Members::of(&View::new(Epoch(1), vec![host]))
 }
 
 #[test]

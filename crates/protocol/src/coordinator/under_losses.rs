@@ -32,7 +32,7 @@ fn keys_reduced(keys: u64, key_time: Duration, is_leader_lost: bool) -> u64 {
     let (mut ledger, mut times) = (Ledger::new(1, fixtures::shape(2)), Timings::default());
     let (mut left, mut futile) = (keys, 0);
     for _ in 0..100 {
-        let gaps = Gaps { count: 3, since: 3 * GAP };
+        let gaps = Gaps { count: 3, since: 3 * GAP, a_team: 1 };
         let mut pacing = Pacing::new(Duration::from_secs(60).into(), Some(gaps), times);
         let mut now = Duration::ZERO;
         let cut_off = loop {

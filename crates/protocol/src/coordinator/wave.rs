@@ -151,9 +151,8 @@ impl Wave {
         let mut manifests: Vec<_> = saved.iter().map(narrowed).collect();
         manifests.retain(|manifest| !manifest.units.is_empty());
         let pieces = manifests.iter().fold(0, |sum: u64, it| sum.saturating_add(it.pieces));
-        // A piece written in this epoch is sent by its writer, which is still a member. Pieces of
-        // earlier epochs may lack their writer, so nodes share out the search for those.
-        let earlier = manifests.iter().filter(|it| it.id.epoch < members.epoch());
+        // A piece is sent by its writer. Where that may have been lost, nodes share out the search for its pieces.
+        let earlier = manifests.iter().filter(|it| !members.have_all_writers_of(it.id.epoch));
         let shares = members.spread(Scan::shares(earlier, members.nodes().into()));
         let scans = shares.into_iter().flat_map(|(rank, share)| iter::repeat(rank).zip(share));
 

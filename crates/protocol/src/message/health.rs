@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet, fmt, time::Duration};
 
-use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
+use logstep_collective::view::{HostId, NodeId, Rank, ViewId};
 use logstep_store::{ranges::RangeSet, run::KeyRange};
 use logstep_timing::{Backoff, FOR_EVER, STALL};
 use serde::{Deserialize, Serialize};
@@ -79,8 +79,8 @@ pub struct Failure {
     pub node: NodeId,
     /// That node's host, as the user knows it.
     pub host_name: String,
-    /// The epoch in which it ended.
-    pub epoch: Epoch,
+    /// The view in which it ended.
+    pub view_id: ViewId,
     /// How it ended.
     pub cause: Cause,
     /// What its error comes of.
@@ -458,9 +458,9 @@ fn abridge(message: String, most_bytes: usize) -> String {
     format!("{start} [{} bytes left out] {end}", message.len() - start.len() - end.len())
 }
 
-/// In how many epochs these failures were.
-pub(crate) fn epochs_of<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> usize {
-    failures.into_iter().map(|failure| failure.epoch).collect::<BTreeSet<_>>().len()
+/// In how many views these failures were.
+pub(crate) fn views_of<'a>(failures: impl IntoIterator<Item = &'a Failure>) -> usize {
+    failures.into_iter().map(|failure| failure.view_id).collect::<BTreeSet<_>>().len()
 }
 
 /// What to add to the error of some work that is given up, if its attempts failed for other causes

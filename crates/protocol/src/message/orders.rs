@@ -137,8 +137,8 @@ pub enum Command {
     },
     /// List some sources, each batch on its node, and report on each when it is durable.
     List(Vec<(Rank, Batch)>),
-    /// These listings are committed, so their tasks may be dealt.
-    Listed(Vec<Listing>),
+    /// These listings are committed, so their tasks may be dealt. The ranks are those that may not know.
+    Listed(RangeSet, Vec<Listing>),
     /// These manifests will not be read again.
     Release(Vec<ManifestId>),
     /// Let go of unsaved tasks whose pairs lie in these damaged files.

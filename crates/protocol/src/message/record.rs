@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::usage::Usage;
 use crate::{
-    losses::Losses,
+    losses::{Gaps, Losses},
     saved::{
         entry::Entry,
         intake::{Intake, Review},
@@ -22,7 +22,8 @@ use crate::{
 /// seen all that came before.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
-    /// Opens an epoch, and so fences every earlier one. Written by a host.
+    /// Opens an epoch, and so fences every earlier one. Or else it only [revises](View::is_revision) the view of the
+    /// latest, whose leader goes on after it. Written by a host.
     Epoch(EpochRecord),
     /// Saves work. Written by the epoch's leader.
     Phase(SavedPhase),
@@ -33,7 +34,7 @@ pub enum Record {
     Sealed(Sealed),
 }
 
-/// The start of an epoch.
+/// The start of an epoch, or a revision of its view.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EpochRecord {
     /// Its members.
@@ -49,6 +50,13 @@ pub struct EpochRecord {
     /// The latest losses of hosts, this epoch's included.
     #[serde(default)]
     pub losses: Losses,
+}
+
+impl EpochRecord {
+    /// The intervals between the latest losses, once there have been two.
+    pub fn gaps(&self) -> Option<Gaps> {
+        self.losses.gaps(self.view.hosts.len())
+    }
 }
 
 /// A host that is left out because something is wrong with it.

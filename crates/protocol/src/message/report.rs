@@ -25,10 +25,12 @@ use crate::saved::listing::BatchResult;
 pub struct Report {
     /// About map tasks.
     pub claims: Claims,
-    /// The sequence number of the last orders that all have obeyed, apart from the silent.
+    /// The sequence number of the last orders that all have obeyed, apart from the silent and the unheard.
     pub seen: u64,
     /// The ranks that have not been heard from for some time.
     pub silent: RangeSet,
+    /// Other ranks, which have yet to make their first report in a revised view.
+    pub unheard: RangeSet,
     /// From nodes that have finished a save.
     pub save: Option<SaveAnswers>,
     /// Nodes that are still at work on a save.
@@ -96,6 +98,8 @@ pub struct Leavers {
     pub nodes: u32,
     /// Whether any of them holds unsaved tasks.
     pub hold_tasks: bool,
+    /// Whether the leader is among them.
+    pub include_leader: bool,
 }
 
 /// A number of tasks asked for.
@@ -115,11 +119,11 @@ impl Report {
         let Self { seen, saving, leavers, fullest, .. } = *self;
         let Claims { outstanding, stuck, reserve, .. } = self.claims;
         let claims = Claims { outstanding, stuck, reserve, ..Claims::default() };
-        let silent = self.silent.clone();
+        let (silent, unheard) = (self.silent.clone(), self.unheard.clone());
         let health = HealthReport { delays: self.health.delays.clone(), ..HealthReport::default() };
         let (evidence, errands) = (self.evidence.levels(), self.errands.levels());
         let levels = Self { claims, health, evidence, errands, ..Self::default() };
-        Self { seen, silent, saving, leavers, fullest, ..levels }
+        Self { seen, silent, unheard, saving, leavers, fullest, ..levels }
     }
 
     /// How the launch is to end, if the user has stopped it or all of its `nodes` are leaving.
@@ -131,7 +135,8 @@ impl Report {
     /// Whether one of the job's `nodes` is known not to be leaving. Only then may others go, so that
     /// the last of them is there to record that the job has stopped.
     pub fn has_one_that_stays(&self, nodes: u32) -> bool {
-        u64::from(self.leavers.nodes).saturating_add(self.silent.len()) < nodes.into()
+        self.unheard.is_empty()
+            && u64::from(self.leavers.nodes).saturating_add(self.silent.len()) < nodes.into()
     }
 
     /// Takes in the report of other nodes.
@@ -139,6 +144,7 @@ impl Report {
         self.claims.add(other.claims);
         self.seen = self.seen.min(other.seen);
         self.silent.add(&other.silent);
+        self.unheard.add(&other.unheard);
         self.saving = self.saving.saturating_add(other.saving);
         SaveAnswers::add(&mut self.save, other.save);
         Answers::add(&mut self.step, other.step, seed);
@@ -149,6 +155,7 @@ impl Report {
         self.stop |= other.stop;
         self.leavers.nodes = self.leavers.nodes.saturating_add(other.leavers.nodes);
         self.leavers.hold_tasks |= other.leavers.hold_tasks;
+        self.leavers.include_leader |= other.leavers.include_leader;
         self.failure = self.failure.take().or(other.failure);
         self.health.add(other.health);
         self.evidence.add(other.evidence);

@@ -12,11 +12,15 @@ use super::{orders::Step, report::Demand};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TeamId(pub u32);
 
-/// A step of one team's wave. The ranks in it are places in the team, and not in the epoch.
+/// A step of one team's wave. The ranks in it are places in the team, and not in the view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TeamStep {
     /// The team.
     pub team: TeamId,
+    /// Counts its steps, from 1. After a revision of the view, the latest is ordered once more.
+    pub serial: u32,
+    /// How many answers to it the leader has had.
+    pub answered: u32,
     /// The step.
     pub step: Step,
 }

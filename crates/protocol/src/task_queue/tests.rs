@@ -37,7 +37,7 @@ fn a_new_epoch_hears_of_all_that_is_finished_running_or_queued() {
     run_one(&mut task_queue);
     task_queue.poll_claims(true, NOW);
     task_queue.poll_batch(NOW);
-    task_queue.handle_epoch();
+    task_queue.handle_view();
     let claims = task_queue.poll_claims(true, NOW);
     assert_eq!((claims.finished, claims.inherited), ((0..2).into(), (2..4).into()));
     assert!(task_queue.held().is_empty() && task_queue.has_queue());
@@ -54,7 +54,7 @@ fn a_new_epoch_hears_how_long_the_oldest_unsaved_task_has_waited() {
     tick(&mut task_queue, Assignment { accepted: (0..2).into(), ..Assignment::default() });
     task_queue.handle_saved(&0.into());
     for now in [20, 40] {
-        task_queue.handle_epoch();
+        task_queue.handle_view();
         assert_eq!(task_queue.poll_claims(true, seconds(now)).waited, seconds(now - 5));
     }
 }

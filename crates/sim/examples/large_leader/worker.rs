@@ -84,7 +84,7 @@ impl Worker {
 
     pub fn handle_epoch(&mut self, epoch: Epoch) {
         (self.epoch, self.step, self.next) = (epoch, None, Report::default());
-        self.queue.handle_epoch();
+        self.queue.handle_view();
     }
 
     pub fn report(&mut self, now: Duration) -> Report {

@@ -37,6 +37,8 @@ const LEAST_PAUSE: Duration = Duration::from_secs(5);
 /// Time enough for the calls that are left of a parcel.
 const MOMENT: Duration = Duration::from_millis(400);
 
+const ASIDE: &str = "/shared/taken";
+
 /// Stands in the place of a path for a call of the last reducer.
 const REDUCER: &str = "a reducer";
 
@@ -192,10 +194,14 @@ fn take_away(folder: PathBuf, machine: MachineId, since: Duration) {
     trace::count("folders taken from under a late parcel", 1);
     STATE.set(State::Taken(folder.clone(), machine));
     wake(machine, since);
-    let aside = Path::new("/shared/taken");
-    server(|server| server.rename(&folder, aside));
-    site::cure_after(Term::For(MOMENT), move || {
-        server(|server| server.rename(aside, &folder));
-        STATE.take();
-    });
+    server(|server| server.rename(&folder, ASIDE.as_ref()));
+    site::cure_after(Term::For(MOMENT), put_back);
+}
+
+/// Puts back the folder that the user has taken, if any. The job may end within that moment.
+pub fn put_back() {
+    match STATE.take() {
+        State::Taken(folder, _) => server(|server| server.rename(ASIDE.as_ref(), &folder)),
+        other => STATE.set(other),
+    }
 }

@@ -191,6 +191,20 @@ impl Spec {
         }
     }
 
+    /// The same, but it lasts some seconds, and so may a team.
+    pub fn draw_for_slow_teams() -> Self {
+        let [task_time, value_time] =
+            [[300, 1000], [5, 50]].map(|it| Duration::from_millis(chance::among(it)));
+        let usual = Self::draw_for_teams();
+        Self {
+            task_time,
+            value_time,
+            hot_percent: 0,
+            value_bytes: usual.value_bytes.min(2000),
+            ..usual
+        }
+    }
+
     /// A campaign of many samples, each of which takes a host about four seconds.
     pub fn draw_many_samples() -> Self {
         const TASKS_A_SAMPLE: u64 = 4;

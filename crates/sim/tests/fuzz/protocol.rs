@@ -55,7 +55,7 @@ impl Sample {
             memory_bytes: 1 << 19,
             nodes,
         };
-        let view = View { epoch: Epoch(1), hosts: vec![host], excluded: Vec::new() };
+        let view = View::new(Epoch(1), vec![host]);
         let mut sample = Self { shape, view, log: Vec::new(), ticks: Vec::new() };
         let mut leader = sample.leader(Ledger::new(1, sample.shape.clone()));
         let (mut task_queue, mut report) = (TaskQueue::new(2, SUSPECT_AFTER), Report::default());

@@ -204,7 +204,7 @@ fn crash(task: u64, Sent { host, address, .. }: Sent, alone: bool, members: &Mem
         attempt: Attempt::unreported(task, Work::Map(task.into()), Milestone::default()),
         node: NodeId { host, serial: u32::MAX },
         host_name: address.ip().to_string(),
-        epoch: members.epoch(),
+        view_id: members.view_id(),
         cause: Cause::Crash { alone },
         message: "its whole host was lost".to_owned(),
         origin: Origin::LostHost,

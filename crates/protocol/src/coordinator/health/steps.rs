@@ -1,6 +1,6 @@
 //! Waves, saves and commits that fail or stall.
 //!
-//! Such a failure ends the epoch, and the next epoch does the work again without the nodes that
+//! Such a failure ends the view, and the next does the work again without the nodes that
 //! failed. If the work then succeeds, those nodes were at fault. If it fails again, the work is.
 
 use std::{
@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use logstep_collective::view::{Epoch, HostId, NodeId, Trial};
+use logstep_collective::view::{HostId, NodeId, Trial, ViewId};
 use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, MAX_UNREADABLE},
@@ -20,12 +20,12 @@ use crate::{
     judge::Fault,
     members::Members,
     message::health::{
-        Attempt, Cause, Delays, Failure, Milestone, Origin, Running, Work, epochs_of, hosts_of,
-        other_causes, patience,
+        Attempt, Cause, Delays, Failure, Milestone, Origin, Running, Work, hosts_of, other_causes,
+        patience, views_of,
     },
 };
 
-/// The job fails once the same work has ended in an error or a timeout in this many epochs. A file counts as
+/// The job fails once the same work has ended in an error or a timeout in this many views. A file counts as
 /// unreadable once reads of it have stalled in as many.
 const ERRORS: usize = 3;
 
@@ -36,15 +36,15 @@ const CRASHES: usize = 5;
 #[derive(Default)]
 pub struct FailedSteps {
     failures: Vec<Failure>,
-    /// The hosts that they were on, in each epoch.
-    hosts: BTreeMap<Epoch, BTreeSet<HostId>>,
-    /// The [time](Failure::time) of the first in each epoch.
-    times: BTreeMap<Epoch, Duration>,
+    /// The hosts that they were on, in each view.
+    hosts: BTreeMap<ViewId, BTreeSet<HostId>>,
+    /// The [time](Failure::time) of the first in each view.
+    times: BTreeMap<ViewId, Duration>,
     /// The map tasks that each node ran when it crashed. One of those may have been the cause.
-    crashed_tasks: BTreeMap<(Epoch, NodeId), RangeSet>,
+    crashed_tasks: BTreeMap<(ViewId, NodeId), RangeSet>,
     /// When storage was last known not to answer. Silence up to then does not count.
     pub last_outage: Option<Duration>,
-    /// For how long that has been so in this epoch. Tasks may have taken so much longer for it.
+    /// For how long that has been so in this view. Tasks may have taken so much longer for it.
     outages: Duration,
     /// The keys at which the stages that are reduced in part go on.
     pub next_keys: Vec<Vec<u8>>,
@@ -65,8 +65,8 @@ enum Charge {
 }
 
 impl Charge {
-    /// In how many epochs it must have come up to be proven.
-    fn epochs(self) -> usize {
+    /// In how many views it must have come up to be proven.
+    fn views(self) -> usize {
         match self {
             // A reducer is tried several times before it reports an error.
             Self::ReducersFail => 1,
@@ -100,12 +100,12 @@ impl FailedSteps {
     pub fn handle_failure(&mut self, failure: &Failure, now: Duration) {
         match &failure.attempt.work {
             Work::Map(tasks) if failure.is_crash() => {
-                self.crashed_tasks.entry((failure.epoch, failure.node)).or_default().add(tasks);
+                self.crashed_tasks.entry((failure.view_id, failure.node)).or_default().add(tasks);
             }
             Work::Map(_) => {}
             _ => {
-                self.hosts.entry(failure.epoch).or_default().insert(failure.node.host);
-                self.times.entry(failure.epoch).or_insert(failure.time(now));
+                self.hosts.entry(failure.view_id).or_default().insert(failure.node.host);
+                self.times.entry(failure.view_id).or_insert(failure.time(now));
                 self.failures.push(failure.clone());
             }
         }
@@ -137,7 +137,7 @@ impl FailedSteps {
                 None => {}
             }
         }
-        charges.retain(|(_, charge), all| epochs_of(all.iter().copied()) >= charge.epochs());
+        charges.retain(|(_, charge), all| views_of(all.iter().copied()) >= charge.views());
         let fault = |(&(host, charge), all): (&(_, Charge), &Vec<&Failure>)| {
             Some((host, charge.fault(all.last()?)))
         };
@@ -145,10 +145,10 @@ impl FailedSteps {
     }
 
     fn charge(&self, failure: &Failure, milestone: Milestone, members: &Members) -> Option<Charge> {
-        let Failure { attempt, node, epoch, .. } = failure;
+        let Failure { attempt, node, view_id, .. } = failure;
         let is_everywhere = failure.origin == Origin::Crowd
             || failure.was_solitary
-            || 2 * self.hosts.get(epoch).map_or(0, BTreeSet::len) > members.hosts().len();
+            || 2 * self.hosts.get(view_id).map_or(0, BTreeSet::len) > members.hosts().len();
         let has_succeeded_since = !failure.is_open(milestone);
         match (&attempt.work, failure.cause) {
             _ if failure.is_of_storage() => Some(Charge::StorageFails),
@@ -162,13 +162,13 @@ impl FailedSteps {
                 (node.host == members.hosts()[0].id).then_some(Charge::CommitStalls)
             }
             (Work::Commit, Cause::Crash { .. }) => (!self
-                .ran_a_task_that_keeps_crashing((*epoch, *node)))
+                .ran_a_task_that_keeps_crashing((*view_id, *node)))
             .then_some(Charge::CommitCrashes),
             (_, Cause::Stall | Cause::Timeout) => Some(Charge::WorkStalls),
             (Work::Reduce(_), Cause::Error) if has_succeeded_since => Some(Charge::ReducersFail),
             (Work::Reduce(keys), Cause::Crash { .. }) if has_succeeded_since => {
-                let is_explained =
-                    self.crashed_tasks.contains_key(&(*epoch, *node)) || self.is_still_ahead(keys);
+                let is_explained = self.crashed_tasks.contains_key(&(*view_id, *node))
+                    || self.is_still_ahead(keys);
                 (!is_explained).then_some(Charge::ReducersCrash(attempt.milestone.waves))
             }
             _ => None,
@@ -176,7 +176,7 @@ impl FailedSteps {
     }
 
     /// In a busy job some task runs beside every commit, so only one that was in another crash too explains one.
-    fn ran_a_task_that_keeps_crashing(&self, crash: (Epoch, NodeId)) -> bool {
+    fn ran_a_task_that_keeps_crashing(&self, crash: (ViewId, NodeId)) -> bool {
         let Some(own) = self.crashed_tasks.get(&crash) else { return false };
         self.crashed_tasks.iter().any(|(&other, tasks)| other != crash && tasks.meets(own))
     }
@@ -210,21 +210,21 @@ impl FailedSteps {
             // work, and do not allow it more time. But only the leader commits, and its host has just
             // shown that it can write, by opening this epoch.
             let own = earlier.iter().copied().filter(|it| it.node.host == running.node.host);
-            let relapses = epochs_of(own.filter(|_| few_are_late && running.work != Work::Commit));
+            let relapses = views_of(own.filter(|_| few_are_late && running.work != Work::Commit));
             let others = earlier.iter().copied().filter(|it| it.node.host != running.node.host);
             let stalls = match relapses {
                 // Each new leader first gets as long as the last one had, since the fault may have been that one's.
                 0 if running.work == Work::Commit => {
-                    epochs_of(earlier.iter().copied()).saturating_sub(hosts_of(others).len())
+                    views_of(earlier.iter().copied()).saturating_sub(hosts_of(others).len())
                 }
                 // One stall of other keys says nothing of these. Several show that any key may be long.
                 0 if earlier.iter().all(|it| are_apart(&it.attempt.work, &running.work)) => {
-                    epochs_of(earlier).saturating_sub(1)
+                    views_of(earlier).saturating_sub(1)
                 }
-                0 => epochs_of(earlier),
+                0 => views_of(earlier),
                 // Long work would only outlast the same wait again, whatever has stalled elsewhere.
                 1 => 0,
-                _ => epochs_of(earlier) - 1,
+                _ => views_of(earlier) - 1,
             } as u32;
             // If many nodes make no progress, the work may just be long or the file server slow, so
             // allow twice the time.
@@ -262,7 +262,7 @@ impl FailedSteps {
         let is_movable = |it: &&Failure| !matches!(it.attempt.work, Work::Save | Work::Shuffle);
         let open: Vec<_> = self.open(milestone).filter(is_movable).collect();
         // A single crash usually has an outside cause, such as a kill, so avoid nobody for it.
-        if epochs_of(open.iter().copied()) < 2 && open.iter().all(|it| it.is_crash()) {
+        if views_of(open.iter().copied()) < 2 && open.iter().all(|it| it.is_crash()) {
             return RangeSet::default();
         }
         let hosts = hosts_of(open.iter().copied());
@@ -287,14 +287,14 @@ impl FailedSteps {
         let are_few = files.len() < MAX_UNREADABLE;
         files.retain(|_, stalls| {
             are_few
-                && epochs_of(stalls.iter().copied()) >= ERRORS
+                && views_of(stalls.iter().copied()) >= ERRORS
                 && hosts_of(stalls.iter().copied()).len() >= members.hosts().len().min(2)
         });
         files.into_keys().cloned().collect()
     }
 
     pub fn has_failed_a_save(&self, members: &Members) -> bool {
-        let is_error = |it: &&Failure| it.cause == Cause::Error && it.epoch == members.epoch();
+        let is_error = |it: &&Failure| it.cause == Cause::Error && it.view_id == members.view_id();
         self.failures.iter().filter(is_error).any(|it| it.attempt.work == Work::Save)
     }
 
@@ -306,7 +306,7 @@ impl FailedSteps {
 
     /// Whether the next wave may well crash a node.
     pub fn expects_crash(&self, milestone: Milestone) -> bool {
-        epochs_of(self.open(milestone).filter(|it| it.is_crash())) >= 2
+        views_of(self.open(milestone).filter(|it| it.is_crash())) >= 2
     }
 
     /// The error with which the job must fail, if some work has failed too often.
@@ -321,13 +321,13 @@ impl FailedSteps {
             |cause| failures.clone().filter(is_telling).filter(move |it| it.cause == cause);
         // A node that woke late may have failed only because its epoch's files were gone.
         let is_everywhere = hosts_of(of_cause(Cause::Error)).len() >= members.hosts().len()
-            && of_cause(Cause::Error).any(|it| it.epoch == members.epoch());
+            && of_cause(Cause::Error).any(|it| it.view_id == members.view_id());
         let errors = || of_cause(Cause::Error).chain(of_cause(Cause::Timeout));
         // A lone host is everywhere, but one mishap may be chance there as on any other. All of its nodes
         // share a pack, so one error of storage may fail them all.
         let is_one_mishap = match errors().any(|it| it.attempt.work.is_call()) {
             true => errors().count() == 1,
-            false => epochs_of(errors()) == 1 && errors().all(|it| it.origin != Origin::WrongMount),
+            false => views_of(errors()) == 1 && errors().all(|it| it.origin != Origin::WrongMount),
         };
         let may_be_chance =
             errors().all(Failure::may_be_an_outage) || members.hosts().len() == 1 && is_one_mishap;
@@ -337,11 +337,11 @@ impl FailedSteps {
         let may_be_theirs =
             errors().all(Failure::is_of_storage) && (erring == 0 || members.are_few(erring));
         let limit = if may_be_theirs { 2 * ERRORS } else { ERRORS };
-        if is_everywhere && !may_be_chance || epochs_of(errors()) >= limit {
-            let last = errors().max_by_key(|it| it.epoch)?;
+        if is_everywhere && !may_be_chance || views_of(errors()) >= limit {
+            let last = errors().max_by_key(|it| it.view_id)?;
             let message = match last.cause {
                 Cause::Error => last.message.clone(),
-                _ => error_message(last, epochs_of(errors())),
+                _ => error_message(last, views_of(errors())),
             };
             return Some(message + &other_causes(last, errors()));
         }
@@ -363,14 +363,14 @@ impl FailedSteps {
         Some(error_message(crashes().next_back().filter(|_| is_hopeless)?, times))
     }
 
-    /// The error with which the launch must end, if the engine's own work has stalled in this epoch, and often before.
+    /// The error with which the launch must end, if the engine's own work has stalled in this view, and often before.
     /// A call into the job may take any time.
     pub fn keeps_stalling(&self, milestone: Milestone, members: &Members) -> Option<String> {
         let stalls = self
             .open(milestone)
             .filter(|it| it.cause == Cause::Stall && !it.attempt.work.is_call());
-        let last = stalls.clone().rfind(|it| it.epoch == members.epoch())?;
-        let times = epochs_of(stalls.filter(|it| it.attempt.work == last.attempt.work));
+        let last = stalls.clone().rfind(|it| it.view_id == members.view_id())?;
+        let times = views_of(stalls.filter(|it| it.attempt.work == last.attempt.work));
         (times > ERRORS).then(|| {
             error_message(last, times)
                 + "; have the storage checked, then run the same command again"
@@ -380,7 +380,7 @@ impl FailedSteps {
     /// The outages of storage since work last succeeded.
     pub fn outages_at(&self, milestone: Milestone) -> Outages {
         let failures = self.open(milestone).filter(|it| it.may_be_an_outage());
-        outages(failures.map(|it| self.times[&it.epoch]))
+        outages(failures.map(|it| self.times[&it.view_id]))
     }
 
     /// The open failures, without those from outside for as long as they may pass.
@@ -388,7 +388,7 @@ impl FailedSteps {
         &self,
         milestone: Milestone,
     ) -> impl DoubleEndedIterator<Item = &Failure> + Clone {
-        let open = self.open(milestone).map(|it| (it, self.times[&it.epoch]));
+        let open = self.open(milestone).map(|it| (it, self.times[&it.view_id]));
         let may_pass = self.outages_at(milestone).may_pass();
         without_kills(open).map(|(it, _)| it).filter(move |it| !(may_pass && it.may_be_an_outage()))
     }
@@ -399,9 +399,9 @@ impl FailedSteps {
     }
 }
 
-/// The failure of some work that has stalled. `place` tells it from the epoch's other stalls.
+/// The failure of some work that has stalled. `place` tells it from the view's other stalls.
 fn stall_of(running: &Running, place: u8, milestone: Milestone, members: &Members) -> Failure {
-    let number = u64::from(members.epoch().0) << 8 | u64::from(place);
+    let number = u64::from(members.view_id().0) << 8 | u64::from(place);
     Failure {
         attempt: Attempt {
             input: running.awaited_file.clone(),
@@ -409,7 +409,7 @@ fn stall_of(running: &Running, place: u8, milestone: Milestone, members: &Member
         },
         node: running.node,
         host_name: running.host_name.clone(),
-        epoch: members.epoch(),
+        view_id: members.view_id(),
         cause: Cause::Stall,
         message: Failure::stall_message(running.silence),
         origin: Origin::Unknown,
@@ -424,20 +424,20 @@ fn stall_of(running: &Running, place: u8, milestone: Milestone, members: &Member
 fn keeps_crashing<'a>(
     crashes: impl Iterator<Item = &'a Failure> + Clone,
 ) -> Option<(&'a Failure, usize)> {
-    if epochs_of(crashes.clone()) < CRASHES {
+    if views_of(crashes.clone()) < CRASHES {
         return None;
     }
     let mut reducers = crashes.filter_map(|crash| match &crash.attempt.work {
         Work::Reduce(keys) => Some((crash, keys)),
         _ => None,
     });
-    // One epoch's ranges do not overlap, so only the last that starts at or before a key can hold it.
-    let mut epochs = BTreeMap::<_, BTreeMap<_, _>>::new();
+    // One view's ranges do not overlap, so only the last that starts at or before a key can hold it.
+    let mut views = BTreeMap::<_, BTreeMap<_, _>>::new();
     for (crash, keys) in reducers.clone() {
-        epochs.entry(crash.epoch).or_default().insert(&keys.from, keys);
+        views.entry(crash.view_id).or_default().insert(&keys.from, keys);
     }
     reducers.find_map(|(crash, KeyRange { from: key, .. })| {
-        let nearest = epochs.values().filter_map(|it| it.range::<&Vec<u8>, _>(..=key).next_back());
+        let nearest = views.values().filter_map(|it| it.range::<&Vec<u8>, _>(..=key).next_back());
         let times = nearest.filter(|(_, keys)| keys.contains(key) || keys.from == *key).count();
         (times >= CRASHES).then_some((crash, times))
     })

@@ -119,8 +119,8 @@ impl FailedTasks {
                 _ => RETRY.first,
             };
             case.next_attempt = now + pause.saturating_sub(failure.age);
-            // The task may have succeeded since an earlier epoch's error, and then been lost.
-            case.has_news |= failure.cause != Cause::Error || failure.epoch == members.epoch();
+            // The task may have succeeded since an earlier view's error, and then been lost.
+            case.has_news |= failure.cause != Cause::Error || failure.view_id == members.view_id();
             case.times.push(failure.time(now));
             case.failures.push(failure);
             case.offered_to.clear();
@@ -366,7 +366,7 @@ impl Case {
             let alike = self.failures.iter().filter(|it| it.message == message);
             alike.map(|it| it.node.host).collect::<BTreeSet<_>>().len()
         };
-        let merit = |it: &&Failure| (!it.message.is_empty(), hosts_saying(&it.message), it.epoch);
+        let merit = |it: &&Failure| (!it.message.is_empty(), hosts_saying(&it.message), it.view_id);
         let last = self.failures.iter().max_by_key(merit)?;
         let named = self.failures.iter().find(|it| it.attempt.input.is_some()).unwrap_or(last);
         let (times, hosts) = (self.failures.len(), self.host_names().join(", "));

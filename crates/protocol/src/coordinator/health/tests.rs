@@ -1,4 +1,4 @@
-use logstep_collective::view::Epoch;
+use logstep_collective::view::ViewId;
 use logstep_store::run::KeyRange;
 
 use super::*;
@@ -59,7 +59,7 @@ impl Bench {
             attempt: Attempt::unreported(self.serial, work, Milestone::default()),
             node: NodeId { host: HostId(host), serial: 0 },
             host_name: format!("n{host}"),
-            epoch: Epoch(9),
+            view_id: ViewId(9),
             cause,
             message: "it broke".into(),
             origin: Origin::Unknown,
@@ -106,7 +106,7 @@ impl Bench {
     /// Has hosts repeat a failure of this work for each epoch and host.
     fn replay(&mut self, work: Work, cause: Cause, places: &[(u32, u64)]) {
         let failure = |&(epoch, host)| Failure {
-            epoch: Epoch(epoch),
+            view_id: ViewId(epoch),
             ..self.failure(host, work.clone(), cause)
         };
         let failures = places.iter().map(failure).collect();
@@ -235,7 +235,7 @@ fn work_that_is_given_up_names_each_cause_once() {
     let mut bench = Bench::new();
     for (epoch, message) in [(7, "a.pack: disk full"), (8, "b.pack: disk full"), (9, "a panic")] {
         let failure = bench.failure(1, Work::Save, Cause::Error);
-        let failures = vec![Failure { epoch: Epoch(epoch), message: message.into(), ..failure }];
+        let failures = vec![Failure { view_id: ViewId(epoch), message: message.into(), ..failure }];
         bench.report(failures);
     }
     let message = bench.health.fatal(&bench.members, false).unwrap();
@@ -245,9 +245,9 @@ fn work_that_is_given_up_names_each_cause_once() {
 #[test]
 fn a_host_that_alone_is_denied_its_saves_is_excluded_and_ends_no_other() {
     let mut bench = Bench::new();
-    for epoch in (6..=9).map(Epoch) {
+    for epoch in (6..=9).map(ViewId) {
         let failure = bench.failure(1, Work::Save, Cause::Error);
-        bench.report(vec![Failure { epoch, origin: Origin::Denied, ..failure }]);
+        bench.report(vec![Failure { view_id: epoch, origin: Origin::Denied, ..failure }]);
         assert_eq!(bench.health.fatal(&bench.members, false), None);
     }
     assert_eq!(bench.excluded(), 1);
@@ -257,8 +257,10 @@ fn a_host_that_alone_is_denied_its_saves_is_excluded_and_ends_no_other() {
 fn errors_of_an_earlier_epoch_do_not_end_the_job_before_this_one_has_tried() {
     let mut bench = Bench::new();
     for (epoch, is_fatal) in [(8, false), (9, true)] {
-        let fail =
-            |host| Failure { epoch: Epoch(epoch), ..bench.failure(host, Work::Save, Cause::Error) };
+        let fail = |host| Failure {
+            view_id: ViewId(epoch),
+            ..bench.failure(host, Work::Save, Cause::Error)
+        };
         let failures = (0..HOSTS).map(fail).collect();
         bench.report(failures);
         assert_eq!(bench.health.fatal(&bench.members, false).is_some(), is_fatal);
@@ -402,7 +404,7 @@ fn a_reducer_that_is_given_up_names_each_cause_of_its_crashes() {
     for epoch in 0..5 {
         let crash = bench.failure(1, Work::Reduce(KeyRange::ALL), Cause::Crash { alone: true });
         let message = if epoch == 0 { "killed" } else { "crashed beside task 7" }.into();
-        steps.handle_failure(&Failure { epoch: Epoch(epoch), message, ..crash }, Duration::ZERO);
+        steps.handle_failure(&Failure { view_id: ViewId(epoch), message, ..crash }, Duration::ZERO);
     }
     let message = steps.fatal(Milestone::default(), &bench.members).unwrap();
     assert!(
@@ -425,7 +427,8 @@ fn work_that_has_stalled_on_another_host_is_given_four_times_as_long() {
     assert!(!bench.gives_up(19) && bench.gives_up(21));
 
     let mut bench = Bench::new();
-    let failures = vec![Failure { epoch: Epoch(8), ..bench.failure(2, Work::Store, Cause::Stall) }];
+    let failures =
+        vec![Failure { view_id: ViewId(8), ..bench.failure(2, Work::Store, Cause::Stall) }];
     bench.report(failures);
     assert!(!bench.gives_up(79) && bench.gives_up(81));
 }
@@ -433,7 +436,8 @@ fn work_that_has_stalled_on_another_host_is_given_four_times_as_long() {
 #[test]
 fn a_host_on_which_work_stalls_twice_is_excluded() {
     let mut bench = Bench::new();
-    let failures = vec![Failure { epoch: Epoch(8), ..bench.failure(1, Work::Save, Cause::Stall) }];
+    let failures =
+        vec![Failure { view_id: ViewId(8), ..bench.failure(1, Work::Save, Cause::Stall) }];
     bench.report(failures);
     assert!(bench.gives_up(21));
     assert_eq!(bench.excluded(), 1);
@@ -592,7 +596,7 @@ fn a_reducer_is_given_up_after_five_crashes_among_those_of_8000_hosts() {
     let key = |number: u32| number.to_be_bytes().to_vec();
     let mut crash = |epoch, keys: std::ops::Range<u32>| {
         let work = Work::Reduce(KeyRange { from: key(keys.start), to: Some(key(keys.end)) });
-        Failure { epoch: Epoch(epoch), ..bench.failure(1, work, Cause::Crash { alone: true }) }
+        Failure { view_id: ViewId(epoch), ..bench.failure(1, work, Cause::Crash { alone: true }) }
     };
     for number in 0..100_000 {
         steps.handle_failure(&crash(number % 5, number..number + 1), Duration::ZERO);
@@ -613,7 +617,7 @@ fn a_reducers_crashes_count_against_its_host_only_once_all_its_keys_are_reduced(
         let work = Work::Reduce(KeyRange { from: "k".into(), to: Some("n".into()) });
         let crash = |epoch| {
             let mut crash = bench.failure(1, work.clone(), Cause::Crash { alone: true });
-            (crash.epoch, crash.attempt.milestone.waves) = (Epoch(epoch), 1);
+            (crash.view_id, crash.attempt.milestone.waves) = (ViewId(epoch), 1);
             crash
         };
         let failures = [7, 8].map(crash).into();
@@ -627,7 +631,7 @@ fn a_failed_reducer_does_not_count_against_a_host_that_has_rejoined_since() {
     for (serial, excluded) in [(0, 1), (5, 0)] {
         let mut bench = Bench::new();
         let mut failure = bench.failure(1, Work::Reduce(KeyRange::ALL), Cause::Error);
-        (failure.epoch, failure.node.serial) = (Epoch(8), serial);
+        (failure.view_id, failure.node.serial) = (ViewId(8), serial);
         failure.attempt.milestone.waves = 1;
         let failures = vec![failure];
         bench.report(failures);
@@ -640,7 +644,7 @@ fn nor_against_one_that_has_made_it_good_alone() {
     for (was_alone, excluded) in [(false, 1), (true, 0)] {
         let (mut bench, mut history) = (Bench::new(), AttemptHistory::default());
         let mut failure = bench.failure(1, Work::Reduce(KeyRange::ALL), Cause::Error);
-        (failure.epoch, failure.attempt.milestone.waves) = (Epoch(7), 1);
+        (failure.view_id, failure.attempt.milestone.waves) = (ViewId(7), 1);
         history.handle_failure(failure, Duration::ZERO);
         if was_alone {
             history.handle_solitude();
@@ -706,7 +710,7 @@ fn a_file_is_given_up_once_two_hosts_have_waited_for_it_three_times_unless_many_
         let (mut bench, mut stalls) = (Bench::new(), Vec::new());
         for ((epoch, &host), file) in (1..).zip(hosts).flat_map(|it| repeat(it).zip(0..files)) {
             let mut stall = bench.failure(host, Work::Assemble, Cause::Stall);
-            (stall.epoch, stall.attempt.input) = (Epoch(epoch), Some(format!("{file}.part")));
+            (stall.view_id, stall.attempt.input) = (ViewId(epoch), Some(format!("{file}.part")));
             stalls.push(stall);
         }
         bench.report(stalls);
@@ -817,7 +821,7 @@ fn an_outage_under_a_step_costs_only_a_few_epochs() {
         let mut bench = Bench::of(1);
         bench.members = Members::for_test(failed_at.len() as u32, [(0, 1)]);
         let failure = |(epoch, &at): (u32, &Duration)| Failure {
-            epoch: Epoch(epoch),
+            view_id: ViewId(epoch),
             origin: Origin::Io,
             age: clock - at,
             ..bench.failure(0, Work::Store, Cause::Error)
@@ -885,7 +889,7 @@ fn fatal_kill(work: &Work, cause: Cause, seconds: u64, kills: u64) -> Option<u64
         bench.now = Duration::from_secs(kill * seconds);
         bench.report(vec![Failure {
             origin: Origin::Killed,
-            epoch: Epoch(kill as u32),
+            view_id: ViewId(kill as u32),
             ..failure
         }]);
         let Bench { health, members, .. } = &bench;
@@ -986,7 +990,7 @@ fn a_host_whose_saves_keep_failing_is_excluded_unless_others_meet_errors_too() {
     let outcome = |origin, epochs: Range<u32>, erring: RangeSet| {
         let mut bench = Bench::new();
         let failure = |epoch| Failure {
-            epoch: Epoch(epoch),
+            view_id: ViewId(epoch),
             origin,
             age: (9 - epoch) * OUTAGE / 2,
             ..bench.failure(2, Work::Save, Cause::Error)
@@ -1019,7 +1023,7 @@ fn a_save_that_fails_on_every_host_is_tried_again_if_the_file_server_may_have_re
     let is_fatal = |origin, epochs: Range<u32>, seconds_each| {
         let mut bench = Bench::of(2);
         let failure = |(epoch, host)| Failure {
-            epoch: Epoch(epoch),
+            view_id: ViewId(epoch),
             origin,
             age: Duration::from_secs(seconds_each) * (9 - epoch),
             ..bench.failure(host, Work::Save, Cause::Error)

@@ -12,7 +12,7 @@ fn ledger() -> Ledger {
 }
 
 fn gap_of(gap: u64) -> Option<Gaps> {
-    Some(Gaps { count: 1, since: seconds(gap) })
+    Some(Gaps { count: 1, since: seconds(gap), a_team: 1 })
 }
 
 /// That of an epoch which follows a loss, half a minute after the one before.

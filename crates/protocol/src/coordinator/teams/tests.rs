@@ -9,7 +9,7 @@ use crate::{
     coordinator::{Effect, Memory, Outcome, Settings, Startup},
     message::{
         answer::{Shuffled, Survey},
-        orders::Command,
+        orders::{Command, Orders},
         report::{Demand, Report},
         team::{Askers, Holders},
     },
@@ -38,15 +38,6 @@ struct Cluster {
 impl Cluster {
     /// For a job with groups of these `sizes`, in tasks.
     fn new(sizes: &[u64], memory: &mut Memory) -> Self {
-        let host = |id| Host {
-            id: HostId(id),
-            address: ([10, 0, 0, id as u8], 1).into(),
-            build: Default::default(),
-            mounts: Default::default(),
-            threads: 1,
-            memory_bytes: 1 << 20,
-            nodes: vec![Node { serial: 0, port: 2 }],
-        };
         let view = View::new(Epoch(1), (0..NODES.into()).map(host).collect());
         let groups = (0..sizes.len()).map(|group| sizes[..group].iter().sum()).collect();
         let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(sizes.iter().sum()) });
@@ -102,7 +93,7 @@ impl Cluster {
                 self.next.step = answer(&step).map(|sum| Answers { nodes: NODES, sum });
             }
             Command::Teams(steps) => {
-                for (rank, TeamStep { team, step }) in steps {
+                for (rank, TeamStep { team, step, .. }) in steps {
                     let answer = match step {
                         Step::Reduce { .. } if self.stuck == Some(rank) => None,
                         Step::Reduce { .. } if self.failing == Some(rank) => {
@@ -129,9 +120,41 @@ impl Cluster {
         self.coordinator.handle_outcome(Outcome::Committed(Box::new(ledger)));
     }
 
+    /// Revises the view to these `hosts`. The next report is lost.
+    fn revise(&mut self, hosts: [u64; NODES as usize], memory: &mut Memory) {
+        let view = View::new(Epoch(1), hosts.map(host).into());
+        let view =
+            View { revisions: self.coordinator.members.view_id().0, is_revision: true, ..view };
+        self.coordinator.handle_revision((&view, None), (memory, self.now), self.now);
+        self.next = Report::default();
+    }
+
+    /// The orders that answer a report in which every node asks for a task, though some are `unheard`.
+    fn orders(&mut self, unheard: RangeSet) -> Orders {
+        let mut report = Report { unheard, ..Report::default() };
+        report.claims.demand.now = NODES.into();
+        (0..NODES).for_each(|rank| {
+            report.claims.askers.add(Askers::one(Rank(rank), Demand { now: 1, ahead: 0 }))
+        });
+        self.coordinator.handle_report(report, self.now);
+        self.coordinator.poll_orders(self.now)
+    }
+
     fn homes_on(&self, rank: Rank) -> RangeSet {
         let own = self.mappers.iter().filter(|(_, ranks)| **ranks == [rank].into());
         own.map(|(&group, _)| group..group + 1).collect()
+    }
+}
+
+fn host(id: u64) -> Host {
+    Host {
+        id: HostId(id),
+        address: ([10, 0, 0, id as u8], 1).into(),
+        build: Default::default(),
+        mounts: Default::default(),
+        threads: 1,
+        memory_bytes: 1 << 20,
+        nodes: vec![Node { serial: 0, port: 2 }],
     }
 }
 
@@ -237,4 +260,80 @@ fn nor_does_one_whose_home_gives_a_task_back() {
     cluster.tick();
     cluster.next.claims.returned = cluster.next.claims.finished.take(1);
     assert!(cluster.run().by_all.contains(0));
+}
+
+/// All is saved but the groups of one node, which has a team that is reducing the first of them.
+fn stuck_on(rank: Rank, memory: &mut Memory) -> Cluster {
+    Cluster { stuck: Some(rank), ..Cluster::new(&[10; 40], memory) }.run()
+}
+
+fn team_steps(orders: &Orders) -> Vec<(Rank, TeamStep)> {
+    let steps =
+        |it: &Command| if let Command::Teams(steps) = it { steps.clone() } else { Vec::new() };
+    orders.commands.iter().flat_map(steps).collect()
+}
+
+fn dealt(Orders { assignment, .. }: &Orders) -> RangeSet {
+    assignment.deals.iter().map(|(_, it)| &it.now).chain([&assignment.now]).collect()
+}
+
+#[test]
+fn a_team_outlives_another_host_and_is_told_its_step_again_at_its_new_rank() {
+    let memory = &mut Memory::default();
+    let mut cluster = stuck_on(Rank(2), memory);
+    let groups = cluster.coordinator.teams.groups();
+    cluster.revise([0, 2, 3, 4], memory);
+    // The newcomer's silence must not hold it up.
+    let steps = team_steps(&cluster.orders(3.into()));
+    let [(Rank(1), TeamStep { team, step: step @ Step::Reduce { .. }, .. })] = &steps[..] else {
+        panic!("its step is not repeated: {steps:?}");
+    };
+    cluster.next.teams.extend(answer(step).map(|it| (*team, Answers::one(it))));
+    cluster.next.unheard = 3.into();
+    cluster.tick();
+    assert!(cluster.by_teams.covers(&groups));
+}
+
+#[test]
+fn no_task_is_dealt_again_while_a_node_that_may_have_it_is_unheard() {
+    let memory = &mut Memory::default();
+    let mut cluster = stuck_on(Rank(2), memory);
+    cluster.revise([0, 1, 3, 4], memory);
+    assert!(dealt(&cluster.orders(2.into())).is_empty(), "a task is dealt too soon");
+    assert!(
+        !dealt(&cluster.orders(RangeSet::default())).is_empty(),
+        "the lost tasks are forgotten"
+    );
+}
+
+/// Its node may get the order before its tasks are accepted again, and the audit would then fail the job.
+#[test]
+fn a_survey_of_unsaved_tasks_is_not_repeated() {
+    let memory = &mut Memory::default();
+    let mut cluster = Cluster::new(&[10; 40], memory);
+    while cluster.coordinator.teams.is_empty() {
+        cluster.tick();
+    }
+    cluster.revise([0, 1, 2, 4], memory);
+    assert!(team_steps(&cluster.orders(1.into())).is_empty(), "a survey is repeated");
+}
+
+#[test]
+fn a_group_that_three_hosts_have_been_lost_with_is_left_to_all_nodes_within_one_epoch() {
+    let memory = &mut Memory::default();
+    let mut cluster = stuck_on(Rank(3), memory);
+    for newcomer in (4..).take(CUT_OFFS) {
+        let (_, team) = cluster.coordinator.teams.at_work.first_key_value().unwrap();
+        assert!(team.wave.groups().contains(0));
+        let mut hosts =
+            Vec::from_iter(cluster.coordinator.members.hosts().iter().map(|it| it.id.0));
+        hosts[team.rank.index()] = newcomer;
+        cluster.revise(hosts.try_into().unwrap(), memory);
+        cluster.stuck = None;
+        cluster.tick();
+        cluster.stuck =
+            cluster.coordinator.map.scheduler.homes.by_rank(&0.into()).into_keys().next();
+        cluster = cluster.run();
+    }
+    assert!(cluster.by_all.contains(0), "it has a team again");
 }

@@ -165,8 +165,17 @@ impl Tree {
     }
 
     /// Makes a folder's names durable, or the bytes that one machine has written to a file.
+    ///
+    /// What it has written over is gone for good, whoever wrote that.
     pub fn sync(&mut self, inode: Inode, machine: MachineId) {
-        self.nodes[inode].unsynced.retain(|(writer, _)| *writer != machine);
+        let unsynced = &mut self.nodes[inode].unsynced;
+        for (writer, bytes) in std::mem::take(unsynced) {
+            if writer == machine {
+                unsynced.retain(|(_, old)| old.start < bytes.start || bytes.end < old.end);
+            } else {
+                unsynced.push((writer, bytes));
+            }
+        }
         self.unsynced_names.retain(|call| call.iter().all(|change| change.entry.0 != inode));
     }
 

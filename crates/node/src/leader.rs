@@ -75,6 +75,8 @@ struct Leading {
     log_len: u64,
     /// When the host last heard of the progress, and what it heard of admission.
     told_host: Option<(Instant, Admission)>,
+    /// Whether the host has last been told to revise the view, rather than open an epoch.
+    wants_revisions: bool,
     /// The latest revision and its position, unless the committer knows of it.
     revision: Option<(Arc<EpochRecord>, u64)>,
 }
@@ -278,7 +280,7 @@ impl Leader {
             committer: Whereabouts::Here(Box::new(committer)),
             latency_probe: reads_storage.then(|| LatencyProbe::start(spec.state.join("log"))),
             told_host: None,
-
+            wants_revisions: false,
             revision: None,
         }))
     }
@@ -305,6 +307,12 @@ impl Leading {
             node_state.uplink.tell_host(ToHost::Failed(failure));
         }
         self.start_effect(usage, node_state);
+        let wants_revisions = self.coordinator.wants_revisions();
+        if mem::replace(&mut self.wants_revisions, wants_revisions) != wants_revisions {
+            node_state
+                .uplink
+                .tell_host(ToHost::MayRevise(wants_revisions.then(|| node_state.files.epoch())));
+        }
         let admission = self.coordinator.admission(now);
         if self
             .told_host

@@ -69,9 +69,13 @@ impl Losses {
     }
 
     /// Those of a view with so many `hosts`. There are none until there have been two losses.
-    pub fn gaps(&self, _hosts: usize) -> Option<Gaps> {
+    pub fn gaps(&self, hosts: usize) -> Option<Gaps> {
         let (first, later) = self.recent.split_first().filter(|(_, later)| !later.is_empty())?;
-        Some(Gaps { count: later.len() as u32, since: first.age, a_team: 1 })
+        // One lost leader may be chance. More are taken for the rule.
+        let leaders = self.recent.iter().filter(|it| !it.has_spared_leader).count();
+        let a_team =
+            later.len().checked_div(leaders.saturating_sub(1)).unwrap_or(usize::MAX).min(hosts / 2);
+        Some(Gaps { count: later.len() as u32, since: first.age, a_team: a_team.max(1) as u32 })
     }
 }
 
@@ -103,5 +107,20 @@ mod tests {
         let mut next = view(5);
         next.excluded.push(Exclusion::for_setup(&next.hosts.remove(0), String::new()));
         assert_eq!(losses.carried_on(&view(5), minute, &next).gaps(1), None);
+    }
+
+    #[test]
+    fn a_team_outlasts_many_losses_unless_they_are_the_leaders() {
+        let of = |hosts: Vec<u64>| {
+            View::new(Epoch(1), hosts.into_iter().flat_map(|it| view(it).hosts).collect())
+        };
+        let a_team = |views: [Vec<u64>; 4]| {
+            let views = views.map(of);
+            let add =
+                |losses: Losses, it: &[View]| losses.carried_on(&it[0], Duration::ZERO, &it[1]);
+            views.windows(2).fold(Losses::default(), add).gaps(100).unwrap().a_team
+        };
+        assert_eq!(a_team([vec![0, 1], vec![0, 2], vec![0, 3], vec![3, 4]]), 50);
+        assert_eq!(a_team([vec![0, 1], vec![1, 2], vec![2, 3], vec![3, 4]]), 1);
     }
 }

@@ -56,6 +56,15 @@ fn teams_keep_the_promises_too() {
     }
 }
 
+#[test]
+fn and_so_they_do_through_one_revision_of_the_view_after_another() {
+    let printed = simulate("seeds 60 --first 240000000000");
+    assert!(
+        count(&printed, "revisions") > 60 && count(&printed, "groups reduced by teams") > 0,
+        "{printed}"
+    );
+}
+
 /// Only the last few samples are spread, so that no thread is idle.
 #[test]
 fn a_sample_that_fits_a_host_is_reduced_there_and_a_paused_host_delays_no_other() {
@@ -100,21 +109,17 @@ fn saved_work_keeps_growing_under_a_stream_of_faults() {
     assert!(simulate("seeds 40 --first 400000000000").contains("faults in streams"));
 }
 
-/// These three are expected to fail while every loss discards the waves of all hosts.
 #[test]
-#[should_panic(expected = "stall: ")]
 fn a_kill_a_second_neither_stalls_a_campaign_nor_doubles_what_it_stores() {
     assert!(simulate("seeds 1 --first 410000000000").contains("faults in streams"));
 }
 
 #[test]
-#[should_panic(expected = "stall: ")]
 fn nor_does_a_silent_loss_a_second() {
     assert!(simulate("seeds 1 --first 430000000000").contains("faults in streams"));
 }
 
 #[test]
-#[should_panic(expected = "stall: ")]
 fn one_long_call_outlasts_the_loss_of_bystanders() {
     assert!(simulate("seeds 2 --first 420000000000").contains("faults in streams"));
 }

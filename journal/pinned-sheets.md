@@ -98,6 +98,6 @@ follows the `pin` command of a refusal, and writes ids by hand.
 | 1000 to 1063 | 59 | The model did not yet know that `--only-gone` leaves a late sample its rows |
 | 2000 to 2299 | 299 | The model read the count of an earlier output, which the same command had first put in place |
 
-Since kept folders refuse and `pin` tells sites apart, the model holds them to both. Of seeds 10000 to 10023, 20000 to 20299 and 21000 to 21399, all but one held. In 21350 a command names a folder of `--reuse` that has been moved away. It is refused for that, and the model expects a `pin` command. That is not mended.
+Since kept folders refuse and `pin` tells sites apart, the model holds them to both. Of seeds 10000 to 10023, 20000 to 20299 and 21000 to 21499, all but two held. In 21350 a command names a folder of `--reuse` that has been moved away. It is refused for that, and the model expects a `pin` command. In 21431 a state folder refuses a pattern that has lost lanes, which the model takes for needless. Neither is mended.
 
 None had a wrong sample or lost a last copy. The aim was some thousands of seeds, at about 40 a minute on three cores.

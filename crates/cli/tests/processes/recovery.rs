@@ -6,7 +6,7 @@ use crate::{
         file_faults::{Calls, Fault},
     },
     last_copy::{CALL, MEND_C, SPOIL_C, call, project},
-    pinning::{GONE, pin},
+    pinning::{GONE, pin, refusal_to_pin, set_was},
 };
 
 const SAME_AS_BEFORE: &str = "diff -r -x evidence -x checksums.tsv before out";
@@ -72,12 +72,15 @@ fn an_overwrite_does_without_the_old_output_once_its_samples_are_saved() {
 }
 
 #[test]
-fn after_a_move_a_batch_whose_sheet_lay_elsewhere_is_pinned_by_its_names() {
+fn after_a_move_a_batch_whose_sheet_lay_elsewhere_is_pinned_on_the_users_word() {
     let job = project();
     job.sh("set -e; mkdir -p old/batch; mv reads sheet.csv old/batch
          logstep call --reference ref.fa --samples old/batch/sheet.csv --output before
          rm -r old/batch/reads; sed s,reads/,batch/reads/,g old/batch/sheet.csv >sheet.csv; mv old new");
     assert!(failure(&job, "--output out --reuse before").contains(GONE[1]));
+    // Another site's sheet would look the same.
+    refusal_to_pin(&job, "--reuse before", &["may be another site's", "give A in a column `was`"]);
+    ["A", "B", "C"].into_iter().for_each(|sample| set_was(&job, sample, sample));
     pin(&job, "--reuse before");
     call(&job, "--output out --reuse before");
     job.sh("cmp before/cohort.vcf.gz out/cohort.vcf.gz");

@@ -115,6 +115,21 @@ fn a_spliced_copy_makes_no_variant_in_an_exon_of_over_a_kilobase() {
     assert!(record_at(&cohort.call(Builtin, ""), 9900)[6].starts_with("LowMQ"));
 }
 
+/// An open bug: see `journal/reads-that-mislead.md`.
+#[test]
+#[should_panic(expected = "a spliced copy's SNP passes")]
+fn nor_at_half_that_depth() {
+    for seed in 0..20 {
+        let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(seed));
+        cohort.shear("a", &cohort.chromosome(0..GENOME, &[]), 15);
+        let start = rng.usize(9000..30_000);
+        let exons = [5000..5150, start..start + 1800].map(|exon| differing(&cohort, exon));
+        let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)];
+        cohort.shear("a", &copy.concat(), 7);
+        assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
+    }
+}
+
 #[test]
 fn a_long_exon_is_known_on_both_sides_of_a_regions_border() {
     let exons = [60_000..60_150, 64_400..66_800, 69_000..69_200];

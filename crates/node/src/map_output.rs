@@ -1,6 +1,6 @@
 //! The pairs that a node keeps: its unsaved map output, and copies of what it has saved.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use logstep_api::{Counters, Stage};
@@ -65,7 +65,7 @@ enum Spill {
 #[derive(Default)]
 struct Unsaved {
     local_runs: LocalRuns,
-    /// What the job counted in each batch, by its first task.
+    /// What the job counted in each group of each batch, by its first task.
     counters: Vec<(u64, Counters)>,
 }
 
@@ -82,14 +82,21 @@ impl MapOutputStore {
         Self { memory: PairMemory::new(budget), unsaved, copies, spill, spill_wanted, spill_ended }
     }
 
-    /// Takes the output of some tasks.
-    pub fn add(&self, tasks: &RangeSet, mut local_runs: LocalRuns, counters: Counters) {
+    /// Takes the output of some tasks, and what the job counted in each of their groups.
+    pub fn add(
+        &self,
+        tasks: &RangeSet,
+        mut local_runs: LocalRuns,
+        counters: BTreeMap<u64, Counters>,
+        shape: &Shape,
+    ) {
         local_runs.keep(tasks);
         let mut unsaved = self.unsaved.lock();
         unsaved.local_runs.append(local_runs);
-        unsaved
-            .counters
-            .extend(tasks.first().filter(|_| !counters.is_empty()).map(|task| (task, counters)));
+        for (group, counters) in counters.into_iter().filter(|(_, it)| !it.is_empty()) {
+            let first = tasks.within(&shape.tasks_of(group..group + 1).into()).first();
+            unsaved.counters.extend(first.map(|task| (task, counters)));
+        }
     }
 
     /// The pairs of some unsaved tasks.
@@ -309,4 +316,26 @@ fn give_back(runs: Vec<Vec<Bytes>>) {
         }
     }
     allocator::trim();
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_api::Plan;
+
+    use super::*;
+
+    #[test]
+    fn the_groups_of_one_batch_are_counted_apart() {
+        let shape = Shape::of(&Plan { groups: vec![0, 2], stages: 2, ..Plan::new(4) }).unwrap();
+        let bases = |amount| Counters::from([("bases".to_owned(), amount)]);
+        let store = MapOutputStore::new(Budget::new(64 << 20, 1));
+        let counted = BTreeMap::from([(0, bases(20)), (1, bases(1))]);
+        store.add(&(0..3).into(), LocalRuns::default(), counted, &shape);
+        let counted_in = |tasks: RangeSet| {
+            store.counted_in(&tasks, &shape).total(&(0..2).into(), &GroupCounters::default())
+        };
+        assert_eq!(counted_in((0..2).into()), bases(20));
+        store.release(&(0..2).into());
+        assert_eq!(counted_in((0..4).into()), bases(1));
+    }
 }

@@ -1,6 +1,6 @@
 //! The threads that run map tasks. They know nothing of epochs, and work on through a recovery.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::Result;
 use logstep_api::{Attempt, Context, Counters, Pairs, Stage, TaskId};
@@ -67,7 +67,8 @@ struct Worker<'a> {
 struct Output {
     done: RangeSet,
     local_runs: LocalRuns,
-    counters: Counters,
+    /// By group, since a batch's groups may be saved apart.
+    counters: BTreeMap<u64, Counters>,
     receipts: Vec<TaskReceipts>,
 }
 
@@ -102,7 +103,7 @@ impl<'a> Worker<'a> {
                 node_state.mapper.started.elapsed(),
             );
             self.runtime.receipt_book.add(&kept, receipts);
-            node_state.map_output.add(&kept, local_runs, counters);
+            node_state.map_output.add(&kept, local_runs, counters, &self.runtime.plan.shape);
             if !state.task_queue.has_queue() || failed {
                 node_state.uplink.news.notify_one();
             }
@@ -160,7 +161,7 @@ impl<'a> Worker<'a> {
         runtime.receipt_book.spill(|| node_state.mapper.held(), &node_state.files.anchor)?;
         let deadline = Instant::now() + 2 * BATCH_TIME;
         let (mut out, mut count, mut counters) =
-            (Collector::new(runtime, cx, sorter), 0, Counters::new());
+            (Collector::new(runtime, cx, sorter), 0, BTreeMap::new());
         let mut receipts = Vec::new();
         for task in tasks.iter() {
             match run_task(task, &mut out, combine_sorter, runtime, cx) {
@@ -172,7 +173,8 @@ impl<'a> Worker<'a> {
                     break;
                 }
             }
-            add_counters(&mut counters, cx.take_counters());
+            let group = runtime.plan.shape.group_of(task);
+            add_counters(counters.entry(group).or_default(), cx.take_counters());
             let own =
                 TaskReceipts { task, loose: cx.take_receipts(), files: cx.take_receipt_files() };
             receipts.extend(Some(own).filter(|it| !it.loose.is_empty() || !it.files.is_empty()));

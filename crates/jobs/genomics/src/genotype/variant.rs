@@ -148,10 +148,17 @@ fn is_out_of_reach(locus: &Locus) -> bool {
     alternates.any(|it| it.deleted() > LONGEST_DELETION || tract + it.change() > LONGEST_SPANNED)
 }
 
-/// Whether many of a class's reads show another base, and yet were not weighed. They then fit other places as
-/// well, and may be those of any copy.
+/// Whether a class's reads fit other places as well, so that they may be those of any copy. The caller does not
+/// weigh such reads, even if many show another allele, and each counts for little.
 fn is_unplaced(Class { reads, .. }: &Class, locus: &Locus) -> bool {
+    /// A read that is surely placed has at least 10 decibels against the other homozygote, and any other has 2.
+    const DECIBELS: u32 = 4;
     let is_passed_over =
         |it: Support| it.known() == 0 && it.reads >= 3 && 5 * it.reads >= reads.reads();
+    let reference = reads.support(0);
+    if reference.reads == reads.reads() && reference.known() == 0 {
+        return reference.reads > 0
+            && u32::from(reads.likelihood([1, 1])) < DECIBELS * reference.reads;
+    }
     locus.kind == Kind::Snp && reads.alleles.iter().skip(1).any(|&(_, it)| is_passed_over(it))
 }

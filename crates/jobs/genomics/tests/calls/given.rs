@@ -111,9 +111,10 @@ fn no_genotype_is_guessed_in_an_exact_copy_or_in_a_repeat_that_no_read_spans() {
         let bases = cohort.chromosome(0..12_000, &[(2001, 1, "C"), (9001, 0, &added)]);
         cohort.shear("a", &bases, 20);
     }
-    let lines = ["c0 2002 . A C".to_owned(), format!("c0 9001 . T T{added}")];
+    let unchanged = format!("c0 2302 . {} {}", &cohort.genome[2301..2302], cohort.other_base(2301));
+    let lines = ["c0 2002 . A C".to_owned(), unchanged, format!("c0 9001 . T T{added}")];
     let records = cohort.call(Builtin, &sites(&cohort, &lines));
-    assert_eq!(Vec::from_iter(records.iter().map(|it| value(it, 0, "GT"))), ["./."; 2]);
+    assert_eq!(Vec::from_iter(records.iter().map(|it| value(it, 0, "GT"))), ["./."; 3]);
 }
 
 #[test]

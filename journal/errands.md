@@ -78,7 +78,7 @@ These are the seconds from the first epoch, with the bytes to storage over the c
 | A pause every 6 s | 73.9 (1.45), 61.9 (1.52) | 74.1 (**1.93**), 71.1 (1.47) | 66.6 (1.62), 60.9 (1.54) |
 
 **So calm runs cost the same, and any gain under pauses is within the noise.** A paused host is dropped there in under 2 s, before its errand would be dealt again, and the new epoch ends all errands. They pay off only where the epoch goes on.
-In the simulator, a pause of 100 s in an errand held the output up for as long, and now does not outlast the job. The throttle has only its unit test: these files are too small to be read early, and we had no 250 machines.
+In the simulator, a pause of 100 s in an errand holds the output up for as long if errands are not dealt again. As it is, the job ends meanwhile. The throttle has only its unit test: these files are too small to be read early, and we had no 250 machines.
 
 ## Checks
 Seeds from 220,000,000,000 pause a host in a range or another errand, with `--suspect-after` so long that it is never dropped. The job must end without it, or it wakes some calls later. If it was packing a parcel, the user takes that folder away just before.
@@ -87,6 +87,7 @@ The model checker has a node that falls silent in the link, and makes it once it
 A build in which no last stage shuffles passed 200 seeds with named groups, and the tests of teams, shards, appending, and 2,000 samples in 32 MiB. On real processes, no test forces that path yet.
 
 **What the checks found.** With late parts planted, keys were *missing* from the output, where we had expected them twice: the leader dropped any part whose first key it had. It now halts unless a part is wholly new or wholly known.
+Four of the first 300 fresh seeds with such pauses failed for the scenario's own reasons: a hot key that took over 20 s, a task that waited for the paused host's cursor, and a folder that was still away as the job ended. The scenario now has none of those.
 One fresh seed in 250 met an older crash. A team whose shuffle lasted a second had its links measured by the epoch's ranks.
 
 ## What remains

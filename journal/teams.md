@@ -15,7 +15,7 @@ The plan has eight steps. The first made the stalls into tests. This page has th
 | 4 | Teams of one, side by side | Done |
 | 5 | A loss opens no epoch | [Done](#revisions), in jobs with teams |
 | 6 | Teams of several | [To do](#step-6-teams-of-several) |
-| 7 | The last stage and the output by teams | [To do](#step-7-the-last-stage-and-the-output) |
+| 7 | The last stage and the output by teams | Done, [as errands](errands.md) |
 | 8 | Repair within a team | Only if wanted |
 
 **A sample that fits no node still takes a wave of all nodes, which any loss ends.** It goes as it did.
@@ -171,8 +171,3 @@ Seeds from 240,000,000,000 lose hosts and nodes in every way for 20 s, on cluste
 - Teams must take over what they now leave to all nodes. For saved tasks, pass the ledger's manifests to `Wave::start`, which must then scan for all writers outside the team. To cut groups, `StageLedger::open` becomes a map by group.
   For blame, a `Failure` carries its stage and groups, and is open until those are reduced. That replaces `Milestone::waves`, and the rule that teams and other work take turns.
 - A group that fits no fewer is then the team of all, and `Activity::Wave` goes.
-
-### Step 7: the last stage and the output
-The last stage's pairs are all on storage, so any node can reduce any range. Cut the keys once, from the manifests' sketches, and deal the ranges as tasks are dealt. A team of one reads its range in place, and its parts are committed as `Change::Parts`, which already may come in any order.
-With 100,000 runs, a range should be a team of several that shuffles, or each node would seek in every run. Joining, reading back and delivering are lists of operations that `Members::spread` deals once, and waits for: deal them to whoever asks, and again when a rank is lost.
-Deliveries then no longer make teams wait, which they do today.

@@ -1,11 +1,14 @@
 //! What the user decides about a campaign, apart from its files.
 
+mod bands;
+
 use std::{num::NonZeroU64, path::PathBuf};
 
 use logstep_api::{Setting, Trust, size::parse_task_size};
 use logstep_cram::Version;
 
-use crate::{Caller, vcf::gvcf::Bands};
+pub use self::bands::Bands;
+use crate::Caller;
 
 /// The options of `logstep call` that decide its answer.
 #[derive(Clone, Debug, Default, clap::Args)]

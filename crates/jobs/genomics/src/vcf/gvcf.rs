@@ -16,8 +16,9 @@ use anyhow::Result;
 use logstep_align::Genome;
 use logstep_api::{Context, OutputFile};
 
-pub use self::{bands::Bands, segment::Records};
+pub use self::segment::Records;
 use super::{END_OF_FILE, Tiles, Writer, fields};
+use crate::options::Bands;
 use crate::{
     archive::Maker,
     index::Dictionary,

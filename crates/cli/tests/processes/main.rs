@@ -61,6 +61,7 @@ mod named_outputs;
 mod networks;
 mod odd_hosts;
 mod old_bugs;
+mod options_page;
 mod ordinary_use;
 mod outside_faults;
 mod overwrite;

@@ -57,6 +57,11 @@ With all guesses prefetched at once, each list's page had to be found twice. Lot
 Skipping the guessed transitions takes 17, but then 92% of the reads 10% from the reference map, for 96%. We did not take that, so **the goal of 20 µs is missed** for this class.
 A table keyed by purine or pyrimidine would find all transitions in one look-up, and needs a new index. Telling microbes by their CpG would only suit people, and our made-up genome has no such bias to test it on.
 
+## The gVCF's bands
+
+At 30x the quality of a position hovers about 50 and 60, and each stray base cut a block there. The bands now end at 40, and `--gvcf-bands` gives others. No other borders were tried.
+Bytes a read fell from 2.32 to 0.85 in the trio at 30x, and from 2.44 to 0.82 in ordinary pairs. A block says its least `GQ`, so a position of 60 may now read as 40.
+
 ## Passes over a CRAM input
 
 Beside the file, each pair left a mark of 16 bytes on storage, and each stray its 390 bytes of text. The task that paired the strays read both, spilled them, and read them again.
@@ -71,6 +76,26 @@ Beside the file, each pair left a mark of 16 bytes on storage, and each stray it
 | **Marks through the shuffle, and deflated strays** | 1.15, or 1.3 where the strays spill |
 
 Only the last was built. A mark is now a pair of the first shuffle, and a repeated pair fails its sample there, and not a task. The message no longer has the read's name if the copies lie in different chunks.
+
+Our one count by `strace` does not test this. Its CRAM of 2 million pairs was too small to be sliced, so d638dbd3 wrote no scratch files either. It also ran on one host and on tmpfs, where that build read the input twice and read
+its outputs back twice. The passes were 3.44 before and 3.25 after, and FASTQ's traffic 3.39 and 3.24. **Neither goal, 1.1 and 1.5, is shown to be met.**
+
+## The whole job
+
+Release builds of d638dbd3 and 64d42501, in turn on 32 quiet cores: `bench/mix --pairs 8000000 --seed 41`. The later build has other changes too, to the caller and the engine.
+
+| µs a pair (of which aligning) | d638dbd3 | 64d42501 |
+| --- | --- | --- |
+| The mix | 18.3 (9.3), 18.9 (10.0), 18.7 (9.7) | 12.7 (4.9), 13.2 (5.2), 13.0 (5.1) |
+| The trio, as 30 samples | 9.3 (2.8), 10.2 (2.9), 10.4 (3.0) | **12.5 (4.2), 12.8 (4.4), 12.8 (4.5)** |
+| Diverged simple satellite | 211 (172), 216 (174), 215 (174) | 52 (40), 57 (44), 56 (43) |
+| Foreign | 94 (87), 97 (89), 94 (87) | 81 (72), 76 (68), 80 (72) |
+
+- **The trio got slower, and we do not know why.** On one thread the aligner takes 2.62 µs before and 2.64 after, and gives the same hits. So we suspect how 30 small samples are run, or tiles of the map that are worked out in each process.
+- The mix's recall of SNPs fell from 99.01% to 98.94%, and that of indels stayed at 98.80%. That is not traced either. Some ordinary stretches may be copies of satellite, which are now on the map.
+- Seven workloads of `bench/accuracy --small` showed nothing worse: the trio's child at 13x and 45x, `hg002`, `30x`, `het10`, `hom10` and `duplications`.
+- Cores idled for 30% to 31% of these jobs, and before for 25% to 53%. They last only seconds, and no job of a minute was timed. Listing the arrays now takes one core a second at the end.
+- Reads in satellites lie on worse copies, so their records grew from 29 bytes to 35 in the simple one.
 
 ## Not built
 

@@ -154,6 +154,9 @@ In the simulator: 128 samples on 32 hosts, with the last stage dealt as ranges. 
 | Kills, the leader's too (410000000000) | 42.8 s | 70.6 s | 71 | 11 | 1.38 |
 | Silent (430000000000) | 35.3 s | 77.2 s | 78 | 1 | 1.15 |
 
+On real processes, with the command of [steps 2 to 4](#steps-2-to-4-measured), the calm run took 30.9 s, and one with a kill every 3 s took 33.1 s: one epoch, ten kills, and 164 MB sent to storage against 141.
+Each is one run of a test build, on a crowded machine, and no older build ran beside it. A kill a second has not been run to its end on real processes, nor more than 32 hosts.
+
 ### Checks of revisions
 The model checker replaces the leader's fellow at each tick of a job with teams, before and after a waiting commit, and at two ticks races that against a new epoch. The lost node's team answers late.
 Seeds from 240,000,000,000 lose hosts and nodes in every way for 20 s, on clusters of any shape. The entries of `old-bugs.toml` under "Revisions" plant the risks, and `fence-stepped-over` has moved with the fence.

@@ -64,6 +64,12 @@ impl GroupCounters {
         self.0.retain(|_, sums| !sums.is_empty());
     }
 
+    /// Leaves out all but some groups.
+    pub fn keep(&mut self, groups: &RangeSet) {
+        self.0.values_mut().for_each(|sums| sums.retain(|&group, _| groups.contains(group)));
+        self.0.retain(|_, sums| !sums.is_empty());
+    }
+
     /// The sums over some `groups`, less those of a `part` of the same tasks.
     pub fn total(&self, groups: &RangeSet, part: &Self) -> Counters {
         let total = |(name, sums): (&String, &BTreeMap<u64, u64>)| {

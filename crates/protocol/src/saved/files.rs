@@ -199,7 +199,9 @@ pub struct WaveMeasures {
 
 impl Reduced {
     /// Makes one result of those that some teams have in a stage, so that they need only one manifest.
-    pub fn of_teams(results: Vec<Self>) -> Option<Self> {
+    pub fn of_teams(mut results: Vec<Self>) -> Option<Self> {
+        // A team may have surveyed groups that it then left to another.
+        results.iter_mut().for_each(|it| it.counted.keep(&it.groups));
         let groups = results.iter().map(|it| &it.groups).collect();
         let tasks = results.iter().map(|it| &it.intake.tasks).collect();
         let writes = results.iter().map(|it| u64::from(it.write_id.0));
@@ -329,5 +331,33 @@ impl Body {
             Self::File(content) => &content.file,
             Self::Packed { table, .. } | Self::Stretch { table, .. } => &table.pack,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_group_that_two_teams_have_surveyed_is_counted_once() {
+        let result = |surveyed: Range<u64>, groups: Range<u64>| {
+            let mut counted = GroupCounters::default();
+            surveyed.for_each(|group| counted.count(group, &[("bases".into(), 10)].into()));
+            Reduced {
+                write_id: WriteId(1),
+                team_writes: <_>::default(),
+                stage: Stage::FIRST,
+                groups: groups.into(),
+                until: None,
+                saved_runs: <_>::default(),
+                appended: Vec::new(),
+                parts: Vec::new(),
+                intake: <_>::default(),
+                counted,
+                measures: <_>::default(),
+            }
+        };
+        let both = Reduced::of_teams(vec![result(0..3, 0..1), result(1..3, 1..3)]).unwrap();
+        assert_eq!(both.counted.total(&both.groups, &<_>::default())["bases"], 30);
     }
 }

@@ -23,11 +23,18 @@ use logstep_api::{
     Pairs, Part, Plan, Setting, Source, Stage, TaskId, Values, WrittenPart,
 };
 use logstep_io::fs::File;
+use logstep_timing::STALL;
 pub use spec::Spec;
 use spec::{HEADER, Item, SHARED_FILE, TRAILER};
 use std::sync::Arc;
 
-use crate::{cluster::MORE_INPUTS, excuses, fake::storage::GONE, fault::storm};
+use crate::{
+    cluster::MORE_INPUTS,
+    excuses::{self, Excuse, Whom},
+    fake::{machines, storage::GONE},
+    fault::storm,
+    site::Term,
+};
 
 impl Job for Spec {
     fn settings(&self) -> Vec<Setting> {
@@ -213,7 +220,12 @@ impl Spec {
     /// Takes a reducer's time for one key.
     fn ponder(&self, items: &[Item], cx: &Context) -> Result<()> {
         if !self.value_time.is_zero() {
-            logstep_io::thread::sleep(self.value_time * items.len() as u32);
+            let time = self.value_time * items.len() as u32;
+            // Nothing tells so long a call from one that hangs.
+            if time >= STALL.first {
+                Excuse::Stall.grant(Whom::Only(vec![machines::current()]), Term::For(time));
+            }
+            logstep_io::thread::sleep(time);
             cx.check_wanted()?;
         }
         Ok(())

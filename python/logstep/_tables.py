@@ -7,6 +7,7 @@ turned back into its own kind for `reduce`.
 from __future__ import annotations
 
 import importlib
+import json
 import pickle
 import struct
 import sys
@@ -89,11 +90,7 @@ class Table:
             return package("polars").from_arrow(self.rows)
         if self.kind != Kind.PANDAS:
             return self.rows
-        frame = self.rows.to_pandas()
-        # `groupby` would give a row for each category in every bucket.
-        for name in (it for it in by if it in frame and frame[it].dtype.name == "category"):
-            frame[name] = frame[name].cat.remove_unused_categories()
-        return frame
+        return _to_pandas(self.rows, [it for it in by if it in self.names()])
 
     def names(self) -> Sequence[str]:
         return list(self.rows.dtype.names if self.kind == Kind.NUMPY else self.rows.column_names)
@@ -177,8 +174,7 @@ class Table:
         if first.kind != Kind.NUMPY:
             rows = package("pyarrow").concat_tables(parts, promote_options="permissive")
             if rows.schema != first.rows.schema:
-                # It has the first one's types.
-                rows = rows.replace_schema_metadata()
+                rows = _without_outdated_dtypes(rows, first.rows.schema)
             return Table(first.kind, rows.combine_chunks())
         numpy, dtype = package("numpy"), first.rows.dtype
         if any(it.dtype != dtype for it in parts):
@@ -227,6 +223,33 @@ def decoded(column: Any) -> Any:
     """An Arrow column, with its values in place of any codes for them."""
     is_coded = package("pyarrow").types.is_dictionary(column.type)
     return column.cast(column.type.value_type) if is_coded else column
+
+
+def _without_outdated_dtypes(rows: Any, was: Any) -> Any:
+    """Keeps pandas' notes only on the columns that still have the type that they had."""
+    notes = was.pandas_metadata
+    if notes is None:
+        return rows.replace_schema_metadata()
+    same = {old.name for old, new in zip(was, rows.schema) if old.type == new.type}
+    notes["columns"] = [it for it in notes["columns"] if it["field_name"] in same]
+    return rows.replace_schema_metadata({"pandas": json.dumps(notes)})
+
+
+def _to_pandas(rows: Any, keys: Sequence[str]) -> Any:
+    """`groupby` gives a row for each category, and for each combination of several keys. So
+    that no bucket claims another's, a lone key keeps only its own categories, and others none."""
+    for name in keys if len(keys) > 1 else ():
+        rows = rows.set_column(rows.column_names.index(name), name, decoded(rows[name]))
+    frame = rows.to_pandas()
+    for name in (it for it in keys if it in frame and frame[it].dtype.name == "category"):
+        frame[name] = frame[name].cat.remove_unused_categories()
+    for name, column in zip(frame.columns, rows.columns):
+        # Integers with a null would be rounded to floats.
+        if package("pyarrow").types.is_integer(column.type) and frame[name].dtype.kind == "f":
+            nullable = str(column.type).replace("uint", "UInt").replace("int", "Int")
+            dtype = package("pandas").api.types.pandas_dtype(nullable)
+            frame[name] = column.to_pandas(types_mapper={column.type: dtype}.get)
+    return frame
 
 
 def _refuse_objects(names: list[str]) -> None:

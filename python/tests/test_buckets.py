@@ -177,6 +177,23 @@ def test_a_pandas_bucket_has_only_its_own_categories_and_a_type_for_all_its_tabl
     assert whole.in_own_kind(["k"]).groupby("k", observed=False).x.sum().to_dict() == {"a": 1.5}
 
 
+def test_a_pandas_bucket_claims_no_combination_of_categories_that_it_lacks():
+    frame = pd.DataFrame({"a": pd.Categorical(["x", "y"]), "b": pd.Categorical([1, 2]), "n": 1})
+    sums = Table.of(frame).in_own_kind(["a", "b"]).groupby(["a", "b"], observed=False).n.sum()
+    assert sums.to_dict() == {("x", 1): 1, ("y", 2): 1}
+
+
+def test_pandas_integers_with_a_null_are_not_rounded_where_the_tasks_types_differ():
+    large = 2**60 + 1
+    second = pd.DataFrame({"id": pd.array([large, None], "Int64"), "note": ["a", None]})
+    for first in (
+        pd.DataFrame({"id": pd.array([1], "Int64"), "note": [None]}),
+        pd.DataFrame({"id": [1], "note": ["b"]}),
+    ):
+        ids = Table.joined([Table.of(first), Table.of(second)]).in_own_kind().id
+        assert str(ids.dtype) == "Int64" and ids.dropna().tolist() == [1, large]
+
+
 def test_pairs_keys_sort_as_in_python():
     numbers = [-math.inf, -(10**400), -1e300, -2, -1.5, -1, -1e-300, 0, 1e-300, 0.5, 1, 2**53 + 1]
     late = MIDNIGHT.replace(microsecond=1)

@@ -155,10 +155,10 @@ fn is_unplaced(Class { reads, .. }: &Class, locus: &Locus) -> bool {
     const DECIBELS: u32 = 4;
     let is_passed_over =
         |it: Support| it.known() == 0 && it.reads >= 3 && 5 * it.reads >= reads.reads();
-    let reference = reads.support(0);
-    if reference.reads == reads.reads() && reference.known() == 0 {
-        return reference.reads > 0
-            && u32::from(reads.likelihood([1, 1])) < DECIBELS * reference.reads;
-    }
-    locus.kind == Kind::Snp && reads.alleles.iter().skip(1).any(|&(_, it)| is_passed_over(it))
+    let reference_lead = (2 * reads.support(0).reads).saturating_sub(reads.reads());
+    let are_all_unsure = reads.alleles.iter().all(|(_, it)| it.known() == 0)
+        && u32::from(reads.likelihood([1, 1])) < DECIBELS * reference_lead;
+    are_all_unsure
+        || locus.kind == Kind::Snp
+            && reads.alleles.iter().skip(1).any(|&(_, it)| is_passed_over(it))
 }

@@ -111,10 +111,17 @@ fn no_genotype_is_guessed_in_an_exact_copy_or_in_a_repeat_that_no_read_spans() {
         let bases = cohort.chromosome(0..12_000, &[(2001, 1, "C"), (9001, 0, &added)]);
         cohort.shear("a", &bases, 20);
     }
-    let unchanged = format!("c0 2302 . {} {}", &cohort.genome[2301..2302], cohort.other_base(2301));
-    let lines = ["c0 2002 . A C".to_owned(), unchanged, format!("c0 9001 . T T{added}")];
+    // Two reads with another base say no more than none do.
+    let stray = cohort.chromosome(2500..2700, &[cohort.snp(2601)])[25..175].to_owned();
+    cohort.add_lane("a", &[vec![stray; 2]]);
+    let snp = |at: usize| {
+        format!("c0 {} . {} {}", at + 1, &cohort.genome[at..=at], cohort.other_base(at))
+    };
+    let (unchanged, doubtful) = (snp(2301), [snp(2601), snp(6601)]);
+    let mut lines = vec!["c0 2002 . A C".to_owned(), unchanged, format!("c0 9001 . T T{added}")];
+    lines.extend(doubtful);
     let records = cohort.call(Builtin, &sites(&cohort, &lines));
-    assert_eq!(Vec::from_iter(records.iter().map(|it| value(it, 0, "GT"))), ["./."; 3]);
+    assert_eq!(Vec::from_iter(records.iter().map(|it| value(it, 0, "GT"))), ["./."; 5]);
 }
 
 #[test]

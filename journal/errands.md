@@ -87,7 +87,9 @@ The model checker has a node that falls silent in the link, and makes it once it
 A build in which no last stage shuffles passed 200 seeds with named groups, and the tests of teams, shards, appending, and 2,000 samples in 32 MiB. On real processes, no test forces that path yet.
 
 **What the checks found.** With late parts planted, keys were *missing* from the output, where we had expected them twice: the leader dropped any part whose first key it had. It now halts unless a part is wholly new or wholly known.
-Four of the first 300 fresh seeds with such pauses failed for the scenario's own reasons: a hot key that took over 20 s, a task that waited for the paused host's cursor, and a folder that was still away as the job ended. The scenario now has none of those.
+Four of the first 300 fresh seeds with such pauses failed. We first took their kinds of job out of the scenario, which was wrong, and they are back.
+One was the engine's fault. A task waited for a paused host's cursor for all of `--suspect-after`, and was taken for hung after a minute. It now waits 30 s at most, and then finds the cursor itself.
+Two had a key whose reducer lasted as long as a stall, which the simulator now excuses. In the last, the user's folder was still away as the job ended.
 One fresh seed in 250 met an older crash. A team whose shuffle lasted a second had its links measured by the epoch's ranks.
 
 ## What remains

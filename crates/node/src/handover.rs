@@ -16,6 +16,7 @@ use logstep_io::task::{self, JoinSet};
 use logstep_net::{Channel, Endpoint, Label};
 use logstep_protocol::message::record::EpochRecord;
 use logstep_store::anchor::Anchor;
+use logstep_timing::HANGING;
 use tokio::sync::{
     mpsc::{UnboundedSender, unbounded_channel},
     watch,
@@ -36,13 +37,14 @@ pub struct HandoverService {
 
 impl HandoverService {
     /// Starts on the current event loop. A broker or a task that is silent for `patience` is
-    /// passed over.
+    /// passed over, and sooner if those that wait for it would seem to hang. Their cursors are only a cache.
     pub fn start(
         endpoint: Endpoint,
         state: Anchor,
         memory_bytes: usize,
         patience: Duration,
     ) -> Self {
+        let patience = patience.min(HANGING / 2);
         let (sessions, mut opened) = unbounded_channel::<Session>();
         let (epoch, mut epochs) = watch::channel(None);
         let archive = Archive::new(state.home());

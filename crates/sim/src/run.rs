@@ -97,7 +97,7 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         None if SQUALLS.contains(&seed) => Spec::draw_for_slow_teams(),
         None if TEAMS.contains(&seed) => Spec::draw_for_teams(),
         None if LONG_PAUSES.contains(&seed) => fault::long_pause::draw_job(),
-        None if STRAGGLERS.contains(&seed) => Spec::draw_short_campaign(),
+        None if STRAGGLERS.contains(&seed) => fault::straggler::draw_job(),
         None => Spec::draw(),
     };
     if (FIRST_WITH_NAMED_GROUPS..FIRST_WITHOUT_MOUNTS).contains(&seed) {

@@ -23,6 +23,7 @@ use crate::{
         processes,
         storage::server,
     },
+    job::Spec,
     site::{self, Term, site},
     trace::{self, note},
     verdict::violation,
@@ -70,6 +71,16 @@ struct Pause {
 }
 
 thread_local!(static STATE: RefCell<State> = RefCell::default());
+
+/// A short campaign, which delivers in every other seed.
+pub fn draw_job() -> Spec {
+    let mut job = Spec::draw_for_teams();
+    (job.names_groups, job.has_sources, job.stages) = (true, true, 3);
+    (job.delivers, job.hosts) = (chance::one_in(2), Some(4));
+    job.value_time = Duration::from_millis(chance::among([0, 20]));
+    job.task_time = job.task_time.min(Duration::from_millis(300));
+    job
+}
 
 pub fn begin() {
     let delivers = site(|site| {

@@ -205,24 +205,6 @@ impl Spec {
         }
     }
 
-    /// A short campaign on four hosts, which delivers in every other seed. No task waits for another's cursor, and no
-    /// key is so large that its reducer seems to hang.
-    pub fn draw_short_campaign() -> Self {
-        let usual = Self::draw_for_teams();
-        Self {
-            names_groups: true,
-            has_sources: true,
-            has_sequences: false,
-            stages: 3,
-            delivers: chance::one_in(2),
-            hosts: Some(4),
-            task_time: usual.task_time.min(Duration::from_millis(300)),
-            value_time: Duration::from_millis(chance::among([0, 10])),
-            pairs_a_task: usual.pairs_a_task.min(4),
-            ..usual
-        }
-    }
-
     /// A campaign of many samples, each of which takes a host about four seconds.
     pub fn draw_many_samples() -> Self {
         const TASKS_A_SAMPLE: u64 = 4;

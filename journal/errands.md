@@ -41,6 +41,8 @@ The assembly is no longer an activity of all nodes. Three things had relied on t
 - A discard may now come while a delivery is planned, which would then lack files. It ends the delivery.
 - An errand's bytes would hide a reducer that hangs. They count as a save's do.
 
+A stop used to halt at once, while nodes went on publishing. An independent check had 19 folders delivered after Ctrl-C, and again by the resume. The leader now deals no more parcels, and waits up to 8 s to record those that are out. A host that is leaving waits for that too. Folders can still come twice if a host dies at that moment, as after a second Ctrl-C.
+
 The last stage still waits for the deliveries, since one may find an input changed, or set a group aside.
 
 ## The last stage
@@ -93,6 +95,7 @@ Two had a key whose reducer lasted as long as a stall, which the simulator now e
 One fresh seed in 250 met an older crash. A team whose shuffle lasted a second had its links measured by the epoch's ranks.
 
 ## What remains
+- A writer of a joined file that wakes after the output is in place still has the file open, and writes its stretch again. The bytes are the same, but the date moves past the index's. An earlier epoch's writer could always do that. No test has it.
 - The leader alone merges the notes, runs `Job::finish` and makes the last check. An output under 128 MiB is still read twice, the second time by the leader.
 - Rounds of joining still end with a barrier, and the leader sleeps 2 s before it dates joined files. Records wait meanwhile, though teams work on.
 - An errand that hangs on a host that answers still ends the epoch after 20 s. It could be dealt again, as a straggling task is.

@@ -535,8 +535,9 @@ impl Coordinator {
     /// Whether nodes that are leaving may go. They wait a little for the work that they would destroy.
     fn may_leave(&self, now: Duration) -> bool {
         let has_waited = self.leaving_since.is_some_and(|since| now > since + OVERDUE);
-        let is_harmless =
-            !(self.has_work_of_all() || self.levels.leavers.include_leader && self.is_busy());
+        let is_harmless = !(self.has_work_of_all()
+            || self.assembly.has_parcels_out()
+            || self.levels.leavers.include_leader && self.is_busy());
         self.levels.has_one_that_stays && !self.is_stopping() && (is_harmless || has_waited)
     }
 
@@ -606,19 +607,19 @@ impl Coordinator {
             self.saves.start(write_id, self.next.sequence, held.clone(), slice.clone());
             self.next.commands.push(Command::Save(write_id, slice));
         } else if let Course::Stopping { halt, deadline } = &self.course
-            && !(halt.cause().is_none() && now < *deadline + OVERDUE && self.may_reducers_end())
+            && !(halt.cause().is_none() && now < *deadline + OVERDUE && self.may_work_end())
         {
             self.halt(halt.clone());
         }
     }
 
-    /// Whether reducers are at work, and a moment's wait should save all that they have done.
-    fn may_reducers_end(&self) -> bool {
+    /// Whether reducers or parcels are under way, and a moment's wait should save all that they have done.
+    fn may_work_end(&self) -> bool {
         let are_at_work = match &self.activity {
             Activity::Wave(wave) => wave.has_reducers_work(),
             other => matches!(other, Activity::Teams | Activity::Ranges),
         };
-        are_at_work && self.levels.silent == 0
+        are_at_work && self.levels.silent == 0 || self.assembly.has_parcels_out()
     }
 
     /// The tasks that the wave under way will soon make durable, in far fewer bytes than a save would.

@@ -85,6 +85,11 @@ impl Assembly {
         matches!(self.state, State::Damaged(..))
     }
 
+    /// Whether nodes are putting folders in place, which no record has yet.
+    pub fn has_parcels_out(&self) -> bool {
+        self.is_in(Round::Deliver)
+    }
+
     /// The committer has been asked for a new folder.
     pub fn start(&mut self, write_id: WriteId) {
         (self.state, self.write_id) = (State::Staging, write_id);
@@ -200,7 +205,7 @@ impl Coordinator {
 
     /// Takes the answers to its errands, and goes on once a round has all.
     pub(super) fn handle_assembly_errands(&mut self, report: &mut ErrandReport, now: Duration) {
-        let assembly = &mut self.assembly;
+        let (is_stopping, assembly) = (self.is_stopping(), &mut self.assembly);
         let done = assembly.errands.handle_report(report, (&self.members, &self.presence), now);
         let State::InRound(round, sum) = &mut assembly.state else { return };
         for (_, answer, _) in done {
@@ -208,6 +213,10 @@ impl Coordinator {
         }
         if *round == Round::Deliver && assembly.errands.recall_if_all_are_lost() {
             self.deliveries.close_outbox();
+        }
+        // A launch that is stopping records the folders that are in place, and leaves the others to the next.
+        if *round == Round::Deliver && is_stopping && assembly.errands.at_work().next().is_none() {
+            assembly.errands.recall();
         }
         if matches!(**sum, Answer::Failed(_)) && *round != Round::Publish {
             return self.end_assembly(State::Failed);
@@ -250,6 +259,9 @@ impl Coordinator {
     pub(super) fn poll_assembly_errands(&mut self, orders: &mut ErrandOrders, now: Duration) {
         if self.assembly.reads_back && !self.unread.errands.is_at_rest() {
             return;
+        }
+        if self.assembly.has_parcels_out() && self.is_stopping() {
+            return self.assembly.errands.poll_recalls(orders);
         }
         // A parcel takes its files out of the folder, so a second attempt needs another delivery.
         let may_repeat = !self.assembly.is_in(Round::Deliver);

@@ -14,15 +14,17 @@ use super::*;
 use crate::{
     file_names::{Own, own_name},
     message::{
-        answer::{Answer, Answers, Damage, Opinions, SaveAnswers, Shuffled, Survey, UsedTasks},
-        errand::{Dealt, Errand},
+        answer::{
+            Answer, Answers, Arrival, Damage, Opinions, SaveAnswers, Shuffled, Survey, UsedTasks,
+        },
+        errand::{Dealt, Errand, ErrandReport},
         health::{Attempt, Cause, HealthReport, Milestone, Origin, Work},
-        orders::{AssemblyOp, Supply},
+        orders::{AssemblyOp, Parcel, Supply},
         report::{Claims, Demand},
     },
     saved::{
         files::{Content, SavedRuns},
-        ledger::fixtures::{entry_for, saved_runs, shape},
+        ledger::fixtures::{self, entry_for, saved_runs, shape},
         listing::{BatchResult, Listing, Totals},
     },
     shape::{Shape, reserved_for},
@@ -480,6 +482,34 @@ fn a_part_is_checked_by_its_writer_if_that_is_still_a_member() {
     };
     let dealt = errands_in(bench.tick(Report::default())).into_iter().map(brief);
     assert_eq!(Vec::from_iter(dealt), ["1 on 1", "2 on 2", "9 on 0"]);
+}
+
+#[test]
+fn a_stop_records_the_folders_that_nodes_are_delivering_and_deals_no_more() {
+    let mut bench = Bench::new(2);
+    bench.coordinator.deliver((0..3).into(), false);
+    bench.coordinator.handle_commit(fixtures::ledger(
+        shape(2),
+        [fixtures::reduced(Stage::FIRST, 0..3, None, 9)],
+    ));
+    bench.tick(Report::default());
+    assert!(matches!(bench.effect(), Some(Effect::PrepareDelivery { .. })));
+    // They are more than one errand takes.
+    let parcels = (0..100).map(|slot| Parcel { slot, ..Parcel::default() }).collect();
+    bench.coordinator.handle_outcome(Outcome::Output(OutputOutcome::Packed(parcels)));
+    let [(_, Dealt { ticket, .. })] = errands_in(bench.tick(Report::default()))[..] else {
+        panic!()
+    };
+
+    let at_work = ErrandReport { at_work: ticket.into(), ..ErrandReport::default() };
+    bench.tick(Report { stop: true, errands: at_work, ..Report::default() });
+    assert!(bench.effect().is_none(), "it halts while a folder is on its way");
+    let answers = vec![(ticket, Answer::Delivered(vec![(0, Arrival::InPlace(7))]))];
+    let errands = ErrandReport { answers, ..ErrandReport::default() };
+    assert!(errands_in(bench.tick(Report { errands, ..Report::default() })).is_empty());
+    assert_eq!(bench.commit(), Some(Change::Delivered(vec![(0, 7)])));
+    bench.tick(Report::default());
+    assert!(matches!(bench.effect(), Some(Effect::Halt(Halt::Stopped))));
 }
 
 #[test]

@@ -80,7 +80,8 @@ impl Script {
             self.list(path, How::of(act, before))?;
             self.earlier.lock().part_from_holders(path, act)?;
             let has_content = before.stamp().is_some_and(|it| it.bytes > 0);
-            if matches!(act, Act::Move | Act::Remove) || act == Act::Begin && has_content {
+            let takes_away = matches!(act, Act::Move | Act::Remove) && *before != Version::Absent;
+            if takes_away || act == Act::Begin && has_content {
                 // A host path may lie below it, or a link may have led into one.
                 self.note_clearing(path)?;
             }

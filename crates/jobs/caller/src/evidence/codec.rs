@@ -66,6 +66,8 @@ impl Evidence {
         }
         if self.is_in_array {
             out.flag(true);
+            // A last byte with only that flag could be cut off unnoticed.
+            out.fixed(0, 8);
         }
         out.finish();
     }
@@ -133,6 +135,9 @@ impl Evidence {
             }
         }
         self.is_in_array = !bits.is_at_end() && bits.flag()?;
+        if self.is_in_array {
+            bits.fixed(8)?;
+        }
         Ok(())
     }
 

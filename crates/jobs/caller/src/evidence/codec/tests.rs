@@ -69,7 +69,7 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
             .into_iter()
             .map(|offset| Breakpoint { offset, rises: rng.bool() })
             .collect(),
-        is_in_array: rng.bool(),
+        is_in_array: false,
         statement: None,
     }
 }
@@ -78,11 +78,14 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
 fn evidence_comes_back_as_it_was() {
     let (mut rng, mut bytes, mut decoded) = (Rng::with_seed(1), Vec::new(), Evidence::default());
     for _ in 0..300 {
-        let evidence = arbitrary(&mut rng);
-        evidence.encode(&mut bytes);
-        decoded.decode(&bytes).unwrap();
-        assert_eq!(decoded, evidence);
-        assert!(decoded.decode(&bytes[..bytes.len() - 1]).is_err());
+        let mut evidence = arbitrary(&mut rng);
+        for is_in_array in [false, true] {
+            evidence.is_in_array = is_in_array;
+            evidence.encode(&mut bytes);
+            decoded.decode(&bytes).unwrap();
+            assert_eq!(decoded, evidence);
+            assert!(decoded.decode(&bytes[..bytes.len() - 1]).is_err());
+        }
     }
 }
 

@@ -91,11 +91,31 @@ Release builds of d638dbd3 and 64d42501, in turn on 32 quiet cores: `bench/mix -
 | Diverged simple satellite | 211 (172), 216 (174), 215 (174) | 52 (40), 57 (44), 56 (43) |
 | Foreign | 94 (87), 97 (89), 94 (87) | 81 (72), 76 (68), 80 (72) |
 
-- **The trio got slower, and we do not know why.** On one thread the aligner takes 2.62 µs before and 2.64 after, and gives the same hits. So we suspect how 30 small samples are run, or tiles of the map that are worked out in each process.
+- **The trio got slower,** mostly by [a second try at the ends of contigs](#why-the-trio-got-slower). On one thread the aligner had taken 2.62 µs before and 2.64 after, with the same hits. So we first suspected how 30 small samples are run, or the tiles of the map.
 - The mix's recall of SNPs fell from 99.01% to 98.94%, and that of indels stayed at 98.80%. That is not traced either. Some ordinary stretches may be copies of satellite, which are now on the map.
 - Seven workloads of `bench/accuracy --small` showed nothing worse: the trio's child at 13x and 45x, `hg002`, `30x`, `het10`, `hom10` and `duplications`.
 - Cores idled for 30% to 31% of these jobs, and before for 25% to 53%. They last only seconds, and no job of a minute was timed. Listing the arrays now takes one core a second at the end.
 - Reads in satellites lie on worse copies, so their records grew from 29 bytes to 35 in the simple one.
+
+## Why the trio got slower
+
+We profiled the trio's job of 1.75 million pairs on the 3.1 Gb index, with `perf record -g`, frame pointers and eight threads, in turn for d638dbd3 and d4768b8f. The machine was unsteady: the totals were 18.5 to 22.9 s of user time, and 20.9 to 29.8.
+These are the CPU seconds under each function, in the two rounds that added them up.
+
+| | d638dbd3 | d4768b8f |
+| --- | --- | --- |
+| minibwa's `map_by_tiles` | Not seen | 2.6, 3.0 |
+| Looking up the suffix array, in it or elsewhere (`mb_bwt_sa_batch`) | 0.4, 0.2 | 2.3, 2.6 |
+| `Finisher::take_evidence`, which writes the gVCFs | 0.4, 0.4 | 1.9, 1.8 |
+| Listing the arrays for `unreliable.bed` | None | 1.3, 1.2 |
+
+- **The aligner's rise comes from f5f46991, and not from the arrays.** A read that minibwa gets is now mapped again by tiles if it has the first or last 20 bases of any contig. Before, it also had to be unmapped, and only the text's end counted.
+  Both builds give minibwa the same 2,420 reads of 3.5 million, so the second tries cost a millisecond for each of those. That is 1.5 to 1.7 µs a pair, and at least 1.0 in the third round. No build without that commit was timed.
+  We guess that a contig ends in a repeat, whose tiles have many places. If so, the cost depends on the reference, and a mend would skip reads whose hit already covers them, or tiles with many places.
+- **The gVCFs take about 0.8 µs a pair more,** in `Records::end_block`, which fetches the reference, and in `Tiles::index`, which deflates. Part of that may go by the genome's size, which the benchmark subtracts.
+- Listing the arrays is paid once a job, and the benchmark subtracts it.
+
+One more round of the benchmark's own measure, on 32 threads, gave 11.4 µs (2.9 of them aligning) against 11.9 (3.7). So the rise of the whole is less sure than that of the aligner.
 
 ## Not built
 

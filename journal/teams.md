@@ -155,7 +155,34 @@ In the simulator: 128 samples on 32 hosts, with the last stage dealt as ranges. 
 | Silent (430000000000) | 35.3 s | 77.2 s | 78 | 1 | 1.15 |
 
 On real processes, with the command of [steps 2 to 4](#steps-2-to-4-measured), the calm run took 30.9 s, and one with a kill every 3 s took 33.1 s: one epoch, ten kills, and 164 MB sent to storage against 141.
-Each is one run of a test build, on a crowded machine, and no older build ran beside it. A kill a second has not been run to its end on real processes, nor more than 32 hosts.
+Each is one run of a test build, on a crowded machine, and no older build ran beside it.
+
+### Revisions on a quiet machine
+Release builds of d638dbd3 and d4768b8f, in turn on 32 cores of an AMD EPYC. The jobs and faults are those of `bench/many-hosts --patients 200 --seed 77031 --limit 80`, with `--fault kill` or `pause`, and other victims in each round.
+Jobs bound by storage had four cores and a server of 25 MB/s. Those bound by cores had eight, with `--rate 0 --genome-size 800k`. Six jobs ran side by side, each on cores of its own.
+Every output equalled its build's serial run's. These are the seconds from the first epoch. In brackets are the bytes sent to storage in the worst run, over those of its round's calm run.
+
+| | d638dbd3 | d4768b8f | Over calm | Goal |
+| --- | --- | --- | --- | --- |
+| Bound by storage, 32 hosts, calm | 30.6, 30.1, 29.8 | 29.1, 29.4, 29.1 | | |
+| A kill every 10 s | 35.8, 35.7, 35.5 (1.5) | 30.5, 30.6, 30.4 (1.2) | 1.04 to 1.05 | 1.05 |
+| Every 3 s | 32.4, 32.7, 33.3 (1.4) | 32.0, 32.0, 31.7 (1.3) | 1.09 to 1.10 | |
+| Every second | Given up twice, 79.8 (8.9) | 36.5, 34.9, 35.2 (1.3) | 1.19 to 1.25 | |
+| A pause every 10 s | 47.8, 57.9, 47.5 (3.1) | 37.9, 38.7, 38.3 (1.2) | 1.30 to 1.32 | **1.05: missed** |
+| 64 hosts, calm | 31.2, 31.0, 30.6 | 29.7, 29.8, 29.6 | | |
+| A kill every second | Always given up (9.5) | 45.6, 46.3, 43.9 (**3.0**) | 1.48 to 1.55 | **1.25: missed** |
+| Bound by cores, 32 hosts, calm | 29.2, 27.3, 23.4 | 30.3, 24.7, 23.0 | | |
+| A kill every 10 s | 28.0, 28.1, 22.9 (1.0) | 26.3, 24.6, 23.5 (1.1) | 0.87 to 1.02 | 1.05 |
+| Every 3 s | 38.2, 38.3, 30.1 (1.2) | 30.2, 27.7, 23.8 (**3.1**) | 1.00 to 1.12 | 1.25 |
+| Every second | 42.0, 44.0, 39.4 (1.5) | 27.0, 23.8, 23.7 (1.4) | 0.89 to 1.03 | |
+| A pause every 10 s | 40.2, 42.2, 38.9 (2.1) | 33.1, 33.4, 35.5 (**2.2**) | 1.09 to 1.54 | **1.05: missed** |
+
+- **Storage was to receive at most twice a calm run's bytes, and five runs broke that.** On 64 hosts it got 397, 358 and 371 MB, against 132. Bound by cores, it got 3,370 MB under kills and 2,314 under pauses, once each, against 1,074.
+  Why is not known. The run of 3,370 MB had three epochs and did no task twice, which suggests that tasks were saved, and not that work was lost.
+- A kill a second now takes one to three epochs, where it took 39 to 77. The tenth that steps 2 to 4 had lost at a kill every 3 s is regained.
+- A pause every 10 s costs 9 s in all, with one epoch and under 3% of the tasks done twice. So that is probably waiting, and not lost work.
+- The rows bound by cores are weak evidence. Their calm runs differ by 30%, and with four hosts to a core, a lost host's share goes to the others.
+- Large patients, bystanders, bursts, hosts that vanish and more than 64 hosts were not run.
 
 ### Checks of revisions
 The model checker replaces the leader's fellow at each tick of a job with teams, before and after a waiting commit, and at two ticks races that against a new epoch. The lost node's team answers late.

@@ -1,10 +1,142 @@
 # Where the time goes
 
+**At d4768b8f, 8,000 nodes on 250 machines took 308 s, which is 2.45 times the limit.** d638dbd3 took 376 s.
+**With a host lost every 5 s the job now ends, but after 720 s, or 2.3 times the calm run.** The goal was 1.2 times. Storage received 3.5 times as much as when calm, and the goal was at most twice.
+The two largest causes are a last stage that is dealt to one host, and saves that each loss begins again. [d638dbd3's run](#the-question-at-d638dbd3) is further down.
+
+## With teams, revisions and errands
+
+The question was written before any machine was borrowed:
+
+> [Teams of one](teams.md), [revisions](teams.md#revisions) and [errands](errands.md) have never run on real machines. On 250 machines with 8,000 nodes, d638dbd3 took 376 s when calm, and did not end with a loss every 30 s.
+> Does the same campaign now end with a loss every 5 s, at what cost over a calm run, and where does the time go? One machine cannot tell, since its hosts starve each other.
+
+The program was d4768b8f's release build, and the cohort, the options and the kind of machine were [as before](#what-ran). Nine machines in ten deflated between 17 and 37 MB/s.
+The server had a disk beside its memory this time, with 20 GB or more free in all. Each figure is of one run, and the versions ran on different machines.
+**Both outputs equalled the serial run's,** in the VCF, `qc.tsv` and every CRAM and gVCF. That run was of the same code, in the dev profile.
+
+Hosts were killed and paused in turn, and none came back. So 143 of the 250 were lost, among them the leader at 10 s and the next at 520 s.
+
+| | Calm | A loss every 5 s |
+| --- | --- | --- |
+| Machines | 250, with 8,000 nodes | 250, with 8,000 nodes |
+| Their exits | 250 with `0` | 140 killed, 107 with `0`, 3 still paused |
+| **Time,** until the last had exited | **308 s** | **720 s** |
+| **The limit:** the longer of the next two | **126 s** | **126 s** |
+| The server sends the index and the input | 12.6 GB, 126 s | 12.6 GB, 126 s |
+| Meanwhile it receives the output | 2.9 GB, 29 s | 2.9 GB, 29 s |
+| **Time over the limit** | **2.45x** | **5.73x** |
+| The floor: index, input and twice the output | 184 s, 1.67x | 184 s, 3.91x |
+| The server really sent | 16.7 GB, 167 s | 21.2 GB, 212 s |
+| And received | 3.6 GB, 36 s | 12.7 GB, 127 s |
+| Epochs, waves | 1, 27 | 12, 191 |
+
+All computing, spread evenly, is 8 s of the calm run.
+
+### The calm run
+
+The columns are [as below](#phases). Teams' stages overlap, so the rows of stages 1 and 2 show only their last waves, which were of all nodes.
+
+| Phase | Machines | Half, s | 90% | Last | Tail | Computing | Sending | Storage | Stolen | Waiting | Mostly for | Server's link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Start | 250 | 7.4 | 7.5 | 7.6 | 0.1 | 0% | 15% | 4% | 7% | 73% | the first epoch 73% | 1% |
+| Index | 250 | 50.5 | 50.6 | 57.4 | 6.8 | 0% | 70% | 2% | 24% | 2% |  | 48% |
+| Map | 250 | 204.3 | 206.1 | 206.8 | 0.7 | 5% | 16% | 14% | 7% | 56% | its turn at the busy server 29%; tasks or the next wave 10% | 74% |
+| Stage 1 | 250 | 231.9 | 232.0 | 232.5 | 0.5 | 2% | 19% | 12% | 7% | 58% | pairs from its peers 24%; others' writes, and the commit 14% | 48% |
+| Stage 2 | 250 | 237.5 | 237.6 | 238.0 | 0.5 | 2% | 23% | 14% | 7% | 52% | others' writes, and the commit 26%; pairs from its peers 10% | 52% |
+| Stage 3 | 250 | 249.8 | 249.9 | 251.1 | 1.2 | 1% | 19% | 40% | 7% | 32% | others' reducers 15%; others' writes, and the commit 7% | 52% |
+| Output | 250 | 275.0 | 277.5 | 279.1 | 1.6 | 0% | 16% | 9% | 7% | 66% | tasks or the next wave 41%; its turn at the busy server 16% | 46% |
+| Exit | 250 | 307.4 | 307.5 | 307.8 | 0.3 | 0% | 16% | 2% | 7% | 73% | the last check 71% | 2% |
+| **All** |  |  |  |  |  | 3% | 24% | 12% | 9% | 51% | its turn at the busy server 17%; tasks or the next wave 9% | 54% |
+
+| The last 1% of | The very last | Speed, MB/s | Computing, s | Sending, s | Storage, s | Stolen, s | Their time after the 90% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Start | 209 | 23.3 (27.1) | 0.0 (0.0) | 1.1 (1.0) | 0.3 (0.3) | 0.1 (0.2) | sending 61%; the index from its peers 21%; taken by the hypervisor 11% |
+| Index | 193 | 21.0 (27.1) | 0.0 (0.0) | 34.4 (30.3) | 1.3 (0.8) | 12.7 (10.5) | sending 68%; taken by the hypervisor 26% |
+| Map | 226 | 25.2 (27.1) | 11.6 (5.9) | 28.1 (23.8) | 19.0 (18.4) | 20.1 (6.2) | sending 37%; taken by the hypervisor 34%; in calls to storage 11% |
+| Stage 1 | 249 | 26.4 (27.1) | 1.8 (0.5) | 9.4 (4.6) | 5.2 (3.0) | 3.3 (1.0) | sending 37%; computing 30%; taken by the hypervisor 20% |
+| Stage 2 | 207 | 20.0 (27.1) | 0.2 (0.1) | 1.4 (1.2) | 0.5 (0.7) | 2.8 (0.2) | taken by the hypervisor 52%; computing 17%; sending 15% |
+| Stage 3 | 16 | 27.5 (27.1) | 1.0 (0.1) | 2.4 (2.3) | 4.9 (5.2) | 0.6 (0.4) | computing 61%; sending 19%; others' reducers 8% |
+| Output | 0 | 25.6 (27.1) | 0.7 (0.1) | 6.1 (3.9) | 6.4 (1.9) | 6.2 (0.9) | in calls to storage 32%; sending 25%; the output's assembly 22% |
+| Exit | 214 | 21.0 (27.1) | 0.1 (0.0) | 5.2 (4.7) | 0.4 (0.5) | 12.0 (0.9) | taken by the hypervisor 44%; sending 43% |
+
+The tails are short. The index's last machines were slower ones, and stage 3's had more work. The leader was last with the output, since it seals.
+
+| Seconds over the limit | At d638dbd3 | Where | What the records show |
+| --- | --- | --- | --- |
+| 50 | 61 | The map | **Teams reduced only 211 of the 1,000 samples.** The others took six waves of all nodes. In the larger of those the server sent as little as 15 to 40 MB/s, and between them over 100. We did not find why so many samples had no home |
+| 30 | 32 | The start and the index | As before, the hosts' one core is full |
+| 29 | 22 | After the seal | **This is worse.** The leader's last check took 17 s, while the server and all other hosts were idle |
+| 27 | 42 | The output | The last CRAMs are read back, and then the link is idle for 10 s before the joins |
+| 26 | 69 | Stage 1's last waves | The reading back no longer floods the server. The slowest `sync` took 7 s, where it had taken 134 |
+| 20 | 24 | Stages 2 and 3 | Stage 2 of those 789 samples is one wave, after the map |
+
+We had estimated 290 s for d638dbd3 without its one flood. So the calm run has gained by avoiding that, and not otherwise.
+
+### A loss every 5 s
+
+The times are of the 107 hosts that survived. The marks do not tell teams' stages apart, so stages 1 and 2 have no row: by the log, teams reduced all 1,000 samples, and ended at 417 s.
+Stage 3's shares therefore begin at 330 s, and its "pairs from its peers" is mostly hosts that had nothing to do.
+
+| Phase | Machines | Half, s | 90% | Last | Tail | Computing | Sending | Storage | Stolen | Waiting | Mostly for | Server's link |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Start | 107 | 8.5 | 8.5 | 8.6 | 0.1 | 0% | 16% | 13% | 7% | 63% | the first epoch 63% | 1% |
+| Index | 107 | 53.6 | 56.8 | 72.6 | 15.8 | 0% | 68% | 2% | 25% | 3% |  | 43% |
+| Map | 107 | 363.9 | 364.9 | 365.2 | 0.3 | 2% | 17% | 23% | 7% | 49% | tasks or the next wave 27%; its turn at the busy server 20% | 47% |
+| Stage 3 | 3 | 619.7 | 623.1 | 623.1 | 0.0 | 0% | 18% | 4% | 9% | 67% | pairs from its peers 44%; tasks or the next wave 16% | 17% |
+| Output | 60 | 642.1 | 643.7 | 644.8 | 1.1 | 0% | 19% | 7% | 8% | 64% | tasks or the next wave 48%; its turn at the busy server 9% | 31% |
+| Exit | 107 | 719.5 | 719.6 | 720.1 | 0.5 | 0% | 17% | 7% | 8% | 67% | the last check 66% | 1% |
+| **All** |  |  |  |  |  | 1% | 22% | 13% | 9% | 52% | tasks or the next wave 17%; pairs from its peers 16% | 29% |
+
+| From, to, s | Calm, s | The server received and sent, MB/s | What the logs show |
+| --- | --- | --- | --- |
+| 0 to 82 | | 3, 43 | The index, and the first 1,500 tasks. The losses before the map began opened seven epochs, and delayed it by about 6 s |
+| 82 to 190 | | **73, 10** | **The map all but stands still, at about 1,650 tasks.** The server receives 7.9 GB, and saves of 0.7 GB are committed, none before 152 s |
+| 190 to 365 | | 23, 68 | The map runs at three quarters of the calm rate, and teams keep up. Each loss is a revision |
+| 365 to 417 | 42 | 7, 55 | The last teams, and those of strays |
+| 417 to 624 | **4** | **1, 5** | **The last stage runs on one host, and then on four** |
+| 624 to 645 | 27 | 2, 30 | The output |
+| 645 to 720 | 29 | 1, 1 | After the seal |
+
+In the order of what mending them would gain:
+
+1. **About 200 s: errands go to the free nodes of the highest ranks, which share a host.** A loss cut the last stage's shuffle off, so it became 23 ranges from storage. All 23 went to one core, of host 207.
+   That host had been dropped for silence and had rejoined, which we take to be why it had the highest ranks. The hypervisor took over a third of its core, and 140 of its threads were waiting for storage.
+   After 90 s no range had ended, and the leader was lost. The next leader dealt all 23 to the same host. Only that host's own turn to be killed freed them, as 92 ranges on four hosts, which took 77 s more.
+   Over 4,000 nodes were idle throughout. Deal across hosts first, and deal a straggling range again. Strays' teams are placed in the same way. Neither would crowd a host that has one node.
+2. **About 100 s, and most of the wasted bytes: a revision begins a save again.** We take it that the first tasks were spread, as in the calm run, and so had to be saved.
+   Their 0.8 GB need 8 s of the link, which is more than the gap between losses, and the map is held meanwhile. This is read from the counters and the code, and was not proved. A save should keep what the surviving nodes have written.
+3. **46 s: what follows the seal.** It took 53 s to pass the last check. After 20 s the leader took that for a commit that made no progress, and began it again beside the first. The hosts exited 22 s after the check.
+
+Without those three we estimate 370 s, or 1.2 times the calm run. One node a machine, large patients and other rates of loss were not run.
+
+### Single requests in both runs
+
+| Request | Calm: count | Typical | Slowest 1% | Slowest | Losses: count | Typical | Slowest 1% | Slowest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `open` | 92,197 | 55 ms | 882 ms | 33.6 s | 452,206 | 55 ms | 882 ms | 7.1 s |
+| `create` | 24,892 | 78 ms | 1.8 s | 7.1 s | 59,369 | 66 ms | 1.8 s | 11.9 s |
+| `stat` | 166,400 | 0.0048 ms | 371 ms | 7.1 s | 250,184 | 0.0057 ms | 441 ms | 10.0 s |
+| `list` | 915 | 5.8 ms | 23 ms | 39 ms | 3,183 | 12 ms | 524 ms | 1.2 s |
+| `read_input` | 27,844 | 131 ms | 882 ms | 3.0 s | 30,175 | 131 ms | 1.0 s | 2.5 s |
+| `read` | 33,354 | 0.86 ms | 312 ms | 33.6 s | 361,908 | 39 ms | 1.0 s | 33.6 s |
+| `write` | 152,040 | 0.15 ms | 131 ms | 7.1 s | 101,469 | 1.7 ms | 4.2 s | 11.9 s |
+| `sync` | 15,191 | 2.4 ms | 4.2 s | 7.1 s | 47,023 | 12 ms | 3.0 s | 11.9 s |
+| `close` | 102,203 | 0.3 ms | 312 ms | 4.2 s | 450,577 | 12 ms | 220 ms | 5.9 s |
+| `rename` | 5,696 | 131 ms | 1.0 s | 2.5 s | 6,566 | 220 ms | 1.5 s | 2.1 s |
+| `remove` | 9,131 | 14 ms | 441 ms | 1.2 s | 31,542 | 46 ms | 524 ms | 4.2 s |
+| A map task | 13,922 | under 2.0 s | under 8.2 s | under 32.8 s | 13,851 | under 2.0 s | under 8.2 s | under 65.5 s |
+
+The tables come from these records, in which only the names of the machines, of the link and of the shared folder were changed:
+
+    bench/scale/table bench/results/time-250-hosts-teams.tar.xz calm/1-campaign_cohort --server-mbit 800
+    bench/scale/table bench/results/time-250-hosts-teams.tar.xz losses/1-faults_cohort --server-mbit 800
+
+## The question at d638dbd3
+
 **At d638dbd3, 8,000 nodes on 250 machines took 376 s, which is 3.0 times the limit.** The machines computed for 2% of that.
 With a host lost every 30 s the job had not ended after 700 s, nor after 540 s on 499 machines whose network lost links.
 So it is coordination and the file server that need work, and not the aligner or the caller.
-
-## The question
 
 This was written before any machine was borrowed.
 
@@ -189,7 +321,7 @@ It had lost 23 hosts and saved 99.8% of its tasks, and one sample of the 1,000 w
 | GB of input that were read, for 10.5 | 10.6 | 10.8 |
 
 The lost hosts' own work is the last row: 2%. The rest is the defence. Waves are cut to a share of the gap between losses, but even so these waves of 8,000 nodes came about 10 s apart.
-Meanwhile the map is held, and its output is saved. The mean machine waited for 308 s within waves, and the server idled. [Teams](teams.md) are meant to end that. They have not been run on many machines.
+Meanwhile the map is held, and its output is saved. The mean machine waited for 308 s within waves, and the server idled. [Teams](teams.md) are meant to end that. Their run is [above](#a-loss-every-5-s).
 
 ## How it is measured
 

@@ -132,3 +132,8 @@ The first whole run in the new layout failed two of 3,462 tests. Neither could b
 | --- | --- | --- | --- |
 | `hosts_that_wait_for_others_each_write_a_note…` waited in vain for three notes, though three hosts had met | 654 runs of its scenario | Two hosts drew one name. `fastrand` seeds each thread from the clock, which here has steps of 10 ns, and the hosts leave a sync of the same folder together. Drafts, parts and logs are named in the same way | Each thread is seeded by the kernel |
 | `a_host_whose_link_is_too_slow_to_plan…`: the slow host was overtaken, but not excluded | 35 runs, some beside heavy writes. Our first guess, a slow disk, did not show | The second planner blamed the first only if its own plan took under 2.5 s. It takes about 1.3 s, and the failed job took 2 to 3 s longer than usual | The bound is the 5 s after which any plan is overdue. The first planner has then taken at least twice as long |
+
+## A fault that outlasted the promise
+
+`a_delivery_outlasts_a_full_disk` failed the first six attempts, and the job must outlast 30 s. Each pause is as long as the outage so far, up to 10 s, so the sixth attempt comes after 26 s if one takes a second, and after 32 s if it takes 1.4.
+The job then gave up, as the guide says that it does. The disk is now full for 28 s, however many attempts that takes. An independent review rejected 25 s, which would miss the attempt at 26. The tests of a listing and of a sliced BAM beside it still count attempts, and have not failed.

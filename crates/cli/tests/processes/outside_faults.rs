@@ -297,9 +297,14 @@ fn a_listing_outlasts_a_full_disk() {
 #[test]
 fn a_delivery_outlasts_a_full_disk() {
     let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
-    let renames = Calls { name: "rename", path: "*.evidence", numbers: 1..=6 };
-    job.start_faulty(renames, Fault::Error(Errno::NOSPC), "--threads 1").wait().assert_success();
-    assert!(job.matching_calls() > 6);
+    let renames = Calls::all("rename", "*.evidence");
+    let host = job.start_faulty(renames, Fault::Error(Errno::NOSPC), "--threads 1");
+    wait_until("the disk is found full", || job.matching_calls() > 0);
+    // The promise is of 30 s, and not of a number of attempts.
+    thread::sleep(Duration::from_secs(28));
+    assert!(job.matching_calls() > 1 && !job.output().exists());
+    job.write("calls-mended", "");
+    host.wait().assert_success();
 }
 
 #[test]

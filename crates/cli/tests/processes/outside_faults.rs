@@ -285,26 +285,26 @@ fn no_host_renames_a_draft_over_a_table_of_mounts_that_others_write_too() {
     job.sh("ls out.state/mounts/table-*");
 }
 
+/// The promise is of 30 s, and not of a number of attempts.
+fn assert_outlasts_a_full_disk(job: &Job, calls: Calls, seconds: u64, options: &str) {
+    let host = job.start_faulty(calls, Fault::Error(Errno::NOSPC), options);
+    wait_until("the disk is found full", || job.matching_calls() > 0);
+    thread::sleep(Duration::from_secs(seconds));
+    assert!(job.matching_calls() > 1 && !job.output().exists());
+    job.write("calls-mended", "");
+    host.wait().assert_success();
+}
+
 #[test]
 fn a_listing_outlasts_a_full_disk() {
     let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
-    // Three attempts a second make this about 20 s.
-    let writes = Calls { name: "pwrite64", path: "*.listing", numbers: 1..=60 };
-    let exit = job.start_faulty(writes, Fault::Error(Errno::NOSPC), "--threads 1").wait();
-    assert!(exit.status.success(), "a full disk has ended the listing");
+    assert_outlasts_a_full_disk(&job, Calls::all("pwrite64", "*.listing"), 25, "--threads 1");
 }
 
 #[test]
 fn a_delivery_outlasts_a_full_disk() {
     let job = delivery::campaign_of("--patients 1 --genome-size 10k --depth 5");
-    let renames = Calls::all("rename", "*.evidence");
-    let host = job.start_faulty(renames, Fault::Error(Errno::NOSPC), "--threads 1");
-    wait_until("the disk is found full", || job.matching_calls() > 0);
-    // The promise is of 30 s, and not of a number of attempts.
-    thread::sleep(Duration::from_secs(28));
-    assert!(job.matching_calls() > 1 && !job.output().exists());
-    job.write("calls-mended", "");
-    host.wait().assert_success();
+    assert_outlasts_a_full_disk(&job, Calls::all("rename", "*.evidence"), 28, "--threads 1");
 }
 
 #[test]
@@ -318,11 +318,8 @@ fn the_scratch_files_of_a_sliced_bam_outlast_a_full_disk() {
         data.path().display()
     ));
     job.set("--samples", "sheet.csv");
-    let writes = Calls { name: "pwrite64", path: "*/scratch/strays/*", numbers: 1..=10 };
-    let host =
-        job.start_faulty(writes, Fault::Error(Errno::NOSPC), "--threads 1 --task-size 256KiB");
-    host.wait().assert_success();
-    assert!(job.matching_calls() > 10);
+    let writes = Calls::all("pwrite64", "*/scratch/strays/*");
+    assert_outlasts_a_full_disk(&job, writes, 28, "--threads 1 --task-size 256KiB");
 }
 
 #[test]

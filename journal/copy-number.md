@@ -89,9 +89,33 @@ Dropping such calls was the other option. But a short duplication between repeat
 The second change was made after seeing these seeds: at 6x a dip has 3x, and hardly any heterozygote is sure. No fresh seed was run for it.
 A true call in a passing record may now have a `CNQ` under 20 for this reason or the old ones, as 62 of 697 have.
 
-**What is left.** Three false losses of 17 to 24 kb have no sure heterozygote, or share their record with a sample that has none. One of 7 kb ends at a breakpoint.
-A tenth of these genomes is homozygous, so to refuse the first kind would be to refuse every deletion between repeats. A rise to twice the depth cannot be told from two further copies.
 One true gain passed with a start 3 kb too early, at the breakpoint of a mobile element's source.
+
+### Dips in runs of homozygosity
+
+Of those four false losses, three had no sure heterozygote, or shared their record with a sample that had none. One ended at a breakpoint.
+We first believed that to refuse them was to refuse every deletion between repeats. That was wrong. The mistake was to count each kilobase without a heterozygote anew, though they all have one cause.
+
+| Cause | Now |
+| --- | --- |
+| 9 kb without a heterozygote confirmed a loss | What counts is that heterozygotes resume just beyond both ends (`homozygosity.rs`). Gaps between them get a long tail, scaled by the sample's own heterozygosity, so an inbred sample's say nothing |
+| One chance breakpoint in a dip confirmed it | A lone breakpoint counts 2, and not 4. Two still count 8 |
+| The best carrier confirmed a record, so a dip that libraries share would pass in any large cohort | The carriers' mean odds decide |
+| A bias left at least half of the depth, so a deeper dip passed as no copy | It may leave a fifth |
+
+A cap on what homozygosity may say was the simpler option. But at 1 to 10 it confirms nothing, and above that it confirms every long dip.
+By the formula, one end of a run near one end of a dip was nearly enough, so both flanks count as the longer.
+
+These are passing calls of `bench/copies --small --biased`, one run a seed. The changes were measured only together, but for the lone breakpoint, which alone removed two false calls and two true ones on the first seeds.
+
+| Seeds | Dips | False calls: before | After | True events | Found: before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 90417 to 90419, seen while the fix was made | 208 | 8 | 0 | 559 | 511 | 508 |
+| 55101 to 55103, fresh | 68 | 1 | 0 | 324 | 289 | 285 |
+
+The seven true calls that no longer pass are five losses between repeats and two of a kilobase.
+
+**What cannot be told.** A dip to half the depth whose two ends are those of a run of homozygosity has just the reads of a deletion between repeats. So has a rise to twice the depth those of two further copies.
 
 ## Figures
 

@@ -11,6 +11,7 @@ mod calibration;
 mod count;
 mod events;
 mod hets;
+mod homozygosity;
 mod loci;
 mod segments;
 mod steps;
@@ -57,8 +58,8 @@ struct Event {
     sharp_ends: u8,
     /// The logarithm of its likelihood ratio.
     score: f64,
-    /// Whether its depth, its breakpoints and its SNPs together rule out a [`bias`] of the library.
-    is_confirmed: bool,
+    /// The log odds, by its depth, its breakpoints and its SNPs together, that it is a [`bias`] of the library.
+    for_bias: f64,
 }
 
 impl Event {

@@ -25,15 +25,19 @@ pub struct Scatter {
     runs: Histogram,
     /// The windows of the next run so far.
     run: Vec<f64>,
+    /// The windows that have heterozygotes.
+    heterozygous: u64,
 }
 
-/// How far a sample's depth strays from its copies.
+/// How far a sample's depth strays from its copies, and how often its SNPs check it.
 #[derive(Clone, Copy)]
 pub struct Noise {
     /// The independent fragments that a bin has for each copy.
     pub weight: f64,
     /// The standard deviation that is left in the mean of a long stretch, as a share of that mean.
     pub drift: f64,
+    /// The share of bins whose heterozygotes refute a loss.
+    pub heterozygosity: f64,
 }
 
 impl Histogram {
@@ -116,7 +120,8 @@ impl Scatter {
     /// No library is taken to drift less.
     const LEAST_DRIFT: f64 = 0.02;
 
-    pub fn add(&mut self, copies: f64) {
+    pub fn add(&mut self, copies: f64, is_heterozygous: bool) {
+        self.heterozygous += u64::from(is_heterozygous);
         self.windows.add(copies * Self::CELLS);
         self.run.push(copies * Self::CELLS);
         if self.run.len() == Self::RUN {
@@ -133,7 +138,9 @@ impl Scatter {
             let variance = deviation * deviation * Self::OVERLAP;
             let by_chance = of_windows * of_windows * Self::OVERLAP / Self::RUN as f64;
             let drift = (of_runs * of_runs - by_chance).max(0.0).sqrt().max(Self::LEAST_DRIFT);
-            let noise = Noise { weight: 2.0 / variance / Self::BINS as f64, drift };
+            let weight = 2.0 / variance / Self::BINS as f64;
+            let bins = self.windows.count() as f64 * Self::BINS as f64;
+            let noise = Noise { weight, drift, heterozygosity: self.heterozygous as f64 / bins };
             (2.0 * Self::CELLS / self.windows.quantile(0.5), noise)
         })
     }

@@ -10,7 +10,7 @@ use std::{
 
 use super::{
     BIN, Count, Event, NO_COPY,
-    bias::{self, Signs},
+    bias::Signs,
     count::FOR_A_BORDER,
     log_likelihood,
     segments::{Cut, STATES, Segment, Segmentation},
@@ -53,13 +53,15 @@ impl Segmentation {
             let count = Count::of(mean, weight, background, for_change);
             if bins > 0 && count.copies != background {
                 let has_snps = (self.ploidy, background) == (2, 2);
-                let by_snps = if has_snps { run.for_bias(count.copies) } else { 0.0 };
+                let by_snps = match (has_snps, count.copies) {
+                    (false, _) => 0.0,
+                    (true, 1) => run.for_bias(1) + self.for_bias_by_homozygosity(run),
+                    (true, copies) => run.for_bias(copies),
+                };
                 let signs = Signs { mean, weight, sharp_ends: event.sharp_ends, by_snps };
                 let for_bias = signs.for_bias(count.copies, background);
-                let by_bias = Count::by_odds(count.copies, libm::exp(for_bias.min(0.0)));
-                let count = Count { quality: count.quality.min(by_bias.quality), ..count };
-                let is_confirmed = for_bias < bias::RULED_OUT;
-                around.push(Event { count, background, is_confirmed, ..event.clone() });
+                let count = count.doubted(for_bias);
+                around.push(Event { count, background, for_bias, ..event.clone() });
                 events.extend(around.last().cloned());
             }
         }
@@ -109,7 +111,7 @@ impl Segmentation {
             background: self.ploidy,
             sharp_ends: run.ends.iter().map(|it| u8::from(it.is_sharp)).sum(),
             score: self.noise.weight * bins * gain,
-            is_confirmed: false,
+            for_bias: 0.0,
         }
     }
 
@@ -128,8 +130,7 @@ impl Segmentation {
 
     /// The positions of the usable bin of this `number`, or else of the last.
     fn bin(&self, number: u32) -> Range<u64> {
-        let bins = self.segments.last().map_or(0, |it| it.ends[1].before.bins);
-        let number = number.min(bins.saturating_sub(1));
+        let number = number.min(self.usable_bins().saturating_sub(1));
         let (first, start) =
             self.resumptions[self.resumptions.partition_point(|it| it.0 <= number) - 1];
         let start = start + u64::from(number - first) * BIN;
@@ -156,7 +157,7 @@ impl Segmentation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::copies::{Border, calibration::Noise, segments::Segmenter};
+    use crate::copies::{Border, bias, calibration::Noise, segments::Segmenter};
 
     /// The events of 1,000 bins, each with its span, its copies and its sharp ends.
     fn events(
@@ -164,14 +165,19 @@ mod tests {
         copies: impl Fn(u64) -> f64,
         borders: &[Border],
     ) -> Vec<(Range<u64>, u8, u8)> {
-        let mut segmenter = Segmenter::new(0, 2, Noise { weight, drift: 0.04 });
+        let events = found(weight, copies, borders).into_iter();
+        events.map(|it| (it.span, it.count.copies, it.sharp_ends)).collect()
+    }
+
+    fn found(weight: f64, copies: impl Fn(u64) -> f64, borders: &[Border]) -> Vec<Event> {
+        let mut segmenter =
+            Segmenter::new(0, 2, Noise { weight, drift: 0.04, heterozygosity: 0.0 });
         for bin in 0..1000 {
             let here =
                 Vec::from_iter(borders.iter().copied().filter(|it| it.position / BIN == bin));
             segmenter.add(bin * BIN..(bin + 1) * BIN, copies(bin), None, &here);
         }
-        let events = segmenter.finish().events().into_iter();
-        events.map(|it| (it.span, it.count.copies, it.sharp_ends)).collect()
+        segmenter.finish().events()
     }
 
     #[test]
@@ -200,6 +206,18 @@ mod tests {
         assert_eq!(events(3.0, &borders(true)), [(start..end, 3, 2)]);
         assert_eq!(events(3.0, &borders(false)), []);
         assert_eq!(events(2.0, &borders(true)), []);
+    }
+
+    #[test]
+    fn one_breakpoint_does_not_rule_out_a_dip_and_two_do() {
+        let borders =
+            [(400, false), (500, true)].map(|(bin, rises)| Border { position: bin * BIN, rises });
+        let is_confirmed = |borders| {
+            let events =
+                found(4.0, |bin| if (400..500).contains(&bin) { 1.0 } else { 2.0 }, borders);
+            bias::is_ruled_out(events.iter().map(|it| it.for_bias))
+        };
+        assert_eq!([0, 1, 2].map(|count| is_confirmed(&borders[..count])), [false, false, true]);
     }
 
     #[test]

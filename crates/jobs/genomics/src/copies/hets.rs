@@ -31,11 +31,8 @@ const SURE: u16 = 40;
 /// The share of a lone chromosome's site that another person's reads, or a paralogue's, may have.
 const STRAYS: f64 = 0.15;
 
-/// What a kilobase without them says for a loss. People have long runs of homozygosity, so it is little.
+/// What a kilobase without them says for a loss, when segments are cut. It confirms [none](super::homozygosity).
 const FOR_A_LOSS: f64 = 0.3;
-
-/// From this weight on, which is about 20x, a dip to half the depth leaves most heterozygotes sure.
-const SHOWS_MOST: f64 = 2.5;
 
 /// Sites that are nearer than this share their reads.
 const FRAGMENT: u32 = 300;
@@ -56,6 +53,11 @@ impl Hets {
         let for_three = (odds.clamp(-MOST_ODDS, MOST_ODDS) * UNITS).round() as i8;
         Some((sure.first()?.0, Self { against_one, for_three }))
     }
+
+    /// Whether they are too balanced to be stray reads on one copy.
+    pub fn refute_a_loss(self) -> bool {
+        self.against_one > 0
+    }
 }
 
 /// What a bin with these `hets` costs, as logarithms, if it has so many `copies`, and if it only seems to.
@@ -70,13 +72,10 @@ pub fn costs(hets: Option<Hets>, copies: u8) -> [f64; 2] {
     }
 }
 
-/// The log odds, by a bin's `hets`, that it only seems to have so many `copies`. It has a `weight` of independent
-/// fragments for each copy.
-pub fn for_bias(hets: Option<Hets>, copies: u8, weight: f64) -> f64 {
-    let [as_it_seems, as_bias] = costs(hets, copies);
-    // In a shallow sample's dip few heterozygotes are sure, so their absence says little.
-    let visible = if hets.is_some() { 1.0 } else { (weight / SHOWS_MOST).powi(2).min(1.0) };
-    visible * (as_it_seems - as_bias)
+/// The log odds, by a bin's `hets`, that it only seems to have so many `copies`.
+pub fn for_bias(hets: Hets, copies: u8) -> f64 {
+    let [as_it_seems, as_bias] = costs(Some(hets), copies);
+    as_it_seems - as_bias
 }
 
 /// The reads of each allele of a SNP that is surely heterozygous, and whose reads are surely placed.

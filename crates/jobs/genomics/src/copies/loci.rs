@@ -12,7 +12,9 @@ use std::{
 use anyhow::Result;
 use logstep_api::Values;
 
-use super::{BIN, Count, Depths, Event, MARGIN, Message, TRACT, count::FOR_A_BORDER, hets, ploidy};
+use super::{
+    BIN, Count, Depths, Event, MARGIN, Message, TRACT, bias, count::FOR_A_BORDER, hets, ploidy,
+};
 use crate::study::Study;
 
 /// The log odds against a change in a sample that has no event of its own there.
@@ -26,7 +28,7 @@ pub struct Locus {
     pub imprecise_ends: Option<[RangeInclusive<u64>; 2]>,
     /// Whether it rests on depth alone, among many unusable bins. Its reads may have gone to a repeat.
     pub is_unreliable: bool,
-    /// Whether a bias of the library could explain each carrier's depth.
+    /// Whether a bias of the library could explain its carriers' depths.
     pub is_unconfirmed: bool,
     /// Each sample's, if it has one.
     pub calls: Vec<Option<Call>>,
@@ -53,14 +55,21 @@ struct Finding {
 struct Candidate {
     /// The best of its carriers'.
     event: Event,
-    /// By column, each one's copies, and by how many its event changes them.
-    carriers: BTreeMap<usize, (Count, u8)>,
+    /// By column.
+    carriers: BTreeMap<usize, Carrier>,
     /// By column.
     calls: Vec<Option<Call>>,
     /// Whether some carrier has few unusable bins in it and beside it.
     is_reliable: bool,
-    /// Whether some carrier's event is.
-    is_confirmed: bool,
+}
+
+/// What a sample's own event says of a locus.
+#[derive(Clone, Copy)]
+struct Carrier {
+    count: Count,
+    /// By how many it changes the copies.
+    change: u8,
+    for_bias: f64,
 }
 
 /// Calls the loci that start in a `tract`, in order.
@@ -99,14 +108,14 @@ fn choose(findings: &[Finding], origin: u64) -> Vec<Candidate> {
                 && !it.carriers.contains_key(column)
         };
         let place = chosen.iter().position(takes_it).unwrap_or_else(|| {
-            let (carriers, calls, is_reliable, is_confirmed) = Default::default();
+            let (carriers, calls, is_reliable) = Default::default();
             let event = event.clone();
-            chosen.push(Candidate { event, carriers, calls, is_reliable, is_confirmed });
+            chosen.push(Candidate { event, carriers, calls, is_reliable });
             chosen.len() - 1
         });
-        let change = event.count.copies.abs_diff(event.background);
-        chosen[place].carriers.insert(*column, (event.count, change));
-        chosen[place].is_confirmed |= event.is_confirmed;
+        let Event { count, background, for_bias, .. } = *event;
+        let change = count.copies.abs_diff(background);
+        chosen[place].carriers.insert(*column, Carrier { count, change, for_bias });
     }
     chosen.retain(|it| it.event.span.start / TRACT == origin / TRACT);
     chosen.sort_by_key(|it| (it.event.span.start, it.event.span.end));
@@ -117,7 +126,7 @@ impl Candidate {
     fn add(&mut self, column: usize, ploidy: u8, sample: &Sample) {
         self.calls.resize(column, None);
         self.calls.push(match self.carriers.get(&column) {
-            Some(&(count, change)) => {
+            Some(&Carrier { count, change, .. }) => {
                 self.is_reliable |= sample.is_usable_around(&self.event);
                 Some(Call { ploidy, alleles: Some(change.min(ploidy)), count: Some(count) })
             }
@@ -131,7 +140,7 @@ impl Candidate {
         let Event { span, ends, sharp_ends, .. } = self.event;
         let imprecise_ends = (sharp_ends < 2).then_some(ends);
         let is_unreliable = imprecise_ends.is_some() && !self.is_reliable;
-        let is_unconfirmed = !self.is_confirmed;
+        let is_unconfirmed = !bias::is_ruled_out(self.carriers.values().map(|it| it.for_bias));
         Locus { span, is_gain, imprecise_ends, is_unreliable, is_unconfirmed, calls: self.calls }
     }
 }
@@ -163,7 +172,7 @@ impl Sample<'_> {
         let of_bin = |(middle, _): (u64, u8)| {
             let bin = ((middle - self.origin) / BIN) as u16;
             let found = self.depths.hets.binary_search_by_key(&bin, |it| it.0).ok();
-            hets::for_bias(found.map(|it| self.depths.hets[it].1), copies, self.depths.weight)
+            found.map_or(0.0, |it| hets::for_bias(self.depths.hets[it].1, copies))
         };
         self.bins(locus.span.clone()).map(of_bin).sum()
     }
@@ -201,12 +210,16 @@ impl Sample<'_> {
             u8::from(has_border(0, locus.is_gain())) + u8::from(has_border(1, !locus.is_gain()));
         let for_change = FOR_A_BORDER * f64::from(borders) - AGAINST_A_MISSED_EVENT;
         (bins > 0.0).then(|| {
-            let mut count = Count::of(mean, self.depths.weight * bins, expected, for_change);
-            if (ploidy, expected) == (2, 2) && count.copies != expected {
-                let for_bias = self.for_bias(locus, count.copies) - for_change.max(0.0);
-                if for_bias > 0.0 {
-                    count = Count::by_odds(expected, libm::exp(-for_bias));
-                }
+            let weight = self.depths.weight * bins;
+            let mut count = Count::of(mean, weight, expected, for_change);
+            if count.copies != expected {
+                let has_snps = (ploidy, expected) == (2, 2);
+                let by_snps = if has_snps { self.for_bias(locus, count.copies) } else { 0.0 };
+                let signs = bias::Signs { mean, weight, sharp_ends: borders, by_snps };
+                count = match by_snps - for_change.max(0.0) {
+                    refuted if refuted > 0.0 => Count::by_odds(expected, libm::exp(-refuted)),
+                    _ => count.doubted(signs.for_bias(count.copies, expected)),
+                };
             }
             let may_carry =
                 count.copies != expected && (count.copies > expected) == locus.is_gain();

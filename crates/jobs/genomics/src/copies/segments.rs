@@ -4,7 +4,7 @@
 //! two copies. They are no events.
 //!
 //! Each state keeps its best path as a list of runs, and paths share what they have in common. So memory
-//! grows with the events and the gaps between usable bins, and not with the bins.
+//! grows with the events, the heterozygotes and the gaps between usable bins, and not with the bins.
 
 use std::{ops::Range, rc::Rc};
 
@@ -32,6 +32,7 @@ pub struct Segmenter {
     paths: Vec<Path>,
     passed: Totals,
     resumptions: Vec<(u32, u64)>,
+    hets: Vec<u32>,
 }
 
 /// The best path through a stretch.
@@ -41,6 +42,8 @@ pub struct Segmentation {
     pub segments: Vec<Segment>,
     /// The number and the start of the first usable bin, and of each that follows an unusable one.
     pub resumptions: Vec<(u32, u64)>,
+    /// The numbers of the usable bins whose heterozygotes refute a loss.
+    pub hets: Vec<u32>,
 }
 
 #[derive(Clone)]
@@ -106,7 +109,7 @@ impl Segmenter {
             Path { level, line, score, last }
         };
         let paths = (0..STATES as u8).map(|state| (state, state)).chain(biases).map(path).collect();
-        Self { ploidy, noise, paths, passed, resumptions: Vec::new() }
+        Self { ploidy, noise, paths, passed, resumptions: Vec::new(), hets: Vec::new() }
     }
 
     /// Takes the next usable bin, and the `borders` between it and the last.
@@ -132,7 +135,8 @@ impl Segmenter {
         if bins == 0 || end != span.start {
             self.resumptions.push((bins, span.start));
         }
-        let more = REFUTABLE.map(|copies| hets::for_bias(hets, copies, self.noise.weight));
+        self.hets.extend(hets.is_some_and(Hets::refute_a_loss).then_some(bins));
+        let more = REFUTABLE.map(|copies| hets.map_or(0.0, |it| hets::for_bias(it, copies)));
         let for_bias = [0, 1].map(|it| for_bias[it] + more[it]);
         self.passed = Totals { end: span.end, bins: bins + 1, copies: sum + copies, for_bias };
     }
@@ -161,10 +165,16 @@ impl Segmenter {
             Segment { state, is_biased, ends: [start, std::mem::replace(&mut end, start)] }
         }));
         segments.reverse();
-        let Self { ploidy, noise, resumptions, .. } = self;
-        let mut segmentation = Segmentation { ploidy, noise, segments, resumptions };
+        let Self { ploidy, noise, resumptions, hets, .. } = self;
+        let mut segmentation = Segmentation { ploidy, noise, segments, resumptions, hets };
         segmentation.level_steps();
         segmentation
+    }
+}
+
+impl Segmentation {
+    pub fn usable_bins(&self) -> u32 {
+        self.segments.last().map_or(0, |it| it.ends[1].before.bins)
     }
 }
 

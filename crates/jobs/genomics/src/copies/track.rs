@@ -160,7 +160,8 @@ impl<'a> Track<'a> {
                     && let Some(sum) =
                         bins.iter().map(|it| it.copies(of_a_copy)).sum::<Option<f64>>()
                 {
-                    scatter.add(sum / Scatter::BINS as f64);
+                    let mut hets = bins.iter().filter_map(|it| it.hets);
+                    scatter.add(sum / Scatter::BINS as f64, hets.any(Hets::refute_a_loss));
                 }
             }
             Ok(())

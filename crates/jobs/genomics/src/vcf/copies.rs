@@ -14,7 +14,7 @@ pub const DEFINITIONS: &str = r#"##source=logstep call --cnv
 ##ALT=<ID=DUP,Description="Some sample has more copies than its ploidy">
 ##FILTER=<ID=PASS,Description="All filters passed">
 ##FILTER=<ID=Unreliable,Description="Imprecise, and in or beside repeats, gaps or extreme GC content">
-##FILTER=<ID=DepthOnly,Description="A bias of the library could explain the depth, and in no carrier do breakpoints or SNPs rule that out">
+##FILTER=<ID=DepthOnly,Description="A bias of the library could explain the depth, and the carriers' breakpoints and SNPs do not rule that out">
 ##INFO=<ID=END,Number=1,Type=Integer,Description="The last position of the locus">
 ##INFO=<ID=SVLEN,Number=.,Type=Integer,Description="Its length, which is negative for a deletion">
 ##INFO=<ID=SVTYPE,Number=1,Type=String,Description="DEL or DUP">

@@ -210,6 +210,39 @@ fn a_change_in_depth_that_nothing_confirms_does_not_pass() {
 }
 
 #[test]
+fn a_lack_of_heterozygotes_confirms_a_loss_only_if_it_ends_where_that_does() {
+    const SIZE: usize = 400_000;
+    // In kilobases: where the depth falls, to what share, where there are no SNPs, and the filter.
+    let samples = [
+        ("within", 100..130, 0.5, 60..180, "DepthOnly"),
+        ("at_an_end", 140..170, 0.5, 140..210, "DepthOnly"),
+        ("inbred", 180..260, 0.5, 0..400, "DepthOnly"),
+        ("deep", 270..290, 0.15, 230..330, "DepthOnly"),
+        ("carrier", 300..330, 0.5, 300..330, "PASS"),
+    ];
+    let mut cohort = Cohort::new(&[SIZE], &[]);
+    for (seed, (sample, dip, share, run, _)) in (0..).step_by(2).zip(&samples) {
+        let sites = (700..SIZE).step_by(1600).filter(|it| !run.contains(&(it / 1000)));
+        let snps = Vec::from_iter(sites.map(|it| cohort.snp(it)));
+        let chromosomes = [&snps[..], &[]].map(|edits| cohort.chromosome(0..SIZE, edits));
+        for (seed, bases) in (seed..).zip(&chromosomes) {
+            let depth = |at: usize| 15.0 * if dip.contains(&(at / 1000)) { *share } else { 1.0 };
+            shear_unevenly(&mut cohort, sample, bases, seed, depth);
+        }
+    }
+    cohort.call(Builtin, "--cnv");
+    let records = cohort.records("out/cnv.vcf.gz");
+    for (column, (sample, .., filter)) in samples.iter().enumerate() {
+        let own = Vec::from_iter(records.iter().filter(|it| value(it, column, "GT").contains('1')));
+        assert!(!own.is_empty(), "{sample}");
+        for record in own {
+            let is_sure = value(record, column, "CNQ").parse::<u8>().unwrap() >= 20;
+            assert_eq!((&*record[6], is_sure), (*filter, *filter == "PASS"), "{record:?}");
+        }
+    }
+}
+
+#[test]
 fn another_persons_reads_refute_no_loss_and_a_clear_step_within_a_gain_is_called() {
     const SIZE: usize = 500_000;
     let mut cohort = Cohort::new(&[SIZE], &[]);

@@ -18,11 +18,26 @@ To clear tasks' files on shared storage is also a change that only the driver ma
 
 A task may write through a descriptor that the script has opened, as with `logging`'s `filemode="w"`. No call names that file, so a worker that sees it grow opens it once, for the fence to see.
 
+## By state, where calls cannot tell
+
+That list went by calls, and missed what is done through an open file: `truncate`, a write at an offset, a memory map, a later step's `DELETE` in SQLite. It also missed the files in a folder that a task renames into place, and any file that the script had open for appending, which workers took for a log.
+It was also too strict, and refused a later step that opened a file with `"r+"` only to read it.
+
+| Option | Verdict |
+| --- | --- |
+| Trace more calls | A write through a memory map is no call, and to stop at each `write` would slow every script. |
+| Compare all of the tasks' files at each resume | It would also notice a purge. But a host path "may differ between hosts and launches": that is its promise, and people remove logs and markers there. It would also read or look at every file, in every job. |
+| **Note what a file holds as the job opens it for writing, and compare that** | Chosen. Calls say who is to blame, and the state says whether anything was lost. It costs nothing unless the job opens its own tasks' files again. |
+
+The script and later steps now go by one rule, in `script/deeds.rs`, where there were three. A call that removes, replaces or empties a file clears it. Any other that could change it notes its size and a checksum, and the step holds only while the file still begins with those bytes.
+The checksum is of the last 64 KiB for a process that only appends, and otherwise of the last 64 MiB. A larger file must then keep its date. A file that the script keeps open through a step is noted as that step ends.
+If the name has another file by then, somebody else has put that there. The watcher writes down its findings as the script ends, since a copy of the project has other inodes.
+
+The price is that a change to the tasks' SQLite database counts even if it only adds rows. Nothing in the file tells that from a `DELETE`.
+
 ## What is not promised
 
 - What others do there between launches, such as a purge.
-- A later step that only appends, or a script that updates or truncates a file that it has opened with `"r+"` or `"a"`. A retry repeats such writes too.
-- Files in a folder that a task has renamed into place, until that folder itself is removed.
 - What the tasks of d638dbd3 have written, since they left no list.
 - The script's clearing is not stopped, so the refusal can come after the work is lost. To stop it would take the history of the script's files again.
 

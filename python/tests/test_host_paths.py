@@ -7,10 +7,9 @@ from pathlib import Path
 import logstep
 import pytest
 from test_lead import ends_of, launch  # noqa: F401
-from test_resumes import Stale
 
 CHUNKS = """
-    import glob, logging, shutil
+    import glob, logging, mmap, shutil
     FOLDER = os.environ.get("SCRIPT", "chunks")
     def put(path, text):
         with open(path + ".draft", "w") as draft: draft.write(text)
@@ -65,7 +64,12 @@ def assert_is_refused_or_done_again(run, script):
         ("between", "os.rename(FOLDER, FOLDER + str(time.time_ns())), os.mkdir(FOLDER)"),
         ("between", "os.system('ln -sfn chunks link; rm link/0')"),
         ("between", "os.system('truncate -s0 chunks/0')"),
+        ("between", "open(FOLDER + '/0', 'r+').truncate(0)"),
+        ("between", "open(FOLDER + '/0', 'a').truncate(0)"),
+        ("between", "with open(FOLDER + '/0', 'r+b') as f: mmap.mmap(f.fileno(), 0)[0] = 48"),
         ("before", "clear()"),
+        ("later", "open(f'{FOLDER}/{n}', 'a').truncate(0)"),
+        ("later", "open(f'{FOLDER}/{n}', 'a').close(), os.remove(f'{FOLDER}/{n}')"),
         ("later", "put(f'{FOLDER}/{n}', '2')"),
         ("later", "open(f'{FOLDER}/{n}', 'r+').write('2')"),
         ("later", "os.remove(f'{FOLDER}/{n}')"),
@@ -86,11 +90,89 @@ def test_nor_over_those_of_some_saved_tasks(run, monkeypatch, anywhere, place):
     assert_is_refused_or_done_again(run, script)
 
 
-@pytest.mark.xfail(strict=True, raises=Stale, reason="the call that empties it is not traced")
-def test_nor_over_one_that_the_script_empties_after_opening_it_for_an_update(start, run):
+@pytest.mark.parametrize("mode", ["r+", "a"])
+@pytest.mark.parametrize("place", ["above", "before"])
+def test_nor_over_one_that_is_emptied_before_the_step(run, monkeypatch, anywhere, place, mode):
+    empty = f"os.path.exists(FOLDER + '/0') and open(FOLDER + '/0', '{mode}').truncate(0)"
+    monkeypatch.setenv("FAIL", "halfway")
+    run(script := chunks(**{place: empty}), status=1)
+    monkeypatch.delenv("FAIL")
+    assert_is_refused_or_done_again(run, script)
+
+
+def test_nor_over_one_that_the_script_empties_after_opening_it_for_an_update(run):
     run(script := chunks(after="open(FOLDER + '/0', 'r+').truncate(0)"))
-    if "step 1 is reused" in start(script).communicate(timeout=120)[1]:
-        raise Stale
+    assert_is_refused_or_done_again(run, script)
+
+
+HELD = """
+    rows = os.open("rows", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    def add(n):
+        with open("rows", "a") as file: print(n, file=file)
+        yield n, n
+    with logstep.Job("out", threads=1, host_path="rows") as job:
+        job.run(range(3), map=add)
+        {then}
+"""
+
+
+def test_nor_over_one_that_it_has_kept_open_through_the_step(run):
+    run(script := HELD.format(then="os.ftruncate(rows, 0), os.write(rows, b'7\\n' * 9)"))
+    assert "step 1 has saved work, but its tasks wrote rows" in run(script, status=1)
+
+
+def test_a_log_may_be_added_to_and_be_removed_by_hand(run):
+    run(script := HELD.format(then="os.write(rows, b'done')"))
+    assert "is reused" in run(script)
+    os.remove("rows")
+    assert "is reused" in run(script)
+
+
+RENAMED = """
+    def make(n):
+        os.makedirs((draft := {draft}) + "/deep")
+        with open(draft + "/deep/rows", "w") as file: file.write("1")
+        os.rename(draft, f"chunks/{{n}}")
+        yield n, n
+    with logstep.Job("out", threads=1, host_path="chunks") as job:
+        os.makedirs("chunks", exist_ok=True)
+        job.run(range(3), map=make)
+        {then}
+"""
+
+
+@pytest.mark.parametrize("draft", ["f'chunks/{n}.draft'", "f'{logstep.out()}/draft'"])
+def test_nor_over_those_in_a_folder_that_a_task_has_renamed_into_place(run, draft):
+    run(script := RENAMED.format(draft=draft, then="os.system('rm -f chunks/1/deep/rows')"))
+    assert "its tasks wrote chunks/1/deep/rows" in run(script, status=1)
+
+
+def test_the_script_may_keep_a_file_of_its_own_in_such_a_folder(run):
+    then = "print(1, file=open('chunks/1/deep/summary', 'w'))"
+    run(script := RENAMED.format(draft="f'chunks/{n}.draft'", then=then))
+    for _ in range(2):
+        assert "is reused" in run(script)
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+@pytest.mark.parametrize("who", ["ask(0)", "job.run([0], map=ask)"])
+@pytest.mark.parametrize("query, status", [("select * from t", 0), ("delete from t", 1)])
+def test_a_database_may_be_read_but_not_changed(run, mode, who, query, status):
+    script = f"""
+        import contextlib, sqlite3
+        def execute(text):
+            with contextlib.closing(sqlite3.connect("db/rows")) as database:
+                database.executescript(text)
+            return []
+        def make(n):
+            return execute("pragma journal_mode={mode}; create table t as select 1 as x")
+        def ask(n): return execute("{query}")
+        with logstep.Job("out", threads=1, host_path="db") as job:
+            job.run([0], map=make), {who}
+    """
+    os.mkdir("db")
+    run(script)
+    assert ("step 1 has saved work" if status else "is reused") in run(script, status=status)
 
 
 def test_nor_does_the_rerun_of_a_finished_job(run):
@@ -115,7 +197,9 @@ def test_the_same_holds_for_a_file_that_the_script_has_opened_for_its_tasks(run)
         ("above", "own = open(FOLDER + '/log', 'w')"),
         ("between", "put(FOLDER + '/summary', 'x')"),
         ("later", "put(f'{FOLDER}/later-{n}', '2')"),
+        ("between", "open(FOLDER + '/0', 'r+').read(), open(FOLDER + '/1', 'a').write(' ')"),
         ("later", "open(f'{FOLDER}/{n}', 'a').write(' ')"),
+        ("later", "open(f'{FOLDER}/{n}', 'r+').read()"),
         ("later", "open(f'{FOLDER}/{n}.draft', 'w').close(), os.remove(f'{FOLDER}/{n}.draft')"),
     ],
 )

@@ -73,6 +73,10 @@ pub struct Fence {
     lent: HashSet<PathBuf>,
     /// The latest file that could not be opened for an update.
     declined: Option<PathBuf>,
+    /// The logs that it [ignores](Self::ignore) in host paths. The gate still hears of those.
+    host_logs: HashSet<PathBuf>,
+    /// What the call that is being judged renames.
+    moved: Option<PathBuf>,
 }
 
 struct Attempt {
@@ -91,11 +95,14 @@ impl Default for Wording {
 
 impl Fence {
     pub fn new(folders: Folders, wording: Wording, gate: Option<Gate>) -> Self {
-        let (attempt, claims, lent, declined) = Default::default();
-        Self { folders, wording, gate, attempt, claims, lent, declined }
+        let (attempt, claims, lent, declined, host_logs, moved) = Default::default();
+        Self { folders, wording, gate, attempt, claims, lent, declined, host_logs, moved }
     }
 
     pub fn ignore(&mut self, path: &Path) {
+        if self.folders.kind_of(path) == Kind::HostPath {
+            self.host_logs.insert(path.to_owned());
+        }
         self.folders = self.folders.clone().ignoring(path);
     }
 
@@ -145,6 +152,7 @@ impl Fence {
 
     pub fn judge(&mut self, request: &Request) -> Result<Ruling> {
         let &Request { named, access, thread, .. } = request;
+        let moved = self.moved.take();
         self.make_out_for(&named.absolute)?;
         self.lend(&named.absolute, access);
         let may_change = request.is_linked || access.may_change();
@@ -157,6 +165,9 @@ impl Fence {
         let Some(real) = resolve(&named.absolute, follows, thread)? else {
             return Ok(self.only_uses(named, None, access));
         };
+        if matches!(access, Access::Name { present: Some(Change::Remove), .. }) {
+            self.moved = Some(real.clone());
+        }
         if self.owns(&real) {
             if matches!(access, Access::Unlink | Access::Name { present: Some(_), .. }) {
                 self.claims.note_removal(&real);
@@ -193,8 +204,16 @@ impl Fence {
                 ))
             }
             Kind::HostPath => {
-                self.gate.as_mut().map_or(Ok(()), |gate| gate(&real, change))?;
+                if let Some(gate) = &mut self.gate {
+                    gate(&real, change)?;
+                    let moved = moved.filter(|_| matches!(access, Access::Name { .. }));
+                    moved.map_or(Ok(()), |from| tell_of_all_below(&from, &real, gate))?;
+                }
                 Ruling::HasEffect
+            }
+            Kind::Ignored if self.host_logs.contains(&real) => {
+                self.gate.as_mut().map_or(Ok(()), |gate| gate(&real, change))?;
+                Ruling::Free
             }
             Kind::Ignored if access == Access::CREATE || !is_folder_of_caches(&real) => {
                 Ruling::Free
@@ -347,6 +366,18 @@ impl Fence {
 /// The folder for an attempt's temporary files that a path lies in, or is. No task is told the name of another's.
 fn temp_folder_of(path: &Path) -> Option<&Path> {
     path.ancestors().find(|it| it.file_name().is_some_and(TempFolder::may_have_name))
+}
+
+/// A folder that is renamed makes each of its names anew.
+fn tell_of_all_below(from: &Path, to: &Path, gate: &mut Gate) -> Result<()> {
+    if entry_at(from)?.is_some_and(|it| it.is_dir()) {
+        for entry in fs::read_dir(from)? {
+            let name = entry?.file_name();
+            gate(&to.join(&name), Change::Write)?;
+            tell_of_all_below(&from.join(&name), &to.join(&name), gate)?;
+        }
+    }
+    Ok(())
 }
 
 fn is_link_to(link: &Path, target: &Path) -> bool {

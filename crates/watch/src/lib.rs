@@ -237,7 +237,7 @@ impl Watcher {
         paths.iter().for_each(|path| self.tree.paths().ignore(path));
     }
 
-    /// From now on, these are host paths, of which it only tells an observer what is [cleared](Act::Clear).
+    /// From now on, these are host paths, of which it only tells an observer what is [changed](Act::Unshared).
     pub fn add_host_paths(&self, paths: &[PathBuf]) {
         self.tree.paths().add_host_paths(paths);
     }

@@ -8,6 +8,7 @@
 //! `python/logstep/_watcher.py` is the other side. See `journal/python-one-driver.md` for the reasons.
 
 mod changes;
+pub(crate) mod deeds;
 mod engine;
 mod first_versions;
 mod guard;

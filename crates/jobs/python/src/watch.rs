@@ -1,7 +1,7 @@
 //! Watches a node's workers, and tells the engine what each of their calls has used.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashMap,
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -9,14 +9,17 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Change, Context, FILES, Use, Version};
+use logstep_api::{Context, FILES, Use, Version};
 use logstep_io::{
     fs::{if_present, unreadable},
     sync::Mutex,
 };
-use logstep_watch::{Folders, Gate, Rules, Watcher, Wording, is_database};
+use logstep_watch::{Folders, Gate, Rules, Watcher, Wording};
 
-use crate::script::host_files::{Deed, HostFiles, number_of_step};
+use crate::script::{
+    deeds::Doer,
+    host_files::{By, HostFiles, number_of_step},
+};
 
 #[derive(clap::Args, Clone, Debug, Default)]
 #[group(id = "python-watching")]
@@ -52,8 +55,7 @@ pub struct Watch {
     /// By their real paths.
     written: OnceLock<HashMap<PathBuf, Version>>,
     step: u64,
-    /// With the paths that this node has listed there.
-    host_files: OnceLock<Arc<(HostFiles, Mutex<HashSet<PathBuf>>)>>,
+    host_files: OnceLock<Arc<(HostFiles, Mutex<Doer>)>>,
 }
 
 impl Watch {
@@ -77,24 +79,13 @@ impl Watch {
         Watcher::attach(worker, Rules { gate: self.lister_of_host_files()?, ..rules }).map(Some)
     }
 
-    /// It lists the first change of each path. After that, a task only replaces what its own step has left.
     fn lister_of_host_files(&self) -> Result<Option<Gate>> {
         let Some(state) = &self.options.script_state else { return Ok(None) };
         let fresh = Arc::new((HostFiles::of(state)?, Mutex::default()));
         let (shared, step) = (Arc::clone(self.host_files.get_or_init(|| fresh)), self.step);
         Ok(Some(Box::new(move |path, change| {
-            let (files, mut listed) = (&shared.0, shared.1.lock());
-            if !listed.contains(path) {
-                let keeps_content =
-                    change == Change::Append || change == Change::Update && is_database(path);
-                // To write an empty marker again loses nothing.
-                let is_lost = |it: fs::Metadata| it.len() > 0 || change == Change::Remove;
-                let replaces =
-                    !keeps_content && if_present(path.symlink_metadata())?.is_some_and(is_lost);
-                files.note(step, path, if replaces { Deed::Replaces } else { Deed::Adds })?;
-                listed.insert(path.to_owned());
-            }
-            Ok(())
+            let (files, doer) = &*shared;
+            doer.lock().before(path, change, |deed| files.note(step, By::Tasks, path, &deed))
         })))
     }
 

@@ -32,7 +32,7 @@ pub struct Touch<'a> {
 }
 
 /// What a call does to a path, given what is there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Act {
     /// It finds out what is there, or that nothing is.
     Look,
@@ -54,14 +54,27 @@ pub enum Act {
     Remove,
     /// It gives a file or folder another name.
     Move,
-    /// It empties, removes or moves something in a host path, or in the likes of `/tmp`. No other act is told of there.
-    Clear,
+    /// It changes something in a host path, or in the likes of `/tmp`. No other act is told of there.
+    Unshared(Change),
 }
 
 impl Act {
     /// Whether it may leave anything other than it was.
     pub fn is_change(self) -> bool {
         !matches!(self, Self::Look | Self::List | Self::Read)
+    }
+
+    /// What it does to the content, if anything.
+    pub fn change(self) -> Option<Change> {
+        match self {
+            Self::Look | Self::List | Self::Read | Self::MakeName => None,
+            Self::Retouch => Some(Change::WriteInPlace),
+            Self::Update => Some(Change::Update),
+            Self::Append => Some(Change::Append),
+            Self::Begin => Some(Change::Write),
+            Self::Remove | Self::Move => Some(Change::Remove),
+            Self::Unshared(change) => Some(change),
+        }
     }
 }
 
@@ -79,7 +92,7 @@ impl Paths {
         }
     }
 
-    /// The last three fields of a [`Touch`]. None unless the call is on a shared path, or [clears](Act::Clear) another.
+    /// The last three fields of a [`Touch`]. None unless the call is on a shared path, or [changes](Act::Unshared) another.
     pub fn act_of(
         &mut self,
         named: &Named,
@@ -131,11 +144,8 @@ impl Paths {
             _ => Act::Look,
         };
         if place != Kind::Shared {
-            let writes =
-                act == Act::Begin || act == Act::Retouch && matches!(access, Access::Open { .. });
-            let clears = entry
-                .is_some_and(|it| matches!(act, Act::Remove | Act::Move) || writes && it.len() > 0);
-            return Ok(clears.then_some((real, Act::Clear, None)));
+            let change = act.change().filter(|_| access != Access::SetAttributes);
+            return Ok(change.map(|it| (real, Act::Unshared(it), None)));
         }
         let fails_with = match access {
             _ if act.is_change() => None,

@@ -170,9 +170,9 @@ impl Guard {
             // On this, Python runs its handlers at once.
             return Err(Errno::INTR.into());
         }
-        let is_own_to_clear =
-            touch.act == Act::Clear && matches!(script.holds_tasks_files(&touch.path), Ok(false));
-        if touch.act.is_change() && !is_own_to_clear {
+        let is_harmless = matches!(touch.act, Act::Unshared(change)
+            if matches!(script.endangers_tasks_files(&touch.path, change), Ok(false)));
+        if touch.act.is_change() && !is_harmless {
             end_if_a_program(touch, &ward, script);
             return Err(Errno::ROFS.into());
         }
@@ -195,14 +195,13 @@ impl Guard {
     }
 
     fn judge(&self, path: &Path, act: Act, script: &Script) -> Result<Option<Bar>> {
-        if act == Act::Clear {
-            if let Some(job) = script.led_job()
-                && script.holds_tasks_files(path)?
-                && let Some(bar) = bar_unless(script.drives(&job), path, &job)?
-            {
-                return Ok(Some(bar));
-            }
-            return script.note_clearing(path).map(|()| None);
+        if let Act::Unshared(change) = act {
+            return match script.led_job() {
+                Some(job) if script.endangers_tasks_files(path, change)? => {
+                    bar_unless(script.drives(&job), path, &job)
+                }
+                _ => Ok(None),
+            };
         }
         // Whoever opens a database makes its log.
         let may_only_read = act == Act::Update || Version::is_of_database_log(path);
@@ -276,7 +275,7 @@ fn end_if_a_program(touch: &Touch, ward: &Ward, script: &Script) {
     }
 }
 
-fn as_errno(error: anyhow::Error) -> io::Error {
+pub fn as_errno(error: anyhow::Error) -> io::Error {
     let errno = error.downcast_ref().and_then(io::Error::raw_os_error);
     errno.map_or(Errno::IO.into(), io::Error::from_raw_os_error)
 }

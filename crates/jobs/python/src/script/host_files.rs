@@ -4,33 +4,27 @@
 //! clears one of them, by its script or by a later step. What others do there is not compared, since a host path may
 //! differ between hosts and launches. See `journal/python-host-paths.md`.
 //!
-//! The folder `step-N.host-files` has a list for each node of that step, and one for each script that has then cleared
-//! one of those files.
+//! The folder `step-N.host-files` has a list of each node's [`Deed`]s in that step. The folder `script` in it has those
+//! that scripts have then done to the same files.
 
 use std::{
-    collections::BTreeMap,
+    collections::BTreeSet,
     fs, io,
-    ops::Bound,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use logstep_io::{fs::if_present, process::random_bytes};
-use serde::{Deserialize, Serialize};
 
-use super::{job::real, records::TermLines};
+use super::{deeds::Deed, job::real, records::TermLines};
 
 const EXTENSION: &str = "host-files";
 
-/// What has been done to a path.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub enum Deed {
-    /// A task has made it, or added to it.
-    Adds,
-    /// A task has rewritten or removed what was there.
-    Replaces,
-    /// The script has removed, moved or emptied it since.
-    ScriptClears,
+/// Who has done a deed.
+#[derive(Clone, Copy)]
+pub enum By {
+    Tasks,
+    Script,
 }
 
 /// The lists of one script's steps, for one process.
@@ -41,8 +35,8 @@ pub struct HostFiles {
     writer: u64,
 }
 
-/// Real paths that tasks have changed, each with the first step that has.
-pub struct TasksFiles(BTreeMap<PathBuf, u64>);
+/// Real paths that tasks have changed, each with a step that has.
+pub struct TasksFiles(BTreeSet<(PathBuf, u64)>);
 
 impl HostFiles {
     pub fn of(state: &Path) -> io::Result<Self> {
@@ -51,9 +45,9 @@ impl HostFiles {
     }
 
     /// Before the deed is done to a real path.
-    pub fn note(&self, step: u64, path: &Path, deed: Deed) -> io::Result<()> {
+    pub fn note(&self, step: u64, by: By, path: &Path, deed: &Deed) -> io::Result<()> {
         let line = [(path.strip_prefix(&self.project).unwrap_or(path).as_os_str(), deed)];
-        let append = || self.lines(step).append(self.writer, &line).map(drop);
+        let append = || self.lines(step, by).append(self.writer, &line).map(drop);
         match append() {
             // Another node has just made the folder.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => append(),
@@ -62,41 +56,51 @@ impl HostFiles {
     }
 
     pub fn tasks_files(&self) -> Result<TasksFiles> {
-        let mut files = BTreeMap::new();
+        let mut files = BTreeSet::new();
         for step in self.steps()? {
-            for (path, _) in self.read(step)? {
-                files.entry(path).or_insert(step);
-            }
+            files.extend(self.read(step, By::Tasks)?.into_iter().map(|it| (it.0, step)));
         }
         Ok(TasksFiles(files))
     }
 
-    /// The first of a step's files that the job has cleared since, unless that `is_excused`.
-    pub fn cleared(
-        &self,
-        step: u64,
-        is_excused: impl Fn(&Path) -> bool,
-    ) -> Result<Option<PathBuf>> {
-        let lines = self.read(step)?;
-        if lines.is_empty() {
-            return Ok(None);
+    /// Those of a step's files that the job has cleared since.
+    pub fn cleared(&self, step: u64) -> Result<BTreeSet<PathBuf>> {
+        let own = self.read(step, By::Tasks)?.into_iter().map(|it| (it.0, step));
+        let (own, mut cleared) = (TasksFiles(own.collect()), BTreeSet::new());
+        if own.0.is_empty() {
+            return Ok(cleared);
         }
-        let own = TasksFiles(lines.iter().map(|it| (it.0.clone(), step)).collect());
-        let mut cleared = Vec::from_iter(lines.into_iter().filter(|it| it.1 == Deed::ScriptClears));
-        for later in self.steps()?.into_iter().filter(|&it| it > step) {
-            let is_such = |(path, deed): &(PathBuf, Deed)| {
-                *deed == Deed::Replaces && own.first_step_below(path).is_some()
-            };
-            cleared.extend(self.read(later)?.into_iter().filter(is_such));
+        let later = self.steps()?.into_iter().filter(|&it| it > step).map(|it| (it, By::Tasks));
+        for (list, by) in later.chain([(step, By::Script)]) {
+            for (path, deed) in self.read(list, by)? {
+                if own.steps_below(&path).next().is_some() && deed.has_cleared(&path)? {
+                    cleared.insert(path);
+                }
+            }
         }
-        Ok(cleared.into_iter().map(|it| it.0).filter(|it| !is_excused(it)).min())
+        Ok(cleared)
+    }
+
+    /// Once those deeds have been found harmless. The step's own tasks may then go on with its files.
+    pub fn forget_scripts_deeds(&self, step: u64) {
+        _ = fs::remove_dir_all(self.lines(step, By::Script).folder);
+    }
+
+    /// Writes down what the files' state shows. A copy of them would no longer show it.
+    pub fn settle(&self) -> Result<()> {
+        for step in self.steps()? {
+            for path in self.cleared(step)? {
+                self.note(step, By::Script, &path, &Deed::Clears)?;
+            }
+        }
+        Ok(())
     }
 
     /// Once no work is left of the steps from the `first` on.
     pub fn forget_from(&self, first: u64) -> Result<()> {
         // The first goes last, so that a launch which is killed meanwhile leaves the next a reason to go on.
         for step in self.steps()?.into_iter().rev().filter(|&it| it >= first) {
-            if_present(fs::remove_dir_all(self.lines(step).folder))?;
+            if_present(fs::remove_dir_all(self.lines(step, By::Tasks).folder))?;
         }
         Ok(())
     }
@@ -114,22 +118,24 @@ impl HostFiles {
         Ok(steps)
     }
 
-    fn read(&self, step: u64) -> Result<Vec<(PathBuf, Deed)>> {
-        let lines = self.lines(step).read::<(std::ffi::OsString, Deed)>()?;
+    fn read(&self, step: u64, by: By) -> Result<Vec<(PathBuf, Deed)>> {
+        let lines = self.lines(step, by).read::<(std::ffi::OsString, Deed)>()?;
         let lines = lines.into_iter().flat_map(|it| it.1);
         Ok(lines.map(|(path, deed)| (self.project.join(path), deed)).collect())
     }
 
-    fn lines(&self, step: u64) -> TermLines {
-        TermLines { folder: self.state.join(format!("step-{step}.{EXTENSION}")), run: 0 }
+    fn lines(&self, step: u64, by: By) -> TermLines {
+        let mut folder = self.state.join(format!("step-{step}.{EXTENSION}"));
+        folder.extend(matches!(by, By::Script).then_some("script"));
+        TermLines { folder, run: 0 }
     }
 }
 
 impl TasksFiles {
-    /// The first step that has changed this real path, or anything below it.
-    pub fn first_step_below(&self, path: &Path) -> Option<u64> {
-        let from = self.0.range::<Path, _>((Bound::Included(path), Bound::Unbounded));
-        from.take_while(|it| it.0.starts_with(path)).map(|it| *it.1).min()
+    /// The steps that have changed this real path, or anything below it.
+    pub fn steps_below(&self, path: &Path) -> impl Iterator<Item = u64> {
+        let from = self.0.range((path.to_owned(), 0)..);
+        from.take_while(move |it| it.0.starts_with(path)).map(|it| it.1)
     }
 }
 

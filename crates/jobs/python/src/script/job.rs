@@ -14,8 +14,9 @@ use logstep_watch::Folders;
 use serde::Deserialize;
 
 use super::{
+    deeds::Deed,
     first_versions::{self, FirstVersions, Imports, Scope, Stretch},
-    host_files::{Deed, HostFiles, TasksFiles},
+    host_files::{By, HostFiles, TasksFiles},
     lead::{Lead, Note, Reached},
     records::{self, HeldFolder, TermLines},
     written::List,
@@ -47,7 +48,7 @@ pub struct Job {
     folders: Folders,
     /// Both as they were named, and without links.
     pub host_paths: Vec<PathBuf>,
-    host_files: HostFiles,
+    pub host_files: HostFiles,
     /// As they were after the latest step, once the script has asked.
     tasks_files: Mutex<Option<TasksFiles>>,
     /// Its paths come both as they were named, and without links.
@@ -224,15 +225,15 @@ impl Job {
         Ok(changed.unwrap_or(vec![state]).into_iter().take(PATHS_NAMED).map(name).collect())
     }
 
-    /// The first step whose tasks have changed a real path in a host path, or anything below it.
-    pub fn step_that_wrote(&self, path: &Path) -> Result<Option<u64>> {
+    /// The steps whose tasks have changed a real path in a host path, or anything below it.
+    pub fn steps_that_wrote(&self, path: &Path) -> Result<BTreeSet<u64>> {
         let overlaps = |it: &PathBuf| path.starts_with(it) || it.starts_with(path);
         if !self.host_paths.iter().any(overlaps) || self.own_folders.hold(path) {
-            return Ok(None);
+            return Ok(BTreeSet::new());
         }
         let known = &mut *self.tasks_files.lock();
         let files = known.take().map_or_else(|| self.host_files.tasks_files(), Ok)?;
-        Ok(known.insert(files).first_step_below(path))
+        Ok(known.insert(files).steps_below(path).collect())
     }
 
     /// Once tasks may have changed more.
@@ -240,24 +241,25 @@ impl Job {
         *self.tasks_files.lock() = None;
     }
 
-    /// As the script empties, removes or moves a real path. No saved step holds that has written there.
-    pub fn note_clearing(&self, path: &Path) -> Result<()> {
-        let Some(step) = self.step_that_wrote(path)? else { return Ok(()) };
-        match self.host_files.note(step, path, Deed::ScriptClears) {
-            Err(error) if !TermLines::is_closed(&error) => Err(error.into()),
-            _ => Ok(()),
+    /// Holds a deed of the script's against each step that has written at that real path.
+    pub fn note_deed(&self, path: &Path, deed: &Deed) -> Result<()> {
+        for step in self.steps_that_wrote(path)? {
+            match self.host_files.note(step, By::Script, path, deed) {
+                Err(error) if !TermLines::is_closed(&error) => return Err(error.into()),
+                _ => {}
+            }
         }
+        Ok(())
     }
 
     /// The name of a file that a step's tasks have changed in a host path, and that the job has cleared since.
     pub fn cleared_since(&self, step: u64) -> Result<Option<String>> {
+        let cleared = self.host_files.cleared(step)?;
+        if cleared.is_empty() {
+            self.host_files.forget_scripts_deeds(step);
+        }
         let is_assumed = |path: &Path| self.trust.assumed.iter().any(|it| path.starts_with(it));
-        Ok(self.host_files.cleared(step, is_assumed)?.map(|it| self.name_of(&it)))
-    }
-
-    /// As the steps from this one on begin afresh.
-    pub fn forget_host_files(&self, first: u64) -> Result<()> {
-        self.host_files.forget_from(first)
+        Ok(cleared.iter().find(|it| !is_assumed(it)).map(|it| self.name_of(it)))
     }
 
     /// Whether other hosts see what is at a real path.

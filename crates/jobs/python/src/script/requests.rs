@@ -195,7 +195,8 @@ fn handle(request: Request, script: &Arc<Script>) -> Result<Value> {
         Request::Resume { thread } => {
             // An error of storage must not hide why the script has left its step.
             _ = script.keep_reads_in_pause();
-            json!(script.resume(thread))
+            script.resume(thread);
+            json!(script.note_files_still_open()?)
         }
         Request::Restart => json!(script.restart()),
         Request::SharedVariables { once_unfrozen, variables, host_vars, words } => {
@@ -291,7 +292,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             json!(job.changed_since(step, &working, &places)?)
         }
         Action::ClearedSince { step } => json!(job.cleared_since(step)?),
-        Action::ForgetHostFiles { first } => json!(job.forget_host_files(first)?),
+        Action::ForgetHostFiles { first } => json!(job.host_files.forget_from(first)?),
         Action::NotWritten { mut paths } => {
             let written = job.written.read(|_| true)?;
             paths.retain(|it| !written.has(&real(it)) && !written.has(it));

@@ -1,6 +1,7 @@
 //! The watched script: its jobs, and what it has read and changed.
 
 mod files;
+mod host_paths;
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -19,6 +20,7 @@ use logstep_api::{Change, Use, Version};
 use logstep_io::sync::Mutex;
 use logstep_watch::{Folders, Rules, Watcher};
 
+use self::host_paths::Deeds;
 use super::{
     changes::{Changes, Extent, version_before},
     first_versions::{Imports, Stretch},
@@ -47,6 +49,7 @@ pub struct Script {
     has_ended: AtomicBool,
     /// What earlier launches have written, for the jobs that this script leads.
     earlier: Mutex<Written>,
+    deeds: Mutex<Deeds>,
     /// Held while the watcher is told of a pause.
     pausing: Mutex<()>,
 }
@@ -60,8 +63,6 @@ struct State {
     is_in_step: bool,
     has_engine_ended: bool,
     changes: Changes,
-    /// What it has [cleared](logstep_watch::Act::Clear) besides.
-    cleared: BTreeSet<PathBuf>,
     /// What it has changed since the lead's latest note.
     newly_changed: BTreeSet<PathBuf>,
     /// The paths that it has listed as written in place, and has not replaced since.
@@ -96,7 +97,11 @@ impl Script {
         let watcher = Watcher::attach(thread, Rules { gate: Some(gate), ..Rules::new(folders) })?;
         watcher.take_for_script();
         let script = Arc::clone(self);
-        watcher.observe(Box::new(move |touch| script.guard.admit(&touch, &script)));
+        watcher.observe(Box::new(move |touch| {
+            script.guard.admit(&touch, &script)?;
+            let change = touch.act.change().filter(|_| !script.guard.is_log(&touch.path));
+            change.map_or(Ok(()), |it| script.note_change(&touch.path, it))
+        }));
         let script = Arc::clone(self);
         watcher.at_exit(move |status| script.handle_exit(status));
         _ = self.watcher.set((watcher, working.to_owned()));
@@ -232,7 +237,7 @@ impl Script {
         let jobs = self.state.lock().jobs.clone();
         jobs.iter().for_each(|job| job.restart());
         self.state.lock().changes = Changes::default();
-        self.state.lock().cleared.clear();
+        *self.deeds.lock() = Deeds::default();
         self.change_pauses(Vec::clear);
     }
 
@@ -412,6 +417,9 @@ impl Script {
             lead.shut_door();
         }
         self.watcher.get().inspect(|(watcher, _)| watcher.await_end(Duration::MAX));
-        recorded.iter().for_each(|(job, term)| job.written.end(*term));
+        for (job, term) in recorded {
+            job.written.end(term);
+            _ = job.host_files.settle();
+        }
     }
 }

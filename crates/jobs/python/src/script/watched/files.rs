@@ -41,7 +41,7 @@ impl Script {
             }
             self.earlier.lock().extend(written);
             if job.progress().step == 0 {
-                self.cleared().iter().try_for_each(|it| job.note_clearing(it))?;
+                self.note_earlier_deeds(&job)?;
             }
             // What it has closed above its block is whole, and it does that in every launch.
             for path in open.iter().filter(|it| job.shares(it)) {
@@ -79,12 +79,6 @@ impl Script {
         if let Some(before) = before.as_ref().filter(|_| act.is_change()) {
             self.list(path, How::of(act, before))?;
             self.earlier.lock().part_from_holders(path, act)?;
-            let has_content = before.stamp().is_some_and(|it| it.bytes > 0);
-            let takes_away = matches!(act, Act::Move | Act::Remove) && *before != Version::Absent;
-            if takes_away || act == Act::Begin && has_content {
-                // A host path may lie below it, or a link may have led into one.
-                self.note_clearing(path)?;
-            }
         }
         let mut state = self.state.lock();
         state.changes.note(path, act, before);
@@ -95,30 +89,6 @@ impl Script {
             state.newly_changed.extend((act != Act::Append).then(|| path.to_owned()));
         }
         Ok(None)
-    }
-
-    /// Notes that this script is about to clear a path that is not shared.
-    pub fn note_clearing(&self, path: &Path) -> Result<()> {
-        self.state.lock().cleared.insert(path.to_owned());
-        self.recorded_jobs().iter().try_for_each(|(job, _)| job.note_clearing(path))
-    }
-
-    /// Whether a path that is not shared by its name holds what this launch's tasks have left for all hosts.
-    pub fn holds_tasks_files(&self, path: &Path) -> Result<bool> {
-        for job in self.latest_jobs().iter().filter(|it| it.progress().step > 0) {
-            if job.step_that_wrote(path)?.is_some() && job.is_on_shared_storage(path)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// All that it has emptied, removed or moved so far. Above a job's block, its host paths count as shared.
-    fn cleared(&self) -> Vec<PathBuf> {
-        let state = self.state.lock();
-        let was_there =
-            |it: &&PathBuf| state.changes.get(it).is_some_and(|it| it.before != Version::Absent);
-        state.changes.paths(Extent::Anew).filter(was_there).chain(&state.cleared).cloned().collect()
     }
 
     /// Adds a change to the lists of the latest jobs.

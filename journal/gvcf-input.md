@@ -69,12 +69,26 @@ Non-reference genotypes, against those from FASTQ:
 | A real trio, 301 kb at about 40x | 1,210 | The same | All of those, and 7 more. 3 of these have a `QUAL` of 30 or more |
 | 1,000 simulated, 60 kb at 30x | 92,950 | Not run | All but 4, and 722 more. The cohort has 1,167 records for 466, and 677 have a `QUAL` under 30 |
 
+That was before weak calls were left to the cohort. Our gVCF passed every hint of 10 decibels, and a passing genotype is kept. These are passing non-reference genotypes on 60 kb, one run each on new seeds:
+
+| Simulated people | From FASTQ | Extra, and lost, with all passing | With `QUAL < 70` and the reads' filters as `Weak` |
+| --- | ---: | --- | --- |
+| 1,000 at 30x | 78,301 | 486, 7 | 5, 7 |
+| 30 at 30x | 2,669 | 26, 0 | 0, 0 |
+| 30 at 6x | 2,529 | 3,047, 68 | 10, 34 |
+
+The five were heterozygotes of a low `GQ` that the cohort takes for homozygotes, so `GQ < 20` became `Weak` too. The first row then has 1 and 3.
+A filter alone would have made all weak calls `./.`, which at 6x is most true ones. So the importer leaves a `Weak` record unstated, with its strands and mapping quality, and the model weighs it.
+
 bcftools' gVCFs of two of that trio have 805 such genotypes. The cohort has just those, as `bcftools norm` spells them.
 
 ## What went wrong
 
-- The first test asked that our own gVCF give exactly the genotypes of its reads. It has a heterozygote for one read in ten, with `PL=11,0,319`, which the prior removes from the cohort's VCF. To filter such records would hide DeepVariant's weak calls too, so they pass, and the guide gives the `QUAL` that finds them.
+- The first test asked that our own gVCF give exactly the genotypes of its reads. It has a heterozygote for one read in ten, with `PL=11,0,319`, which the prior removes from the cohort's VCF. To filter such records on import would hide DeepVariant's weak calls too, so at first they passed. The mend belonged in the writer.
 - freebayes gives the last block of each contig the next contig's name, and was refused as of another reference. A first fix passed over blocks without a `REF`. An independent test showed that they have one if the next contig is longer, so the first block under each new name is passed over.
 - That test also put one allele on both chromosomes, in two phased records, and got a heterozygote: an allele that came twice was taken for written twice. Phase now decides, and the rest is counted.
 - A plain VCF that is cut down to one sample has sites without an ALT, which passed for blocks. A gVCF must now have `<NON_REF>`, `<*>` or a block of some length.
+- Plain text that was cut between lines passed, and the rest of the genome was `./.`. No rule tells a cut exome from a whole one without its targets, nor a genome that is cut after its first chromosome from a file of that, so both are refused with the remedy.
+  To compare the ends of a cohort's files would tell, but a sample's fate would then depend on its batch.
+- Under `--targets`, windows were kept as for reads, whose deletions have at most 700 bases. To keep only the window of a longer deletion would leave everybody else `./.` there, so the margin goes by the longest line.
 - No file of GATK, DeepVariant or DRAGEN has been run, since none of them was at hand. Their dialects are from their published examples, as handwritten records in the tests. Those of bcftools, freebayes and logstep are the tools' own.

@@ -27,6 +27,9 @@ fn write_gvcf(job: &Job, sample: &str, line: &str, records: &[&str]) {
     job.write(&format!("{sample}.g.vcf"), format!("##fileformat=VCFv4.2\n{line}\n{rest}\n"));
 }
 
+/// A block without reads, by which a plain file shows that it is whole.
+const LAST_BLOCK: &str = "chrX 2999 . A <*> . . END=3000 GT:DP 0/0:0";
+
 /// Has a sample of each of four callers.
 fn four_callers() -> Job {
     let job = project();
@@ -41,6 +44,7 @@ fn four_callers() -> Job {
             "chr1 13 . T <NON_REF> . . END=1500 GT:DP:GQ:MIN_DP:PL 0/0:31:60:30:0,60,900",
             "chr1 1501 . G <NON_REF> . . END=3000 GT:DP:GQ:MIN_DP:PL 0/0:0:0:0:0,0,0",
             "chrX 3 . C A,<NON_REF> 40 . . GT:GQ 0/1:40",
+            LAST_BLOCK,
         ],
     );
     write_gvcf(
@@ -53,6 +57,7 @@ fn four_callers() -> Job {
             "chr1 4 . A <*> 0 . END=10 GT:GQ:MIN_DP:PL 0/0:50:45:0,135,1349",
             "chr1 11 . A G,<*> 0 RefCall . GT:GQ:DP:AD:PL 0/0:33:40:36,4,0:0,33,50,990,990,990",
             "chr1 2001 . GTC CTA,<*> 50 PASS . GT:GQ:DP:AD:PL 1/1:45:30:0,30,0:50,45,0,990,990,990",
+            LAST_BLOCK,
         ],
     );
     write_gvcf(
@@ -72,6 +77,7 @@ fn four_callers() -> Job {
         &[
             "chr1 1 . G . . . END=5;MinDP=12 GT:DP 0/0:12",
             "chr1 6 . GACACAC GACAC 200 . INDEL GT:PL:DP 1/1:230,40,0:14",
+            LAST_BLOCK,
         ],
     );
     job.sh("sh sheet G V D B");
@@ -191,6 +197,58 @@ fn a_bad_file_or_row_is_refused_by_name() {
     }
 }
 
+#[test]
+fn plain_text_is_refused_unless_it_ends_where_a_whole_file_does() {
+    let job = project();
+    job.sh("sh sheet S; printf 'chr1\\t0\\t900\\n' >exons.bed");
+    let block = |contig, start, end, depth| {
+        format!("{contig} {start} . N <*> . . END={end} GT:DP 0/0:{depth}")
+    };
+    let halves = |contig| [block(contig, 1, 900, 30), block(contig, 901, 3000, 30)];
+    let whole = [halves("chr1"), halves("chrX")].concat();
+    let [deep, tapering] = [30, 1].map(|it| [block("chrX", 5, 2990, it)]);
+    let bcftools = "##bcftools_callVersion=1.16";
+    for (records, line, options, refusal) in [
+        (&whole[..], "##", "", None),
+        (&whole[..3], "##", "", Some("stops at chrX:900")),
+        (&whole[..2], "##", "", Some("stops before chrX")),
+        (&whole[..1], "##", "", Some("stops at chr1:900")),
+        (&whole[..1], "##", "--targets exons.bed", None),
+        (&whole[..1], "##", "--targets exons.bed --padding 9", Some("stops at chr1:900")),
+        (&whole[2..], "##", "", None),
+        (&whole[..2], "##bcftools_viewCommand=view -r chr1 all.g.vcf.gz; Date=today", "", None),
+        (&tapering, bcftools, "", None),
+        (&tapering, "##", "", Some("stops at chrX:2990")),
+        (&deep, bcftools, "", Some("stops at chrX:2990")),
+    ] {
+        write_gvcf(&job, "S", line, &Vec::from_iter(records.iter().map(|it| &**it)));
+        job.reset();
+        if let Some(place) = refusal {
+            job.run(options).assert_refused(&["S.g.vcf", "truncated", place, "bgzip"]);
+            job.sh("bgzip S.g.vcf; mv S.g.vcf.gz S.g.vcf");
+            job.reset();
+        }
+        job.run(&format!("--serial {options}")).assert_success();
+    }
+}
+
+#[test]
+fn a_deletion_that_reaches_a_target_from_afar_is_kept_with_everybodys_genotype() {
+    let job = project();
+    let deleted = &"GTCATGACACACTGGATCCTAGCAT".repeat(120)[2..2511];
+    let rest = ["chr1 2512 . N <*> . . END=3000 GT:GQ 0/0:50", LAST_BLOCK];
+    let deletion = format!("chr1 3 . {deleted} C,<*> 90 . . GT:GQ 0/1:50");
+    write_gvcf(&job, "A", "##", &[&deletion, rest[0], rest[1]]);
+    write_gvcf(&job, "B", "##", &["chr1 1 . G <*> . . END=2511 GT:GQ 0/0:50", rest[0], rest[1]]);
+    job.sh("sh sheet A B; printf 'chr1\\t2400\\t2600\\n' >exons.bed");
+    call(&job, "--serial --output whole");
+    assert_eq!(genotypes(&job, "whole"), format!("chr1 3 {deleted} C PASS 0/1 0/0\n"));
+    for (output, options) in [("fresh", ""), ("reused", "--reuse whole")] {
+        call(&job, &format!("--serial --targets exons.bed --output {output} {options}"));
+        assert_eq!(genotypes(&job, output), genotypes(&job, "whole"), "{output}");
+    }
+}
+
 /// Has the output `reads` of some simulated people, and `sheet.csv` names its gVCFs.
 fn our_own(shape: &str) -> Job {
     let job = Job::new().args(CALL.split(' '));
@@ -212,7 +270,6 @@ fn our_own_gvcf_gives_the_genotypes_of_its_reads_and_mixes_with_them_only_if_ask
         let all = job.sh(&format!("bcftools view -s {sample} {output}/cohort.vcf.gz | {query}"));
         BTreeSet::from_iter(all.lines().map(str::to_owned))
     };
-    // No prior has a say in a gVCF, so it has a few weak calls more.
     let assert_alike = |one: &BTreeSet<_>, other| {
         let differences = Vec::from_iter(one.symmetric_difference(other));
         assert!(one.len() > 50 && 25 * differences.len() < one.len(), "{differences:?}");
@@ -234,6 +291,23 @@ fn our_own_gvcf_gives_the_genotypes_of_its_reads_and_mixes_with_them_only_if_ask
 }
 
 #[test]
+fn the_cohort_weighs_the_weak_calls_of_our_own_gvcfs_as_it_does_their_reads() {
+    for depth in [30, 6] {
+        let job = our_own(&format!("--patients 30 --genome-size 40k --depth {depth}"));
+        job.run("").assert_success();
+        let [of_gvcfs, of_reads] = ["out", "reads"].map(|output| {
+            let query = "bcftools query -i 'GT=\"alt\"' -f '[%SAMPLE %CHROM %POS\\n]'";
+            let all = job.sh(&format!("bcftools view -f PASS {output}/cohort.vcf.gz | {query}"));
+            BTreeSet::from_iter(all.lines().map(str::to_owned))
+        });
+        let extra = Vec::from_iter(of_gvcfs.difference(&of_reads));
+        let lost = of_reads.difference(&of_gvcfs).count();
+        assert!(of_reads.len() > 1000 && 500 * extra.len() < of_reads.len(), "{extra:?}");
+        assert!(20 * lost < of_reads.len(), "{lost} are lost");
+    }
+}
+
+#[test]
 fn a_source_whose_calls_differ_is_named() {
     let job = project();
     for (sample, source) in
@@ -245,7 +319,7 @@ fn a_source_whose_calls_differ_is_named() {
             format!("chr1 {} . G A . . . GT {genotype}", 25 * it + 1)
         };
         let records = Vec::from_iter(
-            (0..120).map(record).chain(["chrX 1 . G . . . END=9 GT:DP 0/0:9".into()]),
+            (0..120).map(record).chain(["chrX 1 . G . . . END=3000 GT:DP 0/0:9".into()]),
         );
         write_gvcf(
             &job,

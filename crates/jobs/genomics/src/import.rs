@@ -2,9 +2,10 @@
 //!
 //! The file is read once, from end to end. Its [`header`] must fit the reference. Each [`record`] says something of a
 //! stretch of positions, and may have [`sites`], whose alleles are taken apart into [`atoms`]. Both are gathered by
-//! [`windows`]. See `journal/gvcf-input.md`.
+//! [`windows`]. Its [`ending`] may show that it is cut short. See `journal/gvcf-input.md`.
 
 mod atoms;
+mod ending;
 mod header;
 mod lines;
 mod record;
@@ -16,15 +17,21 @@ mod windows;
 use std::{collections::HashMap, io::BufRead, ops::Range};
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_align::Genome;
+use logstep_align::{Contig, Genome};
 
-pub use self::header::Header;
+pub use self::{ending::Ending, header::Header};
 use self::{
     lines::Lines,
     record::{Layout, Record},
     windows::Windows,
 };
 use crate::index::Dictionary;
+
+/// The FILTER of those records of logstep's own gVCFs that are left to the cohort's model, as reads are.
+pub const WEAK: &str = "Weak";
+
+/// No record reaches further, once its indel has been moved left.
+pub const LONGEST_DELETION: u64 = lines::LONGEST + atoms::FARTHEST_SHIFT;
 
 /// What to do about a file of another reference.
 const OTHER_REFERENCE: &str =
@@ -33,13 +40,16 @@ const OTHER_REFERENCE: &str =
 /// The records of one file, as they come.
 struct Importer<'a, F> {
     genome: &'a Genome,
-    /// The positions of each contig that has had no record yet.
-    unseen: HashMap<&'a [u8], Range<u64>>,
+    /// The contigs that have had no record yet.
+    unseen: HashMap<&'a [u8], Contig<'a>>,
     /// The name and the positions of the last record's.
     contig: (&'a [u8], Range<u64>),
     layout: Layout,
     windows: Windows<F>,
     has_blocks: bool,
+    ending: Ending,
+    /// Whether logstep has written it.
+    is_own: bool,
     /// In a file of freebayes, the last new name of a contig.
     last_misnamed: Option<Vec<u8>>,
 }
@@ -50,16 +60,18 @@ pub fn read(
     text: impl BufRead,
     (genome, dictionary): (&Genome, &Dictionary),
     take: impl FnMut(u32, &[u8]) -> Result<()>,
-) -> Result<Header> {
+) -> Result<(Header, Ending)> {
     let mut lines = Lines::new(text);
     let header = Header::read(&mut lines, genome, dictionary)?;
     let mut importer = Importer {
         genome,
-        unseen: genome.contigs().map(|it| (it.name, it.span)).collect(),
+        unseen: genome.contigs().map(|it| (it.name, it)).collect(),
         contig: (&[], 0..0),
         layout: Layout::default(),
         windows: Windows::new(take),
         has_blocks: false,
+        ending: Ending { rest: 0..0, depth: None, contigs: Vec::new() },
+        is_own: header.source.starts_with("logstep"),
         last_misnamed: header.source.starts_with("freebayes").then(Vec::new),
     };
     while let Some((number, line)) = lines.next()? {
@@ -70,7 +82,7 @@ pub fn read(
         "it has no reference blocks, so it does not tell where the sample is 0/0 and where it has no data. Give the \
          caller's gVCF, and not its plain VCF"
     );
-    importer.windows.finish().map(|()| header)
+    importer.windows.finish().map(|()| (header, importer.ending))
 }
 
 impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
@@ -95,12 +107,16 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
         );
         let span = contig.start + record.span.start..contig.start + record.span.end;
         self.windows.advance_to(span.start)?;
+        self.ending.rest.start = self.ending.rest.start.max(span.end);
         if record.is_block() {
+            let band = record.band()?;
             self.has_blocks |= record.is_only_in_a_gvcf();
-            self.windows.cover(span, record.band()?);
+            self.ending.depth = Some(band.depth);
+            self.windows.cover(span, band);
             return Ok(());
         }
-        sites::add(&record, (self.genome, contig.clone()), &mut self.windows)
+        self.ending.depth = None;
+        sites::add(&record, self.is_own, (self.genome, contig.clone()), &mut self.windows)
     }
 
     /// freebayes gives a contig's last block the next contig's name. So the first block under each later name says nothing.
@@ -113,14 +129,16 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
 
     fn enter(&mut self, name: &[u8]) -> Result<()> {
         let shown = String::from_utf8_lossy(&name[..name.len().min(100)]);
-        let Some(contig) = self.unseen.remove_entry(name) else {
+        let Some(contig) = self.unseen.remove(name) else {
             if self.genome.contigs().any(|it| it.name == name) {
                 bail!("{shown} comes a second time: sort the file, as `bcftools sort` does");
             }
             bail!("the reference has no contig {shown}: {OTHER_REFERENCE}");
         };
-        self.windows.enter(contig.1.clone())?;
-        self.contig = contig;
+        self.windows.enter(contig.span.clone())?;
+        self.ending.contigs.push(contig.number);
+        self.ending.rest = contig.span.clone();
+        self.contig = (contig.name, contig.span);
         Ok(())
     }
 }

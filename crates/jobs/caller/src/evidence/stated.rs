@@ -1,7 +1,7 @@
 //! Genotypes that another caller has settled: what is left of its gVCF.
 //!
-//! Such a window has no reads to weigh. Its sites each have a [`Stated`] genotype, and its [`Band`]s answer for
-//! every other position.
+//! Such a window has no reads to weigh. Its sites each have a [`Stated`] genotype, unless logstep's own gVCF has left
+//! that to the cohort. Its [`Band`]s answer for every other position.
 
 use std::ops::AddAssign;
 

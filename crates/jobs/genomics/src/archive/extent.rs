@@ -44,12 +44,18 @@ impl Extent {
         other.0.iter().all(|run| self.0.overlap(run.clone()) == run.end - run.start)
     }
 
-    /// Those windows of a chunk that it has.
-    pub fn narrow(&self, chunk: &[u8]) -> Result<Chunk> {
+    /// Whether a sample keeps a `window`, if its variants may `reach` so much further than those of reads. That goes by
+    /// the place alone, since the others need their genotypes where one has a long deletion.
+    pub fn keeps(&self, window: u32, reach: u64) -> bool {
+        self.overlaps(window_start(window)..window_start(window + 1) + reach)
+    }
+
+    /// Those windows of a chunk that it [keeps](Self::keeps).
+    pub fn narrow(&self, chunk: &[u8], reach: u64) -> Result<Chunk> {
         let mut kept = Chunk::default();
         for window in Chunk::windows(chunk) {
             let (number, evidence) = window?;
-            if self.0.contains(window_start(number)) {
+            if self.keeps(number, reach) {
                 kept.push(number, evidence)?;
             }
         }

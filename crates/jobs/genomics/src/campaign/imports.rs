@@ -5,18 +5,18 @@ use std::path::Path;
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_align::Genome;
 use logstep_api::{Context, Emit, InputFile, print_line};
-use logstep_compressed::Reader;
+use logstep_compressed::{Format, Reader};
 
 use super::{relay, reuse::Candidates};
 use crate::{
     Caller, Options,
     archive::{Chunk, Contents, Maker},
     fastq,
-    grid::{WINDOW, window_start},
+    grid::window_start,
     import,
     index::Dictionary,
     sheet::{Lane, Sheet},
-    study::Study,
+    study::{Sample, Study},
 };
 
 /// Refuses options that take reads, if a row of the `sheet` has a gVCF.
@@ -62,7 +62,8 @@ pub fn map(
     cx: &Context,
 ) -> Result<()> {
     let listed @ (name, stamp) = lane.files.first().context("its listing is damaged")?;
-    let (path, sample) = (folder.join(name), &study.in_slot(lane.sample, cx)?.name);
+    let (path, Sample { name: sample, sex, .. }) =
+        (folder.join(name), study.in_slot(lane.sample, cx)?);
     relay::name_files(lane, out)?;
     let file = InputFile::open_even_if_touched(folder, name, *stamp, cx)?;
     file.expect(0..stamp.bytes);
@@ -70,8 +71,7 @@ pub fn map(
     // A chunk's windows must have no other's between them.
     let (mut chunk, mut next) = (Chunk::default(), 0);
     let take = |window: u32, evidence: &[u8]| {
-        let start = window_start(window);
-        if !study.needs_evidence(start..start + WINDOW as u64) {
+        if study.extent.as_ref().is_some_and(|it| !it.keeps(window, import::LONGEST_DELETION)) {
             return Ok(());
         }
         if chunk.is_full() || window != next && !is_within_a_contig(reference.0, next, window) {
@@ -84,7 +84,12 @@ pub fn map(
     let read = || {
         let mut reader = Reader::new(file.clone(), stamp.bytes)?;
         reader.borrow_from(fastq::source::lender(1, cx));
-        import::read(reader.into_stream(), reference, take)
+        let is_plain = reader.format() == Format::Plain;
+        let (header, ending) = import::read(reader.into_stream(), reference, take)?;
+        if is_plain {
+            ending.check(&header, *sex, reference.0, study)?;
+        }
+        anyhow::Ok(header)
     };
     let header =
         read().with_context(|| format!("cannot take {} for sample {sample}", path.display()))?;

@@ -18,6 +18,7 @@ use crate::{
     archive::{self, Archived, Chunk, Contents, Extent, Maker},
     cram::ArchivedCram,
     grid::ReadKey,
+    import,
     qc::Tally,
     sheet::{Digest, Inventory, Lane, Version},
     slice::Slice,
@@ -123,10 +124,11 @@ pub fn reload(
     cx: &Context,
 ) -> Result<()> {
     let mut is_unchanged = !maker.has_format_1 && as_stored;
+    let reach = if maker.source().is_some() { import::LONGEST_DELETION } else { 0 };
     let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
         let recoded = maker.has_format_1.then(|| archive::format_1::recode(chunk)).transpose()?;
         let chunk = recoded.as_ref().map_or(chunk, Chunk::bytes);
-        let narrowed = extent.map(|extent| extent.narrow(chunk)).transpose()?;
+        let narrowed = extent.map(|extent| extent.narrow(chunk, reach)).transpose()?;
         is_unchanged &= narrowed.as_ref().is_none_or(|it| it.bytes().len() == chunk.len());
         emit_windows(sample, narrowed.as_ref().map_or(chunk, Chunk::bytes), out)
     })?;

@@ -16,6 +16,8 @@ pub struct Header {
     pub sample: String,
     /// The caller, with its version if it gives one. It has only letters, digits, dots, hyphens and spaces.
     pub source: String,
+    /// The first few regions that the commands which made it were given.
+    pub(super) regions: Vec<String>,
 }
 
 /// Each caller, how one of its lines starts, and what comes before its version there. Other tools may have added lines
@@ -34,6 +36,11 @@ const CALLERS: [(&str, &str, &str); 10] = [
 ];
 
 const REBLOCKED: [&str; 2] = ["##GATKCommandLine=<ID=ReblockGVCF", "##source=ReblockGVCF"];
+
+/// The options by which GATK, bcftools and freebayes take a region.
+const REGION_OPTIONS: [&str; 8] =
+    ["-L", "--intervals", "intervals", "-r", "--region", "--regions", "-t", "--targets"];
+const MOST_REGIONS: usize = 64;
 
 /// The columns before the samples'.
 const FIXED_COLUMNS: usize = 9;
@@ -54,7 +61,7 @@ impl Header {
         ensure!(start.starts_with(b"##"), "it is no gVCF: it does not start with ##fileformat=VCF");
 
         let contigs = HashMap::<_, _>::from_iter(genome.contigs().map(|it| (it.name, it)));
-        let (mut caller, mut is_reblocked) = (None, false);
+        let (mut caller, mut is_reblocked, mut regions) = (None, false, Vec::new());
         loop {
             let (number, line) = lines
                 .next()?
@@ -63,7 +70,7 @@ impl Header {
             if line.starts_with("#CHROM") {
                 let name = caller.map_or("an unknown caller".into(), |(_, name)| name);
                 let source = name + if is_reblocked { " reblocked" } else { "" };
-                return Ok(Self { sample: only_sample(&line)?, source });
+                return Ok(Self { sample: only_sample(&line)?, source, regions });
             }
             ensure!(
                 number == 1 || line.starts_with('#') || line.is_empty(),
@@ -76,7 +83,13 @@ impl Header {
             }
             is_reblocked |= REBLOCKED.iter().any(|it| line.starts_with(it));
             caller = caller.into_iter().chain(caller_in(&line)).min();
+            regions.extend(regions_in(&line).take(MOST_REGIONS - regions.len()));
         }
+    }
+
+    /// Whether its caller writes no record where there are no reads.
+    pub(super) fn skips_bare_positions(&self) -> bool {
+        ["bcftools", "freebayes"].iter().any(|it| self.source.starts_with(it))
     }
 }
 
@@ -89,6 +102,12 @@ fn caller_in(line: &str) -> Option<(usize, String)> {
     let version = rest.chars().take_while(|it| it.is_ascii_alphanumeric() || ".-".contains(*it));
     let version = String::from_iter(version.take(LONGEST_VERSION));
     Some((place, format!("{name} {version}").trim_end().into()))
+}
+
+fn regions_in(line: &str) -> impl Iterator<Item = String> {
+    let words = line.split([' ', '=', '"', '[', ']', ';']).filter(|it| !it.is_empty());
+    let pairs = words.clone().zip(words.skip(1));
+    pairs.filter(|it| REGION_OPTIONS.contains(&it.0)).map(|it| format!("{:.256}", it.1))
 }
 
 fn only_sample(columns: &str) -> Result<String> {

@@ -5,7 +5,7 @@ use std::io::{BufRead, Read};
 use anyhow::{Result, ensure};
 
 /// It has room for a deletion of two million bases.
-const LONGEST: u64 = 4 << 20;
+pub const LONGEST: u64 = 4 << 20;
 
 pub struct Lines<R> {
     text: R,

@@ -8,6 +8,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use smallvec::SmallVec;
 
+use super::WEAK;
 use crate::{
     evidence::{Band, DECIBELS_A_READ},
     lanes::{self, LANES},
@@ -22,6 +23,7 @@ pub struct Record<'a> {
     alternates: &'a [u8],
     quality: &'a [u8],
     filter: &'a [u8],
+    info: &'a [u8],
     /// By [`Key`]. One that is missing is empty.
     values: [&'a [u8]; KEYS.len()],
 }
@@ -37,9 +39,10 @@ pub enum Key {
     Likelihoods,
     LogLikelihoods,
     PhaseSet,
+    Strands,
 }
 
-const KEYS: [&[u8]; 8] = [b"GT", b"GQ", b"DP", b"MIN_DP", b"AD", b"PL", b"GL", b"PS"];
+const KEYS: [&[u8]; 9] = [b"GT", b"GQ", b"DP", b"MIN_DP", b"AD", b"PL", b"GL", b"PS", b"SB"];
 
 /// The last FORMAT, and the place among [`KEYS`] of each of its fields.
 #[derive(Default)]
@@ -78,7 +81,7 @@ impl<'a> Record<'a> {
         let position = integer(position).filter(|&it| it > 0).context("its POS is no position")?;
         ensure!(!reference.is_empty(), "its REF is empty");
         let start = u64::from(position - 1);
-        let end = match info.split(|&it| it == b';').find_map(|it| it.strip_prefix(b"END=")) {
+        let end = match field_of(info, b"END=") {
             Some(end) => integer(end)
                 .filter(|&it| it >= position)
                 .context("its END is no position from POS on")?
@@ -99,7 +102,7 @@ impl<'a> Record<'a> {
                 values[place] = text;
             }
         });
-        Ok(Self { contig, span: start..end, reference, alternates, quality, filter, values })
+        Ok(Self { contig, span: start..end, reference, alternates, quality, filter, info, values })
     }
 
     /// Whether it names no alternate allele.
@@ -120,6 +123,21 @@ impl<'a> Record<'a> {
 
     pub fn passes(&self) -> bool {
         matches!(self.filter, b"PASS" | b".")
+    }
+
+    /// Whether it has the FILTER [`WEAK`], and no other.
+    pub fn is_weak(&self) -> bool {
+        self.filter == WEAK.as_bytes()
+    }
+
+    pub fn is_imprecise(&self) -> bool {
+        field_of(self.info, b"IMPRECISE").is_some()
+    }
+
+    /// The mean of its reads' squared mapping qualities.
+    pub fn mean_mapq_square(&self) -> Option<u32> {
+        let mut both = field_of(self.info, b"RAW_MQandDP=")?.split(|&it| it == b',').map(integer);
+        both.next()??.checked_div(both.next()??)
     }
 
     /// DeepVariant has this FILTER for a site that it takes for the reference.
@@ -205,6 +223,12 @@ impl<'a> Record<'a> {
         let all = self.values[key as usize].split(|&it| it == b',').map(number);
         all.collect::<Option<_>>().unwrap_or_default()
     }
+}
+
+/// The rest of the field of `info` that has this `start`.
+#[inline]
+fn field_of<'a>(info: &'a [u8], start: &[u8]) -> Option<&'a [u8]> {
+    info.split(|&it| it == b';').find_map(|it| it.strip_prefix(start))
 }
 
 /// Whether an `allele` stands for all that a record does not list.

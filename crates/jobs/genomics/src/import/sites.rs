@@ -46,11 +46,24 @@ struct Reading {
     likelihoods: SmallVec<[u16; 10]>,
     /// The position in the genome that names its phase set.
     phase_set: Option<i64>,
+    /// Only logstep's own records have them.
+    figures: Option<Figures>,
 }
 
-/// Gives `windows` all that a `record` of a `contig` says.
+/// What the cohort's model and filters need to know of a record's reads.
+struct Figures {
+    /// The forward and the reverse reads of the reference's allele, and then of all others.
+    strands: [[u32; 2]; 2],
+    mean_mapq_square: u32,
+    is_imprecise: bool,
+    /// Whether the genotype is left to them.
+    is_weak: bool,
+}
+
+/// Gives `windows` all that a `record` of a `contig` says. It `is_own` if logstep has written it.
 pub fn add<F: FnMut(u32, &[u8]) -> Result<()>>(
     record: &Record,
+    is_own: bool,
     (genome, contig): (&Genome, Range<u64>),
     windows: &mut Windows<F>,
 ) -> Result<()> {
@@ -79,8 +92,9 @@ pub fn add<F: FnMut(u32, &[u8]) -> Result<()>>(
             .map_or(Meaning::Unnamed, Meaning::Named),
         }
     };
-    let (reading, changes) =
-        Reading::new(record, genotype, alleles.iter().enumerate().map(meaning).collect(), &contig);
+    let meanings = alleles.iter().enumerate().map(meaning).collect();
+    let figures = is_own.then(|| Figures::of(record)).flatten();
+    let (reading, changes) = Reading::new(record, genotype, meanings, figures, &contig);
     windows.count(span.start, changes);
 
     let band = Band {
@@ -124,13 +138,37 @@ impl Meaning {
     }
 }
 
+impl Figures {
+    fn of(record: &Record) -> Option<Self> {
+        let [a, b, c, d] = <[u32; 4]>::try_from(&record.numbers(Key::Strands)[..]).ok()?;
+        Some(Self {
+            strands: [[a, b], [c, d]].map(|side| side.map(|it| in_16_bits(it).into())),
+            mean_mapq_square: record.mean_mapq_square().unwrap_or(0).min(60 * 60),
+            is_imprecise: record.is_imprecise(),
+            is_weak: record.is_weak(),
+        })
+    }
+
+    /// Gives the `support` of an allele its share of its side's.
+    fn share(&self, is_alternate: bool, support: &mut Support) {
+        let [forward, reverse] = self.strands[usize::from(is_alternate)];
+        let known = support.reads.min(forward + reverse);
+        support.forward = (known * forward).checked_div(forward + reverse).unwrap_or(0);
+        support.reverse = known - support.forward;
+        support.mapq_squares = known * self.mean_mapq_square;
+        support.is_imprecise = is_alternate && self.is_imprecise;
+    }
+}
+
 impl Reading {
     fn new(
         record: &Record,
         genotype: Genotype,
         meanings: SmallVec<[Meaning; 4]>,
+        figures: Option<Figures>,
         contig: &Range<u64>,
     ) -> (Self, Changes) {
+        let counts = record.passes() || figures.as_ref().is_some_and(|it| it.is_weak);
         let reads = Some(record.numbers(Key::AlleleDepths))
             .filter(|it| it.len() == meanings.len())
             .unwrap_or_default();
@@ -146,7 +184,7 @@ impl Reading {
             Some(record.likelihoods()).filter(|it| it.len() == expected).unwrap_or_default();
 
         let own = genotype.alleles.map(|it| it.map_or(&Meaning::Unnamed, |it| &meanings[it]));
-        let has = |test: fn(&Meaning) -> bool| record.passes() && own.into_iter().any(test);
+        let has = |test: fn(&Meaning) -> bool| counts && own.into_iter().any(test);
         let is_carrier = has(|it| !it.atoms().is_empty());
         let changes = Changes {
             split: has(|it| it.atoms().len() > 1).into(),
@@ -177,6 +215,7 @@ impl Reading {
             depth,
             reads,
             likelihoods,
+            figures,
         };
         (reading, changes)
     }
@@ -209,6 +248,9 @@ impl Reading {
             alleles[index].1.reads =
                 in_16_bits(alleles[index].1.reads.saturating_add(reads)).into();
         }
+        if let Some(figures) = &self.figures {
+            (0..).zip(&mut alleles).for_each(|(index, it)| figures.share(index > 0, &mut it.1));
+        }
         // The allele after the last stands for all the rest.
         let indexes: SmallVec<[_; 4]> =
             indexes.iter().map(|it| it.unwrap_or(alleles.len())).collect();
@@ -225,7 +267,8 @@ impl Reading {
         site.phase =
             set.zip(called.filter(|[a, b]| a != b)).map(|(set, alleles)| Phase { set, alleles });
         let alleles = called.map(|[a, b]| [a.min(b), a.max(b)]);
-        site.stated = Some(Stated { alleles, is_haploid: self.is_haploid, quality: self.quality });
+        let stated = Stated { alleles, is_haploid: self.is_haploid, quality: self.quality };
+        site.stated = self.figures.as_ref().is_none_or(|it| !it.is_weak).then_some(stated);
         site
     }
 

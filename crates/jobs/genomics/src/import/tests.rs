@@ -37,7 +37,8 @@ fn import_text(text: &[u8]) -> Result<(Header, Imported)> {
         assert!(windows.insert(window, evidence).is_none(), "window {window} comes twice");
         Ok(())
     };
-    let header = read(BufReader::with_capacity(100, text), (&REFERENCE.0, &REFERENCE.1), take)?;
+    let (header, _) =
+        read(BufReader::with_capacity(100, text), (&REFERENCE.0, &REFERENCE.1), take)?;
     Ok((header, Imported(windows)))
 }
 

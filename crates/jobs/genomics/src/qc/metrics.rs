@@ -74,7 +74,7 @@ impl Metrics {
             ts_tv: ratio(counts.transitions, counts.transversions),
             het_hom: ratio(counts.heterozygous, counts.homozygous),
             inferred_sex: depths.sex(territory),
-            contamination: counts.contamination.estimate().unwrap_or(f64::NAN),
+            contamination: of_reads(counts.contamination.estimate().unwrap_or(f64::NAN)),
             contamination_is_certain: counts.contamination.is_certain(),
             source: profile.source.clone(),
             changes: profile.changes,

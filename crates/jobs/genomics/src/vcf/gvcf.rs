@@ -82,6 +82,7 @@ impl Gvcf {
 }
 
 const FIELDS: &str = r#"##source=logstep call --gvcf
+##FILTER=<ID=Weak,Description="It takes the cohort to tell: QUAL < 70, GQ < 20, or this sample's reads alone fail a filter">
 ##ALT=<ID=NON_REF,Description="Any allele that is not listed">
 ##INFO=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
 ##INFO=<ID=END,Number=1,Type=Integer,Description="The last position of the block">

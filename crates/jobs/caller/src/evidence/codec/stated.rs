@@ -14,6 +14,9 @@ use crate::{
 /// No window has so many levels of thinning.
 pub const MARK: u32 = 8 * WINDOW as u32;
 
+/// What stands for a site without a stated genotype. No genotype has so high a quality.
+const UNSTATED: Stated = Stated { alleles: None, is_haploid: false, quality: 127 };
+
 pub fn write(out: &mut Writer, sites: &[Site], Statement { bands, changes }: &Statement) {
     out.number(MARK, 1);
     write_list(
@@ -23,7 +26,7 @@ pub fn write(out: &mut Writer, sites: &[Site], Statement { bands, changes }: &St
         |out, site| {
             write_site(out, site);
             write_tail(out, site);
-            let Stated { alleles, is_haploid, quality } = site.stated.unwrap_or_default();
+            let Stated { alleles, is_haploid, quality } = site.stated.unwrap_or(UNSTATED);
             out.flag(alleles.is_some());
             alleles.iter().flatten().for_each(|&allele| out.number(allele, 1));
             out.fixed(u32::from(quality) << 1 | u32::from(is_haploid), 8);
@@ -52,7 +55,8 @@ pub fn read_head(bits: &mut Reader, evidence: &mut Evidence) -> Result<()> {
         let are_its_own = alleles.iter().flatten().all(|&it| (it as usize) < site.alleles.len());
         ensure!(are_its_own, "a genotype is damaged");
         let both = bits.fixed(8)? as u8;
-        site.stated = Some(Stated { alleles, is_haploid: both & 1 == 1, quality: both >> 1 });
+        let stated = Stated { alleles, is_haploid: both & 1 == 1, quality: both >> 1 };
+        site.stated = (stated != UNSTATED).then_some(stated);
         Ok(site)
     })?;
     let (split, spanned, unnamed) = (bits.number(0)?, bits.number(0)?, bits.number(0)?);

@@ -43,6 +43,7 @@ impl Record<'_> {
             likelihoods: genotypes(parts.len() + 1).map(likelihood).collect(),
             genotype,
             phase_set,
+            is_weak: records.iter().any(|it| it.is_weak),
         }
     }
 }

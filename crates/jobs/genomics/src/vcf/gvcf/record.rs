@@ -7,8 +7,10 @@ use logstep_align::Genome;
 use super::{Writer, fields::Fields};
 use crate::{
     allele::{Allele, Kind},
-    evidence::{Locus, Phase, Site, Support, genotype_index, genotypes},
-    genotype::Call,
+    annotation::{Annotations, Filter},
+    evidence::{Locus, Observation, Phase, Site, Support, genotype_index, genotypes},
+    genotype::{Call, Candidate, Class, Genotypes, Variant, Verdict},
+    import::WEAK,
     study::Ploidy,
 };
 
@@ -23,6 +25,8 @@ pub struct Record<'a> {
     pub genotype: [usize; 2],
     /// As [`Phase::set`].
     pub phase_set: Option<i32>,
+    /// Whether a cohort might drop or filter it.
+    pub is_weak: bool,
 }
 
 /// As in GATK, no prior counts. But a hint of fewer decibels than this only brings the quality of a
@@ -31,6 +35,12 @@ const LEAST_HINT: u16 = 10;
 
 /// The decibels against a variant at any one position, which only QUAL allows for.
 const PRIOR: u16 = 30;
+
+/// From this QUAL on, a variant is called even if one sample of 100,000 has it.
+const SURE_QUALITY: u16 = 70;
+
+/// From this GQ on, a cohort's frequencies seldom overrule a genotype.
+const SURE_LEAD: u16 = 20;
 
 impl<'a> Record<'a> {
     /// That of a site whose likeliest genotype has an alternate allele, or that is heteroplasmic.
@@ -53,6 +63,9 @@ impl<'a> Record<'a> {
             Kind::Snp => ([allele, &Allele::Reference], *support),
             Kind::Indel => ([&Allele::Reference, allele], *support),
         });
+        let quality = likelihoods[0].saturating_sub(PRIOR);
+        let lead = lead_of(genotype, possible(&likelihoods, site.alleles.len(), ploidy));
+        let is_unsure = quality < SURE_QUALITY || lead < SURE_LEAD;
         let order = |phase: &Phase| phase.alleles.map(|allele| allele as usize);
         let phase = site.phase.filter(|it| genotype_index(order(it)) == genotype_index(genotype));
         Some(Self {
@@ -61,6 +74,8 @@ impl<'a> Record<'a> {
             likelihoods,
             genotype: phase.as_ref().map_or(genotype, order),
             phase_set: phase.map(|phase| phase.set),
+            is_weak: genotype != [0, 0]
+                && (is_unsure || fails_a_filter(site, genotype, ploidy, quality)),
         })
     }
 
@@ -78,7 +93,7 @@ impl<'a> Record<'a> {
         genome: &Genome,
         out: &mut Writer<impl Write>,
     ) -> io::Result<u64> {
-        let Self { alleles, depth, likelihoods, genotype, phase_set } = self;
+        let Self { alleles, depth, likelihoods, genotype, phase_set, is_weak } = self;
         let deleted = alleles.iter().map(|([_, indel], _)| indel.deleted()).max().unwrap_or(0);
         let (span, mut reference) = (position..position + 1 + deleted as u64, Vec::new());
         genome.fetch(span.clone(), &mut reference);
@@ -93,7 +108,7 @@ impl<'a> Record<'a> {
         fields.text("<NON_REF>\t").number(likelihoods[0].saturating_sub(PRIOR));
 
         let sides = [alleles[0].1, alternates];
-        fields.text("\t.\tDP=").number(*depth);
+        fields.text("\t").text(if *is_weak { WEAK } else { "." }).text("\tDP=").number(*depth);
         if genotype.iter().any(|&index| alleles[index].1.is_imprecise) {
             fields.text(";IMPRECISE");
         }
@@ -103,8 +118,7 @@ impl<'a> Record<'a> {
         let numbers = genotype.map(|index| index as u32);
         let phase = phase_set.map(|set| Phase { set, alleles: numbers });
         let all = || possible(likelihoods, alleles.len(), ploidy);
-        let rivals = all().filter(|&(pair, _)| genotype_index(pair) != genotype_index(*genotype));
-        let quality = rivals.map(|it| it.1).fold(Call::BEST_QUALITY.into(), u16::min);
+        let quality = lead_of(*genotype, all());
         fields.text("\tGT:AD:DP:GQ:PL:SB");
         fields.text(if phase.is_some() { ":PS:PGT:PID\t" } else { "\t" });
         fields.genotype(&Call { ploidy, alleles: Some(numbers), quality: 0 }, phase);
@@ -122,6 +136,28 @@ impl<'a> Record<'a> {
         out.record(genome, span.clone(), |out| out.write_all(&fields.0))?;
         Ok(span.end)
     }
+}
+
+/// The GQ of a `genotype` whose likelihood is 0, among `all`.
+fn lead_of(genotype: [usize; 2], all: impl Iterator<Item = ([usize; 2], u16)>) -> u16 {
+    let rivals = all.filter(|&(pair, _)| genotype_index(pair) != genotype_index(genotype));
+    rivals.map(|it| it.1).fold(Call::BEST_QUALITY.into(), u16::min)
+}
+
+/// Whether a `site` that has a variant `genotype` and this QUAL would fail a filter by itself.
+fn fails_a_filter(site: &Site, genotype: [usize; 2], ploidy: Ploidy, quality: u16) -> bool {
+    let (alleles, supports): (_, Vec<_>) = site.alleles.iter().cloned().unzip();
+    let reads = Observation { alleles: (0..).zip(supports).collect(), ..Observation::default() };
+    let candidate = Candidate {
+        locus: Locus::new(0, site.kind, alleles, Vec::new()),
+        classes: vec![Class { reads, ploidy, samples: 1 }],
+        class_of: vec![0],
+    };
+    let calls = vec![Call { ploidy, alleles: Some(genotype.map(|it| it as u32)), quality: 0 }];
+    let variant = Variant::new(candidate, Genotypes { quality: quality.into(), calls }, Vec::new());
+    let figures = Annotations::of(&variant, &Verdict::default());
+    let is_imprecise = |&allele: &usize| site.alleles[allele].1.is_imprecise;
+    genotype.iter().any(is_imprecise) || Filter::ALL.iter().any(|it| it.rejects(&variant, &figures))
 }
 
 /// GATK's `PGT`. GenotypeGVCFs sorts and renumbers the alleles of `GT`, and copies this. So it says only

@@ -1,0 +1,82 @@
+//! Whether a gVCF ends where a whole one does.
+//!
+//! A compressed file shows that it is whole by its last bytes. Plain text that is cut between two lines has no such mark,
+//! so its records must reach the end of what is to be called.
+
+use std::{collections::HashSet, ops::Range};
+
+use anyhow::{Result, bail};
+use logstep_align::{Contig, Genome};
+
+use super::Header;
+use crate::{
+    sheet::Sex,
+    study::{Chromosomes, Study},
+};
+
+/// Where the records have stopped.
+#[derive(Debug)]
+pub struct Ending {
+    /// The positions of the last record's contig that lie after all records.
+    pub(super) rest: Range<u64>,
+    /// The last record's, if that is a block.
+    pub(super) depth: Option<u16>,
+    /// The numbers of the contigs that have records, in the file's order.
+    pub(super) contigs: Vec<usize>,
+}
+
+/// Towards a contig's end, the depth falls to so many reads, and within so many bases of it there may be none.
+const LAST_READS: u16 = 3;
+const BARE_END: u64 = 1000;
+
+impl Ending {
+    /// Refuses the plain text that has this `header`, unless it is surely whole for a sample of this `sex`.
+    pub fn check(&self, header: &Header, sex: Sex, genome: &Genome, study: &Study) -> Result<()> {
+        let Some(&last) = self.contigs.last() else { return Ok(()) };
+        let (last, name) = (genome.contig(last), |it: &Contig| it.name.escape_ascii().to_string());
+        let left: u64 =
+            study.targets_within(self.rest.clone()).map(|it| genome.known_bases(it)).sum();
+        let have_reads_run_out =
+            header.skips_bare_positions() && self.depth.is_some_and(|it| it <= LAST_READS);
+        let gap = if left > if have_reads_run_out { BARE_END } else { 0 } {
+            format!("at {}:{}", name(&last), self.rest.start - last.span.start)
+        } else if let Some(next) = self.next_chromosome(&last, header, sex, genome, study) {
+            format!("before {}", name(&next))
+        } else {
+            return Ok(());
+        };
+        bail!(
+            "it may be truncated: it stops {gap}, and plain text has no mark of its end. Copy the file again. If it is \
+             whole, compress it with bgzip, or give --targets the regions that it was called in"
+        )
+    }
+
+    /// The first that is to be called, has no record, and comes after the `last` contig, unless the file is meant to have
+    /// that alone.
+    fn next_chromosome<'g>(
+        &self,
+        last: &Contig,
+        header: &Header,
+        sex: Sex,
+        genome: &'g Genome,
+        study: &Study,
+    ) -> Option<Contig<'g>> {
+        let is_expected = |position| match study.karyotype.chromosomes_at(position) {
+            Some(Chromosomes::Y) => sex == Sex::Male,
+            kind => kind.is_some() || study.targets.is_some(),
+        };
+        let present = HashSet::<_>::from_iter(&self.contigs);
+        let mut lacking = genome.contigs().filter(|contig| {
+            study.stretches(genome, contig.span.clone()).any(|it| is_expected(it.0.start))
+                && !present.contains(&contig.number)
+        });
+        let first = lacking.next()?;
+        // A file of the whole genome would have started with an earlier one.
+        let is_chosen = first.number < last.number
+            || header.regions.iter().any(|it| it.as_bytes() == last.name);
+        if self.contigs.len() == 1 && is_chosen {
+            return None;
+        }
+        [first].into_iter().chain(lacking).find(|it| it.number > last.number)
+    }
+}

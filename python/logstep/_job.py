@@ -8,7 +8,7 @@ from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
-from . import _engine, _exits, _frozen, _lead, _salt, _stops, _watcher
+from . import _engine, _exits, _frozen, _lead, _salt, _stops, _table_files, _watcher
 from ._calls import PairStep, Step, Tasks
 from ._causes import Causes
 from ._dispatcher import workers
@@ -324,7 +324,14 @@ class Job:
                 if sampling := step.sampling():
                     step.adopt(self._run_step(sampling, {**parts, "reduce": None}, chunksize))
             self._last = self._run_step(step, parts, chunksize)
+            if write == "parquet" and (kinds := _table_files.common_types(self._last)):
+                self._last = self._run_rewriting(self._last, kinds)
             return self._last
+
+    def _run_rewriting(self, result: Result, kinds: bytes) -> Result:
+        names, reduce, shared = list(result), _table_files.rewrite, ((result, kinds),)
+        parts = {"tasks": names, "map": None, "combine": None, "reduce": reduce, "shared": shared}
+        return self._run_step(PairStep(Tasks(names, None), None, None, reduce, shared), parts, None)
 
     def _catch_up(self) -> None:
         """If the script has caught a step's failure, and other hosts have then finished that step."""

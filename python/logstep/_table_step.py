@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from itertools import accumulate, groupby
 from typing import Any, Iterable, Iterator
 
-from . import _keys, _tables, _task_files
+from . import _keys, _table_files, _tables, _task_files
 from ._buckets import Buckets
 from ._calls import Failure, Frames, Function, Step, Tasks, dumps
 from ._errors import JobFailed
@@ -80,8 +80,8 @@ class TableStep(Step):
         names = [it.name for it in inputs]
         if not self._by or len({*self._by}) < len(self._by) or {*map(type, self._by)} != {str}:
             raise ValueError("`by` must be the name of a column, or a list of different names")
-        if write not in (None, *_tables.FORMATS):
-            raise ValueError(f"`write` must be one of {_tables.FORMATS}")
+        if write not in (None, *_table_files.FORMATS):
+            raise ValueError(f"`write` must be one of {_table_files.FORMATS}")
         if buckets is not None and (type(buckets) is not int or not 0 < buckets <= 1 << 20):
             raise ValueError("`buckets` must be an integer from 1 to a million")
         if len(inputs) != 1 and reduce is None or not inputs:
@@ -151,28 +151,28 @@ class TableStep(Step):
                 tables = [it.sorted_by(self._by) for it in tables]
             _task_files.begin_item()
             try:
-                value = self._value_of(number, [it.in_own_kind(self._by) for it in tables])
+                value, guesses = self._value_of(number, [it.in_own_kind(self._by) for it in tables])
             except BaseException as error:
                 raise Failure("reduce of bucket", number, error) from None
             del tables
             if value is not None:
                 self.pairs_made += 1
-                yield encoded, dumps([(number, value)])
+                yield encoded, dumps([(number, value)]) + guesses
 
-    def _value_of(self, number: int, tables: list[Any]) -> Any:
+    def _value_of(self, number: int, tables: list[Any]) -> tuple[Any, bytes]:
+        """With what `_table_files.write` returns."""
         value = tables[0]
         if self._reduce:
             value = _tables.computed(self._reduce(*self._as_arguments(tables), *self._shared))
         if self._write is None or value is None:
-            return value
+            return value, b""
         if is_a(value, "pandas.DataFrame") and not len(value):
             # Its columns' types are guesses, with which the files could not be read together.
-            return None
+            return None, b""
         digits = max(5, len(str(sum(self.buckets.parts))))
         name = f"{number:0{digits}}.{self._write}"
         (folder := _task_files.out()).mkdir(exist_ok=True)
-        _tables.write(value, folder / name)
-        return name
+        return name, _table_files.write(value, folder / name)
 
     def _as_arguments(self, tables: list[Any]) -> list[Any]:
         """In the inputs' order, unless the function's parameters have their names."""

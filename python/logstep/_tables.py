@@ -1,4 +1,4 @@
-"""The kinds of table that a step takes: how to cut, sort, send, join and write each.
+"""The kinds of table that a step takes: how to cut, sort, send and join each.
 
 A NumPy record array is handled as it is. Every other kind is handled as an Arrow table, and is
 turned back into its own kind for `reduce`.
@@ -13,18 +13,18 @@ import struct
 import sys
 from contextlib import suppress
 from enum import IntEnum
-from pathlib import Path
 from typing import Any, Iterator, Sequence
 
 from ._objects import is_a
 
-FORMATS = "parquet", "npy"
 # Of a piece: a one, since no value may start with a zero, its kind, its input, and the size of the
 # pickled dtype that follows. The rows come after that, and are aligned.
 _HEADING = struct.Struct("<BBHI8x")
 _ALIGNMENT = 16
 # The Arrow types from which pandas gets back the same objects.
 _KEPT_OBJECTS = "string", "large_", "binary", "null", "bool", "date", "time64", "decimal"
+# Arrow lacks these types of Polars. They travel as decimals of so many digits, which Polars lacks.
+_WIDE_INTEGERS = {"Int128": 39, "UInt128": 40}
 
 
 class Kind(IntEnum):
@@ -71,9 +71,9 @@ class Table:
             return Table(Kind.NUMPY, package("numpy").asarray(thing))
         if is_a(thing, "polars.DataFrame", "polars.LazyFrame"):
             package("pyarrow")
-            frame = _collected(thing)
+            frame = collected(thing)
             _refuse_objects([name for name, it in frame.schema.items() if str(it) == "Object"])
-            return Table(Kind.POLARS, _without_views(frame.to_arrow()))
+            return Table(Kind.POLARS, _without_views(_from_polars(frame)))
         if is_a(thing, "pandas.DataFrame"):
             frame = thing.reset_index() if any(thing.index.names) else thing
             rows = package("pyarrow").Table.from_pandas(frame, preserve_index=False, nthreads=1)
@@ -87,7 +87,7 @@ class Table:
 
     def in_own_kind(self, by: Sequence[str] = ()) -> Any:
         if self.kind == Kind.POLARS:
-            return package("polars").from_arrow(self.rows)
+            return _to_polars(self.rows)
         if self.kind != Kind.PANDAS:
             return self.rows
         return _to_pandas(self.rows, [it for it in by if it in self.names()])
@@ -174,7 +174,7 @@ class Table:
         if first.kind != Kind.NUMPY:
             rows = package("pyarrow").concat_tables(parts, promote_options="permissive")
             if rows.schema != first.rows.schema:
-                rows = _without_outdated_dtypes(rows, first.rows.schema)
+                rows = without_outdated_dtypes(rows, first.rows.schema)
             return Table(first.kind, rows.combine_chunks())
         numpy, dtype = package("numpy"), first.rows.dtype
         if any(it.dtype != dtype for it in parts):
@@ -188,35 +188,11 @@ class Table:
         return Table(first.kind, numpy.concatenate([it.view("u1") for it in parts]).view(dtype))
 
 
-def write(thing: Any, path: Path) -> None:
-    """In the format that the path ends in."""
-    if path.suffix == ".npy":
-        if not is_a(thing, "numpy.ndarray"):
-            raise TypeError(f'write="npy" takes NumPy arrays, and not a {type(thing).__name__}')
-        package("numpy").save(path, thing, allow_pickle=False)
-    elif is_a(thing, "polars.DataFrame", "polars.LazyFrame"):
-        _collected(thing).write_parquet(path, compression="snappy")
-    elif (table := Table.of(thing)) is not None:
-        rows = table.rows
-        if table.kind == Kind.NUMPY:
-            rows = package("pyarrow").table(
-                {name: _for_arrow(rows[name]) for name in table.names()}
-            )
-        if table.kind == Kind.PANDAS:
-            # A column of strings that has none here would not fit the other files.
-            text = package("pyarrow").string()
-            fields = [it.with_type(text) if str(it.type) == "null" else it for it in rows.schema]
-            rows = rows.cast(package("pyarrow").schema(fields, rows.schema.metadata))
-        package("pyarrow.parquet").write_table(rows, path)
-    else:
-        raise TypeError(f'write="parquet" takes tables, and not a {type(thing).__name__}')
-
-
 def computed(thing: Any) -> Any:
     """What `reduce` has returned, without a query that is yet to run."""
     if is_a(thing, "duckdb.DuckDBPyRelation"):
         return package("pyarrow").table(thing)
-    return _collected(thing)
+    return collected(thing)
 
 
 def decoded(column: Any) -> Any:
@@ -225,7 +201,7 @@ def decoded(column: Any) -> Any:
     return column.cast(column.type.value_type) if is_coded else column
 
 
-def _without_outdated_dtypes(rows: Any, was: Any) -> Any:
+def without_outdated_dtypes(rows: Any, was: Any) -> Any:
     """Keeps pandas' notes only on the columns that still have the type that they had."""
     notes = was.pandas_metadata
     if notes is None:
@@ -233,6 +209,31 @@ def _without_outdated_dtypes(rows: Any, was: Any) -> Any:
     same = {old.name for old, new in zip(was, rows.schema) if old.type == new.type}
     notes["columns"] = [it for it in notes["columns"] if it["field_name"] in same]
     return rows.replace_schema_metadata({"pandas": json.dumps(notes)})
+
+
+def _from_polars(frame: Any) -> Any:
+    wide = {name: str(it) for name, it in frame.schema.items() if "Int128" in str(it)}
+    for name in (name for name, it in wide.items() if it not in _WIDE_INTEGERS):
+        raise TypeError(
+            f"the column {name!r} has integers of 128 bits within a {wide[name]}, which Arrow "
+            "cannot hold: give them a column of their own, or another type"
+        )
+    rows = (frame.cast(dict.fromkeys(wide, package("polars").String)) if wide else frame).to_arrow()
+    for name, kind in wide.items():
+        column = rows[name].cast(package("pyarrow").decimal256(_WIDE_INTEGERS[kind], 0))
+        rows = rows.set_column(rows.column_names.index(name), name, column)
+    return rows
+
+
+def _to_polars(rows: Any) -> Any:
+    arrow, polars, wide = package("pyarrow"), package("polars"), {}
+    for place, field in enumerate(rows.schema):
+        if arrow.types.is_decimal256(field.type):
+            is_signed = field.type.precision == _WIDE_INTEGERS["Int128"]
+            wide[field.name] = polars.Int128 if is_signed else polars.UInt128
+            rows = rows.set_column(place, field.name, rows[place].cast(arrow.large_string()))
+    frame = polars.from_arrow(rows)
+    return frame.cast(wide) if wide else frame
 
 
 def _to_pandas(rows: Any, keys: Sequence[str]) -> Any:
@@ -260,7 +261,7 @@ def _refuse_objects(names: list[str]) -> None:
         )
 
 
-def _collected(frame: Any) -> Any:
+def collected(frame: Any) -> Any:
     return frame.collect() if is_a(frame, "polars.LazyFrame") else frame
 
 
@@ -271,15 +272,6 @@ def _without_views(rows: Any) -> Any:
     fields = [it.with_type(plain.get(str(it.type), it.type)) for it in rows.schema]
     schema = arrow.schema(fields, rows.schema.metadata)
     return rows if schema == rows.schema else rows.cast(schema)
-
-
-def _for_arrow(column: Any) -> Any:
-    """Arrow takes only this machine's order of bytes, and would end a string at its first zero."""
-    if column.dtype.kind in "SU":
-        arrow = package("pyarrow")
-        is_text = column.dtype.kind == "U"
-        return arrow.array(column.tolist(), arrow.string() if is_text else arrow.binary())
-    return column.astype(column.dtype.newbyteorder("="), copy=False)
 
 
 def _order_of(columns: list[Any]) -> Any:

@@ -114,6 +114,47 @@ def test_files_of_pandas_fit_together_though_some_buckets_keep_no_row_or_string(
     assert set(pq.read_table("out/files")["text"].to_pylist()) == {None, "a"}
 
 
+def test_files_get_one_type_for_each_column_though_pandas_guesses_several(run):
+    script = """
+        import datetime, decimal, pandas as pd
+        def rows(it):
+            return it.merge(pd.DataFrame(dict(key=[1, 2], known=[5, 6])), how="left").assign(
+                day=[datetime.date(2020, 1, n) if n else None for n in it.key],
+                price=[decimal.Decimal(10**n) for n in it.key],
+                kind=pd.Categorical([str(n) if n else None for n in it.key]),
+            )
+        with logstep.Job("out", threads=1) as job:
+            job.run([pd.DataFrame(dict(key=range(4)))], by="key", write="parquet", reduce=rows)
+    """
+    run(script)
+    files = [pq.read_table(f"out/files/{name}") for _, name in logstep.read("out")]
+    assert len(files) == 4 and all(it.schema == files[0].schema for it in files)
+    assert pa.concat_tables(files).sort_by("key").to_pydict() == {
+        "key": [0, 1, 2, 3],
+        "known": [None, 5, 6, None],
+        "day": [None, *(datetime.date(2020, 1, it) for it in (1, 2, 3))],
+        "price": [1, 10, 100, 1000],
+        "kind": [None, "1", "2", "3"],
+    }
+    assert run(script).count("is reused") == 2
+
+
+def test_integers_of_128_bits_are_keys_and_values(run):
+    said = run("""
+        import polars as pl
+        keys = [2**127 - 1, None, 2**100 + 1, -(2**127), 2**100, 0]
+        def rows(_):
+            columns = dict(key=keys, x=[2**128 - 1] * 6)
+            return pl.DataFrame(columns, schema=dict(key=pl.Int128, x=pl.UInt128))
+        with logstep.Job("out", threads=1) as job:
+            job.run([0, 1], map=rows, by="key", ordered=True, buckets=3, write="parquet")
+        whole = pl.concat([rows(0)] * 2).sort("key", nulls_last=True)
+        found = pl.read_parquet("out/files/*")
+        print(found.equals(whole) and found.schema == whole.schema)
+    """)
+    assert said.startswith("True")
+
+
 def test_keys_that_are_one_keep_their_values_in_order(run):
     run("""
         def pairs(_): return zip([*(nans := [float("nan"), float("nan")]), *nans], range(4))

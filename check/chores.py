@@ -94,6 +94,8 @@ class Consortium:
         self.lanes_of_evidence: dict[str, Lanes] = {}
         self.launches: dict[str, list[Inputs]] = {}  # Those of each job that is unfinished.
         self.remembered: dict[str, list[Held]] = {}  # What each job has read for its last output.
+        self.frozen: dict[str, dict[str, Lanes]] = {}  # What each job has last found in a folder.
+        self.forerunners: dict[str, set[str]] = {}  # The outputs that each job's has come of.
         self.killed: set[str] = set()  # The state of these may have files that no record names.
         self.taken: set[str] = set()  # The samples whose delivered folders have been taken away.
         self.usual_seconds = 0.5
@@ -177,6 +179,8 @@ class Consortium:
             for suffix in "", ".state":
                 (self.root / f"{old}{suffix}").rename(self.root / f"{new}{suffix}")
             self.remembered[new] = self.remembered.pop(old, [])
+            self.frozen[new] = self.frozen.pop(old, {})
+            self.forerunners[new] = self.forerunners.pop(old, set()) | {old}
 
     def do_chore(self, weights: dict[str, int]) -> None:
         [chore] = self.rng.choices(list(weights), list(weights.values()))
@@ -199,6 +203,21 @@ class Consortium:
 
     def kept_beside(self, outputs: list[str]) -> list[str]:
         return [it.name for output in outputs for it in self.root.glob(f"{output}.replaced-*")]
+
+    def lineage_of(self, command: Command) -> list[str]:
+        """The command's outputs, and all that those have come of."""
+        outputs = [command.output, *command.reuse]
+        for output in outputs:
+            outputs.extend(sorted(self.forerunners.get(output, set()) - set(outputs)))
+        return outputs
+
+    def note_launch(self, command: Command, sheet: Sheet, is_sure: bool) -> None:
+        """One that was killed may or may not have frozen its names."""
+        frozen = self.frozen.setdefault(command.output, {})
+        for folder in (it.folder for it in sheet.values() if it.folder):
+            before = frozenset() if is_sure else frozen.get(folder, frozenset())
+            frozen[folder] = before | self.site.lanes_in(folder)
+        self.forerunners.setdefault(command.output, set()).update(command.reuse)
 
     def dropped_from(self, command: Command) -> list[Held]:
         """What is kept beside the command's outputs, of rows that those no longer have."""
@@ -366,6 +385,8 @@ class Consortium:
             self.killed.discard(output)
         elif output != "serial" and (status < 0 or "epoch" in said):
             self.launches.setdefault(output, []).append(inputs)
+        if has_worked or status < 0 or "epoch" in said:
+            self.note_launch(command, sheet, "saved phase" in said)
         outcomes = {0: "succeeded", 1: "left unfinished" if has_worked else "refused"}
         kind = "pinned calls" if any(it.evidence for it in sheet.values()) else "calls"
         self.tally[f"{kind} {outcomes.get(status, 'killed')}"] += 1
@@ -396,7 +417,8 @@ class Consortium:
     def is_beyond_doubt(self, command: Command, sheet: Sheet, held: list[Held]) -> bool:
         witnesses = held + self.remembered.get(command.output, [])
         witnesses += self.held_in([command.deliver] * bool(command.deliver))
-        witnesses += self.held_in(self.kept_beside([command.output, *command.reuse]))
+        lineage = self.lineage_of(command)
+        witnesses += self.held_in(lineage + self.kept_beside(lineage))
 
         def is_clear(name: str, row: Row) -> bool:
             if row.evidence:
@@ -406,7 +428,9 @@ class Consortium:
                 return any(it.name in (name, row.was) for it in copies)
             left = names_of(self.site.lanes_in(row.folder))
             same_rows = [it for it in witnesses if it.folder == row.folder or it.name == name]
-            return bool(left) and all(names_of(it.lanes) <= left for it in same_rows)
+            frozen = [self.frozen.get(it, {}).get(row.folder, frozenset()) for it in lineage]
+            known = [it.lanes for it in same_rows] + frozen
+            return bool(left) and all(names_of(it) <= left for it in known)
 
         is_free = command.overwrite and command.output not in self.launches
         is_free &= all(self.held_in([it]) for it in command.reuse)

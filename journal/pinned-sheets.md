@@ -49,10 +49,23 @@ The id needed no new format. It is the `xxh128` that every release has had in it
 
 - A finished job's command fails once its reads are gone, until its sheet is pinned.
 - `pin` cannot tell archived reads from another person's that had the same name and absolute paths. Nor can it tell a moved project from a second site that has put a copy of the first's output in the same place beside its own sheet.
-- A sample that is put back with lanes gone is a first run if no folder of the command, nor one that is kept beside those, has had it. That is so after it was left out of a new output, or once an output is renamed away from its kept folder. The column `lanes` is the guard.
+- A sample that is put back with lanes gone is a first run once [every record of it](#a-sample-that-is-put-back) has been deleted. The column `lanes` is the guard.
 - Delivered folders, and outputs of 0.1.0, do not say where they were made. Once a project has moved and its reads are gone, they take `was`.
 - `pin` trusts the folders that it is given. With only the batch that has a mix-up, it pins the mix-up. It prints the files and the number of reads, and the refusal that leads to it names any kept folders nearby.
 - An id depends on the names and dates of the reads' files. So two runs from copies with other dates have different `samples.csv`, and `pin` takes them for two versions.
+
+## A sample that is put back
+
+A sample that was left out of one release, lost lanes in a purge and was put back, was called from what was left. No folder of the command had it any more.
+
+| Option | Verdict |
+| --- | --- |
+| Each output lists the rows that it has dropped | Not built. After a withdrawal the output must have nothing of that person, and a hash of their paths is something |
+| Refuse any new pattern without `lanes` | Not built. It would refuse every first run of a plain sheet |
+| **Ask the records that are there already** | Chosen. Every launch leaves its frozen names in the state folder, and every output says which it has reused and where it was made |
+
+The latest launch that has had a pattern speaks for it, so a bad lane that was given up on purpose bars nobody later. The job's own state folder is heard before any other.
+The log alone has the launches' order and may be long, so it is read only once some launch's names show a loss. Of an earlier output only the head of its provenance is read, and its manifest only if the sheet has new rows.
 
 ## Lines
 

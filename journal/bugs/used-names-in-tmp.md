@@ -1,10 +1,15 @@
-# A new name directly in `/tmp` mixes a resume
+# A new name directly in `/tmp` mixed a resume
 
-**Shows.** A batch script stages `/tmp/a.fq`, and the mapper runs `cat /tmp/*.fq`. The next allocation stages `/tmp/b.fq` too. The resume exits with 0, and only its own tasks have read both.
-The same holds for `/var/tmp` and `/dev/shm`. A subfolder's names are compared, and so are those of a `$TMPDIR` or `$SLURM_TMPDIR` that is none of the three.
+**Shows.** A batch script stages `/tmp/a.fq`, and the mapper runs `cat /tmp/*.fq`. The next allocation stages `/tmp/b.fq` too. The resume exited with 0, and only its own tasks had read both.
+The same held for `/var/tmp` and `/dev/shm`.
 
-**Cause.** Every program of the host makes names there, so that listing is not recorded. Tasks list it harmlessly too, as by `rm /tmp/mine$$.*`.
+**Cause.** Every program of the host makes names there, so that listing was not recorded. Tasks list it harmlessly too, as by `rm /tmp/mine$$.*`.
 
-**Open.** To compare the listing would stop nearly every resume of such tasks. To record which names a pattern fits would mend the shell's case, and not `ls /tmp | wc -l`.
+**Options.** To compare the whole listing would stop nearly every resume of such tasks. To compare only what they then read would miss `ls /tmp | wc -l`, and a staged file that has gone.
 
-**Test.** `known_issues::inputs::a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits` is expected to fail.
+**Fix.** A listing there is a question: which names fit this pattern? A shell's patterns are the words of its text that name the folder, with a wildcard for each expansion. Any other program's is `*`, and so is that of a shell
+which uses a name that none of its patterns fits. The fence's notes tell the names that attempts have made, which is what made this possible. Those, other accounts' names and programs' temporary ones count only if the attempt uses them.
+
+**What is left.** A task that only counts such names depends on its host, as one that reads the clock does.
+
+**Tests.** `used_files::a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits` and `other_names_in_tmp_bar_no_resume`.

@@ -66,7 +66,7 @@ pub use logstep_store::{
     sum::{Sum, Summer},
 };
 pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
-pub use names::{Found, FrozenNames};
+pub use names::{FindShrunk, Found, FrozenNames, Shrunk};
 pub use output::{Finish, Layout, Part, Piece, Table, WrittenPart};
 #[doc(hidden)]
 pub use pairs::chained_sequence;
@@ -81,10 +81,10 @@ pub use task_files::{Attempt, FILES, TaskFolders};
 #[doc(hidden)]
 pub use task_files::{chain_past_files, reduce_past_files, remove_abandoned_folders};
 #[doc(hidden)]
-pub use used::UseTable;
-#[doc(hidden)]
 pub use used::portable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
+#[doc(hidden)]
+pub use used::{CommonFolder, UseTable};
 
 /// The file that marks an output with evidence, which may be all that is left of its inputs.
 pub const EVIDENCE_MANIFEST: &str = "evidence/manifest.json";
@@ -201,6 +201,12 @@ pub trait Job: Send + Sync + 'static {
     /// For a job with named groups, whose `old` work in a `state` folder is to be done again. Fails if the `new` sources
     /// ask for all that an old one did, and find less. A file that they lack has then been lost, and not left out.
     fn check_none_is_lost(&self, _new: &[Source], _old: &[Listed], _state: &Path) -> Result<()> {
+        Ok(())
+    }
+
+    /// For a job whose patterns must not lose files unnoticed while they are left out of it. `find` knows of those
+    /// that its last launch has not had.
+    fn check_patterns_put_back(&self, _find: FindShrunk) -> Result<()> {
         Ok(())
     }
 

@@ -24,6 +24,18 @@ pub struct Found {
     pub folders: Vec<PathBuf>,
 }
 
+/// A pattern that finds only some of the files which it found for an earlier launch.
+#[derive(Clone, Debug)]
+pub struct Shrunk {
+    /// See [`Found::pattern`].
+    pub pattern: String,
+    /// The state folder of that launch.
+    pub state: PathBuf,
+}
+
+/// Gives the patterns that have come back [shrunk](Shrunk), by the job's own state folder and by these others.
+pub type FindShrunk<'a> = &'a dyn Fn(&[PathBuf]) -> Result<Vec<Shrunk>>;
+
 /// The files that a launch has frozen.
 pub trait FrozenNames: Send + Sync {
     /// The [`Found::files`] of a pattern, unless the job has given no such pattern.

@@ -6,6 +6,7 @@
 
 #![allow(clippy::disallowed_methods, reason = "it looks at the files of real processes")]
 
+mod common_folder;
 pub mod portable;
 mod question;
 
@@ -21,7 +22,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use serde::{Deserialize, Serialize};
 
-pub use self::question::Question;
+pub use self::{common_folder::CommonFolder, question::Question};
 use crate::{Environment, FileStamp, Receipt, Trust, VariableNames, Verdict};
 
 /// What the engine must know of a job that runs a user's own code.

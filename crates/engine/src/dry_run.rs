@@ -13,7 +13,7 @@ use logstep_api::{Proportions, Stage, size::format_size};
 use logstep_collective::{topology::Topology, tree::FAN_OUT};
 use logstep_inputs::{
     listing::checks::{self, Size},
-    names::Frozen,
+    names::{Frozen, put_back},
 };
 use logstep_io::{
     fs::{self, Striping},
@@ -61,6 +61,9 @@ pub fn run(spec: &JobSpec) -> Result<()> {
     };
     let (frozen, looked) = Frozen::look(&*spec.job);
     looked?;
+    if !stands {
+        put_back::check(spec, &frozen)?;
+    }
     frozen.warn();
     let estimated = match panics::catch("proportions", || spec.job.proportions(&plan)) {
         Err(_) if stands => None,

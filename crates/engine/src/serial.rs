@@ -31,7 +31,7 @@ use logstep_api::{
 };
 use logstep_host::allocator;
 use logstep_inputs::{
-    names::{Frozen, file::Reader},
+    names::{Frozen, file::Reader, put_back},
     receipts, used,
 };
 use logstep_io::{fs::FileKind, sync::Mutex};
@@ -69,6 +69,7 @@ pub fn run(spec: &JobSpec) -> Result<()> {
         frozen.check_are_among(&plan.inputs)?;
     }
     frozen.warn();
+    put_back::check(spec, &frozen)?;
     job.use_names(Arc::new(Reader::in_memory(frozen.bytes)?));
     if replaces {
         let shared = plan.shared.iter().map(|it| Input::of_all_tasks(&it.to_string_lossy(), ""));

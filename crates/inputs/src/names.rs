@@ -8,6 +8,7 @@
 pub(crate) mod barren;
 pub mod disputed;
 pub mod file;
+pub mod put_back;
 pub mod roots;
 pub mod tables;
 #[cfg(test)]

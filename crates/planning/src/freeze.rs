@@ -115,6 +115,7 @@ impl Round {
                 if survey.planned.plan.sources.is_empty() {
                     frozen.check_are_among(&survey.planned.dependencies.inputs)?;
                 }
+                names::put_back::check(spec, &frozen)?;
                 Ok(survey)
             });
             anyhow::Ok((frozen, asked, survey))

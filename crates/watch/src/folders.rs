@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use logstep_api::Place;
+use logstep_api::{CommonFolder, Place};
 use logstep_io::fs::TempFolder;
 
 /// The system's programs, settings and state.
@@ -44,12 +44,6 @@ const FOLDERS_OF_CACHES: &[&str] = &[".cache", ".config", ".config/matplotlib", 
 
 /// How the names start of Python's cache, of credentials in their usual places, and of Java's counters.
 const HOUSEKEEPING: &[&str] = &["__pycache__", "krb5cc_", "x509up_u", "hsperfdata_"];
-
-/// How the names start that programs give their own files in `$TMPDIR`, unless they have `tmp` in them.
-#[rustfmt::skip]
-const TEMPORARY: &[&str] = &[
-    ".", "dask-", "joblib_", "matplotlib-", "ompi.", "openmpi-", "pmix", "pymp-", "sh-thd", "torchinductor_",
-];
 
 /// Sorts paths by the innermost of some folders that holds them. A host path covers all of the user's below it.
 #[derive(Clone, Debug)]
@@ -303,12 +297,7 @@ pub(crate) fn is_common(folder: &Path) -> bool {
 
 /// By its first name within a `folder`.
 fn is_temporary(path: &Path, folder: &Path) -> bool {
-    let name = path.iter().nth(folder.iter().count()).unwrap_or_default().to_string_lossy();
-    // `sort` and compilers add six letters.
-    let stem = name.split('.').next().unwrap_or_default();
-    let is_a_tools =
-        ["sort", "cc"].iter().any(|it| stem.strip_prefix(it).is_some_and(|it| it.len() == 6));
-    is_a_tools || name.contains("tmp") || TEMPORARY.iter().any(|it| name.starts_with(it))
+    CommonFolder::is_temporary(path.iter().nth(folder.iter().count()).unwrap_or_default())
 }
 
 /// Whether a file is one that whoever comes first makes, that others make again with other bytes, and that holds

@@ -4,6 +4,7 @@
 //! the processes have seen that version.
 
 mod changes;
+mod common_folders;
 pub mod observer;
 mod record;
 mod sums;
@@ -19,6 +20,7 @@ use logstep_api::{Change, FileStamp, Place, Question, Use, Version};
 use logstep_io::fs::unreadable;
 use rustix::io::Errno;
 
+use self::common_folders::Search;
 pub use self::record::files_held_by;
 use crate::{
     Gate, Rules,
@@ -97,6 +99,8 @@ pub struct Paths {
     seen: HashMap<PathBuf, Version>,
     /// Each with the folder's stamp at the time.
     listed: HashMap<PathBuf, Option<FileStamp>>,
+    /// The likes of `/tmp` among those.
+    searches: HashMap<PathBuf, Search>,
     /// Each with whether a process has asked if it is one.
     links: HashSet<(PathBuf, bool)>,
     asked: HashMap<(PathBuf, Question), Heed>,
@@ -127,6 +131,7 @@ impl Paths {
             has_full_listing: false,
             seen: HashMap::new(),
             listed: HashMap::new(),
+            searches: HashMap::new(),
             links: HashSet::new(),
             uses: Vec::new(),
             changed: HashMap::new(),

@@ -336,6 +336,9 @@ impl Tracer<'_> {
         let mut paths = self.tree.paths();
         paths.note(&named, access)?;
         paths.note_code(&named.absolute, target.is_run);
+        if access == Access::List {
+            paths.note_search(&named, || habits::text_of_shell(tracee, &named.absolute))?;
+        }
         let Some(thread) = self.threads.get_mut(&tracee.0) else { return Ok(()) };
         for question in target.questions {
             // Python holds its cache against a module's date.

@@ -107,6 +107,57 @@ fn nor_is_it_without_that_folder() {
 }
 
 #[test]
+fn nor_is_it_once_only_the_state_folder_has_had_it() {
+    let finished = project().args(["--overwrite"]);
+    finished.run("").assert_success();
+    let failed = project().args(["--overwrite"]);
+    failed.sh(&format!("sh sheet C A; {SPOIL_C}"));
+    failed.run("").assert_refused(&["truncated"]);
+    for job in [finished, failed] {
+        job.sh("sh sheet B");
+        job.run("").assert_success();
+        job.sh("rm -rf out.replaced-*; mkdir away; mv reads/A/00000* away; sh sheet A B");
+        let others = ["--output out --overwrite --dry-run", "--output new --reuse out --serial"];
+        for options in
+            ["--output out --overwrite", "--output new --reuse out"].iter().chain(&others)
+        {
+            assert_is_refused(&job, options, &[LOST[0], "sample A", "out.state"]);
+        }
+        job.sh("mv away/* reads/A");
+        job.run("").assert_success();
+    }
+}
+
+#[test]
+fn nor_is_it_once_only_an_earlier_release_has_had_it() {
+    let job = project();
+    call(&job, "--output one");
+    job.sh("sh sheet B");
+    call(&job, "--output two --reuse one");
+    call(&job, "--output three --reuse=./two");
+    job.sh("rm reads/A/00000*; sh sheet A B; mkdir away; mv three three.state away");
+    let next = "--output four --reuse away/three";
+    for (hidden, witness) in [("one.state", "/one shows"), ("one", "/one.state shows")] {
+        job.sh(&format!("mv {hidden} hidden"));
+        assert_is_refused(&job, next, &[LOST[0], witness]);
+        job.sh(&format!("mv hidden {hidden}"));
+    }
+    job.sh("sed -i '2s/[*]/0*/g' sheet.csv");
+    call(&job, next);
+}
+
+#[test]
+fn a_lane_that_a_later_launch_has_done_without_bars_nobody() {
+    let job = project().args(["--overwrite"]);
+    job.sh(&format!("sh sheet C; {SPOIL_C}"));
+    job.run("").assert_refused(&["truncated"]);
+    for chore in ["rm reads/C/00000*", "sh sheet B", "sh sheet B C"] {
+        job.sh(chore);
+        job.run("").assert_success();
+    }
+}
+
+#[test]
 fn a_kept_folder_supplies_no_sample_and_bars_none_whose_files_were_all_replaced() {
     let job = project().args(["--overwrite"]);
     for chore in ["true", "sh sheet B", "sh sheet B C"] {

@@ -167,6 +167,47 @@ fn a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming() {
 }
 
 #[test]
+fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
+    let python = "python3 -c 'import glob; print(len(glob.glob(\"FOLDER/*END\")))'";
+    for (folder, start, uses) in [
+        ("/tmp", "staged", "cat FOLDER/*END"),
+        ("/tmp", "tmp", "cat FOLDER/*END"),
+        ("/var/tmp", "staged", "cd FOLDER; echo *END | wc -w"),
+        ("/dev/shm", "staged", "ls FOLDER | wc -l"),
+        ("/tmp", "staged", python),
+    ] {
+        let ending = format!(".{}", fastrand::u64(..));
+        let stage = || tempfile::Builder::new().prefix(start).suffix(&ending).tempfile_in(folder);
+        let uses = uses.replace("FOLDER", folder).replace("END", &ending);
+        let _first = stage().unwrap();
+        let job = partly_saved(&format!("({uses}) >&2; cat"), ":", &[]);
+        let second = stage().unwrap();
+        job.run("").assert_refused(&[folder, second.path().file_name().unwrap().to_str().unwrap()]);
+        job.assert_no_output();
+        if start == "staged" {
+            drop(second);
+            job.sh("rm -f ran");
+            assert_resumes(&job, &[], "");
+        } else {
+            job.finish([job.start("--overwrite")]);
+        }
+    }
+}
+
+#[test]
+fn other_names_in_tmp_bar_no_resume() {
+    let own = "touch /tmp/mine$$.a /tmp/mine$$.b; rm /tmp/mine$$.*";
+    for (uses, new) in [(own, "notes"), ("sh m.sh", "notes"), ("ls /tmp", "ssh-")] {
+        let job = partly_saved(&format!("({uses}) >&2; cat"), &format!("echo '{own}' >m.sh"), &[]);
+        let _new = tempfile::Builder::new().prefix(new).tempfile_in("/tmp").unwrap();
+        assert_resumes(&job, &[], "");
+    }
+    let job = four_tasks(&format!("for n in $(seq 50); do {own}; done; cat"), ":");
+    job.finish([job.start("--threads 4")]);
+    assert_eq!(job.attempts().len(), 4);
+}
+
+#[test]
 fn an_edited_script_gives_neither_a_mix_nor_a_stale_output() {
     let job = partly_saved("sh m.sh", "echo cat >m.sh", &[]);
     job.write("m.sh", "tac\n");

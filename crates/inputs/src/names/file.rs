@@ -125,6 +125,10 @@ impl Reader {
         Ok(Self { medium, directory, pages_start: HEAD_BYTES + bytes })
     }
 
+    pub(super) fn patterns(&self) -> impl Iterator<Item = &str> {
+        self.directory.keys().map(String::as_str)
+    }
+
     pub(super) fn digest_of(&self, pattern: &str) -> Option<u64> {
         self.directory.get(pattern).map(|&(digest, _)| digest)
     }

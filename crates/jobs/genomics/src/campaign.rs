@@ -8,6 +8,7 @@ mod gone;
 mod imports;
 mod joint;
 mod kept;
+mod lineage;
 mod novelties;
 mod plan;
 mod proportions;
@@ -30,8 +31,9 @@ use std::{
 use anyhow::{Context as _, anyhow, ensure};
 use logstep_align::{Genome, Index};
 use logstep_api::{
-    Context, Delivery, Emit, Finish, Found, FrozenNames, Item, Job, Listed, Pairs, Part, Plan,
-    Proportions, Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List, print_line,
+    Context, Delivery, Emit, FindShrunk, Finish, Found, FrozenNames, Item, Job, Listed, Pairs,
+    Part, Plan, Proportions, Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List,
+    print_line,
 };
 
 pub(crate) use self::reuse::unless_trouble;
@@ -390,6 +392,10 @@ impl Job for Campaign {
 
     fn check_none_is_lost(&self, new: &[Source], old: &[Listed], state: &Path) -> Result<()> {
         self.project().check_none_is_lost(new, old, state)
+    }
+
+    fn check_patterns_put_back(&self, find: FindShrunk) -> Result<()> {
+        lineage::check_patterns(self.project(), find)
     }
 
     fn essence_of(&self, source: &Source) -> Result<Vec<u8>> {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{Sum, shell_word};
+use logstep_api::{CommonFolder, shell_word};
 use logstep_io::fs::{TempFolder, remove_tree, unreadable};
 
 use crate::paths::entry_at;
@@ -114,8 +114,7 @@ impl Claims {
     }
 
     fn note_of(&self, name: &Path) -> PathBuf {
-        let both = [&*self.job, name].map(|it| it.as_os_str().as_encoded_bytes()).join(&0);
-        name.with_file_name(format!(".logstep-{:016x}", Sum::of(&both).crc))
+        CommonFolder::note_of(name, &self.job)
     }
 }
 

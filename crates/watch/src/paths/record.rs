@@ -24,6 +24,7 @@ impl Paths {
         }
         let has_files = !self.open.is_empty() || self.has_updatable();
         let held = if has_files { files_held_by(threads)? } else { HashSet::new() };
+        let searches = self.take_searches()?;
         let mut uses = self.take_answers_and_listings();
         for (path, first) in mem::take(&mut self.seen) {
             let versions = self.versions_seen(&path, first)?;
@@ -35,6 +36,7 @@ impl Paths {
         self.asked.clear();
         self.carry_over_open_files(&held, &uses);
         let mut uses = self.without_local_looks(uses);
+        uses.extend(searches);
         let version = Version::Answer(Question::MayRun, "executable".into()).into_former();
         uses.extend(
             self.uncompared_code.drain().map(|path| Use { path, version: version.clone() }),

@@ -99,6 +99,23 @@ impl Habits {
     }
 }
 
+/// All that a process runs, if it is a shell that lists a `folder` other than its working one: its arguments, its
+/// script, and its variables and functions.
+pub fn text_of_shell(tracee: Tracee, folder: &Path) -> Option<String> {
+    let is_shell = ["sh", "bash", "dash"].contains(&tracee.program()?.file_name()?.to_str()?);
+    if !is_shell || tracee.file(libc::AT_FDCWD)? == folder {
+        return None;
+    }
+    let [line, variables] = ["cmdline", "environ"].map(|it| fs::read(tracee.entry(it)));
+    let (line, variables) = (line.ok()?, variables.ok()?);
+    let script = line.split(|&byte| byte == 0).skip(1).find(|it| !it.starts_with(b"-"));
+    let script = script.map(|it| text_of(&tracee.entry("cwd").join(OsStr::from_bytes(it))));
+    // The paths in any other variable differ from task to task, or from host to host.
+    let is_code = |it: &&[u8]| it.starts_with(b"BASH_FUNC_") || it.contains(&b'*');
+    let variables = Vec::from_iter(variables.split(|&byte| byte == 0).filter(is_code)).join(&0);
+    Some(String::from_utf8_lossy(&[line, variables].join(&0)).into_owned() + "\n" + &script?)
+}
+
 fn text_of(script: &Path) -> String {
     let is_script =
         fs::metadata(script).is_ok_and(|it| it.is_file() && it.len() <= MOST_SCRIPT_BYTES);

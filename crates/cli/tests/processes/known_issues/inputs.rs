@@ -31,16 +31,3 @@ fn a_plain_input_that_is_misread_once_changes_no_answer() {
         "the misread byte is in the output"
     );
 }
-
-/// See `journal/bugs/used-names-in-tmp.md`.
-#[test]
-#[should_panic(expected = "two listings of /tmp are mixed")]
-fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
-    let name =
-        |suffix| tempfile::Builder::new().prefix("staged").suffix(suffix).tempfile_in("/tmp");
-    let suffix = format!(".{}", fastrand::u64(..));
-    let _first = name(&suffix).unwrap();
-    let job = crate::used_files::partly_saved(&format!("cat /tmp/*{suffix}; cat"), ":", &[]);
-    let _second = name(&suffix).unwrap();
-    assert!(!job.run("").status.success(), "two listings of /tmp are mixed");
-}

@@ -2,7 +2,8 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs::{self, File},
+    io::{BufRead, BufReader},
     path::{Path, PathBuf},
 };
 
@@ -86,26 +87,56 @@ impl Recorded {
         Ok(text.and_then(|it| serde_json::from_slice(&it).ok()).unwrap_or_default())
     }
 
+    /// The same without its samples, which are nearly all of the file and come last.
+    pub fn read_head(output: &Path) -> Result<Self> {
+        let (path, mut text) = (output.join(FOLDER).join(NAME), Vec::new());
+        let mut read = || {
+            for line in BufReader::new(File::open(&path)?).split(b'\n') {
+                match line? {
+                    line if line.starts_with(br#"  "samples":"#) => break,
+                    line => text.extend(line),
+                }
+            }
+            Ok(())
+        };
+        unless_absent(read()).with_context(|| unreadable(&path))?;
+        text.extend(br#""samples": []}"#);
+        Ok(serde_json::from_slice(&text).unwrap_or_default())
+    }
+
     /// Whether it was given `--mix-callers`.
     pub fn has_mixed_callers(&self) -> bool {
         self.settings.get("--mix-callers").is_some_and(|it| it == "true")
     }
 
-    /// Where the output was made, from the root of the file system. The sheet's two spellings show the working folder.
+    /// Where the output was made, from the root of the file system.
     pub fn place(&self) -> Option<PathBuf> {
-        let (output, sheet) = (self.path_after("--output")?, self.path_after("--samples")?);
-        if output.is_absolute() {
-            return Some(output.into());
-        }
-        let steps = sheet.iter().filter(|&it| it != ".").count();
-        let working = Path::new(self.settings.get("--samples")?).ancestors().nth(steps)?;
-        sheet.is_relative().then(|| working.join(output))
+        self.places_of("--output").next()
     }
 
-    fn path_after(&self, option: &str) -> Option<&Path> {
-        let mut words = self.command.iter();
-        let word = words.find(|it| it.split('=').next() == Some(option))?;
-        word.split_once('=').map(|it| it.1).or(words.next().map(String::as_str)).map(Path::new)
+    /// Where the paths led that were given to an `option`, from the root of the file system.
+    pub fn places_of(&self, option: &str) -> impl Iterator<Item = PathBuf> {
+        let working = self.working_folder().unwrap_or(Path::new(""));
+        self.paths_after(option).map(|it| working.join(it)).filter(|it| it.is_absolute())
+    }
+
+    /// The two spellings of a relative path show it.
+    fn working_folder(&self) -> Option<&Path> {
+        ["--samples", "--reference", "--reuse"].into_iter().find_map(|option| {
+            let typed = self.paths_after(option).next().filter(|it| it.is_relative())?;
+            let in_full = Path::new(self.settings.get(option)?.split(" /").next()?);
+            in_full.ancestors().nth(typed.iter().filter(|&it| it != ".").count())
+        })
+    }
+
+    fn paths_after(&self, option: &str) -> impl Iterator<Item = &Path> {
+        let values = self.command.iter().enumerate().filter_map(move |(place, word)| {
+            match word.strip_prefix(option)? {
+                "" => self.command.get(place + 1).map(String::as_str),
+                rest => rest.strip_prefix('='),
+            }
+        });
+        values.map(Path::new)
     }
 
     /// How many files each sample was made from.

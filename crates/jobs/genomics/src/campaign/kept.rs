@@ -1,6 +1,6 @@
-//! The folders that `--overwrite` has kept beside an output, as witnesses of lost files.
+//! The folders that `--overwrite` has kept beside an output, and the outputs before it, as witnesses of lost files.
 //!
-//! A sample that has been dropped is in no output. If it is put back, only such a folder shows that its pattern once
+//! A sample that has been dropped is in no output that the command names. If it is put back, only such a folder shows that its pattern once
 //! found more. It can refuse the sample, and never supplies it.
 
 use std::{
@@ -14,23 +14,17 @@ use logstep_api::{Trust, parallel};
 
 use super::{
     gone::{Project, THREADS},
+    lineage::Lineage,
     reuse::{Candidates, compare_despite_damage, unless_trouble},
 };
 use crate::{
-    archive::{Candidate, Catalogue, Comparison},
+    archive::{Candidate, Catalogue, Comparison, Manifest},
     sheet::{Files, RowSet, Sheet},
     study::Sample,
 };
 
 /// What follows an output's name in that of a kept folder.
 pub const INFIX: &str = ".replaced-";
-
-/// One of them.
-struct Kept<'a> {
-    catalogue: Catalogue,
-    /// The output that has taken its place, as the command spells it.
-    successor: &'a Path,
-}
 
 /// Those of any output in a `parent` folder, ascending.
 pub fn all_in(parent: &Path) -> Vec<PathBuf> {
@@ -41,30 +35,54 @@ pub fn all_in(parent: &Path) -> Vec<PathBuf> {
     kept
 }
 
-/// Refuses any of the `samples` whose rows found more when a kept folder was made. An output that has the same rows,
-/// among a sample's `candidates`, is the later word on them.
+/// Refuses any of the `samples` whose rows found more when a kept folder was made, or an output of the [`Lineage`]. An
+/// output that has the same rows, among a sample's `candidates`, is the later word on them.
 pub fn check_none_is_lost(
     (sheet, samples): (&Sheet, &[Sample]),
     candidates: &[Candidates],
     project @ Project { options, .. }: Project,
 ) -> Result<()> {
-    let mut kept = Vec::new();
-    for output in options.reuse.iter().chain([&options.output]) {
-        kept.extend(Kept::beside(output)?);
-    }
-    if kept.is_empty() {
+    let named = Vec::from_iter(options.reuse.iter().chain([&options.output]));
+    let earlier = Lineage::of(options)?.outputs;
+    if earlier.is_empty() && named.iter().all(|it| beside(it).is_empty()) {
         return Ok(());
     }
-    let check = |((sample, sets), candidates): &((&Sample, Vec<RowSet>), &Candidates)| {
-        let has_later_word = |output: &Path| {
-            candidates.all.iter().any(|it| it.archived.output == output && it.has_same_rows())
-        };
-        let heard = kept.iter().filter(|it| sample.pin.is_none() && !has_later_word(it.successor));
-        let witnesses = Vec::from_iter(heard.flat_map(|it| it.catalogue.find(sample, false)));
-        check_against(&witnesses, (&sample.name, sets), project)
+    let all = samples.iter().zip(sheet.sets_by_sample()).zip(candidates);
+    let all = Vec::from_iter(all.filter(|((sample, _), _)| sample.pin.is_none()));
+    let without_word_in = |is_heard: &dyn Fn(&Path) -> bool| {
+        let is_word = |it: &Candidate| is_heard(&it.archived.output) && it.has_same_rows();
+        let rest = all.iter().filter(|(_, candidates)| !candidates.all.iter().any(is_word));
+        Vec::from_iter(rest.map(|((sample, sets), _)| (*sample, &sets[..])))
     };
-    let all = Vec::from_iter(samples.iter().zip(sheet.sets_by_sample()).zip(candidates));
-    let checked = parallel::map_on(THREADS, &all, check).into_iter().collect::<Result<()>>();
+    for output in named {
+        let samples = without_word_in(&|it| it == output);
+        beside(output).iter().try_for_each(|it| check_folder(it, &samples, project))?;
+    }
+    let samples = without_word_in(&|_| true);
+    for output in earlier {
+        beside(&output).iter().try_for_each(|it| check_folder(it, &samples, project))?;
+        if if_readable(Manifest::is_in(&output))? == Some(true) {
+            check_folder(&output, &samples, project)?;
+        } else if matches!(output.try_exists(), Ok(true)) {
+            let check = |it: &(&Sample, _)| check_folder(&output.join(&it.0.name), &[*it], project);
+            parallel::map_on(THREADS, &samples, check).into_iter().collect::<Result<()>>()?;
+        }
+    }
+    Ok(())
+}
+
+/// Holds some `samples`, each with its rows, against one `folder`.
+fn check_folder(
+    folder: &PathBuf,
+    samples: &[(&Sample, &[RowSet])],
+    project: Project,
+) -> Result<()> {
+    let open = || if_readable(Catalogue::open(slice::from_ref(folder), None));
+    let Some(catalogue) = (if samples.is_empty() { None } else { open()? }) else { return Ok(()) };
+    let check = |&(sample, sets): &(&Sample, &[RowSet])| {
+        check_against(&catalogue.find(sample, false), (&sample.name, sets), project)
+    };
+    let checked = parallel::map_on(THREADS, samples, check).into_iter().collect::<Result<()>>();
     checked.with_context(|| project.sheet.display().to_string())
 }
 
@@ -91,23 +109,17 @@ fn check_against(
     Ok(())
 }
 
-impl<'a> Kept<'a> {
-    fn beside(successor: &'a Path) -> Result<Vec<Self>> {
-        let real = logstep_io::fs::resolve(successor).unwrap_or_else(|_| successor.to_owned());
-        let prefix = format!("{}{INFIX}", real.display());
-        let mut kept = Vec::new();
-        for folder in all_in(&real.with_file_name("")) {
-            if folder.to_string_lossy().starts_with(&prefix) {
-                let catalogue = if_readable(Catalogue::open(slice::from_ref(&folder), None))?;
-                kept.extend(catalogue.map(|catalogue| Self { catalogue, successor }));
-            }
-        }
-        Ok(kept)
-    }
+/// Those of one `output`.
+fn beside(output: &Path) -> Vec<PathBuf> {
+    let real = logstep_io::fs::resolve(output).unwrap_or_else(|_| output.to_owned());
+    let (prefix, mut kept) =
+        (format!("{}{INFIX}", real.display()), all_in(&real.with_file_name("")));
+    kept.retain(|it| it.to_string_lossy().starts_with(&prefix));
+    kept
 }
 
-/// The user has not named a kept folder, so one that is damaged or closed to them says nothing.
-fn if_readable<T>(result: Result<T>) -> Result<Option<T>> {
+/// The user has not named such a folder, so one that is damaged or closed to them says nothing.
+pub fn if_readable<T>(result: Result<T>) -> Result<Option<T>> {
     let is_closed = |it: &io::Error| it.kind() == io::ErrorKind::PermissionDenied;
     match result {
         Err(error) if error.chain().any(|it| it.downcast_ref().is_some_and(is_closed)) => Ok(None),

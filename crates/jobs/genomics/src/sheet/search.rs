@@ -51,6 +51,13 @@ impl Sheet {
         Ok(counts)
     }
 
+    /// The sample that has a `pattern` in a row which does not say how many lanes that must find.
+    pub fn sample_that_trusts(&self, pattern: &str) -> Option<&str> {
+        let has_it =
+            |row: &&Row| row.lanes.is_none() && row.files.iter().any(|it| it.text == pattern);
+        self.rows.iter().find(has_it).map(|row| &*self.samples[row.sample as usize])
+    }
+
     /// Refuses samples of these `counts` of files, if a node with so much `memory` could not list them.
     pub fn check_lists_fit(&self, counts: BTreeMap<u32, u64>, memory: u64) -> Result<()> {
         let mut large = Vec::from_iter(counts.into_iter().filter(|&(_, files)| files > FEW_FILES));

@@ -1,0 +1,115 @@
+//! Listings of `/tmp` and its like, of which only some names count. See [`CommonFolder`].
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    ffi::OsStr,
+    mem,
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use logstep_api::{CommonFolder, Question, Use, Version};
+use logstep_io::fs::unreadable;
+
+use super::{Access, Named, Paths};
+use crate::folders::{Kind, is_common};
+
+/// The pattern of a program that may go by any name.
+const ALL: &str = "*";
+
+/// An attempt's listings of one such folder.
+pub struct Search {
+    patterns: BTreeSet<String>,
+    /// As it was before the first.
+    first: CommonFolder,
+}
+
+impl Paths {
+    /// Notes that a process lists a folder, if that is such a one. A shell does so only for a pattern, which is in
+    /// the `text` that it runs, as far as that is known.
+    pub fn note_search(
+        &mut self,
+        named: &Named,
+        text: impl FnOnce() -> Option<String>,
+    ) -> Result<()> {
+        let (Kind::Local, folder) = self.classify(named, Access::List) else { return Ok(()) };
+        if !is_common(&folder) {
+            return Ok(());
+        }
+        let mut patterns = text().map(|it| patterns_in(&it, &folder)).unwrap_or_default();
+        patterns.extend(patterns.is_empty().then(|| ALL.to_owned()));
+        match self.searches.get_mut(&folder) {
+            Some(search) => search.patterns.extend(patterns),
+            None => {
+                let first = CommonFolder::list(&folder).with_context(|| unreadable(&folder))?;
+                self.searches.insert(folder, Search { patterns, first });
+            }
+        }
+        Ok(())
+    }
+
+    /// What each pattern has found, at first and now.
+    pub(super) fn take_searches(&mut self) -> Result<Vec<Use>> {
+        let mut uses = Vec::new();
+        for (folder, Search { mut patterns, first }) in mem::take(&mut self.searches) {
+            let found =
+                self.seen.iter().filter(|it| *it.1 != Version::Absent && self.is_local(it.0));
+            let used = found.filter_map(|(path, _)| path.strip_prefix(&folder).ok()?.iter().next());
+            let used = HashSet::<&OsStr>::from_iter(used);
+            // Its pattern may have come from anywhere.
+            if used.iter().any(|name| !patterns.iter().any(|it| CommonFolder::fits(name, it))) {
+                patterns.insert(ALL.into());
+            }
+            let now = CommonFolder::list(&folder).with_context(|| unreadable(&folder))?;
+            for pattern in patterns {
+                uses.extend([&first, &now].map(|names| {
+                    let answer = names.answer(&pattern, &|name| used.contains(name));
+                    let version = Version::Answer(Question::Names(pattern.clone()), answer);
+                    Use { path: folder.clone(), version: version.into_former() }
+                }));
+            }
+        }
+        Ok(uses)
+    }
+}
+
+/// Those by which a shell's `text` may name things in a `folder`, with a wildcard for whatever the shell fills in. It
+/// gives none unless a word with a wildcard names the folder.
+fn patterns_in(text: &str, folder: &Path) -> BTreeSet<String> {
+    let (start, text) = (format!("{}/", folder.display()), text.replace(['"', '\'', '\\'], ""));
+    let words = text.split(|it: char| it.is_whitespace() || ";|&<>()=\0".contains(it));
+    let (mut patterns, mut is_named) = (BTreeSet::new(), false);
+    for word in words {
+        let is_wild = word.replace("$?", "").replace("$*", "").contains(['*', '?', '[']);
+        let name = match word.strip_prefix(&start) {
+            Some(within) => within.split('/').next(),
+            // As in `$folder/*.fq`.
+            None => word.rsplit_once('/').filter(|it| is_wild && it.0.contains('$')).map(|it| it.1),
+        };
+        is_named |= name.is_some() && (is_wild || word.contains('$'));
+        patterns.extend(name.map(with_wildcards));
+    }
+    if is_named { patterns } else { BTreeSet::new() }
+}
+
+/// Keeps what comes before the first expansion in a `name`, and after the last if that is plain.
+fn with_wildcards(name: &str) -> String {
+    const SPECIAL: [char; 5] = ['$', '{', '}', '`', '['];
+    let Some((start, rest)) = name.split_once(SPECIAL) else { return name.to_owned() };
+    let last = rest.rsplit(SPECIAL).next().unwrap_or_default();
+    let ending = last.find('.').filter(|_| !last.contains(']')).map_or("", |dot| &last[dot..]);
+    format!("{}*{ending}", start.trim_end_matches('*'))
+}
+
+#[test]
+fn a_text_gives_patterns_that_fit_all_that_it_may_name() {
+    for (text, patterns) in [
+        ("cat /tmp/*.fq >/dev/null", &["*.fq"][..]),
+        (r#"rm "/tmp/mine$$".*; cat /tmp/table /data/*"#, &["mine*.*", "table"]),
+        ("cat /tmp/in-${N}_{a,b}*.fq $d/*.gz", &["*.gz", "in-*.fq"]),
+        ("cat /tmp/$pattern", &["*"]),
+        ("cd /tmp; cat *.fq /tmp/table", &[]),
+    ] {
+        assert_eq!(Vec::from_iter(patterns_in(text, "/tmp".as_ref())), patterns, "{text}");
+    }
+}

@@ -46,7 +46,9 @@ impl<'a> Aligner<'a> {
     ) {
         let mut all = self.map(reads);
         for (read, hits) in reads.iter().zip(&mut all) {
-            if self.index.contig_ends().are_in(read.bases)
+            // A contig may end in a common repeat, whose tiles take a millisecond.
+            let inside = self.index.contig_ends().most_inside(read.bases);
+            if inside.map(|bases| bases as i32 * self.options.a) > hits.best_score()
                 && let tiled = self.map_by_tiles(read)
                 && tiled.best_score() > hits.best_score()
             {

@@ -8,40 +8,42 @@ use rustc_hash::FxHashSet;
 use crate::Genome;
 
 /// The length of a word. A match that is shorter places no read.
-const WORD: u32 = 20;
+const WORD: usize = 20;
 
-/// A hash of the first and the last word of each contig.
-pub struct ContigEnds(FxHashSet<u32>);
+/// The word with which each strand of each contig starts.
+pub struct ContigEnds(FxHashSet<u64>);
 
 impl ContigEnds {
     pub fn of(genome: &Genome) -> Self {
-        let (mut hashes, mut bases) = (FxHashSet::default(), Vec::new());
-        for span in genome.contigs().map(|it| it.span).filter(|it| it.end - it.start >= WORD.into())
+        let (mut starts, mut bases) = (FxHashSet::default(), Vec::new());
+        for span in genome.contigs().map(|it| it.span).filter(|it| it.end - it.start >= WORD as u64)
         {
-            for start in [span.start, span.end - u64::from(WORD)] {
-                genome.fetch(start..start + u64::from(WORD), &mut bases);
-                hashes.extend(words(&bases));
+            for (strand, start) in [span.start, span.end - WORD as u64].into_iter().enumerate() {
+                genome.fetch(start..start + WORD as u64, &mut bases);
+                starts.extend(words(&bases).map(|(_, strands)| strands[strand]));
             }
         }
-        Self(hashes)
+        Self(starts)
     }
 
-    /// Whether a read has one of those words, on either strand. It seldom says so wrongly.
-    pub fn are_in(&self, bases: &[u8]) -> bool {
-        words(bases).any(|hash| self.0.contains(&hash))
+    /// The most of a read's `bases` that would lie in a contig whose end it has, if it has any.
+    pub fn most_inside(&self, bases: &[u8]) -> Option<usize> {
+        let sides = words(bases).flat_map(|(offset, [forward, reverse])| {
+            [(forward, bases.len() - offset), (reverse, offset + WORD)]
+        });
+        sides.filter(|(word, _)| self.0.contains(word)).map(|(_, inside)| inside).max()
     }
 }
 
-/// A hash of each word that has no `N`, which is the same for its reverse complement.
-fn words(bases: &[u8]) -> impl Iterator<Item = u32> {
+/// The offset of each word that has no `N`, the word, and its reverse complement.
+fn words(bases: &[u8]) -> impl Iterator<Item = (usize, [u64; 2])> {
     let (mut forward, mut reverse, mut known) = (0u64, 0u64, 0);
-    bases.iter().filter_map(move |&base| {
+    bases.iter().enumerate().filter_map(move |(at, &base)| {
         // A, C, T and G are 0 to 3.
         let code = u64::from(base >> 1 & 3);
         forward = (forward << 2 | code) & ((1 << (2 * WORD)) - 1);
         reverse = reverse >> 2 | (code ^ 2) << (2 * (WORD - 1));
         known = if base == b'N' { 0 } else { known + 1 };
-        let hash = forward.min(reverse).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        (known >= WORD).then_some(hash as u32)
+        (known >= WORD).then(|| (at + 1 - WORD, [forward, reverse]))
     })
 }

@@ -92,7 +92,7 @@ Release builds of d638dbd3 and 64d42501, in turn on 32 quiet cores: `bench/mix -
 | Foreign | 94 (87), 97 (89), 94 (87) | 81 (72), 76 (68), 80 (72) |
 
 - **The trio got slower,** mostly by [a second try at the ends of contigs](#why-the-trio-got-slower). On one thread the aligner had taken 2.62 µs before and 2.64 after, with the same hits. So we first suspected how 30 small samples are run, or the tiles of the map.
-- The mix's recall of SNPs fell from 99.01% to 98.94%, and that of indels stayed at 98.80%. That is not traced either. Some ordinary stretches may be copies of satellite, which are now on the map.
+- The mix's recall of SNPs fell from 99.01% to 98.94%, and that of indels stayed at 98.80%. [It has since been traced.](#the-snps-that-were-lost)
 - Seven workloads of `bench/accuracy --small` showed nothing worse: the trio's child at 13x and 45x, `hg002`, `30x`, `het10`, `hom10` and `duplications`.
 - Cores idled for 30% to 31% of these jobs, and before for 25% to 53%. They last only seconds, and no job of a minute was timed. Listing the arrays now takes one core a second at the end.
 - Reads in satellites lie on worse copies, so their records grew from 29 bytes to 35 in the simple one.
@@ -116,6 +116,27 @@ These are the CPU seconds under each function, in the two rounds that added them
 - Listing the arrays is paid once a job, and the benchmark subtracts it.
 
 One more round of the benchmark's own measure, on 32 threads, gave 11.4 µs (2.9 of them aligning) against 11.9 (3.7). So the rise of the whole is less sure than that of the aligner.
+
+**The mend.** At 3.1 Gb, four made-up chromosomes end in an Alu. A read is now tried again only if the bases that it would have inside such a contig could score more than its best hit.
+With 10,000 of the trio's pairs forced to minibwa at 1,500 Mb, a pair takes 390 µs for 616, in single runs on a shared machine. No hit of the trio's ordinary run changed.
+That reference does not show the job's slowdown, so the mend was not timed where it was seen. Comparing the read with the contig's end without gaps took 288 µs, but moved two reads that had an insertion there.
+
+## The SNPs that were lost
+
+We made the mix again at 1,500 Mb (6 million pairs, seed 41), where recall fell from 98.66% to 98.56%, and listed each true SNP that only one build passes.
+
+| Where | Lost | Gained | Cause |
+| --- | --- | --- | --- |
+| On Y | 61 | 17 | The made-up patient has heterozygotes on Y, where a call is haploid. Half the reads show each base, so either call is wrong, and the caller's error rates tip it. All 2,878 reads at those sites lie as before |
+| A lone copy of satellite, of under 25 kb | 12 | 0 | It was on the map of arrays. `unreliable.bed` listed it, and the gVCF claimed nothing there |
+| Another such copy, that is not on the map | 2 | 2 | Most of its reads fit an array as well, and are unsure. The gVCF has a `GQ` of 0 at the one that it lacks |
+| Elsewhere | 3 | 1 | A `QUAL` of 4 to 10 crossed the filter, with the same counts of reads |
+
+The second row is mended: an array now needs five repetitive tiles among nine. The same change closed the holes that single tiles had left in the simple satellite, and a list whose nearest places lie in one
+short tandem repeat is now judged by 384 of them. The map has one stretch for each of the 23 planted pairs of arrays, where it had 41. The mix's passing SNPs that its truth lacks fell from 1,877 to 559.
+Without Y, 2 of 56,000 SNPs are still lost on balance. `bench/mix` is frozen, so its recall still counts Y.
+
+**Nor does the aligner explain [the errors at 13x](real-reads.md).** On three seeds the child's quarters have 18, 13 and 18 errors, and 18, 13 and 16 when minibwa aligns every read. All but those two are the same errors.
 
 ## Not built
 

@@ -17,22 +17,28 @@ use crate::Simd;
 /// Which tiles of a genome lie in arrays. That follows from the seed table, and is worked out on first use.
 pub struct Arrays {
     bases: u64,
-    /// Whether each is repetitive, and whether its two neighbours are too, as far as that is known.
+    /// What is known of each.
     tiles: Box<[AtomicU8]>,
 }
 
 const TILE: u64 = 1 << 13;
 
-/// A tile is repetitive if most of so many of its seeds are [crowded](Arrays::is_crowded).
-const PROBES: u64 = 16;
+/// So many of a tile's seeds are tried, to see if they are [crowded](Arrays::is_crowded).
+const PROBES: u8 = 16;
 
-/// The states of a tile, which only ever rise.
+/// With so many crowded seeds a tile is repetitive, or may at least lie between some that are.
+const MANY: u8 = PROBES / 2;
+const SOME: u8 = 3;
+
+/// An array has so many repetitive tiles close together. A shorter one costs little to search, and its reads
+/// can often be told from those of its kin.
+const SHORTEST: usize = 5;
+
+/// A tile's state has these bits above the number of its crowded seeds. None is ever cleared.
 const UNKNOWN: u8 = 0;
-const REPETITIVE: u8 = 1;
-const ORDINARY: u8 = 2;
-/// It is repetitive, but its outermost such tile may have unique bases too, and is no part of an array.
-const EDGE: u8 = 3;
-const INSIDE: u8 = 4;
+const COUNTED: u8 = 1 << 5;
+const OUTSIDE: u8 = 1 << 6;
+const INSIDE: u8 = 1 << 7;
 
 impl Arrays {
     /// For a genome of so many `bases`.
@@ -44,24 +50,29 @@ impl Arrays {
     /// short tandem repeat covers.
     #[inline(always)]
     pub fn is_crowded(&self, list: Entries) -> bool {
-        const PLACES: usize = 12;
         const SPANS: Range<u64> = 500..1 << 20;
         const TIMES_AS_DENSE: u64 = 32;
-        let Some(first) = list.len().checked_sub(PLACES + 1).map(|spare| spare / 2) else {
-            return false;
-        };
         let place = |at: usize| u64::from(Entry::decode(&list[at]).position());
-        let span = place(first + PLACES).abs_diff(place(first));
-        SPANS.contains(&span)
-            && TIMES_AS_DENSE * span * (list.len() as u64) < PLACES as u64 * self.bases
+        // An array may be made of short tandem repeats, each of which has the fewer places.
+        for places in [12, 384] {
+            let Some(first) = list.len().checked_sub(places + 1).map(|spare| spare / 2) else {
+                break;
+            };
+            let span = place(first + places).abs_diff(place(first));
+            if span >= SPANS.start {
+                return span < SPANS.end
+                    && TIMES_AS_DENSE * span * (list.len() as u64) < places as u64 * self.bases;
+            }
+        }
+        false
     }
 
     #[inline(always)]
     pub fn contains(&self, position: u64, table: &SeedTable) -> bool {
         let tile = (position / TILE) as usize;
         match self.tiles.get(tile).map(|it| it.load(Relaxed)) {
-            Some(UNKNOWN | REPETITIVE) => self.find_out(tile, table),
-            state => state == Some(INSIDE),
+            Some(..OUTSIDE) => self.find_out(tile, table),
+            state => state >= Some(INSIDE),
         }
     }
 
@@ -79,22 +90,27 @@ impl Arrays {
         parts
     }
 
-    /// Whether a `tile` is [`INSIDE`].
+    /// Whether a `tile` is [`INSIDE`]. An array's outermost may have unique bases too, and is not.
     #[cold]
     fn find_out(&self, tile: usize, table: &SeedTable) -> bool {
+        let crowded = |tile: usize| self.crowded_seeds(tile, table);
+        let repetitive = |tiles: Range<usize>| tiles.filter(|&it| crowded(it) >= MANY).count();
+        let (first, end) = (tile.saturating_sub(SHORTEST - 1), tile + SHORTEST);
         let is_inside =
-            [tile, tile.wrapping_sub(1), tile + 1].iter().all(|&it| self.is_repetitive(it, table));
-        if self.tiles[tile].load(Relaxed) != ORDINARY {
-            self.tiles[tile].store(if is_inside { INSIDE } else { EDGE }, Relaxed);
-        }
+            [tile, tile.wrapping_sub(1), tile + 1].iter().all(|&it| crowded(it) >= SOME)
+                && repetitive(first..tile) > 0
+                && repetitive(tile + 1..end) > 0
+                && repetitive(first..end) >= SHORTEST;
+        self.tiles[tile].fetch_or(if is_inside { INSIDE } else { OUTSIDE }, Relaxed);
         is_inside
     }
 
-    fn is_repetitive(&self, tile: usize, table: &SeedTable) -> bool {
-        let Some(state) = self.tiles.get(tile) else { return false };
+    fn crowded_seeds(&self, tile: usize, table: &SeedTable) -> u8 {
+        let Some(state) = self.tiles.get(tile) else { return 0 };
         if state.load(Relaxed) == UNKNOWN {
-            let starts =
-                (0..PROBES).map(|probe| (tile as u64 * TILE + probe * (TILE / PROBES)) as i64);
+            let first = tile as u64 * TILE;
+            let starts = (first..first + TILE).step_by(TILE as usize / usize::from(PROBES));
+            let starts = starts.map(|start| start as i64);
             table.prefetch_planes(starts.clone());
             let key_at = |start| {
                 let window = Window::new(table.planes::<1>(start)[0].map(|plane| plane as u32));
@@ -104,9 +120,9 @@ impl Arrays {
             table.find_buckets(&keys, &mut buckets);
             let lists =
                 keys.into_iter().zip(buckets).map(|(key, it)| table.list(key, it, Simd::detect()));
-            let crowded = lists.filter(|list| self.is_crowded(list)).count() as u64;
-            state.fetch_max(if 2 * crowded >= PROBES { REPETITIVE } else { ORDINARY }, Relaxed);
+            let crowded = lists.filter(|list| self.is_crowded(list)).count() as u8;
+            state.fetch_or(COUNTED | crowded, Relaxed);
         }
-        state.load(Relaxed) != ORDINARY
+        state.load(Relaxed) % COUNTED
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{fs, ops::Range};
 
+use fastrand::Rng;
 use logstep_genomics::Caller::Builtin;
 
 use crate::{
@@ -16,17 +17,19 @@ const LISTED: Range<usize> = 106_496..131_072;
 /// A repeat of three kilobases, which is no such array.
 const SHORT: usize = 145_000;
 
+/// Copies of one monomer, about 1% from it.
+fn repeat(length: usize, rng: &mut Rng) -> String {
+    let mut bases = random_bases(171, rng).repeat(length / 171).into_bytes();
+    for base in &mut bases {
+        *base = if rng.u8(..100) == 0 { b"ACGT"[rng.usize(..4)] } else { *base };
+    }
+    String::from_utf8(bases).unwrap()
+}
+
 #[test]
 fn an_array_is_listed_and_has_no_call_or_claim_but_keeps_its_reads_and_its_neighbours_calls() {
-    let rng = &mut fastrand::Rng::with_seed(2);
-    let mut repeat = |length: usize| {
-        let mut bases = random_bases(171, rng).repeat(length / 171).into_bytes();
-        for base in &mut bases {
-            *base = if rng.u8(..100) == 0 { b"ACGT"[rng.usize(..4)] } else { *base };
-        }
-        String::from_utf8(bases).unwrap()
-    };
-    let planted = [(ARRAY.start, &*repeat(ARRAY.len())), (SHORT, &*repeat(3000))];
+    let rng = &mut Rng::with_seed(2);
+    let planted = [(ARRAY.start, &*repeat(ARRAY.len(), rng)), (SHORT, &*repeat(3000, rng))];
     let mut cohort = Cohort::new(&[2_000_000], &planted);
     let outside = [ARRAY.start - 200, ARRAY.end + 200, SHORT + 1500];
     let inside = LISTED.step_by(1000).skip(1);
@@ -65,4 +68,24 @@ fn an_array_is_listed_and_has_no_call_or_claim_but_keeps_its_reads_and_its_neigh
     fs::write(cohort.path("panel.bed"), "c0\t100000\t110000\n").unwrap();
     cohort.call(Builtin, &format!("--targets {}", cohort.path("panel.bed").display()));
     assert_eq!(listed(), format!("c0\t{}\t110000\tSatellite\n", LISTED.start));
+}
+
+#[test]
+fn a_short_array_is_called_and_a_long_one_is_listed_whole_though_a_tile_is_mostly_unique() {
+    const TILE: usize = 8192;
+    let rng = &mut Rng::with_seed(3);
+    let (short, mut long) = (repeat(3 * TILE, rng), repeat(8 * TILE, rng));
+    long.replace_range(4 * TILE..4 * TILE + 5000, &random_bases(5000, rng));
+    let mut cohort = Cohort::new(&[4_000_000], &[(12 * TILE, &short), (30 * TILE, &long)]);
+    let places = Vec::from_iter((13 * TILE + 500..14 * TILE).step_by(1000));
+    let snps = Vec::from_iter(places.iter().map(|&at| cohort.snp(at)));
+    let molecules = fragments(&cohort.chromosome(12 * TILE..15 * TILE, &snps), 30, 1);
+    cohort.sequence("a", &Vec::from_iter(molecules.iter().map(String::as_str)));
+
+    let records = cohort.call(Builtin, "");
+    let called = Vec::from_iter(records.iter().map(|it| it[1].parse::<usize>().unwrap() - 1));
+    // Some reads fit several copies alike.
+    assert!(called.len() >= 6 && called.iter().all(|it| places.contains(it)), "{called:?}");
+    let listed = fs::read_to_string(cohort.path("out/unreliable.bed")).unwrap();
+    assert_eq!(listed, format!("c0\t{}\t{}\tSatellite\n", 31 * TILE, 37 * TILE));
 }

@@ -107,6 +107,9 @@ def limit_threads(limiters: list[Any]) -> None:
         os.environ.setdefault(variable, "1")
     for variable in _READ_ON_FIRST_USE:
         os.environ.setdefault(variable, "1")
+    # Polars 2 has read its variable on import.
+    if reload := getattr(getattr(sys.modules.get("polars"), "Config", None), "reload_env_vars", None):
+        reload()
     if arrow := sys.modules.get("pyarrow"):
         arrow.set_cpu_count(1)
     # joblib would hand its work to the script's pool, whose threads are not here.

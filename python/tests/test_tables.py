@@ -155,6 +155,15 @@ def test_integers_of_128_bits_are_keys_and_values(run):
     assert said.startswith("True")
 
 
+def test_polars_has_one_thread_in_each_worker(run):
+    run("""
+        import polars as pl
+        with logstep.Job("out", threads=2) as job:
+            job.run([0], map=lambda n: [(n, pl.thread_pool_size())])
+    """)
+    assert logstep.read("out")[0] == 1
+
+
 def test_keys_that_are_one_keep_their_values_in_order(run):
     run("""
         def pairs(_): return zip([*(nans := [float("nan"), float("nan")]), *nans], range(4))

@@ -95,7 +95,6 @@ Two had a key whose reducer lasted as long as a stall, which the simulator now e
 One fresh seed in 250 met an older crash. A team whose shuffle lasted a second had its links measured by the epoch's ranks.
 
 ## What remains
-- A writer of a joined file that wakes after the output is in place still has the file open, and writes its stretch again. The bytes are the same, but the date moves past the index's. An earlier epoch's writer could always do that. No test has it.
 - The leader alone merges the notes, runs `Job::finish` and makes the last check. An output under 128 MiB is still read twice, the second time by the leader.
 - Rounds of joining still end with a barrier, and the leader sleeps 2 s before it dates joined files. Records wait meanwhile, though teams work on.
 - An errand that hangs on a host that answers still ends the epoch after 20 s. It could be dealt again, as a straggling task is.

@@ -26,4 +26,4 @@ For lost writers, `a_file_is_joined_though_each_epoch_loses_one_of_its_writers` 
 
 **Cost.** A tick for each round: one more for a small output, and by estimate a few hundred for 200 TB. A link and a small write for each file, and 2 s on a file server before the reading. A damaged section costs a second join of its file.
 After a withdrawn seal, the VCF is joined again. Launches that are too short read most files twice, and [the window for silent damage](known-11-damage-after-the-last-reading.md) is wider for them. Messages between nodes have changed.
-A file that is joined from sections, or copied for a delivery to another file system, is read three times instead of twice. A CRAM is joined only if its sample takes several waves. A writer that wakes after the job has ended may move the date of a published file, though it changes no byte.
+A file that is joined from sections, or copied for a delivery to another file system, is read three times instead of twice. A CRAM is joined only if its sample takes several waves. A writer that woke after the job had ended could [move the date of a published file](late-writer-moves-a-published-date.md), so a later epoch now goes on with a file only if its lost writers are dead.

@@ -7,6 +7,7 @@ use std::{
     fmt,
     io::{self, ErrorKind, Write},
     path::{self, Component, Path, PathBuf},
+    time::SystemTime,
 };
 
 pub use file::{DirectFile, File, OpenOptions};
@@ -259,6 +260,11 @@ pub fn rename(from: impl AsRef<Path>, to: impl AsRef<Path>) -> io::Result<()> {
 /// Gives a file a second name, unless that name is taken.
 pub fn hard_link(original: impl AsRef<Path>, link: impl AsRef<Path>) -> io::Result<()> {
     machine::current().files.hard_link(original.as_ref(), link.as_ref())
+}
+
+/// Sets when the file was last written that a path leads to, if it still does.
+pub fn set_modified(path: impl AsRef<Path>, date: SystemTime) -> io::Result<()> {
+    machine::current().files.set_modified(path.as_ref(), date)
 }
 
 /// Makes a symbolic link.

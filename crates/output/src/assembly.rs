@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::{io::ErrorKind, ops::Range, time::SystemTime};
+use std::{io::ErrorKind, net::SocketAddr, ops::Range, time::SystemTime};
 
 use logstep_api::parallel;
 use logstep_io::fs;
@@ -16,7 +16,7 @@ use logstep_state::files::{self, Folders};
 use logstep_store::{
     note::Pace,
     retry::Outlast,
-    run::{Error, Extent, Flaw, Folder, MAX_UNREADABLE},
+    run::{Appender, Error, Extent, Flaw, Folder, MAX_UNREADABLE},
     storage::{patiently, refresh, rename},
     sum::{Sum, Summer},
 };
@@ -26,6 +26,7 @@ use super::{
     begun,
     packs::PackReader,
     read_back::{Bookmarks, Progress, Reading},
+    register::{Register, Signature},
     vetting::Vetting,
     writer::Writer,
 };
@@ -40,16 +41,14 @@ pub struct Site<'a> {
     pub bookmarks: Bookmarks,
     /// The id of the launch.
     pub launch: u64,
+    /// Where the node listens for as long as it lives.
+    pub address: SocketAddr,
 }
 
 /// Takes the bytes of a copy.
 type Sink<'a> = &'a mut dyn FnMut(&[u8]) -> Result<(), Error>;
 
 const BATCH_BYTES: u64 = 4 << 20;
-
-/// A lost writer costs its stretch of a joined file. That is no longer than this, unless there would be more than so many.
-const STRETCH_BYTES: u64 = 1 << 30;
-const MOST_STRETCHES: u64 = 1 << 14;
 
 /// The reading of the `rest` of a file, in at most one stretch for each node. A few nodes more or less
 /// seldom change the stretches, so those that an earlier epoch has begun go on.
@@ -64,17 +63,15 @@ pub fn reads(name: &str, reading: SystemTime, rest: Range<u64>, nodes: usize) ->
     rest.clone().step_by(stretch as usize).map(read).collect()
 }
 
-/// The stretches of a joined file of `total` bytes. There is at most one for each node, unless those would be too
-/// much to do again.
-pub fn divide(total: u64, nodes: usize, stripe: u64) -> Vec<Range<u64>> {
-    let longest = STRETCH_BYTES.max(total.div_ceil(MOST_STRETCHES));
-    let stretch = total.div_ceil(nodes as u64).min(longest).next_multiple_of(stripe).max(stripe);
+/// The stretches of a joined file of `total` bytes. There is at most one for each of its `writers`.
+pub fn divide(total: u64, writers: usize, stripe: u64) -> Vec<Range<u64>> {
+    let stretch = total.div_ceil(writers as u64).next_multiple_of(stripe).max(stripe);
     (0..total.max(1)).step_by(stretch as usize).map(|at| at..total.min(at + stretch)).collect()
 }
 
 /// The operations that write these stretches of the joined file, which must ascend.
 pub fn copies(
-    name: &str,
+    (name, register): (&str, Option<u64>),
     parts: &[Body],
     stretches: Vec<Range<u64>>,
     is_thorough: bool,
@@ -92,7 +89,8 @@ pub fn copies(
             }
             (part_start, _) = (part_end, parts.next());
         }
-        AssemblyOp::Copy { name: name.to_owned(), offset: stretch.start, sources, is_thorough }
+        let (name, offset) = (name.to_owned(), stretch.start);
+        AssemblyOp::Copy { name, register, offset, sources, is_thorough }
     };
     stretches.into_iter().map(copy).collect()
 }
@@ -146,7 +144,7 @@ fn read_on(
 }
 
 fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content, Error> {
-    let Site { folders, staging, bookmarks, launch } = site;
+    let Site { folders, staging, bookmarks, launch, address } = site;
     progress()?;
     match op {
         AssemblyOp::Link { part, name, date } => {
@@ -178,16 +176,16 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
             )?;
             Ok(part)
         }
-        AssemblyOp::Copy { name, offset, sources, is_thorough } => {
+        AssemblyOp::Copy { name, register, offset, sources, is_thorough } => {
+            let register = register.map(|it| Register::new(it, staging.path()));
             let bytes = sources.iter().map(|(_, it)| it.end - it.start).sum();
             let is_resumable = bookmarks.are_kept_for(Sum { bytes: offset + bytes, crc: 0 });
             let leave_receipt = |sum| {
-                if is_resumable {
-                    begun::leave_receipt((staging, &name), offset, sum, bookmarks);
+                if let Some(register) = register.as_ref().filter(|_| is_resumable) {
+                    begun::leave_receipt((staging, register), offset, sum, bookmarks);
                 }
             };
-            let write = || {
-                let file = staging.write_from(name.clone(), offset)?;
+            let write = |file: Appender| {
                 let (mut writer, mut pace) =
                     (Writer::<_, Summer>::new(&file, 1 << 20), Pace::start());
                 let mut out = |bytes: &[u8]| {
@@ -207,8 +205,12 @@ fn carry_out(op: AssemblyOp, site: &Site, progress: Progress) -> Result<Content,
                 };
                 file.sync().map(|()| sum)
             };
-            let sum = write()?;
-            leave_receipt(sum);
+            // In this order, no writer of an earlier try gets the file of a later one.
+            let file = staging.write_from(name.clone(), offset)?;
+            let signature = register.as_ref().map(|it| it.sign_in(*address)).transpose()?;
+            let written = write(file).inspect(|&sum| leave_receipt(sum));
+            let signed_out = signature.map_or(Ok(()), Signature::sign_out);
+            let sum = written.and_then(|sum| signed_out.map(|()| sum))?;
             (sum.bytes == bytes)
                 .then_some(Content { file: name, offset, sum })
                 .ok_or(Error::Cancelled)
@@ -245,7 +247,13 @@ fn put_in_a_copy(
     let path = files::joined_path(site.staging.path(), fastrand::u128(..), part.sum.crc);
     let file = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
     let sources = vec![(Body::File(part.clone()), 0..part.sum.bytes)];
-    let copy = AssemblyOp::Copy { name: file.clone(), offset: 0, sources, is_thorough: true };
+    let copy = AssemblyOp::Copy {
+        name: file.clone(),
+        register: None,
+        offset: 0,
+        sources,
+        is_thorough: true,
+    };
     carry_out(
         copy,
         &Site { staging: beside.clone(), bookmarks: site.bookmarks.clone(), ..*site },

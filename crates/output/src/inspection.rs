@@ -102,9 +102,7 @@ impl<'l> SeenDates<'l> {
             let is_ours = date.duration_since(UNIX_EPOCH).is_ok_and(|it| it.subsec_nanos() == 0);
             (is_ours && date < of_data).then_some((name, of_data))
         });
-        parallel::map(&Vec::from_iter(stale), |&(name, date)| {
-            self.folder.open(name).map(|it| it.set_date(date))
-        });
+        parallel::map(&Vec::from_iter(stale), |&(name, date)| self.folder.set_date(name, date));
     }
 }
 
@@ -464,7 +462,7 @@ mod tests {
         let (date, mut list) = (Dates::before(dir.path()).unwrap().linked, List::default());
         for name in (0..=FEW_FILES).map(|number| number.to_string()) {
             fs::write(dir.path().join(&name), "sound").unwrap();
-            folder.open(&name).unwrap().set_date(date);
+            folder.set_date(&name, date);
             list.0.insert(name, Sum::of(b"sound"));
         }
         fs::write(dir.path().join(LIST), list.encode()).unwrap();
@@ -490,7 +488,7 @@ mod tests {
                 if number == 0 { (2 << 20, dates.joined) } else { (0, dates.linked) };
             let (name, text) = (number.to_string(), vec![7; bytes]);
             fs::write(dir.path().join(&name), &text).unwrap();
-            folder.open(&name).unwrap().set_date(date);
+            folder.set_date(&name, date);
             list.0.insert(name, Sum::of(&text));
         }
         fs::write(dir.path().join(LIST), list.encode()).unwrap();
@@ -517,7 +515,7 @@ mod tests {
         let reading = Reading { folder: &folder, file: "0", name: "0", sum, date, launch: 1 };
         bookmarks.read_back(&reading, &|| Ok(())).unwrap();
         folder.write_from("0".into(), 5).unwrap().append(b"damage").unwrap();
-        folder.open("0").unwrap().set_date(date);
+        folder.set_date("0", date);
         assert!(inspect(&list, &folder, &[date], &bookmarks).is_err());
         assert!(bookmarks.read_back(&reading, &|| Ok(())).is_err());
     }
@@ -527,7 +525,7 @@ mod tests {
         let (dir, folder, mut list, dates) = with_a_joined_file(0);
         let index = dir.path().join("0.crai");
         fs::write(&index, "index").unwrap();
-        folder.open("0.crai").unwrap().set_date(dates.joined - Duration::from_secs(60));
+        folder.set_date("0.crai", dates.joined - Duration::from_secs(60));
         list.0.insert("0.crai".into(), Sum::of(b"index"));
         fs::write(dir.path().join(LIST), list.encode()).unwrap();
         inspect(&list, &folder, &[], &Bookmarks::new(dir.path())).unwrap();
@@ -542,7 +540,7 @@ mod tests {
         let reading = Reading { folder: &folder, file: "0", name: "0", sum, date, launch: 1 };
         bookmarks.read_back(&reading, &|| Ok(())).unwrap();
         folder.write_from("0".into(), 5).unwrap().append(&[6]).unwrap();
-        folder.open("0").unwrap().set_date(date);
+        folder.set_date("0", date);
         inspect_sealed((&list, &folder), (Some(date), age), bookmarks).is_err()
     }
 

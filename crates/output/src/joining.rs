@@ -3,7 +3,7 @@
 //! All of that may take longer than a cluster goes without a failure, so it is done in *rounds*. In
 //! each, all nodes share a few files, and the next epoch keeps what the finished rounds have done.
 //!
-//! Once each writer of a file has answered, nobody will change a byte of it, and the leader gives it a
+//! Once a file is whole and its [register](super::register) is closed, nobody can write to it, and the leader gives it a
 //! second name beside the staging folder. Later staging folders link it from there. They also
 //! [go on](super::begun) with a file whose round did not end.
 
@@ -34,13 +34,14 @@ use logstep_store::{
     sum::Sum,
 };
 use logstep_timing::DATE_LAG;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::{
     assembly,
-    begun::Begun,
+    begun::Stretches,
     named::list_of,
     read_back::{Bookmark, Bookmarks, Reading},
+    register::{self, Register},
     vetting,
 };
 
@@ -57,6 +58,13 @@ const MOST_OPS: usize = 1 << 15;
 /// So many nodes are enough to keep storage busy. In a large cluster most losses then cost a file nothing.
 const MOST_WRITERS: usize = 256;
 
+/// A lost writer costs its stretch. That is no longer than this, unless there would be more than so many.
+const STRETCH_BYTES: u64 = 1 << 30;
+const MOST_STRETCHES: u64 = 1 << 14;
+
+/// A writer that falls silent costs all of its file. The next try has so many times fewer, so one succeeds in the end.
+const NARROWING: usize = 4;
+
 /// A file that is to be joined.
 pub struct Recipe {
     /// Its name in the output.
@@ -67,7 +75,11 @@ pub struct Recipe {
     /// Whether nodes report a part that is damaged, for which they may have to read all of it.
     is_thorough: bool,
     /// How far it has come, if a later epoch could go on with it.
-    begun: Option<Begun>,
+    begun: Option<Stretches>,
+    /// The second name that it then has in its next or latest try. Its register is named after that.
+    begun_path: Option<PathBuf>,
+    /// See [`Stretches::restarts`].
+    restarts: u32,
 }
 
 /// Where and when files are joined.
@@ -140,7 +152,15 @@ enum Round {
 impl Recipe {
     pub fn new(name: String, bodies: Vec<Body>) -> Self {
         let key = xxh3_128(&postcard::to_stdvec(&(&name, &bodies)).expect("plain data serializes"));
-        let mut recipe = Self { name, bodies, key, is_thorough: false, begun: None };
+        let mut recipe = Self {
+            name,
+            bodies,
+            key,
+            is_thorough: false,
+            begun: None,
+            begun_path: None,
+            restarts: 0,
+        };
         recipe.is_thorough = recipe.expected().is_none();
         recipe
     }
@@ -152,7 +172,7 @@ impl Recipe {
         let key =
             xxh3_128(&postcard::to_stdvec(&(&name, contents)).expect("plain data serializes"));
         let bodies = bodies.into_iter().map(|(body, _)| body).collect();
-        Self { name, bodies, key, is_thorough: true, begun: None }
+        Self { name, bodies, key, is_thorough: true, begun: None, begun_path: None, restarts: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -169,19 +189,29 @@ impl Recipe {
 
     /// The operations that join it.
     pub fn copies(&self, nodes: usize) -> Vec<AssemblyOp> {
-        assembly::copies(&self.name, &self.bodies, self.open_stretches(nodes), self.is_thorough)
+        let names = (&*self.name, self.register().map(|it| it.number));
+        assembly::copies(names, &self.bodies, self.open_stretches(nodes), self.is_thorough)
+    }
+
+    fn register(&self) -> Option<Register> {
+        self.begun_path.as_deref().map(Register::of)
     }
 
     /// What is left to write, in one stretch for each writer.
     fn open_stretches(&self, nodes: usize) -> Vec<Range<u64>> {
-        if let Some(Begun { stretches, .. }) = &self.begun {
+        if let Some(stretches) = &self.begun {
             return stretches.open.clone();
         }
         // Do not have many nodes read all of one part.
         let read_whole = |body: &&Body| self.is_thorough && matches!(body, Body::File(_));
         let longest = self.bodies.iter().filter(read_whole).map(Body::bytes).max().unwrap_or(0);
         let stripe = longest.max(1).next_multiple_of(STRIPE_BYTES);
-        assembly::divide(self.bytes(), nodes.min(MOST_WRITERS), stripe)
+        let (bytes, writers) = (self.bytes(), nodes.min(MOST_WRITERS));
+        let count = match self.restarts {
+            0 => writers.max(bytes.div_ceil(STRETCH_BYTES).min(MOST_STRETCHES) as usize),
+            restarts => writers.div_ceil(NARROWING.saturating_pow(restarts)),
+        };
+        assembly::divide(bytes, count, stripe)
     }
 }
 
@@ -198,24 +228,20 @@ impl Joins {
         let adopted = parallel::map(&found, |(recipe, kept, begun)| {
             let earlier = kept.clone().or_else(|| shop.find_withdrawn(recipe, &withdrawn));
             let whole = earlier.map_or(Ok(None), |(path, crc)| shop.adopt(recipe, path, crc))?;
-            let rest = match begun {
-                Some((path, _)) if whole.is_none() => shop.take_over(recipe, path)?,
-                _ => None,
-            };
-            begun
-                .as_ref()
-                .filter(|_| rest.is_none())
-                .inspect(|(path, _)| _ = fs::remove_file(path));
-            anyhow::Ok((whole, rest))
+            if let Some((path, _)) = begun.as_ref().filter(|_| whole.is_some()) {
+                let _ = fs::remove_file(path);
+            }
+            anyhow::Ok((whole, begun.clone()))
         });
-        let (mut unjoined, mut undated) = (VecDeque::new(), Vec::new());
+        let (mut unjoined, mut undated, mut begun) = (VecDeque::new(), Vec::new(), Vec::new());
         for (recipe, adopted) in recipes.into_iter().zip(adopted) {
             match adopted? {
                 (Some(file), _) => undated.push(file),
-                (None, None) => unjoined.push_back(recipe),
-                (None, begun) => unjoined.push_front(Recipe { begun, ..recipe }),
+                (None, None) => unjoined.push_back(shop.next_try(recipe)),
+                (None, Some((path, _))) => begun.push((shop.next_try(recipe), path)),
             }
         }
+        shop.take_over(begun)?.into_iter().for_each(|recipe| unjoined.push_front(recipe));
         Ok(Self {
             shop,
             unjoined,
@@ -286,8 +312,9 @@ impl Joins {
                 return Ok(Some(vettings));
             }
             let started = parallel::map(&recipes, |recipe| self.shop.start(recipe));
-            iter::zip(&mut recipes, started)
-                .for_each(|(it, new)| it.begun = it.begun.take().or(new));
+            for (recipe, new) in iter::zip(&mut recipes, started) {
+                recipe.begun = recipe.begun.take().or(new?);
+            }
             self.round = Round::Joining(recipes);
         }
         self.done += bytes;
@@ -297,15 +324,23 @@ impl Joins {
     /// Gives the files of a round their second names. One that has the wrong sum is written over, by
     /// nodes that check its parts, and so find the damaged one.
     fn keep(&mut self, mut recipes: Vec<Recipe>, mut stretches: Vec<Content>) -> Result<()> {
+        let registers = Vec::from_iter(recipes.iter().flat_map(Recipe::register));
+        let are_closed = register::close_all(&registers, recipes.iter().map(Recipe::bytes).sum())?;
         let mut needless = Vec::new();
         for recipe in &mut recipes {
-            let Some(Begun { path, stretches: earlier }) = recipe.begun.take() else { continue };
+            let Some(earlier) = recipe.begun.take() else { continue };
             let content = |(offset, sum)| Content { file: recipe.name.clone(), offset, sum };
             stretches.extend(earlier.written.into_iter().map(content));
-            needless.push(path);
+            needless.extend(recipe.begun_path.clone());
         }
         let (staging, written, mut files) = (&self.shop.staging, list_of(stretches)?, Vec::new());
-        for recipe in recipes {
+        for (recipe, is_closed) in recipes.into_iter().zip(are_closed) {
+            if !is_closed {
+                self.shop.give_up(&recipe)?;
+                let recipe = Recipe { restarts: recipe.restarts + 1, ..recipe };
+                self.unjoined.push_back(self.shop.next_try(recipe));
+                continue;
+            }
             let sum = written.0.get(&recipe.name).filter(|sum| sum.bytes == recipe.bytes());
             match sum.filter(|&&sum| recipe.expected().is_none_or(|expected| expected == sum)) {
                 Some(&sum) => {
@@ -314,7 +349,8 @@ impl Joins {
                 }
                 None => {
                     ensure!(!recipe.is_thorough, "{} is not the sum of its parts", recipe.name);
-                    self.suspects.push_back(Recipe { is_thorough: true, ..recipe });
+                    let recipe = Recipe { is_thorough: true, ..recipe };
+                    self.suspects.push_back(self.shop.next_try(recipe));
                 }
             }
         }
@@ -418,22 +454,77 @@ impl Workshop {
         Ok(self.link(&kept, &name)?.then_some(Joined { name, sum, kept: Some(kept) }))
     }
 
-    /// The same for a file that was only begun.
-    fn take_over(&self, recipe: &Recipe, path: &Path) -> Result<Option<Begun>> {
-        match Begun::take_over(path, (&self.staging, &recipe.name), &self.bookmarks) {
-            Some(begun) if self.link(&begun.path, &recipe.name)? => Ok(Some(begun)),
-            _ => Ok(None),
-        }
+    /// The same for files that were only begun, each at some path. One that a writer may still have open is begun again.
+    fn take_over(&self, begun: Vec<(Recipe, PathBuf)>) -> Result<Vec<Recipe>> {
+        let registers = Vec::from_iter(begun.iter().map(|(_, path)| Register::of(path)));
+        let bytes = begun.iter().map(|(recipe, _)| recipe.bytes()).sum();
+        let begun = Vec::from_iter(begun.into_iter().zip(register::close_all(&registers, bytes)?));
+        let taken = parallel::map(&begun, |((recipe, earlier), is_closed)| {
+            let found = Stretches::find(earlier, &self.bookmarks);
+            let restarts = found.as_ref().map_or(0, |it| it.restarts + u32::from(!is_closed));
+            if let Some((found, own)) = found.filter(|_| *is_closed).zip(recipe.begun_path.as_ref())
+            {
+                Register::of(own).open()?;
+                if let Some(rest) = found.take_over((earlier, own), &self.staging, &self.bookmarks)
+                    && self.link(own, &recipe.name)?
+                {
+                    return Ok((Some(rest), restarts));
+                }
+                let _ = fs::remove_file(own);
+            }
+            let _ = fs::remove_file(earlier);
+            anyhow::Ok((None, restarts))
+        });
+        let recipes = begun.into_iter().map(|((recipe, _), _)| recipe).zip(taken);
+        recipes
+            .map(|(recipe, it)| it.map(|(begun, restarts)| Recipe { begun, restarts, ..recipe }))
+            .collect()
     }
 
-    /// Lets later epochs go on with a file that is about to be begun. A small one is not worth it.
-    fn start(&self, recipe: &Recipe) -> Option<Begun> {
+    /// Gives a file's next try names that no other has had.
+    fn next_try(&self, recipe: Recipe) -> Recipe {
+        let last = recipe.begun_path.as_deref().unwrap_or(self.staging.path());
+        let last = last.file_name().unwrap_or_default().as_encoded_bytes();
+        let number = xxh3_64_with_seed(last, recipe.key as u64);
+        let path = files::begun_path(self.staging.path(), recipe.key, number);
+        Recipe { begun_path: Some(path), ..recipe }
+    }
+
+    /// Opens the register of a file that is about to be begun, and lets later epochs go on with it. A small one is
+    /// not worth that.
+    fn start(&self, recipe: &Recipe) -> Result<Option<Stretches>> {
+        let Some(path) = recipe.begun_path.as_ref().filter(|_| recipe.begun.is_none()) else {
+            return Ok(None);
+        };
+        Register::of(path).open()?;
         let is_suspect = recipe.is_thorough && recipe.expected().is_some();
-        if !self.is_large(recipe) || is_suspect || recipe.begun.is_some() {
-            return None;
+        if !self.is_large(recipe) || is_suspect {
+            return Ok(None);
         }
-        let (file, open) = ((&self.staging, &*recipe.name), recipe.open_stretches(self.nodes));
-        Begun::start(file, recipe.key, open, &self.bookmarks)
+        let (open, restarts) = (recipe.open_stretches(self.nodes), recipe.restarts);
+        let stretches = Stretches { written: Vec::new(), open, restarts };
+        Ok(stretches
+            .start(path, (&self.staging, &recipe.name), &self.bookmarks)
+            .map(|()| stretches))
+    }
+
+    /// Takes its names from a file that a writer may still have open. While its register is there, a later epoch sees
+    /// that too. Once that is gone, no more writers can sign in, so the name in the folder is free for a new file.
+    fn give_up(&self, recipe: &Recipe) -> Result<()> {
+        let Some(begun) = &recipe.begun_path else { return Ok(()) };
+        tracing::info!(
+            file = recipe.name,
+            "a writer may yet wake in a file, so it is joined again"
+        );
+        let _ = fs::remove_file(begun);
+        Register::of(begun).discard()?;
+        // To delete an open file would leave another name in the folder, on NFS.
+        let (path, swept) =
+            (self.staging.path_of(&recipe.name), begun.with_extension(files::SWEPT));
+        patiently(|| files::rename(&path, &swept))
+            .with_context(|| format!("cannot remove {}", path.display()))?;
+        let _ = fs::remove_file(swept);
+        Ok(())
     }
 
     fn is_large(&self, recipe: &Recipe) -> bool {

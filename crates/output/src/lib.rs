@@ -26,6 +26,7 @@ pub mod notes;
 pub mod packs;
 mod publish;
 pub mod read_back;
+mod register;
 pub mod replaced;
 mod replacement;
 mod rounds;
@@ -148,10 +149,7 @@ impl Staged {
     /// Writes the list of checksums, before the `last` round.
     fn add_list(&mut self, rounds: Rounds, last: &Round) -> Result<()> {
         let (Self { account, folder, .. }, files) = (&*self, &self.files);
-        // Ignore a file that cannot be opened. The last check will report it.
-        let date =
-            |it: &Content| folder.open(&it.file).map(|it| it.set_date(account.dates.written));
-        parallel::map(files, date);
+        parallel::map(files, |it| folder.set_date(&it.file, account.dates.written));
         let (joined, unchecked_bytes) = rounds.into_joined();
         let list = named::list_of(last.linked().chain(joined).chain(files.clone()).collect())?;
         self.account.list = write_file(folder, LIST.to_owned(), &list.encode())?.sum;

@@ -70,6 +70,8 @@ pub struct Bookmarks {
     vouches: bool,
     /// See [`Self::with_aliases`].
     aliases: BTreeMap<String, String>,
+    /// See [`Self::for_folder`].
+    staging: Option<PathBuf>,
 }
 
 /// One reading of a saved file.
@@ -115,6 +117,7 @@ impl Bookmarks {
             covers_small_files: false,
             vouches: true,
             aliases: BTreeMap::new(),
+            staging: None,
         }
     }
 
@@ -126,6 +129,12 @@ impl Bookmarks {
     /// The same for files that have been renamed. `aliases` has the old name for each new one.
     pub fn with_aliases(self, aliases: BTreeMap<String, String>) -> Self {
         Self { aliases, ..self }
+    }
+
+    /// The same for a reader that dates no file once this `staging` folder is gone. A part keeps its saved name after
+    /// it has been delivered, so the path by which it is dated leads through that folder.
+    pub fn for_folder(self, staging: &Path) -> Self {
+        Self { staging: Some(staging.to_owned()), ..self }
     }
 
     /// The same, but files of any size get one. Together, small files may take longer than an epoch lasts.
@@ -199,7 +208,11 @@ impl Bookmarks {
         if is_linked(file.name()) || (is_part(file.name()) || was_dated) && is_shared() {
             return Bookmark { date: own, ..fresh };
         }
-        file.set_date(date);
+        let path = folder.path_of(file.name());
+        let by_way_of = |staging: &PathBuf| {
+            Some(staging.join("..").join(path.strip_prefix(staging.parent()?).ok()?))
+        };
+        let _ = fs::set_modified(self.staging.as_ref().and_then(by_way_of).unwrap_or(path), date);
         fresh
     }
 

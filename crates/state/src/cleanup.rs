@@ -29,7 +29,7 @@ use logstep_store::{
 use super::{
     commit_log::CommitLog,
     files::{
-        ATTEMPTS, CURSORS, Folders, REPORTS, SCRATCH, SWEPT, WITHDRAWN, delete_all,
+        ATTEMPTS, CURSORS, Folders, REGISTER, REPORTS, SCRATCH, SWEPT, WITHDRAWN, delete_all,
         delete_output_files, epoch_of, is_host, is_second_name, leftovers, turn_of_staging,
     },
     manifests::{SavedOutput, loose_files, saved_output},
@@ -94,7 +94,7 @@ pub fn sweep(
             is_old(name)
                 && name.contains('.')
                 && !name.ends_with(WITHDRAWN)
-                && !(keeps_joined && is_second_name(name))
+                && !(keeps_joined && (is_second_name(name) || name.ends_with(REGISTER)))
         });
         for epoch in leftovers(root, |name| is_old(name) && !name.contains('.')) {
             hosts.extend(leftovers(&epoch, is_host));

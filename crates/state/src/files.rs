@@ -15,7 +15,8 @@
 //! out/EPOCH/HOST/EPOCH-HOST.NODE-SERIAL.part
 //! out/EPOCH-PHASE-LAUNCH.staging/
 //! out/EPOCH-KEY-CRC.joined
-//! out/EPOCH-KEY-ROUND.begun
+//! out/EPOCH-KEY-TRY.begun
+//! out/EPOCH-TRY.register/
 //! ```
 
 use std::{
@@ -54,12 +55,14 @@ pub const PAGE: &str = "report.html";
 pub const WITHDRAWN: &str = "withdrawn";
 
 /// The same of one that is being deleted.
-pub(super) const SWEPT: &str = "swept";
+pub const SWEPT: &str = "swept";
 
 /// The extension of a file that has been joined for the output, and that later epochs may link.
 const JOINED: &str = "joined";
 /// The same while it is still being joined.
 const BEGUN: &str = "begun";
+/// The same of the folder that says who may be writing to it.
+pub(super) const REGISTER: &str = "register";
 
 /// The extension of an empty file that says that a staging folder is about to become the output.
 pub const LEAVING: &str = "leaving";
@@ -375,8 +378,16 @@ pub fn last_withdrawn(state: &Path) -> PathBuf {
 
 /// The second name of a file that has been joined in `staging`. The key stands for its parts.
 pub fn joined_path(staging: &Path, key: u128, crc: u64) -> PathBuf {
-    let epoch = staging.file_name().and_then(|name| epoch_of(name.to_str()?)).unwrap_or_default();
-    staging.with_file_name(format!("{epoch}-{key:032x}-{crc:016x}.{JOINED}"))
+    staging.with_file_name(format!("{}-{key:032x}-{crc:016x}.{JOINED}", epoch_at(staging)))
+}
+
+/// The folder in which the writers of a try at a joined file sign in. It is of the same epoch as what it lies `beside`.
+pub fn register_path(beside: &Path, number: u64) -> PathBuf {
+    beside.with_file_name(format!("{}-{number:016x}.{REGISTER}", epoch_at(beside)))
+}
+
+fn epoch_at(path: &Path) -> Epoch {
+    path.file_name().and_then(|name| epoch_of(name.to_str()?)).unwrap_or_default()
 }
 
 /// The key and the CRC in such a name.
@@ -386,12 +397,12 @@ pub fn parse_joined(name: &str) -> Option<(u128, u64)> {
     Some((u128::from_str_radix(key, 16).ok()?, u64::from_str_radix(crc, 16).ok()?))
 }
 
-/// The second name of a file that is still being joined in `staging`, in the round of this number.
-pub fn begun_path(staging: &Path, key: u128, round: u64) -> PathBuf {
-    joined_path(staging, key, round).with_extension(BEGUN)
+/// The second name of a file that is still being joined in `staging`, in the try of this number.
+pub fn begun_path(staging: &Path, key: u128, number: u64) -> PathBuf {
+    joined_path(staging, key, number).with_extension(BEGUN)
 }
 
-/// The key and the round in such a name.
+/// The key and the number in such a name.
 pub fn parse_begun(name: &str) -> Option<(u128, u64)> {
     parse_joined(&format!("{}{JOINED}", name.strip_suffix(BEGUN)?))
 }
@@ -403,7 +414,8 @@ pub fn is_second_name(name: &str) -> bool {
 
 /// The epoch that made a file or a subfolder, unless its name is none of ours.
 pub fn epoch_of(name: &str) -> Option<Epoch> {
-    const EXTENSIONS: [&str; 7] = ["probe", "staging", BEGUN, JOINED, LEAVING, SWEPT, WITHDRAWN];
+    const EXTENSIONS: [&str; 8] =
+        ["probe", "staging", BEGUN, JOINED, LEAVING, REGISTER, SWEPT, WITHDRAWN];
     let is_ours =
         name.rsplit_once('.').is_none_or(|(_, extension)| EXTENSIONS.contains(&extension));
     name.split(['-', '+']).next()?.parse().ok().filter(|_| is_ours).map(Epoch)

@@ -149,6 +149,22 @@ pub fn is_out_of_reach(opening: &EpochRecord, doors: &[Door]) -> io::Result<bool
     Ok(is_elsewhere || answers(doors)? == [Life::Unreachable].into())
 }
 
+/// Those of some `addresses` at which nothing listens any more.
+pub fn shut_among(addresses: Vec<SocketAddr>) -> io::Result<BTreeSet<SocketAddr>> {
+    if addresses.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    task::run_event_loop(async {
+        let call = |it| async move { (call(it).await == Err(Life::Shut)).then_some(it) };
+        let mut calls: JoinSet<_> = addresses.into_iter().map(call).collect();
+        let mut shut = BTreeSet::new();
+        while let Some(found) = calls.join_next().await {
+            shut.extend(found.map_err(io::Error::other)?);
+        }
+        Ok(shut)
+    })?
+}
+
 fn answers(doors: &[Door]) -> io::Result<BTreeSet<Life>> {
     task::run_event_loop(async {
         let tried = doors.iter().step_by(doors.len().div_ceil(DOORS_TRIED).max(1));
@@ -167,23 +183,32 @@ async fn knock_at(Door { address, id, secret }: Door) -> io::Result<Life> {
     let (me, own_ip) = (fastrand::u64(..), IpAddr::from(Ipv4Addr::LOCALHOST));
     let endpoint = Endpoint::bind((own_ip, 0).into(), me, secret)?;
     let label = Label { view_id: ViewId(0), channel: Channel::Membership, from: me };
-    let after = |error: io::Error| match error.kind() {
-        ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset => Life::Shut,
-        _ => Life::Unreachable,
-    };
-    if let Err(error) = net::connect(own_ip, address, GRACE).await {
-        return Ok(match after(error) {
-            Life::Shut if net::is_filtered(address, GRACE).unwrap_or(false) => Life::Unreachable,
-            life => life,
-        });
+    if let Err(life) = call(address).await {
+        return Ok(life);
     }
     Ok(match timeout(GRACE, endpoint.dial(address, Some(id), label, 2 * GRACE)).await {
         Ok(Ok(_)) => Life::Running,
         Ok(Err(LinkError::Stranger | LinkError::Replaced)) => Life::Shut,
-        Ok(Err(LinkError::Io(error))) => after(error),
+        Ok(Err(LinkError::Io(error))) => life_after(&error),
         Ok(Err(_)) => Life::Unreachable,
         Err(_) => Life::Paused(address),
     })
+}
+
+/// Fails unless some process takes connections at an `address`.
+async fn call(address: SocketAddr) -> Result<(), Life> {
+    let called = net::connect(Ipv4Addr::LOCALHOST.into(), address, GRACE).await;
+    called.map(drop).map_err(|error| match life_after(&error) {
+        Life::Shut if net::is_filtered(address, GRACE).unwrap_or(false) => Life::Unreachable,
+        life => life,
+    })
+}
+
+fn life_after(error: &io::Error) -> Life {
+    match error.kind() {
+        ErrorKind::ConnectionRefused | ErrorKind::ConnectionReset => Life::Shut,
+        _ => Life::Unreachable,
+    }
 }
 
 #[cfg(test)]

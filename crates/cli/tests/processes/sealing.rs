@@ -167,6 +167,39 @@ fn a_vcf_that_is_damaged_after_the_seal_is_joined_again() {
 }
 
 #[test]
+fn a_host_that_is_paused_while_it_joins_the_vcf_does_not_touch_the_output_when_it_wakes() {
+    let data = TempDir::new().unwrap();
+    let job = Job::call(data.path(), "--patients 4 --genome-size 300k --depth 20 --task-pairs 500");
+    let list = Job::loopback_hosts(3);
+    let start = |index| {
+        let options = format!("{list} --host-index {index} --nodes 1 --start-wait 5m {OPTIONS}");
+        let first_write = Calls::first("pwrite64", "*.staging/cohort.vcf.gz");
+        job.start_faulty(first_write, Fault::Hold, &options)
+    };
+    job.write("hold", "");
+    let mut hosts = Vec::from_iter((0..3).map(start));
+    wait_until("the writer is about to write", || job.matching_calls() > 0);
+    let has_it_open = |node: u32| {
+        let files = job.sh(&format!("ls -l /proc/{node}/fd 2>&1 || true"));
+        ["cohort.vcf.gz", ".swept"].iter().any(|name| files.contains(name))
+    };
+    let writer = hosts.iter().position(|host| has_it_open(host.nodes()[0].pid));
+    let paused = hosts.remove(writer.unwrap());
+    let node = paused.nodes().remove(0);
+    paused.signal_all(Signal::STOP);
+    job.finish(hosts);
+
+    let describe = || job.sh("rm -f hold; find out -type f -printf '%p %i %s %T@ %C@\\n' | sort");
+    let published = describe();
+    // Its host would end it before it writes.
+    node.signal(Signal::CONT);
+    wait_until("the writer has ended", || !has_it_open(node.pid));
+    paused.signal_all(Signal::CONT);
+    job.finish([paused]);
+    assert_eq!(describe(), published);
+}
+
+#[test]
 fn status_says_that_a_new_launch_is_at_the_last_check() {
     let job = Job::grouping(&data::keyed(5 * MIB, |_, _| "key".into()));
     let _killed =

@@ -236,6 +236,10 @@ impl FileSystem for Model {
         })
     }
 
+    fn set_modified(&self, _: &Path, _: SystemTime) -> io::Result<()> {
+        Ok(())
+    }
+
     fn symlink(&self, _: &Path, _: &Path) -> io::Result<()> {
         Err(ErrorKind::Unsupported.into())
     }

@@ -307,7 +307,8 @@ impl Members {
     fn assemble(&mut self, write_id: WriteId, op: AssemblyOp) -> Result<Answer, Error> {
         let staging = self.folders.out.child(&staging_name(self.epoch, write_id, self.launch));
         let bookmarks = Bookmarks::new(STATE.as_ref());
-        let site = Site { folders: &self.folders, staging: staging.clone(), bookmarks, launch: 0 };
+        let (folders, address) = (&self.folders, ([127, 0, 0, 1], 0).into());
+        let site = Site { folders, staging: staging.clone(), bookmarks, launch: 0, address };
         match assembly::run(op, &site, &|| Ok(())).map_err(|mut errors| errors.remove(0)) {
             Ok(content) => {
                 if mem::replace(&mut self.trouble, Trouble::None) == Trouble::Damage {

@@ -20,7 +20,8 @@ use nix::libc;
 use rustix::{
     fs::{
         AtFlags, CWD, FileType, MemfdFlags, OFlags, SealFlags, Statx, StatxFlags, StatxTimestamp,
-        fadvise, fcntl_add_seals, fcntl_get_seals, memfd_create, statat, statfs, statx,
+        Timespec, Timestamps, UTIME_OMIT, fadvise, fcntl_add_seals, fcntl_get_seals, memfd_create,
+        statat, statfs, statx, utimensat,
     },
     io::Errno,
 };
@@ -123,6 +124,16 @@ impl FileSystem for Linux {
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
         count_request();
         guard::enter(link).and_then(|link| fs::hard_link(original, &link.path))
+    }
+
+    fn set_modified(&self, path: &Path, date: SystemTime) -> io::Result<()> {
+        count_request();
+        let since = date.duration_since(UNIX_EPOCH).map_err(io::Error::other)?;
+        let times = Timestamps {
+            last_access: Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT },
+            last_modification: since.try_into().map_err(io::Error::other)?,
+        };
+        Ok(utimensat(CWD, path, &times, AtFlags::empty())?)
     }
 
     fn symlink(&self, target: &Path, link: &Path) -> io::Result<()> {

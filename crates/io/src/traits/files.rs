@@ -61,6 +61,9 @@ pub trait FileSystem: Sync {
     /// Gives a file a second name, unless that name is taken.
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()>;
 
+    /// Sets when the file was last written that a path leads to, if it still does.
+    fn set_modified(&self, path: &Path, date: SystemTime) -> io::Result<()>;
+
     /// Makes a symbolic link.
     fn symlink(&self, target: &Path, link: &Path) -> io::Result<()>;
 

@@ -84,11 +84,14 @@ impl Runner<'_> {
         if only_links && self.opening.gaps().is_some() {
             bookmarks = bookmarks.with_small_files();
         }
+        let (staging, view) = (folder.child(&self.staging_name(write_id)), &self.opening.view);
+        let own = view.rank_of(node_state.uplink.id).and_then(|rank| view.node_at(rank));
         let site = Site {
             folders,
-            staging: folder.child(&self.staging_name(write_id)),
-            bookmarks: bookmarks.shared_by(ops.len(), node_state.budget),
+            bookmarks: bookmarks.for_folder(staging.path()).shared_by(ops.len(), node_state.budget),
+            staging,
             launch: self.opening.launch.id,
+            address: own.expect("only a member gets errands").1,
         };
         let run = |op: &AssemblyOp| assembly::run(op.clone(), &site, &|| self.go_on());
         let threads = assembly::threads_for(ops.iter(), node_state.budget.threads);

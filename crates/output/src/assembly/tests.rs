@@ -24,7 +24,8 @@ impl Bench {
 
     fn run(&self, op: AssemblyOp) -> Result<Content, Error> {
         let (staging, bookmarks) = (self.staging.clone(), Bookmarks::new(self.dir.path()));
-        run(op, &Site { folders: &self.folders, staging, bookmarks, launch: 1 }, &|| Ok(()))
+        let (folders, address) = (&self.folders, ([127, 0, 0, 1], 0).into());
+        run(op, &Site { folders, staging, bookmarks, launch: 1, address }, &|| Ok(()))
             .map_err(|mut errors| errors.remove(0))
     }
 }
@@ -72,7 +73,7 @@ fn copies(
     is_thorough: bool,
 ) -> Vec<AssemblyOp> {
     let stretches = divide(parts.iter().map(Body::bytes).sum(), nodes, stripe);
-    super::copies(name, parts, stretches, is_thorough)
+    super::copies((name, None), parts, stretches, is_thorough)
 }
 
 #[test]
@@ -141,6 +142,6 @@ fn a_part_is_read_again_for_a_second_folder_even_if_its_date_shows_no_write() {
     };
     link("first").unwrap();
     fs::write(bench.folders.out.path_of("part"), vec![2; 2 << 20]).unwrap();
-    bench.folders.out.open("part").unwrap().set_date(UNIX_EPOCH);
+    bench.folders.out.set_date("part", UNIX_EPOCH);
     assert!(matches!(link("second"), Err(Error::Damaged { .. })));
 }

@@ -1,5 +1,6 @@
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
+    net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, UNIX_EPOCH},
 };
@@ -11,6 +12,9 @@ use super::*;
 use crate::{assembly::Site, packs, writer::Writer};
 
 const MIB: u64 = 1 << 20;
+
+/// Nothing listens here, so a writer that has not signed out is taken for dead.
+const DEAD: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
 
 struct Bench {
     folders: Folders,
@@ -65,6 +69,7 @@ impl Bench {
             staging: staging.clone(),
             bookmarks: bookmarks(),
             launch,
+            address: DEAD,
         };
         let shop = Workshop {
             is_partial: false,
@@ -384,10 +389,71 @@ fn a_writer_that_wakes_late_changes_no_byte_though_its_part_is_damaged_by_then()
         if !keeps_notes {
             files::delete_all(&[bench.dir.path().join(files::SCRATCH)]);
         }
-        assembly::run(copies.remove(0), &paused.site, &|| Ok(())).unwrap();
+        assembly::run(copies.remove(0), &paused.site, &|| Ok(())).unwrap_err();
         let joined = fs::read(later.site.staging.path_of("0")).unwrap();
         assert_eq!(Sum::of(&joined), later.joins.contents[0].sum);
     }
+}
+
+#[test]
+fn a_writer_that_is_paused_in_a_file_and_wakes_late_does_not_move_the_date_of_the_one_that_counts()
+{
+    for (section_bytes, is_epoch_over) in [(MIB / 4, false), (MIB, false), (MIB, true)] {
+        let (bench, port) = (Bench::new(1, [section_bytes; 2]), TcpListener::bind(DEAD).unwrap());
+        let (first, copies) = about_to_copy(&bench, 1);
+        let (staging, bookmarks) = (first.site.staging.clone(), first.site.bookmarks.clone());
+        let paused = Site { staging, bookmarks, address: port.local_addr().unwrap(), ..first.site };
+        let (first, last, calls) = (RefCell::new(Some(first)), RefCell::new(None), Cell::new(0));
+        let pause_with_the_file_open = || {
+            if let Some(mut first) =
+                first.borrow_mut().take_if(|_| calls.replace(calls.get() + 1) == 1)
+            {
+                if is_epoch_over {
+                    first = bench.epoch(1, 1);
+                } else {
+                    first
+                        .answers
+                        .push(assembly::run(copies[0].clone(), &first.site, &|| Ok(())).unwrap());
+                }
+                last.replace(Some(first.finish()));
+            }
+            Ok(())
+        };
+        assembly::run(copies[0].clone(), &paused, &pause_with_the_file_open).unwrap();
+        let Epoch { joins, site, .. } = last.take().unwrap();
+        let path = site.staging.path_of("0");
+        assert_eq!(Sum::of(&fs::read(&path).unwrap()), joins.contents[0].sum);
+        assert_eq!(fs::metadata(path).unwrap().modified, joins.shop.date, "it has been written to");
+    }
+}
+
+#[test]
+fn a_file_gets_fewer_writers_each_time_that_one_falls_silent() {
+    let (mut bench, port) = (Bench::new(0, [0; 2]), TcpListener::bind(DEAD).unwrap());
+    let Body::Packed { table, .. } = bench.packed(b"") else { unreachable!() };
+    bench.files = vec![vec![Body::Packed { table, bytes: 16 * STRIPE_BYTES }]];
+    let silent = |path: &Path| Register::of(path).sign_in(port.local_addr().unwrap()).unwrap();
+    let (_, copies) = about_to_copy(&bench, 16);
+    assert_eq!(copies.len(), 16);
+    silent(&bench.kept()[0]);
+    assert_eq!(about_to_copy(&bench, 16).1.len(), 4);
+}
+
+#[test]
+fn a_reader_that_wakes_after_its_folder_has_gone_dates_no_part() {
+    let (bench, date) = (Bench::new(0, [0; 2]), UNIX_EPOCH + Duration::from_secs(9));
+    let (folder, file, staging) =
+        (&bench.folders.out, "1-0-0.part", bench.epoch(1, 1).site.staging);
+    folder.write_from(file.into(), 0).unwrap().append(b"text").unwrap();
+    let bookmarks = Bookmarks::new(bench.dir.path()).for_folder(staging.path());
+    let read = |date| {
+        let reading = Reading { folder, file, name: "0", sum: Sum::of(b"text"), date, launch: 1 };
+        bookmarks.read_back(&reading, &|| Ok(())).unwrap();
+        fs::metadata(folder.path_of(file)).unwrap().modified
+    };
+    assert_eq!(read(date), date);
+    fs::remove_dir(staging.path()).unwrap();
+    assert_eq!(read(UNIX_EPOCH), date);
 }
 
 #[test]

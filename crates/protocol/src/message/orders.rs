@@ -276,10 +276,12 @@ pub enum AssemblyOp {
         date: SystemTime,
     },
     /// Write a stretch of a joined file. Stretches meet at round offsets, so no two hosts write to
-    /// one page. Each byte is checked before it is written, so a writer that wakes late does no harm.
+    /// one page. Each byte is checked before it is written, so two attempts write the same.
     Copy {
         /// The file's name in the output.
         name: String,
+        /// Numbers the folder in which the file's writers sign in, unless this is the only one.
+        register: Option<u64>,
         /// Where the stretch starts.
         offset: u64,
         /// What goes there: parts, each with the bytes wanted from it.

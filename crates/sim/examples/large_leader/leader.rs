@@ -173,7 +173,7 @@ fn stage(ledger: &Ledger, folders: &Folders, nodes: usize) -> Result<Vec<Assembl
         links.extend(part.named.into_iter().map(link));
     }
     let stretches = assembly::divide(bodies.iter().map(|it| it.bytes()).sum(), nodes, STRIPE_BYTES);
-    links.extend(assembly::copies("cohort.vcf.gz", &bodies, stretches, true));
+    links.extend(assembly::copies(("cohort.vcf.gz", None), &bodies, stretches, true));
     links.extend(layout::appended_files(output.appended).into_iter().flat_map(|it| match it {
         layout::Making::Link(name, part) => vec![link((name, part))],
         layout::Making::Join(recipe) => recipe.copies(nodes),

@@ -372,6 +372,12 @@ impl Folder {
         Appender { folder: self.clone(), name, medium: Box::new(medium) }
     }
 
+    /// Sets when a file was last written, if the file system allows it. This goes by the name and not by an open
+    /// file, so a process that wakes late cannot reach a file that has been published since.
+    pub fn set_date(&self, name: &str, date: SystemTime) {
+        let _ = fs::set_modified(self.path_of(name), date);
+    }
+
     /// Opens a file that should be there.
     pub fn open(&self, name: &str) -> Result<Reader, Error> {
         let path = self.path_of(name);
@@ -540,11 +546,6 @@ impl Reader {
     pub fn size_and_date(&self) -> Result<(u64, SystemTime), Error> {
         let found = self.file.metadata().map(|metadata| (metadata.bytes, metadata.modified));
         found.map_err(self.folder.failed("read", &self.name))
-    }
-
-    /// Sets when the file was last written, if the file system allows it.
-    pub fn set_date(&self, date: SystemTime) {
-        let _ = self.file.set_modified(date);
     }
 
     /// Has the file read past this host's cache, which would hide damage on

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use logstep_io::mounts::Mount;
@@ -120,6 +121,14 @@ impl FileSystem for Client {
         call(Call::Link, link, |view| {
             let inode = view.resolve(original, Lookup::Revalidated)?;
             view.add_name(link, inode)
+        })
+    }
+
+    fn set_modified(&self, path: &Path, date: SystemTime) -> io::Result<()> {
+        call(Call::SetAttribute, path, |view| {
+            let inode = view.resolve(path, Lookup::Cached)?;
+            view.tree.node(inode).set_modified(date);
+            Ok(())
         })
     }
 

@@ -70,9 +70,14 @@ impl Mount {
 
 impl View<'_> {
     pub fn resolve(&mut self, path: &Path, lookup: Lookup) -> io::Result<Inode> {
-        let mut inode = ROOT;
+        let (mut inode, mut above) = (ROOT, Vec::new());
         for name in path.iter().skip(1) {
             self.tree.names(inode)?;
+            if name == ".." {
+                inode = above.pop().unwrap_or(ROOT);
+                continue;
+            }
+            above.push(inode);
             let found = self.find_in(inode, name, lookup).ok_or(ErrorKind::NotFound)?;
             inode = self.mount.detours.get(&found).copied().unwrap_or(found);
         }

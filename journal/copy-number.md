@@ -105,6 +105,7 @@ We first believed that to refuse them was to refuse every deletion between repea
 
 A cap on what homozygosity may say was the simpler option. But at 1 to 10 it confirms nothing, and above that it confirms every long dip.
 By the formula, one end of a run near one end of a dip was nearly enough, so both flanks count as the longer.
+A later trial passed a dip of 100 kb in a run of 140 kb, in one seed of three. So a flank's own tail is now exponential beyond about 5 kb. The table is from before that.
 
 These are passing calls of `bench/copies --small --biased`, one run a seed. The changes were measured only together, but for the lone breakpoint, which alone removed two false calls and two true ones on the first seeds.
 

@@ -221,6 +221,22 @@ mod tests {
     }
 
     #[test]
+    fn a_long_dip_is_not_confirmed_by_a_run_of_homozygosity_that_is_plainly_longer() {
+        let is_confirmed = |flank: u32| {
+            let noise = Noise { weight: 4.0, drift: 0.04, heterozygosity: 1.0 / 16.0 };
+            let mut segmenter = Segmenter::new(0, 2, noise);
+            for bin in 0..6000 {
+                let copies = if (2000..4000).contains(&bin) { 1.0 } else { 2.0 };
+                segmenter.add(bin * BIN..(bin + 1) * BIN, copies, None, &[]);
+            }
+            let hets = vec![2000 - flank, 4000 + flank];
+            let events = Segmentation { hets, ..segmenter.finish() }.events();
+            bias::is_ruled_out(events.iter().map(|it| it.for_bias))
+        };
+        assert_eq!([30, 160].map(is_confirmed), [true, false]);
+    }
+
+    #[test]
     fn a_contig_without_reads_is_no_deletion() {
         assert_eq!(events(6.0, |_| 0.0, &[]), []);
     }

@@ -30,6 +30,9 @@ impl Segmentation {
         // In a shallow sample's dip few heterozygotes are sure, so their absence says little.
         let visible = (self.noise.weight / SHOWS_MOST).powi(2).min(1.0);
         let rarity = |bins: f64| libm::log1p(bins * self.noise.heterozygosity);
+        // A flank of many mean gaps shows a run of homozygosity by itself, so flanks get no long tail.
+        let of_flank =
+            |power: f64, bins| (power * rarity(bins)).max(bins * self.noise.heterozygosity);
 
         // Each end of a gap: its bin, how far the gap goes on outside the run, and whether a heterozygote ends it.
         let within = self.hets[first..last].iter().map(|&bin| (bin, 0.0, true));
@@ -43,7 +46,7 @@ impl Segmentation {
             let [left_power, right_power] =
                 [is_left_seen, is_right_seen].map(|it| 1.0 + f64::from(it));
             let whole = left + visible * f64::from(to - from) + right;
-            let as_one_copy = left_power * rarity(left) + right_power * rarity(right);
+            let as_one_copy = of_flank(left_power, left) + of_flank(right_power, right);
             let as_two = (left_power + right_power - 1.0) * rarity(whole);
             let scale = if is_left_seen && is_right_seen { std::f64::consts::LN_2 } else { 0.0 };
             (scale + as_one_copy - as_two).min(0.0)

@@ -7,8 +7,10 @@ The same held for `/var/tmp` and `/dev/shm`.
 
 **Options.** To compare the whole listing would stop nearly every resume of such tasks. To compare only what they then read would miss `ls /tmp | wc -l`, and a staged file that has gone.
 
-**Fix.** A listing there is a question: which names fit this pattern? A shell's patterns are the words of its text that name the folder, with a wildcard for each expansion. Any other program's is `*`, and so is that of a shell
+**Fix.** A listing there is a question: which names fit this pattern? A shell's patterns are all those in its text, if one names the folder, with a wildcard for each expansion. Any other program's is `*`, and so is that of a shell
 which uses a name that none of its patterns fits. The fence's notes tell the names that attempts have made, which is what made this possible. Those, other accounts' names and programs' temporary ones count only if the attempt uses them.
+
+At first only words that named the folder counted, and an independent test hid `$P*$E` behind `/tmp/zz*`.
 
 **What is left.** A task that only counts such names depends on its host, as one that reads the clock does.
 

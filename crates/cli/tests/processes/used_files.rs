@@ -173,6 +173,7 @@ fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
         ("/tmp", "staged", "cat FOLDER/*END"),
         ("/tmp", "tmp", "cat FOLDER/*END"),
         ("/var/tmp", "staged", "cd FOLDER; echo *END | wc -w"),
+        ("/tmp", "staged", "P=FOLDER/ E=END; set -- FOLDER/zz* $P*$E; echo $#"),
         ("/dev/shm", "staged", "ls FOLDER | wc -l"),
         ("/tmp", "staged", python),
     ] {

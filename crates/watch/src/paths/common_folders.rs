@@ -73,21 +73,25 @@ impl Paths {
     }
 }
 
-/// Those by which a shell's `text` may name things in a `folder`, with a wildcard for whatever the shell fills in. It
-/// gives none unless a word with a wildcard names the folder.
+/// Those by which a shell's `text` may name things in a `folder`, with a wildcard for whatever the shell fills in. Any
+/// pattern in it may come to be applied there. It gives none unless one plainly is.
 fn patterns_in(text: &str, folder: &Path) -> BTreeSet<String> {
-    let (start, text) = (format!("{}/", folder.display()), text.replace(['"', '\'', '\\'], ""));
-    let words = text.split(|it: char| it.is_whitespace() || ";|&<>()=\0".contains(it));
+    let start = format!("{}/", folder.display());
+    let text = text.replace(['"', '\'', '\\'], "").replace("$?", "$").replace("[@]", "");
+    let is_wild = |it: &&str| it.contains(['*', '?']) || it.contains('[') && it.contains(']');
     let (mut patterns, mut is_named) = (BTreeSet::new(), false);
-    for word in words {
-        let is_wild = word.replace("$?", "").replace("$*", "").contains(['*', '?', '[']);
-        let name = match word.strip_prefix(&start) {
-            Some(within) => within.split('/').next(),
-            // As in `$folder/*.fq`.
-            None => word.rsplit_once('/').filter(|it| is_wild && it.0.contains('$')).map(|it| it.1),
+    for word in text.split(|it: char| it.is_whitespace() || ";|&<>()=\0".contains(it)) {
+        let Some(name) = word.strip_prefix(&start).and_then(|it| it.split('/').next()) else {
+            // The start of a name may come from another word.
+            let names = word.split('/').enumerate().filter(|(_, name)| is_wild(name));
+            patterns.extend(names.map(|(place, name)| match place {
+                0 => with_wildcards(&format!("*{}", name.trim_start_matches('*'))),
+                _ => with_wildcards(name),
+            }));
+            continue;
         };
-        is_named |= name.is_some() && (is_wild || word.contains('$'));
-        patterns.extend(name.map(with_wildcards));
+        is_named |= is_wild(&name) || name.contains('$');
+        patterns.insert(with_wildcards(name));
     }
     if is_named { patterns } else { BTreeSet::new() }
 }
@@ -105,9 +109,11 @@ fn with_wildcards(name: &str) -> String {
 fn a_text_gives_patterns_that_fit_all_that_it_may_name() {
     for (text, patterns) in [
         ("cat /tmp/*.fq >/dev/null", &["*.fq"][..]),
-        (r#"rm "/tmp/mine$$".*; cat /tmp/table /data/*"#, &["mine*.*", "table"]),
+        (r#"rm "/tmp/mine$$".*; cat /tmp/table /data/a; [ $? ]"#, &["mine*.*", "table"]),
         ("cat /tmp/in-${N}_{a,b}*.fq $d/*.gz", &["*.gz", "in-*.fq"]),
         ("cat /tmp/$pattern", &["*"]),
+        ("P=/tmp/; set -- /tmp/zz* $P*$E", &["", "*", "zz*"]),
+        ("p='a*.fq'; echo /tmp/zz* $d$p", &["*a*.fq", "zz*"]),
         ("cd /tmp; cat *.fq /tmp/table", &[]),
     ] {
         assert_eq!(Vec::from_iter(patterns_in(text, "/tmp".as_ref())), patterns, "{text}");

@@ -110,4 +110,36 @@ In the even sets, no read was dropped at the losses that remain at 15x.
 - **A gain that was put in nearby** also leads forwards from one end. It leads back from the other, and so stays a gain.
 - **To look 200 kb for the next exon** at each pair of edges cost 8% to 20% of the calling. It now comes after the tests of depth.
 
-**Left open.** An exon is missed if no read shows one of its ends, or if both its introns are short and the depth does not decide. So is the part of a first or last exon that lies in another region than its intron.
+## Exons by their shores
+
+Those rules still let a copy's SNPs pass in one long exon in eleven at 30x, and in over a quarter at 15x. They needed a clip of 36 bases at both ends. But an aligner puts a read with its longer part,
+so at 15x one end in seven has no such clip. About seven fragments cross that end, and nearly all show it in some way.
+
+- **A shore** (`pile/foreign/shore.rs`) is a place near which fragments leave by any sign: a clip of six bases, a long deletion, a mate that is astray, or one that *leaps*, facing it from 1 to 200 kb on. It is weighed against the batch's own rate of such signs.
+- **An exon** (`exon.rs`) reaches from one shore to the one that best ends the raised depth, or out of the batch. What the fragments do at each end sets the odds to start from, and a run of A counts as an intron's ends do.
+- **The depth must beat two other stories:** that a chromosome is missing beyond the ends, and that nothing is amiss.
+
+The sets have 150-base reads and inserts of 300 to 400. *Genes* are 180 with five exons, a third of those over a kilobase, and a SNP in every 230 bases of the copy. *Variants* are 450 loci with one or two deletions of up to 6 kb,
+insertions or replaced blocks, and SNPs around them. *Close* has 420 deletions with an intron's ends, 3 kb apart. In *uneven* and *close*, two loci in seven are 1.6 times as deep. Each figure sums three seeds. No weight was tuned to these.
+
+| At 30x, and at 15x | Edges | Shores |
+| --- | --- | --- |
+| False SNPs in genes | 111, 572 | 0, 18 |
+| Long exons with any, of 267 | 24, 77 | 0, 3 |
+| Short ones, of 538 | 19, 105 | 0, 2 |
+| True SNPs lost in those exons | 829, 797 | 823, 854 |
+| And beside them | 22, 152 | 19, 115 |
+| SNPs lost among variants, of 1,620 | 6, 49 | 4, 46 |
+| The same, uneven | 61, 60 | 14, 42 |
+| Close deletions lost, of 420 | 31, 25 | 13, 33 |
+
+Three seeds that were used in tuning had 1 and 5 long exons of 296. An exon that is known to have a copy loses its true variants inland, as before, since nothing tells whose they are.
+
+**Wrong guesses.**
+- That two strong shores make an exon. Between two deletions 6 kb apart they lost a tenth of all SNPs. A shallow stretch now gets no benefit of the doubt, and a dip within it counts against it.
+- That two leaps are no accident. NovaSeq's fragments reach 1,400 bases, and eighths of HG002 had 28 more errors. A weak shore's mates must now be a kilobase further than it.
+- That a leap links exons. In HLA-DRB1 a mobile element's reads leapt to where it had been put in, and the chain cost 93 errors. Only a stretch with an intron's ends, a tail or two skips now speaks for its neighbours.
+- To believe a lone intron 4 dB sooner lost 16 more of 280 close deletions.
+
+**Left open.** A region is weighed by itself. So the part of an exon that lies across a region's border is known only by its own end, and is missed if few reads show that, or its depth is low by chance. Most misses are such.
+The neighbour knows, but only the evidence could pass that on.

@@ -61,6 +61,8 @@ pub struct Pile {
     usual_strays: Option<usize>,
     /// The width of the widest batch of reads so far, and its median depth before thinning.
     widest: (usize, f32),
+    /// An exon with a spliced copy that ran on past the last batch's end.
+    open_exon: Option<foreign::OpenExon>,
 }
 
 /// One read, or two mates merged.
@@ -100,10 +102,26 @@ pub enum Side {
     Right,
 }
 
+/// The bit of a fragment's number that says whether it [leaps](Read::leaps).
+const LEAP_BIT: u32 = 1 << 31;
+
+impl Side {
+    pub fn other(self) -> Self {
+        if self == Self::Left { Self::Right } else { Self::Left }
+    }
+
+    /// The step by which positions lead away from a read on this side.
+    pub fn outwards(self) -> i32 {
+        if self == Self::Left { -1 } else { 1 }
+    }
+}
+
 impl Label {
     #[inline(always)]
     pub fn of(Envelope { molecule, length, mapping_quality, mate }: Envelope) -> Self {
-        Self { length, mapping_quality, mate, fragment: molecule.fragment() }
+        let leaps = molecule.insert().is_some_and(|it| foreign::LEAPS.contains(&it));
+        let fragment = molecule.fragment() & !LEAP_BIT | if leaps { LEAP_BIT } else { 0 };
+        Self { length, mapping_quality, mate, fragment }
     }
 
     /// Whether the read very likely comes from where it was put.
@@ -180,7 +198,7 @@ impl Pile {
 
     pub fn clear(&mut self) {
         self.reads.clear();
-        (self.usual_strays, self.widest) = Default::default();
+        (self.usual_strays, self.widest, self.open_exon) = Default::default();
         self.drop_before(i32::MAX);
     }
 
@@ -323,6 +341,12 @@ impl Read {
     #[inline]
     pub fn has_gaps(&self) -> bool {
         self.parts[0] < self.parts[1]
+    }
+
+    /// Whether its mate faces it from too far for a library, but no further than over an intron.
+    #[inline]
+    pub fn leaps(&self) -> bool {
+        self.fragment & LEAP_BIT != 0
     }
 
     /// Its span with its clips laid along the reference.

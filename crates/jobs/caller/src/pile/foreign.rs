@@ -5,11 +5,14 @@
 //! at their usual depth. At a true structural variant the reads take the place of a chromosome's ordinary
 //! ones, and come back to the reference further on.
 //!
-//! `edge` finds where reads leave, `sequel` where they go on, and `depth` weighs the reads beside them.
+//! `edge` finds where reads leave, `sequel` where they go on, and `depth` weighs the reads beside them. An exon's ends
+//! may show no such edge, so `shore` finds them by short clips and by mates too, and `exon` says how far it reaches.
 
 mod depth;
 mod edge;
+mod exon;
 mod sequel;
+mod shore;
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -20,6 +23,7 @@ use self::{
     edge::{Edge, OVERHANG},
     sequel::Sequel,
 };
+pub(super) use self::{exon::OpenExon, shore::LEAPS};
 use super::{Pile, Read, Side};
 use crate::{haplotype::OVERSHOOT, read::Mate};
 
@@ -29,17 +33,17 @@ struct Suspect {
     is_island: bool,
     /// All at which those reads leave, with the far end of each skip.
     edges: Vec<(Side, i32)>,
+    /// Those that are known to leave it, by a clip or by a mate.
+    fragments: Vec<u32>,
+    /// Whether its shape shows a gene, whose other exons then have a copy too. The reads of a mobile
+    /// element may leap as well, but only to where that has been put in.
+    is_of_gene: bool,
     /// The decibels for their being foreign.
     odds: f64,
 }
 
 /// The lengths of an island. A longer one is a gain of copies, which is called as such, unless it is an exon.
 const ISLANDS: Range<i32> = 20..1000;
-
-const LONGEST_EXON: i32 = 12_000;
-
-/// The lengths of as much as a pile has of an exon that runs on past its end.
-const CUT_EXONS: Range<i32> = 300..4000;
 
 /// An edge is no danger unless it has one read for so many ordinary ones.
 const HARMLESS: f32 = 20.0;
@@ -59,6 +63,12 @@ const BETWEEN_INTRONS: f64 = -6.0;
 const LONE_INTRON: f64 = -16.0;
 const WITH_RETURN: f64 = -19.0;
 
+/// The decibels that are lost from one exon to the next, since two structural variants may be neighbours.
+const LINK: f64 = 3.0;
+
+/// The most that a stretch gains from its neighbours.
+const MOST_FROM_LINKS: f64 = 35.0;
+
 /// With fewer decibels than this, the reads are dropped, but no homozygote there is called with confidence.
 const CERTAIN: f64 = 20.0;
 
@@ -72,19 +82,23 @@ impl Pile {
         mut recount: impl FnMut(&Self, &Read, i16),
     ) -> Vec<Range<i32>> {
         let usual = self.usual_depth();
-        let foreign = condemned(self.suspects(genome, origin, usual));
+        let edges = self.edges();
+        let mut suspects = self.islands_and_introns(&edges, usual);
+        suspects.extend(self.exons(&edges, (genome, origin), usual));
+        suspects.sort_by_key(|it| it.span.start);
+        let foreign = condemned(suspects);
+        self.open_exon = self.exon_at_end(&foreign);
         if foreign.is_empty() {
             return Vec::new();
         }
         let islands = Vec::from_iter(foreign.iter().filter(|it| it.is_island).map(|it| &it.span));
-        let mut leaving = BTreeSet::new();
+        let mut leaving = BTreeSet::from_iter(foreign.iter().flat_map(|it| it.fragments.clone()));
         for &(side, position) in foreign.iter().flat_map(|it| &it.edges) {
             let near = self.over(position - OVERHANG..position + OVERHANG).map(|(_, read)| read);
             leaving.extend(near.filter(|it| self.leaves(it, side, position)).map(|it| it.fragment));
         }
         let is_inside = |Read { span, .. }: &Read, by: i32| {
-            let begun = islands.partition_point(|it| it.start + by <= span.start);
-            islands[..begun].last().is_some_and(|it| span.end <= it.end - by)
+            islands.iter().any(|it| it.start + by <= span.start && span.end <= it.end - by)
         };
         let is_confined = |read: &Read| is_inside(read, -OVERSHOOT);
         let mut confined = BTreeSet::from_iter(
@@ -114,48 +128,24 @@ impl Pile {
         foreign.iter().filter(|it| it.odds < CERTAIN).map(Suspect::extent).collect()
     }
 
-    /// In order.
-    fn suspects(&self, genome: &Genome, origin: u64, usual: f32) -> Vec<Suspect> {
-        let edges = self.edges();
-        let skip = |edge: &Edge| self.skip(edge, genome, origin);
-        let island = |ends: &[&Edge], span| Suspect {
-            span,
-            is_island: true,
-            edges: ends.iter().flat_map(|it| self.both_ends(it)).collect(),
-            odds: self.odds_of_island(ends, &edges, usual),
-        };
+    fn islands_and_introns(&self, edges: &[Edge], usual: f32) -> Vec<Suspect> {
         let mut found = Vec::new();
         for (index, left) in edges.iter().enumerate().filter(|it| it.1.side == Side::Left) {
             let later = edges[index + 1..].iter();
-            let later = later.take_while(|it| it.position - left.position < LONGEST_EXON);
-            let mut partners = later.filter(|it| left.encloses_with(it));
-            // A chimera is alone, but does not skip forwards, as a spliced copy's one read does.
-            let is_partner = |right: &&Edge| {
-                let ends = if left.exits.len() > 1 { [left, right] } else { [right, left] };
-                let have_sequels = || ends.iter().all(|it| self.sequel(it).is_some());
-                let skips = |it: &&Edge| skip(it).is_some_and(|it| it.length > 0);
-                match left.are_well_read(right) {
-                    true => have_sequels(),
-                    false => {
-                        ends[0].exits.len() > 1
-                            && have_sequels()
-                            && self.is_raised(&(left.position..right.position), usual)
-                            && ends.iter().all(skips)
-                    }
-                }
-            };
-            let Some(right) = partners.find(is_partner) else { continue };
+            let later = later.take_while(|it| it.position - left.position < ISLANDS.end);
+            let mut partners = later.filter(|it| left.encloses_with(it) && left.are_well_read(it));
+            let have_sequels = |right: &&Edge| self.sequel(left).and(self.sequel(right)).is_some();
+            let Some(right) = partners.find(have_sequels) else { continue };
             let (ends, span) = ([left, right], left.position..right.position);
-            // A gain that has been put in nearby leads forwards from one end, and back from the other.
-            let is_spliced = || {
-                let lengths = ends.into_iter().filter_map(skip).map(|it| it.length);
-                lengths.min().is_some_and(|it| it > 0)
-            };
-            let is_short = ISLANDS.contains(&(span.len() as i32));
-            if self.are_shores(&ends, &span, &edges)
-                && (is_short || self.is_raised(&span, usual) && is_spliced())
-            {
-                found.push(island(&ends, span));
+            if self.are_ends(&ends, &span, edges) {
+                found.push(Suspect {
+                    span,
+                    is_island: true,
+                    edges: ends.iter().flat_map(|it| self.both_ends(it)).collect(),
+                    fragments: Vec::new(),
+                    is_of_gene: true,
+                    odds: self.odds_of_island(&ends, edges, usual),
+                });
             }
         }
         for edge in edges.iter().filter(|it| it.exits.len() >= 2) {
@@ -163,29 +153,21 @@ impl Pile {
             if let Some(span) = self.intron(edge) {
                 let odds = LONE_INTRON + self.odds_of_intron(span.clone(), usual);
                 let edges = self.both_ends(edge).collect();
-                found.push(Suspect { span, is_island: false, edges, odds });
-            }
-            let Range { start, end } = self.starts();
-            let span =
-                if edge.side == Side::Left { edge.position..end } else { start..edge.position };
-            let has_partner = |it: &Suspect| {
-                it.is_island && [it.span.start, it.span.end][edge.side as usize] == edge.position
-            };
-            if CUT_EXONS.contains(&(span.len() as i32))
-                && !found.iter().any(has_partner)
-                && self.is_raised(&span, usual)
-                && self.are_shores(&[edge], &span, &edges)
-                && skip(edge).is_some_and(|it| it.is_intron)
-            {
-                found.push(island(&[edge], span));
+                found.push(Suspect {
+                    span,
+                    is_island: false,
+                    edges,
+                    fragments: Vec::new(),
+                    is_of_gene: true,
+                    odds,
+                });
             }
         }
-        found.sort_by_key(|it| it.span.start);
         found
     }
 
     /// Whether these `ends` have reads enough to matter, beside others that go straight across the island's `span`.
-    fn are_shores(&self, ends: &[&Edge], span: &Range<i32>, edges: &[Edge]) -> bool {
+    fn are_ends(&self, ends: &[&Edge], span: &Range<i32>, edges: &[Edge]) -> bool {
         let ordinary = self.ordinary_depth(ends.iter().map(|it| it.position)).mean;
         ends.iter().all(|it| self.matters(it, ordinary) && !it.is_at_insertion(edges))
             // Amplicons with tails leave on both sides too, but have no other reads.
@@ -206,10 +188,7 @@ impl Pile {
         let introns = Vec::from_iter(returning.map(|(edge, _)| self.intron(edge).is_some()));
         let shape = match introns[..] {
             [] => WITHOUT_RETURN,
-            [true] => BETWEEN_INTRONS,
-            [true, true] if ISLANDS.contains(&(ends[1].position - ends[0].position)) => {
-                BETWEEN_INTRONS
-            }
+            [true] | [true, true] => BETWEEN_INTRONS,
             _ => WITH_RETURN,
         };
         shape + self.odds_of_absences(&absences, usual)
@@ -221,28 +200,32 @@ impl Pile {
     }
 }
 
-/// Those of the `suspects` that are foreign. The same reads go from one exon to the next, so each is as
+/// Those of the `suspects` that are foreign. The same reads go from one exon to the next, so each is nearly as
 /// surely foreign as any other with which it shares an edge.
 fn condemned(mut suspects: Vec<Suspect>) -> Vec<Suspect> {
+    let most = Vec::from_iter(suspects.iter().map(|it| it.odds + MOST_FROM_LINKS));
     let all = 0..suspects.len();
     // In both directions, since a gene is a chain.
     for to in all.clone().chain(all.rev()) {
-        let linked = suspects.iter().filter(|it| it.meets(&suspects[to]));
-        let odds = linked.map(|it| it.odds).fold(f64::NEG_INFINITY, f64::max);
-        if suspects[to].odds.is_finite() {
-            suspects[to].odds = odds;
-        }
+        let linked =
+            suspects.iter().filter(|it| it.is_of_gene && it.odds > LINK && it.meets(&suspects[to]));
+        let odds = linked.map(|it| (it.odds - LINK).min(most[to]));
+        suspects[to].odds = odds.fold(suspects[to].odds, f64::max);
     }
     suspects.retain(|it| it.odds > 0.0);
     suspects
 }
 
 impl Suspect {
-    /// Whether reads of both leave at one edge.
+    /// Whether the `other` is its neighbour: reads of both leave at one edge, or a fragment lies on both.
     fn meets(&self, other: &Self) -> bool {
+        let shared = self.span.end.min(other.span.end) - self.span.start.max(other.span.start);
         let is_same =
             |a: &(Side, i32), b: &(Side, i32)| a.0 == b.0 && (a.1 - b.1).abs() <= OVERSHOOT;
-        self.edges.iter().any(|a| other.edges.iter().any(|b| is_same(a, b)))
+        let share_edge = || self.edges.iter().any(|a| other.edges.iter().any(|b| is_same(a, b)));
+        let share_fragment = || self.fragments.iter().any(|it| other.fragments.contains(it));
+        // Two islands that overlap are two guesses at one.
+        !(self.is_island && other.is_island && shared > 0) && (share_edge() || share_fragment())
     }
 
     /// The positions at which its reads might have shown a variant. A deletion's record is before it.

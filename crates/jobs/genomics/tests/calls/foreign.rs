@@ -115,9 +115,7 @@ fn a_spliced_copy_makes_no_variant_in_an_exon_of_over_a_kilobase() {
     assert!(record_at(&cohort.call(Builtin, ""), 9900)[6].starts_with("LowMQ"));
 }
 
-/// An open bug: see `journal/reads-that-mislead.md`.
 #[test]
-#[should_panic(expected = "a spliced copy's SNP passes")]
 fn nor_at_half_that_depth() {
     for seed in 0..20 {
         let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(seed));
@@ -128,6 +126,45 @@ fn nor_at_half_that_depth() {
         cohort.shear("a", &copy.concat(), 7);
         assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
     }
+}
+
+#[test]
+fn no_exon_of_a_gene_of_either_strand_passes_its_copys_snps_at_15x() {
+    for seed in 0..8 {
+        let (mut rng, is_reverse) = (Rng::with_seed(seed), seed % 2 == 1);
+        let (mut exons, mut start) = (Vec::new(), 4000);
+        for longest in [200, 3000, 200, 900, 3000] {
+            exons.push(start..start + rng.usize(longest / 3..longest));
+            start = exons[exons.len() - 1].end + (100 << rng.u8(..7));
+        }
+        let [donor, acceptor] = if is_reverse { ["CT", "AC"] } else { ["GT", "AG"] };
+        let sites = exons.array_windows().map(|[a, b]| [(a.end, donor), (b.start - 2, acceptor)]);
+        let mut cohort = Cohort::new(&[GENOME], Vec::from_iter(sites).as_flattened());
+        cohort.shear("a", &cohort.chromosome(0..GENOME, &[]), 15);
+        let with_snps = |exon: Range<usize>| {
+            let snps = exon.clone().skip(40).step_by(250).map(|it| cohort.snp(it));
+            cohort.chromosome(exon, &Vec::from_iter(snps))
+        };
+        let spliced: String = exons.into_iter().map(with_snps).collect();
+        let transcript =
+            if is_reverse { "T".repeat(25) + &spliced } else { spliced + &"A".repeat(25) };
+        let copy = [random_bases(600, &mut rng), transcript, random_bases(600, &mut rng)];
+        cohort.shear("a", &copy.concat(), 7);
+        assert_eq!(cohort.passing(), [], "seed {seed}");
+    }
+}
+
+/// An open bug: see `journal/reads-that-mislead.md`.
+#[test]
+#[should_panic(expected = "a spliced copy's SNP passes")]
+fn an_exon_is_known_in_a_region_where_no_read_shows_its_end() {
+    let sites = [(66_800, "GT"), (68_998, "AG")];
+    let (mut cohort, mut rng) = (Cohort::new(&[90_000], &sites), Rng::with_seed(11));
+    cohort.shear("a", &cohort.chromosome(45_000..85_000, &[]), 30);
+    let first = cohort.chromosome(64_000..66_800, &[cohort.snp(64_800)]);
+    let copy = [first, cohort.chromosome(69_000..69_200, &[]), random_bases(600, &mut rng)];
+    cohort.shear("a", &copy.concat(), 15);
+    assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
 }
 
 #[test]

@@ -147,6 +147,12 @@ impl Molecule {
         Self { own: Origin::of(own), mate: mate.map(Origin::of), library }
     }
 
+    /// How far ahead of its read the mate began, if they face each other. Nothing if they do not.
+    #[inline]
+    pub fn insert(self) -> Option<u32> {
+        self.own.distance_to(self.mate?)
+    }
+
     /// A number that both mates have, and hardly any molecule with other ends or of another library.
     #[inline]
     pub fn fragment(self) -> u32 {
@@ -195,9 +201,15 @@ impl Origin {
     /// The distance to a mate's origin, if the mate faces this read from near by.
     #[inline(always)]
     fn insert_to(self, mate: Self) -> Option<u32> {
+        self.distance_to(mate).filter(|&it| it < NO_MATE)
+    }
+
+    /// The same from however far.
+    #[inline(always)]
+    fn distance_to(self, mate: Self) -> Option<u32> {
         let ahead = mate.position - self.position;
         let insert = u32::try_from(if self.is_reverse { -ahead } else { ahead }).ok()?;
-        (insert < NO_MATE && mate.is_reverse != self.is_reverse).then_some(insert)
+        (mate.is_reverse != self.is_reverse).then_some(insert)
     }
 
     #[inline]

@@ -53,6 +53,21 @@ const SEEN_TO_SKIP: f32 = 0.93;
 /// No depth is rarer than by these decibels, given baits, amplicons and biases of GC.
 const UNEVEN: f64 = 12.0;
 
+/// The share of the usual depth that a stretch has with one further copy.
+const WITH_COPY: f32 = 1.5;
+
+/// The decibels against its having more.
+const SEVERAL_COPIES: f64 = 6.0;
+
+/// The depths on both sides of an exon's end are compared for so many positions.
+pub const NEAR: i32 = 1200;
+
+/// About the length of a read.
+const READ: i32 = 150;
+
+/// Past this depth, a library's unevenness matters more than chance.
+pub const TELLING_DEPTH: f32 = 40.0;
+
 /// With less than this share of the usual depth, at least one chromosome is surely missing.
 const LEAST_SHARE: f32 = 0.55;
 
@@ -101,11 +116,55 @@ impl Pile {
         })
     }
 
-    /// Whether most of `span` has the depth of a further copy.
-    pub(super) fn is_raised(&self, span: &Range<i32>, usual: f32) -> bool {
-        let positions = span.clone().step_by(span.len().div_ceil(32));
-        let is_deep = |&position: &i32| self.whole_depth([position]).mean >= 1.2 * usual;
-        2 * positions.clone().filter(is_deep).count() > positions.count()
+    /// The decibels that the depths in an exon's `span` and `beyond` its `ends` give for its having a further copy.
+    /// The first are against a chromosome's being missing beyond, and the second against there being nothing amiss.
+    pub(super) fn odds_of_copy(
+        &self,
+        span: &Range<i32>,
+        ends: &[i32],
+        beyond: impl IntoIterator<Item = i32>,
+        usual: f32,
+    ) -> [f64; 2] {
+        // Further in, the library's depth may be another.
+        let is_near = |position: &i32| ends.iter().any(|it| (it - position).abs() <= NEAR);
+        let inside =
+            self.whole_depth(span.clone().step_by(STEP.min(span.len() / 4 + 1)).filter(is_near));
+        let (across, beyond) =
+            (self.ordinary_depth(ends.iter().copied()), self.ordinary_depth(beyond));
+        // An exome has few reads beyond its exons.
+        let outside = if beyond.mean < 0.6 * across.mean { across } else { beyond };
+        if outside.mean < LEAST_SHARE / 2.0 * usual || inside.fragments == 0 {
+            return [f64::NEG_INFINITY; 2];
+        }
+        // The decibels against a place whose two depths are these shares of its own, and that depth.
+        let against = |inside_share: f32, outside_share: f32| {
+            let (inside, outside) = (inside.over(inside_share), outside.over(outside_share));
+            let variance = inside.variance() + outside.variance() + LOCAL_SPREAD * LOCAL_SPREAD;
+            (misfit(outside.mean / inside.mean, variance), inside.pooled(outside))
+        };
+        // A copy's reads raise the depth, so a shallow place gets no benefit of the doubt.
+        let against_copy = |share: f32| {
+            let (misfit, level) = against(share, 1.0);
+            misfit
+                + if level.mean < usual { level.surprise(usual) } else { level.unevenness(usual) }
+        };
+        let several = (inside.mean / outside.mean).max(2.0);
+        let against_copy = against_copy(WITH_COPY).min(against_copy(several) + SEVERAL_COPIES);
+        [0.5, 1.0].map(|share| {
+            let (misfit, level) = against(1.0, share);
+            misfit + level.unevenness(usual) - against_copy
+        })
+    }
+
+    /// The decibels that each base of `span` adds for its having a further copy, summed. It allows for chance alone.
+    pub(super) fn odds_of_extent(&self, span: Range<i32>, usual: f32) -> f64 {
+        let index = |position| self.reads.partition_point(|it| it.span.start < position);
+        // A read that starts so much sooner has its middle there.
+        let reads = &self.reads[index(span.start - READ / 2)..index(span.end - READ / 2)];
+        let bases: f32 = reads.iter().map(|it| it.stands_for * it.span.len() as f32).sum();
+        let fragments = usual.min(TELLING_DEPTH) * span.len() as f32 / (2 * READ) as f32;
+        let share = (bases / (usual * span.len() as f32)).min(WITH_COPY + 0.25);
+        nats(f64::from(fragments * (share * libm::logf(WITH_COPY) - (WITH_COPY - 1.0))))
     }
 
     /// That of the reads that go straight on at some `positions`, and never leave the reference.
@@ -124,10 +183,11 @@ impl Pile {
         })
     }
 
-    /// From the first read's start to the last one's. Beyond that, reads may be missing.
-    pub(super) fn starts(&self) -> Range<i32> {
-        let start = |read: Option<&Read>| read.map_or(0, |it| it.span.start);
-        start(self.reads.first())..start(self.reads.last()) + 1
+    /// From the first read's end to the last one's start. Beyond that, reads may be missing.
+    pub(super) fn in_sight(&self) -> Range<i32> {
+        let start = self.reads.first().map_or(0, |it| it.span.end);
+        let end = self.reads.last().map_or(0, |it| it.span.start) + 1;
+        start.min(end - 1)..end
     }
 
     /// That of all reads at some `positions`.
@@ -141,9 +201,9 @@ impl Pile {
         positions: impl IntoIterator<Item = i32>,
         weight: impl Fn(&Read, i32) -> Option<f32>,
     ) -> Measure {
-        let starts = self.starts();
+        let in_sight = self.in_sight();
         let (mut sum, mut count, mut fragments) = (0.0, 0, Vec::new());
-        for position in positions.into_iter().filter(|it| starts.contains(it)) {
+        for position in positions.into_iter().filter(|it| in_sight.contains(it)) {
             for (_, read) in self.over(position..position + 1) {
                 if let Some(weight) = weight(read, position) {
                     sum += weight * read.stands_for;
@@ -159,8 +219,8 @@ impl Pile {
 
     /// That of the region's widest batch so far, since one exon may be most of a narrow one.
     pub(super) fn usual_depth(&mut self) -> f32 {
-        if self.starts().len() > self.widest.0 {
-            self.widest = (self.starts().len(), self.median_depth());
+        if self.in_sight().len() > self.widest.0 {
+            self.widest = (self.in_sight().len(), self.median_depth());
         }
         self.widest.1
     }
@@ -193,7 +253,12 @@ fn odds(inside: Measure, usual: f32, against_one: impl FnOnce() -> f64) -> f64 {
 /// The decibels against a `ratio` whose logarithm should be 0, with this `variance`.
 fn misfit(ratio: f32, variance: f64) -> f64 {
     let distance = libm::log(ratio.into());
-    phred(libm::exp(-1.0)) * distance * distance / (2.0 * variance)
+    nats(1.0) * distance * distance / (2.0 * variance)
+}
+
+/// The decibels in a natural logarithm of odds.
+pub fn nats(logarithm: f64) -> f64 {
+    phred(libm::exp(-1.0)) * logarithm
 }
 
 impl Absence {
@@ -218,7 +283,12 @@ impl Measure {
 
     /// The decibels against its being `expected`, in a library whose depth varies.
     fn unevenness(self, expected: f32) -> f64 {
-        misfit(self.mean / expected, self.variance() + GENERAL_SPREAD * GENERAL_SPREAD).min(UNEVEN)
+        self.surprise(expected).min(UNEVEN)
+    }
+
+    /// The same in one that has no baits or amplicons.
+    fn surprise(self, expected: f32) -> f64 {
+        misfit(self.mean / expected, self.variance() + GENERAL_SPREAD * GENERAL_SPREAD)
     }
 
     /// The decibels against its being this `share` of an `other` nearby, give or take a `spread`.
@@ -226,6 +296,18 @@ impl Measure {
         let ratio = self.mean / (share * other.mean);
         let spread = if ratio < 1.0 { SHORTFALL_SPREAD } else { spread };
         misfit(ratio, self.variance() + other.variance() + spread * spread)
+    }
+
+    /// The depth of which it is this `share`.
+    fn over(self, share: f32) -> Self {
+        Self { mean: self.mean / share, ..self }
+    }
+
+    /// The mean of both, each by its fragments.
+    fn pooled(self, other: Self) -> Self {
+        let fragments = self.fragments + other.fragments;
+        let sum = self.mean * self.fragments as f32 + other.mean * other.fragments as f32;
+        Self { mean: sum / fragments as f32, fragments }
     }
 
     /// The mean of both.

@@ -33,7 +33,7 @@ pub struct Exit {
     /// Those of its clip.
     first_bases: u64,
     /// Whether the sequencer read some bases beyond it before it read the others.
-    is_early: bool,
+    pub is_early: bool,
     /// Where the read's stretch on the reference has its other end.
     far_end: i32,
 }
@@ -97,7 +97,7 @@ impl Pile {
     }
 
     /// A read's deletions that are long enough for introns.
-    fn skips(&self, read: &Read) -> impl Iterator<Item = Range<i32>> {
+    pub(super) fn skips(&self, read: &Read) -> impl Iterator<Item = Range<i32>> {
         let deleted = self.gaps(read).map(|(start, gap)| start..start + i32::from(gap.deleted));
         deleted.filter(|it| it.len() as i32 >= SHORTEST_INTRON)
     }
@@ -119,7 +119,7 @@ impl Pile {
 impl Edge {
     /// How far beyond it the nearest edge lies that faces it, with about as many reads. `all` are in order.
     pub fn distance_of_return(&self, all: &[Self]) -> Option<i32> {
-        let outwards = if self.side == Side::Left { -1 } else { 1 };
+        let outwards = self.side.outwards();
         let first = all.partition_point(|it| it.position <= self.position - ISLANDS.end);
         let near = all[first..].iter().take_while(|it| it.position < self.position + ISLANDS.end);
         let facing =

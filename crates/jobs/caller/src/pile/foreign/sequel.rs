@@ -35,7 +35,7 @@ pub struct Skip {
 const TELLING: usize = 36;
 pub const WORD: usize = 16;
 
-const LONGEST_INTRON: i32 = 200_000;
+pub const LONGEST_INTRON: i32 = 200_000;
 
 impl Pile {
     /// Nothing if the reads may be a chromosome's that has small variants, or a duplication or an inversion.

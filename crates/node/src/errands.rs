@@ -161,9 +161,12 @@ impl Errands {
         self.attempts
             .retain(|_, it| it.recalled.is_none_or(|since| since.elapsed() < CANCELLATION));
         let at_work = self.attempts.keys().map(|&it| it..it.saturating_add(1)).collect();
+        let is_stuck = |it: &Attempt| it.watched.as_ref().is_some_and(Watched::is_stuck);
+        let stuck = self.attempts.iter().filter(|(_, it)| is_stuck(it));
         self.reported = mem::take(&mut self.answers);
         ErrandReport {
             at_work,
+            stuck: stuck.map(|(&it, _)| it..it.saturating_add(1)).collect(),
             answers: self.reported.clone(),
             parts: mem::take(&mut *self.parts.lock()),
         }

@@ -274,6 +274,9 @@ impl Leader {
         let settings = Settings { save_every, keep_going, task_bytes, group_overhead };
         let mut coordinator = Coordinator::new(startup, ledger, settings);
         coordinator.deliver(committer.groups_to_deliver(), keep_going);
+        if !spec.job.has_side_effects() {
+            coordinator.allow_races();
+        }
         State::Leading(Box::new(Leading {
             coordinator,
             log_len: committer.log_len(),

@@ -26,7 +26,7 @@ use logstep_protocol::message::health::{
 };
 use logstep_state::errors::origin_of;
 use logstep_store::{ranges::RangeSet, run::KeyRange};
-use logstep_timing::{BATCH_TIME, CANCELLATION, HICCUP, OVERDUE, ROUND, SHORTEST_TICK};
+use logstep_timing::{BATCH_TIME, CANCELLATION, HICCUP, OVERDUE, ROUND, SHORTEST_TICK, STALL};
 
 /// Watches over a node's work.
 pub struct Monitor {
@@ -314,10 +314,10 @@ impl Monitor {
             usual_silence: state.usual_silence(&entry.attempt.work),
             awaited_file: None,
         };
-        let is_reducing =
-            state.running.values().any(|it| matches!(it.attempt.work, Work::Reduce(_)));
+        let awaited = state.running.values().filter(|it| !it.is_recalled());
+        let is_reducing = awaited.clone().any(|it| matches!(it.attempt.work, Work::Reduce(_)));
         // While a reducer runs, report that and not the step around it, which says less.
-        let notable = state.running.values().take_while(|it| it.since.elapsed() >= ROUND);
+        let notable = awaited.take_while(|it| it.since.elapsed() >= ROUND);
         let notable = notable.filter(|it| !(is_reducing && it.attempt.work == Work::Store));
         let of_kind =
             |wanted: fn(&Work) -> bool| notable.clone().filter(move |it| wanted(&it.attempt.work));
@@ -368,6 +368,12 @@ impl Monitor {
 }
 
 impl Entry {
+    /// Whether it is a reducer whose result is no longer wanted.
+    fn is_recalled(&self) -> bool {
+        let is_cancelled = self.cx.as_ref().is_some_and(Context::is_cancelled);
+        matches!(self.attempt.work, Work::Reduce(_)) && is_cancelled && !self.has_timed_out
+    }
+
     /// Whether it goes on while reducers run, and moves bytes of its own.
     fn is_beside_reducers(&self) -> bool {
         matches!(self.attempt.work, Work::Map(_) | Work::Save | Work::Assemble)
@@ -440,6 +446,13 @@ impl Watched {
     /// Notes that the call has finished a map task.
     pub fn succeed(mut self) {
         self.has_mapped = true;
+    }
+
+    /// Whether it has made no progress for half as long as a stall takes.
+    pub fn is_stuck(&self) -> bool {
+        let state = self.monitor.state.lock();
+        let silence = state.running.get(&self.serial).map(|it| state.silence_of(it));
+        !state.has_been_away() && silence.is_some_and(|it| it > STALL.first / 2)
     }
 
     /// Whether it was cancelled for taking too long.

@@ -80,7 +80,7 @@ use crate::{
     members::Members,
     message::{
         errand::ErrandOrders,
-        health::{Failure, Milestone},
+        health::{Failure, Milestone, Work},
         orders::{Command, Orders, Slice, WriteId},
         record::{BadTasks, Halt},
         report::{Leavers, Report},
@@ -317,6 +317,11 @@ impl Coordinator {
             late: report.health.delays.ranks.clone(),
             silent,
         };
+        let errands_at_work = [&self.ranges.errands, &self.assembly.errands];
+        let most_silent = &mut report.health.delays.most_silent;
+        most_silent.retain(|it| {
+            it.work == Work::Commit || !errands_at_work.iter().any(|all| all.is_relieved(it.node))
+        });
         self.health.handle_evidence(&report.evidence, &holdup, &self.members, now);
         self.health.handle_report(report.health, &mut self.map.scheduler, &mut self.members, now);
 

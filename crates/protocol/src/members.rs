@@ -1,7 +1,9 @@
 //! The nodes of a view, as the leader shares work among them.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, HashMap},
+    mem,
     net::SocketAddr,
     ops::Range,
 };
@@ -289,6 +291,26 @@ impl Members {
     /// The nodes that may get a range of keys, ascending, each with its number of threads.
     pub(crate) fn reducers(&self) -> Vec<(Rank, u16)> {
         self.able().map(|rank| (rank, self.threads[rank.index()])).collect()
+    }
+
+    /// Some `free` ranks, in the order in which to give them work beside the `busy` ones. A host's nodes share its
+    /// cores and its link, so the host that has least comes first. The leader's has other work, and comes last.
+    pub(crate) fn across_hosts(
+        &self,
+        free: impl IntoIterator<Item = Rank>,
+        busy: impl IntoIterator<Item = Rank>,
+    ) -> Vec<Rank> {
+        let mut loads = HashMap::<_, u32>::new();
+        let mut take_turn = |rank: Rank| {
+            let load = loads.entry(self.node_at(rank).map(|it| it.host)).or_default();
+            mem::replace(load, *load + 1)
+        };
+        busy.into_iter().for_each(|rank| _ = take_turn(rank));
+        let mut free = Vec::from_iter(free);
+        free.sort_unstable_by_key(|&rank| Reverse(rank));
+        let mut turns = Vec::from_iter(free.into_iter().map(|rank| (take_turn(rank), rank)));
+        turns.sort_by_key(|&(turn, _)| turn);
+        turns.into_iter().map(|(_, rank)| rank).collect()
     }
 
     /// Gives out work evenly, in runs of consecutive items.

@@ -150,8 +150,8 @@ impl Coordinator {
         let Self { assembly, members, .. } = self;
         match outcome {
             OutputOutcome::Auditing(readings) => {
-                let bytes = |it: &Reading| it.receipt.sum.map_or(0, |sum| sum.bytes);
-                let errands = shares(readings, bytes, members).into_iter().map(Errand::Audit);
+                let errands =
+                    shares(readings, Reading::bytes, members).into_iter().map(Errand::Audit);
                 assembly.start_round(Round::Audit, Answer::Audited(<_>::default()), errands);
             }
             OutputOutcome::Sharing(twins) => {
@@ -265,6 +265,8 @@ impl Coordinator {
         }
         // A parcel takes its files out of the folder, so a second attempt needs another delivery.
         let may_repeat = !self.assembly.is_in(Round::Deliver);
+        let second = |errand: &Errand| may_repeat.then(|| errand.clone());
+        self.assembly.errands.race_laggards(second, &self.members, now);
         let nodes = (&self.members, &self.presence);
         self.assembly.errands.poll((orders, self.next.sequence), nodes, may_repeat, now);
     }

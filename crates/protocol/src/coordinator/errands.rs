@@ -3,20 +3,22 @@
 //! Each report lists the attempts that are at work. One that is missing from it has met a lost or a silent node, or
 //! lost orders, and its errand is dealt again. The first answer counts, and any other attempt is recalled. So an
 //! errand must do no harm if it runs twice at once, or long after it was done.
+//!
+//! An attempt that is stuck, or takes far longer than its like, *lags*. It goes on, and races a second on another host.
 
 #[cfg(test)]
 mod tests;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     ops::Range,
     time::Duration,
 };
 
-use logstep_collective::view::{NodeId, Rank};
+use logstep_collective::view::{HostId, NodeId, Rank};
 use logstep_store::ranges::RangeSet;
-use logstep_timing::FALTERING;
+use logstep_timing::{FALTERING, SILENCE};
 
 use super::throttle::Throttle;
 use crate::{
@@ -24,8 +26,10 @@ use crate::{
     message::{
         answer::Answer,
         errand::{Dealt, Errand, ErrandOrders, ErrandReport},
+        orders::{AssemblyOp, Twins},
         report::Demand,
     },
+    saved::intake::Reading,
 };
 
 /// An errand has about so many bytes for each thread: enough to outlast a tick, and little to lose.
@@ -36,6 +40,12 @@ const BYTES_A_FILE: u64 = 256 << 10;
 
 /// About what a thread has asked of storage at any moment. It decides how many start before storage has been probed.
 const BYTES_IN_FLIGHT: u64 = 2 << 20;
+
+/// An attempt lags once it has taken so many times as long as those that have ended.
+const LAGGING: f64 = 3.0;
+
+/// If over one in so many lag, it is storage that is slow, and more attempts would only add to that.
+const FEW_LAGGARDS: usize = 4;
 
 /// Each has its own tickets and its own share of storage, so that long errands of one do not hold up another's.
 #[derive(Clone, Copy)]
@@ -58,6 +68,18 @@ pub struct Errands {
     /// For the next orders.
     recalled: RangeSet,
     throttle: Throttle,
+    /// The attempts that have counted since there was last no errand.
+    ended: Ended,
+    /// The hosts whose attempts have lost to another's. They get errands last.
+    overtaken: BTreeSet<HostId>,
+}
+
+/// Sums over some attempts.
+#[derive(Default)]
+struct Ended {
+    count: usize,
+    time: Duration,
+    bytes: u64,
 }
 
 struct Open {
@@ -68,6 +90,16 @@ struct Open {
     is_held: bool,
     /// Whether it has been dealt before.
     is_tried: bool,
+    race: Race,
+}
+
+/// Whether an errand has a second attempt beside one that lags.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Race {
+    None,
+    /// It is to get one, on any host but this.
+    Due(HostId),
+    Begun,
 }
 
 struct Attempt {
@@ -76,6 +108,9 @@ struct Attempt {
     node: NodeId,
     /// Of the orders that dealt it.
     sequence: u64,
+    began: Duration,
+    /// See [`ErrandReport::stuck`].
+    is_stuck: bool,
     /// Since when no report has listed it, while its node is silent.
     missing_since: Option<Duration>,
     /// Whether it is no longer waited for.
@@ -104,19 +139,30 @@ impl Errands {
             next_ticket: first,
             recalled: RangeSet::default(),
             throttle: Throttle::new(if is_probed { BYTES_IN_FLIGHT } else { 0 }, None),
+            ended: Ended::default(),
+            overtaken: BTreeSet::new(),
         }
     }
 
     pub fn add(&mut self, errand: Errand, favourite: Option<NodeId>) {
-        self.insert(Open { errand, favourite, is_held: false, is_tried: false });
+        self.insert(Open { errand, favourite, is_held: false, is_tried: false, race: Race::None });
     }
 
     /// The same for an errand whose input this node holds.
     pub fn add_for(&mut self, errand: Errand, holder: Option<NodeId>) {
-        self.insert(Open { errand, favourite: holder, is_held: true, is_tried: false });
+        self.insert(Open {
+            errand,
+            favourite: holder,
+            is_held: true,
+            is_tried: false,
+            race: Race::None,
+        });
     }
 
     fn insert(&mut self, open: Open) {
+        if self.open.is_empty() {
+            self.ended = Ended::default();
+        }
         self.open.insert(self.next_place, open);
         self.next_place += 1;
     }
@@ -127,9 +173,47 @@ impl Errands {
         attempts.filter_map(|it| Some((&self.open.get(&it.place)?.errand, it.node)))
     }
 
-    /// Whether the errand of the attempt with this ticket is still open.
+    /// Whether the errand of the attempt with this ticket is still open, and is in no race.
     pub fn counts(&self, ticket: u64) -> bool {
-        self.attempts.get(&ticket).is_some_and(|it| self.open.contains_key(&it.place))
+        let open = self.attempts.get(&ticket).and_then(|it| self.open.get(&it.place));
+        open.is_some_and(|it| it.race == Race::None)
+    }
+
+    /// Has a second attempt dealt for each that lags, once all errands have been. `second` gives the errand for that, if
+    /// it may have one.
+    pub fn race_laggards(
+        &mut self,
+        second: impl Fn(&Errand) -> Option<Errand>,
+        members: &Members,
+        now: Duration,
+    ) {
+        if members.hosts().len() < 2 || self.open.values().any(|it| !it.is_tried) {
+            return;
+        }
+        let lags = |it: &&Attempt| {
+            let is_slow = |open: &Open| self.ended.is_far_less_than(now - it.began, &open.errand);
+            !it.is_lost && self.open.get(&it.place).is_some_and(|open| it.is_stuck || is_slow(open))
+        };
+        let laggards = Vec::from_iter(self.attempts.values().filter(lags));
+        let hosts = BTreeSet::from_iter(laggards.iter().map(|it| it.node.host));
+        if hosts.len() > 1 && laggards.len() * FEW_LAGGARDS > self.ended.count + self.open.len() {
+            return;
+        }
+        for Attempt { place, node, .. } in laggards {
+            if let Some(open) = self.open.get_mut(place).filter(|it| it.race == Race::None)
+                && let Some(errand) = second(&open.errand)
+            {
+                (open.errand, open.race) = (errand, Race::Due(node.host));
+                (open.favourite, open.is_held) = (None, false);
+            }
+        }
+    }
+
+    /// Whether a `node` is stuck in an errand that another is getting on with. That is no reason to end the epoch.
+    pub fn is_relieved(&self, node: NodeId) -> bool {
+        let at_work = || self.attempts.values().filter(|it| !it.is_lost);
+        let mut stuck = at_work().filter(|it| it.node == node && it.is_stuck);
+        stuck.any(|stuck| at_work().any(|it| it.place == stuck.place && !it.is_stuck))
     }
 
     /// Gives up each errand that has been tried and has no attempt worth waiting for, and gives those.
@@ -182,9 +266,14 @@ impl Errands {
     ) -> Vec<(Errand, Answer, NodeId)> {
         let mut done = Vec::new();
         for (ticket, answer) in report.answers.extract_if(.., |it| self.tickets.contains(&it.0)) {
-            if let Some(Attempt { place, node, .. }) = self.attempts.remove(&ticket)
-                && let Some(Open { errand, .. }) = self.open.remove(&place)
+            if let Some(Attempt { place, node, began, .. }) = self.attempts.remove(&ticket)
+                && let Some(Open { errand, race, .. }) = self.open.remove(&place)
             {
+                self.ended.add(now - began, &errand);
+                if race == Race::Begun {
+                    let earlier = self.attempts.range(..ticket).filter(|(_, it)| it.place == place);
+                    self.overtaken.extend(earlier.map(|(_, it)| it.node.host));
+                }
                 done.push((errand, answer, node));
             }
         }
@@ -192,6 +281,7 @@ impl Errands {
         let mut wanted = Vec::new();
         self.attempts.retain(|&ticket, attempt| {
             let is_at_work = report.at_work.contains(ticket);
+            attempt.is_stuck = report.stuck.contains(ticket);
             attempt.update(is_at_work, members.rank_of(attempt.node), presence, now);
             let is_wanted = self.open.contains_key(&attempt.place);
             wanted.extend(is_wanted.then_some(ticket..ticket + 1));
@@ -219,8 +309,11 @@ impl Errands {
         }
         let awaited = self.awaited();
         let reading = awaited.iter().filter(|place| !self.open[place].is_held).count() as u64;
-        let due = self.open.iter().filter(|(place, _)| !awaited.contains(place));
-        let mut due = Vec::from_iter(due.filter(|(_, it)| may_repeat || !it.is_tried));
+        let is_due = |(place, it): &(&u64, &Open)| match awaited.contains(place) {
+            true => matches!(it.race, Race::Due(_)),
+            false => may_repeat || !it.is_tried,
+        };
+        let mut due = Vec::from_iter(self.open.iter().filter(is_due));
         if due.is_empty() {
             return;
         }
@@ -234,14 +327,22 @@ impl Errands {
 
         let mut deals = Vec::new();
         due.retain(|&(&place, open)| {
-            let favourite = open.favourite.and_then(|node| members.rank_of(node));
+            let favourite = open.favourite.filter(|node| !self.overtaken.contains(&node.host));
+            let favourite = favourite.and_then(|node| members.rank_of(node));
             let rank = favourite.filter(|rank| deals.len() < room && free.remove(rank));
             deals.extend(rank.map(|rank| (place, rank)));
             rank.is_none()
         });
-        // The leader's node has other work, and its loss costs most.
-        let others = due.iter().map(|(place, _)| **place).zip(free.into_iter().rev());
-        deals.extend(Vec::from_iter(others.take(room - deals.len())));
+        let host_of = |rank: &Rank| members.node_at(*rank).map(|node| node.host);
+        let busy = self.attempts.values().filter_map(|it| members.rank_of(it.node));
+        let mut free = members.across_hosts(free, busy.chain(deals.iter().map(|&(_, rank)| rank)));
+        free.sort_by_key(|rank| host_of(rank).is_some_and(|it| self.overtaken.contains(&it)));
+        let mut free = VecDeque::from(free);
+        for (&place, open) in due.into_iter().take(room - deals.len()) {
+            let is_apart = |rank: &Rank| host_of(rank).is_some_and(|it| open.race != Race::Due(it));
+            let at = free.iter().position(is_apart).or((!awaited.contains(&place)).then_some(0));
+            deals.extend(at.and_then(|at| free.remove(at)).map(|rank| (place, rank)));
+        }
         for (place, rank) in deals {
             self.deal((place, Some(rank)), (orders, sequence), members, now);
         }
@@ -262,13 +363,18 @@ impl Errands {
     ) {
         let Some(open) = self.open.get_mut(&place) else { return };
         open.is_tried = true;
+        if open.race != Race::None {
+            open.race = Race::Begun;
+        }
         let Some((rank, node)) = rank.and_then(|it| Some((it, members.node_at(it)?))) else {
             return;
         };
         let ticket = self.next_ticket;
         self.next_ticket += 1;
-        self.attempts
-            .insert(ticket, Attempt { place, node, sequence, missing_since: None, is_lost: false });
+        let (is_stuck, missing_since, is_lost) = Default::default();
+        let attempt =
+            Attempt { place, node, sequence, began: now, is_stuck, missing_since, is_lost };
+        self.attempts.insert(ticket, attempt);
         orders.dealt.push((rank, Dealt { ticket, at: now, errand: open.errand.clone() }));
     }
 
@@ -286,6 +392,33 @@ impl Errands {
             members.rank_of(attempt.node).inspect(|rank| _ = free.remove(rank));
         }
         free
+    }
+}
+
+impl Ended {
+    fn add(&mut self, time: Duration, errand: &Errand) {
+        (self.count, self.time) = (self.count + 1, self.time + time);
+        self.bytes = self.bytes.saturating_add(weight_of(errand));
+    }
+
+    /// Whether they have each taken far less than this `time`, even allowing for the size of an `errand`.
+    fn is_far_less_than(&self, time: Duration, errand: &Errand) -> bool {
+        if time <= SILENCE || self.count == 0 {
+            return false;
+        }
+        let share = (weight_of(errand) as f64 / self.bytes as f64).max(1.0 / self.count as f64);
+        time.as_secs_f64() > LAGGING * share * self.time.as_secs_f64()
+    }
+}
+
+/// The bytes that it moves, where those are known. Otherwise all count alike.
+fn weight_of(errand: &Errand) -> u64 {
+    let add = |sum: u64, bytes: u64| sum.saturating_add(bytes).saturating_add(BYTES_A_FILE);
+    match errand {
+        Errand::Assemble { ops, .. } => ops.iter().map(AssemblyOp::bytes).fold(1, add),
+        Errand::Audit(readings) => readings.iter().map(Reading::bytes).fold(1, add),
+        Errand::Share(twins) => twins.iter().map(Twins::bytes).fold(1, add),
+        _ => 1,
     }
 }
 

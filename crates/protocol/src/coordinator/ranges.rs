@@ -11,6 +11,7 @@
 //! that has been tried in vain or one of them is silent.
 //!
 //! A range has one attempt at a time whose parts count. What that has not reported is dealt again as new ranges.
+//! One that lags races a second attempt at what it has yet to report. From then on, only the first to end has parts that count.
 
 use std::{iter, mem, time::Duration};
 
@@ -64,6 +65,8 @@ pub struct Ranges {
     round: Option<Box<Round>>,
     /// Whether a wave of this stage has been cut off before its nodes held their ranges.
     pub has_lost_a_shuffle: bool,
+    /// Whether two calls of the reducer may have the same keys at once.
+    pub may_race: bool,
     /// Since when some node has been silent.
     silent_since: Option<Duration>,
 }
@@ -98,7 +101,7 @@ struct Round {
 impl Ranges {
     pub fn new(is_storage_probed: bool, has_lost_a_shuffle: bool) -> Self {
         let errands = Errands::new(Purpose::Ranges, is_storage_probed);
-        Self { errands, round: None, has_lost_a_shuffle, silent_since: None }
+        Self { errands, round: None, has_lost_a_shuffle, may_race: false, silent_since: None }
     }
 
     /// Who has which keys, if a round is under way.
@@ -171,6 +174,11 @@ impl Round {
 }
 
 impl Coordinator {
+    /// Lets a range that lags get a second attempt, for a job that has no side effects.
+    pub fn allow_races(&mut self) {
+        self.ranges.may_race = true;
+    }
+
     /// Starts the last stage without a shuffle, if it is due and one is not to be had. Says whether it has.
     pub(super) fn start_ranges_from_storage(&mut self, now: Duration) -> bool {
         let is_silent = self.ranges.silent_since.is_some_and(|since| now >= since + FALTERING);
@@ -393,6 +401,16 @@ impl Coordinator {
         let (dealt, sequence) = (orders.dealt.len(), self.next.sequence);
         if self.is_stopping() {
             return self.ranges.errands.poll_recalls(orders);
+        }
+        if let Ranges { errands, round: Some(round), may_race, .. } = &mut self.ranges {
+            let second = |errand: &Errand| match errand {
+                Errand::Reduce(it) if !*may_race || it.pairs == Pairs::None => None,
+                Errand::Reduce(it) => {
+                    Some(round.errand(it.keys.clone(), it.place, Pairs::Stored, it.stint))
+                }
+                survey => Some(survey.clone()),
+            };
+            errands.race_laggards(second, &self.members, now);
         }
         self.ranges.errands.poll((orders, sequence), (&self.members, &self.presence), false, now);
         if let Some(round) = self.ranges.round.as_ref().filter(|_| orders.dealt.len() > dealt) {

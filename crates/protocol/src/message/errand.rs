@@ -121,6 +121,8 @@ pub struct ErrandOrders {
 pub struct ErrandReport {
     /// The tickets of all attempts that they have yet to answer. The leader needs no other news of a lost one.
     pub at_work: RangeSet,
+    /// Those of them that have made no progress for a while.
+    pub stuck: RangeSet,
     /// The answers since their last report, each with its ticket.
     pub answers: Vec<(u64, Answer)>,
     /// The parts that attempts have made durable meanwhile, and that their answers will have again.
@@ -131,12 +133,13 @@ impl ErrandReport {
     /// The part that describes a state.
     #[must_use]
     pub fn levels(&self) -> Self {
-        Self { at_work: self.at_work.clone(), ..Self::default() }
+        Self { at_work: self.at_work.clone(), stuck: self.stuck.clone(), ..Self::default() }
     }
 
     /// Takes in the report of other nodes.
     pub fn add(&mut self, other: Self) {
         self.at_work.add(&other.at_work);
+        self.stuck.add(&other.stuck);
         self.answers.extend(other.answers);
         self.parts.extend(other.parts);
     }

@@ -48,6 +48,13 @@ pub struct Findings {
     pub gone: Vec<PathBuf>,
 }
 
+impl Reading {
+    /// How many it is known to have read.
+    pub fn bytes(&self) -> u64 {
+        self.receipt.sum.map_or(0, |sum| sum.bytes)
+    }
+}
+
 impl Intake {
     /// That of these tasks and some others.
     #[must_use]

@@ -8,6 +8,7 @@ struct Bench {
     members: Members,
     presence: Presence,
     at_work: RangeSet,
+    stuck: RangeSet,
     sequence: u64,
     now: Duration,
 }
@@ -17,18 +18,20 @@ impl Bench {
         let mut all = Errands::new(Purpose::Assembly, true);
         (0..errands).for_each(|_| all.add(Errand::Publish(Vec::new()), None));
         let members = Members::for_test(1, (0..hosts).map(|id| (id, 1)));
-        let (presence, at_work, sequence, now) = Default::default();
-        Self { errands: all, members, presence, at_work, sequence, now }
+        let (presence, at_work, stuck, sequence, now) = Default::default();
+        Self { errands: all, members, presence, at_work, stuck, sequence, now }
     }
 
     /// Some tickets are answered. Gives how many errands that has ended, and the next orders.
     fn tick(&mut self, answered: &[u64]) -> (usize, ErrandOrders) {
         answered.iter().for_each(|&ticket| self.at_work.remove(&ticket.into()));
         let answers = answered.iter().map(|&ticket| (ticket, Answer::Done)).collect();
-        let mut report = ErrandReport { at_work: self.at_work.clone(), answers, parts: Vec::new() };
+        let (at_work, stuck) = (self.at_work.clone(), self.stuck.clone());
+        let mut report = ErrandReport { at_work, stuck, answers, parts: Vec::new() };
         let (nodes, mut orders) = ((&self.members, &self.presence), ErrandOrders::default());
         let done = self.errands.handle_report(&mut report, nodes, self.now);
         self.sequence += 1;
+        self.errands.race_laggards(|it| Some(it.clone()), &self.members, self.now);
         self.errands.poll((&mut orders, self.sequence), nodes, true, self.now);
         (done.len(), orders)
     }
@@ -76,6 +79,57 @@ fn that_of_a_silent_node_is_dealt_again_after_a_while_and_only_the_first_answer_
         assert_eq!((done, orders.recalled), (1, second.into()));
         assert_eq!(bench.tick(&[second]).0, 0);
     }
+}
+
+/// Three hosts of four nodes.
+fn on_large_hosts(errands: usize) -> Bench {
+    Bench { members: Members::for_test(1, (0..3).map(|id| (id, 4))), ..Bench::new(0, errands) }
+}
+
+#[test]
+fn no_host_gets_a_second_errand_while_another_has_none() {
+    let mut bench = on_large_hosts(4);
+    assert_eq!(bench.deal(&[]), [11, 7, 3, 10]);
+    bench.errands.add(Errand::Publish(Vec::new()), None);
+    assert_eq!(bench.deal(&[2]), [3]);
+}
+
+#[test]
+fn one_that_takes_far_longer_than_the_others_races_another_host_which_then_comes_first() {
+    let mut bench = on_large_hosts(3);
+    assert_eq!(bench.deal(&[]), [11, 7, 3]);
+    bench.now += SILENCE / 2;
+    assert!(bench.deal(&[1, 2]).is_empty());
+    bench.now += SILENCE;
+    assert!(bench.deal(&[]).is_empty());
+    bench.now += SILENCE;
+    assert_eq!([bench.deal(&[]), bench.deal(&[])], [vec![7], vec![]]);
+
+    let (done, orders) = bench.tick(&[3]);
+    assert_eq!((done, orders.recalled), (1, 0.into()));
+    bench.at_work = RangeSet::default();
+    bench.errands.add(Errand::Publish(Vec::new()), None);
+    assert_eq!(bench.deal(&[]), [7]);
+}
+
+#[test]
+fn one_that_is_stuck_counts_as_a_stall_only_if_the_second_attempt_is_stuck_too() {
+    let mut bench = on_large_hosts(1);
+    assert_eq!(bench.deal(&[]), [11]);
+    let node = bench.members.node_at(Rank(11)).unwrap();
+    bench.stuck = 0.into();
+    assert_eq!(bench.deal(&[]), [7]);
+    assert!(bench.errands.is_relieved(node));
+    bench.stuck = (0..2).into();
+    assert!(bench.deal(&[]).is_empty() && !bench.errands.is_relieved(node));
+}
+
+#[test]
+fn none_races_if_many_are_stuck() {
+    let mut bench = on_large_hosts(3);
+    bench.deal(&[]);
+    bench.stuck = (0..2).into();
+    assert!(bench.deal(&[]).is_empty());
 }
 
 #[test]

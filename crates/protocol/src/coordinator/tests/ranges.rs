@@ -89,8 +89,7 @@ fn a_silent_node_costs_only_what_it_has_not_reported_and_its_late_parts_do_not_c
     assert_eq!(own.keys, keys(40..80));
     let early = |range| vec![(silent, vec![part(&keys(range))])];
     let at_work = RangeSet::from(silent - 1..silent + 2);
-    let errands =
-        ErrandReport { at_work: at_work.clone(), parts: early(40..50), answers: Vec::new() };
+    let errands = ErrandReport { at_work: at_work.clone(), parts: early(40..50), ..<_>::default() };
     bench.tick(Report { errands, ..Report::default() });
 
     for wait in [Duration::ZERO, FALTERING] {
@@ -103,11 +102,49 @@ fn a_silent_node_costs_only_what_it_has_not_reported_and_its_late_parts_do_not_c
         at_work: at_work.minus(&silent.into()),
         parts: early(50..60),
         answers: late,
+        ..<_>::default()
     };
     let heirs = ranges_in(bench.tick(Report { errands, ..Report::default() }));
     assert!(matches!(&heirs[..], [(_, it)] if it.pairs == Pairs::Stored && it.keys.from == [50]));
     attempts.extend(heirs);
     assert_each_key_is_in_one(&finish(&mut bench, attempts));
+}
+
+#[test]
+fn a_range_that_is_stuck_races_a_second_attempt_and_only_the_first_to_end_counts() {
+    for does_the_second_win in [true, false] {
+        let (mut bench, mut attempts) = shuffled();
+        bench.coordinator.allow_races();
+        let (first, _) = attempts.remove(1);
+        let answers = attempts.iter().map(|(ticket, it)| answer(*ticket, vec![part(&it.keys)]));
+        let (at_work, stuck) = (RangeSet::from(first), RangeSet::from(first));
+        let early = |range| vec![(first, vec![part(&keys(range))])];
+        let errands =
+            ErrandReport { at_work, stuck, answers: answers.collect(), parts: early(40..50) };
+        let [(second, range)] = &ranges_in(bench.tick(Report { errands, ..Report::default() }))[..]
+        else {
+            panic!("it gets no second attempt")
+        };
+        assert_eq!(
+            (range.pairs, range.reduced.gaps_in(&range.keys)),
+            (Pairs::Stored, vec![keys(50..80)])
+        );
+
+        let at_work = RangeSet::from(first).plus(&(*second).into());
+        let errands =
+            ErrandReport { at_work: at_work.clone(), parts: early(50..60), ..<_>::default() };
+        bench.tick(Report { errands, ..Report::default() });
+        let mut answers = vec![
+            answer(first, [40..50, 50..60, 60..80].map(|it| part(&keys(it))).into()),
+            answer(*second, vec![part(&keys(50..80))]),
+        ];
+        answers.rotate_left(does_the_second_win.into());
+        bench.tick(Report {
+            errands: ErrandReport { answers, ..<_>::default() },
+            ..Report::default()
+        });
+        assert_each_key_is_in_one(&finish(&mut bench, Vec::new()));
+    }
 }
 
 #[test]
@@ -118,8 +155,8 @@ fn parts_count_once_whether_or_not_their_early_report_has_come() {
     let parts = vec![(ticket, vec![part(&keys(40..50))])];
     let answers = vec![answer(ticket, [40..50, 50..60, 60..80].map(|it| part(&keys(it))).into())];
     for errands in [
-        ErrandReport { at_work: at_work.clone(), parts, answers: Vec::new() },
-        ErrandReport { at_work, parts: Vec::new(), answers },
+        ErrandReport { at_work: at_work.clone(), parts, ..<_>::default() },
+        ErrandReport { at_work, answers, ..<_>::default() },
     ] {
         bench.tick(Report { errands, ..Report::default() });
     }

@@ -94,7 +94,39 @@ One was the engine's fault. A task waited for a paused host's cursor for all of 
 Two had a key whose reducer lasted as long as a stall, which the simulator now excuses. In the last, the user's folder was still away as the job ended.
 One fresh seed in 250 met an older crash. A team whose shuffle lasted a second had its links measured by the epoch's ranks.
 
+## After 250 machines
+[That run](where-the-time-goes.md#with-teams-revisions-and-errands) showed what follows. Its records gave the causes. **None of these changes has been timed on such a cluster,** so each gain is an estimate.
+
+| What showed | Cause | Change |
+| --- | --- | --- |
+| 23 ranges ran on one core, for 200 s | Errands went to the highest free ranks | The host that has fewest comes first |
+| The link was idle for 12 s before the joins | We had blamed the rounds' barriers, which took 2 s. The leader read 8,000 notes, eight at a time, and its core was idle for half of that time | 64 at a time |
+| 29 s after the seal | The leader deleted each file's first name, which took 10 s. It then opened each file, most twice, which took 17 s | Two rounds of errands |
+| Under losses, that was done twice at once, and took 75 s | We had blamed the stall after 20 s. But a loss had made the leader's host propose a view. It met the seal, and published beside its own node | For 30 s it leaves that to a leader that is sound |
+
+### Laggards
+An attempt lags if it has made no progress for 10 s, or has taken over 10 s and three times as long as those that have ended, allowing for its size. If over a quarter lag, on several hosts, storage is taken to be slow and nothing is done.
+
+| Option | Outcome |
+| --- | --- |
+| Give it up, and cut what is left among four nodes | Not built. One hot key would start again, and a reducer that always hangs would never be reported. |
+| **It races a second attempt on another host** | Chosen. That is never slower. A stall ends the epoch only if both are stuck. |
+
+The two attempts at a range may cut their parts at different keys. So from the start of a race, only those of the first to end count. A job with side effects has no races of reducers, and a parcel has none.
+
+### The last check
+Nodes only pass files: by the date that they were linked with, or by a bookmark. The leader reads any other, lists the folder and renames it. After any trouble it does all alone, as a rerun does, so one routine still judges damage.
+
+An output of up to 128 MiB was read twice, since that was quicker than to wait 2 s for its dates, though not on a slow server. From 16 MiB on, that reading now ends after those 2 s, and the dates decide.
+To read it only after the seal would save more, but all damage would then cost a withdrawal.
+
+### Deliveries
+A round was recorded when all of it had ended, so one fault brought back up to 37 folders. An errand now has at most 16 parcels, packs them all, renames them all, and is recorded at once.
+That leaves the folders of a host that is lost before it answers, and those that appear while there is no leader. Each parcel therefore has a stub in the outbox, which outlives it. Whoever closes the outbox takes a stub without its parcel as delivered.
+Stubs count only within a launch. We weighed keeping them by the folder's checksum, but a stale one would then keep `--overwrite` from replacing a damaged folder, and a missing folder is worse than a second.
+
 ## What remains
-- The leader alone merges the notes, runs `Job::finish` and makes the last check. An output under 128 MiB is still read twice, the second time by the leader.
+- The leader alone merges the notes, runs `Job::finish`, writes the list of checksums and the report, lists the sealed folder, and deletes the bookmarks. All that still grows with the samples.
 - Rounds of joining still end with a barrier, and the leader sleeps 2 s before it dates joined files. Records wait meanwhile, though teams work on.
-- An errand that hangs on a host that answers still ends the epoch after 20 s. It could be dealt again, as a straggling task is.
+- A parcel that hangs on a host that answers still ends the epoch after 20 s.
+- The index took 43 s on those machines, against a floor of 20. Of their one core, logstep and its calls to the kernel took 27%, or 5 ns for each byte that it received and sent on. The tunnel and interrupts took 44%, and the hypervisor 24%. So only fewer bytes would gain much.

@@ -10,7 +10,7 @@
 
 | Case | The last reading |
 | --- | --- |
-| A small output, or any output of a job on one host | In the last check, after the seal. `--trust-dates` spares a large one that |
+| A small output, or any output of a job on one host | In the last check, after the seal. On a file server, a small one of over 16 MiB is read again [for 2 s at most](../errands.md#the-last-check), unless the job has one host. `--trust-dates` spares a large one that |
 | A large output of several hosts, or one whose leader is lost after the seal | By the nodes, before the seal. A reading that began over an hour before the assembly is repeated |
 | A seal that is older than an hour, and than one host needs to read the output at 100 MiB/s | In the last check |
 

@@ -45,7 +45,7 @@ use logstep_store::{
     storage::{is_full, is_listed, knock, patiently, refresh, until_seen},
     stuck::Patience,
 };
-use logstep_timing::{GRACE, OVERDUE};
+use logstep_timing::{GRACE, OUTAGE, OVERDUE};
 use tokio::sync::oneshot;
 
 use super::{
@@ -116,6 +116,8 @@ pub(super) struct LogClient {
     pub is_blind: bool,
     /// Asks other hosts, once this one listens.
     witness: Option<Arc<Witness>>,
+    /// When a seal first stood in the way of its proposal.
+    met_a_seal: Option<Instant>,
 }
 
 impl StorageThreads {
@@ -241,6 +243,7 @@ impl LogClient {
             planned: Arc::default(),
             is_blind: false,
             witness: None,
+            met_a_seal: None,
         }
     }
 
@@ -400,6 +403,9 @@ impl LogClient {
         }
         let heartbeat = self.heartbeat()?;
         let next = self.epoch_log.consider(&view, heartbeat.as_ref())?;
+        if revisable.is_some() && self.leaves_publishing_to_its_leader(&view) {
+            return Ok(Reply::Looked(Some(self.look()?)));
+        }
         if let Next::Launch = next {
             let last =
                 self.epoch_log.opened().map(|it| builds::named_in(&it.opening.launch.settings));
@@ -461,6 +467,15 @@ impl LogClient {
             Outlast::Outage.errors(lacks_room, || self.epoch_log.open(opening.clone(), &next))?;
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
+    }
+
+    /// Whether the log is sealed, so that no `view` can follow, and this host's own leader would go on in that. Its
+    /// nodes are quicker than this host alone, which would only slow them.
+    fn leaves_publishing_to_its_leader(&mut self, view: &View) -> bool {
+        let leader = self.epoch_log.opened().and_then(|it| it.as_ref().node_ids().next());
+        self.epoch_log.sealed().is_some()
+            && leader.is_some_and(|it| it.host == self.me && view.node_ids().next() == Some(it))
+            && self.met_a_seal.get_or_insert_with(Instant::now).elapsed() < OUTAGE
     }
 
     /// Whether an exclusion is new, and for slow storage.

@@ -211,6 +211,8 @@ impl Runner<'_> {
             Errand::Deliver { write_id, outbox, parcels } => {
                 self.deliver(write_id, outbox, &parcels).map_err(|error| vec![error])
             }
+            Errand::Unlink(names) => Ok(self.unlink(&names)),
+            Errand::Check { write_id, trusted, files } => Ok(self.check(write_id, trusted, &files)),
             Errand::Publish(folders) => Ok(self.remove(&folders)),
         }
     }

@@ -24,7 +24,7 @@ use logstep_store::{
     storage::{is_local, until_seen},
     sum::Sum,
 };
-use logstep_timing::{DATE_LAG, READING_LIFE};
+use logstep_timing::{DATE_LAG, OVERDUE, READING_LIFE};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -37,8 +37,11 @@ use super::{
 const LOOKS: usize = 4;
 
 /// Reading no more files and bytes than these is about as quick as waiting for their dates.
-const FEW_FILES: usize = 1000;
+pub const FEW_FILES: usize = 1000;
 const FEW_BYTES: u64 = 128 << 20;
+
+/// An output of no more is read again however slow storage is.
+const TRIFLING_BYTES: u64 = 16 << 20;
 
 /// One host reads at least so fast.
 const BYTES_A_SECOND: u64 = 100 << 20;
@@ -67,6 +70,15 @@ pub struct Verification {
     pub bytes: u64,
     /// A line for each file that is changed, missing, extra or unreadable.
     pub problems: Vec<String>,
+}
+
+/// What the nodes have found in [their share](look_over) of the last check.
+#[derive(Default)]
+pub struct FirstPass {
+    /// The files that need no reading, each with the date that says so.
+    pub sound: Vec<(String, SystemTime)>,
+    /// How long they took.
+    pub time: Duration,
 }
 
 /// A file's name and sum in the list.
@@ -233,6 +245,7 @@ pub fn inspect_sealed(
     (list, folder): (&List, &Folder),
     (checked, age): (Option<SystemTime>, Duration),
     bookmarks: Bookmarks,
+    first_pass: Option<&FirstPass>,
 ) -> Result<()> {
     let reading_time = Duration::from_secs(list.bytes() / BYTES_A_SECOND);
     match checked.filter(|_| age > reading_time.max(READING_LIFE)) {
@@ -240,7 +253,33 @@ pub fn inspect_sealed(
         Some(date) => {
             inspect(list, folder, &[date + Duration::from_nanos(1)], &bookmarks.doubted())
         }
+        None if first_pass.is_some() => {
+            compare((list, folder), (checked.as_slice(), &bookmarks), first_pass, &|| Ok(()))
+        }
         None => inspect(list, folder, checked.as_slice(), &bookmarks),
+    }
+}
+
+/// A node's share in the last check of a large output: those of some `files` that bear the `trusted` date, or that of
+/// their last bookmark. The leader judges any other.
+pub fn look_over(
+    files: &[(String, Sum)],
+    folder: &Folder,
+    (trusted, bookmarks): (SystemTime, &Bookmarks),
+    progress: impl Fn() -> Result<(), Error> + Sync,
+) -> Vec<(String, SystemTime)> {
+    let look = |(name, sum): &(String, Sum)| {
+        let date = progress().and_then(|()| date_of((name, sum), folder)).ok()?;
+        let is_sound = date == trusted || date < trusted && bookmarks.vouch_for(name, *sum, date);
+        is_sound.then(|| (name.clone(), date))
+    };
+    parallel::map(files, look).into_iter().flatten().collect()
+}
+
+/// Waits until a file server shows the date of any write to a `folder` that came before some `moment`.
+pub fn await_dates(folder: &Path, moment: Instant) {
+    if !is_local(folder) {
+        thread::sleep(DATE_LAG.saturating_sub(moment.elapsed()));
     }
 }
 
@@ -254,15 +293,40 @@ pub fn inspect(
     trusted: &[SystemTime],
     bookmarks: &Bookmarks,
 ) -> Result<()> {
-    let trusted = if is_small(list.0.len(), list.bytes()) { &[] } else { trusted };
-    if !trusted.is_empty() && !is_local(folder.path()) {
-        thread::sleep(DATE_LAG);
+    let began = Instant::now();
+    if is_small(list.0.len(), list.bytes()) {
+        // On a slow server, to read it is not as quick after all.
+        let may_stop =
+            !trusted.is_empty() && list.bytes() > TRIFLING_BYTES && !is_local(folder.path());
+        let is_late = || may_stop && began.elapsed() > DATE_LAG;
+        let go_on = || if is_late() { Err(Error::Cancelled) } else { Ok(()) };
+        match compare((list, folder), (&[], bookmarks), None, &go_on) {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Cancelled)) => {}
+            compared => return compared,
+        }
+    } else if !trusted.is_empty() {
+        await_dates(folder.path(), began);
     }
+    compare((list, folder), (trusted, bookmarks), None, &|| Ok(()))
+}
+
+/// The same, once dates can be trusted. It reads only for as long as it may `go_on`.
+fn compare(
+    (list, folder): (&List, &Folder),
+    (trusted, bookmarks): (&[SystemTime], &Bookmarks),
+    first_pass: Option<&FirstPass>,
+    go_on: &(dyn Fn() -> Result<(), Error> + Sync),
+) -> Result<()> {
     let (all, began) = (Vec::from_iter(&list.0), Instant::now());
-    let mut seen = SeenDates { folder, dates: BTreeMap::new() };
-    let mut unread = seen.changes_among(&all)?;
+    let sound = first_pass.iter().flat_map(|it| &it.sound);
+    let mut seen =
+        SeenDates { folder, dates: sound.map(|(name, date)| (&**name, *date)).collect() };
+    let unseen = all.iter().copied().filter(|(name, _)| !seen.dates.contains_key(name.as_str()));
+    let mut unread = seen.changes_among(&Vec::from_iter(unseen))?;
     unread.retain(|(_, date)| !trusted.contains(date));
-    let (pass_time, mut last_pass) = (began.elapsed(), Instant::now());
+    // A pass of all files would take this host at least so long.
+    let pass_time = began.elapsed() + first_pass.map_or(Duration::ZERO, |it| it.time + OVERDUE);
+    let mut last_pass = Instant::now();
     for _ in 1..LOOKS {
         if unread.is_empty() {
             break;
@@ -282,13 +346,17 @@ pub fn inspect(
                     bookmarks
                         .read_stretch(&path.to_string_lossy(), (&path, file), stretch, &|| Ok(()))
                 }
-                false => plainly(file, stretch),
+                false => go_on().and_then(|()| file.stream(stretch, |_| go_on())),
             }
         });
-        let errors = errors.context("many files of the finished output cannot be read")?;
+        let mut errors = errors.context("many files of the finished output cannot be read")?;
+        let was_stopped = errors.extract_if(.., |it| matches!(it.1, Error::Cancelled)).count() > 0;
         // Or the next assembly would link the same bytes unread.
         errors.iter().for_each(|(name, _)| bookmarks.remove(name, list.0[*name]));
         errors.into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;
+        if was_stopped {
+            return Err(Error::Cancelled.into());
+        }
         // A file may change during a pass too. So one that takes longer than the reading did is not repeated.
         if last_pass.elapsed() < pass_time {
             unread = seen.changes_among(&Vec::from_iter(unread.iter().map(|&(file, _)| file)))?;
@@ -335,11 +403,14 @@ pub fn dates(list: &List, folder: &Folder) -> Vec<Result<SystemTime, Error>> {
 }
 
 fn dates_of(files: &[Listed], folder: &Folder) -> Vec<Result<SystemTime, Error>> {
-    let look = |&(name, sum): &(&String, &Sum)| match folder.open(name)?.size_and_date()? {
+    parallel::map_on(threads_for(files.len(), 0), files, |&file| date_of(file, folder))
+}
+
+fn date_of((name, sum): Listed, folder: &Folder) -> Result<SystemTime, Error> {
+    match folder.open(name)?.size_and_date()? {
         (size, date) if size == sum.bytes => Ok(date),
         _ => Err(folder.damaged(name, Flaw::SizeIsNot(sum.bytes))),
-    };
-    parallel::map_on(threads_for(files.len(), 0), files, look)
+    }
 }
 
 /// To start a thread takes longer than to read a few small files, and a job may deliver a folder of those for
@@ -521,6 +592,26 @@ mod tests {
     }
 
     #[test]
+    fn nodes_pass_only_files_that_need_no_reading_and_the_last_check_judges_the_rest() {
+        let (dir, folder, list, dates) = with_a_joined_file(FEW_FILES);
+        let state = tempfile::tempdir().unwrap();
+        let bookmarks = Bookmarks::new(state.path());
+        let files = Vec::from_iter(list.0.clone());
+        let check = || {
+            let sound = look_over(&files, &folder, (dates.linked, &bookmarks), || Ok(()));
+            let (count, pass) = (sound.len(), FirstPass { sound, time: Duration::ZERO });
+            let seal = (Some(dates.linked), Duration::ZERO);
+            (count, inspect_sealed((&list, &folder), seal, bookmarks.clone(), Some(&pass)).is_ok())
+        };
+        assert_eq!(check(), (FEW_FILES, true));
+        fs::write(dir.path().join("7"), "").unwrap();
+        assert_eq!(check(), (FEW_FILES - 1, true));
+        fs::write(dir.path().join("8"), "damage").unwrap();
+        folder.set_date("8", dates.linked);
+        assert_eq!(check(), (FEW_FILES - 2, false));
+    }
+
+    #[test]
     fn an_index_that_an_earlier_epoch_has_dated_is_left_no_older_than_its_data() {
         let (dir, folder, mut list, dates) = with_a_joined_file(0);
         let index = dir.path().join("0.crai");
@@ -541,7 +632,7 @@ mod tests {
         bookmarks.read_back(&reading, &|| Ok(())).unwrap();
         folder.write_from("0".into(), 5).unwrap().append(&[6]).unwrap();
         folder.set_date("0", date);
-        inspect_sealed((&list, &folder), (Some(date), age), bookmarks).is_err()
+        inspect_sealed((&list, &folder), (Some(date), age), bookmarks, None).is_err()
     }
 
     #[test]

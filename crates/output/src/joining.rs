@@ -21,24 +21,20 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::parallel;
-use logstep_io::{fs, thread, time::Instant};
+use logstep_io::{fs, time::Instant};
 use logstep_protocol::{
     appended::STRIPE_BYTES,
     message::orders::AssemblyOp,
     saved::files::{Body, Content},
 };
 use logstep_state::files;
-use logstep_store::{
-    run::Folder,
-    storage::{is_local, patiently},
-    sum::Sum,
-};
-use logstep_timing::DATE_LAG;
+use logstep_store::{run::Folder, storage::patiently, sum::Sum};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::{
     assembly,
     begun::Stretches,
+    inspection::await_dates,
     named::list_of,
     read_back::{Bookmark, Bookmarks, Reading},
     register::{self, Register},
@@ -372,9 +368,8 @@ impl Joins {
         // A file server may yet move the date for that write.
         if let Some(last_write) = self.last_write.take()
             && !shop.is_output_small
-            && !is_local(shop.staging.path())
         {
-            thread::sleep(DATE_LAG.saturating_sub(last_write.elapsed()));
+            await_dates(shop.staging.path(), last_write);
         }
         // A file that cannot be opened is left for the last check to report.
         let marks = parallel::map(&files, |file| {

@@ -42,7 +42,7 @@ use std::{collections::BTreeSet, mem, path::PathBuf, sync::Arc};
 
 use anyhow::{Context as _, Result};
 use checksums::{LIST, List};
-pub use inspection::{Dates, Verification, check_sizes, outputs_in, verify};
+pub use inspection::{Dates, FirstPass, Verification, check_sizes, look_over, outputs_in, verify};
 use joining::Workshop;
 use layout::Making;
 use logstep_api::{Context, Job, Layout, Piece, Table, WrittenPart, parallel};
@@ -56,8 +56,9 @@ use logstep_store::{
     sum::Sum,
 };
 pub use publish::{
-    Fate, check_is_no_copy, publish, publish_and_clear_up, remove_work, remove_work_if_published,
-    review_replaced, sync_rename, withdraw,
+    Fate, check_is_no_copy, files_to_check, first_names, publish, publish_after,
+    publish_and_clear_up, remove_work, remove_work_if_published, review_replaced, sync_rename,
+    withdraw,
 };
 use read_back::Bookmarks;
 pub use replacement::{
@@ -123,6 +124,11 @@ pub struct Staging<'a> {
 }
 
 impl Staged {
+    /// Whether it has too many files for one node to check.
+    pub fn has_many_files(&self) -> bool {
+        self.list.0.len() > inspection::FEW_FILES
+    }
+
     /// Whether it lacks only links.
     pub fn is_joined(&self) -> bool {
         self.rounds.is_none()

@@ -13,6 +13,9 @@ use super::packs::PackReader;
 /// The leader merges this many runs of neighbouring notes side by side.
 const RUNS: usize = 8;
 
+/// Each run has so many reads under way, since a large cluster leaves thousands of small notes.
+const READERS: usize = 8;
+
 /// Notes are merged once they add up to this much, and to as much as the result so far.
 const BATCH_BYTES: usize = 1 << 20;
 
@@ -65,12 +68,27 @@ pub fn merge_all(
     job: &dyn Job,
     cx: &Context,
 ) -> Result<WrittenPart> {
-    merge_in_runs(parts, RUNS, job, cx, |run, merger| {
+    let read = |parts: &&[SavedPart]| {
         let mut packs = PackReader::new(folders);
-        run.iter().try_for_each(|part| {
-            let note = part.note.as_ref().map(|note| packs.read(&note.pack, note.extent));
-            merger.push(part.bytes(), note.transpose()?.unwrap_or_default())
-        })
+        let notes = parts.iter().map(|part| part.note.as_ref());
+        Vec::from_iter(notes.map(|it| it.map(|note| packs.read(&note.pack, note.extent))))
+    };
+    merge_in_runs(parts, RUNS, job, cx, |run, merger| {
+        let mut bytes = 0;
+        let batches = run.chunk_by(|_, next| {
+            bytes += next.note.as_ref().map_or(0, |note| note.extent.bytes);
+            let is_full = bytes >= BATCH_BYTES as u64;
+            bytes = if is_full { 0 } else { bytes };
+            !is_full
+        });
+        for batch in batches {
+            let shares = Vec::from_iter(batch.chunks(batch.len().div_ceil(READERS).max(READERS)));
+            let notes = parallel::map_on(READERS, &shares, read).into_iter().flatten();
+            for (part, note) in batch.iter().zip(notes) {
+                merger.push(part.bytes(), note.transpose()?.unwrap_or_default())?;
+            }
+        }
+        Ok(())
     })
 }
 

@@ -32,16 +32,17 @@ use logstep_state::{
 use logstep_store::{
     anchor::Anchor,
     log::LogId,
-    run::{Error, Traffic},
+    run::{Error, Folder, Traffic},
     storage::{
         ensure_dir, is_listed, is_local, patiently, replace_within, sync_dir, sync_metadata,
     },
+    sum::Sum,
 };
 use logstep_timing::{CACHE_LIFE, DATE_LAG, FALTERING, OVERDUE, POLL};
 
 use super::{
     checksums::{LIST, List},
-    inspection,
+    inspection::{self, FirstPass},
     read_back::Bookmarks,
     replaced::{self, Tag, Term},
     replacement::{self, check_output_is_free},
@@ -80,10 +81,24 @@ pub fn publish(
     sealed: &Sealed,
     traffic: Arc<Traffic>,
 ) -> Result<Fate> {
+    publish_after(None, job, commit_log, sealed, traffic)
+}
+
+/// The same for a leader whose nodes may have deleted the [`first_names`], and made a `first_pass` over the
+/// [`files_to_check`].
+pub fn publish_after(
+    first_pass: Option<&FirstPass>,
+    job: &dyn Job,
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+    traffic: Arc<Traffic>,
+) -> Result<Fate> {
     let state = commit_log.anchor();
     if locate(state, sealed)? == Whereabouts::InPlace {
         report::write_if_missing(commit_log, sealed);
-    } else if let withdrawn @ Fate::Withdrawn { .. } = settle(job, commit_log, sealed, traffic)? {
+    } else if let withdrawn @ Fate::Withdrawn { .. } =
+        settle(job, commit_log, (sealed, first_pass), traffic)?
+    {
         return Ok(withdrawn);
     }
     sync_name(state, sealed).map(|()| Fate::Published)
@@ -94,13 +109,13 @@ pub fn publish(
 fn settle(
     job: &dyn Job,
     commit_log: &CommitLog,
-    sealed: &Sealed,
+    (sealed, mut first_pass): (&Sealed, Option<&FirstPass>),
     traffic: Arc<Traffic>,
 ) -> Result<Fate> {
     let folders = Folders::new(commit_log.anchor(), parent(&sealed.staging), traffic);
     let mut has_restaged = false;
     loop {
-        let error = put_in_place(job, commit_log, sealed, &folders).err();
+        let error = put_in_place(job, commit_log, (sealed, first_pass.take()), &folders).err();
         let error = error.map(|error| withdraw_if_damaged(commit_log.anchor(), sealed, error));
         // Another process may have been quicker, and NFS may fail a rename that it has carried out.
         match (find(commit_log, sealed)?, error) {
@@ -174,29 +189,61 @@ pub fn review_replaced(job: &dyn Job, log: LogId, sealed: &Sealed) {
     replaced::review(job, &sealed.output, &sealed.staging, Term { since, last });
 }
 
-/// Makes the last check of a sealed folder, and renames it.
-fn put_in_place(
-    job: &dyn Job,
+/// The names under which a sealed folder's files were saved. They are deleted before the last check, so that nothing
+/// can write to the output through them after it.
+pub fn first_names(
     commit_log: &CommitLog,
     sealed: &Sealed,
     folders: &Folders,
-) -> Result<()> {
-    let Sealed { staging, output, list, .. } = sealed;
-    let state = commit_log.anchor().home();
-    let folder = folders.out.child(&staging.file_name().unwrap_or_default().to_string_lossy());
+) -> Result<Vec<PathBuf>> {
+    let staging = &sealed.staging;
     // List the parts first, and then make sure that the folder is still there. Once it is withdrawn
     // new parts are written, and those must not be deleted. Nor must those of a later job.
     let mut parts = cleanup::parts_in(parent(staging), cleanup::epoch_of_seal(sealed));
     let for_undo = cleanup::files_for_undo(sealed, folders, commit_log)?;
     parts.retain(|it| !for_undo.contains(it));
     patiently(|| fs::read_dir(staging)).with_context(|| unreadable(staging))?;
-    commit_log.check_id(1)?;
-    // Delete the parts' original names, so that nothing can write to the output through them after
-    // the check.
-    files::delete_output_files(&parts);
+    commit_log.check_id(1).map(|()| parts)
+}
+
+/// Writes the report, once the [`first_names`] are gone. Gives the folder's files when their dates can be trusted.
+pub fn files_to_check(
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+    folders: &Folders,
+) -> Result<Vec<(String, Sum)>> {
+    let began = Instant::now();
+    write_report(commit_log, sealed);
+    let list = List::read_sealed(&folder_of(sealed, folders), sealed.list)?;
+    inspection::await_dates(&sealed.staging, began);
+    Ok(list.0.into_iter().collect())
+}
+
+fn write_report(commit_log: &CommitLog, sealed: &Sealed) {
     tracing::info!("the parts have lost their first names");
     report::write(commit_log, sealed);
     tracing::info!("the report is written");
+}
+
+fn folder_of(sealed: &Sealed, folders: &Folders) -> Folder {
+    folders.out.child(&sealed.staging.file_name().unwrap_or_default().to_string_lossy())
+}
+
+/// Makes the last check of a sealed folder, or what a `first_pass` has left of it, and renames the folder.
+fn put_in_place(
+    job: &dyn Job,
+    commit_log: &CommitLog,
+    (sealed, first_pass): (&Sealed, Option<&FirstPass>),
+    folders: &Folders,
+) -> Result<()> {
+    let Sealed { staging, output, list, .. } = sealed;
+    let (state, folder) = (commit_log.anchor().home(), folder_of(sealed, folders));
+    if first_pass.is_some() {
+        commit_log.check_id(1)?;
+    } else {
+        files::delete_output_files(&first_names(commit_log, sealed, folders)?);
+        write_report(commit_log, sealed);
+    }
     if sealed.replaces.is_none() {
         check_output_is_free(output).map_err(|error| match is_trouble(&error) {
             true => error,
@@ -209,7 +256,8 @@ fn put_in_place(
         error => Err(error),
     })?;
     let age = time::age(UNIX_EPOCH + Duration::from_millis(sealed.unix_ms));
-    inspection::inspect_sealed((&list, &folder), (sealed.checked, age), Bookmarks::new(state))?;
+    let bookmarks = Bookmarks::new(state);
+    inspection::inspect_sealed((&list, &folder), (sealed.checked, age), bookmarks, first_pass)?;
     tracing::info!("the last check is passed");
     replacement::take_over_access(job, sealed)?;
     replacement::make_room(folder.anchor(), sealed)?;

@@ -277,6 +277,11 @@ pub fn out_beside(output: &Path, state: &Path) -> PathBuf {
     output.with_file_name(format!(".{name}.logstep-{job:016x}"))
 }
 
+/// The hidden folder in the `destination` of deliveries, where planning tries links, and copies are made ready.
+pub fn hidden_in(destination: &Path, state: &Path) -> PathBuf {
+    out_beside(&destination.join("deliver"), state)
+}
+
 /// The empty folder by which planning tries a rename from the state folder to the output's.
 pub fn probe_beside(output: &Path, state: &Path) -> PathBuf {
     out_beside(output, state).with_added_extension("probe")

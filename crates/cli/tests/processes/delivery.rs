@@ -1,5 +1,7 @@
 //! `call --deliver`: each sample's folder appears whole as soon as that sample is done, and is final.
 
+use rustix::io::Errno;
+
 use crate::harness::{
     Job, Signal,
     file_faults::{Calls, Fault},
@@ -70,6 +72,38 @@ pub fn clear_the_way(job: &Job, options: &str, samples: &[&str]) {
 /// All that shows whether the files below a folder have been touched.
 fn facts(job: &Job, folder: &str) -> String {
     job.sh(&format!("find {folder}/ -type f -printf '%p %i %s %T@\\n' | sort"))
+}
+
+#[test]
+fn a_folder_that_is_taken_away_does_not_come_again_though_its_host_is_lost_before_it_can_say_so() {
+    let job = campaign();
+    let list = Job::loopback_hosts(3);
+    let start = |index| {
+        let options = format!("{list} --host-index {index} --nodes 1 --threads 1 --start-wait 5m");
+        // That is the first call after a folder's rename.
+        let sync = Calls::first("open64", "*dir/P*/checksums.tsv");
+        job.start_faulty(sync, Fault::Hold, &options)
+    };
+    job.write("hold", "");
+    let hosts = Vec::from_iter((0..3).map(start));
+    wait_until("a folder appears", || job.matching_calls() > 0);
+    // Whichever has renamed it, it is lost, and so is the leader's memory.
+    hosts.iter().for_each(|host| host.signal_all(Signal::STOP));
+    job.sh("mkdir taken; mv dir/P* taken");
+    hosts.iter().flat_map(|host| host.nodes()).for_each(|node| node.signal(Signal::KILL));
+    hosts.iter().for_each(|host| host.signal(Signal::CONT));
+    hosts.into_iter().for_each(|host| host.wait().assert_success());
+    assert_eq!(job.sh("(ls -A taken; ls -A dir) | sort"), "P0001\nP0002\nP0003\n");
+}
+
+#[test]
+fn the_hidden_folder_that_planning_has_left_is_gone_by_the_end() {
+    let job = campaign();
+    let removal = Calls::first("rmdir", "*/.deliver.logstep-+([0-9a-f])");
+    let host = job.start_faulty(removal, Fault::Error(Errno::NOTEMPTY), "--nodes 1");
+    host.wait().assert_success();
+    assert!(job.matching_calls() > 0);
+    assert_eq!(job.sh("ls -A dir"), "P0001\nP0002\nP0003\n");
 }
 
 #[test]

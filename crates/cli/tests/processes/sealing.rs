@@ -73,6 +73,27 @@ fn a_part_that_is_damaged_after_the_seal_is_made_again() {
 }
 
 #[test]
+fn the_nodes_share_the_last_check_of_many_files_and_damage_in_one_is_still_found() {
+    for how in [None, Some(OVERWRITE), Some("rm $file")] {
+        let map = "cd $LOGSTEP_OUT; for n in $(seq 260); do echo $n >$LOGSTEP_TASK-$n; done";
+        let job = Job::numbered(4, map, "");
+        let list = Job::loopback_hosts(2);
+        let options = |index| format!("{list} --host-index {index} --nodes 1 --start-wait 5m");
+        let traced = job.start_under(&["env", "LOGSTEP_LOG=timeline"], &options(1));
+        let leader = Gate::start_leader(&job, &options(0));
+        let gate = Gate::reach(&job);
+        assert_eq!(job.sh("find out.state/out -name '*.part'"), "");
+        how.inspect(|how| damage(&job, "files/3-77", how));
+        gate.open();
+        leader.wait().assert_success();
+        let exit = traced.wait();
+        exit.assert_success();
+        assert!(exit.stderr.contains("Unlink") && exit.stderr.contains("Check"), "{}", exit.stderr);
+        assert_eq!(job.sh("logstep verify out >&2; cat out/files/3-77"), "77\n");
+    }
+}
+
+#[test]
 fn a_sealed_folder_that_is_deleted_is_made_again() {
     let (job, hosts, gate) = sealed_job();
     job.sh("rm -r out.state/out/*.staging");

@@ -5,7 +5,7 @@ use std::{fs, path::Path, sync::Arc};
 use anyhow::{Context as _, Result, bail};
 use logstep_api::Context;
 use logstep_output::{
-    delivery::{Depot, parcel::Courier},
+    delivery::{Depot, outbox, parcel::Courier},
     read_back::Bookmarks,
     replaced::Tag,
 };
@@ -48,6 +48,7 @@ pub fn deliver<'a>(
         }
     });
     let _ = fs::remove_dir_all(&courier.staging);
+    outbox::forget_departures(courier.outbox.path(), &(0..u64::MAX).into());
     let _ = fs::remove_dir(courier.outbox.path());
     let _ = copies.map(fs::remove_dir);
     delivered

@@ -1,6 +1,9 @@
 //! The errands by which an output or a delivery is made.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context as _, Error, Result};
 use logstep_api::parallel;
@@ -10,6 +13,7 @@ use logstep_output::{
     Dates,
     assembly::{self, Site},
     delivery::{Depot, outbox, parcel::Courier, twins},
+    look_over,
     read_back::{self, Bookmarks},
 };
 use logstep_protocol::{
@@ -21,11 +25,14 @@ use logstep_protocol::{
     saved::{files::Content, intake::Reading},
 };
 use logstep_state::{cleanup, commit_log::CommitLog, files};
-use logstep_store::{run, storage::is_local};
+use logstep_store::{run, storage::is_local, sum::Sum};
 use logstep_timing::POLL;
 
 use super::Runner;
 use crate::runtime::JobRuntime;
+
+/// A node shows that it gets on each time that it has deleted so many.
+const NAMES_AT_A_TIME: usize = 64;
 
 impl Runner<'_> {
     /// The assembly goes on from the bookmarks, and it alone judges a file. So an error here costs only time.
@@ -123,11 +130,37 @@ impl Runner<'_> {
             old_output: spec.options.overwrite.then_some(&*spec.output),
             former_names: &runtime.plan.former_names,
         };
-        let deliver = |parcel: &Parcel| {
-            self.go_on()?;
-            Ok((parcel.slot, courier.deliver(parcel)?))
-        };
-        parallel::map(parcels, deliver).into_iter().collect::<Result<_>>().map(Answer::Delivered)
+        // Packing takes far longer than a rename. This way all folders appear just before the answer.
+        let pack =
+            |parcel: &Parcel| self.go_on().map_err(Error::from).and_then(|()| courier.pack(parcel));
+        let packed = parallel::map(parcels, pack).into_iter().collect::<Result<Vec<_>>>()?;
+        self.go_on()?;
+        let send =
+            |(parcel, packed): &(&Parcel, _)| Ok((parcel.slot, courier.send(parcel, packed)?));
+        let sent = parallel::map(&Vec::from_iter(parcels.iter().zip(packed)), send);
+        sent.into_iter().collect::<Result<_>>().map(Answer::Delivered)
+    }
+
+    /// What it leaves costs only space.
+    pub(super) fn unlink(&self, names: &[PathBuf]) -> Answer {
+        for some in names.chunks(NAMES_AT_A_TIME).take_while(|_| self.go_on().is_ok()) {
+            files::delete_output_files(some);
+        }
+        Answer::Done
+    }
+
+    pub(super) fn check(
+        &self,
+        write_id: WriteId,
+        trusted: SystemTime,
+        files: &[(String, Sum)],
+    ) -> Answer {
+        let JobRuntime { node_state, folders, .. } = &**self.runtime;
+        let (folder, bookmarks) = (
+            folders.out.child(&self.staging_name(write_id)),
+            Bookmarks::new(&node_state.spec.state),
+        );
+        Answer::Checked(look_over(files, &folder, (trusted, &bookmarks), || self.go_on()))
     }
 
     pub(super) fn remove(&self, work: &[PathBuf]) -> Answer {

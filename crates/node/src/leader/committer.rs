@@ -2,6 +2,7 @@
 
 mod deliveries;
 mod last_copies;
+mod publishing;
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -21,7 +22,8 @@ use logstep_inputs::{
     },
     shared, used,
 };
-use logstep_output::{self as output, Account, Fate, Round, Staged, Staging, delivery::Batch};
+use logstep_io::time::Instant;
+use logstep_output::{self as output, FirstPass, Round, Staged, Staging, delivery::Batch};
 use logstep_protocol::{
     coordinator::{Effect, Litter, Outcome, OutputOutcome},
     file_names::writer_and_serial,
@@ -50,17 +52,13 @@ use logstep_state::{
 };
 use logstep_store::{anchor::WrongMount, ranges::RangeSet};
 use logstep_timing::Outages;
-use rustix::io::Errno;
 
 use super::epoch_writer::{EpochWriter, Stop};
 use crate::{
     blocking::blocking, receipt_book::of_shared_files, runtime::JobRuntime, steps::damage_in,
 };
 
-/// The leader is as quick to delete this many files of work alone.
-const FEW_FILES: u64 = 1024;
-
-/// And to read the openings of so many epochs.
+/// The leader is quick to read the openings of so many epochs.
 const FEW_EPOCHS: u32 = 32;
 
 /// Each costs several round trips to storage.
@@ -104,6 +102,8 @@ enum Output {
     Auditing(WriteId, Option<RangeSet>, Box<Audit>),
     Delivering(Box<Batch>),
     Staged(String, Box<Staged>),
+    /// The nodes have been at their share of publishing it since then.
+    Sealed(String, Box<Sealed>, Instant),
     Published(Box<Sealed>),
 }
 
@@ -117,7 +117,8 @@ impl Committer {
     ) -> Option<(Self, Ledger)> {
         let recovered = writer.outlast(|| {
             let read = read_ledger(&writer, &runtime, &is_wanted)?;
-            Ok((read, deliveries::Dispatch::open(&writer, &runtime)?))
+            let dispatch = deliveries::Dispatch::open(&writer, &runtime, &read.0)?;
+            Ok((read, dispatch))
         });
         if !is_wanted() {
             return None;
@@ -163,17 +164,20 @@ impl Committer {
         self.usage.add(usage);
         let is_phase = matches!(effect, Effect::Commit { .. });
         let outcome = match (effect, mem::take(&mut self.output)) {
-            (effect @ (Effect::Commit { .. } | Effect::Halt(_)), Output::Published(_)) => {
+            (
+                effect @ (Effect::Commit { .. } | Effect::Halt(_)),
+                Output::Sealed(..) | Output::Published(_),
+            ) => {
                 unreachable!("{effect:?} would follow the seal")
             }
             (Effect::Halt(halt), _) => Err(Stop::Halt(halt)),
             (Effect::Commit { changes, counters, progress, litter }, output) => {
                 self.output = output;
-                if changes.iter().any(|it| matches!(it, Change::Delivered(_))) {
-                    self.dispatch.iter_mut().for_each(deliveries::Dispatch::clear_up);
-                }
                 add_counters(&mut self.usage.counters, counters);
-                self.commit(&changes, progress).inspect(|_| self.sweep(&changes, litter))
+                self.commit(&changes, progress).inspect(|_| {
+                    self.sweep(&changes, litter);
+                    self.dispatch.iter_mut().for_each(|it| it.handle_commit(self.phases.ledger()));
+                })
             }
             (
                 Effect::PrepareOutput { write_id },
@@ -197,7 +201,17 @@ impl Committer {
                 self.next_round(name, staged, stretches).map_err(Stop::from)
             }
             (Effect::Seal { progress }, Output::Staged(name, staged)) => {
-                self.seal(&name, *staged, progress).and_then(|it| self.publish(name, it))
+                let is_shared = staged.has_many_files() && self.writer.opening.view.hosts.len() > 1;
+                self.seal(&name, *staged, progress).and_then(|sealed| match is_shared {
+                    true => self.start_unlinking(name, sealed),
+                    false => self.publish(name, sealed, None),
+                })
+            }
+            (Effect::Unlinked, Output::Sealed(name, sealed, _)) => {
+                self.start_checking(name, *sealed)
+            }
+            (Effect::Checked(sound), Output::Sealed(name, sealed, since)) => {
+                self.publish(name, *sealed, Some(FirstPass { sound, time: since.elapsed() }))
             }
             (Effect::Conclude, Output::Published(sealed)) => Err(self.conclude(&sealed)),
             (effect, _) => unreachable!("{effect:?} is out of order"),
@@ -440,80 +454,6 @@ impl Committer {
             Round::Joins(ops) => OutputOutcome::Joining(ops),
             Round::Links(ops) => OutputOutcome::Staged(ops),
         }))
-    }
-
-    fn seal(&mut self, name: &str, staged: Staged, progress: Progress) -> Result<Sealed, Stop> {
-        let Account { list, bytes, bytes_to_read, dates, tables, warnings, summary, .. } =
-            staged.complete()?;
-        self.runtime.folders.sync_staging()?;
-        // Count the last check's reads in advance, since no record follows the seal.
-        self.usage.storage_read_bytes += if self.reads_all_last() { bytes } else { bytes_to_read };
-        let sealed = Sealed {
-            staging: self.runtime.folders.out.path().join(name),
-            output: self.runtime.node_state.spec.output.clone(),
-            replaces: self.writer.opening.launch.replaces,
-            superseded: self.writer.opening.launch.superseded.clone(),
-            list,
-            bytes,
-            checked: Some(dates.linked),
-            progress,
-            usage: mem::take(&mut self.usage),
-            tables,
-            summary: summary.filter(|_| !self.runtime.node_state.spec.options.quiet),
-            warnings: warnings.into_iter().chain(self.warning.take()).collect(),
-            unix_ms: unix_ms(),
-        };
-        self.writer.append(&Record::Sealed(sealed.clone()))?;
-        self.leave_milestone();
-        Ok(sealed)
-    }
-
-    /// Whether its last check reads every byte, whatever the nodes have read. On a lone host they are no quicker.
-    fn reads_all_last(&self) -> bool {
-        let view = &self.writer.opening.view;
-        view.hosts.len() + view.excluded.len() == 1
-            && !self.runtime.node_state.spec.options.trust().dates
-    }
-
-    fn publish(&mut self, name: String, mut sealed: Sealed) -> Result<Outcome, Stop> {
-        sealed.checked.take_if(|_| self.reads_all_last());
-        let (folders, view) = (&self.runtime.folders, &self.writer.opening.view);
-        // The node's monitor takes traffic for progress.
-        let publish = || {
-            output::publish(
-                self.runtime.job(),
-                &self.writer.log(),
-                &sealed,
-                folders.out.traffic().clone(),
-            )
-        };
-        let fate = self.writer.outlast(publish);
-        if let Fate::Withdrawn { problem, was_unreadable } =
-            fate.map_err(|error| Stop::Sealed(Err(error)))?
-        {
-            // The last check has no witness, and new files are seldom bad twice running.
-            let has_failed_before =
-                mem::replace(&mut self.has_failed_to_read_a_seal, was_unreadable);
-            if has_failed_before && was_unreadable && view.hosts.len() > 1 {
-                let cause = Error::new(io::Error::from(Errno::IO));
-                return Err(Stop::Sealed(Err(cause.context(problem))));
-            }
-            return Ok(Outcome::Output(OutputOutcome::Withdrawn(name, problem)));
-        }
-        let work_files: u64 = self.phases.ledger().all_manifests().map(|it| it.pieces).sum();
-        if view.node_count() < 2 || work_files <= FEW_FILES {
-            return Err(self.conclude(&sealed));
-        }
-        let work = cleanup::writers_folders(folders.runs.path(), view.epoch);
-        self.output = Output::Published(Box::new(sealed));
-        Ok(Outcome::Output(OutputOutcome::Delegated(work)))
-    }
-
-    /// Deletes whatever the nodes have left of the work, so that nothing depends on them.
-    fn conclude(&self, sealed: &Sealed) -> Stop {
-        output::remove_work(self.runtime.job(), &self.writer.log(), sealed);
-        output::review_replaced(self.runtime.job(), self.writer.opening.launch.log, sealed);
-        Stop::Sealed(Ok(()))
     }
 }
 

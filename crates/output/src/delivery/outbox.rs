@@ -11,28 +11,39 @@
 //!    that is half deleted. For that reason the usual sweep leaves outboxes alone.
 //!
 //! A leader that has given up on a node's parcels closes its own outbox in the same way, and makes one of the next number.
+//!
+//! A node may be lost between its rename and the record of that, and the user may take the folder away meanwhile. So it
+//! first puts a *stub* beside the parcel. A stub without its parcel tells whoever closes the outbox that this one has left.
+//! Nobody deletes a parcel before its stub. Stubs count only in their own launch, since a later one may have other inputs.
 
 use std::{
-    io::ErrorKind,
+    collections::{BTreeMap, BTreeSet},
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
+use logstep_api::parallel;
 use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, unreadable};
 use logstep_state::{files, warn};
 use logstep_store::{
     log::LogId,
-    storage::{ensure_dir, patiently, refresh},
+    ranges::RangeSet,
+    storage::{ensure_dir, patiently, refresh, sync_dir},
 };
 
 use crate::replaced::Tag;
 
 const OPEN: &str = "outbox";
 const CLOSED: &str = "closed";
+const STUB: &str = "stub";
 
 /// The extension of a folder in which an earlier release had a delivered one for the moment of replacing it.
 const TRASH: &str = "grave";
+
+/// The slots of parcels that have been put in place, each with the CRC of its list of checksums.
+pub type Departures = BTreeMap<u32, u64>;
 
 /// The name of an epoch's outbox in the depot. The epoch alone comes again in a copy of the state folder.
 pub fn name(log: LogId, launch: u64, epoch: Epoch, number: u32) -> String {
@@ -44,15 +55,62 @@ pub fn open(outbox: &Path) -> Result<()> {
     patiently(|| ensure_dir(outbox)).with_context(|| format!("cannot create {}", outbox.display()))
 }
 
+/// Leaves the stub of the `parcel` at some path, whose list of checksums has this `mark`, and gives its path.
+pub(super) fn leave_stub(parcel: &Path, mark: u64) -> Result<PathBuf> {
+    let stub = parcel.with_extension(format!("{mark:016x}.{STUB}"));
+    // A crash of the server must not leave the stub alone.
+    let leave = || sync_dir(&stub.with_file_name("")).and_then(|()| fs::write(&stub, ""));
+    patiently(leave).with_context(|| format!("cannot create {}", stub.display()))?;
+    Ok(stub)
+}
+
+/// Durably removes some `stubs` of one outbox, so that their parcels may be deleted.
+pub(super) fn remove_stubs(stubs: &[PathBuf]) -> Result<()> {
+    let Some(outbox) = stubs.first().and_then(|it| it.parent()) else { return Ok(()) };
+    let remove = |stub: &PathBuf| fs::if_present(patiently(|| fs::remove_file(stub))).map(drop);
+    let removed: io::Result<()> = parallel::map(stubs, remove).into_iter().collect();
+    removed
+        .and_then(|()| fs::if_present(patiently(|| sync_dir(outbox))).map(drop))
+        .with_context(|| format!("cannot write in {}", outbox.display()))
+}
+
+/// Removes the stubs in an open `outbox` of the groups that a record has as `delivered`.
+pub fn forget_departures(outbox: &Path, delivered: &RangeSet) {
+    let is_recorded =
+        |name: &str| parse_stub(name).is_some_and(|it| delivered.contains(it.1.into()));
+    files::delete_all(&files::leftovers(outbox, is_recorded));
+}
+
+/// The name of its parcel, the slot and the mark.
+fn parse_stub(name: &str) -> Option<(&str, u32, u64)> {
+    let (parcel, mark) = name.strip_suffix(STUB)?.strip_suffix('.')?.split_once('.')?;
+    Some((parcel, parcel.split_once('-')?.1.parse().ok()?, u64::from_str_radix(mark, 16).ok()?))
+}
+
+/// Those from an `outbox` that this process has just closed.
+fn departures_from(outbox: &Path, destination: &Path) -> io::Result<Departures> {
+    // A rename that a crash of the server undoes must not count.
+    [destination, outbox].into_iter().try_for_each(sync_dir)?;
+    let entries = files::list(outbox, |_| true)?;
+    let names = BTreeSet::from_iter(entries.iter().filter_map(|it| it.file_name()?.to_str()));
+    let departure = |name: &&str| {
+        let (parcel, slot, mark) = parse_stub(name)?;
+        // A later leader may be deleting both.
+        let has_left = !names.contains(parcel) && fs::fresh_metadata(outbox.join(name)).is_ok();
+        has_left.then_some((slot, mark))
+    };
+    Ok(parallel::map(&Vec::from_iter(names.clone()), departure).into_iter().flatten().collect())
+}
+
 /// Closes and deletes the outboxes of all epochs before this `epoch`, and any that a job with an earlier log has
-/// left.
+/// left. Gives the parcels that this `launch` has sent from them to the `destination`, as far as their stubs say.
 ///
 /// `check_log` is called once they are listed, since those of another log may also be a later job's.
 pub fn close_before(
-    (log, epoch): (LogId, Epoch),
-    depot: &Path,
+    (log, launch, epoch): (LogId, u64, Epoch),
+    (depot, destination): (&Path, Option<&Path>),
     check_log: impl FnOnce() -> Result<()>,
-) -> Result<()> {
+) -> Result<Departures> {
     let is_earlier = |name: &str| match name.rsplit_once('.') {
         Some((stem, OPEN | CLOSED)) => Tag::parse(stem, log).is_none_or(|(its, _)| its < epoch),
         _ => false,
@@ -62,8 +120,18 @@ pub fn close_before(
     if !earlier.is_empty() {
         check_log()?;
     }
+    let mut departures = Departures::new();
     for outbox in earlier {
         let closed = close(&outbox)?;
+        let is_own = outbox
+            .file_name()
+            .is_some_and(|it| it.to_string_lossy().contains(&format!("-{launch:016x}-")));
+        if let Some(destination) = destination.filter(|_| is_own && outbox != closed) {
+            // Without them, a folder may only come twice.
+            departures.extend(departures_from(&closed, destination).unwrap_or_default());
+        }
+        let stubs = files::list(&closed, |it| it.ends_with(STUB));
+        remove_stubs(&stubs.with_context(|| unreadable(&closed))?)?;
         for entry in files::leftovers(&closed, |_| true) {
             if entry.extension().is_none_or(|it| it != TRASH) {
                 files::delete_all(&[close(&entry)?]);
@@ -77,7 +145,7 @@ pub fn close_before(
         }
         let _ = fs::remove_dir(closed);
     }
-    Ok(())
+    Ok(departures)
 }
 
 /// Gives the folder's new name. Another leader may have been quicker.
@@ -88,5 +156,25 @@ fn close(folder: &Path) -> Result<PathBuf> {
             Err(error).with_context(|| format!("cannot rename {}", folder.display()))
         }
         _ => Ok(closed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stub_of_this_launch_without_its_parcel_counts_as_a_departure() {
+        let (dir, log) = (tempfile::tempdir().unwrap(), LogId(5));
+        for (launch, slot) in [(8, 0), (9, 10)] {
+            let outbox = dir.path().join(name(log, launch, Epoch(1), 0));
+            open(&outbox).unwrap();
+            let [left, stays] = [1, 2].map(|it| outbox.join(format!("4-{}", slot + it)));
+            fs::create_dir(&stays).unwrap();
+            [left, stays].iter().for_each(|parcel| drop(leave_stub(parcel, 7).unwrap()));
+        }
+        let close = || close_before((log, 9, Epoch(2)), (dir.path(), Some(dir.path())), || Ok(()));
+        assert_eq!(close().unwrap(), [(11, 7)].into());
+        assert!(files::leftovers(dir.path(), |_| true).is_empty());
     }
 }

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeMap,
     io::ErrorKind,
     path::{Path, PathBuf},
+    slice,
     sync::Arc,
 };
 
@@ -18,7 +19,7 @@ use logstep_store::{
     sum::Sum,
 };
 
-use super::Depot;
+use super::{Depot, outbox};
 use crate::{
     access::{Links, close_as, take_over_access},
     check_sizes,
@@ -44,6 +45,14 @@ pub struct Courier<'a> {
     pub former_names: &'a [[String; 2]],
 }
 
+/// How far a parcel has come.
+pub enum Packed {
+    /// It lies in the outbox, beside this stub.
+    Ready(PathBuf),
+    /// There is nothing to put in place.
+    Settled(Arrival),
+}
+
 /// What has the name of a group's folder in the destination.
 pub enum Occupant {
     /// Nothing, or an empty folder.
@@ -59,21 +68,49 @@ pub enum Occupant {
 impl Courier<'_> {
     /// Fails only if storage or the job does.
     pub fn deliver(&self, parcel: &Parcel) -> Result<Arrival> {
-        let folder = self.outbox.child(&format!("{}-{}", self.batch, parcel.slot));
-        let arrival = match self.pack(parcel, &folder) {
-            Ok(()) => self.put_in_place(parcel, folder.path())?,
+        self.send(parcel, &self.pack(parcel)?)
+    }
+
+    /// The first half of that, which leaves the destination alone.
+    pub fn pack(&self, parcel: &Parcel) -> Result<Packed> {
+        if let Some(mark) = parcel.arrived {
+            // This node's answer may be lost too.
+            outbox::leave_stub(self.folder_of(parcel).path(), mark)?;
+            return Ok(Packed::Settled(Arrival::InPlace(mark)));
+        }
+        let folder = self.folder_of(parcel);
+        match self.fill(parcel, &folder) {
+            Ok(list) => outbox::leave_stub(folder.path(), list.crc).map(Packed::Ready),
             Err(error) if matches!(error.downcast_ref(), Some(Error::Damaged { .. })) => {
                 self.forget_joins(parcel);
-                Arrival::Damaged(error.to_string())
+                let _ = fs::remove_dir_all(folder.path());
+                Ok(Packed::Settled(Arrival::Damaged(error.to_string())))
             }
-            Err(error) => return Err(error),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The second half.
+    pub fn send(&self, parcel: &Parcel, packed: &Packed) -> Result<Arrival> {
+        let stub = match packed {
+            Packed::Ready(stub) => stub,
+            Packed::Settled(arrival) => return Ok(arrival.clone()),
         };
+        let folder = self.folder_of(parcel);
+        let arrival = self.put_in_place(parcel, folder.path())?;
+        if matches!(arrival, Arrival::Refused(_)) {
+            outbox::remove_stubs(slice::from_ref(stub))?;
+        }
         let _ = fs::remove_dir_all(folder.path());
         Ok(arrival)
     }
 
-    /// Fills a new `folder` durably, and gives it the last check of any output.
-    fn pack(&self, Parcel { slot, files, notes, .. }: &Parcel, folder: &Folder) -> Result<()> {
+    fn folder_of(&self, parcel: &Parcel) -> Folder {
+        self.outbox.child(&format!("{}-{}", self.batch, parcel.slot))
+    }
+
+    /// Fills a new `folder` durably, and gives it the last check of any output. Gives the sum of its list.
+    fn fill(&self, Parcel { slot, files, notes, .. }: &Parcel, folder: &Folder) -> Result<Sum> {
         let more = panics::catch("more_files", || self.delivery.more_files(*slot, notes, self.cx))?;
         let names = files.keys().map(|name| self.delivery.rename(name));
         let names = names.chain(more.iter().map(|(name, _)| name.as_str()));
@@ -91,10 +128,10 @@ impl Courier<'_> {
         for (name, bytes) in more {
             list.0.insert(name.clone(), write_file(folder, name, &bytes)?.sum);
         }
-        write_list(folder, &list)?;
+        let sum = write_list(folder, &list)?;
         // No file bears this date, so only a bookmark spares one its reading.
         let bookmarks = self.depot.bookmarks.clone().with_aliases(aliases);
-        inspection::inspect(&list, folder, &[dates.written], &bookmarks)
+        inspection::inspect(&list, folder, &[dates.written], &bookmarks).map(|()| sum)
     }
 
     /// Has the next delivery join the parcel's files afresh.

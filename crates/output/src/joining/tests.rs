@@ -5,6 +5,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use logstep_io::thread;
 use logstep_state::files::Folders;
 use logstep_store::{anchor::Anchor, run::Error};
 

@@ -28,7 +28,7 @@ pub fn make_destination(
     mut check_is_shared: impl FnMut(&Path) -> Result<()>,
 ) -> Result<Option<PathBuf>> {
     let Some(destination) = spec.job.delivery().map(absolute).transpose()? else { return Ok(None) };
-    let hidden = files::out_beside(&destination.join("deliver"), &spec.state);
+    let hidden = files::hidden_in(&destination, &spec.state);
     // A host that has overtaken this one in planning removes the folder when it is done.
     let can_link = Outlast::Moment.errors(is_not_found, || {
         ownership::claim(&hidden)?;

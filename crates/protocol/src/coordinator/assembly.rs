@@ -2,14 +2,14 @@
 //!
 //! ```text
 //!                  +--> Audit ---+
-//!   Idle --> Staging <-- Join <--+      +--> Link --> the seal
+//!   Idle --> Staging <-- Join <--+      +--> Link --> the seal --> Unlink --> Check --> the rename --> Publish
 //!                  +--------------------+--> Deliver --> Idle
 //! ```
 //!
 //! The committer plans a *round* at a time, which the nodes do as [errands](super::errands). So no round waits for a
 //! silent node, and a delivery goes on beside teams and waves.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, ops::RangeInclusive, time::Duration};
 
 use super::{
     Coordinator, Effect, OutputOutcome,
@@ -26,6 +26,12 @@ use crate::{
     },
     saved::{intake::Reading, progress::Progress},
 };
+
+/// A node has so many small requests under way at once.
+const AT_ONCE: usize = 16;
+
+/// An errand of the last check has a few round trips' worth, and more only if all hosts have that much.
+const FILES_TO_CHECK: RangeInclusive<usize> = 4 * AT_ONCE..=64 * AT_ONCE;
 
 /// One folder at a time.
 pub struct Assembly {
@@ -59,6 +65,10 @@ enum Round {
     Link,
     /// They publish a folder for each of some groups.
     Deliver,
+    /// They delete the saved names of a sealed folder's files.
+    Unlink,
+    /// They look at those files, for the last check.
+    Check,
     /// They delete the work behind an output that is in place.
     Publish,
 }
@@ -121,16 +131,26 @@ impl Coordinator {
     }
 
     pub(super) fn handle_output(&mut self, outcome: OutputOutcome) {
-        let is_sealing = matches!(self.activity, Activity::Sealing);
+        let is_sealing = matches!(self.activity, Activity::Sealing | Activity::Concluding);
+        let hosts = self.members.hosts().len();
+        let share_of = |files: usize| {
+            files.div_ceil(hosts).clamp(*FILES_TO_CHECK.start(), *FILES_TO_CHECK.end())
+        };
         match outcome {
+            OutputOutcome::Unlinking(names) if is_sealing => {
+                let errands =
+                    names.chunks(share_of(names.len())).map(|it| Errand::Unlink(it.into()));
+                self.help_to_publish(Round::Unlink, Answer::Done, errands);
+            }
+            OutputOutcome::Checking(trusted, files) if is_sealing => {
+                let write_id = self.assembly.write_id;
+                let errand = |files: &[_]| Errand::Check { write_id, trusted, files: files.into() };
+                let errands = files.chunks(share_of(files.len())).map(errand);
+                self.help_to_publish(Round::Check, Answer::Checked(Vec::new()), errands);
+            }
             OutputOutcome::Delegated(folders) if is_sealing => {
                 let errands = shares(folders, |_| u64::MAX, &self.members).into_iter();
-                self.assembly.start_round(
-                    Round::Publish,
-                    Answer::Done,
-                    errands.map(Errand::Publish),
-                );
-                self.activity = Activity::Publishing;
+                self.help_to_publish(Round::Publish, Answer::Done, errands.map(Errand::Publish));
             }
             OutputOutcome::Withdrawn(folder, problem) if is_sealing => {
                 self.activity = Activity::Idle;
@@ -144,6 +164,21 @@ impl Coordinator {
             // The folder has been given up meanwhile.
             _ => {}
         }
+    }
+
+    fn help_to_publish(
+        &mut self,
+        round: Round,
+        nothing: Answer,
+        errands: impl Iterator<Item = Errand>,
+    ) {
+        self.assembly.start_round(round, nothing, errands);
+        self.activity = Activity::Publishing;
+    }
+
+    fn go_on_publishing(&mut self, effect: Effect) {
+        self.commits.request(effect);
+        self.activity = Activity::Concluding;
     }
 
     fn handle_plan(&mut self, outcome: OutputOutcome) {
@@ -163,8 +198,9 @@ impl Coordinator {
             OutputOutcome::Staged(ops) => self.assemble(Round::Link, ops),
             OutputOutcome::Packed(parcels) => {
                 let (write_id, outbox) = (assembly.write_id, self.deliveries.outbox);
-                // Each takes some tens of round trips.
-                let errands = shares(parcels, |_| 1 << 20, members).into_iter();
+                // A node puts all of one errand in place together, and answers at once.
+                let share = parcels.len().div_ceil(members.nodes() as usize).clamp(1, AT_ONCE);
+                let errands = parcels.chunks(share).map(Vec::from);
                 let errands = errands.map(|parcels| Errand::Deliver { write_id, outbox, parcels });
                 assembly.start_round(Round::Deliver, Answer::Delivered(Vec::new()), errands);
             }
@@ -174,7 +210,10 @@ impl Coordinator {
             }
             OutputOutcome::Damaged(damage) => self.end_assembly(State::Damaged(damage, false)),
             OutputOutcome::Abandoned => self.end_assembly(State::Idle),
-            OutputOutcome::Delegated(_) | OutputOutcome::Withdrawn(..) => {
+            OutputOutcome::Unlinking(_)
+            | OutputOutcome::Checking(..)
+            | OutputOutcome::Delegated(_)
+            | OutputOutcome::Withdrawn(..) => {
                 unreachable!("{outcome:?} without a seal")
             }
         }
@@ -205,8 +244,15 @@ impl Coordinator {
 
     /// Takes the answers to its errands, and goes on once a round has all.
     pub(super) fn handle_assembly_errands(&mut self, report: &mut ErrandReport, now: Duration) {
+        let nodes = (&self.members, &self.presence);
+        let mut done = self.assembly.errands.handle_report(report, nodes, now);
+        // The user may take a folder away as soon as it appears, so none waits for the others of its round.
+        let arrivals = done.iter_mut().flat_map(|(_, answer, _)| match answer {
+            Answer::Delivered(arrivals) => mem::take(arrivals),
+            _ => Vec::new(),
+        });
+        self.handle_arrivals(arrivals.collect(), now);
         let (is_stopping, assembly) = (self.is_stopping(), &mut self.assembly);
-        let done = assembly.errands.handle_report(report, (&self.members, &self.presence), now);
         let State::InRound(round, sum) = &mut assembly.state else { return };
         for (_, answer, _) in done {
             **sum = mem::replace(&mut **sum, Answer::Done).plus(answer, 0);
@@ -218,7 +264,7 @@ impl Coordinator {
         if *round == Round::Deliver && is_stopping && assembly.errands.at_work().next().is_none() {
             assembly.errands.recall();
         }
-        if matches!(**sum, Answer::Failed(_)) && *round != Round::Publish {
+        if matches!(**sum, Answer::Failed(_)) && !self.activity.is_sealed() {
             return self.end_assembly(State::Failed);
         }
         if assembly.errands.is_done()
@@ -230,10 +276,10 @@ impl Coordinator {
 
     fn end_round(&mut self, round: Round, sum: Answer, now: Duration) {
         match (round, sum) {
-            (Round::Publish, _) => {
-                self.commits.request(Effect::Conclude);
-                self.activity = Activity::Concluding;
-            }
+            (Round::Unlink, _) => self.go_on_publishing(Effect::Unlinked),
+            (Round::Check, Answer::Checked(sound)) => self.go_on_publishing(Effect::Checked(sound)),
+            (Round::Check, _) => self.go_on_publishing(Effect::Checked(Vec::new())),
+            (Round::Publish, _) => self.go_on_publishing(Effect::Conclude),
             (_, Answer::Damaged(damage)) => self.end_assembly(State::Damaged(damage, true)),
             (Round::Audit, Answer::Audited(findings)) => self.plan_next(Effect::Audited(findings)),
             (Round::Join, Answer::Assembled(stretches)) => {
@@ -243,7 +289,7 @@ impl Coordinator {
                 self.commits.request(Effect::Seal { progress: Progress::default() });
                 self.activity = Activity::Sealing;
             }
-            (Round::Deliver, Answer::Delivered(arrivals)) => self.handle_arrivals(arrivals, now),
+            (Round::Deliver, Answer::Delivered(_)) => self.deliveries.ended = now,
             _ => self.halt(audit_failed("the nodes' answers")),
         }
     }

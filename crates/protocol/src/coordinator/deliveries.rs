@@ -37,7 +37,7 @@ pub struct Deliveries {
     /// Numbers the outbox that parcels leave from.
     pub outbox: u32,
     /// When the last one ended.
-    ended: Duration,
+    pub ended: Duration,
     set_aside: RangeSet,
     causes: Vec<String>,
     /// Those of the groups that reducers have found bad, each with its cause. It may take many waves to find that again.
@@ -172,7 +172,6 @@ impl Coordinator {
     }
 
     pub(super) fn handle_arrivals(&mut self, arrivals: Vec<(u32, Arrival)>, now: Duration) {
-        self.deliveries.ended = now;
         let mut delivered = Vec::new();
         for (slot, arrival) in arrivals {
             match arrival {

@@ -1,10 +1,10 @@
 //! What the coordinator asks of shared storage, and what it hears back.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::SystemTime};
 
 use logstep_api::Counters;
 use logstep_collective::view::NodeId;
-use logstep_store::ranges::RangeSet;
+use logstep_store::{ranges::RangeSet, sum::Sum};
 
 use crate::{
     message::{
@@ -58,6 +58,10 @@ pub enum Effect {
         /// Where the job stands.
         progress: Progress,
     },
+    /// Go on publishing after [`OutputOutcome::Unlinking`].
+    Unlinked,
+    /// The same after [`OutputOutcome::Checking`], in which the nodes have found these files sound.
+    Checked(Vec<(String, SystemTime)>),
     /// Delete what the nodes have left of the work behind the output.
     Conclude,
     /// Append the record that ends the launch.
@@ -104,6 +108,10 @@ pub enum OutputOutcome {
     Packed(Vec<Parcel>),
     /// The inputs of a delivery have failed their audit, for which the launch is to end like this.
     Objection(Halt),
+    /// The folder is sealed, and the nodes are to delete these other names of its files.
+    Unlinking(Vec<PathBuf>),
+    /// They are then to look at these files, which need no reading if they have this date.
+    Checking(SystemTime, Vec<(String, Sum)>),
     /// The output is in place, and the nodes are to delete these folders of work.
     Delegated(Vec<PathBuf>),
     /// The sealed folder was found damaged, and will not become the output. Holds its name and the

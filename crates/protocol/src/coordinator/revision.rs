@@ -45,6 +45,7 @@ impl Coordinator {
     pub fn wants_revisions(&self) -> bool {
         self.can_be_revised()
             && match self.activity {
+                Activity::Publishing | Activity::Concluding => self.teams.are_possible,
                 Activity::Idle | Activity::Ranges | Activity::Assembling | Activity::Sealing => {
                     self.teams.are_possible
                 }

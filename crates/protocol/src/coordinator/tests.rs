@@ -513,6 +513,24 @@ fn a_stop_records_the_folders_that_nodes_are_delivering_and_deals_no_more() {
 }
 
 #[test]
+fn a_folder_is_recorded_while_others_of_its_round_are_still_on_their_way() {
+    let mut bench = Bench::with_hosts(2, 3);
+    bench.coordinator.deliver((0..3).into(), false);
+    let waves = [fixtures::reduced(Stage::FIRST, 0..3, None, 9)];
+    bench.coordinator.handle_commit(fixtures::ledger(shape(2), waves));
+    bench.tick(Report::default());
+    assert!(matches!(bench.effect(), Some(Effect::PrepareDelivery { .. })));
+    let parcels = (0..3).map(|slot| Parcel { slot, ..Parcel::default() }).collect();
+    bench.coordinator.handle_outcome(Outcome::Output(OutputOutcome::Packed(parcels)));
+    assert_eq!(errands_in(bench.tick(Report::default())).len(), 3);
+
+    let answers = vec![(0, Answer::Delivered(vec![(0, Arrival::InPlace(7))]))];
+    let errands = ErrandReport { at_work: (1..3).into(), answers, ..ErrandReport::default() };
+    bench.tick(Report { errands, ..Report::default() });
+    assert_eq!(bench.commit(), Some(Change::Delivered(vec![(0, 7)])));
+}
+
+#[test]
 fn the_seal_counts_a_save_that_ended_together_with_the_output() {
     let mut bench = Bench::with_its_output_begun();
     bench.coordinator.handle_outcome(Outcome::Output(OutputOutcome::Staged(Vec::new())));

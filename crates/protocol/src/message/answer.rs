@@ -1,6 +1,6 @@
 //! The nodes' answers to a step, an errand or a save, added up on their way to the leader.
 
-use std::{cmp::Ordering, iter, path::PathBuf};
+use std::{cmp::Ordering, iter, path::PathBuf, time::SystemTime};
 
 use derive_more::Display;
 use logstep_collective::{router::Audit, view::HostId};
@@ -53,6 +53,8 @@ pub enum Answer {
     Audited(Findings),
     /// These are in the output folder.
     Assembled(Vec<Content>),
+    /// These files of a sealed folder are sound, and have these dates.
+    Checked(Vec<(String, SystemTime)>),
     /// What has become of some parcels.
     Delivered(Vec<(u32, Arrival)>),
     /// The nodes have tried something whose outcome the leader need not know.
@@ -241,6 +243,7 @@ impl Answer {
                 }
             }
             (Assembled(a), Assembled(b)) => Assembled(joined(a, b)),
+            (Checked(a), Checked(b)) => Checked(joined(a, b)),
             (Audited(a), Audited(b)) => Audited(a.plus(b)),
             (Delivered(a), Delivered(b)) => Delivered(joined(a, b)),
             (Done, Done) => Done,

@@ -1,12 +1,16 @@
 //! What reports and orders say of *errands*: pieces of work that any one node can do from shared storage.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, SystemTime},
+};
 
 use logstep_api::Stage;
 use logstep_collective::view::Rank;
 use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, KeySet, Resolution},
+    sum::Sum,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +63,17 @@ pub enum Errand {
         outbox: u32,
         /// The groups.
         parcels: Vec<Parcel>,
+    },
+    /// Delete the names under which files of a sealed folder were saved.
+    Unlink(Vec<PathBuf>),
+    /// Find those of a sealed folder's files that are still as they were read back.
+    Check {
+        /// Names the folder.
+        write_id: WriteId,
+        /// The date that a file has if it was read back as it was linked.
+        trusted: SystemTime,
+        /// Each with its sum.
+        files: Vec<(String, Sum)>,
     },
     /// Delete folders of work, now that the output is in place.
     Publish(Vec<PathBuf>),

@@ -5,12 +5,17 @@ use std::path::PathBuf;
 use anyhow::{Error, Result};
 use logstep_collective::view::Epoch;
 use logstep_io::fs;
-use logstep_output::delivery::{Batch, Depot, outbox, twins};
+use logstep_output::delivery::{
+    Batch, Depot,
+    outbox::{self, Departures},
+    twins,
+};
 use logstep_protocol::{
     coordinator::{Outcome, OutputOutcome},
     message::orders::Twins,
     saved::{
         files::{AppendedFile, Change, Content},
+        ledger::Ledger,
         progress::Progress,
     },
 };
@@ -30,26 +35,58 @@ pub struct Dispatch {
     pub wanted_outbox: u32,
     /// The staging folder of the last delivery, until it is deleted.
     staging: Option<PathBuf>,
+    /// The groups of that delivery.
+    groups: RangeSet,
+    /// The parcels that have left a closed outbox, and that no record has.
+    unrecorded: Departures,
+    /// The outbox that is open.
+    outbox_path: Option<PathBuf>,
 }
 
 impl Dispatch {
     /// Closes the outboxes of earlier epochs. Gives nothing unless the job delivers.
-    pub fn open(writer: &EpochWriter, runtime: &JobRuntime) -> Result<Option<Self>> {
+    pub fn open(
+        writer: &EpochWriter,
+        runtime: &JobRuntime,
+        ledger: &Ledger,
+    ) -> Result<Option<Self>> {
         let (launch, epoch) = (&writer.opening.launch, writer.opening.view.epoch);
         // An earlier launch may have delivered, though this one does not.
-        if runtime.plan.shape.has_named_groups() {
-            close_outboxes_before(epoch, writer, runtime)?;
-        }
+        let unrecorded = match runtime.plan.shape.has_named_groups() {
+            true => unrecorded_among(close_outboxes_before(epoch, writer, runtime)?, ledger),
+            false => Departures::new(),
+        };
         if runtime.job().delivery().is_none() {
             return Ok(None);
         }
         let slots = plans::read_dependencies(&runtime.node_state.spec.state, launch.id)?.slots;
         let depot = runtime.depot();
-        Ok(Some(Self { depot, slots, epoch, outbox: None, wanted_outbox: 0, staging: None }))
+        let (outbox, wanted_outbox, staging, groups, outbox_path) = Default::default();
+        Ok(Some(Self {
+            depot,
+            slots,
+            epoch,
+            outbox,
+            wanted_outbox,
+            staging,
+            groups,
+            unrecorded,
+            outbox_path,
+        }))
+    }
+
+    /// Clears up once the `ledger` has all of the last delivery.
+    pub fn handle_commit(&mut self, ledger: &Ledger) {
+        if self.staging.is_some() && ledger.delivered().covers(&self.groups) {
+            self.outbox_path
+                .as_deref()
+                .inspect(|it| outbox::forget_departures(it, ledger.delivered()));
+            self.clear_up();
+        }
     }
 
     /// Deletes what the last delivery has left. The job's output has no use for the second names of copies.
-    pub fn clear_up(&mut self) {
+    fn clear_up(&mut self) {
         let mut litter = Vec::from_iter(self.staging.take());
         if self.depot.takes_copies {
             let is_litter = |name: &str| files::epoch_of(name).is_some_and(|it| it <= self.epoch);
@@ -66,8 +103,15 @@ impl Dispatch {
     pub fn close(&mut self, writer: &EpochWriter, runtime: &JobRuntime) -> Result<()> {
         close_outboxes_before(Epoch(writer.opening.view.epoch.0 + 1), writer, runtime)?;
         self.clear_up();
-        if self.depot.takes_copies {
-            let _ = fs::remove_dir(self.depot.folder.path());
+        // Even if it has no copies, a host that was lost as it planned may have left it.
+        if let Some(delivery) = runtime.job().delivery() {
+            let hidden = files::hidden_in(delivery.destination(), &runtime.node_state.spec.state);
+            files::delete_all(&files::leftovers(&hidden, |it| it.ends_with(".probe")));
+            let _ = fs::remove_dir(if self.depot.takes_copies {
+                self.depot.folder.path()
+            } else {
+                &hidden
+            });
         }
         Ok(())
     }
@@ -85,10 +129,12 @@ impl Committer {
         groups: &RangeSet,
     ) -> Result<Outcome, Stop> {
         let (launch, view) = (&self.writer.opening.launch, &self.writer.opening.view);
-        let Some(Dispatch { depot, slots, staging, .. }) = &mut self.dispatch else {
+        let Some(Dispatch { depot, slots, staging, groups: under_way, .. }) = &mut self.dispatch
+        else {
             unreachable!("a delivery without a destination")
         };
         let named = |slot| Some((slot as u32, slots.0.get(slot as usize)?.group.clone()?.0));
+        under_way.clone_from(groups);
         let abandoned = staging.replace(depot.folder.path().join(name));
         files::delete_all(abandoned.as_slice());
         let saved = manifests::appended_by(groups, self.phases.ledger(), &self.runtime.folders);
@@ -119,23 +165,43 @@ impl Committer {
             self.dispatch.as_mut().filter(|it| it.outbox != Some(it.wanted_outbox))
         {
             if dispatch.outbox.is_some() {
-                close_outboxes_before(dispatch.epoch.next(), &self.writer, &self.runtime)?;
+                let left =
+                    close_outboxes_before(dispatch.epoch.next(), &self.writer, &self.runtime)?;
+                dispatch.unrecorded.append(&mut unrecorded_among(left, self.phases.ledger()));
             }
             let launch = &self.writer.opening.launch;
             let name = outbox::name(launch.log, launch.id, dispatch.epoch, dispatch.wanted_outbox);
-            outbox::open(&dispatch.depot.folder.path().join(name))?;
+            outbox::open(dispatch.outbox_path.insert(dispatch.depot.folder.path().join(name)))?;
             dispatch.outbox = Some(dispatch.wanted_outbox);
             // This record shows that no later epoch has begun, which would have missed the outbox.
             self.commit(&[Change::Delivered(Vec::new())], Progress::default())?;
+        }
+        if let Some(dispatch) = &mut self.dispatch {
+            batch
+                .parcels
+                .iter_mut()
+                .for_each(|it| it.arrived = dispatch.unrecorded.remove(&it.slot));
         }
         Ok(Outcome::Output(OutputOutcome::Packed(batch.parcels)))
     }
 }
 
-fn close_outboxes_before(epoch: Epoch, writer: &EpochWriter, runtime: &JobRuntime) -> Result<()> {
-    let mut depots = [runtime.folders.out.path()].into_iter().chain(runtime.plan.copies.as_deref());
-    depots.try_for_each(|depot| {
+fn close_outboxes_before(
+    epoch: Epoch,
+    writer: &EpochWriter,
+    runtime: &JobRuntime,
+) -> Result<Departures> {
+    let (launch, mut departures) = (&writer.opening.launch, Departures::new());
+    let destination = runtime.job().delivery().map(|it| it.destination());
+    for depot in [runtime.folders.out.path()].into_iter().chain(runtime.plan.copies.as_deref()) {
         let check_log = || writer.log().check_id(1);
-        outbox::close_before((writer.opening.launch.log, epoch), depot, check_log)
-    })
+        let names = (launch.log, launch.id, epoch);
+        departures.extend(outbox::close_before(names, (depot, destination), check_log)?);
+    }
+    Ok(departures)
+}
+
+fn unrecorded_among(mut departures: Departures, ledger: &Ledger) -> Departures {
+    departures.retain(|&slot, _| !ledger.delivered().contains(slot.into()));
+    departures
 }

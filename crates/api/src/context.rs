@@ -24,8 +24,8 @@ use logstep_io::fs;
 
 pub use self::loans::{Borrower, Loan};
 use crate::{
-    AppendSink, Environment, Item, Items, NamedOutputs, OutputFile, Receipt, Stint, TaskId, Trust,
-    Use, UseTable,
+    AppendSink, Environment, Item, Items, LinkedPairs, NamedOutputs, OutputFile, Receipt, Stint,
+    TaskId, Trust, Use, UseTable,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
     task_files::{Stand, TaskFolders},
@@ -230,7 +230,22 @@ impl Context {
     /// unless a copy would have the same permissions, and the file matches that output's list of checksums.
     /// Under `--trust-dates` its size and its date are enough for that.
     pub fn link_output(&self, name: &str, earlier: &Path) -> anyhow::Result<bool> {
-        self.named_outputs(name)?.link(name, earlier, self)
+        self.named_outputs(name)?.link((name, earlier), None, self)
+    }
+
+    /// As [`link_output`](Self::link_output), for a file that holds `pairs` of the last stage, which this call of
+    /// [`Job::chain`](crate::Job::chain) would otherwise emit. They are not saved again: the last stage reads them from
+    /// the file, by way of [`Job::unpack`](crate::Job::unpack).
+    ///
+    /// That reading is the file's only check, so the job must check any bytes outside the stretches. If it gives false,
+    /// as it does in a serial run and once such a file has proved damaged, nothing is linked or emitted.
+    pub fn link_pairs(
+        &self,
+        name: &str,
+        earlier: &Path,
+        pairs: &LinkedPairs,
+    ) -> anyhow::Result<bool> {
+        self.named_outputs(name)?.link((name, earlier), Some(pairs), self)
     }
 
     /// Adds bytes to a file of the output folder that many reducers write together. The file holds

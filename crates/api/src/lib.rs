@@ -62,6 +62,7 @@ pub use listing::{Item, Source};
 pub use logstep_io::process::{print_line, printable, shell_word};
 pub use logstep_store::{
     checksums,
+    run::{Extent, LinkedPairs},
     storage::rename,
     sum::{Sum, Summer},
 };
@@ -312,6 +313,11 @@ pub trait Job: Send + Sync + 'static {
         _cx: &Context,
     ) -> Result<()> {
         pairs.copy_to(out)
+    }
+
+    /// Emits the pairs in one `stretch` of a file that has been [linked](Context::link_pairs) with this `recipe`.
+    fn unpack(&self, _recipe: &[u8], _stretch: &[u8], _out: &mut dyn Emit) -> Result<()> {
+        anyhow::bail!("the job has linked pairs, and cannot unpack them")
     }
 
     /// Reduces a range of keys of the last stage to a part of the output.

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use logstep_io::sync::Mutex;
 
-use crate::Context;
+use crate::{Context, LinkedPairs};
 
 /// A file from [`Context::create_output`](crate::Context::create_output) or
 /// [`Context::appender`](crate::Context::appender). It is buffered.
@@ -48,7 +48,7 @@ pub trait AppendSink: Send + Sync {
 }
 
 type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;
-type Link = dyn Fn(&str, &Path, &Context) -> Result<bool> + Send + Sync;
+type Link = dyn Fn((&str, &Path), Option<&LinkedPairs>, &Context) -> Result<bool> + Send + Sync;
 
 /// The file of this name, as an [`AppendSink`] takes it.
 struct Appending(String, Arc<dyn AppendSink>);
@@ -105,10 +105,13 @@ impl NamedOutputs {
         Self::with_links(open, |_, _, _| Ok(false))
     }
 
-    /// `link` also does the work of [`Context::link_output`].
+    /// `link` also does the work of [`Context::link_output`] and [`Context::link_pairs`].
     pub fn with_links(
         open: impl Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync + 'static,
-        link: impl Fn(&str, &Path, &Context) -> Result<bool> + Send + Sync + 'static,
+        link: impl Fn((&str, &Path), Option<&LinkedPairs>, &Context) -> Result<bool>
+        + Send
+        + Sync
+        + 'static,
     ) -> Arc<Self> {
         Arc::new(Self { open: Box::new(open), link: Box::new(link), names: Mutex::default() })
     }
@@ -126,10 +129,15 @@ impl NamedOutputs {
         Self::new(move |name| Ok(Box::new(Appending(name.to_owned(), sink.clone()))))
     }
 
-    pub(crate) fn link(&self, name: &str, earlier: &Path, cx: &Context) -> Result<bool> {
+    pub(crate) fn link(
+        &self,
+        source @ (name, _): (&str, &Path),
+        pairs: Option<&LinkedPairs>,
+        cx: &Context,
+    ) -> Result<bool> {
         check_name(name)?;
         ensure!(!self.names.lock().contains_key(name), "the job made two files named {name}");
-        let is_linked = (self.link)(name, earlier, cx)?;
+        let is_linked = (self.link)(source, pairs, cx)?;
         self.names.lock().extend(is_linked.then(|| (name.to_owned(), true)));
         Ok(is_linked)
     }

@@ -13,6 +13,7 @@ pub(crate) const JOINT: &[&str] = &[
     "logstep-genomics/src/campaign/delivery",
     "logstep-genomics/src/campaign/finisher",
     "logstep-genomics/src/campaign/joint",
+    "logstep-genomics/src/campaign/outline",
     "logstep-genomics/src/copies",
     "logstep-genomics/src/genotype",
     "logstep-genomics/src/pgen",

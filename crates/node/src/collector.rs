@@ -65,6 +65,11 @@ impl<'a> Collector<'a> {
         self.prefix_len = self.key.len();
     }
 
+    /// Takes runs that lie on storage already.
+    pub fn adopt(&mut self, runs: LocalRuns) {
+        self.local_runs.append(runs);
+    }
+
     /// The size of the largest pair that was too large for a block, or 0.
     pub fn largest_bytes(&self) -> usize {
         self.largest_bytes

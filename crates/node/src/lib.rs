@@ -22,6 +22,7 @@ mod fragments;
 mod handover;
 mod inbox;
 mod leader;
+mod links;
 mod lister;
 mod local_runs;
 pub mod lone_leader;

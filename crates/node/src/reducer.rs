@@ -3,7 +3,6 @@
 mod parts;
 
 use std::{
-    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -20,11 +19,7 @@ use logstep_io::{
     thread,
     time::Instant,
 };
-use logstep_output::{
-    linked::Linked,
-    named,
-    read_back::{Bookmarks, Reading},
-};
+use logstep_output::named;
 use logstep_protocol::{
     file_names::Own,
     message::{
@@ -37,14 +32,12 @@ use logstep_protocol::{
     shape::prefix,
 };
 use logstep_state::{panics, timeline};
-use logstep_store::{
-    run::{KeyRange, KeySet, MergeLimits, OwnedFile, Piece, Reservation, Sorter, Ties},
-    sum::Sum,
-};
+use logstep_store::run::{KeyRange, KeySet, MergeLimits, Piece, Reservation, Sorter, Ties};
 
 use super::{
     collector::Collector,
     fragments::{Fragments, Gatherer, Heads, Starting},
+    links::Links,
     local_runs::Saver,
     map_output::LocalRuns,
     monitor::Call,
@@ -267,46 +260,34 @@ impl Reduction<'_> {
         while let Some(group) = pair_reader.next_group()? {
             out.begin_unit(group, shape.has_prefix(stage.next()).then(|| prefix(group)));
             gatherer.begin_group(group);
-            let (job, named) = (self.runtime.job(), self.named_outputs());
+            let (runs, linked) = channel();
+            let named = self.named_outputs(shape.is_last(stage.next()).then_some((group, runs)));
+            let job = self.runtime.job();
             let cx = &if may_append { cx.with_outputs(named.outputs.clone()) } else { cx.clone() };
             panics::catch("chain", || chain_past_files(job, stage, pair_reader, &mut out, cx))?;
             gatherer.adopt(named.keep()?);
+            linked.try_iter().for_each(|runs| out.adopt(runs));
             groups.push(group..group + 1);
         }
         out.check()?;
         Ok((out.finish(&groups.into_iter().collect())?, gatherer.finish()?))
     }
 
-    fn named_outputs(&self) -> named::Attempt {
+    /// See [`Links::runs`].
+    fn named_outputs(&self, runs: Option<(u64, Sender<LocalRuns>)>) -> named::Attempt {
         let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
         let create = move || out.create(node_state.files.new_name(Own::Part));
-        let (runtime, launch) = (self.runtime.clone(), self.launch);
-        let link = move |name: &str, earlier: &Path, cx: &Context| {
-            link(&runtime, launch, (earlier, name), cx)
-        };
-        named::Attempt::new(create, link, self.buffer_bytes())
+        let links = Links { runtime: self.runtime.clone(), launch: self.launch, runs };
+        named::Attempt::new(
+            create,
+            move |source, pairs, cx| links.link(source, pairs, cx),
+            self.buffer_bytes(),
+        )
     }
 
     fn buffer_bytes(&self) -> usize {
         self.runtime.node_state.budget.sorter.clamp(1 << 16, 1 << 20)
     }
-}
-
-/// Links a file of an earlier output, and leaves a bookmark so that the assembly need not read it again.
-fn link(
-    JobRuntime { node_state, folders, linker, .. }: &JobRuntime,
-    launch: u64,
-    source @ (_, name): (&Path, &str),
-    cx: &Context,
-) -> Result<Option<(Sum, Arc<OwnedFile>)>> {
-    let (folder, file) = (&folders.out, &node_state.files.new_name(Own::Linked));
-    let (_, owner) = folder.create(file.clone())?;
-    let Some(Linked { sum, date }) = linker.link(source, (folder, file), cx) else {
-        return Ok(None);
-    };
-    let reading = Reading { folder, file, name, sum, date, launch };
-    Bookmarks::new(&node_state.spec.state).note_checked(&reading, cx.trust());
-    Ok(Some((sum, owner)))
 }
 
 /// The same range with its keys cut short, for messages.

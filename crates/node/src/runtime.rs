@@ -29,7 +29,7 @@ use logstep_store::{
 use tokio::sync::SetOnce;
 
 use super::receipt_book::{self, ReceiptBook};
-use super::{node_state::NodeState, pack::Pack, pair_memory::Purpose};
+use super::{links::JobUnpacker, node_state::NodeState, pack::Pack, pair_memory::Purpose};
 
 /// All that a node needs to run the job. It exists once the host has loaded the shared files.
 pub struct JobRuntime {
@@ -169,8 +169,9 @@ impl JobRuntime {
         let Loaded { dir, took, tally } = loaded;
         let (plan, [data, sources]) = plans::open_node_plan(&dir)?;
         let (files, sentinel) = (&node_state.files, plan.sentinel.as_ref().unwrap_or(&plan.out));
-        let folders =
+        let mut folders =
             Folders::with_sentinel(&files.anchor, &plan.out, sentinel, files.traffic.clone());
+        folders.runs = folders.runs.unpacked_by(Arc::new(JobUnpacker::new(&node_state.spec)));
         folders.settle();
         if node_state.spec.options.series.is_some() {
             logstep_state::ownership::guard_outer(&node_state.spec.state)?;

@@ -37,6 +37,14 @@ pub struct Linked {
     pub date: SystemTime,
 }
 
+/// When the bytes of a linked file are checked.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Check {
+    Now,
+    /// The last stage reads them, as pairs.
+    Later,
+}
+
 impl Linker {
     pub fn new(output: &Path, former_names: &[[String; 2]]) -> Self {
         let mut former_names = former_names.to_vec();
@@ -63,6 +71,7 @@ impl Linker {
         &self,
         (earlier, name): (&Path, &str),
         (folder, file): (&Folder, &str),
+        check: Check,
         cx: &Context,
     ) -> Option<Linked> {
         let (list, listed) = &*self.list_of(earlier)?;
@@ -81,7 +90,8 @@ impl Linker {
 
         let (&sum, file) = (list.0.get(name)?, folder.open(file).ok()?);
         let (_, date) = file.size_and_date().ok().filter(|&(bytes, _)| bytes == sum.bytes)?;
-        if !(cx.trust().dates && date <= *listed) {
+        // One that has been written since its list is likely to be damaged, which is cheaper to find now.
+        if date > *listed || check == Check::Now && !cx.trust().dates {
             let progress = |_: &[u8]| {
                 cx.note_progress();
                 if cx.is_cancelled() { Err(Error::Cancelled) } else { Ok(()) }

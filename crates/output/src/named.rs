@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use logstep_api::{Context, FileSink, NamedOutputs};
+use logstep_api::{Context, FileSink, LinkedPairs, NamedOutputs};
 use logstep_io::sync::mpsc;
 use logstep_protocol::saved::files::Content;
 use logstep_store::{
@@ -41,7 +41,11 @@ impl Attempt {
     /// one from an earlier output, if it can.
     pub fn new(
         create: impl Fn() -> Result<(Appender, Arc<OwnedFile>), Error> + Send + Sync + 'static,
-        link: impl Fn(&str, &Path, &Context) -> Result<Option<(Sum, Arc<OwnedFile>)>>
+        link: impl Fn(
+            (&str, &Path),
+            Option<&LinkedPairs>,
+            &Context,
+        ) -> Result<Option<(Sum, Arc<OwnedFile>)>>
         + Send
         + Sync
         + 'static,
@@ -49,11 +53,12 @@ impl Attempt {
     ) -> Self {
         let (sender, finished) = mpsc::channel();
         let linked = sender.clone();
-        let link = move |name: &str, earlier: &Path, cx: &Context| {
-            let Some((sum, owner)) = link(name, earlier, cx)? else { return Ok(false) };
-            let content = Content { file: owner.name().to_owned(), offset: 0, sum };
-            Ok(linked.send((name.to_owned(), content, owner)).is_ok())
-        };
+        let link =
+            move |source @ (name, _): (&str, &Path), pairs: Option<&LinkedPairs>, cx: &Context| {
+                let Some((sum, owner)) = link(source, pairs, cx)? else { return Ok(false) };
+                let content = Content { file: owner.name().to_owned(), offset: 0, sum };
+                Ok(linked.send((name.to_owned(), content, owner)).is_ok())
+            };
         let open = move |name: &str| -> Result<Box<dyn FileSink>> {
             let (file, owner) = create()?;
             let file = Arc::new(file);

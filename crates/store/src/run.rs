@@ -12,6 +12,7 @@ mod folder;
 mod key_set;
 mod keys;
 mod large;
+mod linked;
 mod merge;
 mod pool;
 mod record;
@@ -37,6 +38,7 @@ pub use folder::{
 pub use key_set::KeySet;
 pub use keys::{KeyList, KeyRange, KeyReader, KeyWriter};
 pub use large::{LargeWriter, Resolved};
+pub use linked::{LinkedPairs, TakePair, Unpacker};
 pub use merge::{Merge, MergeLimits};
 pub use pool::{Pool, Reservation};
 pub use record::Record;

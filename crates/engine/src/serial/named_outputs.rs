@@ -9,11 +9,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_api::{AppendSink, FileSink, NamedOutputs};
+use logstep_api::{AppendSink, FileSink, LinkedPairs, NamedOutputs};
 use logstep_io::sync::Mutex;
 use logstep_output::{
     checksums::List,
-    linked::{Linked, Linker},
+    linked::{Check, Linked, Linker},
 };
 use logstep_store::{run::Folder, storage::sync_dir, sum::Summer};
 
@@ -44,9 +44,16 @@ pub fn below(staging: &Path, linker: &Arc<Linker>) -> (Arc<NamedOutputs>, Arc<Mu
         }
     };
     let (linker, finished) = (linker.clone(), list.clone());
-    let link = move |name: &str, earlier: &Path, cx: &logstep_api::Context| {
+    let link = move |(name, earlier): (&str, &Path),
+                     pairs: Option<&LinkedPairs>,
+                     cx: &logstep_api::Context| {
+        if pairs.is_some() {
+            return Ok(false);
+        }
         let Sink { path, folders, .. } = Sink::create(staging.path(), name, &finished)?;
-        let Some(Linked { sum, .. }) = linker.link((earlier, name), (&staging, name), cx) else {
+        let Some(Linked { sum, .. }) =
+            linker.link((earlier, name), (&staging, name), Check::Now, cx)
+        else {
             // If it stays, the copy that follows fails.
             let _ = fs::remove_file(path);
             return Ok(false);

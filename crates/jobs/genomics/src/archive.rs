@@ -9,6 +9,7 @@ mod comparison;
 mod contents;
 mod extent;
 pub mod format_1;
+mod frames;
 pub mod losses;
 mod maker;
 mod manifest;
@@ -24,9 +25,10 @@ pub use self::{
     comparison::Comparison,
     contents::{Contents, Recogniser, Sorter, StoredContents, excerpts_vouch_for},
     extent::Extent,
+    frames::{Frames, Stretches, read},
     maker::Maker,
     manifest::{INDEX_DIGEST, Manifest, REFERENCE},
-    pack::{Receipt, Section, read},
+    pack::{LEAST_LINKED_BYTES, Receipt, Section},
     renamed::former_files,
 };
 

@@ -6,10 +6,12 @@ mod finished;
 mod finisher;
 mod gone;
 mod imports;
+mod in_place;
 mod joint;
 mod kept;
 mod lineage;
 mod novelties;
+mod outline;
 mod plan;
 mod proportions;
 mod relay;
@@ -266,8 +268,37 @@ impl Campaign {
         })?;
         drop(files);
         contents.finish()?.for_each_part(|it| relay::emit_contents(slot, &it, out))?;
-        let (maker, extent) = (candidates.maker_of(archived)?, self.study(cx)?.extent.as_ref());
-        let taken = relay::reload(slot, archived, maker, (&inventory, as_stored), extent, out, cx);
+        let (maker, study) = (candidates.maker_of(archived)?, self.study(cx)?);
+        // Damage to the job's own output must be found here, where that costs only an alignment.
+        let is_own = self.options.replaces.as_ref() == Some(&archived.output);
+        if as_stored
+            && !is_own
+            && let Some(outline) = in_place::outline_for(
+                (study.in_slot(slot, cx)?, maker),
+                archived,
+                study,
+                &self.options,
+                cx,
+            )?
+            && in_place::hold(archived, cx)
+        {
+            return relay::leave_in_place(
+                slot,
+                archived,
+                maker,
+                (&outline.summary.tally, &inventory),
+                out,
+            );
+        }
+        let taken = relay::reload(
+            slot,
+            archived,
+            maker,
+            (&inventory, as_stored),
+            study.extent.as_ref(),
+            out,
+            cx,
+        );
         replaced::Suspects::mark_unless(taken, &sample, cx)
     }
 
@@ -500,6 +531,10 @@ impl Job for Campaign {
         let (options, crew) = (&self.options, &self.weighers);
         let finisher = Finisher { genome, dictionary, study, options, crew, cx };
         finisher.reduce(pairs, out, |slot, summaries| self.cram(slot, cx)?.index(summaries))
+    }
+
+    fn unpack(&self, recipe: &[u8], stretch: &[u8], out: &mut dyn Emit) -> Result<()> {
+        in_place::unpack(recipe, stretch, out)
     }
 
     fn reduce(&self, pairs: &mut Pairs, out: &mut Part, cx: &Context) -> Result<()> {

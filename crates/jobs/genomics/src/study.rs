@@ -207,6 +207,11 @@ impl Study {
         Ok((!par::is_empty(&copies)).then_some(input))
     }
 
+    /// Whether the last stage looks at nothing but one sample's own sites.
+    pub fn is_of_one_sample(&self) -> bool {
+        self.samples.len() == 1 && self.given_sites.is_none()
+    }
+
     /// Whether it is for `--cram`.
     pub fn has_crams(&self) -> bool {
         self.samples.first().is_some_and(|it| !it.lanes.is_empty())

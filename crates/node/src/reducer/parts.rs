@@ -218,7 +218,7 @@ impl Reduction<'_> {
         pair_reader: &mut PairReader,
         cx: &Context,
     ) -> Result<Written> {
-        let named = self.named_outputs();
+        let named = self.named_outputs(None);
         let cx = &cx.with_outputs(named.outputs.clone());
         let mut writer = Writer::new(file, self.buffer_bytes());
         let mut part = Part::new(&mut writer);

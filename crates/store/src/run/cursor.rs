@@ -48,11 +48,12 @@ impl Cursor {
                 Blocks::Memory { run: run.clone(), unread: first..run.blocks.len() }
             }
             Run::Stored { run, index, owner } => {
-                let blocks = run.index(index, folder)?.blocks_of(range);
+                let index = run.index(index, folder)?;
+                let blocks = index.blocks_of(range);
                 if blocks.is_empty() {
                     return Ok(None);
                 }
-                let reader = BlockReader::new(folder.open(&run.file)?, blocks, read_bytes);
+                let reader = run.open((&index, blocks), folder, read_bytes)?;
                 Blocks::Stored { reader: Box::new(reader), _owner: owner.clone() }
             }
         };

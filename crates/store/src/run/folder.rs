@@ -19,7 +19,7 @@ use logstep_timing::{OVERDUE, UNSEEN};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Traffic, rot};
+use super::{Traffic, Unpacker, rot};
 use crate::{
     anchor::{Anchor, Lookup, WrongMount},
     storage::{ensure_dir, is_listed, is_local, patiently, refresh, sync},
@@ -146,6 +146,7 @@ pub struct Folder {
     /// Gives the subfolder that a file lies in, from its name.
     subfolder: fn(&str) -> PathBuf,
     traffic: Arc<Traffic>,
+    unpacker: Option<Arc<dyn Unpacker>>,
 }
 
 /// Bytes in a file.
@@ -237,7 +238,14 @@ impl Folder {
     /// A folder that exists already, and counts as shared.
     pub fn new(path: &Path, traffic: Arc<Traffic>) -> Self {
         let anchor = Anchor::new(path);
-        Self { path: path.into(), anchor, marker: None, subfolder: |_| PathBuf::new(), traffic }
+        Self {
+            path: path.into(),
+            anchor,
+            marker: None,
+            subfolder: |_| PathBuf::new(),
+            traffic,
+            unpacker: None,
+        }
     }
 
     /// A folder below an anchor's home, which has been or will be [made](Self::make).
@@ -327,6 +335,16 @@ impl Folder {
     #[must_use]
     pub fn nested(self, subfolder: fn(&str) -> PathBuf) -> Self {
         Self { subfolder, ..self }
+    }
+
+    /// Lets its [linked runs](super::LinkedPairs) be read.
+    #[must_use]
+    pub fn unpacked_by(self, unpacker: Arc<dyn Unpacker>) -> Self {
+        Self { unpacker: Some(unpacker), ..self }
+    }
+
+    pub(super) fn unpacker(&self) -> Result<Arc<dyn Unpacker>, Error> {
+        self.unpacker.clone().ok_or(Error::Malformed)
     }
 
     /// Where a file lies.

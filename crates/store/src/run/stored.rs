@@ -6,7 +6,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Error, Extent, Flaw, Folder, KeyList, KeyRange, MAX_BLOCK_BYTES, Reader, Sketch};
+use super::{
+    Error, Extent, Flaw, Folder, KeyList, KeyRange, MAX_BLOCK_BYTES, Reader, Sketch,
+    linked::{Link, Unpacking},
+};
 
 /// Where a run lies. Whoever has this can check every byte of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +30,9 @@ pub struct Index {
     /// of the block before. One whose number is 1 is only the start of such a key.
     pub(super) borders: KeyList,
     pub(super) sketch: Sketch,
+    /// It has one if its blocks are stretches of a [linked](super::LinkedPairs) file.
+    #[serde(skip)]
+    pub(super) link: Option<Arc<Link>>,
 }
 
 /// Reads the blocks that may hold a range of keys.
@@ -35,6 +41,7 @@ pub(super) struct BlockReader {
     unread: VecDeque<Extent>,
     ready: VecDeque<Bytes>,
     read_bytes: u64,
+    unpacking: Option<Unpacking>,
 }
 
 impl StoredRun {
@@ -48,14 +55,36 @@ impl StoredRun {
             return Ok(index.clone());
         }
         let bytes = folder.open(&self.file)?.read(self.index)?;
-        let index = postcard::from_bytes::<Index>(&bytes).ok();
+        let index = Index::decode(&bytes).ok();
         let sound = |index: &Index| index.blocks.iter().all(|b| b.bytes <= MAX_BLOCK_BYTES as u64);
         let malformed = || folder.damaged(&self.file, Flaw::MalformedIndex);
         index.filter(sound).map(Arc::new).ok_or_else(malformed)
     }
+
+    /// Reads some `blocks` of its `index`, so many bytes at a time.
+    pub(super) fn open(
+        &self,
+        (index, blocks): (&Index, VecDeque<Extent>),
+        folder: &Folder,
+        read_bytes: usize,
+    ) -> Result<BlockReader, Error> {
+        let unpacking = match index.link.clone() {
+            Some(link) => Some(Unpacking { link, unpacker: folder.unpacker()? }),
+            None => None,
+        };
+        let file = folder.open(index.link.as_ref().map_or(&self.file, |it| &it.file))?;
+        let (ready, read_bytes) = (VecDeque::new(), read_bytes as u64);
+        Ok(BlockReader { file, unread: blocks, ready, read_bytes, unpacking })
+    }
 }
 
 impl Index {
+    fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        let (index, rest) = postcard::take_from_bytes(bytes)?;
+        let link = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+        Ok(Self { link: link.map(Arc::new), ..index })
+    }
+
     /// The blocks that may hold keys of `range`.
     pub(super) fn blocks_of(&self, range: &KeyRange) -> VecDeque<Extent> {
         let (mut borders, mut blocks) = (self.borders.reader(), VecDeque::new());
@@ -76,15 +105,13 @@ impl Index {
 }
 
 impl BlockReader {
-    pub fn new(file: Reader, blocks: VecDeque<Extent>, read_bytes: usize) -> Self {
-        Self { file, unread: blocks, ready: VecDeque::new(), read_bytes: read_bytes as u64 }
-    }
-
     pub fn next(&mut self) -> Result<Option<Bytes>, Error> {
-        if self.ready.is_empty() {
-            self.read_ahead()?;
+        let read = if self.ready.is_empty() { self.read_ahead() } else { Ok(()) };
+        let read = read.map(|()| self.ready.pop_front());
+        match &self.unpacking {
+            Some(unpacking) => unpacking.block(read),
+            None => read,
         }
-        Ok(self.ready.pop_front())
     }
 
     /// Reads as many blocks as lie end to end and fit one request.

@@ -59,6 +59,7 @@ impl StoredRun {
             blocks: parts.iter().flat_map(|part| part.blocks.iter().copied()).collect(),
             borders: KeyList::concat(parts.iter().map(|part| part.borders.reader())),
             sketch: Sketch::concat(parts.iter().map(|part| &part.sketch)),
+            link: None,
         };
         let bytes = index.blocks.iter().map(|block| block.bytes).sum();
         let index = postcard::to_stdvec(&index).expect("an index can always be encoded");
@@ -105,7 +106,7 @@ impl<'a> SliceWriter<'a> {
             self.write()?;
         }
         let (borders, sketch) = (self.borders.finish(), self.sampler.finish());
-        Ok(Index { blocks: self.blocks, borders, sketch })
+        Ok(Index { blocks: self.blocks, borders, sketch, link: None })
     }
 
     fn close_block(&mut self) {

@@ -19,7 +19,7 @@ use logstep_io::fs::unreadable;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128};
 
-use super::{Contents, FOLDER, StoredContents};
+use super::{Contents, FOLDER, StoredContents, Stretches, frames::Surveyor};
 use crate::{
     qc::Tally,
     sheet::{Digest, EvidenceId, Inventory},
@@ -30,7 +30,7 @@ use crate::{
 pub struct Receipt {
     /// A path within the folder.
     pub file: String,
-    offset: u64,
+    pub(super) offset: u64,
     pub bytes: u64,
     xxh128: String,
     /// The files of reads that it was made from.
@@ -45,10 +45,13 @@ pub struct Receipt {
 pub struct Section {
     out: BufWriter<OutputFile>,
     file: String,
-    checksum: Xxh3,
+    surveyor: Surveyor,
 }
 
-const MAGIC: &[u8] = b"logstep evidence\n";
+pub(super) const MAGIC: &[u8] = b"logstep evidence\n";
+
+/// A link takes more requests than a copy, and the output's last check reads a smaller file again.
+pub const LEAST_LINKED_BYTES: u64 = 1 << 20;
 
 impl Receipt {
     /// How many files of reads it was made from. Evidence of format 1 names none.
@@ -56,7 +59,7 @@ impl Receipt {
         Inventory::files_in(self.inventory_bytes)
     }
 
-    fn check(&self, checksum: &Xxh3, path: &Path) -> Result<()> {
+    pub(super) fn check(&self, checksum: &Xxh3, path: &Path) -> Result<()> {
         let is_sound = format!("{:032x}", checksum.digest128()) == self.xxh128;
         ensure!(is_sound, damaged(path, "a checksum is wrong"));
         Ok(())
@@ -65,6 +68,16 @@ impl Receipt {
     /// The path of its file within the output.
     pub fn name(&self) -> String {
         format!("{FOLDER}/{}", self.file)
+    }
+
+    /// That of its outline, which only a large file has.
+    pub fn name_of_outline(&self) -> String {
+        outline_beside(&self.file)
+    }
+
+    /// Whether another output may take its file by a link, for this `sample`.
+    pub fn is_worth_a_link(&self, sample: &str) -> bool {
+        self.bytes >= LEAST_LINKED_BYTES && self.file == Section::file_of(sample)
     }
 
     /// What a sheet names it by.
@@ -86,21 +99,24 @@ impl Section {
         file
     }
 
+    /// The path of its outline within the output.
+    pub fn outline_of(sample: &str) -> String {
+        outline_beside(&Self::file_of(sample))
+    }
+
     pub fn create(sample: &str, cx: &Context) -> Result<Self> {
         let file = Self::file_of(sample);
         // Each append may have to wait for one to the gVCF.
         let mut out =
             BufWriter::with_capacity(256 << 10, cx.appender(&format!("{FOLDER}/{file}"))?);
         out.write_all(MAGIC)?;
-        Ok(Self { out, file, checksum: Xxh3::new() })
+        Ok(Self { out, file, surveyor: Surveyor::new() })
     }
 
     pub fn push(&mut self, frame: &[u8]) -> Result<()> {
-        for bytes in [&u32::try_from(frame.len())?.to_le_bytes(), frame] {
-            self.checksum.update(bytes);
-            self.out.write_all(bytes)?;
-        }
-        Ok(())
+        self.out.write_all(&u32::try_from(frame.len())?.to_le_bytes())?;
+        self.surveyor.add(frame);
+        Ok(self.out.write_all(frame)?)
     }
 
     pub fn finish(
@@ -108,10 +124,11 @@ impl Section {
         tally: &Tally,
         files: &Inventory,
         contents: &mut StoredContents,
-    ) -> Result<Receipt> {
+    ) -> Result<(Receipt, Stretches)> {
         self.push(&[])?;
         self.push(&tally.encode()?)?;
-        let Self { out, file, checksum } = self;
+        let Self { out, file, surveyor } = self;
+        let (checksum, stretches) = surveyor.finish();
         let mut out = out.into_inner().map_err(|it| it.into_error())?;
         let (offset, xxh128) = (MAGIC.len() as u64, format!("{:032x}", checksum.digest128()));
         let (bytes, mut contents_bytes, mut hash) = (out.bytes_written() - offset, 0, Xxh3::new());
@@ -133,49 +150,8 @@ impl Section {
             contents_bytes,
             contents_xxh64: hash.digest(),
         };
-        out.finish().map(|()| receipt)
+        out.finish().map(|()| (receipt, stretches))
     }
-}
-
-/// Hands `take` each chunk of a section of the file at `path`, and returns its tally.
-///
-/// Only at its end is it known to be sound, so nothing may be made of the chunks unless this succeeds.
-pub fn read(
-    path: &Path,
-    receipt: &Receipt,
-    cx: &Context,
-    mut take: impl FnMut(&[u8]) -> Result<()>,
-) -> Result<Tally> {
-    let unreadable = || format!("cannot read {}", path.display());
-    let damaged = |how| damaged(path, how);
-    let mut file = File::open(path).with_context(unreadable)?;
-    let size = file.metadata().with_context(unreadable)?.len();
-    ensure!(size.saturating_sub(receipt.offset) >= receipt.bytes, damaged("it is truncated"));
-    file.seek(SeekFrom::Start(receipt.offset)).with_context(unreadable)?;
-
-    let mut section = BufReader::with_capacity(256 << 10, file.take(receipt.bytes));
-    let (mut left, mut checksum, mut frame) = (receipt.bytes, Xxh3::new(), Vec::new());
-    let mut fill = |buffer: &mut Vec<u8>, length: usize| {
-        let fits = length as u64 <= left && length <= cx.max_pair_bytes();
-        ensure!(fits, damaged("a frame is too long"));
-        buffer.resize(length, 0);
-        section.read_exact(buffer).with_context(unreadable)?;
-        cx.count_read(length as u64);
-        checksum.update(buffer);
-        left -= length as u64;
-        Ok(())
-    };
-    let mut next = |frame: &mut Vec<u8>| {
-        fill(frame, 4)?;
-        let length = frame.first_chunk().copied().map_or(0, u32::from_le_bytes);
-        fill(frame, length as usize).map(|()| length > 0)
-    };
-    while next(&mut frame)? {
-        take(&frame)?;
-    }
-    next(&mut frame)?;
-    receipt.check(&checksum, path)?;
-    Ok(postcard::from_bytes(&frame)?)
 }
 
 /// Fails unless a section of the file at `path` has its checksum.
@@ -221,14 +197,18 @@ pub fn open_contents(path: &Path, receipt: &Receipt) -> Result<(File, Range<u64>
 }
 
 /// Opens a file that must have `length` bytes from `start` on.
-fn open_to(path: &Path, start: u64, length: u64) -> Result<File> {
+pub(super) fn open_to(path: &Path, start: u64, length: u64) -> Result<File> {
     let file = File::open(path).with_context(|| unreadable(path))?;
     let size = file.metadata().with_context(|| unreadable(path))?.len();
     ensure!(size.saturating_sub(start) >= length, damaged(path, "it is truncated"));
     Ok(file)
 }
 
-fn damaged(path: &Path, how: &str) -> String {
+fn outline_beside(file: &str) -> String {
+    format!("{FOLDER}/{}.outline", file.trim_end_matches(".evidence"))
+}
+
+pub(super) fn damaged(path: &Path, how: &str) -> String {
     let remedy = "restore it, or delete it and call its samples from their reads";
     format!("{} is damaged ({how}): {remedy}", path.display())
 }

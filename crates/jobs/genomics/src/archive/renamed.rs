@@ -37,6 +37,7 @@ pub fn former_files(old: &Path, new: &Path) -> Result<Vec<[String; 2]>> {
         for former in BTreeMap::from_iter(formers.map(|it| (&it.sample, *it))).into_values() {
             let both = [entry, former];
             files.push(both.map(|it| it.receipt.name()));
+            files.push(both.map(|it| it.receipt.name_of_outline()));
             files.extend(ENDINGS.map(|end| both.map(|it| format!("samples/{}.{end}", it.sample))));
         }
         Ok(files)

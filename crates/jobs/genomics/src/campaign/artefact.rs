@@ -32,6 +32,10 @@ pub enum Piece {
     Contents,
     /// It has no bytes, and says that the sample was not aligned by this job.
     Reused,
+    /// The [`Stretches`](crate::archive::Stretches) of its [original](Origin::original) file.
+    Stretches,
+    /// It has no bytes, and says that the windows stay [in place](super::in_place), in that file.
+    InPlace,
 }
 
 /// Where an artefact comes from.
@@ -58,12 +62,14 @@ pub struct Writer {
 
 impl Piece {
     /// Saved work has these numbers, so none may change.
-    const ORDERS: [(Self, u64); 5] = [
+    const ORDERS: [(Self, u64); 7] = [
         (Self::Counts, 1 << 32),
         (Self::ArchivedCram, (1 << 32) + 1),
         (Self::Inventory, (1 << 32) + 2),
         (Self::Contents, (1 << 32) + 5),
         (Self::Reused, (1 << 32) + 6),
+        (Self::Stretches, (1 << 32) + 16),
+        (Self::InPlace, (1 << 32) + 17),
     ];
 
     pub fn of_order(order: u64) -> Result<Self> {

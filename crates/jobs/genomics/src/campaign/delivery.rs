@@ -93,7 +93,8 @@ impl Delivery for Campaign {
     }
 
     fn former_file(&self, file: &str, [name, former]: &[String; 2]) -> String {
-        let [evidence, former_evidence] = [name, former].map(|it| Section::file_of(it));
+        let [evidence, former_evidence] =
+            [name, former].map(|it| Section::file_of(it).replace(".evidence", "."));
         match file.strip_prefix(&format!("samples/{name}")) {
             Some(suffix) => format!("samples/{former}{suffix}"),
             None => file.replace(&evidence, &former_evidence),
@@ -234,7 +235,7 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
     }
     let read = |Candidate { archived, .. }: &Candidate| {
         let mut windows = Xxh3::new();
-        let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
+        let (tally, _) = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
             for window in Chunk::windows(chunk) {
                 let (number, bytes) = window?;
                 [&number.to_le_bytes(), bytes].into_iter().for_each(|it| windows.update(it));

@@ -13,21 +13,25 @@ use logstep_api::{Context, Emit, Pairs, Result, Values};
 
 use self::{
     segments::{Segment, Segments},
-    windows::Windows,
+    windows::{Decoded, Windows},
 };
 use super::{
     artefact::{Counts, Origin, Piece},
+    in_place,
     joint::{SampleNote, shared_lanes},
-    reuse,
+    outline, reuse,
 };
 use crate::{
     Options,
-    archive::{Chunk, Maker, Receipt, Section, Sorter, provenance::Inputs},
+    archive::{
+        Archived, Chunk, Frames, Maker, Receipt, Section, Sorter, Stretches, provenance::Inputs,
+    },
     cram::ArchivedCram,
     crew::Crew,
     given,
     grid::{ArtefactKey, EvidenceKey, Kind},
     index::Dictionary,
+    qc::Profile,
     sheet::Inventory,
     study::Study,
     vcf::gvcf::{Gvcf, Subject},
@@ -50,6 +54,17 @@ struct Rest<'a> {
     inventory: Vec<u8>,
     contents: Sorter<'a>,
     is_reused: bool,
+    is_in_place: bool,
+    /// Those of the original file.
+    stretches: Option<Stretches>,
+}
+
+/// What is left to do for a sample whose windows have been passed on.
+struct Passed<'a> {
+    profile: Profile,
+    file: EvidenceFile,
+    /// There is none if it has kept its old one.
+    outline: Option<outline::Writer<'a>>,
 }
 
 /// A sample's file of evidence.
@@ -86,7 +101,7 @@ impl Finisher<'_> {
         values: &mut Values,
         out: &mut dyn Emit,
     ) -> Result<()> {
-        let Self { genome, study, options, crew, cx, .. } = *self;
+        let Self { genome, study, options, cx, .. } = *self;
         let sample = &study.samples[column as usize];
         let Origin { maker, original } = match ArtefactKey::is_of_format_9(values.key()) {
             true => Origin { maker: Maker::of_format_9(options), original: None },
@@ -102,32 +117,47 @@ impl Finisher<'_> {
         if let Some(sites) = options.sites.as_ref().filter(|_| column == 0) {
             given::send(sites, (study, genome), out, cx)?;
         }
-        let mut file = match original {
-            Some(it) if reuse::link_evidence(&it, column, &sample.name, cx)? => {
-                EvidenceFile::Linked(it)
+        let (mut rest, mut first) = (Rest::new(cx), Chunk::default());
+        let mut first = rest.until_chunk(values, &mut first)?.then_some(first);
+        let original = original.filter(|it| rest.is_in_place || it.is_worth_a_link(&sample.name));
+        let copy =
+            original.as_ref().map(|it| reuse::copy_of(it, column, cx)).transpose()?.flatten();
+        let linked = copy.as_ref().filter(|it| it.receipt.is_worth_a_link(&sample.name));
+        let passed = match original.filter(|_| rest.is_in_place) {
+            None => {
+                let fetch = |chunk: &mut Chunk| match first.take() {
+                    Some(first) => {
+                        chunk.extend(first.bytes());
+                        Ok(true)
+                    }
+                    None => rest.until_chunk(values, chunk),
+                };
+                self.pass_windows((column, &maker), linked, fetch, out)?
             }
-            _ => EvidenceFile::Written(Section::create(&sample.name, cx)?.into()),
+            Some(receipt) => match self.pass_outline((column, &maker), linked, out)? {
+                Some(passed) => passed,
+                None => {
+                    let path = in_place::sound_file(&receipt, copy.as_ref(), slot, cx)?;
+                    let mut frames = Frames::open(&path, &receipt, cx)?;
+                    let fetch = |chunk: &mut Chunk| {
+                        Ok(frames.next_chunk()?.map(|it| chunk.extend(it)).is_some())
+                    };
+                    let passed = self.pass_windows((column, &maker), linked, fetch, out)?;
+                    rest.stretches = Some(frames.finish()?.1);
+                    passed
+                }
+            },
         };
-        let (is_diploid, bands) = (options.diploid_gvcf, options.gvcf_bands);
-        let subject = Subject { sample, study, genome, is_diploid, bands };
-        // A sample that comes from a gVCF has one already, which says more than its evidence.
-        let wants_gvcf = options.gvcf && maker.source().is_none();
-        let gvcf = wants_gvcf.then(|| Gvcf::create(subject, &maker, self.dictionary, cx));
-        let mut gvcf = gvcf.transpose()?;
-        let mut rest = Rest::new(cx);
-        let mitochondrion = study.karyotype.mitochondrion();
-        let fetch = |chunk: &mut Chunk| rest.until_chunk(values, chunk);
-        let segments = Segments::new(fetch, &mut file, genome.size(), mitochondrion);
-        let mut windows = Windows::new(self, column, gvcf.as_mut());
-        pipeline::run(
-            crew,
-            cx.threads(),
-            segments.batches((cx.scratch_bytes() >> 20).clamp(1, 8)),
-            |batch: Vec<Segment>| batch.into_iter().map(|it| it.decode(self, subject)).collect(),
-            |batch: Vec<_>| batch.into_iter().try_for_each(|it| windows.take(it, out)),
-        )?;
-        let mut profile = windows.finish(out)?;
-        let Rest { counts, archived_cram, inventory: marks, contents: stored, is_reused } = rest;
+        let Passed { mut profile, file, outline } = passed;
+        let Rest {
+            counts,
+            archived_cram,
+            inventory: marks,
+            contents: stored,
+            is_reused,
+            stretches,
+            ..
+        } = rest;
         if is_reused {
             self.tell(column, &SampleNote::Reused, out)?;
         }
@@ -140,7 +170,6 @@ impl Finisher<'_> {
         if let Some(cram) = archived_cram {
             reuse::take_cram(&cram, counts.tally.files, (slot, &sample.name), cx)?;
         }
-        gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
         profile.share_fingerprint(column, study, genome, out)?;
         (profile.tally, profile.twins) = (counts.tally, counts.twins);
         let mut contents = stored.finish()?;
@@ -148,17 +177,91 @@ impl Finisher<'_> {
         for inputs in Inputs::pieces(&mut contents, study.samples.len())? {
             self.tell(column, &SampleNote::Inputs(inputs), out)?;
         }
-        let receipt = match file {
-            EvidenceFile::Linked(receipt) => receipt,
+        let (receipt, stretches) = match file {
+            EvidenceFile::Linked(receipt) => (receipt, stretches),
             EvidenceFile::Written(section) => {
-                section.finish(&profile.tally, &inventory, &mut contents)?
+                let (receipt, stretches) =
+                    section.finish(&profile.tally, &inventory, &mut contents)?;
+                (receipt, Some(stretches))
             }
         };
+        if let Some(outline) = outline {
+            outline.finish(&receipt, profile.tally, stretches, study)?;
+        }
         let name = receipt.name();
         let note = SampleNote::Evidence(Box::new((profile, receipt, maker)));
         // The status and a delivery need it long before the last stage.
         cx.note_output(&name, &postcard::to_stdvec(&note)?)?;
         self.tell(column, &note, out)
+    }
+
+    /// Decodes the windows that `fetch` gives, for the sample in a `column`. Its file is a link to the `original`, if it can be.
+    fn pass_windows(
+        &self,
+        (column, maker): (u32, &Maker),
+        original: Option<&Archived>,
+        fetch: impl FnMut(&mut Chunk) -> Result<bool> + Send,
+        out: &mut dyn Emit,
+    ) -> Result<Passed<'_>> {
+        let Self { genome, study, options, crew, cx, .. } = *self;
+        let sample = &study.samples[column as usize];
+        let mut file = match original {
+            Some(it) if reuse::link_evidence(it, cx)? => EvidenceFile::Linked(it.receipt.clone()),
+            _ => EvidenceFile::Written(Section::create(&sample.name, cx)?.into()),
+        };
+        let (is_diploid, bands) = (options.diploid_gvcf, options.gvcf_bands);
+        let subject = Subject { sample, study, genome, is_diploid, bands };
+        // A sample that comes from a gVCF has one already, which says more than its evidence.
+        let wants_gvcf = options.gvcf && maker.source().is_none();
+        let gvcf = wants_gvcf.then(|| Gvcf::create(subject, maker, self.dictionary, cx));
+        let mut gvcf = gvcf.transpose()?;
+        let mitochondrion = study.karyotype.mitochondrion();
+        let segments = Segments::new(fetch, &mut file, genome.size(), mitochondrion);
+        let mut windows = Windows::new(self, column, gvcf.as_mut());
+        let mut outline = outline::Writer::new(&sample.name, options, cx);
+        let mut take = |decoded: Decoded| {
+            outline.add(&decoded.depths).and_then(|()| windows.take(decoded, out))
+        };
+        pipeline::run(
+            crew,
+            cx.threads(),
+            segments.batches((cx.scratch_bytes() >> 20).clamp(1, 8)),
+            |batch: Vec<Segment>| batch.into_iter().map(|it| it.decode(self, subject)).collect(),
+            |batch: Vec<_>| batch.into_iter().try_for_each(&mut take),
+        )?;
+        outline.add_profile(&windows.profile)?;
+        let profile = windows.finish(out)?;
+        gvcf.map_or(Ok(()), |gvcf| gvcf.finish(genome, cx))?;
+        Ok(Passed { profile, file, outline: Some(outline) })
+    }
+
+    /// The same from the outline of the `original`, whose windows stay [in place](in_place). If that cannot be, it does nothing.
+    fn pass_outline(
+        &self,
+        (column, maker): (u32, &Maker),
+        original: Option<&Archived>,
+        out: &mut dyn Emit,
+    ) -> Result<Option<Passed<'_>>> {
+        let Self { study, options, cx, .. } = *self;
+        let (Some(original), sample) = (original, &study.samples[column as usize]) else {
+            return Ok(None);
+        };
+        let Some(outline) = in_place::outline_for((sample, maker), original, study, options, cx)?
+        else {
+            return Ok(None);
+        };
+        let Some((mut frames, count)) = outline.load(cx)? else { return Ok(None) };
+        if !in_place::link(original, &outline.summary.stretches, column, study, cx)? {
+            return Ok(None);
+        }
+        outline.keep(original, (&mut frames, count), cx)?;
+        let mut windows = Windows::new(self, column, None);
+        windows.profile = outline.summary.profile()?;
+        frames.for_each(0..count, |_, frame| {
+            windows.take_depths(postcard::from_bytes(frame)?, out)
+        })?;
+        let file = EvidenceFile::Linked(original.receipt.clone());
+        Ok(Some(Passed { profile: windows.finish(out)?, file, outline: None }))
     }
 
     fn tell(&self, column: u32, note: &SampleNote, out: &mut dyn Emit) -> Result<()> {
@@ -178,13 +281,16 @@ impl EvidenceFile {
 
 impl<'a> Rest<'a> {
     fn new(cx: &'a Context) -> Self {
-        let (counts, archived_cram, inventory, is_reused) = Default::default();
+        let (counts, archived_cram, inventory, is_reused, is_in_place, stretches) =
+            Default::default();
         Self {
             counts,
             archived_cram,
             inventory,
             contents: Sorter::new(cx.scratch_dir()),
             is_reused,
+            is_in_place,
+            stretches,
         }
     }
 
@@ -203,6 +309,8 @@ impl<'a> Rest<'a> {
                 }
                 Piece::ArchivedCram => self.archived_cram = Some(postcard::from_bytes(pair.value)?),
                 Piece::Inventory => self.inventory.extend_from_slice(pair.value),
+                Piece::InPlace => self.is_in_place = true,
+                Piece::Stretches => self.stretches = Some(postcard::from_bytes(pair.value)?),
                 Piece::Reused => self.is_reused = true,
                 Piece::Contents => self.contents.add(pair.value)?,
             }

@@ -48,6 +48,10 @@ const CRAM: u64 = ORIGIN + 1;
 /// That of the [`Maker`] of a gVCF that this job has read.
 const IMPORT: u64 = CRAM + 1;
 
+/// Those of a reused sample's [`Piece::Stretches`] and [`Piece::InPlace`].
+const STRETCHES: u64 = 1 << 8;
+const IN_PLACE: u64 = STRETCHES + 1;
+
 /// That of the first possible [`Mark`].
 const MARKS: u64 = 1 << 63;
 
@@ -125,13 +129,43 @@ pub fn reload(
 ) -> Result<()> {
     let mut is_unchanged = !maker.has_format_1 && as_stored;
     let reach = if maker.source().is_some() { import::LONGEST_DELETION } else { 0 };
-    let tally = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
+    let (tally, stretches) = archive::read(&archived.path(), &archived.receipt, cx, |chunk| {
         let recoded = maker.has_format_1.then(|| archive::format_1::recode(chunk)).transpose()?;
         let chunk = recoded.as_ref().map_or(chunk, Chunk::bytes);
         let narrowed = extent.map(|extent| extent.narrow(chunk, reach)).transpose()?;
         is_unchanged &= narrowed.as_ref().is_none_or(|it| it.bytes().len() == chunk.len());
         emit_windows(sample, narrowed.as_ref().map_or(chunk, Chunk::bytes), out)
     })?;
+    if is_unchanged && archived.receipt.bytes >= archive::LEAST_LINKED_BYTES {
+        out.emit_ordered(
+            &ReadKey::Tally { sample }.encode(),
+            STRETCHES,
+            &postcard::to_stdvec(&stretches)?,
+        )?;
+    }
+    emit_origin(sample, archived, (maker, is_unchanged), out)?;
+    emit_tally(sample, &tally, files, out)
+}
+
+/// The same for a sample whose windows stay [in place](super::in_place).
+pub fn leave_in_place(
+    sample: u32,
+    archived: &Archived,
+    maker: &Maker,
+    (tally, files): (&Tally, &Inventory),
+    out: &mut dyn Emit,
+) -> Result<()> {
+    out.emit_ordered(&ReadKey::Tally { sample }.encode(), IN_PLACE, &[])?;
+    emit_origin(sample, archived, (maker, true), out)?;
+    emit_tally(sample, tally, files, out)
+}
+
+fn emit_origin(
+    sample: u32,
+    archived: &Archived,
+    (maker, is_unchanged): (&Maker, bool),
+    out: &mut dyn Emit,
+) -> Result<()> {
     let origin =
         Origin { maker: maker.clone(), original: is_unchanged.then(|| archived.receipt.clone()) };
     let key = ReadKey::Tally { sample }.encode();
@@ -140,7 +174,7 @@ pub fn reload(
         let cram = ArchivedCram { output: archived.output.clone(), checksums };
         out.emit_ordered(&key, CRAM, &postcard::to_stdvec(&cram)?)?;
     }
-    emit_tally(sample, &tally, files, out)
+    Ok(())
 }
 
 /// Adds up the tallies of the `sample` of this slot and name, and passes on what comes with them. Unless
@@ -159,6 +193,8 @@ pub fn sum_tallies(
         match pair.order {
             INVENTORY => artefact.add(Piece::Inventory, pair.value, out)?,
             CONTENTS => artefact.add(Piece::Contents, pair.value, out)?,
+            STRETCHES => artefact.add(Piece::Stretches, pair.value, out)?,
+            IN_PLACE => artefact.add(Piece::InPlace, &[], out)?,
             CRAM => cram = Some(postcard::from_bytes(pair.value)?),
             ORIGIN => {
                 origin = postcard::from_bytes(pair.value)?;

@@ -18,9 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{gone::Project, plan, replaced::Suspects, reused_folders, work::Rows};
 use crate::{
     Options,
-    archive::{
-        Archived, Candidate, Catalogue, Comparison, Maker, Receipt, Section, provenance::Recorded,
-    },
+    archive::{Archived, Candidate, Catalogue, Comparison, Maker, Receipt, provenance::Recorded},
     cram::ArchivedCram,
     sheet::{Digest, Files, Folders, Pin, RowSet, is_absence},
     study::{Sample, Study},
@@ -289,22 +287,17 @@ pub fn take_cram(
     })
 }
 
-/// Links the file of evidence that has this `receipt` into the output, for the `sample` in a `column`. Says
-/// whether it could. If not, the file is written from the sample's artefact, as any other is.
-pub fn link_evidence(receipt: &Receipt, column: u32, sample: &str, cx: &Context) -> Result<bool> {
-    /// A link takes more requests than a copy, and the output's last check reads a smaller one again.
-    const LEAST_BYTES: u64 = 1 << 20;
-    if receipt.bytes < LEAST_BYTES || receipt.file != Section::file_of(sample) {
-        return Ok(false);
-    }
+/// The soundest copy of the evidence that has this `receipt`, for the sample in a `column`.
+pub fn copy_of(receipt: &Receipt, column: u32, cx: &Context) -> Result<Option<Archived>> {
     let all = plan::rows_to_reuse(cx.plan_data(), column)?.candidates;
-    match all.copy_of(|it| it.receipt == *receipt) {
-        // The link is as its output's list has it. Its end shows that the output has not been replaced.
-        Some(it) if cx.link_output(&receipt.name(), &it.output)? => {
-            it.check_names_its_files().map(|()| true)
-        }
-        _ => Ok(false),
-    }
+    Ok(all.copy_of(|it| it.receipt == *receipt).cloned())
+}
+
+/// Links the file of some evidence into the output. Says whether it could.
+pub fn link_evidence(archived: &Archived, cx: &Context) -> Result<bool> {
+    let is_linked = cx.link_output(&archived.receipt.name(), &archived.output)?;
+    // The link is as its output's list has it. Its end shows that the output has not been replaced.
+    if is_linked { archived.check_names_its_files().map(|()| true) } else { Ok(false) }
 }
 
 /// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.

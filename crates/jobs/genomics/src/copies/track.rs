@@ -39,6 +39,7 @@ pub struct Track<'a> {
 }
 
 /// What is needed of one window's evidence.
+#[derive(Serialize, Deserialize)]
 pub struct Window {
     start: u64,
     bins: [Bin; BINS_A_WINDOW],

@@ -9,7 +9,8 @@ use super::{Finisher, segments::Segment};
 use crate::{
     archive::Chunk,
     baseline::{self, Level},
-    copies::{self, Track},
+    campaign::{in_place, outline::Depths},
+    copies::Track,
     evidence::Evidence,
     grid::{Blocks, window_start},
     qc::Profile,
@@ -25,10 +26,7 @@ pub struct Decoded {
     /// What the last stage gets.
     windows: Chunk,
     profile: Profile,
-    /// By window.
-    levels: Vec<(u32, Level)>,
-    /// Under `--cnv`.
-    binned: Vec<copies::Window>,
+    pub depths: Depths,
     /// Under `--gvcf`: whole BGZF blocks, and where the records lie in them.
     records: Option<(Vec<u8>, Tiles)>,
 }
@@ -37,7 +35,7 @@ pub struct Decoded {
 pub struct Windows<'a> {
     column: u32,
     blocks: Blocks,
-    profile: Profile,
+    pub profile: Profile,
     depths: baseline::Counter<'a>,
     track: Option<Track<'a>>,
     gvcf: Option<&'a mut Gvcf>,
@@ -53,19 +51,23 @@ impl<'a> Windows<'a> {
     }
 
     pub fn take(&mut self, decoded: Decoded, out: &mut dyn Emit) -> Result<()> {
-        let Decoded { windows, profile, levels, binned, records } = decoded;
-        for window in Chunk::windows(windows.bytes()) {
-            let (window, bytes) = window?;
-            let (key, order) = self.blocks.place(window, self.column);
-            out.emit_ordered(&key.encode(), order, bytes)?;
-        }
-        if let Some(track) = &mut self.track {
-            binned.into_iter().try_for_each(|window| track.add(window))?;
-        }
+        let Decoded { windows, profile, depths, records } = decoded;
+        in_place::send_windows(windows.bytes(), self.blocks, self.column, out)?;
         if let Some((gvcf, records)) = self.gvcf.as_mut().zip(records) {
             gvcf.append(records)?;
         }
         self.profile.merge(profile);
+        self.take_depths(depths, out)
+    }
+
+    pub fn take_depths(
+        &mut self,
+        Depths { levels, binned }: Depths,
+        out: &mut dyn Emit,
+    ) -> Result<()> {
+        if let Some(track) = &mut self.track {
+            binned.into_iter().try_for_each(|window| track.add(window))?;
+        }
         levels.into_iter().try_for_each(|(window, level)| self.depths.add(window, level, out))
     }
 
@@ -85,8 +87,7 @@ impl Segment {
         let (mut decoded, mut evidence) = (Decoded::default(), Evidence::default());
         let mut records = options.gvcf.then(|| Records::new(subject, self.span));
         // The last stage looks between a sample's sites only for the variants of others, or of `--sites`.
-        let (is_alone, mut sites) =
-            (study.samples.len() == 1 && options.sites.is_none(), Vec::new());
+        let (is_alone, mut sites) = (study.is_of_one_sample(), Vec::new());
         for window in Chunk::windows(self.windows.bytes()) {
             let (window, bytes) = window?;
             evidence.decode(bytes)?;
@@ -106,8 +107,8 @@ impl Segment {
                 records = None;
                 continue;
             }
-            decoded.binned.extend(options.cnv.then(|| Track::bin(window, &evidence)));
-            decoded.levels.push((window, Level::of(&evidence)));
+            decoded.depths.binned.extend(options.cnv.then(|| Track::bin(window, &evidence)));
+            decoded.depths.levels.push((window, Level::of(&evidence)));
             if let Some(records) = &mut records {
                 evidence.ignore_deleted_unknown_bases(genome, window);
                 records.add(window, &evidence)?;

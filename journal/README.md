@@ -97,7 +97,7 @@ a MooseFS file server on one machine.
 - [Shards](shards.md): the VCF as many files, joined from the same parts.
 - [Genotypes for plink2](pgen.md): one PGEN file from reducers that cannot count its records.
 - [Given sites](given-sites.md): 100 million of them, sorted by the shuffle.
-- [Reading old evidence once](old-evidence.md): a design that is not built yet.
+- [Reading old evidence once](old-evidence.md): outlines, linked runs, and long reads against a read for each reducer.
 - [Wide VCFs](wide-vcfs.md): deflating columns whose repeats are known.
 - [A release](release.md): 10,000 samples added to 90,000, and what that costs at the real size.
 - [Kinship](kinship.md): a sketch of each sample, and all pairs shared among the reducers.

@@ -1,34 +1,34 @@
 # Reading old evidence once
 
-**This is a design. None of it is built, and its figures are estimates.**
+**The problem.** When 10,000 genomes joined 90,000, each old genome's 1.1 GB of evidence crossed storage about five times. It was read, saved as an artefact, read again to check its link, saved again as windows, and loaded for the last stage.
+With the dense VCF that was 9.5 GB a genome. Three things stood in the way:
 
-**The problem.** When 10,000 genomes join 90,000, each old genome's 1.1 GB of evidence crosses storage about five times. It is read, saved as an artefact, saved again as windows, loaded for the last stage,
-and read back although it is only linked. With the dense VCF that is 9.5 GB a genome. [`--pgen --no-vcf`](pgen.md) removes the VCF's share, and leaves the evidence's 5.5 GB.
+1. A file of evidence has no index. It is a chain of frames under one checksum, so nobody could read or check a stretch of it.
+2. The second stage also makes each sample's QC sums, its fingerprint, its depths for the mask, and its track of copy numbers. All need the whole sample.
+3. The engine saves every stage's pairs.
 
-## What stands in the way
+## What was built
 
-1. **A file of evidence has no index.** It is a chain of frames under one checksum, so nobody can read or check a stretch of it.
-2. **The second stage does more than pass windows on.** It also makes each sample's QC sums, its fingerprint, the histograms of depth for the mask, and its track of copy numbers. All need the whole sample.
-3. **The engine saves every stage's pairs,** since it does not know that some can be made again for the price of reading them.
+**An outline** beside each file of 1 MiB or more has the offset and checksum of every 32 kB or so, and what the second stage takes from the windows. The evidence, and so its id, stays as it is.
+It does not depend on the cohort or on the sex. It is only a cache: its checksum is seeded with the build's digest, the evidence's id, the targets and the karyotype, so one that does not fit looks damaged, and the sample takes the old path and gets a new one.
 
-So the first step is a small file beside each sample's evidence: the offset and the checksum of each megabase, 3,100 of them in 50 kB, and the results of the second stage that do not depend on the cohort.
-Those depend on the sex, `--par` and `--targets`, so the file names them, and a sample whose file does not fit takes today's path and gets a new one. The evidence itself, and so its id, stays as it is.
+**A linked run** is a stored run of which only the index is written. Its blocks are stretches of a hard link to the evidence, which the job unpacks as a cursor reads them. So sketches, waves, ranges, losses and damage work as for any run, and the coordinator knows nothing new.
+That reading is also the link's check, since it is of the same inode as the output's file.
 
-## Two designs for the rest
+| Option | Verdict |
+| --- | --- |
+| Map tasks for each sample and stretch of the genome, whose pairs are never saved | The first design. It needs a new kind of task in the scheduler, the ledger and the waves |
+| The second stage reads the file, and no outline | Two readings. Its waves are sized by the bytes that go in, so one node might take thousands of samples at once |
+| The outline at the end of the file of evidence | No new file, but every upgrade would write all evidence again |
+| A large pair for each sample and megabase | A reducer would hold 35 GB for one key of 100,000 samples |
 
-| For 100,000 genomes on 8,000 nodes | Tasks read long ranges, and shuffle them from memory | Each reducer reads its own range of every file |
-| --- | --- | --- |
-| Bytes from storage | 110 TB | The same, and a frame at each end |
-| Requests | Samples times waves: with 4 GB of each node's memory, 4 waves, and 400,000 reads of 275 MB | Samples times nodes: 800 million reads of 140 kB, and as many opens |
-| Bytes over the network | 110 TB for each round of the router | None |
-| A lost node | Its wave reads again, unless its parts are committed | Only its range is read again |
-| The engine needs | Map tasks whose pairs are never saved, and that belong to one range of keys | Nothing, but keys that say which range a reducer has |
+## Traps
 
-At a million requests a second the second takes half an hour in opens and reads alone, which few file systems would give. The first is the one to build for a cluster, and the second is simpler and good for some hundreds of samples.
-Both should be measured, by requests as well as bytes.
-
-In the first, a task is one sample in one of a fixed number of stretches of the genome, so that tasks depend on the input alone. The leader deals the tasks of one stretch at a time, as a wave of the last stage, beside the saved windows of the new samples.
-A committed part already says which keys it covers, so a task whose stretch is covered is never run again.
+- A run that proves damaged is made again, which here would link the same file for ever. So the first damage leaves a mark, after which nothing is left unread, and the job names the file.
+- To read from the old output's path would let a restored copy vouch for the damaged inode that the new output has.
+- Saved work has always outlived the output that it reused. The map task keeps that true by a link in the state folder.
+- A delivery would publish a link before the last stage has read it, so a job that delivers takes the old path.
+- The outline goes by a digest of all the job's code. So the first release after an upgrade pays the old price. A narrower digest would need the decoding of evidence apart from the caller.
 
 ## Keeping the cohort's sums
 

@@ -69,7 +69,7 @@ A reused sample's file of evidence is a hard link, under the [rules for CRAM fil
 For six samples of 8 Mb at 12x, with 9.7 MB of evidence, a release wrote 22.9 MB against 32.5, and took 1.9 MB of new space against 11.4. It read the same, since the link's check takes the place of the read-back. At the real size that is 95 TB less to write and to keep.
 Files under 1 MiB are still copied. They get no bookmark, so the leader's last check would read them all. With that limit lifted, 35 histories of the independent check held.
 
-Evidence is still written twice among the saved pairs, and a fresh sample's a third time in its file. These ways out were weighed, and not built:
+Evidence was then still written twice among the saved pairs. These ways out were weighed, before [linked runs](old-evidence.md):
 
 | Option | Why not |
 | --- | --- |

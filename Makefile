@@ -65,6 +65,7 @@ simulate:
 	cargo run --locked -p logstep-sim -- seeds 20000 --first 200000000000
 	cargo run --locked -p logstep-sim -- seeds 5000 --first 220000000000
 	cargo run --locked -p logstep-sim -- seeds 5000 --first 240000000000
+	cargo run --locked -p logstep-sim -- seeds 5000 --first 260000000000
 	cargo run --locked -p logstep-sim -- seeds 1000 --first 400000000000
 	cargo run --locked -p logstep-membership-sim -- seeds 10000
 	LOGSTEP_FUZZ=50 cargo test --locked -p logstep-sim --test fuzz

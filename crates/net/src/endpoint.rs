@@ -152,9 +152,15 @@ impl Endpoint {
     /// Closes the unclaimed links of older views, and any that come later. View 0 is exempt.
     pub fn retire_before(&self, view_id: ViewId) {
         let mut parked = self.lobby.parked();
-        let oldest = parked.oldest.max(view_id);
-        parked.oldest = oldest;
-        parked.links.retain(|(label, _)| is_current(label, oldest));
+        parked.oldest.view_id = parked.oldest.view_id.max(view_id);
+        parked.close_retired();
+    }
+
+    /// The same for the links of [teams](Channel::Team).
+    pub fn retire_teams_before(&self, team: u64) {
+        let mut parked = self.lobby.parked();
+        parked.oldest.team = parked.oldest.team.max(team);
+        parked.close_retired();
     }
 }
 
@@ -195,7 +201,20 @@ struct Lobby {
 #[derive(Debug, Default)]
 struct Parked {
     links: VecDeque<(Label, Link)>,
-    oldest: ViewId,
+    oldest: Oldest,
+}
+
+/// The oldest view and team whose links may yet be claimed.
+#[derive(Clone, Copy, Debug, Default)]
+struct Oldest {
+    view_id: ViewId,
+    team: u64,
+}
+
+impl Parked {
+    fn close_retired(&mut self) {
+        self.links.retain(|(label, _)| is_current(label, self.oldest));
+    }
 }
 
 impl Lobby {
@@ -226,13 +245,16 @@ fn socket_options(channel: Channel, patience: Duration) -> SocketOptions {
         // The allgather has few links, and needs a window that fits the network.
         buffer_bytes: (channel != Channel::Allgather).then_some(BUFFER_BYTES),
         // Each view closes every shuffle link. A reset leaves none of them in TIME_WAIT.
-        reset_on_close: channel == Channel::Shuffle,
+        reset_on_close: matches!(channel, Channel::Shuffle | Channel::Team(_)),
         ..SocketOptions::default()
     }
 }
 
-fn is_current(label: &Label, oldest: ViewId) -> bool {
-    label.view_id == ViewId(0) || label.view_id >= oldest
+fn is_current(label: &Label, oldest: Oldest) -> bool {
+    match label.channel {
+        Channel::Team(team) => team >= oldest.team,
+        _ => label.view_id == ViewId(0) || label.view_id >= oldest.view_id,
+    }
 }
 
 /// Runs the handshake of each incoming connection, as two tasks in turn. Any error just closes the

@@ -30,6 +30,8 @@ pub enum Channel {
     Shuffle,
     /// Cursors, between the tasks of a sequence and their broker.
     Handover,
+    /// Blocks and credits, within the team of this number. Its links outlive views, and later teams have higher numbers.
+    Team(u64),
 }
 
 /// The name by which a node's endpoint answers, so that whichever process takes over its port

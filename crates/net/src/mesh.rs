@@ -22,7 +22,7 @@ use self::{dialer::Dialer, rails::Rails, sockets::Sockets};
 pub use self::{rails::RailEnds, sockets::Deliveries};
 use crate::{BrokenLink, Endpoint, LinkError, frame::HEADER_BYTES};
 
-/// One node's links for the shuffles of one epoch.
+/// One node's links for the shuffles of one view, or of one team.
 ///
 /// Dropping it resets them, and whatever is still on its way is lost. So keep it until every node
 /// is known to have finished the last exchange, as the sum of the audits shows.
@@ -35,7 +35,7 @@ pub struct Mesh {
 }
 
 /// What all [rails] have in common.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Setup {
     endpoint: Endpoint,
     view: View,
@@ -43,6 +43,8 @@ struct Setup {
     topology: Arc<Topology>,
     buffer_bytes: usize,
     patience: Duration,
+    /// The number of the team, if the view has only that.
+    team: Option<u64>,
 }
 
 /// A link to each neighbour, and their router.
@@ -68,9 +70,19 @@ impl Mesh {
     ) -> Result<Self, TooSmall> {
         let hosts: Vec<_> = view.hosts.iter().map(|host| host.nodes.len() as u32).collect();
         let topology = Arc::new(Topology::new(&hosts, &radix, buffer_bytes)?);
-        let setup =
-            Arc::new(Setup { endpoint, view: view.clone(), me, topology, buffer_bytes, patience });
-        Ok(Self { first: Rail::new(&setup, 0), rails: Rails::new(), setup })
+        let (view, team) = (view.clone(), None);
+        Ok(Self::of(Setup { endpoint, view, me, topology, buffer_bytes, patience, team }))
+    }
+
+    /// The same routes, for the [team](crate::Channel::Team) of this number.
+    #[must_use]
+    pub fn for_team(self, team: u64) -> Self {
+        Self::of(Setup { team: Some(team), ..Setup::clone(&self.setup) })
+    }
+
+    fn of(setup: Setup) -> Self {
+        let setup = Arc::new(setup);
+        Self { first: Rail::new(&setup, 0), rails: Rails::new(), setup }
     }
 
     /// Follows what is sent on the first rail, also during an exchange.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use logstep_collective::{
     topology::Radix,
-    view::{Host, Node, NodeId, Rank, View},
+    view::{NodeId, Rank, View},
 };
 use logstep_net::{BrokenLink, Endpoint, Mesh};
 use logstep_protocol::budget::Budget;
@@ -44,19 +44,16 @@ impl Communicator {
         Some(Self { nodes: view.node_ids().collect(), me, mesh })
     }
 
-    /// For a team that has only this node of `view`, and so no links.
-    pub fn alone(
+    /// The same for the team of this `number`, whose own view is given.
+    pub fn of_team(
         uplink: &Uplink,
+        number: u64,
         endpoint: &Endpoint,
-        view: &View,
+        team: &View,
         patience: Duration,
     ) -> Option<Self> {
-        let is_own = |(host, node): &(&Host, Node)| {
-            NodeId { host: host.id, serial: node.serial } == uplink.id
-        };
-        let (host, node) = view.nodes().find(is_own)?;
-        let team = View::new(view.epoch, vec![Host { nodes: vec![node], ..host.clone() }]);
-        Self::open(uplink, Radix::Auto, endpoint, &team, patience)
+        let all = Self::open(uplink, Radix::Auto, endpoint, team, patience)?;
+        Some(Self { mesh: all.mesh.for_team(number), ..all })
     }
 
     /// The nodes that it has links to.

@@ -60,7 +60,7 @@ impl<'a> Saver<'a> {
         Self { runtime, stage, id, pack, own_file: None, written: Vec::new() }
     }
 
-    /// For a team of one, which has nobody to share a pack with.
+    /// For a member of a team. Its result shares a manifest with those of other teams, so it can have no pack.
     pub fn alone(
         stage: Stage,
         epoch: Epoch,

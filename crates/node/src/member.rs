@@ -236,6 +236,7 @@ impl Member<'_> {
             None => return,
         };
         self.obey(commands);
+        self.teams.leave_unless_confirmed();
         self.seen = sequence;
         if answers_a_report {
             self.errands.handle_answered_report();
@@ -300,7 +301,11 @@ impl Member<'_> {
         }
         // The answers come first. The last may lead to the seal, after which no usage is recorded.
         let (save, step) = (self.save.take(), self.steps.take_sum());
-        let teams = self.teams.poll_answers();
+        let (teams, timed_out) = self.teams.report();
+        if let Some(peer) = timed_out {
+            let view_id = self.view.id();
+            node_state.uplink.tell_host(ToHost::LinkBroken { view_id, peer, timed_out: true });
+        }
         let errands = self.errands.report();
         let usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
         let mut report = Report {
@@ -346,7 +351,8 @@ impl Member<'_> {
         claims.holders = Holders::one(self.me, &groups);
         if !groups.is_empty() {
             let tasks = shape.units_of(Stage::FIRST, &groups);
-            claims.holders.spread = groups_of(&self.node_state.map_output.spilled_among(&tasks));
+            let spilled = groups_of(&self.node_state.map_output.spilled_among(&tasks));
+            claims.holders.full = Holders::one(self.me, &spilled).all;
         }
     }
 
@@ -389,9 +395,10 @@ impl Member<'_> {
                     self.teams.leave();
                     self.steps.under_way = self.orders.send(order).is_ok();
                 }
-                Command::Teams(steps) => {
-                    for (_, step) in steps {
-                        self.teams.handle_step(step, |it| order_for(it, self.site));
+                Command::Teams(orders) => {
+                    for order in orders {
+                        let order_for = |step| order_for(step, self.site);
+                        self.teams.handle_order(order, (self.view, self.me), order_for);
                     }
                 }
             }

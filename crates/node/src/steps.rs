@@ -269,7 +269,7 @@ impl Steps {
         let expected =
             range.as_ref().map_or(0, |_| bytes_per_pair.saturating_mul(node_count as u64));
         let claim = outbox.claim(expected, node_count, &runtime);
-        // The meter goes by the epoch's ranks, and a team of one has no links.
+        // The meter goes by the view's ranks, and not by places in a team.
         if self.company == Company::All {
             runtime.node_state.meter.start_shuffle(mesh.deliveries(), nodes.clone());
         }

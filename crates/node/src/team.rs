@@ -1,113 +1,206 @@
-//! A node's part in teams, one after another. A team needs no link, so it goes on whatever becomes of other nodes.
+//! A node's part in teams, one after another. A team has links of its own, so it goes on whatever becomes of other nodes.
 //!
 //! Its steps and answers travel through the tree, and those on the way are lost when the view is revised. So the node
-//! keeps its answers to the latest step, and sends no more until the leader has said which it lacks.
+//! keeps its answer to the latest step, and sends it again once the leader has repeated that step.
 
-use std::iter;
+use std::future::pending;
 
+use logstep_collective::view::{Epoch, Host, NodeId, Rank, View};
 use logstep_protocol::message::{
     answer::Answers,
     orders::Step,
     record::EpochRecord,
-    team::{TeamId, TeamStep},
+    team::{TeamId, TeamOrder, TeamReport, TeamStep},
 };
+use logstep_store::ranges::RangeSet;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
-    communicator::Communicator,
+    communicator::{Break, Communicator},
     epoch::Site,
     steps::{Company, Order, Steps},
 };
 
 pub struct Teams {
-    /// The latest that it has been in, until all nodes take a step.
-    latest: Option<Team>,
-    /// Takes the other ends of each team's channels.
-    new: UnboundedSender<(UnboundedReceiver<Order>, UnboundedSender<Answers>)>,
+    current: Option<Team>,
+    /// Takes the other half of each.
+    new: UnboundedSender<Duty>,
 }
 
-/// Dropping it lets go of what the team's last step has left.
+/// Dropping it cancels the step under way, closes the team's links, and lets go of what its last step has left.
 struct Team {
     id: TeamId,
     orders: UnboundedSender<Order>,
     answers: UnboundedReceiver<Answers>,
+    breaks: UnboundedReceiver<Break>,
     /// That of its latest step.
     serial: u32,
-    /// The answers to that so far. All but the last are [early](Answers::early).
-    kept: Vec<Answers>,
-    /// How many of those the leader has been sent. It is unknown from a revision until the leader's next word.
-    sent: Option<usize>,
+    /// The answer to that.
+    answer: Option<Answers>,
+    is_broken: bool,
+    standing: Standing,
+}
+
+/// What the leader has had of a team's latest step.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// The view has been revised, and the leader has yet to say whether the team goes on.
+    InDoubt,
+    Awaited,
+    Answered,
+}
+
+/// What the loop that takes a team's steps needs.
+struct Duty {
+    id: TeamId,
+    /// It has only the team's nodes.
+    view: View,
+    orders: UnboundedReceiver<Order>,
+    answers: UnboundedSender<Answers>,
+    breaks: UnboundedSender<Break>,
 }
 
 impl Teams {
     /// Also gives the loop that takes their steps, in the epoch of this `opening`.
     pub fn new(site: &Site, opening: &EpochRecord) -> (Self, impl Future) {
-        let (new, mut teams) = unbounded_channel();
+        let (new, mut duties) = unbounded_channel::<Duty>();
         let serving = async move {
-            let (uplink, mut alone) = (&site.node_state.uplink, None);
-            while let Some((ordered, answers)) = teams.recv().await {
-                alone = alone.or_else(|| {
-                    Communicator::alone(uplink, &site.endpoint, &opening.view, site.patience())
-                });
-                let steps = Steps::new(site.runtime.wait().await.clone(), opening, Company::Team);
-                steps.serve(alone.as_mut()?, ordered, answers).await.ok()?;
+            site.endpoint.retire_teams_before(number_of(opening.view.epoch, TeamId::default()));
+            while let Some(duty) = duties.recv().await {
+                let (number, breaks) =
+                    (number_of(opening.view.epoch, duty.id), duty.breaks.clone());
+                site.endpoint.retire_teams_before(number);
+                tokio::select! {
+                    biased;
+                    () = breaks.closed() => {}
+                    _ = duty.serve(number, site, opening) => {}
+                }
+                site.endpoint.retire_teams_before(number + 1);
             }
-            Some(())
         };
-        (Self { latest: None, new }, serving)
+        (Self { current: None, new }, serving)
     }
 
-    /// Starts a step, unless the leader only repeats it. `order_for` adds what the node holds.
-    pub fn handle_step(
+    /// Starts a step, unless the leader only repeats it. The node has rank `me` in the `view`, and `order_for` adds
+    /// what it holds.
+    pub fn handle_order(
         &mut self,
-        TeamStep { team: id, serial, answered, step }: TeamStep,
+        order: TeamOrder,
+        (view, me): (&View, Rank),
         order_for: impl FnOnce(Step) -> Order,
     ) {
-        self.latest.take_if(|team| team.id != id);
-        let team = self.latest.get_or_insert_with(|| {
-            let ((orders, ordered), (answer, answers)) = (unbounded_channel(), unbounded_channel());
-            let _ = self.new.send((ordered, answer));
-            Team { id, orders, answers, serial: 0, kept: Vec::new(), sent: None }
+        let (id, place) = (order.team, order.place_of(me));
+        let Some((TeamStep { serial, step }, place)) = order.step.zip(place) else {
+            return drop(self.current.take_if(|team| team.id == id));
+        };
+        self.current.take_if(|team| team.id != id);
+        let team = self.current.get_or_insert_with(|| {
+            let (team, duty) = Team::new(id, view_of(&order.ranks, view));
+            let _ = self.new.send(duty);
+            team
         });
         if team.serial != serial {
-            (team.serial, team.kept) = (serial, Vec::new());
-            let _ = team.orders.send(order_for(step));
+            (team.serial, team.answer) = (serial, None);
+            let _ = team.orders.send(order_for(step.for_one(place)));
         }
-        team.sent = Some(answered as usize);
+        team.standing = Standing::Awaited;
     }
 
     /// Says whether it has a team.
     pub fn handle_revision(&mut self) -> bool {
-        self.latest.as_mut().map(|team| team.sent = None).is_some()
+        self.current.as_mut().map(|team| team.standing = Standing::InDoubt).is_some()
+    }
+
+    /// Call it after each of the leader's orders. The first of a view name every team that goes on.
+    pub fn leave_unless_confirmed(&mut self) {
+        self.current.take_if(|team| team.standing == Standing::InDoubt);
     }
 
     /// All nodes are to take a step together.
     pub fn leave(&mut self) {
-        self.latest = None;
+        self.current = None;
     }
 
-    /// The answers that the leader lacks, for the next report.
-    pub fn poll_answers(&mut self) -> Vec<(TeamId, Answers)> {
-        let Some(Team { id, answers, kept, sent: Some(sent), .. }) = &mut self.latest else {
-            return Vec::new();
+    /// What the leader lacks, for the next report. Also gives a peer whose link has just timed out, for the host to
+    /// look into. One that is closed says little, since its node may have left the team a moment sooner.
+    pub fn report(&mut self) -> (TeamReport, Option<NodeId>) {
+        let mut report = TeamReport::default();
+        let Some(team) = self.current.as_mut().filter(|it| it.standing != Standing::InDoubt) else {
+            return (report, None);
         };
-        kept.extend(Answers::sum(iter::from_fn(|| answers.try_recv().ok()).collect(), 0));
-        let new = Vec::from_iter(kept.iter().skip(*sent).map(|it| (*id, it.clone())));
-        *sent += new.len();
-        new
+        let broken = team.breaks.try_recv().ok();
+        team.is_broken |= broken.is_some();
+        report.broken.extend(team.is_broken.then_some(team.id));
+        team.answer = team.answer.take().or_else(|| team.answers.try_recv().ok());
+        if let Some(answer) = team.answer.as_ref().filter(|_| team.standing == Standing::Awaited) {
+            report.answers.insert((team.id, team.serial), answer.clone());
+            team.standing = Standing::Answered;
+        }
+        (report, broken.filter(|it| it.link.error.timed_out()).and_then(|it| it.peer))
     }
 
-    /// Whether there are any.
+    /// Whether it has an answer that the leader lacks.
     pub fn is_answered(&self) -> bool {
-        self.latest.as_ref().is_some_and(|team| {
-            team.sent.is_some_and(|sent| sent < team.kept.len() + team.answers.len())
-        })
+        self.awaited().is_some_and(|team| team.answer.is_some() || !team.answers.is_empty())
     }
 
     /// Whether the leader waits for a step that has yet to end.
     pub fn is_at_work(&self) -> bool {
-        let has_ended = |team: &Team| team.kept.last().is_some_and(|it| it.nodes > 0);
-        self.latest.as_ref().is_some_and(|team| team.sent.is_some() && !has_ended(team))
-            && !self.is_answered()
+        self.awaited().is_some() && !self.is_answered()
     }
+
+    fn awaited(&self) -> Option<&Team> {
+        self.current.as_ref().filter(|team| team.standing == Standing::Awaited)
+    }
+}
+
+impl Team {
+    fn new(id: TeamId, view: View) -> (Self, Duty) {
+        let ((orders, ordered), (answer, answers)) = (unbounded_channel(), unbounded_channel());
+        let (broken, breaks) = unbounded_channel();
+        let standing = Standing::Awaited;
+        (
+            Self {
+                id,
+                orders,
+                answers,
+                breaks,
+                serial: 0,
+                answer: None,
+                is_broken: false,
+                standing,
+            },
+            Duty { id, view, orders: ordered, answers: answer, breaks: broken },
+        )
+    }
+}
+
+impl Duty {
+    /// Takes the steps of the team whose links have this `number`.
+    async fn serve(self, number: u64, site: &Site, opening: &EpochRecord) -> Option<()> {
+        let uplink = &site.node_state.uplink;
+        let mut peers =
+            Communicator::of_team(uplink, number, &site.endpoint, &self.view, site.patience())?;
+        let steps = Steps::new(site.runtime.wait().await.clone(), opening, Company::Team);
+        let broken = steps.serve(&mut peers, self.orders, self.answers).await.err()?;
+        tracing::debug!(error = %broken.link, "a team's link broke");
+        self.breaks.send(broken).ok()?;
+        // To close its other links now would look like a failure to every neighbour.
+        pending().await
+    }
+}
+
+/// What labels a team's links.
+fn number_of(epoch: Epoch, team: TeamId) -> u64 {
+    u64::from(epoch.0) << u32::BITS | u64::from(team.0)
+}
+
+/// The nodes of some `ranks`, as a view of their own.
+fn view_of(ranks: &RangeSet, view: &View) -> View {
+    let share = |(host, all): (&Host, std::ops::Range<u32>)| {
+        let nodes = all.zip(&host.nodes).filter(|(rank, _)| ranks.contains((*rank).into()));
+        let nodes = Vec::from_iter(nodes.map(|(_, &node)| node));
+        (!nodes.is_empty()).then(|| Host { nodes, ..host.clone() })
+    };
+    View::new(view.epoch, view.host_ranks().filter_map(share).collect())
 }

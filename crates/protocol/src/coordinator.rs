@@ -22,6 +22,7 @@ mod damage;
 mod deliveries;
 mod effect;
 mod errands;
+mod forming;
 mod health;
 mod homes;
 mod host_status;
@@ -29,6 +30,7 @@ mod lost_reducers;
 mod map;
 mod memory;
 mod pacing;
+mod placement;
 mod planner;
 mod ranges;
 mod revision;
@@ -58,6 +60,7 @@ pub use effect::{Effect, Litter, Outcome, OutputOutcome};
 use errands::Presence;
 use health::Health;
 pub use health::Renewal;
+use homes::Nodes;
 pub use host_status::HostStatus;
 use logstep_api::Stage;
 use logstep_collective::membership::Admission;
@@ -81,7 +84,7 @@ use crate::{
     message::{
         errand::ErrandOrders,
         health::{Failure, Milestone, Work},
-        orders::{Command, Orders, Slice, WriteId},
+        orders::{Assignment, Command, Orders, Slice, WriteId},
         record::{BadTasks, Halt},
         report::{Leavers, Report},
     },
@@ -212,8 +215,7 @@ impl Coordinator {
         };
         // Only a wave of all nodes can be cut short to keep slow reducers within `--save-every`.
         coordinator.teams.are_possible = settings.save_every.is_chain_quick
-            && coordinator.members.nodes() > 1
-            && coordinator.ledger.shape().may_have_teams();
+            && map::has_room_for_teams(coordinator.ledger.shape(), &coordinator.members);
         coordinator.map.scheduler.homes.spread(startup.teams.given_up());
         coordinator.teams.history = startup.teams;
         coordinator.handle_bad_groups(startup.bad_groups);
@@ -303,7 +305,7 @@ impl Coordinator {
         let may_deal = !self.commits.has_discard()
             && !self.health.is_swamped(&self.members)
             && !self.are_waves_behind(now);
-        self.map.most_at_home = self.most_at_home(now);
+        self.map.room_at_home = self.room_at_home(now);
         self.map.handle_holders(&mut claims, &self.ledger, &self.members);
         self.map.handle_claims(claims, may_deal, now);
         let unlisted = self
@@ -347,9 +349,7 @@ impl Coordinator {
         if let Some(answers) = step {
             self.handle_answers(answers, now);
         }
-        if matches!(self.activity, Activity::Teams) {
-            teams.into_iter().for_each(|(id, answers)| self.handle_team_answers(id, answers, now));
-        }
+        self.handle_team_report(teams, now);
         self.handle_range_errands(&mut errands, now);
         self.handle_early_readings(&mut errands, now);
         self.handle_assembly_errands(&mut errands, now);
@@ -383,8 +383,8 @@ impl Coordinator {
             }
             self.start_save(now);
         }
-        let steps = self.teams.poll_steps();
-        self.next.commands.extend((!steps.is_empty()).then_some(Command::Teams(steps)));
+        let orders = self.teams.poll_orders();
+        self.next.commands.extend((!orders.is_empty()).then_some(Command::Teams(orders)));
         if !self.is_stopping() {
             // On slow storage, listings that queued up would keep every wave and save from starting.
             let may_commit = self.commits.is_settled_but_for_teams();
@@ -395,14 +395,29 @@ impl Coordinator {
         }
         self.order_errands(now);
 
-        let mut assignment =
-            self.map.poll_assignment(&self.ledger, &self.members, self.is_stopping());
+        let mut assignment = self.poll_assignment(now);
         assignment.pace.relief_due = self.is_relief_due() || self.is_catching_up();
         assignment.relieved = self.teams.relieved();
         assignment.pace.may_leave = self.may_leave(now);
         let sequence = self.next.sequence;
         self.next.sequence += 1;
         Orders { sequence, assignment, commands: mem::take(&mut self.next.commands) }
+    }
+
+    fn poll_assignment(&mut self, now: Duration) -> Assignment {
+        let homes = &self.map.scheduler.homes;
+        let mut reducing = RangeSet::default();
+        if !homes.is_empty() {
+            let waiting = self.complete_groups(Stage::FIRST).minus(&self.teams.groups());
+            reducing = homes.among(&waiting).map(|(_, ranks)| ranks).collect();
+        }
+        let nodes = Nodes {
+            members: &self.members,
+            silent: &self.teams.silent,
+            reducing: &reducing.plus(&self.teams.ranks_at_work()),
+            are_short_lived: self.pacing.are_losses_frequent(now),
+        };
+        self.map.poll_assignment(&self.ledger, &nodes, self.is_stopping())
     }
 
     fn order_errands(&mut self, now: Duration) {
@@ -589,7 +604,7 @@ impl Coordinator {
         }
         let (scheduler, held) = (&self.map.scheduler, self.map.scheduler.held());
         let hosts = self.members.hosts().len();
-        // A group loses its home if it is saved, so those are not saved along with others that are overdue.
+        // A team's result is far smaller than its pairs, so those are not saved along with others that are overdue.
         let mut may_wait = held.within(&scheduler.homes.tasks(self.ledger.shape()));
         if self.pacing.is_save_due_at_home(scheduler.longest_wait(&may_wait, now), hosts, now) {
             may_wait = RangeSet::default();

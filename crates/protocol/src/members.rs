@@ -109,21 +109,43 @@ impl Members {
         }
     }
 
-    /// A team of one of these nodes, in which that has rank 0.
-    pub(crate) fn only(&self, rank: Rank) -> Option<Self> {
-        let (node, threads) = (*self.nodes.get(rank.index())?, self.threads[rank.index()]);
-        Some(Self {
-            ranks: [(node, Rank(0))].into(),
-            threads: vec![threads],
-            slow: RangeSet::default(),
-            avoided: RangeSet::default(),
-            hosts: vec![MemberHost { ranks: 0..1, ..*self.host(node.host)? }],
-            places: [(node.host, 0)].into(),
-            all_threads: threads.into(),
-            nodes: vec![node],
+    /// The team of some of these `ranks`. Its own count from 0, in the same order.
+    pub(crate) fn team(&self, ranks: &RangeSet) -> Self {
+        let nodes = Vec::from_iter(self.nodes_at(ranks));
+        let threads =
+            Vec::from_iter(ranks.iter().map_while(|it| self.threads.get(it as usize).copied()));
+        let place = |rank: u32| ranks.within(&(0..rank.into()).into()).len() as u32;
+        let share = |host: &MemberHost| MemberHost {
+            ranks: place(host.ranks.start)..place(host.ranks.end),
+            ..*host
+        };
+        let hosts = Vec::from_iter(self.hosts_of(ranks).map(share));
+        let places_of = |some: &RangeSet| {
+            let places = (0..).zip(ranks.iter()).filter(|&(_, rank)| some.contains(rank));
+            places.map(|(place, _)| place..place + 1).collect()
+        };
+        Self {
+            ranks: nodes.iter().copied().zip((0..).map(Rank)).collect(),
+            slow: places_of(&self.slow),
+            avoided: places_of(&self.avoided),
+            places: hosts.iter().map(|host| host.id).zip(0..).collect(),
+            all_threads: threads.iter().copied().map(u64::from).sum(),
             are_all: true,
+            threads,
+            hosts,
+            nodes,
             ..*self
-        })
+        }
+    }
+
+    /// The most nodes that a team may have. With more, no other could work beside it, and most losses would end it.
+    pub(crate) fn largest_team(&self) -> u64 {
+        u64::from(self.nodes() / 2)
+    }
+
+    /// The ranks that are slow, or on which work has failed.
+    pub(crate) fn flawed(&self) -> RangeSet {
+        self.slow.plus(&self.avoided)
     }
 
     /// The same team, for a wave that reads what other nodes have saved.
@@ -270,6 +292,10 @@ impl Members {
 
     pub(crate) fn node_at(&self, rank: Rank) -> Option<NodeId> {
         self.nodes.get(rank.index()).copied()
+    }
+
+    pub(crate) fn nodes_at(&self, ranks: &RangeSet) -> impl Iterator<Item = NodeId> {
+        ranks.iter().map_while(|rank| self.nodes.get(rank as usize).copied())
     }
 
     pub(crate) fn node_ids(&self) -> impl Iterator<Item = NodeId> {

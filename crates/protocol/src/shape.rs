@@ -20,8 +20,8 @@ use crate::sequences::Sequences;
 /// The size of the summary of a plan's own sequences.
 const SEQUENCE_RANGES: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 
-/// With fewer groups, all nodes would wait too long for the one that reduces the last by itself.
-pub const FEWEST_GROUPS_FOR_TEAMS: u64 = 8;
+/// With fewer groups, each would need most nodes to keep those busy.
+const FEWEST_GROUPS_FOR_TEAMS: u64 = 4;
 
 /// The numbering of a job's work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,7 +121,7 @@ impl Shape {
         stage != Stage::FIRST && self.is_last(stage)
     }
 
-    /// Whether it has so many groups that nodes may each take some by themselves.
+    /// Whether it has so many groups that teams may each take some by themselves.
     pub fn may_have_teams(&self) -> bool {
         self.group_starts.len() as u64 >= FEWEST_GROUPS_FOR_TEAMS
     }

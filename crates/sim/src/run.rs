@@ -63,10 +63,11 @@ const KILLERS: Range<u64> = 300_000_000_000..400_000_000_000;
 const STREAMS: Range<u64> = 400_000_000_000..410_000_000_000;
 
 /// These have many hosts, and lose one every second.
-const STORMS: [(Range<u64>, Storm); 3] = [
+const STORMS: [(Range<u64>, Storm); 4] = [
     (410_000_000_000..420_000_000_000, Storm::Kills),
     (420_000_000_000..430_000_000_000, Storm::Bystanders),
     (430_000_000_000..440_000_000_000, Storm::Silences),
+    (440_000_000_000..450_000_000_000, Storm::LargeSamples),
 ];
 
 /// These seeds, of those with named groups, deliver each group.
@@ -84,6 +85,9 @@ const STRAGGLERS: Range<u64> = 220_000_000_000..230_000_000_000;
 /// And these, which lose one host or node after another [for a while](fault::squall).
 const SQUALLS: Range<u64> = 240_000_000_000..250_000_000_000;
 
+/// In these, each group needs a team of several nodes. Even seeds have a squall, and odd ones any faults.
+const LARGE_TEAMS: Range<u64> = 260_000_000_000..270_000_000_000;
+
 /// Runs a seed, and exits with its verdict.
 pub fn seed(seed: u64, is_calm: bool) -> ! {
     let storm = STORMS.into_iter().find(|it| it.0.contains(&seed)).map(|it| it.1);
@@ -95,6 +99,7 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         Some(storm) => storm.draw_job(),
         None if STREAMS.contains(&seed) => Spec::draw_long(),
         None if SQUALLS.contains(&seed) => Spec::draw_for_slow_teams(),
+        None if LARGE_TEAMS.contains(&seed) => Spec::draw_for_large_teams(),
         None if TEAMS.contains(&seed) => Spec::draw_for_teams(),
         None if LONG_PAUSES.contains(&seed) => fault::long_pause::draw_job(),
         None if STRAGGLERS.contains(&seed) => fault::straggler::draw_job(),
@@ -122,7 +127,7 @@ pub fn seed(seed: u64, is_calm: bool) -> ! {
         fault::long_pause::begin()
     } else if STRAGGLERS.contains(&seed) {
         fault::straggler::begin()
-    } else if SQUALLS.contains(&seed) {
+    } else if SQUALLS.contains(&seed) || LARGE_TEAMS.contains(&seed) && seed.is_multiple_of(2) {
         fault::squall::begin()
     } else if KILLERS.contains(&seed) {
         fault::killer::begin()
@@ -331,6 +336,8 @@ fn check_records() -> anyhow::Result<()> {
             {
                 let by = if wave.measures.teams > 0 { "teams" } else { "all nodes" };
                 trace::count(&format!("groups reduced by {by}"), wave.groups.len());
+                let has_links = (1..wave.measures.nodes).contains(&wave.measures.teams);
+                trace::count("records of teams of several", has_links.into());
             }
             let Entry::Discarded(loss) = entry else { continue };
             anyhow::ensure!(entries.len() == 1, "a discard shares its record");

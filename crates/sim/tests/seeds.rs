@@ -65,6 +65,14 @@ fn and_so_they_do_through_one_revision_of_the_view_after_another() {
     );
 }
 
+#[test]
+fn teams_of_several_keep_the_promises_too() {
+    let printed = simulate("seeds 80 --first 260000000000");
+    for corner in ["records of teams of several", "revisions", "spill files"] {
+        assert!(count(&printed, corner) > 0, "no {corner}:\n{printed}");
+    }
+}
+
 /// Only the last few samples are spread, so that no thread is idle.
 #[test]
 fn a_sample_that_fits_a_host_is_reduced_there_and_a_paused_host_delays_no_other() {
@@ -117,6 +125,12 @@ fn a_kill_a_second_neither_stalls_a_campaign_nor_doubles_what_it_stores() {
 #[test]
 fn nor_does_a_silent_loss_a_second() {
     assert!(simulate("seeds 1 --first 430000000000").contains("faults in streams"));
+}
+
+#[test]
+fn nor_a_kill_a_second_among_samples_that_each_need_several_hosts() {
+    let printed = simulate("seeds 1 --first 440000000000");
+    assert!(count(&printed, "records of teams of several") > 0, "{printed}");
 }
 
 #[test]

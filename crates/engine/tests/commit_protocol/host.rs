@@ -69,7 +69,11 @@ impl Setting {
             launches.push(launch);
         }
         let mut epochs = epoch_log(0);
-        epochs.open(opening(view(Epoch(1), 0), &launches[0]), &Next::Launch)?;
+        let mut first = view(Epoch(1), 0);
+        if scenario.team_size > 1 {
+            first.hosts.extend([4, 5].map(host));
+        }
+        epochs.open(opening(first, &launches[0]), &Next::Launch)?;
         Ok(Self { scenario, specs, launches, first_epoch: epochs.opened().unwrap().clone() })
     }
 
@@ -269,8 +273,8 @@ fn shared_folder(launch: &Launch) -> PathBuf {
     format!("{PLANS}/{}", launch.id).into()
 }
 
-fn view(epoch: Epoch, leader: u64) -> View {
-    let host = |id| Host {
+fn host(id: u64) -> Host {
+    Host {
         id: HostId(id),
         address: ([127, 0, 0, 1], 0).into(),
         build: Default::default(),
@@ -278,7 +282,10 @@ fn view(epoch: Epoch, leader: u64) -> View {
         threads: 1,
         memory_bytes: MEMORY_BYTES,
         nodes: vec![Node { serial: 0, port: 1 }],
-    };
+    }
+}
+
+fn view(epoch: Epoch, leader: u64) -> View {
     let fellow = (leader == 0).then(|| host(Rival::Member as u64));
     View::new(epoch, [host(leader)].into_iter().chain(fellow).collect())
 }

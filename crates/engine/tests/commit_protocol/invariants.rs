@@ -6,11 +6,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use logstep_api::Stage;
 use logstep_collective::view::{Epoch, HostId};
 use logstep_engine::internals::{CommitLog, checksums::LIST};
 use logstep_protocol::{
     message::record::{Record, SavedPhase, Sealed},
-    saved::{entry::Entry, ledger::Ledger, manifest::ManifestId},
+    saved::{entry::Entry, files::WaveMeasures, ledger::Ledger, manifest::ManifestId},
 };
 use logstep_store::sum::Sum;
 
@@ -204,7 +205,7 @@ impl Logged {
                 let shared = manifests.filter(|it| it.team_writes.len() > 1).count();
                 ensure!(
                     shared > 1
-                        || !scenario.has_teams
+                        || scenario.team_size != 1
                         || scenario.trouble != Trouble::None
                         || self.epoch > Epoch(1),
                     "the first epoch has ended without two records of several teams"
@@ -255,6 +256,19 @@ impl Logged {
                     ensure!(
                         before.is_none_or(|it| !it.reduced(wave.stage).meets(&wave.groups)),
                         "a group was reduced twice"
+                    );
+                    let WaveMeasures { teams, nodes, .. } = wave.measures;
+                    let pieces = wave.manifest.as_ref().map_or(0, |it| it.pieces);
+                    ensure!(
+                        teams == 0 || pieces == u64::from(nodes),
+                        "a team's result lacks a member's pairs, or has them twice"
+                    );
+                    ensure!(
+                        teams > 0
+                            || wave.stage != Stage::FIRST
+                            || scenario.team_size < 2
+                            || self.epoch > Epoch(1),
+                        "a group that needs several nodes has had no team"
                     );
                     self.is_part_sealed = false;
                 }

@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use logstep_api::{Context, Emit, Job, Pairs, Part, Plan, Setting, TaskId};
 use logstep_engine::{ClusterOptions, JobSpec};
-use logstep_protocol::shape::FEWEST_GROUPS_FOR_TEAMS;
 
 use crate::{
     Scenario,
@@ -14,6 +13,9 @@ use crate::{
 
 /// The first is saved in a phase of its own, and the second goes straight into a wave.
 const TASKS: u64 = 2;
+
+/// A group of this job gets a node for each of its tasks.
+const TASKS_WITH_TEAMS: u64 = 8;
 
 struct Planned {
     scenario: Scenario,
@@ -43,13 +45,18 @@ impl Job for Planned {
     }
 
     fn plan(&self) -> Result<Plan> {
-        let Scenario { stages, has_teams, .. } = self.scenario;
-        let tasks = if has_teams { FEWEST_GROUPS_FOR_TEAMS } else { TASKS };
-        Ok(Plan { stages, groups: (0..tasks).filter(|_| has_teams).collect(), ..Plan::new(tasks) })
+        let Scenario { stages, team_size, .. } = self.scenario;
+        Ok(match team_size {
+            0 => Plan { stages, ..Plan::new(TASKS) },
+            size => {
+                let groups = (0..TASKS_WITH_TEAMS).step_by(size as usize).collect();
+                Plan { stages, groups, ..Plan::new(TASKS_WITH_TEAMS) }
+            }
+        })
     }
 
     fn is_chain_quick(&self) -> bool {
-        self.scenario.has_teams
+        self.scenario.team_size > 0
     }
 
     fn map(&self, _: TaskId, _: &mut dyn Emit, _: &Context) -> Result<()> {

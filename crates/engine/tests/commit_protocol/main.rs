@@ -30,8 +30,8 @@ struct Scenario {
     rivals: &'static [Rival],
     /// A second stage has the leader delete the pairs of the first.
     stages: u8,
-    /// Whether each task is a group, and the first epoch's two nodes reduce those as teams of one.
-    has_teams: bool,
+    /// Unless it is 0, a group has so many tasks, and the first epoch has two teams of so many nodes.
+    team_size: u64,
     trouble: Trouble,
     timing: Timing,
     clean_up: CleanUp,
@@ -45,7 +45,7 @@ impl Scenario {
         Self {
             rivals,
             stages: 1,
-            has_teams: false,
+            team_size: 0,
             trouble,
             timing,
             clean_up: CleanUp::AtOnce,
@@ -126,27 +126,38 @@ fn two_entries_in_a_record_break_no_promise() {
 #[test]
 fn teams_that_work_during_each_others_commits_break_no_promise() {
     let timing = Timing::SlowCommits;
-    Scenario { stages: 2, has_teams: true, timing, ..Scenario::of(&[Member]) }.check();
+    Scenario { stages: 2, team_size: 1, timing, ..Scenario::of(&[Member]) }.check();
 }
 
 /// The job with teams takes no more.
 const TICKS: usize = 28;
 
-fn check_a_loss(rivals: &'static [Rival], tick: usize, hears_late: bool) {
+/// The same with teams of two.
+const TICKS_IN_PAIRS: usize = 44;
+
+fn check_a_loss(rivals: &'static [Rival], team_size: u64, tick: usize, hears_late: bool) {
     let (trouble, timing) = (Trouble::Loss { tick, hears_late }, Timing::SlowCommits);
-    Scenario { stages: 2, has_teams: true, trouble, timing, ..Scenario::of(rivals) }.check();
+    Scenario { stages: 2, team_size, trouble, timing, ..Scenario::of(rivals) }.check();
 }
 
 #[test]
 fn a_revision_at_any_tick_breaks_no_promise() {
     for tick in 0..TICKS {
-        [false, true].into_iter().for_each(|hears_late| check_a_loss(&[], tick, hears_late));
+        [false, true].into_iter().for_each(|hears_late| check_a_loss(&[], 1, tick, hears_late));
     }
 }
 
 #[test]
 fn nor_does_one_that_races_a_new_epoch() {
-    [6, 9].into_iter().for_each(|tick| check_a_loss(&[Member], tick, true));
+    [6, 9].into_iter().for_each(|tick| check_a_loss(&[Member], 1, tick, true));
+}
+
+/// One team loses a member, and the other has had one member's answer but not the other's.
+#[test]
+fn a_loss_among_teams_of_two_breaks_no_promise() {
+    for tick in 0..TICKS_IN_PAIRS {
+        [false, true].into_iter().for_each(|hears_late| check_a_loss(&[], 2, tick, hears_late));
+    }
 }
 
 #[test]

@@ -20,7 +20,7 @@ use logstep_protocol::{
         errand::{Dealt, Errand},
         orders::{AssemblyOp, Command, Orders, Step, Supply},
         report::{Demand, Report},
-        team::{Askers, Holders, TeamId, TeamStep},
+        team::{Askers, Holders, TeamId, TeamOrder, TeamReport, TeamStep},
     },
     saved::{
         files::{Body, Content, SavedPart, SavedRuns},
@@ -36,6 +36,7 @@ use logstep_store::{
 
 use crate::{
     Scenario, Timing, Trouble,
+    host::Rival,
     storage::{STAGING_AREA, STATE},
 };
 
@@ -49,7 +50,7 @@ pub const COUNTER: &str = "tasks";
 const TASKS_A_TICK: u32 = 2;
 
 /// The host that joins in a revision.
-pub const NEWCOMER: HostId = HostId(4);
+pub const NEWCOMER: HostId = HostId(6);
 
 /// The node in the name of every file but a team's.
 const WRITER: NodeId = NodeId { host: HostId(0), serial: 0 };
@@ -63,7 +64,7 @@ pub struct Members {
     folders: Folders,
     save_every: Duration,
     last_stage: Stage,
-    has_teams: bool,
+    team_size: u64,
     trouble: Trouble,
     timing: Timing,
     /// The answer to a save, while that is slow.
@@ -72,10 +73,12 @@ pub struct Members {
     asleep: Option<(Rank, WriteId, AssemblyOp)>,
     /// The tasks that are accepted and not saved.
     held: RangeSet,
-    /// Those that the leader's own node has run, and that are not saved.
-    of_the_leader: RangeSet,
-    /// The serial number of each team's latest step, and the answer to that.
-    answered: BTreeMap<TeamId, (u32, Answer)>,
+    /// Those that each host has run, and that are not saved.
+    run_by: BTreeMap<HostId, RangeSet>,
+    /// The serial number of the latest step of each member of each team, and its answer to that.
+    answered: BTreeMap<(TeamId, HostId), (u32, Answer)>,
+    /// The answers of each team's later members, which come a tick after its first's.
+    stragglers: TeamReport,
     /// That of the latest wave.
     stage: Stage,
     /// The tasks of the latest wave of each team, or of all nodes.
@@ -104,18 +107,19 @@ pub fn folders() -> Folders {
 
 impl Members {
     pub fn new(view: &View, launch: u64, spec: &JobSpec, scenario: Scenario) -> Self {
-        let Scenario { stages, has_teams, trouble, timing, .. } = scenario;
+        let Scenario { stages, team_size, trouble, timing, .. } = scenario;
         Self {
             epoch: view.epoch,
             launch,
             nodes: view.node_count() as u32,
             hosts: view.hosts.iter().map(|it| it.id).collect(),
-            of_the_leader: RangeSet::default(),
+            run_by: BTreeMap::new(),
+            stragglers: TeamReport::default(),
             answered: BTreeMap::new(),
             folders: folders(),
             save_every: spec.options.save_every.limits(false)[1],
             last_stage: Stage(stages - 1),
-            has_teams,
+            team_size,
             trouble,
             timing,
             late_save: None,
@@ -131,19 +135,29 @@ impl Members {
     /// if it had woken late.
     pub fn handle_revision(&mut self, view: &View) {
         self.hosts = view.hosts.iter().map(|it| it.id).collect();
-        let mut teams = mem::take(&mut self.next).teams;
-        teams.retain(|(team, _)| !self.surveyed[&Some(*team)].meets(&self.of_the_leader));
+        let (mut teams, fellow) = (mem::take(&mut self.next).teams, HostId(Rival::Member as u64));
+        teams.add(mem::take(&mut self.stragglers), 0);
+        teams.answers.retain(|(team, _), _| self.answered.contains_key(&(*team, fellow)));
         (self.held, self.next.teams) = (RangeSet::default(), teams);
-        self.next.claims.finished = self.of_the_leader.clone();
-        self.next.claims.holders = Holders::one(Rank::LEADER, &self.of_the_leader);
+        self.run_by.remove(&fellow);
+        for (rank, host) in (0..).map(Rank).zip(self.hosts.clone()) {
+            self.claim(rank, &self.run_by.get(&host).cloned().unwrap_or_default());
+        }
+    }
+
+    fn claim(&mut self, rank: Rank, tasks: &RangeSet) {
+        self.run_by.entry(self.hosts[rank.index()]).or_default().add(tasks);
+        self.next.claims.finished.add(tasks);
+        self.next.claims.holders.add(Holders::one(rank, &self.groups_of(tasks)));
     }
 
     pub fn report(&mut self) -> Report {
         let mut report = mem::take(&mut self.next);
+        self.next.teams = mem::take(&mut self.stragglers);
         report.claims.demand.now = 1;
         report.silent =
             self.asleep.iter().map(|(Rank(it), ..)| u64::from(*it)..u64::from(it + 1)).collect();
-        if self.has_teams {
+        if self.team_size > 0 {
             // So full that a team starts as soon as it can.
             report.fullest = 100;
             report.claims.demand.now = (TASKS_A_TICK * self.nodes).into();
@@ -163,19 +177,13 @@ impl Members {
         self.held.add(&assignment.accepted);
         if assignment.pace.supply != Supply::Closed {
             self.next.claims.finished = assignment.now;
-            for (rank, deal) in assignment.deals {
-                self.next.claims.finished.add(&deal.now);
-                if rank == Rank::LEADER {
-                    self.of_the_leader.add(&deal.now);
-                }
-                self.next.claims.holders.add(Holders::one(rank, &deal.now));
-            }
+            assignment.deals.into_iter().for_each(|(rank, deal)| self.claim(rank, &deal.now));
         }
         for command in commands {
             match command {
                 Command::Settle { saved, .. } => {
                     self.held.remove(&saved);
-                    self.of_the_leader.remove(&saved);
+                    self.run_by.values_mut().for_each(|tasks| tasks.remove(&saved));
                 }
                 Command::Save(id, _) => {
                     let runs = self.write_pairs(pairs_name(self.epoch, id), &self.held)?;
@@ -194,21 +202,31 @@ impl Members {
                     self.next.step =
                         Some(Answers { nodes: self.nodes, sum: self.take(step, None)? });
                 }
-                Command::Teams(steps) => {
-                    for (rank, TeamStep { team, serial, step, .. }) in steps {
-                        let answer = match self.answered.get(&team) {
-                            Some((latest, answer)) if *latest == serial => answer.clone(),
-                            _ => self.take(step, Some((team, self.hosts[rank.index()])))?,
-                        };
-                        self.answered.insert(team, (serial, answer.clone()));
-                        self.next.teams.push((team, Answers::one(answer)));
-                    }
+                Command::Teams(orders) => {
+                    orders.into_iter().try_for_each(|it| self.obey_in_team(it))?
                 }
                 Command::Errands(orders) => {
                     orders.dealt.into_iter().try_for_each(|(rank, it)| self.attempt(rank, it))?
                 }
                 _ => {}
             }
+        }
+        Ok(())
+    }
+
+    fn obey_in_team(&mut self, TeamOrder { team, ranks, step }: TeamOrder) -> Result<(), Error> {
+        let Some(TeamStep { serial, step }) = step else { return Ok(()) };
+        for rank in ranks.iter() {
+            let host = self.hosts[rank as usize];
+            let answer = match self.answered.get(&(team, host)) {
+                Some((latest, answer)) if *latest == serial => answer.clone(),
+                _ => self.take(step.clone(), Some((team, host)))?,
+            };
+            self.answered.insert((team, host), (serial, answer.clone()));
+            let answers = [((team, serial), Answers::one(answer))].into();
+            let is_first = Some(rank) == ranks.first();
+            let report = if is_first { &mut self.next.teams } else { &mut self.stragglers };
+            report.add(TeamReport { answers, broken: Vec::new() }, 0);
         }
         Ok(())
     }
@@ -247,14 +265,15 @@ impl Members {
     }
 
     fn groups_of(&self, tasks: &RangeSet) -> RangeSet {
-        if self.has_teams { tasks.clone() } else { 0.into() }
+        let group_of = |task: u64| task.checked_div(self.team_size).unwrap_or(0);
+        tasks.iter().map(|task| group_of(task)..group_of(task) + 1).collect()
     }
 
     fn used(&self, tasks: RangeSet) -> UsedTasks {
         let (mut used, one) = (UsedTasks::from(tasks.clone()), [(COUNTER.into(), 1)].into());
-        tasks
-            .iter()
-            .for_each(|task| used.counted.count(if self.has_teams { task } else { 0 }, &one));
+        tasks.iter().for_each(|task| {
+            used.counted.count(task.checked_div(self.team_size).unwrap_or(0), &one)
+        });
         used
     }
 
@@ -264,7 +283,9 @@ impl Members {
             Step::Survey { stage, unsaved, manifests, .. } => {
                 self.stage = stage;
                 let pieces = manifests.iter().map(|manifest| manifest.pieces).sum();
-                let tasks = self.used(self.held.within(&unsaved));
+                let own = host.map_or(Some(&self.held), |host| self.run_by.get(&host));
+                let tasks =
+                    self.used(self.held.within(&unsaved).within(own.unwrap_or(&<_>::default())));
                 self.surveyed.insert(team, unsaved);
                 Answer::Surveyed(Survey { tasks, pieces, ..Survey::default() })
             }
@@ -278,7 +299,10 @@ impl Members {
                     Some(host) => team_pairs_name(self.epoch, write_id, host),
                     None => pairs_name(self.epoch, write_id),
                 };
-                let groups = self.groups_of(&self.surveyed[&team]);
+                let groups = match self.team_size {
+                    0 => 0.into(),
+                    _ => self.groups_of(&self.surveyed[&team]),
+                };
                 let saved_runs = self.write_pairs(name, &groups)?;
                 Answer::Reduced {
                     saved_runs,

@@ -15,6 +15,7 @@ const CONCURRENT_DIALS: usize = 16;
 pub(super) struct Dialer {
     endpoint: Endpoint,
     view_id: ViewId,
+    channel: Channel,
     /// What it dials as: its rank, and above that the number of its rail.
     label: u64,
     patience: Duration,
@@ -26,7 +27,7 @@ pub(super) struct Dialer {
 
 impl Dialer {
     pub fn new(
-        &Setup { ref endpoint, ref view, me, ref topology, patience, .. }: &Setup,
+        &Setup { ref endpoint, ref view, me, ref topology, patience, team, .. }: &Setup,
         rail: u32,
     ) -> Self {
         let label_of = |rank: Rank| u64::from(rail) << 32 | u64::from(rank.0);
@@ -36,11 +37,14 @@ impl Dialer {
         // Each node dials the ranks after its own first, so that they do not all dial the same one.
         to_dial.sort_unstable_by_key(|peer| me.0.wrapping_sub(peer.0));
         let find = |peer| (peer, view.node_at(peer).expect("the topology was made from the view"));
-        let (view_id, to_dial) = (view.id(), to_dial.into_iter().map(find).collect());
+        let to_dial = to_dial.into_iter().map(find).collect();
+        let (view_id, channel) =
+            team.map_or((view.id(), Channel::Shuffle), |team| (ViewId(0), Channel::Team(team)));
         let to_answer = to_answer.into_iter().map(label_of).collect();
         Self {
             endpoint: endpoint.clone(),
             view_id,
+            channel,
             label: label_of(me),
             patience,
             to_dial,
@@ -57,7 +61,7 @@ impl Dialer {
             self.dial(peer, id, address);
         }
         let awaited = |label: &Label| {
-            (label.view_id, label.channel) == (self.view_id, Channel::Shuffle)
+            (label.view_id, label.channel) == (self.view_id, self.channel)
                 && self.to_answer.contains(&label.from)
         };
         tokio::select! {
@@ -74,7 +78,7 @@ impl Dialer {
     }
 
     fn dial(&mut self, peer: Rank, id: NodeId, address: SocketAddr) {
-        let label = Label { view_id: self.view_id, channel: Channel::Shuffle, from: self.label };
+        let label = Label { view_id: self.view_id, channel: self.channel, from: self.label };
         let (endpoint, patience) = (self.endpoint.clone(), self.patience);
         self.dialling.spawn(async move {
             let dialled = endpoint.dial(address, Some(identity(id)), label, patience).await;

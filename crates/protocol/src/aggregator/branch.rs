@@ -149,7 +149,10 @@ impl Branch {
                 Command::Settle { saved: own, consumed: consumed.clone() }
             }
             Command::Step(step) => Command::Step(self.pass_step(step)),
-            Command::Teams(steps) => Command::Teams(addressed(&self.ranks, steps)),
+            Command::Teams(orders) => {
+                let own = self.rank_set();
+                Command::Teams(orders.iter().filter(|it| it.ranks.meets(&own)).cloned().collect())
+            }
             Command::Health(orders) => {
                 let retries = addressed(&self.ranks, &orders.retries);
                 retries.iter().for_each(|(_, retry)| self.tasks.add(&retry.task.into()));

@@ -181,7 +181,7 @@ impl Coordinator {
     /// Whether the groups that are complete are to be reduced now, and not wait for more.
     pub(super) fn is_wave_due(&self, now: Duration) -> bool {
         self.is_map_over()
-            || self.teams.has_had_turn()
+            || self.teams.has_had_turn
             || self.deliveries.is_wave_due(now) && self.assembly.is_idle()
             || self.map.is_listed()
                 && self.pacing.is_tapering(self.map.time_left(&self.members), now)

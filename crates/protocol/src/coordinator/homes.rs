@@ -1,14 +1,16 @@
-//! Dealing by group: all tasks of a group that fits one node go to that node, its *home*.
+//! Dealing by group: all tasks of a group go to the few nodes that it needs, its *home*.
 //!
-//! The node can then reduce the group as a [team](super::teams) by itself, and no pair crosses a link. Any other
-//! group is *spread*: its tasks go to whoever asks, and it waits for a wave of all nodes. A home is only a
-//! preference. The group is spread once any other node has a task of it, or would otherwise be idle.
+//! Those then reduce it as a [team](super::teams), and no other node's loss costs it anything. A group that would need
+//! most nodes is *spread*: its tasks go to whoever asks, and it waits for a wave of all.
+//!
+//! A home grows. Any node that comes to have one of its tasks is part of it, whether by a second attempt, a retry or
+//! a lost leader's deal. A member that is lost or has to spill is made up for, and nodes that would be idle help out.
 //!
 //! The throttle counts tasks. Those of open groups come first, so only as many groups are open as storage can feed.
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, btree_map::Entry},
     mem,
     ops::Range,
 };
@@ -17,8 +19,9 @@ use logstep_api::Stage;
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
+use super::placement::{Placement, Vacancies};
 use crate::{
-    members::Renumbering,
+    members::{Members, Renumbering},
     message::{
         report::Demand,
         team::{Deal, Holders},
@@ -30,17 +33,34 @@ use crate::{
 /// If so many groups in a row are to be spread, the search for one that is not ends for this tick.
 const LOOKAHEAD: usize = 64;
 
+/// While hosts keep being lost, helpers make a home at most so many times as large as it has to be.
+const MOST_GROWTH: u64 = 2;
+
 /// The homes of one epoch.
 #[derive(Default)]
 pub struct Homes {
-    /// By group. Every unsaved task of it that counts is on that node.
-    ranks: BTreeMap<u64, Rank>,
-    /// The groups that can have none, since some task is elsewhere, or saved.
+    by_group: BTreeMap<u64, Home>,
+    /// The groups that are to have none.
     spread: RangeSet,
     /// What each node has asked for in the last report.
     askers: BTreeMap<Rank, Demand>,
-    /// Who has last been given a group. The turn goes down the ranks, so that the leader's comes last.
-    last_given: Option<Rank>,
+    /// Tasks that are not to be queued again. Their node may have queued them behind one that hangs.
+    returned: RangeSet,
+    placement: Placement,
+    /// Whether threads were left idle at the last deal, for want of a group to begin.
+    has_idle_threads: bool,
+}
+
+#[derive(Default)]
+struct Home {
+    /// Every unsaved task of its group that counts is on one of these.
+    ranks: RangeSet,
+    /// Those of them that get no more tasks, since they have no room.
+    full: RangeSet,
+    /// How many others it is to have.
+    size: u64,
+    /// The rank with which the next deal begins, so that all get alike when tasks are scarce.
+    turn: u64,
 }
 
 /// What there is to deal at one tick.
@@ -49,10 +69,27 @@ pub struct Stock<'a> {
     pub sequences: &'a Sequences,
     pub pending: &'a RangeSet,
     pub done: &'a RangeSet,
+    /// Tasks that any node may get: second attempts.
+    pub for_anyone: &'a RangeSet,
+    /// The tasks that are known, of which nodes have those that are neither pending, done nor `withheld`.
+    pub known: &'a RangeSet,
+    pub withheld: &'a RangeSet,
     /// Whether no more tasks will become known.
     pub is_all: bool,
-    /// Whether a group that has not been begun may have a home.
-    pub fits: &'a dyn Fn(u64) -> bool,
+    /// How many nodes a group needs that has not been begun, if it may have a home.
+    pub size_of: &'a dyn Fn(u64) -> Option<u64>,
+    pub nodes: &'a Nodes<'a>,
+}
+
+/// The nodes that it is dealt to.
+pub struct Nodes<'a> {
+    pub members: &'a Members,
+    /// Those that do not answer, or cannot work yet.
+    pub silent: &'a RangeSet,
+    /// Those that are reducing, or are about to.
+    pub reducing: &'a RangeSet,
+    /// Whether hosts keep being lost.
+    pub are_short_lived: bool,
 }
 
 /// What has been dealt by group.
@@ -69,74 +106,152 @@ struct Dealer<'a> {
     stock: &'a Stock<'a>,
     askers: BTreeMap<Rank, Demand>,
     allowance: Demand,
+    returned: &'a RangeSet,
     deals: BTreeMap<Rank, Deal>,
-    /// For each group with a home, how many tasks are left to deal, if any are.
-    left: BTreeMap<u64, u64>,
-    /// The homes of those groups.
-    occupied: BTreeSet<Rank>,
+    /// For each group with a home, the tasks that are left to deal, if any are.
+    left: BTreeMap<u64, RangeSet>,
+    /// The ranks that those tasks wait for.
+    occupied: RangeSet,
+    /// The ranks of all homes.
+    housed: RangeSet,
+}
+
+impl Home {
+    fn takers(&self) -> RangeSet {
+        self.ranks.minus(&self.full)
+    }
+
+    fn vacancies(&self) -> u64 {
+        self.size.saturating_sub(self.takers().len())
+    }
 }
 
 impl Homes {
     pub fn is_empty(&self) -> bool {
-        self.ranks.is_empty()
+        self.by_group.is_empty()
     }
 
-    /// Those of some `groups` that have a home, by that.
-    pub fn by_rank(&self, groups: &RangeSet) -> BTreeMap<Rank, RangeSet> {
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        for (&group, &rank) in groups.ranges().iter().flat_map(|it| self.ranks.range(it.clone())) {
-            all.entry(rank).or_default().push(group..group + 1);
-        }
-        all.into_iter().map(|(rank, groups)| (rank, groups.into_iter().collect())).collect()
+    /// Those of some `groups` that have a home, each with its ranks.
+    pub fn among<'a>(&'a self, groups: &'a RangeSet) -> impl Iterator<Item = (u64, &'a RangeSet)> {
+        let homes = groups.ranges().iter().flat_map(|it| self.by_group.range(it.clone()));
+        homes.map(|(&group, home)| (group, &home.ranks))
     }
 
-    /// Keeps the homes that a revised view still has. Any other group may get a new one, unless claims spread it again.
+    /// The groups that have one.
+    pub fn groups(&self) -> RangeSet {
+        self.by_group.keys().map(|&group| group..group + 1).collect()
+    }
+
+    /// The task numbers of those.
+    pub fn tasks(&self, shape: &Shape) -> RangeSet {
+        shape.units_of(Stage::FIRST, &self.groups())
+    }
+
+    /// Whether to put off a team would keep some node waiting.
+    pub fn are_teams_urgent(&self) -> bool {
+        self.has_idle_threads || self.by_group.values().any(|home| home.ranks.len() > 1)
+    }
+
+    /// Keeps what a revised view has of each home. Any other group may get a new one, unless claims spread it again.
     pub fn handle_revision(&mut self, ranks: &Renumbering) {
-        let homes = self.ranks.iter().filter_map(|(&group, &rank)| Some((group, ranks.of(rank)?)));
-        let last_given = self.last_given.and_then(|rank| ranks.of(rank));
-        *self = Self { ranks: homes.collect(), last_given, ..Self::default() };
+        let revised = |(&group, home): (&u64, &Home)| {
+            let (kept, full) = (ranks.of_all(&home.ranks), ranks.of_all(&home.full));
+            (!kept.is_empty()).then_some((group, Home { ranks: kept, full, ..*home }))
+        };
+        let by_group = self.by_group.iter().filter_map(revised).collect();
+        *self = Self { by_group, placement: self.placement, ..Self::default() };
     }
 
-    /// Leaves these groups to all nodes, for as long as the view lasts.
+    /// Leaves these groups without a home, for as long as the view lasts.
     pub fn spread(&mut self, groups: &RangeSet) {
         if !self.spread.covers(groups) {
             self.spread.add(groups);
-            self.ranks.retain(|&group, _| !groups.contains(group));
+            self.by_group.retain(|&group, _| !groups.contains(group));
         }
     }
 
-    /// Takes who asks for tasks, and who has some. A group that one node has begun in an earlier epoch is at home
-    /// there if it `fits`.
+    /// Takes who asks for tasks, and who has some. A group that was begun in an earlier view is at home on its holders,
+    /// if it has a size.
     pub fn handle_claims(
         &mut self,
-        askers: BTreeMap<Rank, Demand>,
-        holders: Holders,
-        fits: impl Fn(u64) -> bool,
+        (askers, holders): (BTreeMap<Rank, Demand>, Holders),
+        members: &Members,
+        size_of: impl Fn(u64) -> Option<u64>,
     ) {
         self.askers = askers;
-        let mut elsewhere = Vec::new();
-        for (group, rank) in holders.sole {
-            match self.ranks.get(&group) {
-                Some(&home) if home == rank => {}
-                None if self.spread.contains(group) => {}
-                None if fits(group) => _ = self.ranks.insert(group, rank),
-                _ => elsewhere.push(group..group.saturating_add(1)),
-            }
+        let mut homeless = Vec::new();
+        for (group, ranks) in holders.all.into_iter().filter(|it| !self.spread.contains(it.0)) {
+            let home = match self.by_group.entry(group) {
+                Entry::Occupied(entry) => Some(entry.into_mut()),
+                Entry::Vacant(entry) => {
+                    size_of(group).map(|size| entry.insert(Home { size, ..Home::default() }))
+                }
+            };
+            let is_kept = home.is_some_and(|home| {
+                home.ranks.add(&ranks.within(&members.rank_set()));
+                holders.full.get(&group).into_iter().for_each(|full| home.full.add(full));
+                home.ranks.len() + home.vacancies() <= members.largest_team()
+            });
+            homeless.extend((!is_kept).then_some(group..group.saturating_add(1)));
         }
-        self.spread(&holders.spread.plus(&elsewhere.into_iter().collect()));
+        self.spread(&homeless.into_iter().collect());
+    }
+
+    /// Takes tasks that a node has given back.
+    pub fn handle_returned(&mut self, tasks: &RangeSet) {
+        self.returned.add(tasks);
     }
 
     /// Deals up to an `allowance` of tasks: first of the groups that have homes, and then of new ones.
     pub fn deal(&mut self, stock: &Stock, allowance: Demand) -> Dealt {
+        let returned = &mem::take(&mut self.returned).within(stock.pending);
         let (askers, (deals, left, occupied)) = (mem::take(&mut self.askers), Default::default());
-        let mut dealer = Dealer { stock, askers, allowance, deals, left, occupied };
-        self.ranks.iter().for_each(|(&group, &rank)| dealer.give(group, rank));
+        let housed = self.by_group.values().map(|home| &home.ranks).collect();
+        let mut dealer =
+            Dealer { stock, askers, allowance, returned, deals, left, occupied, housed };
 
+        let mut set_aside =
+            vec![dealer.set_aside(stock.for_anyone.within(&self.tasks(stock.shape)))];
+        self.by_group.iter_mut().for_each(|(&group, home)| dealer.open(group, home));
+        let waited_for = dealer.left.keys().map(|group| self.by_group[group].takers());
+        dealer.occupied = Vec::from_iter(waited_for).iter().collect();
+        for (&group, home) in &mut self.by_group {
+            if home.vacancies() > 0 && dealer.left.contains_key(&group) {
+                dealer.recruit(group, home, &mut self.placement);
+            }
+        }
         // Spread groups take up memory until they are complete, so they go before any that is new.
         let of_spread = stock.shape.units_of(Stage::FIRST, &self.spread);
-        let set_aside = dealer.set_aside(stock.pending.within(&of_spread).len());
+        set_aside.push(dealer.set_aside(stock.pending.within(&of_spread)));
         let unbegun = stock.pending.minus(&of_spread).minus(&self.tasks(stock.shape));
-        let (mut set_aside, mut waiting) = (vec![set_aside], None);
+        let waiting = self.begin_groups(&unbegun, &mut dealer, &mut set_aside);
+
+        self.has_idle_threads = stock.is_all && waiting.is_empty() && dealer.allowance.now > 0;
+        if self.has_idle_threads && !dealer.left.is_empty() {
+            self.call_helpers(&mut dealer);
+        }
+        for (group, home) in &self.by_group {
+            dealer.give_reserves(*group, home);
+        }
+
+        self.returned = returned.clone();
+        let add =
+            |sum: Demand, it: Demand| Demand { now: sum.now + it.now, ahead: sum.ahead + it.ahead };
+        Dealt {
+            allowance: set_aside.into_iter().fold(dealer.allowance, add),
+            deals: Vec::from_iter(dealer.deals),
+            kept: self.tasks(stock.shape).minus(stock.for_anyone).plus(&waiting),
+        }
+    }
+
+    /// Finds homes for the groups of some `unbegun` tasks, and gives the tasks that have to wait for one.
+    fn begin_groups(
+        &mut self,
+        unbegun: &RangeSet,
+        dealer: &mut Dealer,
+        set_aside: &mut Vec<Demand>,
+    ) -> RangeSet {
+        let (stock, mut last) = (dealer.stock, RangeSet::default());
         let (mut from, mut misfits) = (0, 0);
         while let Some(task) = unbegun.first_within(&(from..u64::MAX).into()) {
             let group = stock.shape.group_of(task);
@@ -146,104 +261,177 @@ impl Homes {
                 break;
             }
             from = tasks.end;
-            if !(stock.fits)(group) {
-                set_aside.push(dealer.set_aside(unbegun.within(&tasks.into()).len()));
+            let Some(size) = (stock.size_of)(group) else {
+                set_aside.push(dealer.set_aside(unbegun.within(&tasks.into())));
                 misfits += 1;
                 if misfits >= LOOKAHEAD && dealer.allowance.is_empty() {
                     break;
                 }
-            } else if let Some(rank) = dealer.next_home(self.last_given) {
-                (self.last_given, misfits) = (Some(rank), 0);
-                self.ranks.insert(group, rank);
-                dealer.give(group, rank);
-            } else {
-                waiting = Some(unbegun.within(&(task..u64::MAX).into()));
-                break;
+                continue;
+            };
+            let mut home = Home { size, ..Home::default() };
+            // Within a tick, a node takes small groups until it has enough.
+            if size == 1 && last.len() == 1 && dealer.eager().covers(&last) {
+                home.ranks = last;
             }
+            dealer.open(group, &mut home);
+            dealer.recruit(group, &mut home, &mut self.placement);
+            if home.ranks.is_empty() {
+                dealer.left.remove(&group);
+                return unbegun.within(&(task..u64::MAX).into());
+            }
+            if dealer.left.contains_key(&group) {
+                dealer.occupied.add(&home.ranks);
+            }
+            (last, misfits) = (home.ranks.clone(), 0);
+            self.by_group.insert(group, home);
         }
-        if stock.is_all && waiting.is_none() {
-            self.spread(&dealer.groups_for_the_idle());
-        }
-
-        let deals = Vec::from_iter(dealer.deals);
-        let add =
-            |sum: Demand, it: Demand| Demand { now: sum.now + it.now, ahead: sum.ahead + it.ahead };
-        let allowance = set_aside.into_iter().fold(dealer.allowance, add);
-        Dealt { deals, kept: self.tasks(stock.shape).plus(&waiting.unwrap_or_default()), allowance }
+        RangeSet::default()
     }
 
-    /// The task numbers of the groups that have homes.
-    pub fn tasks(&self, shape: &Shape) -> RangeSet {
-        self.ranks.keys().map(|&group| tasks_of(group, shape)).collect()
+    /// Adds nodes that would be idle to the homes that have most left to do. A node that another team will soon need
+    /// is left alone, or one would have to wait for the other.
+    fn call_helpers(&mut self, dealer: &mut Dealer) {
+        let Stock { shape, known, pending, done, withheld, nodes, .. } = dealer.stock;
+        let given = dealer.deals.values().flat_map(|it| [&it.now, &it.ahead]).collect();
+        let running = known.minus(done).minus(pending).minus(withheld).plus(&given);
+        let running = shape.groups_fed_by(Stage::FIRST, &running);
+        let needed: RangeSet = self.among(&running).map(|(_, ranks)| ranks).collect();
+        let mut idle = dealer.eager().minus(&needed).minus(nodes.reducing);
+        let mut too_large = Vec::new();
+        while !idle.is_empty() && dealer.allowance.now > 0 {
+            let may_grow = |group: u64, home: &Home| {
+                !nodes.are_short_lived
+                    || home.ranks.len() < nodes.members.largest_team().min(MOST_GROWTH * home.size)
+                    || !running.contains(group) && !dealer.is_dealt_to(home)
+            };
+            let homes =
+                dealer.left.iter().map(|(group, left)| (*group, left, &self.by_group[group]));
+            let neediest = homes
+                .filter(|&(group, _, home)| may_grow(group, home))
+                .min_by_key(|(_, left, home)| Reverse(left.len() / home.ranks.len().max(1)));
+            let Some((group, ..)) = neediest else { break };
+            let home = self.by_group.get_mut(&group).expect("it has just been found");
+            let (members, laden) = (nodes.members, &dealer.housed);
+            let vacancies = Vacancies { members, eager: &idle, free: &idle, laden };
+            let helper = self.placement.choose(1, &home.ranks, &vacancies);
+            idle.remove(&helper);
+            if !dealer.give(group, &helper, home) {
+                break;
+            }
+            home.ranks.add(&helper);
+            too_large
+                .extend((home.ranks.len() > members.largest_team()).then_some(group..group + 1));
+        }
+        self.spread(&too_large.into_iter().collect());
     }
 }
 
 impl Dealer<'_> {
-    /// Deals what is allowed of a group's pending tasks to its home, as far as that asks for them.
-    fn give(&mut self, group: u64, home: Rank) {
-        let Stock { shape, sequences, pending, done, .. } = self.stock;
-        let mut tasks = pending.within(&tasks_of(group, shape).into());
-        if tasks.is_empty() {
-            return;
-        }
-        let deal = self.deals.entry(home).or_default();
-        if let Some(asked) = self.askers.get_mut(&home) {
-            let now = sequences.choose(
-                &tasks,
-                &RangeSet::default(),
-                done,
-                asked.now.min(self.allowance.now),
-            );
-            tasks.remove(&now);
-            let ahead = sequences.queueable(&tasks).take(asked.ahead.min(self.allowance.ahead));
-            tasks.remove(&ahead);
-            for left in [asked, &mut self.allowance] {
-                *left = left.less(now.len(), ahead.len());
-            }
-            deal.now.add(&now);
-            deal.ahead.add(&ahead);
-        }
-        // A node that is out of touch could not get the cursors of a sequence.
-        deal.reserve.add(&tasks.minus(sequences.tasks()));
+    /// Deals a group's pending tasks to its home.
+    fn open(&mut self, group: u64, home: &mut Home) {
+        let Stock { shape, pending, for_anyone, .. } = self.stock;
+        let tasks = pending.within(&tasks_of(group, shape).into()).minus(for_anyone);
         if !tasks.is_empty() {
-            self.left.insert(group, tasks.len());
-            self.occupied.insert(home);
+            self.left.insert(group, tasks);
+            self.give(group, &home.takers(), home);
         }
     }
 
-    /// Keeps the allowance for so many `tasks` of spread groups.
-    fn set_aside(&mut self, tasks: u64) -> Demand {
-        let now = tasks.min(self.allowance.now);
-        let ahead = (tasks - now).min(self.allowance.ahead);
+    /// Fills the vacancies of a `home` as far as nodes are free, and deals to the newcomers.
+    fn recruit(&mut self, group: u64, home: &mut Home, placement: &mut Placement) {
+        let Nodes { members, silent, .. } = self.stock.nodes;
+        if home.vacancies() == 0 || self.allowance.is_empty() {
+            return;
+        }
+        let eager = &self.eager().minus(&home.ranks);
+        let unfit = self.occupied.plus(silent).plus(&members.flawed());
+        let free = &members.rank_set().minus(&unfit).minus(&home.ranks).plus(eager);
+        let vacancies = Vacancies { members, eager, free, laden: &self.housed };
+        let newcomers = placement.choose(home.vacancies(), &home.ranks, &vacancies);
+        home.ranks.add(&newcomers);
+        self.housed.add(&newcomers);
+        // Full nodes spill rather than have the group wait.
+        let takers = if home.takers().is_empty() { home.ranks.clone() } else { newcomers };
+        self.give(group, &takers, home);
+        if self.left.contains_key(&group) {
+            self.occupied.add(&takers);
+        }
+    }
+
+    /// Deals what is allowed of a group's tasks to some `ranks`, as far as they ask. Says whether any got one.
+    fn give(&mut self, group: u64, ranks: &RangeSet, home: &mut Home) -> bool {
+        let Stock { sequences, done, .. } = self.stock;
+        let Some(mut tasks) = self.left.remove(&group) else { return false };
+        let (count, later) = (tasks.len(), ranks.within(&(home.turn..u64::MAX).into()));
+        let in_turn = Vec::from_iter(later.iter().chain(ranks.minus(&later).iter()));
+        // Idle threads come before queues.
+        for (is_now, &number) in
+            [true, false].into_iter().flat_map(|it| std::iter::repeat(it).zip(&in_turn))
+        {
+            let rank = Rank(number as u32);
+            let Some(asked) = self.askers.get_mut(&rank) else { continue };
+            let (mut now, mut ahead) = <(RangeSet, RangeSet)>::default();
+            match (asked.now.min(self.allowance.now), asked.ahead.min(self.allowance.ahead)) {
+                (count @ 1.., _) if is_now => {
+                    now = sequences.choose(&tasks, &RangeSet::default(), done, count)
+                }
+                (_, count @ 1..) if !is_now => {
+                    ahead = sequences.queueable(&tasks.minus(self.returned)).take(count)
+                }
+                _ => {}
+            }
+            if now.is_empty() && ahead.is_empty() {
+                continue;
+            }
+            for left in [asked, &mut self.allowance] {
+                *left = left.less(now.len(), ahead.len());
+            }
+            tasks.remove(&now.plus(&ahead));
+            let deal = self.deals.entry(rank).or_default();
+            deal.now.add(&now);
+            deal.ahead.add(&ahead);
+            home.turn = number + 1;
+        }
+        let has_dealt = tasks.len() < count;
+        self.left.extend((!tasks.is_empty()).then_some((group, tasks)));
+        has_dealt
+    }
+
+    /// Shares out what is left of a group, for its home to go on with should the next orders not come.
+    fn give_reserves(&mut self, group: u64, home: &Home) {
+        let (Some(left), takers) = (self.left.get(&group), home.takers()) else { return };
+        // A node that is out of touch could not get the cursors of a sequence.
+        let mut tasks = left.minus(self.stock.sequences.tasks());
+        // Its fellows would soon be dealt the first half.
+        if takers.len() > 1 {
+            tasks.take(tasks.len() / 2);
+        }
+        let each = tasks.len() / takers.len().max(1);
+        for rank in takers.iter().filter(|_| each > 0) {
+            self.deals.entry(Rank(rank as u32)).or_default().reserve.add(&tasks.take(each));
+        }
+    }
+
+    fn is_dealt_to(&self, home: &Home) -> bool {
+        home.ranks.iter().any(|rank| self.deals.contains_key(&Rank(rank as u32)))
+    }
+
+    /// Keeps the allowance for some `tasks` that go to whoever asks.
+    fn set_aside(&mut self, tasks: RangeSet) -> Demand {
+        let now = tasks.len().min(self.allowance.now);
+        let ahead = (tasks.len() - now).min(self.allowance.ahead);
         self.allowance = self.allowance.less(now, ahead);
         Demand { now, ahead }
     }
 
-    /// The node that is to begin a new group, if one can. It is the `last` that did, or the next below. Idle
-    /// threads come before queues.
-    fn next_home(&self, last: Option<Rank>) -> Option<Rank> {
-        let wanted = |it: &Demand| if self.allowance.now > 0 { it.now } else { it.ahead };
-        let is_free =
-            |(rank, asked): &(&Rank, &Demand)| wanted(asked) > 0 && !self.occupied.contains(rank);
-        // Within a tick, a node takes groups until it has enough. A later tick begins with the next node.
-        let top = last.map_or(u32::MAX, |it| it.0 + u32::from(self.deals.contains_key(&it)));
-        let askers =
-            self.askers.range(..Rank(top)).rev().chain(self.askers.range(Rank(top)..).rev());
-        let mut askers = askers.take_while(|_| !self.allowance.is_empty());
-        askers.find(is_free).map(|(&rank, _)| rank)
-    }
-
-    /// The groups that are to lose their homes, since threads are idle and no other task is left for them.
-    fn groups_for_the_idle(&self) -> RangeSet {
-        let mut largest = Vec::from_iter(self.left.iter().filter(|_| self.allowance.now > 0));
-        largest.sort_by_key(|&(_, tasks)| Reverse(tasks));
-        let mut idle = self.allowance.now;
-        let needed = largest.into_iter().take_while(|&(_, &tasks)| {
-            let before = idle;
-            idle = idle.saturating_sub(tasks);
-            before > 0
-        });
-        needed.map(|(&group, _)| group..group + 1).collect()
+    /// The nodes that could begin another group now. Idle threads come before queues.
+    fn eager(&self) -> RangeSet {
+        let Demand { now, ahead } = self.allowance;
+        let wants = |it: &Demand| if now > 0 { it.now > 0 } else { it.ahead.min(ahead) > 0 };
+        let askers = self.askers.iter().filter(|(_, asked)| wants(asked));
+        let ranks = askers.map(|(&Rank(rank), _)| u64::from(rank)..u64::from(rank) + 1);
+        ranks.collect::<RangeSet>().minus(&self.occupied)
     }
 }
 

@@ -7,7 +7,8 @@ use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
 
 use super::{
-    planner::Planner, scheduler::Scheduler, second_attempts::SecondAttempts, throttle::Throttle,
+    homes::Nodes, planner::Planner, scheduler::Scheduler, second_attempts::SecondAttempts,
+    throttle::Throttle,
 };
 use crate::{
     judge::Fault,
@@ -21,15 +22,15 @@ use crate::{
         ledger::Ledger,
         listing::{Batch, BatchResult, Listing},
     },
-    shape::FEWEST_GROUPS_FOR_TEAMS,
+    shape::Shape,
 };
 
-/// A group gets a home only if the job is so many times as large, for each node that can map at a time. Otherwise
-/// the others would be idle for too much of it, while the last group is reduced.
+/// A home has enough nodes to get through so many groups of its size in the time of the map. Otherwise the others
+/// would be idle for too much of that, while the last group is reduced.
 const GROUPS_A_LANE: u64 = 2;
 
 /// However few nodes storage can feed, more could reduce.
-const FEWEST_LANES: u64 = FEWEST_GROUPS_FOR_TEAMS / GROUPS_A_LANE;
+const FEWEST_LANES: u64 = 4;
 
 pub struct Map {
     pub planner: Planner,
@@ -37,27 +38,56 @@ pub struct Map {
     pub throttle: Throttle,
     /// About how much each task reads, if the job has no sources to say so.
     task_bytes: u64,
-    /// The largest [input](Self::input_bytes) that a group with a home may have, unless none may have one.
-    pub most_at_home: Option<u64>,
+    /// There is none if no group may have a home.
+    pub room_at_home: Option<Room>,
 }
 
-/// What a group must be like to get a home.
+/// How much of a group's [input](Map::input_bytes) one node can take.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// If it is the whole home.
+    pub alone: u64,
+    /// If it is one of several.
+    pub in_company: u64,
+}
+
+/// What decides the size of a group's home.
 struct Fit {
-    most_tasks: u64,
-    most_bytes: Option<u64>,
+    /// Those of the whole job, as far as the listings so far tell.
+    tasks: u64,
+    /// How many nodes can map at a time.
+    lanes: u64,
+    room: Option<Room>,
     task_bytes: u64,
-    /// Those of one node, which it must keep busy.
-    threads: u64,
 }
 
 impl Fit {
-    fn admits(&self, group: u64, ledger: &Ledger, planner: &Planner) -> bool {
-        let Some(most_bytes) = self.most_bytes else { return false };
-        let tasks = ledger.shape().tasks_of(group..group.saturating_add(1));
-        planner.tasks().within(&tasks.clone().into()).len() <= self.most_tasks
-            && input_bytes(&tasks, self.task_bytes, ledger) <= most_bytes
-            && !planner.sequences().starve(self.threads, &tasks)
+    /// The fewest nodes that hold a group, and keep the cores or storage busy. There are none if that is most nodes.
+    fn size_of(
+        &self,
+        group: u64,
+        ledger: &Ledger,
+        planner: &Planner,
+        members: &Members,
+    ) -> Option<u64> {
+        let Room { alone, in_company } = self.room?;
+        let numbers = ledger.shape().tasks_of(group..group.saturating_add(1));
+        let tasks = planner.tasks().within(&numbers.clone().into()).len();
+        let bytes = input_bytes(&numbers, self.task_bytes, ledger);
+        let to_hold = if bytes <= alone { 1 } else { bytes.div_ceil(in_company.max(1)).max(2) };
+        let to_keep_up =
+            tasks.saturating_mul(GROUPS_A_LANE * self.lanes).div_ceil(self.tasks.max(1));
+        let size = to_hold.max(to_keep_up);
+        (size <= members.largest_team()
+            && !planner.sequences().starve(members.threads_a_node(), &numbers))
+        .then_some(size)
     }
+}
+
+/// Whether a job's groups could have homes among these `members`, if all were of one size.
+pub fn has_room_for_teams(shape: &Shape, members: &Members) -> bool {
+    let places = shape.groups(Stage::FIRST).len().saturating_mul(members.largest_team());
+    shape.may_have_teams() && places >= GROUPS_A_LANE * FEWEST_LANES
 }
 
 /// About how much the tasks of some whole groups read. It is never 0 if they have any.
@@ -81,7 +111,7 @@ impl Map {
             scheduler: Scheduler::new(ledger.saved_tasks(), members, second_attempts),
             throttle,
             task_bytes,
-            most_at_home: None,
+            room_at_home: None,
         }
     }
 
@@ -89,29 +119,24 @@ impl Map {
     pub fn handle_ledger(&mut self, ledger: &Ledger, saved: &RangeSet) -> Vec<Listing> {
         let listed = self.planner.handle_ledger(ledger);
         self.scheduler.handle_saved(self.planner.tasks(), saved);
-        self.scheduler.homes.spread(&ledger.shape().groups_fed_by(Stage::FIRST, saved));
+        self.scheduler.homes.spread(&ledger.reduced(Stage::FIRST));
         listed
     }
 
     /// Takes the part of some `claims` that tells single nodes apart.
     pub fn handle_holders(&mut self, claims: &mut Claims, ledger: &Ledger, members: &Members) {
         let holders = mem::take(&mut claims.holders);
-        let fit = self.fit(ledger, members, FEWEST_LANES);
-        let askers = fit.most_bytes.is_some() || !self.scheduler.homes.is_empty();
+        let fit = self.fit(ledger, FEWEST_LANES);
+        let askers = fit.room.is_some() || !self.scheduler.homes.is_empty();
         let askers = claims.askers.by_rank(if askers { members.nodes() } else { 0 });
-        self.scheduler
-            .homes
-            .handle_claims(askers, holders, |group| fit.admits(group, ledger, &self.planner));
+        let size_of = |group| fit.size_of(group, ledger, &self.planner, members);
+        self.scheduler.homes.handle_claims((askers, holders), members, size_of);
     }
 
-    /// Those of some `groups` that are small enough for a home.
-    pub fn small_among(&self, groups: &RangeSet, ledger: &Ledger, members: &Members) -> RangeSet {
-        let fit = self.fit(ledger, members, FEWEST_LANES);
-        groups
-            .iter()
-            .filter(|&it| fit.admits(it, ledger, &self.planner))
-            .map(|it| it..it + 1)
-            .collect()
+    /// The fewest nodes that each group needs, unless it is left to all.
+    pub fn sizes(&self, ledger: &Ledger, members: &Members) -> impl Fn(u64) -> Option<u64> {
+        let fit = self.fit(ledger, FEWEST_LANES);
+        move |group| fit.size_of(group, ledger, &self.planner, members)
     }
 
     /// About how much the tasks of some groups read.
@@ -126,17 +151,11 @@ impl Map {
         (self.throttle.limit(members.threads()) / members.threads_a_node().max(1)).max(FEWEST_LANES)
     }
 
-    /// What a group must be like to get a home, if so many nodes can map at a time.
-    fn fit(&self, ledger: &Ledger, members: &Members, lanes: u64) -> Fit {
+    fn fit(&self, ledger: &Ledger, lanes: u64) -> Fit {
         let sources = u64::from(ledger.shape().sources());
         let listed = sources.saturating_sub(self.planner.sources_left()).max(1);
         let tasks = self.planner.tasks().len().saturating_mul(sources.max(1)) / listed;
-        Fit {
-            most_tasks: tasks / (GROUPS_A_LANE * lanes),
-            most_bytes: self.most_at_home,
-            task_bytes: self.task_bytes,
-            threads: members.threads_a_node(),
-        }
+        Fit { tasks, lanes, room: self.room_at_home, task_bytes: self.task_bytes }
     }
 
     pub fn handle_claims(&mut self, mut claims: Claims, may_deal: bool, now: Duration) {
@@ -167,17 +186,18 @@ impl Map {
         (batches, may_commit.then(|| self.planner.poll_commit(now)).flatten())
     }
 
-    pub fn poll_assignment(
-        &mut self,
-        ledger: &Ledger,
-        members: &Members,
-        closed: bool,
-    ) -> Assignment {
+    pub fn poll_assignment(&mut self, ledger: &Ledger, nodes: &Nodes, closed: bool) -> Assignment {
+        let (members, planner) = (nodes.members, &self.planner);
         let at_once = self.throttle.limit(members.threads());
-        let fit = self.fit(ledger, members, self.lanes(members));
-        let fits = |group| fit.admits(group, ledger, &self.planner);
-        let mut assignment =
-            self.scheduler.poll_assignment(ledger.shape(), &self.planner, &fits, at_once, closed);
+        let fit = self.fit(ledger, self.lanes(members));
+        let size_of = |group| fit.size_of(group, ledger, planner, members);
+        let mut assignment = self.scheduler.poll_assignment(
+            ledger.shape(),
+            planner,
+            (nodes, &size_of),
+            at_once,
+            closed,
+        );
         assignment.pace.throttled = self.throttle.is_below(members.threads());
         assignment
     }

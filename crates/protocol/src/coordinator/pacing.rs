@@ -224,16 +224,19 @@ impl Pacing {
         self.times.pairs.add(pairs as f64, input as f64);
     }
 
-    /// Takes a team that has been through its stages, with the `load` of the first.
-    pub fn handle_team_end(&mut self, load: Load, took: Duration) {
-        self.times.teams.add(load.bytes as f64 / load.threads as f64, took.as_secs_f64());
+    /// Takes a team that has been through its stages, with the `load` of the first if it had only one node. A larger
+    /// one would make its threads seem slow, since a later stage may keep only one of them busy.
+    pub fn handle_team_end(&mut self, load: Option<Load>, took: Duration) {
+        if let Some(Load { bytes, threads, .. }) = load {
+            self.times.teams.add(bytes as f64 / threads as f64, took.as_secs_f64());
+        }
         self.is_behind = false;
     }
 
     /// Takes one that a loss has cut off. On average, that is half done.
     pub fn handle_team_cut_off(&mut self, load: Load, lasted: Duration, now: Duration) {
         if lasted > self.team_time(now).unwrap_or(EPOCH_COST) {
-            self.handle_team_end(load, 2 * lasted);
+            self.handle_team_end(Some(load), 2 * lasted);
         }
     }
 

@@ -6,7 +6,7 @@
 //! | | After a revision |
 //! | --- | --- |
 //! | Commits, the ledger, the throttle | Go on |
-//! | Teams | Go on, unless their own node is lost. Each is told its step again. |
+//! | Teams | Go on, unless one of their own nodes is lost. Each is told its step again. |
 //! | Errands | Go on. Those that no report lists are dealt again, as ever. |
 //! | Tasks | Nodes claim all that they have, and the rest are dealt again. Homes stay. |
 //! | Failures | Hosts repeat theirs |
@@ -82,7 +82,7 @@ impl Coordinator {
         assert!(self.can_be_revised(), "a revision would lose track of work");
         let members = Members::of(view);
         let ranks = self.members.renumbering(&members);
-        self.revise_teams(&ranks, now);
+        self.revise_teams(&ranks, &members, now);
         let load = self.end_view(memory);
         memory.handle_view(view, age);
         self.pacing.handle_revision(load, gaps, now);

@@ -10,7 +10,7 @@ use logstep_store::ranges::RangeSet;
 use logstep_timing::{LONGEST_TICK, SHORTEST_TICK, TICK_COST};
 
 use super::{
-    homes::{Dealt, Homes, Stock},
+    homes::{Dealt, Homes, Nodes, Stock},
     planner::Planner,
     second_attempts::SecondAttempts,
 };
@@ -50,10 +50,8 @@ pub struct Scheduler {
     contested: RangeSet,
     pub second_attempts: SecondAttempts,
     pub homes: Homes,
-    /// Tasks that have become due a second attempt since the last deal. Their groups lose their homes.
+    /// Pending tasks that are due a second attempt, which any node may make.
     seconded: RangeSet,
-    /// Those that were given back in the last claims.
-    returned: RangeSet,
     accepted: RangeSet,
     demand: Demand,
     /// How many tasks the nodes want in reserve.
@@ -82,7 +80,6 @@ impl Scheduler {
             second_attempts,
             homes: Homes::default(),
             seconded: RangeSet::default(),
-            returned: RangeSet::default(),
             accepted: RangeSet::default(),
             demand: Demand::default(),
             reserve: 0,
@@ -159,7 +156,7 @@ impl Scheduler {
             self.seconded.add(&due);
         }
         self.pending = self.pending.minus(&self.done);
-        self.returned = claims.returned;
+        self.homes.handle_returned(&claims.returned);
 
         let (tasks, seconds) = (claims.timed.0 as f64, claims.timed.1.as_secs_f64());
         let kept = 1.0 / (1.0 + tasks / (8 * self.threads) as f64);
@@ -191,12 +188,12 @@ impl Scheduler {
     }
 
     /// `at_once` is how many tasks can run at a time, given the threads and what storage allows. A group gets
-    /// a home if it `fits` one.
+    /// a home if it has a size.
     pub fn poll_assignment(
         &mut self,
         shape: &Shape,
         planner: &Planner,
-        fits: &dyn Fn(u64) -> bool,
+        (nodes, size_of): (&Nodes, &dyn Fn(u64) -> Option<u64>),
         at_once: u64,
         closed: bool,
     ) -> Assignment {
@@ -215,14 +212,20 @@ impl Scheduler {
         let postponed = self.postponed(shape).plus(&self.pending.within(&self.spoken_for));
         self.pending.remove(&postponed);
 
-        let (pending, done, is_all) = (&self.pending, &self.done, planner.unlistable().is_some());
-        // A home whose threads hang would queue the same tasks again. But while sources are being listed, tasks
-        // are also recalled only because few are known.
-        let returned = if is_all { mem::take(&mut self.returned) } else { RangeSet::default() };
-        let homeless = mem::take(&mut self.seconded).plus(&returned);
-        self.homes.spread(&shape.groups_fed_by(Stage::FIRST, &homeless));
-        let Dealt { deals, kept, allowance: demand } =
-            self.homes.deal(&Stock { shape, sequences, pending, done, is_all, fits }, demand);
+        self.seconded = self.seconded.within(&self.pending);
+        let stock = Stock {
+            shape,
+            sequences,
+            pending: &self.pending,
+            done: &self.done,
+            for_anyone: &self.seconded,
+            known: &self.tasks,
+            withheld: &self.withheld.plus(&postponed),
+            is_all: planner.unlistable().is_some(),
+            size_of,
+            nodes,
+        };
+        let Dealt { deals, kept, allowance: demand } = self.homes.deal(&stock, demand);
         self.pending.remove(&deals.iter().flat_map(|(_, it)| [&it.now, &it.ahead]).collect());
         let for_homes = self.pending.within(&kept);
         self.pending.remove(&for_homes);
@@ -235,7 +238,8 @@ impl Scheduler {
         let ahead = demand.ahead.min(self.pending.len().saturating_sub(kept));
         let ahead = lowest(&sequences.queueable(&self.pending), ahead, &self.begun);
         self.pending.remove(&ahead);
-        self.homes.spread(&shape.groups_fed_by(Stage::FIRST, &now.plus(&ahead)));
+        let first_attempts = now.plus(&ahead).minus(&self.seconded);
+        self.homes.spread(&shape.groups_fed_by(Stage::FIRST, &first_attempts));
         // Keep the next deal's tasks out of the reserve. A leader that was held up for a moment
         // deals once more before it hears what nodes took from their reserves.
         let next_deal = (2 * at_once).max(now.len().saturating_add(ahead.len()));

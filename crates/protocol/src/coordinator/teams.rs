@@ -1,14 +1,14 @@
 //! Teams, side by side: each takes its own groups through every stage that reduces groups apart.
 //!
 //! ```text
-//!   at home on a node --> wave of stage 1 --> wave of stage 2 --> ready --> in a record
-//!                               |                   |
-//!                               +--- any trouble ---+--> left to a wave of all nodes
+//!   at home on some nodes --> wave of stage 1 --> wave of stage 2 --> ready --> in a record
+//!             ^                     |                   |
+//!             +--- a lost member ---+-------------------+--- an error --> left to a wave of all nodes
+//!                  or too few
 //! ```
 //!
-//! A team is one node, the [home](super::homes) of its groups. Its waves are like any other, but it waits for no
-//! other node, and no other waits for it. It does only what is simple: whole groups, none of whose tasks is saved, or else
-//! [strays](super::strays), all of whose are.
+//! A team's waves are like any other, but it has links of its own, waits for no other node, and no other waits for it. A
+//! lost member costs it the wave under way. The others keep their tasks, and a new team is [formed](super::forming).
 //! Repairs, the cutting of a group and the blame for a failure are all left to waves of all nodes. No team is at
 //! work during one of those, so they judge hosts and keys as if there were no teams.
 
@@ -18,7 +18,6 @@ mod tests;
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use logstep_api::Stage;
-use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
 use super::{
@@ -26,6 +25,7 @@ use super::{
     activity::Activity,
     audit_failed,
     pacing::{CROWDED, Load},
+    placement::Placement,
     wave::{Next, Wave},
 };
 use crate::{
@@ -33,7 +33,7 @@ use crate::{
     message::{
         answer::{Answer, Answers},
         orders::Step,
-        team::{TeamId, TeamStep},
+        team::{TeamId, TeamOrder, TeamReport, TeamStep},
     },
     saved::{
         files::{Change, Reduced},
@@ -41,13 +41,10 @@ use crate::{
     },
 };
 
-/// A group is left to all nodes once so many losses have cut its team off. It may take too long for the time
-/// between two losses, or be what takes its hosts down.
-const CUT_OFFS: usize = 3;
-
-/// A leader that has led no view before knows nothing of those. While hosts keep being lost, it has teams only if
-/// some have saved their work within so many epochs.
-const RECENT_EPOCHS: u32 = 2;
+/// A group is left to all nodes once so many losses have cut off its team of one host. It may take too long for the time
+/// between two losses, or be what takes its hosts down. A team of several hosts is lost more often by chance, and gets
+/// twice as many tries.
+const CUT_OFFS: u32 = 3;
 
 /// The teams of one epoch.
 #[derive(Default)]
@@ -55,36 +52,46 @@ pub struct Teams {
     /// Whether the job and the cluster are such that there may be any.
     pub are_possible: bool,
     at_work: BTreeMap<TeamId, Team>,
-    /// Results for the next record, each with its team's node unless that is lost.
-    ready: Vec<(Option<Rank>, Reduced)>,
-    /// When the first of those came.
+    /// Results for the next record.
+    ready: Vec<Reduced>,
+    /// The nodes of their teams.
+    ready_ranks: RangeSet,
+    /// Whether any of those has been lost since.
+    has_results_of_the_lost: bool,
+    /// When the first of them came.
     ready_since: Duration,
     /// The nodes and the groups of the results that are being committed.
     committing: (RangeSet, RangeSet),
     last_id: TeamId,
     /// When some last started together.
-    last_round: Duration,
+    pub last_round: Duration,
     /// Whether no more are to start before all nodes have done what is waiting for them.
-    has_had_turn: bool,
+    pub has_had_turn: bool,
     /// For the next orders.
-    steps: Vec<(Rank, TeamStep)>,
+    orders: Vec<TeamOrder>,
     /// The ranks that did not answer in the last report, or could not work yet.
     pub silent: RangeSet,
     /// The groups of those that have met trouble.
     failed: RangeSet,
+    /// For each group whose team has ended without a result: how many nodes the next is to have at least.
+    next_sizes: BTreeMap<(Stage, u64), u64>,
+    /// For the nodes that are added to a home.
+    pub placement: Placement,
     pub history: History,
 }
 
 /// What a leader remembers of the teams of its earlier epochs.
 #[derive(Clone, Default)]
 pub struct History {
-    has_led: bool,
-    /// The groups whose teams have been cut off at least once, at least twice, and so on.
-    cut_off: [RangeSet; CUT_OFFS],
+    pub has_led: bool,
+    /// For each group whose team has been cut off: how many of its tries it has used, in halves.
+    cut_off: BTreeMap<u64, u32>,
+    given_up: RangeSet,
 }
 
 struct Team {
-    rank: Rank,
+    ranks: RangeSet,
+    /// The same nodes, by their places in it.
     members: Members,
     wave: Wave,
     /// The latest that it has been ordered to take.
@@ -99,14 +106,16 @@ struct Team {
 impl History {
     /// The groups that are to have no more teams.
     pub fn given_up(&self) -> &RangeSet {
-        &self.cut_off[CUT_OFFS - 1]
+        &self.given_up
     }
 
-    fn handle_cut_off(&mut self, groups: &RangeSet) {
-        let mut again = groups.clone();
-        for earlier in &mut self.cut_off {
-            let next = earlier.within(&again);
-            earlier.add(&mem::replace(&mut again, next));
+    fn handle_cut_off(&mut self, team: &Team) {
+        for group in team.wave.groups().iter() {
+            let used = self.cut_off.entry(group).or_default();
+            *used += if team.members.hosts().len() == 1 { 2 } else { 1 };
+            if *used >= 2 * CUT_OFFS {
+                self.given_up.add(&group.into());
+            }
         }
     }
 }
@@ -123,10 +132,7 @@ impl Teams {
             .at_work
             .values()
             .flat_map(|team| team.results.iter().map(|it| &it.groups).chain([team.wave.groups()]));
-        at_work
-            .chain(self.ready.iter().map(|(_, it)| &it.groups))
-            .chain([&self.committing.1])
-            .collect()
+        at_work.chain(self.ready.iter().map(|it| &it.groups)).chain([&self.committing.1]).collect()
     }
 
     /// The groups of the teams that have started since some time.
@@ -137,17 +143,23 @@ impl Teams {
 
     /// The nodes that are reducing.
     pub fn ranks_at_work(&self) -> RangeSet {
-        rank_set(self.at_work.values().map(|team| team.rank))
+        self.at_work.values().map(|team| &team.ranks).collect()
     }
 
     /// The nodes whose memory a team's result will soon free.
     pub fn relieved(&self) -> RangeSet {
-        let ready = rank_set(self.ready.iter().filter_map(|(rank, _)| *rank));
-        self.ranks_at_work().plus(&ready).plus(&self.committing.0)
+        self.ranks_at_work().plus(&self.ready_ranks).plus(&self.committing.0)
     }
 
-    pub fn has_had_turn(&self) -> bool {
-        self.has_had_turn
+    /// The groups that have had a team in a `stage`, and need another.
+    pub fn tried_in(&self, stage: Stage) -> RangeSet {
+        let tried = self.next_sizes.range((stage, 0)..=(stage, u64::MAX));
+        tried.map(|(&(_, group), _)| group..group + 1).collect()
+    }
+
+    /// How many nodes a group's team needs, as far as earlier ones have shown.
+    pub fn least_size(&self, stage: Stage, group: u64) -> u64 {
+        self.next_sizes.get(&(stage, group)).copied().unwrap_or(1)
     }
 
     /// All nodes have begun something together.
@@ -159,19 +171,25 @@ impl Teams {
         self.committing = Default::default();
     }
 
-    pub fn poll_steps(&mut self) -> Vec<(Rank, TeamStep)> {
-        mem::take(&mut self.steps)
+    pub fn poll_orders(&mut self) -> Vec<TeamOrder> {
+        mem::take(&mut self.orders)
     }
 
     /// In a few words, unless none is at work.
     pub fn describe(&self, nodes: u32) -> Option<String> {
-        let count = self.at_work.len();
-        (count > 0).then(|| format!("reducing on {count} of {nodes} nodes, each by itself"))
+        let (teams, count) = (self.at_work.len() as u64, self.ranks_at_work().len());
+        let how = match teams {
+            0 => return None,
+            _ if teams == count => "each by itself".to_owned(),
+            1 => "as one team".to_owned(),
+            _ => format!("in {teams} teams"),
+        };
+        Some(format!("reducing on {count} of {nodes} nodes, {how}"))
     }
 
     /// Whether a result that is ready is of a node that has been lost since.
     pub fn has_results_of_the_lost(&self) -> bool {
-        self.ready.iter().any(|(rank, _)| rank.is_none())
+        self.has_results_of_the_lost
     }
 
     /// The groups that are to have no more teams.
@@ -182,170 +200,89 @@ impl Teams {
     /// Orders the first `step` of a new team's `wave`.
     pub fn start(
         &mut self,
-        (rank, members): (Rank, Members),
+        (ranks, members): (RangeSet, Members),
         (wave, step): (Wave, Step),
         now: Duration,
     ) {
         self.last_id.0 += 1;
         let team =
-            Team { rank, members, wave, step: None, since: now, load: None, results: Vec::new() };
+            Team { ranks, members, wave, step: None, since: now, load: None, results: Vec::new() };
         self.order(self.last_id, team, step);
     }
 
     fn order(&mut self, id: TeamId, mut team: Team, step: Step) {
         let serial = team.step.as_ref().map_or(0, |it| it.serial) + 1;
-        let step = team.step.insert(TeamStep { team: id, serial, answered: 0, step });
-        self.steps.push((team.rank, step.clone()));
+        team.step = Some(TeamStep { serial, step });
+        self.orders.push(team.order(id));
         self.at_work.insert(id, team);
     }
 
-    fn make_ready(&mut self, rank: Rank, results: Vec<Reduced>, now: Duration) {
+    /// Keeps what a team has made, and has its members close their links.
+    fn disband(&mut self, id: TeamId, team: Team, now: Duration) {
+        self.make_ready(&team.ranks, team.results, now);
+        self.orders.push(TeamOrder { team: id, ranks: team.ranks, step: None });
+    }
+
+    fn make_ready(&mut self, ranks: &RangeSet, results: Vec<Reduced>, now: Duration) {
         if self.ready.is_empty() {
             self.ready_since = now;
         }
-        self.ready.extend(results.into_iter().map(|it| (Some(rank), it)));
+        if !results.is_empty() {
+            self.ready_ranks.add(ranks);
+            self.ready.extend(results);
+        }
+    }
+}
+
+impl Team {
+    fn order(&self, id: TeamId) -> TeamOrder {
+        TeamOrder { team: id, ranks: self.ranks.clone(), step: self.step.clone() }
     }
 }
 
 impl Coordinator {
-    /// The most input that a group with a home may have, unless none is to get one.
-    pub(super) fn most_at_home(&self, now: Duration) -> Option<u64> {
-        let Self { members, pacing, teams, ledger, .. } = self;
-        let is_recent = |it: &Manifest| {
-            !it.team_writes.is_empty()
-                && it.id.epoch.0.saturating_add(RECENT_EPOCHS) >= members.epoch().0
-        };
-        let is_promising = || {
-            teams.history.has_led
-                || !pacing.are_teams_short_lived(now)
-                || ledger.manifests(Stage::FIRST.next()).iter().rev().any(is_recent)
-        };
-        // A spill starts a little short of what a node holds.
-        let memory = members.map_bytes() / 8 * 7;
-        (teams.are_possible && is_promising())
-            .then(|| pacing.most_for_one_node(members.threads_a_node(), memory, now))
-    }
-
-    /// If it is time, starts a team on each free node that is the home of complete groups. Says whether it is
-    /// the turn of teams, and not of all nodes.
-    pub(super) fn start_teams(&mut self, now: Duration) -> bool {
-        if !self.may_start_teams(now) {
-            return false;
+    /// Takes what nodes say of their teams.
+    pub(super) fn handle_team_report(&mut self, report: TeamReport, now: Duration) {
+        for id in report.broken {
+            let Some(team) = self.teams.at_work.remove(&id) else { continue };
+            self.cut_off(&team, now);
+            self.teams.disband(id, team, now);
         }
-        let strays = self.start_strays(now);
-        self.start_teams_at_home(&strays, now) || !strays.is_empty()
-    }
-
-    /// The same without the `strays`, which are no work for all.
-    fn start_teams_at_home(&mut self, strays: &RangeSet, now: Duration) -> bool {
-        let is_due_for_all = self.is_wave_due(now);
-        let is_due = self.is_map_over()
-            || self.levels.fullest >= CROWDED
-            || now >= self.teams.last_round + self.pacing.team_period(now);
-        if !(is_due || is_due_for_all) || self.map.scheduler.homes.is_empty() && strays.is_empty() {
-            return false;
+        for (step, answers) in report.answers {
+            if matches!(self.activity, Activity::Teams) {
+                self.handle_team_answers(step, answers, now);
+            }
         }
-        let taken = self.teams.groups().plus(strays);
-        let complete = self.complete_groups(Stage::FIRST).minus(&taken);
-        let at_home = self.map.scheduler.homes.by_rank(&complete);
-        let homeless = complete.minus(&at_home.values().collect());
-        let has_later_stage = |stage| !self.complete_groups(stage).minus(&taken).is_empty();
-        // A silent node holds up whatever all do together, so teams then go on instead.
-        let is_work_for_all = self.levels.silent == 0
-            && !self.levels.has_unheard
-            && (is_due_for_all && !homeless.is_empty()
-                || self.ledger.shape().stages().skip(1).any(has_later_stage)
-                || self.assembly.has_damage());
-        // A wave of all takes the teams' groups too. If it has most of the work anyway, and two waves in a row might
-        // keep the job waiting or be cut off, they give way to it.
-        let gives_way = || {
-            2 * homeless.len() >= complete.len()
-                && (self.is_map_over() || self.pacing.are_teams_short_lived(now))
-        };
-        if is_work_for_all && (self.teams.has_had_turn || gives_way()) {
-            return false;
-        }
-        self.teams.has_had_turn = is_work_for_all;
-        let has_work = !at_home.is_empty();
-        if has_work && (is_due || is_work_for_all) {
-            self.start_round(at_home, now);
-        }
-        has_work
-    }
-
-    /// Starts a team for the groups that are `at_home` on each node, unless that is in one already.
-    fn start_round(&mut self, mut at_home: BTreeMap<Rank, RangeSet>, now: Duration) {
-        let at_work = self.teams.ranks_at_work();
-        at_home.retain(|rank, _| !at_work.contains(rank.0.into()));
-        let mut waiting = Vec::from_iter(at_home);
-        waiting.sort_by_key(|(_, groups)| groups.first());
-        let room = self.most_teams(now).saturating_sub(self.teams.at_work.len());
-        // The round stays due for any that find no room.
-        if (1..=room).contains(&waiting.len()) {
-            self.teams.last_round = now;
-        }
-        waiting.truncate(room);
-        self.commits.handle_wave_start(Stage::FIRST, &waiting.iter().map(|(_, it)| it).collect());
-        waiting.into_iter().for_each(|(rank, groups)| self.start_team(rank, groups, now));
-        self.activity = Activity::Teams;
-    }
-
-    /// Teams that swamp storage all end late together. While teams keep being lost, none might end in time, so
-    /// only as many work at once as nodes may map.
-    fn most_teams(&self, now: Duration) -> usize {
-        if self.pacing.are_teams_short_lived(now) {
-            self.map.lanes(&self.members) as usize
-        } else {
-            usize::MAX
-        }
-    }
-
-    fn may_start_teams(&self, now: Duration) -> bool {
-        let has_cut_group =
-            || self.ledger.shape().stages().any(|it| self.ledger.open(it).is_some());
-        let is_ending = self.is_stopping() || self.levels.leavers.include_leader;
-        let is_in_trouble = || {
-            self.health.is_judging(now) || self.must_save_first(now) || self.health.awaits_a_wave()
-        };
-        !(is_ending || has_cut_group() || is_in_trouble())
-    }
-
-    fn start_team(&mut self, rank: Rank, groups: RangeSet, now: Duration) {
-        let Some(members) = self.members.only(rank) else {
-            return self.map.scheduler.homes.spread(&groups);
-        };
-        let pairs = (self.map.scheduler.held(), &[][..]);
-        let (wave, step) = Wave::start(Stage::FIRST, groups, &self.ledger, pairs, &members, now);
-        let mut wave = wave.sized_by(self.pacing.team_limit(members.threads(), now), None);
-        wave.limit_for_saving = Some(self.pacing.team_limit_for_saving(members.threads()));
-        self.teams.start((rank, members), (wave, step), now);
     }
 
     /// Takes answers to a team's step, and goes on once all its members have answered.
-    pub(super) fn handle_team_answers(&mut self, id: TeamId, more: Answers, now: Duration) {
+    fn handle_team_answers(&mut self, (id, serial): (TeamId, u32), more: Answers, now: Duration) {
         let Some(mut team) = self.teams.at_work.remove(&id) else { return };
-        team.step.iter_mut().for_each(|step| step.answered += 1);
-        Answers::add(&mut team.wave.answers, Some(more), 0);
-        let Some(Answers { sum, .. }) =
-            team.wave.answers.take_if(|it| it.nodes >= team.members.nodes())
-        else {
+        let is_awaited = team.step.as_ref().is_some_and(|it| it.serial == serial);
+        Answers::add(&mut team.wave.answers, is_awaited.then_some(more), now.as_nanos() as u64);
+        // The others may wait in vain for one that has failed.
+        let is_over = |it: &mut Answers| {
+            it.nodes >= team.members.nodes() || matches!(it.sum, Answer::Failed(_))
+        };
+        let Some(Answers { sum, .. }) = team.wave.answers.take_if(is_over) else {
             self.teams.at_work.insert(id, team);
             return;
         };
         let next = match sum {
             Answer::BadGroups(groups) => {
                 self.handle_bad_groups(groups);
-                return self.teams.make_ready(team.rank, team.results, now);
+                return self.teams.disband(id, team, now);
             }
-            Answer::Damaged(_) | Answer::Failed(_) => return self.give_up(team, now),
+            Answer::Damaged(_) | Answer::Failed(_) => return self.give_up(id, team, now),
             answer => {
                 team.wave.advance(answer, &self.ledger, &team.members, &mut self.next.write_id, now)
             }
         };
         team.load = team.load.or(team.wave.load());
         match next {
-            Next::Step(step) if !team.wave.is_partial() => self.teams.order(id, team, step),
-            Next::Step(_) | Next::Stopped(_) | Next::Ranges(..) => self.give_up(team, now),
+            Next::Step(_) if team.wave.is_partial() => self.widen(id, team, now),
+            Next::Step(step) => self.teams.order(id, team, step),
+            Next::Stopped(_) | Next::Ranges(..) => self.give_up(id, team, now),
             Next::Commit(result) => self.go_on(id, team, *result, now),
             Next::AuditFailed(what) => self.halt(audit_failed(what)),
         }
@@ -359,6 +296,7 @@ impl Coordinator {
         // No record names these pairs yet. Their node knows them by this id.
         let own = ManifestId { epoch: self.members.epoch(), write_id: result.write_id };
         let made = Manifest::encode(own, &result.saved_runs, &[], &[]).map(|(it, _)| it);
+        groups.iter().for_each(|it| _ = self.teams.next_sizes.remove(&(result.stage, it)));
         team.results.push(result);
         if shape.has_groups(stage) && !shape.is_last(stage) && !self.is_stopping() {
             let pairs = (&RangeSet::default(), made.as_slice());
@@ -366,20 +304,33 @@ impl Coordinator {
             (team.wave, step) = Wave::start(stage, groups, &self.ledger, pairs, &team.members, now);
             self.teams.order(id, team, step);
         } else {
-            team.load
-                .into_iter()
-                .filter(|load| load.stage == Stage::FIRST)
-                .for_each(|load| self.pacing.handle_team_end(load, now - team.since));
-            self.teams.make_ready(team.rank, team.results, now);
+            if let Some(load) = team.load.filter(|load| load.stage == Stage::FIRST) {
+                let alone = (team.members.nodes() == 1).then_some(load);
+                self.pacing.handle_team_end(alone, now - team.since);
+            }
+            self.teams.disband(id, team, now);
         }
     }
 
-    /// Keeps what a team has made, and leaves the groups of its present wave to all nodes.
-    fn give_up(&mut self, team: Team, now: Duration) {
+    /// Has a group that its team has no room for wait for one that is twice as large.
+    fn widen(&mut self, id: TeamId, team: Team, now: Duration) {
+        let (size, largest) = (team.ranks.len(), self.members.largest_team());
+        let Some(group) = team.wave.groups().first() else { return self.give_up(id, team, now) };
+        let size = size.max(self.teams.least_size(team.wave.stage(), group));
+        if size >= largest {
+            return self.give_up(id, team, now);
+        }
+        self.teams.next_sizes.insert((team.wave.stage(), group), largest.min(2 * size));
+        self.note_unfinished(&team);
+        self.teams.disband(id, team, now);
+    }
+
+    /// Leaves the groups of a team's present wave to all nodes.
+    fn give_up(&mut self, id: TeamId, team: Team, now: Duration) {
         self.map.scheduler.homes.spread(team.wave.groups());
         self.teams.failed.add(team.wave.groups());
         self.teams.has_had_turn = true;
-        self.teams.make_ready(team.rank, team.results, now);
+        self.teams.disband(id, team, now);
     }
 
     /// Has the next record take the results that are ready, unless more are worth a short wait.
@@ -390,10 +341,10 @@ impl Coordinator {
         let is_ending = self.is_stopping() || self.health.needs_an_epoch();
         // Only a record frees the memory of a team's tasks.
         if is_ending || self.levels.fullest >= CROWDED {
-            let so_far =
-                self.teams.at_work.values_mut().map(|it| (it.rank, mem::take(&mut it.results)));
-            for (rank, results) in Vec::from_iter(so_far) {
-                self.teams.make_ready(rank, results, now);
+            let at_work = self.teams.at_work.values_mut().filter(|it| !it.results.is_empty());
+            let so_far = at_work.map(|it| (it.ranks.clone(), mem::take(&mut it.results)));
+            for (ranks, results) in Vec::from_iter(so_far) {
+                self.teams.make_ready(&ranks, results, now);
             }
         }
         let teams = &mut self.teams;
@@ -401,13 +352,11 @@ impl Coordinator {
             || teams.at_work.is_empty()
             || now >= teams.ready_since + self.pacing.linger(now)
         {
-            teams.committing.0.add(&rank_set(teams.ready.iter().filter_map(|(rank, _)| *rank)));
-            teams.committing.1.add(&teams.ready.iter().map(|(_, it)| &it.groups).collect());
+            teams.committing.0.add(&mem::take(&mut teams.ready_ranks));
+            teams.committing.1.add(&teams.ready.iter().map(|it| &it.groups).collect());
+            teams.has_results_of_the_lost = false;
             let mut by_stage = BTreeMap::<_, Vec<_>>::new();
-            teams
-                .ready
-                .drain(..)
-                .for_each(|(_, it)| by_stage.entry(it.stage).or_default().push(it));
+            teams.ready.drain(..).for_each(|it| by_stage.entry(it.stage).or_default().push(it));
             for result in by_stage.into_values().filter_map(Reduced::of_teams) {
                 self.commits.push(Change::Reduced(Box::new(result)));
             }
@@ -419,46 +368,55 @@ impl Coordinator {
 
     /// Ends the epoch, and with it the teams that are at work.
     pub(super) fn retire_teams(&mut self, now: Duration) -> History {
-        let at_work = mem::take(&mut self.teams.at_work);
-        self.cut_off(at_work.into_values(), now);
+        mem::take(&mut self.teams.at_work).values().for_each(|team| self.cut_off(team, now));
         History { has_led: true, ..self.teams.history.clone() }
     }
 
-    /// Keeps the teams whose nodes a revised view still has. Their steps and answers may have been lost on the way, so
-    /// each is told its step again.
-    pub(super) fn revise_teams(&mut self, ranks: &Renumbering, now: Duration) {
-        let teams = &mut self.teams;
-        // A node may get its orders before its tasks are accepted again, and could then not survey those.
-        let is_lost = |_: &_, team: &mut Team| {
-            ranks.of(team.rank).is_none() || team.load.is_none() && team.wave.frees_memory()
-        };
-        let lost = Vec::from_iter(teams.at_work.extract_if(.., is_lost).map(|(_, team)| team));
-        teams.steps.clear();
-        for team in teams.at_work.values_mut() {
-            team.rank = ranks.of(team.rank).expect("the others have been dropped");
-            teams.steps.extend(team.step.clone().map(|step| (team.rank, step)));
+    /// Keeps the teams all of whose nodes the `next` view has. Their steps and answers may have been lost on the way, so
+    /// each is told its step again, and each member answers again. A node that is told none leaves its team.
+    pub(super) fn revise_teams(&mut self, ranks: &Renumbering, next: &Members, now: Duration) {
+        let ready = ranks.of_all(&self.teams.ready_ranks);
+        self.teams.has_results_of_the_lost |= ready.len() < self.teams.ready_ranks.len();
+        self.teams.ready_ranks = ready;
+        self.teams.orders.clear();
+        for (id, mut team) in mem::take(&mut self.teams.at_work) {
+            let kept = ranks.of_all(&team.ranks);
+            let is_whole = next.nodes_at(&kept).eq(team.members.node_ids());
+            // A node may get its orders before its tasks are accepted again, and could then not survey those.
+            let must_survey = team.load.is_none() && team.wave.frees_memory();
+            if is_whole && !must_survey {
+                (team.ranks, team.wave.answers) = (kept, None);
+                self.teams.orders.push(team.order(id));
+                self.teams.at_work.insert(id, team);
+            } else {
+                self.cut_off(&team, now);
+                self.teams.has_results_of_the_lost |= !team.results.is_empty();
+                self.teams.make_ready(&kept, team.results, now);
+            }
         }
-        teams.ready.iter_mut().for_each(|(rank, _)| *rank = rank.and_then(|it| ranks.of(it)));
+        let teams = &mut self.teams;
         teams.committing.0 = ranks.of_all(&teams.committing.0);
         teams.history.has_led = true;
-        self.cut_off(lost.into_iter(), now);
     }
 
-    /// Learns from `teams` that will never end.
-    fn cut_off(&mut self, teams: impl Iterator<Item = Team>, now: Duration) {
-        let mut groups = RangeSet::default();
+    /// Learns from a team that will never end.
+    fn cut_off(&mut self, team: &Team, now: Duration) {
+        self.note_unfinished(team);
         // One that has yet to be surveyed says nothing of its groups, and a silent one nothing of its speed.
-        for team in teams {
-            let Some(load) = team.load else { continue };
-            if load.stage == Stage::FIRST && !self.teams.silent.contains(team.rank.0.into()) {
-                self.pacing.handle_team_cut_off(load, now - team.since, now);
-            }
-            groups.add(team.wave.groups());
+        let Some(load) = team.load else { return };
+        let is_telling = team.members.nodes() == 1 && !self.teams.silent.meets(&team.ranks);
+        if load.stage == Stage::FIRST && is_telling {
+            self.pacing.handle_team_cut_off(load, now - team.since, now);
         }
-        self.teams.history.handle_cut_off(&groups);
+        self.teams.history.handle_cut_off(team);
+        self.map.scheduler.homes.spread(self.teams.history.given_up());
     }
-}
 
-fn rank_set(ranks: impl Iterator<Item = Rank>) -> RangeSet {
-    ranks.map(|Rank(rank)| u64::from(rank)..u64::from(rank) + 1).collect()
+    /// Has the groups that a team leaves between two stages become [strays](super::strays).
+    fn note_unfinished(&mut self, team: &Team) {
+        let stage = team.wave.stage();
+        for group in team.wave.groups().iter().filter(|_| stage != Stage::FIRST) {
+            self.teams.next_sizes.entry((stage, group)).or_insert(1);
+        }
+    }
 }

@@ -23,7 +23,7 @@ use super::{
     errand::ErrandOrders,
     health::{Failure, HealthOrders},
     splitters::Splitters,
-    team::{Deal, TeamStep},
+    team::{Deal, TeamOrder},
 };
 use crate::{
     appended::Placement,
@@ -147,8 +147,8 @@ pub enum Command {
     Save(WriteId, Slice),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
-    /// The same for some teams, each step on its node. No [`Self::Step`] is under way meanwhile.
-    Teams(Vec<(Rank, TeamStep)>),
+    /// The same for some teams. No [`Self::Step`] is under way meanwhile.
+    Teams(Vec<TeamOrder>),
     /// Start or stop some errands. They go on beside any step.
     Errands(ErrandOrders),
     /// Deal with failures and delays.
@@ -307,6 +307,23 @@ pub enum AssemblyOp {
         /// The stretch.
         range: Range<u64>,
     },
+}
+
+impl Step {
+    /// Leaves out what is for other nodes than the one of this `rank`.
+    #[must_use]
+    pub fn for_one(mut self, rank: Rank) -> Self {
+        match &mut self {
+            Self::Survey { scans, parts_ahead, .. } => {
+                scans.retain(|it| it.0 == rank);
+                parts_ahead.retain(|it| it.0 == rank);
+            }
+            Self::Write { placements, .. } => placements.retain(|it| it.0 == rank),
+            Self::Verify { reported, .. } => reported.retain(|it| it.0 == rank),
+            Self::Sample(..) | Self::Shuffle { .. } | Self::Reduce { .. } => {}
+        }
+        self
+    }
 }
 
 impl Twins {

@@ -11,7 +11,7 @@ use super::{
     evidence::Evidence,
     health::HealthReport,
     record::Halt,
-    team::{Askers, Holders, TeamId},
+    team::{Askers, Holders, TeamReport},
     usage::Usage,
 };
 use crate::saved::listing::BatchResult;
@@ -37,8 +37,8 @@ pub struct Report {
     pub saving: u32,
     /// From nodes that have finished the current step of a wave or of a repair.
     pub step: Option<Answers>,
-    /// From nodes that have finished a step of their team's wave.
-    pub teams: Vec<(TeamId, Answers)>,
+    /// About teams.
+    pub teams: TeamReport,
     /// About errands.
     pub errands: ErrandReport,
     /// Batches of sources that they have listed.
@@ -148,7 +148,7 @@ impl Report {
         self.saving = self.saving.saturating_add(other.saving);
         SaveAnswers::add(&mut self.save, other.save);
         Answers::add(&mut self.step, other.step, seed);
-        self.teams.extend(other.teams);
+        self.teams.add(other.teams, seed);
         self.errands.add(other.errands);
         self.listed.extend(other.listed);
         self.fullest = self.fullest.max(other.fullest);

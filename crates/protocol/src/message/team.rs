@@ -1,28 +1,44 @@
 //! What reports and orders say of *teams*: sets of nodes that take some groups through their waves by themselves.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::BTreeMap;
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::{orders::Step, report::Demand};
+use super::{answer::Answers, orders::Step, report::Demand};
 
 /// Numbers the teams of an epoch. A node is in one at a time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TeamId(pub u32);
 
-/// A step of one team's wave. The ranks in it are places in the team, and not in the view.
+/// What the members of one team are to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TeamStep {
+pub struct TeamOrder {
     /// The team.
     pub team: TeamId,
-    /// Counts its steps, from 1. After a revision of the view, the latest is ordered once more.
+    /// The ranks of its members in the view. Their *places* in the team count from 0, in the same order.
+    pub ranks: RangeSet,
+    /// Its next step. Without one it is disbanded.
+    pub step: Option<TeamStep>,
+}
+
+/// A step of a team's wave. The ranks in it are places in the team.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TeamStep {
+    /// Counts the team's steps, from 1. After a revision of the view, the latest is ordered once more.
     pub serial: u32,
-    /// How many answers to it the leader has had.
-    pub answered: u32,
     /// The step.
     pub step: Step,
+}
+
+/// What some nodes have to say of their teams.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TeamReport {
+    /// Their answers, by the team and the serial number of its step.
+    pub answers: BTreeMap<(TeamId, u32), Answers>,
+    /// The teams in which a link has broken.
+    pub broken: Vec<TeamId>,
 }
 
 /// The ranks that ask for tasks, by what they ask for. Idle nodes all ask alike, so thousands take a few bytes.
@@ -32,10 +48,10 @@ pub struct Askers(BTreeMap<Demand, RangeSet>);
 /// Who has tasks of which groups.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holders {
-    /// The groups of which only one of these nodes has any.
-    pub sole: BTreeMap<u64, Rank>,
-    /// The groups of which several have some, or that a node has no room for.
-    pub spread: RangeSet,
+    /// Their ranks, by group.
+    pub all: BTreeMap<u64, RangeSet>,
+    /// The same for those that have had to spill some of the group's pairs.
+    pub full: BTreeMap<u64, RangeSet>,
 }
 
 /// Tasks for one node, from the groups that are at home on it. See [`Assignment`](super::orders::Assignment).
@@ -49,6 +65,26 @@ pub struct Deal {
     pub reserve: RangeSet,
 }
 
+impl TeamOrder {
+    /// The place in the team of the node of this `rank`, if it is a member.
+    pub fn place_of(&self, rank: Rank) -> Option<Rank> {
+        let before = self.ranks.within(&(0..rank.0.into()).into());
+        self.ranks.contains(rank.0.into()).then(|| Rank(before.len() as u32))
+    }
+}
+
+impl TeamReport {
+    /// Takes in other nodes. `seed` decides which samples a sketch keeps.
+    pub fn add(&mut self, other: Self, seed: u64) {
+        for (step, more) in other.answers {
+            let mut sum = self.answers.remove(&step);
+            Answers::add(&mut sum, Some(more), seed);
+            self.answers.extend(sum.map(|it| (step, it)));
+        }
+        self.broken.extend(other.broken);
+    }
+}
+
 impl Askers {
     /// One node's.
     pub fn one(rank: Rank, demand: Demand) -> Self {
@@ -57,10 +93,7 @@ impl Askers {
 
     /// Takes in other nodes.
     pub fn add(&mut self, other: Self) {
-        other
-            .0
-            .into_iter()
-            .for_each(|(demand, ranks)| self.0.entry(demand).or_default().add(&ranks));
+        unite(&mut self.0, other.0);
     }
 
     /// What each of so many `nodes` asks for, if anything.
@@ -76,23 +109,17 @@ impl Askers {
 impl Holders {
     /// One node's, which has tasks of these `groups`.
     pub fn one(rank: Rank, groups: &RangeSet) -> Self {
-        Self {
-            sole: groups.iter().map(|group| (group, rank)).collect(),
-            spread: RangeSet::default(),
-        }
+        let all = groups.iter().map(|group| (group, u64::from(rank.0).into())).collect();
+        Self { all, full: BTreeMap::new() }
     }
 
     /// Takes in other nodes.
     pub fn add(&mut self, other: Self) {
-        let mut shared = Vec::new();
-        for (group, rank) in other.sole {
-            match self.sole.entry(group) {
-                Entry::Vacant(entry) => _ = entry.insert(rank),
-                Entry::Occupied(entry) if *entry.get() == rank => {}
-                Entry::Occupied(_) => shared.push(group..group.saturating_add(1)),
-            }
-        }
-        self.spread.add(&other.spread.plus(&shared.into_iter().collect()));
-        self.sole.retain(|&group, _| !self.spread.contains(group));
+        unite(&mut self.all, other.all);
+        unite(&mut self.full, other.full);
     }
+}
+
+fn unite<K: Ord>(sets: &mut BTreeMap<K, RangeSet>, others: BTreeMap<K, RangeSet>) {
+    others.into_iter().for_each(|(key, ranks)| sets.entry(key).or_default().add(&ranks));
 }

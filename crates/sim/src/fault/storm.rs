@@ -29,6 +29,8 @@ pub enum Storm {
     Silences,
     /// While one long call runs, hosts are killed that neither make it nor lead.
     Bystanders,
+    /// Any host but the leader's is killed, in a job whose samples each need several.
+    LargeSamples,
 }
 
 /// The hosts that are no bystanders.
@@ -50,6 +52,7 @@ impl Storm {
         match self {
             Self::Kills | Self::Silences => Spec::draw_many_samples(),
             Self::Bystanders => Spec::draw_one_long_call(),
+            Self::LargeSamples => Spec::draw_large_samples(),
         }
     }
 
@@ -67,6 +70,7 @@ impl Storm {
         match self {
             Self::Kills => stream::strike(Fault::KillHost, &[]),
             Self::Silences => stream::strike(Fault::MachineOff, &[]),
+            Self::LargeSamples => stream::strike(Fault::KillHost, leader().as_slice()),
             Self::Bystanders => {
                 let spared =
                     INVOLVED.with_borrow(|it| it.leader.zip(it.caller).filter(|_| !it.is_over));

@@ -191,7 +191,14 @@ impl Spec {
         }
     }
 
-    /// The same, but it lasts some seconds, and so may a team.
+    /// A slow job of so few groups that each needs several nodes.
+    pub fn draw_for_large_teams() -> Self {
+        let (count, size) = (chance::among([4, 6, 10]), chance::among([3, 8]));
+        let groups = Vec::from_iter((0..count).map(|group| group * size));
+        Self { tasks: count * size, groups, ..Self::draw_for_slow_teams() }
+    }
+
+    /// A job for teams that lasts some seconds, and so may a team.
     pub fn draw_for_slow_teams() -> Self {
         let [task_time, value_time] =
             [[300, 1000], [5, 50]].map(|it| Duration::from_millis(chance::among(it)));
@@ -225,6 +232,12 @@ impl Spec {
             is_chain_quick: true,
             ..Self::draw_long()
         }
+    }
+
+    /// The same tasks in so few samples that each needs four hosts.
+    pub fn draw_large_samples() -> Self {
+        let many = Self::draw_many_samples();
+        Self { groups: (0..many.tasks).step_by(32).collect(), ..many }
     }
 
     /// A campaign of one sample, whose second stage has one key, and so is one call.

@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use logstep_api::Plan;
-use logstep_collective::view::{Epoch, Host, HostId, Node, View};
+use logstep_collective::view::{Epoch, Host, HostId, Node, Rank, View};
 use logstep_store::run::Sketch;
 
 use super::*;
@@ -19,9 +19,12 @@ use crate::{
 
 const NODES: u32 = 4;
 
+mod several;
+
 /// The leader of a few nodes. Each has one thread, and needs one tick for a task or a step.
 struct Cluster {
     coordinator: Coordinator,
+    nodes: u32,
     now: Duration,
     next: Report,
     /// The nodes that have run tasks of each group.
@@ -33,12 +36,24 @@ struct Cluster {
     stuck: Option<Rank>,
     /// Teams of this node fail in it.
     failing: Option<Rank>,
+    /// This node only ever asks for a task to queue, and gives that back.
+    hung: Option<Rank>,
+    /// The node that has run each task last.
+    holders: BTreeMap<u64, Rank>,
+    /// Each team so far, with its groups.
+    teams: Vec<(RangeSet, RangeSet)>,
+    /// A team of fewer nodes finds that its group is too large.
+    least_team: u64,
 }
 
 impl Cluster {
     /// For a job with groups of these `sizes`, in tasks.
     fn new(sizes: &[u64], memory: &mut Memory) -> Self {
-        let view = View::new(Epoch(1), (0..NODES.into()).map(host).collect());
+        Self::of((0..NODES.into()).map(host).collect(), sizes, memory)
+    }
+
+    fn of(hosts: Vec<Host>, sizes: &[u64], memory: &mut Memory) -> Self {
+        let view = View::new(Epoch(1), hosts);
         let groups = (0..sizes.len()).map(|group| sizes[..group].iter().sum()).collect();
         let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(sizes.iter().sum()) });
         let save_every = Duration::from_secs(600).into();
@@ -47,7 +62,23 @@ impl Cluster {
         let startup = Startup::new(&view, memory, None);
         let coordinator = Coordinator::new(startup, Ledger::new(1, shape.unwrap()), settings);
         let (now, next, mappers, by_teams, by_all, stuck, failing) = Default::default();
-        Self { coordinator, now, next, mappers, by_teams, by_all, stuck, failing }
+        let (nodes, (hung, holders, teams, least_team)) =
+            (view.node_count() as u32, Default::default());
+        Self {
+            coordinator,
+            nodes,
+            now,
+            next,
+            mappers,
+            by_teams,
+            by_all,
+            stuck,
+            failing,
+            hung,
+            holders,
+            teams,
+            least_team,
+        }
     }
 
     /// Goes on for long enough to get through the first stage.
@@ -60,15 +91,22 @@ impl Cluster {
         self.now += Duration::from_millis(100);
         // The nodes are so full that a wave is always due.
         let mut report = Report { fullest: CROWDED, ..mem::take(&mut self.next) };
-        report.claims.demand.now = NODES.into();
-        for rank in 0..NODES {
-            report.claims.askers.add(Askers::one(Rank(rank), Demand { now: 1, ahead: 0 }));
+        for rank in (0..self.nodes).map(Rank) {
+            let ahead = u64::from(self.hung == Some(rank));
+            report.claims.askers.add(Askers::one(rank, Demand { now: 1 - ahead, ahead }));
+            report.claims.demand.now += 1 - ahead;
+            report.claims.demand.ahead += ahead;
         }
         self.coordinator.handle_report(report, self.now);
         let orders = self.coordinator.poll_orders(self.now);
         let mut deals = BTreeMap::from_iter(orders.assignment.deals);
         let mut for_anyone = orders.assignment.now;
-        for rank in (0..NODES).map(Rank) {
+        self.next.claims.returned = deals.values().map(|it| &it.ahead).collect();
+        self.next.claims.returned.add(&orders.assignment.ahead);
+        for rank in (0..self.nodes).map(Rank) {
+            if self.hung == Some(rank) {
+                continue;
+            }
             let own = deals.remove(&rank).map(|it| it.now).filter(|it| !it.is_empty());
             self.map(rank, &own.unwrap_or_else(|| for_anyone.take(1)));
         }
@@ -82,6 +120,7 @@ impl Cluster {
     fn map(&mut self, rank: Rank, tasks: &RangeSet) {
         let groups = self.coordinator.ledger.shape().groups_fed_by(Stage::FIRST, tasks);
         groups.iter().for_each(|group| _ = self.mappers.entry(group).or_default().insert(rank));
+        self.holders.extend(tasks.iter().map(|task| (task, rank)));
         self.next.claims.finished.add(tasks);
         self.next.claims.holders.add(Holders::one(rank, &groups));
     }
@@ -90,21 +129,42 @@ impl Cluster {
         match command {
             Command::Step(step) => {
                 assert!(self.coordinator.teams.is_empty(), "all nodes take a step beside a team");
-                self.next.step = answer(&step).map(|sum| Answers { nodes: NODES, sum });
+                self.next.step = answer(&step).map(|sum| Answers { nodes: self.nodes, sum });
             }
-            Command::Teams(steps) => {
-                for (rank, TeamStep { team, step, .. }) in steps {
-                    let answer = match step {
-                        Step::Reduce { .. } if self.stuck == Some(rank) => None,
-                        Step::Reduce { .. } if self.failing == Some(rank) => {
-                            Some(Answer::Failed("no".into()))
-                        }
-                        _ => answer(&step),
-                    };
-                    self.next.teams.extend(answer.map(|it| (team, Answers::one(it))));
-                }
-            }
+            Command::Teams(orders) => orders.into_iter().for_each(|it| self.obey_in_team(it)),
             _ => {}
+        }
+    }
+
+    fn obey_in_team(&mut self, TeamOrder { team, ranks, step }: TeamOrder) {
+        let Some(TeamStep { serial, step }) = step else { return };
+        if let Step::Survey { unsaved, .. } = &step {
+            let is_within = |task| ranks.contains(self.holders[&task].0.into());
+            assert!(unsaved.iter().all(is_within), "a team has reduced it without that task");
+            let groups = self.coordinator.ledger.shape().groups_fed_by(Stage::FIRST, unsaved);
+            self.teams.push((ranks.clone(), groups));
+        }
+        for rank in ranks.iter().map(|it| Rank(it as u32)) {
+            let answer = match &step {
+                Step::Reduce { .. } if self.stuck == Some(rank) => None,
+                Step::Reduce { .. } if self.failing == Some(rank) => {
+                    Some(Answer::Failed("no".into()))
+                }
+                Step::Survey { unsaved, keys, .. } => {
+                    let own = unsaved.iter().filter(|task| self.holders[task] == rank);
+                    let tasks = RangeSet::from_iter(own.map(|task| task..task + 1)).into();
+                    let heavy = (0..8).map(|key| ([&keys.from[..], &[key]].concat(), 1 << 20));
+                    let sketch = heavy.filter(|_| ranks.len() < self.least_team).collect();
+                    Some(Answer::Surveyed(Survey {
+                        tasks,
+                        sketch,
+                        room: 1 << 20,
+                        ..<_>::default()
+                    }))
+                }
+                _ => answer(&step),
+            };
+            self.next.teams.add(report_of(team, serial, answer), 0);
         }
     }
 
@@ -121,8 +181,10 @@ impl Cluster {
     }
 
     /// Revises the view to these `hosts`. The next report is lost.
-    fn revise(&mut self, hosts: [u64; NODES as usize], memory: &mut Memory) {
+    fn revise<const N: usize>(&mut self, hosts: [u64; N], memory: &mut Memory) {
         let view = View::new(Epoch(1), hosts.map(host).into());
+        let ranks = self.coordinator.members.renumbering(&Members::of(&view));
+        self.holders.retain(|_, rank| ranks.of(*rank).map(|new| *rank = new).is_some());
         let view =
             View { revisions: self.coordinator.members.view_id().0, is_revision: true, ..view };
         self.coordinator.handle_revision((&view, None), (memory, self.now), self.now);
@@ -132,8 +194,8 @@ impl Cluster {
     /// The orders that answer a report in which every node asks for a task, though some are `unheard`.
     fn orders(&mut self, unheard: RangeSet) -> Orders {
         let mut report = Report { unheard, ..Report::default() };
-        report.claims.demand.now = NODES.into();
-        (0..NODES).for_each(|rank| {
+        report.claims.demand.now = self.nodes.into();
+        (0..self.nodes).for_each(|rank| {
             report.claims.askers.add(Askers::one(Rank(rank), Demand { now: 1, ahead: 0 }))
         });
         self.coordinator.handle_report(report, self.now);
@@ -156,6 +218,11 @@ fn host(id: u64) -> Host {
         memory_bytes: 1 << 20,
         nodes: vec![Node { serial: 0, port: 2 }],
     }
+}
+
+fn report_of(team: TeamId, serial: u32, answer: Option<Answer>) -> TeamReport {
+    let answers = answer.map(|it| ((team, serial), Answers::one(it)));
+    TeamReport { answers: answers.into_iter().collect(), broken: Vec::new() }
 }
 
 /// The last stage gets none, which ends the test.
@@ -189,7 +256,7 @@ fn each_of_many_small_groups_is_mapped_and_reduced_by_one_node() {
 
 #[test]
 fn a_lone_group_and_each_of_a_few_have_all_nodes() {
-    for sizes in [&[40][..], &[40; 7]] {
+    for sizes in [&[40][..], &[40; 3]] {
         let cluster = run(sizes);
         assert!(cluster.mappers.values().all(|ranks| ranks.len() == NODES as usize));
         assert_eq!(cluster.by_all.len(), sizes.len() as u64);
@@ -197,7 +264,7 @@ fn a_lone_group_and_each_of_a_few_have_all_nodes() {
 }
 
 #[test]
-fn so_has_a_group_that_no_node_has_room_for_and_the_others_stay_at_home() {
+fn so_has_a_group_that_needs_most_nodes_and_the_others_stay_at_home() {
     let mut sizes = [10; 100];
     sizes[48] = 100;
     let cluster = run(&sizes);
@@ -243,23 +310,28 @@ fn so_is_a_group_under_whose_team_three_epochs_have_ended() {
 }
 
 #[test]
-fn a_group_of_which_another_node_has_a_task_gets_no_team() {
+fn a_group_of_which_another_node_has_a_task_gets_a_team_with_that_node() {
     let mut cluster = Cluster::new(&[10; 40], &mut Memory::default());
     cluster.tick();
     cluster.tick();
     // The leader hears of it in a report that has nothing of the group's home.
-    cluster.next.claims.holders.sole.remove(&0);
+    cluster.next.claims.holders.all.remove(&0);
     cluster.map(Rank(0), &9.into());
-    assert!(cluster.run().by_all.contains(0), "a team has reduced it without that task");
+    let cluster = cluster.run();
+    assert!(cluster.by_teams.contains(0));
+    assert!(cluster.teams.contains(&(RangeSet::from(0).plus(&3.into()), 0.into())));
 }
 
 /// It may have queued that behind a task that hangs.
 #[test]
-fn nor_does_one_whose_home_gives_a_task_back() {
+fn a_task_that_its_home_keeps_giving_back_is_run_elsewhere() {
     let mut cluster = Cluster::new(&[10; 40], &mut Memory::default());
     cluster.tick();
-    cluster.next.claims.returned = cluster.next.claims.finished.take(1);
-    assert!(cluster.run().by_all.contains(0));
+    let task = cluster.next.claims.finished.take(1);
+    cluster.holders.remove(&0);
+    (cluster.next.claims.returned, cluster.hung) = (task, Some(Rank(3)));
+    let cluster = cluster.run();
+    assert_eq!(cluster.by_all.plus(&cluster.by_teams), (0..40).into());
 }
 
 /// All is saved but the groups of one node, which has a team that is reducing the first of them.
@@ -267,10 +339,11 @@ fn stuck_on(rank: Rank, memory: &mut Memory) -> Cluster {
     Cluster { stuck: Some(rank), ..Cluster::new(&[10; 40], memory) }.run()
 }
 
-fn team_steps(orders: &Orders) -> Vec<(Rank, TeamStep)> {
-    let steps =
-        |it: &Command| if let Command::Teams(steps) = it { steps.clone() } else { Vec::new() };
-    orders.commands.iter().flat_map(steps).collect()
+fn team_steps(orders: &Orders) -> Vec<(RangeSet, TeamId, TeamStep)> {
+    let of_teams =
+        |it: &Command| if let Command::Teams(orders) = it { orders.clone() } else { Vec::new() };
+    let orders = orders.commands.iter().flat_map(of_teams);
+    orders.filter_map(|it| Some((it.ranks, it.team, it.step?))).collect()
 }
 
 fn dealt(Orders { assignment, .. }: &Orders) -> RangeSet {
@@ -285,10 +358,11 @@ fn a_team_outlives_another_host_and_is_told_its_step_again_at_its_new_rank() {
     cluster.revise([0, 2, 3, 4], memory);
     // The newcomer's silence must not hold it up.
     let steps = team_steps(&cluster.orders(3.into()));
-    let [(Rank(1), TeamStep { team, step: step @ Step::Reduce { .. }, .. })] = &steps[..] else {
+    let [(ranks, team, TeamStep { serial, step: step @ Step::Reduce { .. } })] = &steps[..] else {
         panic!("its step is not repeated: {steps:?}");
     };
-    cluster.next.teams.extend(answer(step).map(|it| (*team, Answers::one(it))));
+    assert_eq!(*ranks, 1.into());
+    cluster.next.teams = report_of(*team, *serial, answer(step));
     cluster.next.unheard = 3.into();
     cluster.tick();
     assert!(cluster.by_teams.covers(&groups));
@@ -322,17 +396,18 @@ fn a_survey_of_unsaved_tasks_is_not_repeated() {
 fn a_group_that_three_hosts_have_been_lost_with_is_left_to_all_nodes_within_one_epoch() {
     let memory = &mut Memory::default();
     let mut cluster = stuck_on(Rank(3), memory);
-    for newcomer in (4..).take(CUT_OFFS) {
+    for newcomer in (4..).take(CUT_OFFS as usize) {
         let (_, team) = cluster.coordinator.teams.at_work.first_key_value().unwrap();
         assert!(team.wave.groups().contains(0));
         let mut hosts =
             Vec::from_iter(cluster.coordinator.members.hosts().iter().map(|it| it.id.0));
-        hosts[team.rank.index()] = newcomer;
-        cluster.revise(hosts.try_into().unwrap(), memory);
+        hosts[team.ranks.first().unwrap() as usize] = newcomer;
+        cluster.revise::<4>(hosts.try_into().unwrap(), memory);
         cluster.stuck = None;
         cluster.tick();
-        cluster.stuck =
-            cluster.coordinator.map.scheduler.homes.by_rank(&0.into()).into_keys().next();
+        let group = 0.into();
+        let home = cluster.coordinator.map.scheduler.homes.among(&group).next();
+        cluster.stuck = home.and_then(|(_, ranks)| Some(Rank(ranks.first()? as u32)));
         cluster = cluster.run();
     }
     assert!(cluster.by_all.contains(0), "it has a team again");

@@ -4,13 +4,14 @@ use std::{sync::Arc, time::Duration};
 
 use logstep_collective::view::Rank;
 use logstep_net::Endpoint;
-use logstep_protocol::message::{health::Work, record::EpochRecord};
+use logstep_protocol::message::{health::Work, record::EpochRecord, usage::GroupCounters};
+use logstep_store::ranges::RangeSet;
 use logstep_timing::HICCUP;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{
     errands::Errands, leader::Leader, member, node_state::NodeState, runtime::RuntimeSlot,
-    team::Teams,
+    saves::Saves, team::Teams,
 };
 
 /// The record of a view, and its position in the log.
@@ -27,6 +28,7 @@ pub struct Site {
 pub struct Duties {
     pub leader: Option<Leader>,
     pub teams: Teams,
+    pub saves: Saves,
     pub errands: Errands,
 }
 
@@ -35,6 +37,12 @@ impl Site {
     /// by its own host.
     pub fn patience(&self) -> Duration {
         self.node_state.spec.options.suspect_after + HICCUP
+    }
+
+    /// What the job has counted in some held tasks. The record that saves them has that too.
+    pub fn counted_in(&self, tasks: &RangeSet) -> GroupCounters {
+        let shape = self.runtime.get().filter(|_| !tasks.is_empty()).map(|it| &it.plan.shape);
+        shape.map(|shape| self.node_state.map_output.counted_in(tasks, shape)).unwrap_or_default()
     }
 }
 
@@ -53,7 +61,12 @@ pub async fn take_part(
     let (teams, in_teams) = Teams::new(&site, &first);
     let in_views = async {
         let (mut duties, mut opening) = (
-            Duties { leader, teams, errands: Errands::new(node_state.clone(), first.clone()) },
+            Duties {
+                leader,
+                teams,
+                saves: Saves::default(),
+                errands: Errands::new(node_state.clone(), first.clone()),
+            },
             first.clone(),
         );
         loop {
@@ -66,10 +79,11 @@ pub async fn take_part(
                 leader.handle_revision(next.clone(), position);
             }
             let has_errands = duties.errands.handle_revision(next.clone());
-            let has_team = duties.teams.handle_revision();
+            let (has_team, has_save) =
+                (duties.teams.handle_revision(), duties.saves.handle_revision());
             node_state.enter(&next.view, |work| match work {
                 Work::Commit => true,
-                Work::Save => false,
+                Work::Save => has_save,
                 _ => has_team || has_errands,
             });
             opening = next;

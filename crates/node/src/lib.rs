@@ -43,6 +43,8 @@ mod receipt_book;
 mod reducer;
 mod runtime;
 mod saved_pieces;
+mod saves;
+mod standing;
 mod steps;
 mod subranges;
 mod team;

@@ -16,31 +16,29 @@ use logstep_net::{LinkError, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
     message::{
-        answer::{Answers, SaveAnswers},
+        answer::Answers,
         health::{HealthOrders, Work},
-        orders::{Command, Orders, Slice, Step, ToChild, WriteId},
+        orders::{Command, Orders, Step, ToChild},
         record::EpochRecord,
         report::{Claims, Report},
         team::{Askers, Holders},
-        usage::{GroupCounters, Usage},
+        usage::Usage,
     },
 };
-use logstep_state::errors::origin_of;
 use logstep_store::ranges::RangeSet;
 use logstep_timing::{IDLE_TICK, ROUND};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
-    blocking::blocking,
     communicator::{Break, Communicator},
     epoch::{Duties, Site},
     errands::Errands,
     leader::Leader,
     lister::Lister,
-    local_runs,
     map_output::LocalRuns,
     node_state::NodeState,
     runtime::RuntimeSlot,
+    saves::Saves,
     steps::{Company, Order, Steps},
     team::Teams,
     test_writes::TestWrites,
@@ -91,9 +89,8 @@ pub async fn take_part(site: &Site, opening: &EpochRecord, duties: &mut Duties) 
         not_before: Duration::ZERO,
         has_said_it_leaves: false,
         orders,
-        steps: Awaited::on(answered),
-
-        save: Awaited::new().1,
+        steps: Awaited { answers: answered, under_way: false },
+        saves: &mut duties.saves,
         test_writes: TestWrites::new(view, me),
     };
     let stepping = async {
@@ -152,15 +149,14 @@ struct Member<'a> {
     /// Whether its last report said that it is leaving.
     has_said_it_leaves: bool,
     orders: UnboundedSender<Order>,
-    steps: Awaited<Answers>,
-    /// The latest save. The leader has given up on any before it.
-    save: Awaited<SaveAnswers>,
+    steps: Awaited,
+    saves: &'a mut Saves,
     test_writes: TestWrites,
 }
 
-/// The answers to one kind of command, of which one at a time is under way.
-struct Awaited<T> {
-    answers: UnboundedReceiver<T>,
+/// The answers to the steps of all nodes, of which one at a time is under way.
+struct Awaited {
+    answers: UnboundedReceiver<Answers>,
     under_way: bool,
 }
 
@@ -254,11 +250,11 @@ impl Member<'_> {
     fn has_nothing_to_wait_for(&mut self) -> bool {
         let answered = self.steps.is_answered()
             || self.teams.is_answered()
-            || self.save.is_answered()
+            || self.saves.is_answered()
             || self.errands.has_news();
         let at_work = self.steps.is_at_work()
             || self.teams.is_at_work()
-            || self.save.is_at_work()
+            || self.saves.is_awaited() && !self.saves.is_answered()
             || self.errands.is_awaited();
         let committing = self.leader.as_deref_mut().is_some_and(Leader::is_waiting);
         // A lone node's tick waits for no other, so it is worth making for one thread.
@@ -300,7 +296,7 @@ impl Member<'_> {
             node_state.uplink.measure_memory();
         }
         // The answers come first. The last may lead to the seal, after which no usage is recorded.
-        let (save, step) = (self.save.take(), self.steps.take_sum());
+        let (save, step) = (self.saves.poll_answer(), self.steps.take_sum());
         let (teams, timed_out) = self.teams.report();
         if let Some(peer) = timed_out {
             let view_id = self.view.id();
@@ -314,7 +310,7 @@ impl Member<'_> {
             silent: RangeSet::default(),
             unheard: RangeSet::default(),
             save,
-            saving: self.save.under_way.into(),
+            saving: self.saves.is_awaited().into(),
             step,
             teams,
             errands,
@@ -382,7 +378,10 @@ impl Member<'_> {
                     task_queue.handle_lost(&tasks);
                     map_output.release(&tasks);
                 }),
-                Command::Save(write_id, slice) => self.save(write_id, slice),
+                Command::Save(id, slice) => {
+                    self.saves.start((self.view.epoch, id), slice, self.site)
+                }
+                Command::ResumeSave(id) => self.saves.resume(id),
                 Command::Health(orders) => self.obey_health(orders),
                 Command::Remember(failures) => {
                     for (_, failure) in failures {
@@ -415,38 +414,6 @@ impl Member<'_> {
             task_queue.handle_health(self.me.0.into(), retries, &standing);
         });
     }
-
-    fn save(&mut self, write_id: WriteId, slice: Slice) {
-        let runtime = self.runtime.clone();
-        let (node_state, epoch, (answers, awaited)) =
-            (self.node_state.clone(), self.view.epoch, Awaited::new());
-        let (tasks, has_more) = local_runs::tasks_of(slice, &node_state);
-        let (local_runs, counted) =
-            (node_state.map_output.select(&tasks), counted_in(&tasks, self.site));
-        self.save = Awaited { under_way: true, ..awaited };
-        let watched = node_state.monitor.watch(Work::Save);
-        drop(blocking(move || {
-            // A node without the plan has run no task.
-            let saved = runtime.get().map(|runtime| {
-                let saved_runs = local_runs::Saver::new(Stage::FIRST, epoch, write_id, runtime)
-                    .finish(local_runs)?;
-                anyhow::Ok((runtime.used(tasks.clone(), counted)?, saved_runs))
-            });
-            let saved = match saved.transpose() {
-                Ok(saved) => {
-                    drop(watched);
-                    Ok(saved.unwrap_or_else(|| (tasks.into(), <_>::default())))
-                }
-                Err(error) => {
-                    let message = node_state.uplink.describe(&error);
-                    watched.fail(origin_of(&error), message.clone());
-                    Err(message)
-                }
-            };
-            let _ = answers.send(SaveAnswers { id: write_id, nodes: 1, has_more, saved });
-            node_state.uplink.news.notify_one();
-        }));
-    }
 }
 
 /// A step, with what the node holds for it just now.
@@ -457,15 +424,8 @@ fn order_for(step: Step, site: &Site) -> Order {
         _ => RangeSet::default(),
     };
     let unsaved = if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
-
-    let counted = counted_in(&tasks, site);
+    let counted = site.counted_in(&tasks);
     Order { step, tasks, unsaved, counted }
-}
-
-/// What the job has counted in some held tasks. The record that saves them has that too.
-fn counted_in(tasks: &RangeSet, site: &Site) -> GroupCounters {
-    let shape = site.runtime.get().filter(|_| !tasks.is_empty()).map(|it| &it.plan.shape);
-    shape.map(|shape| site.node_state.map_output.counted_in(tasks, shape)).unwrap_or_default()
 }
 
 /// Sleeps until the deadline, or for ever if there is none. A deadline that has passed only yields,
@@ -478,22 +438,11 @@ async fn wait_until(deadline: Option<Instant>) {
     }
 }
 
-impl Awaited<Answers> {
+impl Awaited {
     /// A step is still under way after an [early](Answers::early) answer.
     fn take_sum(&mut self) -> Option<Answers> {
         let all = iter::from_fn(|| self.answers.try_recv().ok()).collect();
         Answers::sum(all, 0).inspect(|sum| self.under_way &= sum.nodes == 0)
-    }
-}
-
-impl<T> Awaited<T> {
-    fn new() -> (UnboundedSender<T>, Self) {
-        let (sender, answers) = unbounded_channel();
-        (sender, Self::on(answers))
-    }
-
-    fn on(answers: UnboundedReceiver<T>) -> Self {
-        Self { answers, under_way: false }
     }
 
     fn is_answered(&self) -> bool {
@@ -502,9 +451,5 @@ impl<T> Awaited<T> {
 
     fn is_at_work(&self) -> bool {
         self.under_way && !self.is_answered()
-    }
-
-    fn take(&mut self) -> Option<T> {
-        self.answers.try_recv().inspect(|_| self.under_way = false).ok()
     }
 }

@@ -18,6 +18,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::{
     communicator::{Break, Communicator},
     epoch::Site,
+    standing::Standing,
     steps::{Company, Order, Steps},
 };
 
@@ -39,15 +40,6 @@ struct Team {
     answer: Option<Answers>,
     is_broken: bool,
     standing: Standing,
-}
-
-/// What the leader has had of a team's latest step.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
-    /// The view has been revised, and the leader has yet to say whether the team goes on.
-    InDoubt,
-    Awaited,
-    Answered,
 }
 
 /// What the loop that takes a team's steps needs.

@@ -661,6 +661,7 @@ impl Coordinator {
         match (saved, &self.course) {
             (Saved::Durable(change), _) => self.commits.push(change),
             (Saved::Nothing, _) => {}
+            (Saved::Lost(write_id), _) => self.litter.saves.push(write_id),
             // The next epoch will save again.
             (Saved::Failed(_), Course::ToTheOutput) if self.health.is_renewing() => {}
             (Saved::Failed(_), Course::Stopping { halt, .. }) if halt.cause().is_some() => {

@@ -170,7 +170,10 @@ impl Branch {
                 let listings = if ranks.is_empty() { Vec::new() } else { listings.clone() };
                 Command::Listed(ranks, listings)
             }
-            Command::Release(_) | Command::Forget(_) | Command::Save(..) => command.clone(),
+            Command::Release(_)
+            | Command::Forget(_)
+            | Command::Save(..)
+            | Command::ResumeSave(_) => command.clone(),
         }
     }
 

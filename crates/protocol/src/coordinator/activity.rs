@@ -122,6 +122,8 @@ impl Coordinator {
             Activity::Idle if self.is_stopping() || self.is_epoch_near() => {}
             Activity::Idle if self.start_teams(now) => {}
             Activity::Idle if self.start_ranges_from_storage(now) => {}
+            // A wave that cuts a group must read the very attempts that are saved.
+            Activity::Idle if self.saves.is_resumed() => {}
             Activity::Idle if self.levels.silent == 0 && !self.levels.has_unheard => {
                 self.start_wave(now)
             }

@@ -167,13 +167,16 @@ impl Pacing {
     /// Ends the epoch, and with it any slice, and any wave that is `under_way`.
     pub fn retire(mut self, under_way: Option<Load>, now: Duration) -> Timings {
         self.cut_off(under_way, now);
+        if let Some((start, bytes)) = self.slice.filter(|it| now - it.0 > self.slice_time(now)) {
+            self.times.slices.add_unfinished(bytes, now - start);
+        }
         self.times
     }
 
-    /// The same for a view, which is revised into one with these `gaps`.
+    /// The same for a view, which is revised into one with these `gaps`. A slice goes on.
     pub fn handle_revision(&mut self, under_way: Option<Load>, gaps: Option<Gaps>, now: Duration) {
         self.cut_off(under_way, now);
-        (self.gaps, self.view_start, self.slice) = (gaps, now, None);
+        (self.gaps, self.view_start) = (gaps, now);
     }
 
     fn cut_off(&mut self, under_way: Option<Load>, now: Duration) {
@@ -181,9 +184,6 @@ impl Pacing {
         let is_telling = lasted > self.wave_time(now).unwrap_or(EPOCH_COST);
         if let Some(Load { stage, bytes, .. }) = under_way.filter(|_| is_telling) {
             self.times.waves.entry(stage).or_default().add_unfinished(bytes, lasted);
-        }
-        if let Some((start, bytes)) = self.slice.filter(|it| now - it.0 > self.slice_time(now)) {
-            self.times.slices.add_unfinished(bytes, now - start);
         }
     }
 

@@ -10,7 +10,8 @@
 //! | Errands | Go on. Those that no report lists are dealt again, as ever. |
 //! | Tasks | Nodes claim all that they have, and the rest are dealt again. Homes stay. |
 //! | Failures | Hosts repeat theirs |
-//! | Listings, a save, a wave of all nodes | Are begun again |
+//! | A save | Goes on, and each node answers again |
+//! | Listings, a wave of all nodes | Are begun again |
 
 use std::{mem, time::Duration};
 
@@ -87,7 +88,6 @@ impl Coordinator {
         memory.handle_view(view, age);
         self.pacing.handle_revision(load, gaps, now);
         self.litter.nodes.extend(self.members.lost_to(&members));
-        self.litter.saves.extend(self.saves.abandon());
 
         self.health.start_again(memory, &members, now);
         self.map.planner.handle_revision(&self.ledger, &members);
@@ -99,6 +99,8 @@ impl Coordinator {
 
         // These were made for the old ranks. Only one that is the same for all still holds.
         self.next.commands.retain(|it| matches!(it, Command::Release(_)));
+        let resumed = self.saves.handle_revision(self.next.sequence);
+        self.next.commands.extend(resumed.map(Command::ResumeSave));
         self.informed.ranks = ranks.of_all(&self.informed.ranks);
         let listed = self.ledger.listings().filter(|it| it.launch == self.ledger.launch());
         self.announce(

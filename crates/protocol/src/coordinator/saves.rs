@@ -1,7 +1,7 @@
 //! Saves: every node writes the pairs of tasks that it holds, and answers.
 //!
-//! A new view destroys the save that is under way. So each takes only a slice of the tasks, and is
-//! committed before the next begins.
+//! A new epoch destroys the save that is under way. So each takes only a slice of the tasks, and is
+//! committed before the next begins. In a revised view it is *resumed*, and keeps what the remaining nodes write.
 
 use std::{mem, time::Duration};
 
@@ -44,6 +44,11 @@ struct Save {
     slice: Slice,
     answers: Option<SaveAnswers>,
     is_void: bool,
+    is_resumed: bool,
+    /// Whether it has lacked only nodes that had yet to report in a revised view.
+    has_waited: bool,
+    /// It does so in one view only, or it might never end while hosts keep falling silent.
+    may_wait: bool,
 }
 
 /// How a save ended.
@@ -52,6 +57,8 @@ pub enum Saved {
     Durable(Change),
     /// There is nothing to record.
     Nothing,
+    /// Nor is there in a resumed one, since all that wrote for it are lost. Their packs have this id.
+    Lost(WriteId),
     /// A node could not write.
     Failed(String),
     /// The tasks that the nodes saved differ from those that they were known to hold.
@@ -102,13 +109,27 @@ impl Saves {
             slice,
             answers: None,
             is_void: false,
+            is_resumed: false,
+            has_waited: false,
+            may_wait: false,
         }));
     }
 
-    /// Gives up the one under way, if any, and returns its id.
-    pub fn abandon(&mut self) -> Option<WriteId> {
-        let State::UnderWay(save) = mem::replace(&mut self.state, State::Idle) else { return None };
+    /// Goes on in a revised view. Gives the id of any save that the orders with this `sequence` number are to resume. Its
+    /// answers so far are dropped, since nobody knows whose they are.
+    pub fn handle_revision(&mut self, sequence: u64) -> Option<WriteId> {
+        let State::UnderWay(save) = &mut self.state else {
+            self.state = State::Idle;
+            return None;
+        };
+        (save.sequence, save.answers) = (sequence, None);
+        (save.is_resumed, save.may_wait) = (true, !save.has_waited);
         Some(save.id)
+    }
+
+    /// Whether one of an earlier view is under way. It may have other attempts at its tasks than this view has accepted.
+    pub fn is_resumed(&self) -> bool {
+        matches!(&self.state, State::UnderWay(save) if save.is_resumed)
     }
 
     /// Lets no more start in this view.
@@ -140,11 +161,13 @@ impl Saves {
         let lacks_only_the_silent = (levels.silent > 0 || levels.has_unheard)
             && levels.seen >= save.sequence
             && saving == 0;
-        if !is_whole && !lacks_only_the_silent {
+        let waits = lacks_only_the_silent && levels.has_unheard && save.may_wait;
+        save.has_waited |= waits;
+        if !is_whole && (waits || !lacks_only_the_silent) {
             return None;
         }
         let has_more = save.answers.as_ref().is_some_and(|it| it.has_more);
-        let saved = save.conclude(is_whole, has_more);
+        let saved = save.conclude(is_whole && !save.is_resumed, has_more);
         self.state = match (has_more && !save.slice.is_for_leavers, is_whole) {
             (true, _) => State::HasMore,
             (false, true) => State::Idle,
@@ -155,6 +178,7 @@ impl Saves {
 }
 
 impl Save {
+    /// It `is_whole` if every node that it was ordered of has answered.
     fn conclude(&mut self, is_whole: bool, has_more: bool) -> Saved {
         let (used, saved_runs) = match self.answers.take().map(|answers| answers.saved) {
             Some(Ok(saved)) => saved,
@@ -166,6 +190,8 @@ impl Save {
         let due = ordered.minus(&optional.minus(&used.set));
         if !used.are_exactly(&due) {
             Saved::AuditFailed
+        } else if self.is_resumed && due.is_empty() {
+            Saved::Lost(self.id)
         } else if self.is_void || due.is_empty() {
             Saved::Nothing
         } else {

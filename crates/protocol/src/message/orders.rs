@@ -145,6 +145,8 @@ pub enum Command {
     Forget(Vec<String>),
     /// Write the pairs of accepted, unsaved tasks to storage, and answer.
     Save(WriteId, Slice),
+    /// Answer that again, since the view has been revised.
+    ResumeSave(WriteId),
     /// Take the next step, and answer. Steps do not overlap.
     Step(Step),
     /// The same for some teams. No [`Self::Step`] is under way meanwhile.

@@ -19,6 +19,7 @@ use crate::{
 
 const NODES: u32 = 4;
 
+mod saves;
 mod several;
 
 /// The leader of a few nodes. Each has one thread, and needs one tick for a task or a step.

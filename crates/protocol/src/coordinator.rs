@@ -306,7 +306,8 @@ impl Coordinator {
             && !self.health.is_swamped(&self.members)
             && !self.are_waves_behind(now);
         self.map.room_at_home = self.room_at_home(now);
-        self.map.handle_holders(&mut claims, &self.ledger, &self.members);
+        let nodes = (&self.members, self.pacing.are_losses_frequent(now));
+        self.map.handle_holders(&mut claims, &self.ledger, nodes);
         self.map.handle_claims(claims, may_deal, now);
         let unlisted = self
             .map

@@ -151,7 +151,7 @@ pub enum EventKind {
     /// The pairs of some tasks were saved.
     Save { tasks: u64, bytes: u64 },
     /// A wave ended. `loads` are the bytes that nodes received, ascending: every node's, or an even
-    /// choice with both ends. If `teams` is not 0, it stands for the waves of so many, which crossed no link.
+    /// choice with both ends. If `teams` is not 0, it stands for the waves of so many, and `nodes` counts their members.
     Wave {
         stage: u8,
         groups: u64,

@@ -132,12 +132,12 @@ pub fn sweep(
     });
 }
 
-/// Deletes what an `epoch` that goes on has no use for: the packs of `saves` that were given up, and the files that `lost`
+/// Deletes what an `epoch` that goes on has no use for: the packs of `saves` that were given up, some `files`, and those that `lost`
 /// nodes have begun after the last that a record names. Each node comes with the serial number of that, if there is any.
 pub fn sweep_within(
     epoch: Epoch,
     lost: &[(NodeId, Option<u64>)],
-    saves: &[WriteId],
+    (saves, files): (&[WriteId], &[String]),
     folders: &Folders,
     commit_log: &CommitLog,
 ) {
@@ -155,6 +155,7 @@ pub fn sweep_within(
     let mut litter = Vec::from_iter(
         saves.iter().map(|&write_id| folders.packs_of(ManifestId { epoch, write_id })),
     );
+    litter.extend(files.iter().map(|file| folders.path_of(file)));
     for root in [&folders.runs, &folders.out].map(Folder::path) {
         let own = leftovers(root, |name| epoch_of(name) == Some(epoch) && !name.contains('.'));
         let writers =

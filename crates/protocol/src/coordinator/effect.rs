@@ -68,9 +68,11 @@ pub enum Effect {
     Halt(Halt),
 }
 
-/// The writers of files that no later record will name.
+/// Files that no later record will name, or their writers.
 #[derive(Debug, Default)]
 pub struct Litter {
+    /// What the members of teams that were cut off have written.
+    pub files: Vec<String>,
     /// Nodes that have been lost.
     pub nodes: Vec<NodeId>,
     /// Saves that have been given up.

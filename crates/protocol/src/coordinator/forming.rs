@@ -159,9 +159,7 @@ impl Coordinator {
         }
         let (homes, all) = (&map.scheduler.homes, (0..u64::MAX).into());
         let laden = &homes.among(&all).map(|(_, ranks)| ranks).collect();
-        let unladen = &free.minus(laden);
-        let eager = if unladen.len() >= count { unladen } else { free };
-        teams.placement.choose(count, ranks, &Vacancies { members, eager, free, laden })
+        teams.placement.choose(count, ranks, &Vacancies { members, eager: free, free, laden })
     }
 
     /// Teams that swamp storage all end late together. While teams keep being lost, none might end in time, so

@@ -59,6 +59,8 @@ struct Home {
     full: RangeSet,
     /// How many others it is to have.
     size: u64,
+    /// Whether it is only where its tasks were found to be.
+    is_found: bool,
     /// The rank with which the next deal begins, so that all get alike when tasks are scarce.
     turn: u64,
 }
@@ -175,7 +177,7 @@ impl Homes {
     pub fn handle_claims(
         &mut self,
         (askers, holders): (BTreeMap<Rank, Demand>, Holders),
-        members: &Members,
+        (members, are_short_lived): (&Members, bool),
         size_of: impl Fn(u64) -> Option<u64>,
     ) {
         self.askers = askers;
@@ -183,14 +185,15 @@ impl Homes {
         for (group, ranks) in holders.all.into_iter().filter(|it| !self.spread.contains(it.0)) {
             let home = match self.by_group.entry(group) {
                 Entry::Occupied(entry) => Some(entry.into_mut()),
-                Entry::Vacant(entry) => {
-                    size_of(group).map(|size| entry.insert(Home { size, ..Home::default() }))
-                }
+                Entry::Vacant(entry) => size_of(group)
+                    .map(|size| entry.insert(Home { size, is_found: true, ..Home::default() })),
             };
             let is_kept = home.is_some_and(|home| {
                 home.ranks.add(&ranks.within(&members.rank_set()));
                 holders.full.get(&group).into_iter().for_each(|full| home.full.add(full));
-                home.ranks.len() + home.vacancies() <= members.largest_team()
+                // While hosts keep being lost, even a large team is safer than a wave of all.
+                are_short_lived && !home.is_found
+                    || home.ranks.len() + home.vacancies() <= members.largest_team()
             });
             homeless.extend((!is_kept).then_some(group..group.saturating_add(1)));
         }
@@ -323,7 +326,9 @@ impl Homes {
             too_large
                 .extend((home.ranks.len() > members.largest_team()).then_some(group..group + 1));
         }
-        self.spread(&too_large.into_iter().collect());
+        if !nodes.are_short_lived {
+            self.spread(&too_large.into_iter().collect());
+        }
     }
 }
 
@@ -348,7 +353,8 @@ impl Dealer<'_> {
         let unfit = self.occupied.plus(silent).plus(&members.flawed());
         let free = &members.rank_set().minus(&unfit).minus(&home.ranks).plus(eager);
         let vacancies = Vacancies { members, eager, free, laden: &self.housed };
-        let newcomers = placement.choose(home.vacancies(), &home.ranks, &vacancies);
+        let room = members.largest_team().saturating_sub(home.ranks.len());
+        let newcomers = placement.choose(home.vacancies().min(room), &home.ranks, &vacancies);
         home.ranks.add(&newcomers);
         self.housed.add(&newcomers);
         // Full nodes spill rather than have the group wait.

@@ -123,14 +123,19 @@ impl Map {
         listed
     }
 
-    /// Takes the part of some `claims` that tells single nodes apart.
-    pub fn handle_holders(&mut self, claims: &mut Claims, ledger: &Ledger, members: &Members) {
+    /// Takes the part of some `claims` that tells single nodes apart. The `nodes` come with whether they keep being lost.
+    pub fn handle_holders(
+        &mut self,
+        claims: &mut Claims,
+        ledger: &Ledger,
+        nodes @ (members, _): (&Members, bool),
+    ) {
         let holders = mem::take(&mut claims.holders);
         let fit = self.fit(ledger, FEWEST_LANES);
         let askers = fit.room.is_some() || !self.scheduler.homes.is_empty();
         let askers = claims.askers.by_rank(if askers { members.nodes() } else { 0 });
         let size_of = |group| fit.size_of(group, ledger, &self.planner, members);
-        self.scheduler.homes.handle_claims((askers, holders), members, size_of);
+        self.scheduler.homes.handle_claims((askers, holders), nodes, size_of);
     }
 
     /// The fewest nodes that each group needs, unless it is left to all.

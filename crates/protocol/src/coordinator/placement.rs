@@ -24,14 +24,29 @@ pub struct Vacancies<'a> {
     pub eager: &'a RangeSet,
     /// Those that may then come with it. They include the eager.
     pub free: &'a RangeSet,
-    /// Those to choose last, within a host.
+    /// Those to choose last, since they hold other groups' pairs.
     pub laden: &'a RangeSet,
 }
 
 impl Placement {
     /// Up to `count` more nodes for a team that has some `ranks` already.
     pub fn choose(&mut self, count: u64, ranks: &RangeSet, vacancies: &Vacancies) -> RangeSet {
+        let Vacancies { eager, free, laden, .. } = vacancies;
+        let first = self.choose_among(
+            count,
+            ranks,
+            &Vacancies { eager: &eager.minus(laden), ..*vacancies },
+        );
+        let rest =
+            Vacancies { eager: &eager.minus(&first), free: &free.minus(&first), ..*vacancies };
+        first.plus(&self.choose_among(count - first.len(), &ranks.plus(&first), &rest))
+    }
+
+    fn choose_among(&mut self, count: u64, ranks: &RangeSet, vacancies: &Vacancies) -> RangeSet {
         let Vacancies { members, eager, free, laden } = vacancies;
+        if count == 0 || eager.is_empty() {
+            return RangeSet::default();
+        }
         let (hosts, mut chosen) = (members.hosts(), RangeSet::default());
         let mut take_from = |host: RangeSet| {
             let (eager, free) = (eager.within(&host), free.within(&host));

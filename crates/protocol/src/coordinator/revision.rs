@@ -45,7 +45,11 @@ impl Coordinator {
     /// Any loss ends a wave of all nodes, and nothing else is at work beside one. A new epoch then deletes its files.
     pub fn wants_revisions(&self) -> bool {
         self.can_be_revised()
-            && match self.activity {
+            && match &self.activity {
+                // The last stage's wave is only a shuffle, and has no files.
+                Activity::Wave(wave) if self.ledger.shape().has_ranges(wave.stage()) => {
+                    self.teams.are_possible
+                }
                 Activity::Publishing | Activity::Concluding => self.teams.are_possible,
                 Activity::Idle | Activity::Ranges | Activity::Assembling | Activity::Sealing => {
                     self.teams.are_possible

@@ -402,6 +402,7 @@ impl Coordinator {
     /// Learns from a team that will never end.
     fn cut_off(&mut self, team: &Team, now: Duration) {
         self.note_unfinished(team);
+        self.litter.files.extend(team.wave.files());
         // One that has yet to be surveyed says nothing of its groups, and a silent one nothing of its speed.
         let Some(load) = team.load else { return };
         let is_telling = team.members.nodes() == 1 && !self.teams.silent.meets(&team.ranks);

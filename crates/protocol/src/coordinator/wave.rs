@@ -377,6 +377,22 @@ impl Wave {
         }
     }
 
+    /// The files that it is known to have written so far.
+    pub fn files(&self) -> Vec<String> {
+        let (runs, others): (_, Vec<_>) =
+            match (&self.step, self.answers.as_ref().map(|it| &it.sum)) {
+                (Kind::Write(reduced), _) => (
+                    &reduced.saved_runs,
+                    reduced.appended.iter().map(|it| &it.content.file).collect(),
+                ),
+                (_, Some(Answer::Reduced { saved_runs, fragments, .. })) => {
+                    (saved_runs, fragments.iter().flat_map(|it| &it.written_to).collect())
+                }
+                _ => return Vec::new(),
+            };
+        runs.files().map(|(file, _)| file).chain(others).cloned().collect()
+    }
+
     /// Whether reducers may have finished some of its keys.
     pub fn has_reducers_work(&self) -> bool {
         matches!(self.step, Kind::Reduce(..) | Kind::Write(_))

@@ -7,6 +7,7 @@ use logstep_store::run::Sketch;
 use super::*;
 use crate::{
     coordinator::{Effect, Memory, Outcome, Settings, Startup},
+    losses::Gaps,
     message::{
         answer::{Shuffled, Survey},
         orders::{Command, Orders},
@@ -45,6 +46,8 @@ struct Cluster {
     teams: Vec<(RangeSet, RangeSet)>,
     /// A team of fewer nodes finds that its group is too large.
     least_team: u64,
+    /// Between losses, as its next revision tells.
+    gaps: Option<Gaps>,
 }
 
 impl Cluster {
@@ -79,6 +82,7 @@ impl Cluster {
             holders,
             teams,
             least_team,
+            gaps: None,
         }
     }
 
@@ -188,7 +192,7 @@ impl Cluster {
         self.holders.retain(|_, rank| ranks.of(*rank).map(|new| *rank = new).is_some());
         let view =
             View { revisions: self.coordinator.members.view_id().0, is_revision: true, ..view };
-        self.coordinator.handle_revision((&view, None), (memory, self.now), self.now);
+        self.coordinator.handle_revision((&view, self.gaps), (memory, self.now), self.now);
         self.next = Report::default();
     }
 

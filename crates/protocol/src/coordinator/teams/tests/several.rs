@@ -84,6 +84,7 @@ fn a_loss_outside_a_team_costs_it_no_step() {
 fn a_loss_inside_costs_its_wave_and_that_members_tasks() {
     let memory = &mut Memory::default();
     let mut cluster = stuck_in_the_first(memory);
+    cluster.gaps = Some(Gaps { count: 3, since: Duration::from_secs(15), a_team: 4 });
     cluster.revise([0, 1, 2, 3, 4, 5, 6, 8], memory);
     let kept = Vec::from_iter(cluster.holders.range(0..20).map(|(&task, _)| task));
     assert_eq!(kept.len(), 10);

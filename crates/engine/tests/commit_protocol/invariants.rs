@@ -258,9 +258,9 @@ impl Logged {
                         "a group was reduced twice"
                     );
                     let WaveMeasures { teams, nodes, .. } = wave.measures;
-                    let pieces = wave.manifest.as_ref().map_or(0, |it| it.pieces);
+                    let pairs = wave.manifest.as_ref().map(|it| (it.pieces, it.bytes));
                     ensure!(
-                        teams == 0 || pieces == u64::from(nodes),
+                        teams == 0 || pairs == Some((nodes.into(), teams.into())),
                         "a team's result lacks a member's pairs, or has them twice"
                     );
                     ensure!(

@@ -214,17 +214,21 @@ impl Members {
         Ok(())
     }
 
+    /// Only the first member's pairs have a byte, by which a manifest shows how often it has those.
     fn obey_in_team(&mut self, TeamOrder { team, ranks, step }: TeamOrder) -> Result<(), Error> {
         let Some(TeamStep { serial, step }) = step else { return Ok(()) };
         for rank in ranks.iter() {
             let host = self.hosts[rank as usize];
-            let answer = match self.answered.get(&(team, host)) {
+            let is_first = Some(rank) == ranks.first();
+            let mut answer = match self.answered.get(&(team, host)) {
                 Some((latest, answer)) if *latest == serial => answer.clone(),
                 _ => self.take(step.clone(), Some((team, host)))?,
             };
+            if let Answer::Reduced { saved_runs, .. } = &mut answer {
+                saved_runs.pieces[0].run.bytes = is_first.into();
+            }
             self.answered.insert((team, host), (serial, answer.clone()));
             let answers = [((team, serial), Answers::one(answer))].into();
-            let is_first = Some(rank) == ranks.first();
             let report = if is_first { &mut self.next.teams } else { &mut self.stragglers };
             report.add(TeamReport { answers, broken: Vec::new() }, 0);
         }

@@ -415,5 +415,6 @@ fn a_group_that_three_hosts_have_been_lost_with_is_left_to_all_nodes_within_one_
         cluster.stuck = home.and_then(|(_, ranks)| Some(Rank(ranks.first()? as u32)));
         cluster = cluster.run();
     }
-    assert!(cluster.by_all.contains(0), "it has a team again");
+    let is_given_up = cluster.coordinator.teams.left_to_all().contains(0);
+    assert!(is_given_up && cluster.by_all.contains(0), "it has a team again");
 }

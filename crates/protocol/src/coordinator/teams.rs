@@ -41,9 +41,9 @@ use crate::{
     },
 };
 
-/// A group is left to all nodes once so many losses have cut off its team of one host. It may take too long for the time
+/// A group is left to all nodes once so many losses have cut off its team. It may take too long for the time
 /// between two losses, or be what takes its hosts down. A team of several hosts is lost more often by chance, and gets
-/// twice as many tries.
+/// twice as many tries if the cluster can spare so many hosts.
 const CUT_OFFS: u32 = 3;
 
 /// The teams of one epoch.
@@ -109,10 +109,11 @@ impl History {
         &self.given_up
     }
 
-    fn handle_cut_off(&mut self, team: &Team) {
+    fn handle_cut_off(&mut self, team: &Team, all: &Members) {
+        let is_likely_chance = team.members.hosts().len() > 1 && all.are_few(2 * CUT_OFFS as usize);
         for group in team.wave.groups().iter() {
             let used = self.cut_off.entry(group).or_default();
-            *used += if team.members.hosts().len() == 1 { 2 } else { 1 };
+            *used += if is_likely_chance { 1 } else { 2 };
             if *used >= 2 * CUT_OFFS {
                 self.given_up.add(&group.into());
             }
@@ -409,7 +410,7 @@ impl Coordinator {
         if load.stage == Stage::FIRST && is_telling {
             self.pacing.handle_team_cut_off(load, now - team.since, now);
         }
-        self.teams.history.handle_cut_off(team);
+        self.teams.history.handle_cut_off(team, &self.members);
         self.map.scheduler.homes.spread(self.teams.history.given_up());
     }
 

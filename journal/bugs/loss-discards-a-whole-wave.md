@@ -23,7 +23,7 @@ With `bench/many-hosts --hosts 250 --every 5 --slow-keys 3000`, on a machine wit
 The last stage's key for each thread came of that, and has not been run to an end on 250 hosts.
 
 **Open.** A survey of the last stage still reads one index for each saved run. A loss still costs the calls that are running, and the whole of a wave before the last stage. So nothing ends if losses come faster than an epoch opens and one key is reduced and saved.
-[Reduces that outlive their epoch](../cells.md) were built and removed. A sample that fits a node now [has a team of its own](../teams.md), and that [outlives the loss of any other host](../teams.md#revisions) but the leader's. A larger sample has none yet.
+[Reduces that outlive their epoch](../cells.md) were built and removed. A sample that needs at most half of the nodes now [has a team of its own](../teams.md), and that [outlives the loss of any other host](../teams.md#revisions) but the leader's. A larger sample has none yet.
 
 **Test.** `coordinator/under_losses.rs`, which expects the case of long keys to fail, `repeated_losses.rs`, `slow_reducers::what_the_other_hosts_have_reduced_outlives_the_loss_of_one`, and `pacing::tests::waves_shrink_to_fit_between_losses_that_come_every_second`.
 

@@ -20,6 +20,8 @@ pub struct Budget {
     candidates: usize,
     /// Beside how many places it may seek the mate.
     rescues: usize,
+    /// At how many origins a probe of that mate may match. In a simple satellite, some match at hundreds.
+    probe_matches: Option<u32>,
     /// How many places of a mate may be aligned with gaps at one time.
     pub extensions: usize,
     /// Whether a flank may have more than one gap.
@@ -28,11 +30,21 @@ pub struct Budget {
 
 impl Budget {
     /// More would tell nothing.
-    pub const FULL: Self =
-        Self { candidates: 8, rescues: 3, extensions: 3, allows_many_gaps: true };
+    pub const FULL: Self = Self {
+        candidates: 8,
+        rescues: 3,
+        probe_matches: None,
+        extensions: 3,
+        allows_many_gaps: true,
+    };
     /// It finds a place, and nothing of its rivals.
-    pub const LEAST: Self =
-        Self { candidates: 2, rescues: 1, extensions: 1, allows_many_gaps: false };
+    pub const LEAST: Self = Self {
+        candidates: 2,
+        rescues: 1,
+        probe_matches: Some(8),
+        extensions: 1,
+        allows_many_gaps: false,
+    };
 }
 
 /// So many diagonals are prefetched at once.
@@ -181,7 +193,14 @@ impl Findings {
             let (read, limit) = (&reads[1 - mate], paired + DECISIVE - anchor.penalty());
             let origins = rescue::origins(anchor.span(), anchor.reverse, read.len(), insert);
             let sought = (origins, !anchor.reverse);
-            rescue::scan(read, sought, limit, reference, &mut self.candidates);
+            rescue::scan(
+                read,
+                sought,
+                limit,
+                self.budget.probe_matches,
+                reference,
+                &mut self.candidates,
+            );
             self.consider_best(1 - mate, true, None, reads, reference);
         }
     }

@@ -117,7 +117,7 @@ impl Fit {
         let Diagonal { origin, reverse } = self.diagonal;
         let origins = rescue::origins(origin..self.end, reverse, read.len(), insert);
         let most = DECISIVE + MISMATCH * read.unique_seeds;
-        rescue::scan(read, (origins, !reverse), most + DECISIVE, reference, candidates);
+        rescue::scan(read, (origins, !reverse), most + DECISIVE, None, reference, candidates);
         let mut found = candidates.best_first();
         let fit = Self::new(read, found.next()?.diagonal, reference)?;
         let is_alone = found.next().is_none_or(|it| it.estimate > read.len() as i32);

@@ -78,7 +78,7 @@ impl Queues {
         added > 0
     }
 
-    /// Adds the places of all seeds that have at most so many, and a few of each read's rarest other seed.
+    /// Adds the places of all seeds that have at most so many, and a few of each read's other seeds.
     /// They do not count as checked.
     #[inline(always)]
     pub fn add_closest(&mut self, reads: &[Seeds], longest_list: usize, name: &[u8]) {
@@ -89,6 +89,10 @@ impl Queues {
                 queue.extend(seed.list.iter().map(|entry| seed.diagonal(entry, read.len())));
             }
             let others = read.seeds.iter().filter(|it| !is_rare(it));
+            // The rarest seeds of a read that is far from its own array match others by chance.
+            if read.seeds.iter().any(|it| is_rare(&it)) {
+                others.clone().for_each(|it| queue.extend(it.sample(1, read.len(), name)));
+            }
             if let Some(seed) = others.min_by_key(|seed| seed.list.len()) {
                 queue.extend(seed.sample(SAMPLE, read.len(), name));
             }

@@ -38,12 +38,14 @@ pub fn origins(
 }
 
 /// Replaces `found` with those of `origins` at which some probe of `read` matches exactly. They
-/// include all at which its mismatches cost less than `limit`, and not clearly more than at the best.
+/// include all at which its mismatches cost less than `limit`, and not clearly more than at the best,
+/// unless probes are passed over for having more than the `most_matches`.
 #[inline(never)]
 pub fn scan(
     read: &Seeds,
     (origins, reverse): (Range<i64>, bool),
     mut limit: i32,
+    most_matches: Option<u32>,
     reference: &Reference,
     found: &mut Candidates,
 ) {
@@ -61,6 +63,11 @@ pub fn scan(
                     // From the two ends in turn, since one of them may be noise.
                     let probe = if tried % 2 == 0 { tried / 2 } else { probes - 1 - tried / 2 };
                     let mut new = genome.matches(strand.window(PROBE * probe), PROBE * probe);
+                    if most_matches
+                        .is_some_and(|most| most < new.iter().map(|it| it.count_ones()).sum())
+                    {
+                        new = [0; WORDS];
+                    }
                     let mut occupied = 0;
                     for word in 0..WORDS {
                         new[word] &= !seen[word];

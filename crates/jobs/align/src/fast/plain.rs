@@ -87,7 +87,8 @@ pub fn place(
         let hit = Hit { start, end, clipped: [0; 2], reverse, proper: true, quality: 60, cigar };
         out.methods[first + mate] = Method::Proof;
         out.set(first + mate, hit);
-        out.mismatches[first + mate] = Some(fit.mismatches.0);
+        out.mismatches[first + mate] =
+            (!reads[mate].strands[0].has_unknown).then_some(fit.mismatches.0);
     }
     Ok(())
 }
@@ -132,7 +133,7 @@ impl Fit {
         let is_whole = !may_cluster(mismatches)
             || penalty <= 8 * MISMATCH
                 && Place::ungapped(diagonal, mismatches, read.len() as i32).hope() == penalty;
-        (is_whole && !read.strands[0].has_unknown).then_some(Self {
+        is_whole.then_some(Self {
             diagonal,
             end: diagonal.origin + read.len() as i64,
             mismatches,

@@ -28,8 +28,12 @@ fn main() -> Result<()> {
     let (mut out, mut spent) = (BufWriter::new(io::stdout().lock()), Duration::ZERO);
     for batch in reads.chunks(BATCH_READS) {
         // In a job, the text has just been inflated, and so is in the cache.
-        let batch = Vec::from_iter(batch.iter().map(|read| Vec::from(*read)));
-        let queries = Vec::from_iter(batch.iter().map(|bases| Query { name: bases, bases }));
+        let batch = Vec::from_iter(batch.iter().map(|read| read.map(Vec::from)));
+        let queries = Vec::from_iter(batch.iter().map(|[bases, qualities]| Query {
+            name: bases,
+            bases,
+            qualities,
+        }));
         let start = cpu_time()?;
         aligner.align(&queries, Some(INSERT), &mut hits);
         spent += cpu_time()? - start;
@@ -41,9 +45,10 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-/// The bases of each read.
-fn records(text: &str) -> impl Iterator<Item = &str> {
-    text.lines().skip(1).step_by(4)
+/// The bases and the qualities of each read.
+fn records(text: &str) -> impl Iterator<Item = [&str; 2]> {
+    let lines = |first: usize| text.lines().skip(first).step_by(4);
+    lines(1).zip(lines(3)).map(Into::into)
 }
 
 fn cpu_time() -> Result<Duration> {

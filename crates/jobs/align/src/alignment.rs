@@ -9,6 +9,8 @@ pub struct Query<'a> {
     pub name: &'a [u8],
     /// Its letters, in upper case.
     pub bases: &'a [u8],
+    /// Their qualities, as in FASTQ. If there are none, all count as good.
+    pub qualities: &'a [u8],
 }
 
 /// How long a library's fragments are.

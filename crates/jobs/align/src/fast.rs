@@ -124,6 +124,9 @@ impl<'a> Group<'a> {
             }
         }
         self.prefetch_short_lists(&reference.table);
+        for &(read, _) in &self.pending {
+            queries[read].qualities.clone_into(&mut self.reads[read].qualities);
+        }
         for &(read, _) in self.pending.iter().step_by(mates) {
             // The mate of a read that failed is sought alone.
             let is_dark = |mate: usize| usize::from(self.reads[read + mate].strands[0].is_dark());

@@ -110,8 +110,9 @@ fn align<'a>(
     reads: impl Iterator<Item = &'a Vec<u8>>,
     insert: Option<InsertSize>,
 ) -> Alignments {
-    let queries: Vec<_> =
-        reads.map(|bases| Query { name: &bases[..bases.len().min(20)], bases }).collect();
+    let queries: Vec<_> = reads
+        .map(|bases| Query { name: &bases[..bases.len().min(20)], bases, qualities: b"" })
+        .collect();
     let mut out = Alignments::default();
     aligner.align(&queries, insert, &mut out);
     out
@@ -319,12 +320,32 @@ fn short_reads_are_placed_as_by_minibwa_and_foreign_ones_are_dismissed_without_i
 }
 
 #[test]
+fn mismatches_of_low_quality_and_unknown_bases_cost_no_search() {
+    let letters = &WORLD.letters;
+    let (mut second, mut qualities) = (reverse_complement(&letters[5250..5400]), [b'F'; 150]);
+    for at in (40..150).step_by(9) {
+        (second[at], qualities[at]) = (if second[at] == b'A' { b'C' } else { b'A' }, b',');
+    }
+    let mut unknown = letters[5000..5150].to_vec();
+    unknown[70] = b'N';
+    for (qualities, method) in [(qualities, Method::Proof), ([b'F'; 150], Method::Search)] {
+        let queries = [(&unknown, &[b'F'; 150]), (&second, &qualities)]
+            .map(|(bases, qualities)| Query { name: bases, bases, qualities });
+        let mut hits = Alignments::default();
+        fast().align(&queries, Some(INSERT), &mut hits);
+        let found = [0, 1].map(|read| hits.get(read).map(|it| (it.start, it.end, it.quality)));
+        assert_eq!(found, [Some((5000, 5150, 60)), Some((5250, 5400, 60))]);
+        assert_eq!(hits.method(0), method);
+    }
+}
+
+#[test]
 fn a_read_that_is_all_g_lies_nowhere_and_its_mate_where_it_would_alone() {
     let (own, dark) = (WORLD.letters[5000..5150].to_vec(), [b'G'; 150].to_vec());
     let reads = [&own, &dark, &dark, &own, &dark, &dark];
     for mut aligner in [fast(), lean()] {
         let (queries, mut hits) =
-            (reads.map(|it| Query { name: it, bases: it }), Alignments::default());
+            (reads.map(|it| Query { name: it, bases: it, qualities: b"" }), Alignments::default());
         aligner.align(&queries, Some(INSERT), &mut hits);
         let found = [0, 1, 2, 3, 4, 5]
             .map(|read| hits.get(read).map(|it| (it.start, it.quality, it.proper)));

@@ -72,7 +72,11 @@ fn shuffle(index: &Index, pairs: &[[Read; 2]]) -> Result<Vec<Region>> {
     let (mut fragment, mut packer) = (Fragment::default(), packed::Packer::new(index.genome()));
     let mut regions = BTreeMap::<u32, Vec<(u64, Vec<u8>)>>::new();
     for pair in pairs {
-        let queries = pair.map(|read| Query { name: read.name, bases: read.bases });
+        let queries = pair.map(|read| Query {
+            name: read.name,
+            bases: read.bases,
+            qualities: read.qualities,
+        });
         aligner.align(&queries, Some(INSERT), &mut hits);
         let aligned = |number: usize| {
             let (hit, mate) = (hits.get(number)?, hits.get(number ^ 1));

@@ -180,8 +180,9 @@ impl<'a> Worker<'a> {
     fn align(&mut self, insert: Option<InsertSize>, finds_splits: bool) -> u64 {
         let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
         // Archives and converters rename reads, so their bases break ties.
-        let queries: Vec<_> =
-            reads.map(|read| Query { name: read.bases, bases: read.bases }).collect();
+        let queries: Vec<_> = reads
+            .map(|read| Query { name: read.bases, bases: read.bases, qualities: read.qualities })
+            .collect();
         let before = thread_cpu_ns();
         self.aligner.align(&queries, insert, &mut self.hits);
         if finds_splits {

@@ -197,7 +197,7 @@ impl Mate {
 /// It lacks each checked seed that `best` has. It may do better where `best` differs from
 /// the read, but only if the read's version is in the genome at all: that is, if the seeds there are
 /// common ones, which have not been checked. Otherwise the difference is a variant or an error,
-/// and costs every place alike.
+/// and costs every place alike. So does a base of low quality.
 #[inline(always)]
 fn weigh_seeds(best: &Place, read: &Seeds) -> (i32, i32) {
     // The starts of the seeds that have not been checked, and of those that have.
@@ -221,12 +221,11 @@ fn weigh_seeds(best: &Place, read: &Seeds) -> (i32, i32) {
         !starts[0].within((at + 1).saturating_sub(K + reach)..at + 1 + reach).is_empty()
             & starts[1].within((at + 1).saturating_sub(K)..at + 1).is_empty()
     };
-    // A few seeds say little about a read that may come from a copy which the reference lacks.
-    let mut exposed = if read.is_dense { 0 } else { differences.count() / 2 };
-    if !starts[0].is_empty() {
-        for at in differences.ascending() {
-            exposed += i32::from(is_exposed(&at));
-        }
+    let (mut trusted, mut exposed) = (0, 0);
+    for at in differences.ascending().filter(|&at| !read.is_doubtful(at, best.reverse)) {
+        trusted += 1;
+        exposed += i32::from(!starts[0].is_empty() && is_exposed(&at));
     }
-    (disjoint, exposed)
+    // A few seeds say little about a read that may come from a copy which the reference lacks.
+    (disjoint, exposed + if read.is_dense { 0 } else { trusted / 2 })
 }

@@ -17,6 +17,8 @@ use crate::Simd;
 pub struct Seeds<'a> {
     /// Forward and reverse. They are empty if the read is not for the fast path.
     pub strands: [Strand; 2],
+    /// As they were sequenced. Only a search needs them.
+    pub qualities: Vec<u8>,
     pub seeds: Vec<Seed<'a>>,
     /// So many of the seeds come first, and are those of disjoint windows.
     pub windows: usize,
@@ -93,6 +95,15 @@ impl<'a> Seeds<'a> {
         let mut offsets = Bits::default();
         self.seeds.iter().for_each(|seed| offsets.set(seed.offset));
         offsets
+    }
+
+    /// Whether the base `at` this offset of a strand has so low a quality that a difference there is
+    /// probably an error.
+    #[inline(always)]
+    pub fn is_doubtful(&self, at: usize, reverse: bool) -> bool {
+        const LEAST_TRUSTED: u8 = b'!' + 20;
+        let cycle = if reverse { self.len().wrapping_sub(at + 1) } else { at };
+        self.qualities.get(cycle).is_some_and(|&quality| quality < LEAST_TRUSTED)
     }
 
     /// Whether the k-mer at `offset` has no unknown base.

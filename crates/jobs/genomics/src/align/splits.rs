@@ -63,8 +63,10 @@ impl Splits {
             }
         }
         let queries = self.parts.iter().map(|Part { read, rest: [before, after], lot }| {
-            let bases = reads[*read].bases;
-            Query { name: lot, bases: &bases[*before as usize..bases.len() - *after as usize] }
+            let Query { bases, qualities, .. } = reads[*read];
+            let part = *before as usize..bases.len() - *after as usize;
+            let qualities = qualities.get(part.clone()).unwrap_or_default();
+            Query { name: lot, bases: &bases[part], qualities }
         });
         let usual = aligner.set_sensitivity(Sensitivity::Low);
         aligner.align(&queries.collect::<Vec<_>>(), None, &mut self.hits);

@@ -80,6 +80,7 @@ a MooseFS file server on one machine.
 - [The fast path, twice as fast](aligner-speed.md): plain pairs, places in columns, gaps in bytes, and what did not pay.
 - [Aligning with less work](aligner-work.md): two seeds a pair, one list and one gap at a time, and why pages are the limit.
 - [Winning back the aligner's accuracy](aligner-accuracy.md): four figures that had got worse, and a cause for each.
+- [Aligning real reads with less work](aligner-qualities.md): low qualities, unknown bases, simple satellites, and why foreign pairs stay dear.
 - [Building the index](index-building.md): sorting six billion suffixes on all cores, in a fifth of the memory.
 - [ALT contigs, and FASTQ dialects](alt-contigs.md): inputs that gave wrong calls without a word.
 - [References as people download them](references-as-downloaded.md): an unmasked Y, accessions, and ALT contigs with no list.

@@ -95,7 +95,7 @@ class Step:
         raise NotImplementedError
 
     def map(self, number: int, trail: Trail) -> Frames:
-        """Yields a task's keys and values. No value starts with a zero."""
+        """Yields a task's keys and values."""
         raise NotImplementedError
 
     def reduce(self, frames: Frames, trail: Trail) -> Frames:

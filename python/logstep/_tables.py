@@ -17,9 +17,9 @@ from typing import Any, Iterator, Sequence
 
 from ._objects import is_a
 
-# Of a piece: a one, since no value may start with a zero, its kind, its input, and the size of the
-# pickled dtype that follows. The rows come after that, and are aligned.
-_HEADING = struct.Struct("<BBHI8x")
+# Of a piece: its kind, its input, and the size of the pickled dtype that follows. The rows come after
+# that, and are aligned.
+_HEADING = struct.Struct("<xBHI8x")
 _ALIGNMENT = 16
 # The Arrow types from which pandas gets back the same objects.
 _KEPT_OBJECTS = "string", "large_", "binary", "null", "bool", "date", "time64", "decimal"
@@ -133,11 +133,11 @@ class Table:
         if self.kind == Kind.NUMPY:
             dtype = pickle.dumps(self.rows.dtype, 4)
             dtype += bytes(-len(dtype) % _ALIGNMENT)
-            heading = _HEADING.pack(1, self.kind, input_number, len(dtype)) + dtype
+            heading = _HEADING.pack(self.kind, input_number, len(dtype)) + dtype
             rows = package("numpy").ascontiguousarray(self.rows)
             yield from (b"".join([heading, rows[a:b].view("u1").data]) for a, b in stretches)
             return
-        arrow, heading = package("pyarrow"), _HEADING.pack(1, self.kind, input_number, 0)
+        arrow, heading = package("pyarrow"), _HEADING.pack(self.kind, input_number, 0)
         options = arrow.ipc.IpcWriteOptions(use_threads=False)
         for start, end in stretches:
             sink = arrow.BufferOutputStream()
@@ -148,7 +148,7 @@ class Table:
     @staticmethod
     def from_piece(piece: bytes) -> tuple[int, Table]:
         """With the number of its input. It shares the piece's memory."""
-        _, kind, input_number, dtype_bytes = _HEADING.unpack_from(piece)
+        kind, input_number, dtype_bytes = _HEADING.unpack_from(piece)
         start = _HEADING.size + dtype_bytes
         if kind == Kind.NUMPY:
             dtype = pickle.loads(piece[_HEADING.size : start])

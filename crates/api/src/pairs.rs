@@ -9,8 +9,8 @@ use anyhow::Result;
 /// [`Job::chain`](super::Job::chain), they come in the order of their groups, and then in a fixed
 /// order that depends on their content: byte order, for pairs under 16 KiB.
 ///
-/// Pairs of up to 64 KiB travel in memory. Larger ones, up to [`Context::max_pair_bytes`], go by
-/// way of shared storage.
+/// A pair may have up to [`Context::max_pair_bytes`]. It travels in memory while that has room,
+/// unless its key has 32 KiB or more.
 ///
 /// [`Context::max_pair_bytes`]: super::Context::max_pair_bytes
 pub trait Emit: Send {

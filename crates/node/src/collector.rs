@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use logstep_api::{Context, Emit, chained_sequence, size::format_size};
-use logstep_io::sync::mpsc::Sender;
+use logstep_io::{process::random_bytes, sync::mpsc::Sender};
 use logstep_protocol::{file_names::Own, shape::GroupPrefix};
 use logstep_store::{
     ranges::RangeSet,
-    run::{Error, KeyRange, LargeWriter, OwnedFile, Piece, Record, Sorter, Ties},
+    run::{
+        Error, KeyRange, LargeWriter, OwnedFile, Piece, Record, Sorter, Ties, each_fragment,
+        is_large,
+    },
 };
 
 use super::{
@@ -25,7 +28,7 @@ pub struct Collector<'a> {
     sorter: &'a mut Sorter,
     local_runs: LocalRuns,
     large: Option<(LargeWriter, Arc<OwnedFile>)>,
-    /// The size of the largest pair that is in that file.
+    /// See [`Self::largest_bytes`].
     largest_bytes: usize,
     unit: u64,
     /// A buffer that holds the group's prefix, if keys have one, followed by the current key.
@@ -142,6 +145,15 @@ impl<'a> Collector<'a> {
             format_size(limit as u64)
         );
         self.largest_bytes = self.largest_bytes.max(self.prefix_len + bytes);
+        if !LargeWriter::is_needed(self.prefix_len + record.key.len()) {
+            let key = &[&self.key[..self.prefix_len], record.key].concat();
+            let id = u64::from_le_bytes(random_bytes()?);
+            return each_fragment(&Record { key, ..*record }, id, |fragment| {
+                self.cx.check_wanted()?;
+                self.sorter.push(fragment);
+                Ok(if self.sorter.is_full() { self.drain() } else { Ok(()) }?)
+            });
+        }
         let (writer, _) = match &mut self.large {
             Some(large) => large,
             none => {
@@ -165,7 +177,7 @@ impl<'a> Collector<'a> {
             Ties::ByContent => chained_sequence(key, value),
         };
         let record = Record { key, order, unit: self.unit, sequence, large: false, value };
-        if LargeWriter::is_needed(self.prefix_len + key.len(), value.len()) {
+        if is_large(self.prefix_len + key.len(), value.len()) {
             self.push_large(&record)?;
         } else if self.prefix_len == 0 {
             self.sorter.push(&record);

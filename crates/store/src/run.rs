@@ -37,7 +37,7 @@ pub use folder::{
 };
 pub use key_set::KeySet;
 pub use keys::{KeyList, KeyRange, KeyReader, KeyWriter};
-pub use large::{LargeWriter, Resolved};
+pub use large::{LargeWriter, Resolved, each_fragment, is_large};
 pub use linked::{LinkedPairs, TakePair, Unpacker};
 pub use merge::{Merge, MergeLimits};
 pub use pool::{Pool, Reservation};

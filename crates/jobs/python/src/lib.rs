@@ -7,7 +7,6 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod borders;
-mod fragments;
 mod note;
 pub mod script;
 mod watch;
@@ -152,7 +151,7 @@ impl Job for Step {
 
     fn map(&self, TaskId(task): TaskId, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         self.workers.call(Request::Map { task }, cx, |_, replies| {
-            replies.each(|key, values| fragments::emit(key, values, out)).map(drop)
+            replies.each(|key, values| out.emit(key, values)).map(drop)
         })
     }
 

@@ -32,7 +32,7 @@ use rustix::{
     process::geteuid,
 };
 
-use crate::{fragments, watch::Watch};
+use crate::watch::Watch;
 
 /// How often a call that waits for its worker looks whether it is still wanted.
 const CANCEL_PERIOD: Duration = Duration::from_millis(100);
@@ -98,8 +98,6 @@ pub enum Request<'a> {
 pub struct Requests<'a> {
     stream: BufWriter<&'a UnixStream>,
     last_key: &'a mut Vec<u8>,
-    /// How many bytes of the current value are yet to come, in [`fragments`].
-    missing: usize,
 }
 
 /// The receiving half of a call.
@@ -287,7 +285,6 @@ impl Worker {
             Requests {
                 stream: BufWriter::with_capacity(BUFFER_BYTES, stream),
                 last_key: &mut self.reduced,
-                missing: 0,
             },
             Replies {
                 stream: replies,
@@ -336,7 +333,6 @@ impl Requests<'_> {
         {
             sent = self.send(pair.key, pair.value);
         }
-        ensure!(sent.is_err() || self.missing == 0, "some of the bytes of a value have not come");
         _ = sent
             .and_then(|()| write_frame(&mut self.stream, &[], &[]))
             .and_then(|()| self.stream.flush());
@@ -344,21 +340,11 @@ impl Requests<'_> {
     }
 
     fn send(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        if self.missing > 0 {
-            self.missing = self.missing.wrapping_sub(value.len());
-            return self.stream.write_all(value);
-        }
         let new_key = if key == *self.last_key { &[] } else { key };
         if !new_key.is_empty() {
             key.clone_into(self.last_key);
         }
-        match fragments::announced_by(value) {
-            Some(bytes) => {
-                self.missing = bytes;
-                write_start_of_frame(&mut self.stream, new_key, bytes)
-            }
-            None => write_frame(&mut self.stream, new_key, value),
-        }
+        write_frame(&mut self.stream, new_key, value)
     }
 }
 
@@ -434,10 +420,6 @@ fn send_descriptor(stream: &UnixStream, descriptor: &OwnedFd) -> io::Result<()> 
 }
 
 fn write_frame(stream: &mut impl Write, key: &[u8], value: &[u8]) -> io::Result<()> {
-    write_start_of_frame(stream, key, value.len()).and_then(|()| stream.write_all(value))
-}
-
-fn write_start_of_frame(stream: &mut impl Write, key: &[u8], value_bytes: usize) -> io::Result<()> {
-    let lengths = [key.len(), value_bytes].map(|bytes| (bytes as u32).to_le_bytes());
-    [lengths.as_flattened(), key].iter().try_for_each(|bytes| stream.write_all(bytes))
+    let lengths = [key, value].map(|bytes| (bytes.len() as u32).to_le_bytes());
+    [lengths.as_flattened(), key, value].iter().try_for_each(|bytes| stream.write_all(bytes))
 }

@@ -1,15 +1,16 @@
 //! Pairs too large for a block.
 //!
 //! A merge holds a record of every run, and a receiver a block from every sender, so many large
-//! pairs could be in memory at once. Instead each is written to a file when it is emitted. A small
-//! record travels in its place, and only its reducer reads it back.
+//! pairs could be in memory at once. Instead a large value is cut into *fragments*, which travel and
+//! spill like any other records, and only its reducer joins them. Each fragment repeats the key. So a
+//! pair with a long key is written to a file, and a small record travels in its place.
 
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Appender, Error, Extent, Folder, Merge, Record};
+use super::{Appender, BLOCK_BYTES, Error, Extent, Folder, Merge, Record};
 
 /// Pairs of more bytes than this are large.
 pub(super) const MAX_INLINE_BYTES: usize = (64 << 10) + 64;
@@ -17,13 +18,19 @@ pub(super) const MAX_INLINE_BYTES: usize = (64 << 10) + 64;
 /// Pairs with a key this long are large, and their records hold only this much of the key.
 const KEY_BYTES: usize = 32 << 10;
 
-/// Writes large pairs to a file.
+/// Starts the value of a fragment. No [`Location`] starts so, since its file has a name.
+const FRAGMENT: u8 = 0;
+
+/// After that come an id of its pair, the value's size, and where the fragment lies in the value.
+const HEADING_BYTES: usize = 1 + 3 * size_of::<u64>();
+
+/// Writes pairs with long keys to a file.
 pub struct LargeWriter {
     file: Appender,
     stand_in: Vec<u8>,
 }
 
-/// A merge whose large pairs are read back, one at a time.
+/// A merge whose large pairs are joined or read back, one at a time.
 pub struct Resolved {
     merge: Merge,
     folder: Folder,
@@ -32,7 +39,15 @@ pub struct Resolved {
     /// Large pairs that come before that record, last first.
     waiting: Vec<LargePair>,
     /// The current pair, if it is large.
-    loaded: Option<(LargePair, Vec<u8>)>,
+    loaded: Option<Loaded>,
+}
+
+struct Loaded {
+    /// It has neither key nor value.
+    place: Record<'static>,
+    key_bytes: usize,
+    /// The key, then the value.
+    bytes: Vec<u8>,
 }
 
 /// Where a large pair is stored. It is the value of the record that stands in for the pair.
@@ -46,16 +61,54 @@ struct Location {
 
 struct LargePair {
     location: Location,
-    order: u64,
-    unit: u64,
-    sequence: u64,
+    place: Record<'static>,
+}
+
+/// Whether a pair is too large for a block.
+#[inline]
+pub fn is_large(key_bytes: usize, value_bytes: usize) -> bool {
+    LargeWriter::is_needed(key_bytes) || key_bytes + value_bytes > MAX_INLINE_BYTES
+}
+
+/// Gives `take` the fragments of a large pair that needs no [`LargeWriter`]. They sort in this order, and side by side,
+/// whatever decides ties, provided that no other pair of that key has this `id`.
+pub fn each_fragment<E>(
+    pair: &Record,
+    id: u64,
+    mut take: impl FnMut(&Record) -> Result<(), E>,
+) -> Result<(), E> {
+    let room = BLOCK_BYTES - HEADING_BYTES - pair.key.len();
+    let mut value = Vec::with_capacity(BLOCK_BYTES);
+    for (offset, bytes) in (0..).step_by(room).zip(pair.value.chunks(room)) {
+        value.clear();
+        value.push(FRAGMENT);
+        value.extend([id, pair.value.len() as u64, offset].map(u64::to_be_bytes).as_flattened());
+        value.extend_from_slice(bytes);
+        take(&Record { large: true, value: &value, ..*pair })?;
+    }
+    Ok(())
+}
+
+/// The numbers of its heading and its bytes, if a record is a fragment.
+fn as_fragment<'a>(record: &Record<'a>) -> Option<([u64; 3], &'a [u8])> {
+    let ([FRAGMENT, numbers @ ..], bytes) = record.value.split_first_chunk::<HEADING_BYTES>()?
+    else {
+        return None;
+    };
+    let numbers = <[[u8; 8]; 3]>::try_from(numbers.as_chunks().0).ok()?;
+    record.large.then(|| (numbers.map(u64::from_be_bytes), bytes))
+}
+
+fn place_of(record: &Record) -> Record<'static> {
+    let Record { order, unit, sequence, .. } = *record;
+    Record { key: &[], order, unit, sequence, large: false, value: &[] }
 }
 
 impl LargeWriter {
-    /// Whether a pair is too large for a block.
+    /// Whether a key is too long for a record.
     #[inline]
-    pub fn is_needed(key_bytes: usize, value_bytes: usize) -> bool {
-        key_bytes >= KEY_BYTES || key_bytes + value_bytes > MAX_INLINE_BYTES
+    pub fn is_needed(key_bytes: usize) -> bool {
+        key_bytes >= KEY_BYTES
     }
 
     /// Writes to a file that nobody else does.
@@ -107,21 +160,49 @@ impl Resolved {
             if !std::mem::take(&mut self.ahead) {
                 self.merge.advance()?;
             }
-            if !self.merge.current().is_some_and(|record| record.large) {
+            let Some(record) = self.merge.current().filter(|record| record.large) else {
                 return Ok(());
+            };
+            if let Some((heading, _)) = as_fragment(&record) {
+                return self.join(heading, make_room);
             }
             self.gather()?;
         }
         self.load(make_room)
     }
 
+    /// From the merge's current fragment, which has this heading, up to its pair's last.
+    #[cold]
+    fn join(
+        &mut self,
+        [id, size, _]: [u64; 3],
+        make_room: impl FnOnce(usize) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let first = self.merge.current().ok_or(Error::Malformed)?;
+        let (place, key_bytes, mut bytes) = (place_of(&first), first.key.len(), Vec::new());
+        let all = key_bytes.saturating_add(size as usize);
+        make_room(all)?;
+        bytes.try_reserve_exact(all).map_err(|_| Error::Malformed)?;
+        bytes.extend_from_slice(first.key);
+        loop {
+            let due = [id, size, (bytes.len() - key_bytes) as u64];
+            let next = self.merge.current().and_then(|it| as_fragment(&it));
+            bytes.extend_from_slice(next.filter(|it| it.0 == due).ok_or(Error::Malformed)?.1);
+            if bytes.len() >= all {
+                self.loaded = Some(Loaded { place, key_bytes, bytes });
+                return Ok(());
+            }
+            self.merge.advance()?;
+        }
+    }
+
     #[cold]
     fn load(&mut self, make_room: impl FnOnce(usize) -> Result<(), Error>) -> Result<(), Error> {
-        if let Some(pair) = self.waiting.pop() {
-            let Location { file, extent, .. } = &pair.location;
+        if let Some(LargePair { location, place }) = self.waiting.pop() {
+            let Location { file, extent, key_bytes } = location;
             make_room(extent.bytes as usize)?;
-            let bytes = self.folder.open(file)?.read(*extent)?;
-            self.loaded = Some((pair, bytes));
+            let bytes = self.folder.open(&file)?.read(extent)?;
+            self.loaded = Some(Loaded { place, key_bytes: key_bytes as usize, bytes });
         }
         Ok(())
     }
@@ -129,10 +210,11 @@ impl Resolved {
     /// The pair moved to.
     #[inline]
     pub fn current(&self) -> Option<Record<'_>> {
-        let Some((pair, bytes)) = &self.loaded else { return self.merge.current() };
-        let LargePair { order, unit, sequence, .. } = *pair;
-        let (key, value) = bytes.split_at(pair.location.key_bytes as usize);
-        Some(Record { key, order, unit, sequence, large: false, value })
+        let Some(Loaded { place, key_bytes, bytes }) = &self.loaded else {
+            return self.merge.current();
+        };
+        let (key, value) = bytes.split_at(*key_bytes);
+        Some(Record { key, value, ..*place })
     }
 
     /// Whether the next pair has the same key, or `None` if the key is not a long one. It reads
@@ -167,13 +249,8 @@ impl Resolved {
         {
             let sound = |location: &Location| location.key_bytes <= location.extent.bytes;
             let location = postcard::from_bytes(record.value).ok().filter(sound);
-            let Record { order, unit, sequence, .. } = record;
-            pairs.push(LargePair {
-                location: location.ok_or(Error::Malformed)?,
-                order,
-                unit,
-                sequence,
-            });
+            let location = location.ok_or(Error::Malformed)?;
+            pairs.push(LargePair { location, place: place_of(&record) });
             self.merge.advance()?;
         }
         self.ahead = true;

@@ -14,7 +14,7 @@ pub struct Record<'a> {
     pub unit: u64,
     /// Its place among that unit's records of the same key and order.
     pub sequence: u64,
-    /// Whether the pair lies in a file of its own, and the value only says where.
+    /// Whether the value is a fragment of the pair's, or only says where in a file that pair lies.
     pub large: bool,
     /// The value.
     pub value: &'a [u8],

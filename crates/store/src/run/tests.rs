@@ -20,16 +20,54 @@ fn run_of(unit: u64, pairs: &[Pair], folder: &Folder) -> Run {
     large_file.keep();
     let (mut sorter, mut large) =
         (Sorter::new(usize::MAX, Ties::ByArrival), LargeWriter::new(large));
-    for (key, order, value) in pairs {
+    for ((key, order, value), id) in pairs.iter().zip(0..) {
         let record = Record { key, order: *order, unit, sequence: 0, large: false, value };
-        if LargeWriter::is_needed(key.len(), value.len()) {
+        if LargeWriter::is_needed(key.len()) {
             sorter.push(&large.write(&[], &record).unwrap());
+        } else if is_large(key.len(), value.len()) {
+            push_fragments(&record, id, &mut sorter);
         } else {
             sorter.push(&record);
         }
     }
     let run = sorter.drain().share(Pool::new(0).charge(0));
     if unit.is_multiple_of(2) { run } else { store(&[Piece::whole(run)], unit, 1, folder) }
+}
+
+fn push_fragments(pair: &Record, id: u64, sorter: &mut Sorter) {
+    let Ok(()) = each_fragment::<std::convert::Infallible>(pair, id, |it| {
+        sorter.push(it);
+        Ok(())
+    });
+}
+
+#[test]
+fn equal_large_pairs_stay_apart_though_their_content_decides_ties() {
+    let (_dir, folder) = folder();
+    let value = Vec::from_iter((0..200_000).map(|at| (at % 251) as u8));
+    let pair = Record { key: b"key", order: 3, unit: 1, sequence: 7, large: false, value: &value };
+    let piece = |ids: &[u64]| {
+        let mut sorter = Sorter::new(usize::MAX, Ties::ByContent);
+        ids.iter().for_each(|&id| push_fragments(&pair, id, &mut sorter));
+        Piece::whole(sorter.drain().share(Pool::new(0).charge(0)))
+    };
+    let found = read(&[piece(&[5, 1]), piece(&[2])], KeyRange::ALL, &folder).unwrap();
+    assert!(found == vec![(b"key".to_vec(), 3, value.clone()); 3]);
+}
+
+/// As d638dbd3 has saved it.
+#[test]
+fn a_large_value_may_lie_in_a_file() {
+    let (_dir, folder) = folder();
+    let value = vec![1; 100_000];
+    let pair = Record { key: b"key", order: 0, unit: 0, sequence: 0, large: false, value: &value };
+    let mut file = LargeWriter::new(folder.write_from("large".into(), 0).unwrap());
+    let mut sorter = Sorter::new(usize::MAX, Ties::ByArrival);
+    sorter.push(&file.write(&[], &pair).unwrap());
+    push_fragments(&pair, 0, &mut sorter);
+    let piece = Piece::whole(sorter.drain().share(Pool::new(0).charge(0)));
+    let found = read(&[piece], KeyRange::ALL, &folder).unwrap();
+    assert!(found == vec![(b"key".to_vec(), 0, value.clone()); 2]);
 }
 
 fn store(pieces: &[Piece], number: u64, threads: usize, folder: &Folder) -> Run {

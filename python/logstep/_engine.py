@@ -138,6 +138,11 @@ def verify(folder: Path) -> None:
     _ask("verify", folder)
 
 
+def verify_copy(copy: Path, step: str) -> None:
+    """The same, but it may spare large files that are links to those of a new `step`."""
+    _ask("python-folder", "verify-copy", copy, step)
+
+
 def claim(folder: Path, output: str | Path) -> None:
     """Makes a private folder apart from the output, or refuses one that is not the user's own."""
     _ask("python-folder", "claim", folder, output)

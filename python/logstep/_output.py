@@ -208,7 +208,7 @@ class Output:
             if (draft / LIST).read_bytes() != last._list:
                 raise JobFailed(f"another run has replaced {last._folder} while this script ran")
             try:
-                _engine.verify(draft)
+                _engine.verify_copy(draft, last._folder)
             except JobFailed as error:
                 raise last._damage(f"{error}\n{last._folder} has been damaged") from None
             self._inherit_access(draft)
@@ -323,7 +323,7 @@ class Output:
 
 
 def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
-    """With the list. Tasks' large files are linked instead, where a copy would get the same access.
+    """With the list. Large files are linked instead, where a copy would get the same access.
 
     A write to such a file in the output damages the step too, which a rerun then does again. So
     one that others may write is copied.
@@ -334,7 +334,7 @@ def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
     is_owners_alone = not (target / LIST).stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH)
 
     def copy(name: str) -> None:
-        if name.startswith(f"{FILES}/") and sizes[name] >= _LINKED_BYTES:
+        if sizes[name] >= _LINKED_BYTES:
             # It may be on another file system, or on one without links.
             with suppress(OSError):
                 if _access_of(source / name) == due and is_owners_alone:

@@ -270,7 +270,7 @@ impl Context {
         self.append_sink(name).map(|sink| sink.note(name, bytes))
     }
 
-    fn named_outputs(&self, name: &str) -> anyhow::Result<&Arc<NamedOutputs>> {
+    pub(crate) fn named_outputs(&self, name: &str) -> anyhow::Result<&Arc<NamedOutputs>> {
         let refusal =
             || anyhow::anyhow!("only the last stage's reducer can create the output {name}");
         self.outputs.as_ref().ok_or_else(refusal)

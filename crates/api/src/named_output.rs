@@ -27,6 +27,7 @@ pub struct OutputFile {
 pub struct NamedOutputs {
     open: Box<OpenSink>,
     link: Box<Link>,
+    adopt: Box<Adopt>,
     /// Whether each name is finished.
     names: Mutex<HashMap<String, bool>>,
 }
@@ -49,6 +50,7 @@ pub trait AppendSink: Send + Sync {
 
 type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;
 type Link = dyn Fn((&str, &Path), Option<&LinkedPairs>, &Context) -> Result<bool> + Send + Sync;
+type Adopt = dyn Fn(&str, &Path, &Context) -> Result<bool> + Send + Sync;
 
 /// The file of this name, as an [`AppendSink`] takes it.
 struct Appending(String, Arc<dyn AppendSink>);
@@ -102,18 +104,21 @@ impl NamedOutputs {
     pub fn new(
         open: impl Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        Self::with_links(open, |_, _, _| Ok(false))
+        Self::with_links(open, |_, _, _| Ok(false), |_, _, _| Ok(false))
     }
 
-    /// `link` also does the work of [`Context::link_output`] and [`Context::link_pairs`].
+    /// `link` also does the work of [`Context::link_output`] and [`Context::link_pairs`]. `adopt` takes a file that the
+    /// attempt has made as it is, if a copy would be no different.
     pub fn with_links(
         open: impl Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync + 'static,
         link: impl Fn((&str, &Path), Option<&LinkedPairs>, &Context) -> Result<bool>
         + Send
         + Sync
         + 'static,
+        adopt: impl Fn(&str, &Path, &Context) -> Result<bool> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        Arc::new(Self { open: Box::new(open), link: Box::new(link), names: Mutex::default() })
+        let (open, link, adopt) = (Box::new(open), Box::new(link), Box::new(adopt));
+        Arc::new(Self { open, link, adopt, names: Mutex::default() })
     }
 
     /// Fails if the call has left a file unfinished.
@@ -135,9 +140,17 @@ impl NamedOutputs {
         pairs: Option<&LinkedPairs>,
         cx: &Context,
     ) -> Result<bool> {
+        self.take_by(name, || (self.link)(source, pairs, cx))
+    }
+
+    pub(crate) fn adopt(&self, name: &str, file: &Path, cx: &Context) -> Result<bool> {
+        self.take_by(name, || (self.adopt)(name, file, cx))
+    }
+
+    fn take_by(&self, name: &str, link: impl FnOnce() -> Result<bool>) -> Result<bool> {
         check_name(name)?;
         ensure!(!self.names.lock().contains_key(name), "the job made two files named {name}");
-        let is_linked = (self.link)(source, pairs, cx)?;
+        let is_linked = link()?;
         self.names.lock().extend(is_linked.then(|| (name.to_owned(), true)));
         Ok(is_linked)
     }

@@ -1,6 +1,6 @@
 //! The two folders in which an attempt may write, and how the files in one of them reach the output.
 //!
-//! A reducer's files are copied to [named outputs](Context::create_output). Those of any earlier call travel
+//! A reducer's files become [named outputs](Context::create_output). Those of any earlier call travel
 //! as pairs, under keys that the job never sees, to a reducer that does the same. So they count if and only if
 //! the attempt's other pairs do. See `journal/tasks-files.md`.
 

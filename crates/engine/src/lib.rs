@@ -39,7 +39,7 @@ pub use logstep_host::{allocator::Allocator, logs, status};
 pub use logstep_inputs::used;
 pub use logstep_launcher::options::{self, ClusterOptions};
 pub use logstep_output::{
-    Verification, access, check_sizes, outputs_in, remove_work_if_published, verify,
+    Verification, access, check_sizes, outputs_in, remove_work_if_published, verify, verify_copy,
 };
 pub use logstep_planning::undo::{undo, undo_keeping};
 pub use logstep_state::JobSpec;

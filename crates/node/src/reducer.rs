@@ -276,10 +276,11 @@ impl Reduction<'_> {
     /// See [`Links::runs`].
     fn named_outputs(&self, runs: Option<(u64, Sender<LocalRuns>)>) -> named::Attempt {
         let (node_state, out) = (self.runtime.node_state.clone(), self.runtime.folders.out.clone());
-        let create = move || out.create(node_state.files.new_name(Own::Part));
+        let new_name = move || node_state.files.new_name(Own::Part);
         let links = Links { runtime: self.runtime.clone(), launch: self.launch, runs };
         named::Attempt::new(
-            create,
+            out,
+            new_name,
             move |source, pairs, cx| links.link(source, pairs, cx),
             self.buffer_bytes(),
         )

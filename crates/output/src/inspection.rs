@@ -162,6 +162,19 @@ pub fn outputs_in(folder: &Path) -> Result<Vec<PathBuf>> {
 
 /// Reads every file of an output, or of a copy of one. Fails if it has no sound list of checksums.
 pub fn verify(output: &Path) -> Result<Verification> {
+    verify_since(output, None)
+}
+
+/// The same for a `copy` of an `original` output, with links to some of its files. If that is large and has just been
+/// committed, those have been read back, and are read again only if their dates have moved.
+pub fn verify_copy(copy: &Path, original: &Path) -> Result<Verification> {
+    let listed = fs::metadata(original.join(LIST)).ok().map(|it| it.modified);
+    let copied = fs::metadata(copy.join(LIST)).ok().map(|it| it.modified);
+    let age = copied.zip(listed).and_then(|(copied, listed)| copied.duration_since(listed).ok());
+    verify_since(copy, listed.filter(|_| age.is_some_and(|it| it < READING_LIFE)))
+}
+
+fn verify_since(output: &Path, since: Option<SystemTime>) -> Result<Verification> {
     ensure!(
         fs::try_is_dir(output).with_context(|| fs::unreadable(output))?,
         "{} is not a folder",
@@ -189,6 +202,7 @@ pub fn verify(output: &Path) -> Result<Verification> {
     let (mut errors, mut present) = (Vec::new(), Vec::new());
     for (file, date) in list.0.iter().zip(dates(&list, &folder)) {
         match date {
+            Ok(date) if !is_small(files, bytes) && since.is_some_and(|it| date < it) => {}
             Ok(_) => present.push(file),
             Err(error) => errors.push(error),
         }

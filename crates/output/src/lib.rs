@@ -42,7 +42,9 @@ use std::{collections::BTreeSet, mem, path::PathBuf, sync::Arc};
 
 use anyhow::{Context as _, Result};
 use checksums::{LIST, List};
-pub use inspection::{Dates, FirstPass, Verification, check_sizes, look_over, outputs_in, verify};
+pub use inspection::{
+    Dates, FirstPass, Verification, check_sizes, look_over, outputs_in, verify, verify_copy,
+};
 use joining::Workshop;
 use layout::Making;
 use logstep_api::{Context, Job, Layout, Piece, Table, WrittenPart, parallel};

@@ -9,11 +9,14 @@ use std::{
 
 use anyhow::{Result, ensure};
 use logstep_api::{Context, FileSink, LinkedPairs, NamedOutputs};
-use logstep_io::sync::mpsc;
+use logstep_io::{
+    fs::{self, FileKind},
+    sync::mpsc,
+};
 use logstep_protocol::saved::files::Content;
 use logstep_store::{
     checksums::List,
-    run::{Appender, Error, OwnedFile},
+    run::{Appender, Error, Folder, OwnedFile},
     sum::{Sum, Summer},
 };
 
@@ -37,10 +40,11 @@ struct Sink {
 }
 
 impl Attempt {
-    /// `create` starts a file of the node's own, which is written `buffer_bytes` at a time. `link` takes
+    /// `new_name` names a file of the node's own in a `folder`, which is written `buffer_bytes` at a time. `link` takes
     /// one from an earlier output, if it can.
     pub fn new(
-        create: impl Fn() -> Result<(Appender, Arc<OwnedFile>), Error> + Send + Sync + 'static,
+        folder: Folder,
+        new_name: impl Fn() -> String + Clone + Send + Sync + 'static,
         link: impl Fn(
             (&str, &Path),
             Option<&LinkedPairs>,
@@ -59,14 +63,23 @@ impl Attempt {
                 let content = Content { file: owner.name().to_owned(), offset: 0, sum };
                 Ok(linked.send((name.to_owned(), content, owner)).is_ok())
             };
+        let adopt = {
+            let (folder, new_name, adopted) = (folder.clone(), new_name.clone(), sender.clone());
+            move |name: &str, source: &Path, cx: &Context| {
+                let (_, owner) = folder.create(new_name())?;
+                let Some(sum) = adopt(source, &folder, owner.name(), cx)? else { return Ok(false) };
+                let content = Content { file: owner.name().to_owned(), offset: 0, sum };
+                Ok(adopted.send((name.to_owned(), content, owner)).is_ok())
+            }
+        };
         let open = move |name: &str| -> Result<Box<dyn FileSink>> {
-            let (file, owner) = create()?;
+            let (file, owner) = folder.create(new_name())?;
             let file = Arc::new(file);
             let writer = Writer::new(file.clone(), buffer_bytes);
             let finished = sender.clone();
             Ok(Box::new(Sink { name: name.to_owned(), writer, file, owner, finished }))
         };
-        Self { outputs: NamedOutputs::with_links(open, link), finished }
+        Self { outputs: NamedOutputs::with_links(open, link, adopt), finished }
     }
 
     /// Keeps the files, so that they can be committed along with the part. Gives each with its name.
@@ -78,6 +91,34 @@ impl Attempt {
         };
         Ok(self.finished.try_iter().map(keep).collect())
     }
+}
+
+/// Links a file that an attempt has left in the place of the empty `file` that has just been made in `folder`, and
+/// makes it durable. It gives nothing if the file has another name or other permissions, or if the link is refused.
+fn adopt(source: &Path, folder: &Folder, file: &str, cx: &Context) -> Result<Option<Sum>> {
+    let path = &folder.path_of(file);
+    let link = || -> io::Result<Option<u64>> {
+        let found = fs::symlink_metadata(source)?;
+        if found.kind != FileKind::File || found.links > 1 || !fs::have_same_access(source, path)? {
+            return Ok(None);
+        }
+        fs::remove_file(path)?;
+        fs::hard_link(source, path).map(|()| Some(found.bytes))
+    };
+    let Ok(Some(bytes)) = link() else { return Ok(None) };
+    let reader = folder.open(file)?;
+    let sum = reader.stream(0..bytes, |_| {
+        cx.note_progress();
+        cx.restart_timeout();
+        if cx.is_cancelled() { Err(Error::Cancelled) } else { Ok(()) }
+    })?;
+    folder.write_from(file.to_owned(), bytes)?.sync()?;
+    ensure!(
+        reader.size()? == bytes,
+        "{} was still being written as its task ended",
+        source.display()
+    );
+    Ok(Some(sum))
 }
 
 impl Write for Sink {

@@ -28,6 +28,9 @@ use crate::{Context, Unwritable};
 /// A pair of this size still travels in memory, with a key of any length that a path can have.
 pub(super) const CHUNK_BYTES: usize = 56 << 10;
 
+/// A smaller file takes fewer requests to copy than to link.
+const LINKED_BYTES: u64 = 256 << 10;
+
 const TOKEN: &str = "token";
 
 /// The folders of one attempt. Each is made on first use, and both are deleted when this is dropped.
@@ -103,7 +106,11 @@ impl TaskFolders {
     /// [create outputs](Context::create_output), and the attempt's processes must have ended.
     pub fn publish(&self, folder: &str, cx: &Context) -> Result<()> {
         self.take_files(cx, |left| {
-            let mut file = cx.create_output(&format!("{folder}/{}", left.name))?;
+            let name = &format!("{folder}/{}", left.name);
+            if left.bytes >= LINKED_BYTES && cx.named_outputs(name)?.adopt(name, left.path, cx)? {
+                return Ok(());
+            }
+            let mut file = cx.create_output(name)?;
             left.each_chunk(|chunk| Ok(file.write_all(chunk)?))?;
             file.finish()
         })

@@ -7,7 +7,7 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use logstep_engine::{
     access::{Links, take_over_access},
     job::print_line,
@@ -34,6 +34,8 @@ enum Action {
     ClearUp { state: PathBuf },
     /// Delete the plain files that stdin names, one a line, and the folders that this empties
     Remove { folder: PathBuf },
+    /// Fail unless a copy of a step's result is as its list says
+    VerifyCopy { copy: PathBuf, step: PathBuf },
 }
 
 impl Args {
@@ -48,6 +50,10 @@ impl Args {
                 let any_step = Step::new(Options::default(), state.clone());
                 ownership::check(&state)?;
                 logstep_engine::remove_work_if_published(&any_step, &state)?;
+            }
+            Action::VerifyCopy { copy, step } => {
+                let problems = logstep_engine::verify_copy(&copy, &step)?.problems;
+                ensure!(problems.is_empty(), "{}", problems.join("\n"));
             }
             Action::Remove { folder } => {
                 let names = io::read_to_string(io::stdin())?;

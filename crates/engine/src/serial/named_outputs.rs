@@ -63,7 +63,7 @@ pub fn below(staging: &Path, linker: &Arc<Linker>) -> (Arc<NamedOutputs>, Arc<Mu
         finished.lock().0.insert(name.to_owned(), sum);
         Ok(true)
     };
-    (NamedOutputs::with_links(open, link), list)
+    (NamedOutputs::with_links(open, link, |_, _, _| Ok(false)), list)
 }
 
 impl Sink {

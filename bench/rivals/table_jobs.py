@@ -21,6 +21,7 @@ from typing import Any
 CORES = len(os.sched_getaffinity(0))
 FILES = 16
 RECORD = [("key", "S10"), ("rest", "V90")]
+TABLE_WORKLOADS = "table group-by", "join"
 DAYS, SIDE = 25, 30
 # Each engine loads only its own.
 load = importlib.import_module
@@ -67,6 +68,9 @@ def series_like(days: Any, path: Path) -> Any:
 def on_logstep(workload: str, data: Path, scratch: Path) -> Callable[[], None]:
     logstep, np = load("logstep"), load("numpy")
     library = load({"sort": "numpy", "rechunk": "zarr"}.get(workload, "polars"))
+    # Imports are left out of every engine's time.
+    for name in ("pyarrow.compute", "pyarrow.parquet") if workload in TABLE_WORKLOADS else ():
+        load(name)
     facts, dims = (sorted(map(str, data.glob(f"{it}/*"))) for it in ("fact", "dim"))
     result = scratch / "result"
 

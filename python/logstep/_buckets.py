@@ -11,7 +11,7 @@ import zlib
 from typing import Any, NamedTuple, Sequence
 
 from ._objects import is_a
-from ._tables import Table, decoded, package
+from ._tables import Table, decoded, package, starts_of
 
 _MIXERS = 0x9E3779B97F4A7C15, 0xD6E8FEB86659FD93
 # So many rows are hashed at once, which the processor's cache holds.
@@ -225,5 +225,19 @@ def _places(values: Any, known: Any) -> Any:
     if len(kinds) > 1 and kinds <= {*"iuf"} and abs(known.astype(float)).max() >= 2**53:
         # NumPy would compare them as floats.
         values, known = values.astype(object), known.astype(object)
-    below = numpy.searchsorted(known, values)
+    if kinds == {"S"} and len(values) > len(known):
+        return _places_of_bytes(values, known)
+    return _searched(values, known)
+
+
+def _places_of_bytes(values: Any, known: Any) -> Any:
+    """Numbers compare several times as fast as strings, and the starts decide most places."""
+    places = _searched(starts_of(values), starts_of(known))
+    tied = package("numpy").flatnonzero(places & 1)
+    places[tied] = _searched(values[tied], known)
+    return places
+
+
+def _searched(values: Any, known: Any) -> Any:
+    below = package("numpy").searchsorted(known, values)
     return 2 * below + (known.take(below, mode="clip") == values)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import io
 import math
 import os
 import pickle
@@ -170,7 +171,8 @@ class PairStep(Step):
                         value = _snapshot(value, _Pickled)
                         room -= size + len(value.pickle) if type(value) is _Pickled else size
                     else:
-                        yield from self._flush({key: [*batch.pop(key, ()), value]})
+                        pickled = dumps_large((key, [*batch.pop(key, ()), value]))
+                        yield _keys.encode_any(key), pickled
                         continue
                     if key in batch:
                         batch[key].append(value)
@@ -271,3 +273,23 @@ def dumps(value: Any) -> bytes:
         pass
     # Another script could not import its class, or NumPy would turn its bytes round.
     return _classes.dumps(value)
+
+
+def dumps_large(value: Any) -> bytes:
+    """The same, without a search of the pickle. That is slow, and many bytes fit it by chance."""
+    file = io.BytesIO()
+    try:
+        _PlainPickler(file, 4).dump(value)
+    except (pickle.PicklingError, AttributeError):
+        return _classes.dumps(value)
+    return file.getvalue()
+
+
+class _PlainPickler(pickle.Pickler):
+    """It fails at what `_classes.dumps` is for."""
+
+    def reducer_override(self, thing: Any) -> Any:
+        is_own = _classes.NAMES and getattr(thing, "__module__", None) == "__main__"
+        if is_own or is_a(thing, "numpy.dtype") and not thing.isnative:
+            raise pickle.PicklingError
+        return NotImplemented

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 import errno
 import hashlib
 import json
@@ -34,6 +35,7 @@ _TROUBLE = errno.EIO, errno.ESTALE, errno.EROFS, *_CUT_OFF
 # Four seconds in all, as in the engine.
 _PAUSES = 0.01, 0.1, 0.4, 0.5, 1, 2
 _OUTAGE_SECONDS = 120
+_SYNC_FILE_RANGE_WRITE = 2
 _T = TypeVar("_T")
 
 
@@ -168,6 +170,13 @@ def look_up_afresh(path: Path) -> None:
     for name in (path, *path.parents):
         with suppress(OSError):
             os.link("/", name, follow_symlinks=False)
+
+
+def start_writeback(path: Path) -> None:
+    """So that a later sync finds little left to do. The file stays in the cache."""
+    with open(path, "rb") as file:
+        whole = ctypes.c_int64(0), ctypes.c_int64(0)
+        ctypes.CDLL(None).sync_file_range(file.fileno(), *whole, _SYNC_FILE_RANGE_WRITE)
 
 
 def sync(path: str | Path) -> None:

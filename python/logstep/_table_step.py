@@ -19,7 +19,7 @@ from ._calls import Failure, Frames, Function, Step, Tasks, dumps
 from ._errors import JobFailed
 from ._objects import is_a
 from ._result import Result
-from ._storage import digest
+from ._storage import digest, start_writeback
 from ._tables import Table, package
 from ._trail import Trail
 
@@ -172,7 +172,9 @@ class TableStep(Step):
         digits = max(5, len(str(sum(self.buckets.parts))))
         name = f"{number:0{digits}}.{self._write}"
         (folder := _task_files.out()).mkdir(exist_ok=True)
-        return name, _table_files.write(value, folder / name)
+        guesses = _table_files.write(value, folder / name)
+        start_writeback(folder / name)
+        return name, guesses
 
     def _as_arguments(self, tables: list[Any]) -> list[Any]:
         """In the inputs' order, unless the function's parameters have their names."""

@@ -274,13 +274,18 @@ def _without_views(rows: Any) -> Any:
     return rows if schema == rows.schema else rows.cast(schema)
 
 
+def starts_of(strings: Any) -> Any:
+    """The first eight bytes of each, as numbers in the same order."""
+    return strings.astype("S8").view(">u8").astype("u8")
+
+
 def _order_of(columns: list[Any]) -> Any:
     """That of a stable sort."""
     numpy, first = package("numpy"), columns[0]
     if first.dtype.kind != "S":
         return numpy.lexsort(columns[::-1])
     # Numbers sort several times as fast as strings, and the first eight bytes decide most places.
-    starts = first.astype("S8").view(">u8").astype("u8")
+    starts = starts_of(first)
     order = starts.argsort()
     ties = numpy.diff(starts[order]) == 0
     is_tied = (numpy.append(ties, False) | numpy.append(False, ties))[: len(order)]

@@ -30,6 +30,21 @@ def test_an_array_keeps_its_order_of_bytes():
     assert [(it.dtype, it.tobytes()) for it in got] == [(it.dtype, it.tobytes()) for it in arrays]
 
 
+def test_so_does_a_large_one_and_a_large_value_keeps_the_scripts_classes(run):
+    said = run("""
+        import enum, numpy as np
+        class Kind(enum.Enum): SNP = 1
+        big = np.arange(60_000, dtype=">i4")
+        def check(key, values):
+            (array,), (_, kind) = values
+            return array.dtype.str, array.tobytes() == big.tobytes(), kind is Kind.SNP
+        with logstep.Job("out", threads=1) as job:
+            pairs = [(0, (big,)), (0, (bytes(60_000), Kind.SNP))]
+            print(job.run([0], map=lambda _: pairs, reduce=check)[0])
+    """)
+    assert said.startswith("('>i4', True, True)")
+
+
 def test_a_value_counts_as_it_was_when_it_was_yielded():
     def refill(_):
         row, array, nested = [0], np.zeros(1), {"row": [0]}

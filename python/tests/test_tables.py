@@ -274,6 +274,33 @@ def test_large_files_are_linked_into_the_output_if_that_opens_nothing(run, umask
     assert large.read_bytes() == bytes(1 << 20)
 
 
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_large_step_is_read_again_for_the_output_only_where_dates_have_moved(run, is_damaged):
+    script = f"""
+        os.umask(0o22)
+        def make(n, _): return (logstep.out() / str(n)).write_bytes(bytes(65 << 20))
+        with logstep.Job("out", threads=1) as job:
+            files = job.run([(0, 0), (1, 1)], reduce=make).files
+            {is_damaged} and os.system(f"echo x | dd of={{files}}/1 conv=notrunc")
+    """
+    said = run(script, status=int(is_damaged))
+    assert ("files/1 has changed" in said) == is_damaged != os.path.exists("out")
+
+
+@pytest.mark.parametrize("name, status", [("zarr.json", 1), ("other", 0)])
+def test_large_chunks_of_a_zarr_array_count_by_their_stamps(run, name, status):
+    os.makedirs("days/c/0"), Path("days", name).touch()
+    Path("days/c/0/0").write_bytes(bytes(2 << 20))
+    script = """
+        with logstep.Job("out", threads=1) as job:
+            job.run([0], map=lambda n: [(n, len(open(f"days/c/0/{n}", "rb").read()))])
+    """
+    run(script)
+    assert "is reused" in run(script)
+    Path("days/c/0/0").touch()
+    assert ("days/c/0/0" if status else "is reused") in run(script, status=status)
+
+
 def test_a_result_has_a_length_and_a_lookup(run):
     run("""
         import datetime

@@ -261,6 +261,15 @@ fn values_of_a_quarter_of_the_budget() {
 }
 
 #[test]
+fn large_values_leave_storage_alone_while_memory_has_room() {
+    let line = |key: u8| [vec![b'a' + key % 3, b'\t'], vec![b'a' + key; MIB], vec![b'\n']].concat();
+    let input = Vec::from_iter((0..16).flat_map(line));
+    let job = Job::grouping(&input).args(["--task-lines", "2", "--combine", "cat"]);
+    job.finish([job.start("--nodes 2 --threads 2 --memory 512MiB --save-every 1h")]);
+    assert!(job.reported("storage_written_bytes") < 1.5 * input.len() as f64);
+}
+
+#[test]
 fn keys_of_a_quarter_of_the_budget_that_differ_in_their_last_byte() {
     let key = |filler| [vec![b'k'; BUDGET / 4 - 9], vec![filler]].concat();
     let job = with_large_pairs(|filler| [key(filler), fastrand::u64(..).to_string()[..8].into()]);

@@ -36,6 +36,16 @@ fn the_files_of_mappers_combiners_and_reducers_appear_and_are_verified() {
 }
 
 #[test]
+fn a_reducers_large_file_is_taken_as_it_is_unless_a_copy_would_differ() {
+    let reduce = r#"cat; cd "$LOGSTEP_OUT"; seq 200000 | tee plain secret >twin; chmod 600 secret
+        ln twin twin-2; ln -s plain view; stat -c '%i %n' plain >&2"#;
+    let job = leaving_files(1, "true", reduce);
+    job.finish([job.start("--threads 1")]);
+    assert_eq!(job.sh("logstep verify out >&2; stat -c '%a %h' out/files/* | uniq | wc -l"), "1\n");
+    job.sh("logstep logs out | grep \"$(stat -c %i out/files/plain) plain\"");
+}
+
+#[test]
 fn so_do_those_of_every_stage_of_a_rust_job() {
     let job = like_serial(Job::new().args(["leaving_files"]));
     assert_eq!(job.sh("wc -l <expected"), "280\n");

@@ -19,7 +19,7 @@ Many tools write files and not lines, and tasks wrote those where they liked. A 
 - **No key can be first or last,** since a job's keys are any bytes. So files have a range in the middle, and a call of the reducer ends its stint at either border of that. To filter them out of one long call was the first idea.
   But a command's call may be ended at a key that it has read long before, and the next call would then have made the same files again.
 - **A range with only files runs no command.** `awk '... END { print key, sum }'` prints a line for no input, and `grep` fails.
-- **A reducer's own files** are copied straight to named outputs. The serial run does that with all files, so it shares no code with the pairs.
+- **A reducer's own files** become named outputs, by a link if they are large and [a copy would be no different](python-tables.md#touching-storage-once). The serial run copies all files, so it shares no code with the pairs.
 - **The folder is made on first use,** by the tracer. At first it was made for every attempt. That cost each task five requests to shared storage, and a paused host's attempts failed once their empty folders had been swept.
 - **A sweep removes a token first.** A node that is left out may only be paused, and may come back with its tasks. Its attempt removes the same token after it has read its files, so it never passes on what a sweep has left.
 - **`$TMPDIR` is locked by its node.** The next node on that machine, and each host as it ends, deletes those whose lock is free.
@@ -38,5 +38,3 @@ On three cores of a machine whose load was about 100, in alternating runs. d638d
 
 One file of 700 MiB took 6.7 and 5.9 s under `--memory 64MiB`, and no process held more than 45 MiB. To write it under `--host-path` and sync it took 2.5 and 1.8 s.
 Beside the task's own writing, the engine wrote 2.7 times its size and read 3.7 times: it spills the pairs, parks their key, writes the file and reads it back.
-
-Chunks of over 64 KiB would travel as references, and spare one of those copies. But ranges are cut by the size of what travels, so all files might then fall to one thread. That was not tried.

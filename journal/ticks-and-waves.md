@@ -54,7 +54,7 @@ pair, and no run is ever rewritten.
 A merge holds a record from each run, and a receiver a block from each sender. A pair of a quarter
 of the budget cannot be held even five times. So a pair over 64 KiB goes to a file when it is made,
 a stand-in travels, and only its reducer loads it, one at a time. Keys over 32 KiB are compared on
-storage. Jobs with many large values pay for this in storage traffic.
+storage. Jobs with many large values paid for this in storage traffic, so those now [travel in fragments](python-tables.md#touching-storage-once), and only long keys go to a file.
 
 ## The output
 

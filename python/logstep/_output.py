@@ -323,7 +323,7 @@ class Output:
 
 
 def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
-    """With the list. Large files are linked instead, where a copy would get the same access.
+    """With the list. Tasks' large files are linked instead, where a copy would get the same access.
 
     A write to such a file in the output damages the step too, which a rerun then does again. So
     one that others may write is copied.
@@ -334,7 +334,7 @@ def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
     is_owners_alone = not (target / LIST).stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH)
 
     def copy(name: str) -> None:
-        if sizes[name] >= _LINKED_BYTES:
+        if name.startswith(f"{FILES}/") and sizes[name] >= _LINKED_BYTES:
             # It may be on another file system, or on one without links.
             with suppress(OSError):
                 if _access_of(source / name) == due and is_owners_alone:

@@ -54,8 +54,10 @@ def common_types(result: Result) -> bytes | None:
     for task in range(result._task_count()):
         for record in map(io.BytesIO, result._records(task)):
             [(_, name)] = pickle.load(record)
-            examples[record.read()] = name
-    if len(examples) < 2 or b"" in examples:
+            if not (guesses := record.read()):
+                return None
+            examples[guesses] = name
+    if len(examples) < 2:
         return None
     arrow, parquet = package("pyarrow"), package("pyarrow.parquet")
     schemas = [parquet.read_schema(result.files / name) for name in examples.values()]

@@ -17,8 +17,8 @@ from typing import Any, Iterator, Sequence
 
 from ._objects import is_a
 
-# Of a piece: its kind, its input, and the size of the pickled dtype that follows. The rows come after
-# that, and are aligned.
+# Of a piece: its kind, its input, and the size of the pickled dtype that follows. The rows come
+# after that, and are aligned.
 _HEADING = struct.Struct("<xBHI8x")
 _ALIGNMENT = 16
 # The Arrow types from which pandas gets back the same objects.

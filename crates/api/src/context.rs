@@ -24,8 +24,8 @@ use logstep_io::fs;
 
 pub use self::loans::{Borrower, Loan};
 use crate::{
-    AppendSink, Environment, Item, Items, LinkedPairs, NamedOutputs, OutputFile, Receipt, Stint,
-    TaskId, Trust, Use, UseTable,
+    AppendSink, Environment, Item, Items, LinkedPairs, NamedOutputs, OutputFile, Receipt,
+    SavedOutputs, Stint, Sum, TaskId, Trust, Use, UseTable,
     handover::{Handover, Handovers, LocalHandovers, SequenceId},
     named_output::check_name,
     task_files::{Stand, TaskFolders},
@@ -41,6 +41,8 @@ pub struct Context {
     outputs: Option<Arc<NamedOutputs>>,
     /// Present if it may append to them.
     sink: Option<Arc<dyn AppendSink>>,
+    /// Present if it is a reducer's.
+    saved: Option<Arc<dyn SavedOutputs>>,
     /// Present if it may be ended before its range of keys is.
     stint: Option<Arc<Stint>>,
     /// Present if it is a combiner's.
@@ -79,7 +81,7 @@ pub struct NodeContext {
 
 /// Makes some receipts of a task durable, and gives the files that have them.
 type ReceiptWriter =
-    dyn Fn(TaskId, Vec<(PathBuf, Receipt)>) -> anyhow::Result<Vec<crate::Sum>> + Send + Sync;
+    dyn Fn(TaskId, Vec<(PathBuf, Receipt)>) -> anyhow::Result<Vec<Sum>> + Send + Sync;
 
 type PartReader = dyn Fn(Range<u64>) -> anyhow::Result<Vec<u8>> + Send + Sync;
 
@@ -95,7 +97,7 @@ struct Call {
     stand: Mutex<Stand>,
     receipts: Mutex<Vec<(PathBuf, Receipt)>>,
     /// The files that have those which were [set aside](Context::set_receipts_aside).
-    receipt_files: Mutex<Vec<crate::Sum>>,
+    receipt_files: Mutex<Vec<Sum>>,
     has_progressed: AtomicBool,
     has_restarted_timeout: AtomicBool,
     is_trial: AtomicBool,
@@ -120,6 +122,7 @@ impl Context {
             call: Arc::default(),
             outputs: None,
             sink: None,
+            saved: None,
             stint: None,
             parts: None,
             combined_task: None,
@@ -136,6 +139,23 @@ impl Context {
     #[must_use]
     pub fn with_append_sink(&self, sink: Arc<dyn AppendSink>) -> Self {
         Self { sink: Some(sink), ..self.clone() }
+    }
+
+    /// The same call, allowed to read what an earlier stage has saved of the output's files.
+    #[must_use]
+    pub fn with_saved_outputs(&self, saved: Arc<dyn SavedOutputs>) -> Self {
+        Self { saved: Some(saved), ..self.clone() }
+    }
+
+    /// The size and the checksum of the output's file of this `name`, if the first stage has made it for the group in
+    /// a `slot`. Only that group's second stage may ask, in a job whose chain is not [quick](crate::Job::is_chain_quick).
+    pub fn sum_of_saved_output(&self, slot: u32, name: &str) -> anyhow::Result<Option<Sum>> {
+        self.saved.as_ref().map_or(Ok(None), |it| it.sum(slot, name))
+    }
+
+    /// The files on shared storage that make up such a one, in order. They have just been checked, and must not be changed.
+    pub fn pieces_of_saved_output(&self, slot: u32, name: &str) -> anyhow::Result<Vec<PathBuf>> {
+        self.saved.as_ref().map_or(Ok(Vec::new()), |it| it.pieces(slot, name, self))
     }
 
     /// The same call, allowed to [read the parts](Self::read_parts).
@@ -404,7 +424,7 @@ impl Context {
 
     /// The files in which receipts have been set aside since this was last asked.
     #[doc(hidden)]
-    pub fn take_receipt_files(&self) -> Vec<crate::Sum> {
+    pub fn take_receipt_files(&self) -> Vec<Sum> {
         std::mem::take(&mut self.call.receipt_files.lock())
     }
 
@@ -415,11 +435,11 @@ impl Context {
     }
 
     /// Says what an attempt that has succeeded has used, in a job that is [watching](crate::Job::watching).
-    /// It fails, and notes nothing, if other work has used another version of some path.
+    /// It fails, and notes nothing, if other work has used another version of some path. If groups have names, only
+    /// the stages after the first may use any, and a change has just those done again.
     pub fn note_uses(&self, uses: Vec<Use>) -> anyhow::Result<()> {
         let Some(table) = self.node.uses.get().filter(|_| !uses.is_empty()) else { return Ok(()) };
-        let is_last_stage = self.outputs.is_some() && self.sink.is_none();
-        self.await_storage(|| table.note_uses(uses, is_last_stage))
+        self.await_storage(|| table.note_uses(uses, self.outputs.is_some()))
     }
 
     /// Says what a long attempt has found so far. Another host that lacks a mount may win its task, and what this
@@ -544,6 +564,7 @@ impl Context {
             call: Arc::new(call),
             outputs: None,
             sink: None,
+            saved: self.saved.clone(),
             stint: None,
             parts: None,
         }

@@ -66,7 +66,7 @@ pub use logstep_store::{
     storage::rename,
     sum::{Sum, Summer},
 };
-pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile};
+pub use named_output::{AppendSink, FileSink, NamedOutputs, OutputFile, SavedOutputs};
 pub use names::{FindShrunk, Found, FrozenNames, Shrunk};
 pub use output::{Finish, Layout, Part, Piece, Table, WrittenPart};
 #[doc(hidden)]

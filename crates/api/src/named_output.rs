@@ -3,14 +3,14 @@
 use std::{
     collections::HashMap,
     io::{self, Write},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Result, bail, ensure};
 use logstep_io::sync::Mutex;
 
-use crate::{Context, LinkedPairs};
+use crate::{Context, LinkedPairs, Sum};
 
 /// A file from [`Context::create_output`](crate::Context::create_output) or
 /// [`Context::appender`](crate::Context::appender). It is buffered.
@@ -46,6 +46,15 @@ pub trait AppendSink: Send + Sync {
 
     /// Adds `bytes` to its [note](crate::Context::note_output).
     fn note(&self, _name: &str, _bytes: &[u8]) {}
+}
+
+/// What the first stage has saved of the output's files. Jobs need this only for their own tests.
+pub trait SavedOutputs: Send + Sync {
+    /// See [`Context::sum_of_saved_output`].
+    fn sum(&self, slot: u32, name: &str) -> Result<Option<Sum>>;
+
+    /// See [`Context::pieces_of_saved_output`].
+    fn pieces(&self, slot: u32, name: &str, cx: &Context) -> Result<Vec<PathBuf>>;
 }
 
 type OpenSink = dyn Fn(&str) -> Result<Box<dyn FileSink>> + Send + Sync;

@@ -45,7 +45,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Demo(command::demo::Args),
-    Call(command::call::Args),
+    Call(Box<command::call::Args>),
     Pin(command::pin::Args),
     Stream(command::stream::Args),
     Status(command::status::Args),

@@ -9,6 +9,7 @@
 mod deliveries;
 mod heap;
 mod named_outputs;
+mod saved_outputs;
 mod sources;
 
 use std::{
@@ -170,6 +171,8 @@ fn commit(spec: &JobSpec, staging: &Path, trash: &Path) -> Result<()> {
     })
 }
 
+type SharedList<T> = Arc<Mutex<Vec<T>>>;
+
 struct Serial<'a> {
     job: &'a dyn Job,
     linker: Arc<Linker>,
@@ -179,9 +182,9 @@ struct Serial<'a> {
     node: Arc<NodeContext>,
     threads: usize,
     /// What the groups have appended to files of the output, by name.
-    appended: Mutex<Vec<(String, Vec<u8>)>>,
+    appended: SharedList<(String, Vec<u8>)>,
     /// The files that they have made whole, each with its name, its sum and where it lies.
-    created: Mutex<Vec<(String, Sum, PathBuf)>>,
+    created: SharedList<(String, Sum, PathBuf)>,
     /// Whether any of those is from an attempt's own folder.
     has_tasks_files: AtomicBool,
     /// Has a subfolder for each call that makes such files.
@@ -235,8 +238,8 @@ impl<'a> Serial<'a> {
             plan,
             node,
             threads,
-            appended: Mutex::default(),
-            created: Mutex::default(),
+            appended: Arc::default(),
+            created: Arc::default(),
             has_tasks_files: false.into(),
             workshop: scratch.join("created"),
             parcels: Mutex::new(slots.names().into_iter().map(parcel).collect()),
@@ -414,7 +417,8 @@ impl<'a> Serial<'a> {
     }
 
     fn chain(&self, stage: Stage, group: u64, pairs: &Heap) -> Result<Heap> {
-        let cx = Context::new(self.node.clone());
+        let saved = Arc::new(saved_outputs::SoFar::of(self));
+        let cx = Context::new(self.node.clone()).with_saved_outputs(saved);
         attempt::retry(&cx, || {
             let (mut chained, files) = (Heap::for_group(group), Arc::<Appended>::default());
             let folder = self.workshop.join(format!("{:016x}", fastrand::u64(..)));

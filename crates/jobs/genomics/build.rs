@@ -11,6 +11,7 @@ pub(crate) const JOINT: &[&str] = &[
     "logstep-genomics/src/baseline",
     "logstep-genomics/src/bcftools/joint",
     "logstep-genomics/src/campaign/delivery",
+    "logstep-genomics/src/campaign/each",
     "logstep-genomics/src/campaign/finisher",
     "logstep-genomics/src/campaign/joint",
     "logstep-genomics/src/campaign/outline",

@@ -42,6 +42,7 @@ mod parking;
 mod receipt_book;
 mod reducer;
 mod runtime;
+mod saved_outputs;
 mod saved_pieces;
 mod saves;
 mod standing;

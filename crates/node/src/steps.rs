@@ -166,6 +166,8 @@ impl Steps {
         let (answer, next) = match (step, mem::take(&mut self.wave)) {
             (Step::Survey { stage, keys, manifests, scans, parts_ahead, .. }, abandoned) => {
                 drop((abandoned, runtime.node_state.held_range.lock().take()));
+                let outputs = crate::saved_outputs::OfWave::new(&manifests, runtime.clone());
+                self.cx = cx.with_saved_outputs(Arc::new(outputs));
                 let (saved, members) = ((manifests, scans), peers.nodes.clone());
                 let survey = move || {
                     let ahead = Vec::from_iter(parts_ahead.into_iter().map(|(_, it)| it));

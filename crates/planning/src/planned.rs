@@ -119,6 +119,7 @@ impl Planned {
         if let Some(review) = Review::of(spec, saved.as_mut())? {
             refuse(&spec.state, review.differences.clone())?;
             self.dependencies.watched_tasks = Some(review.tasks.clone());
+            self.dependencies.outdates_later_stages = review.outdates_later_stages;
             self.review = Some(review);
         }
         Ok(saved)
@@ -238,6 +239,7 @@ pub fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         guesses: Vec::new(),
         deliveries: None,
         excerpts: BTreeMap::new(),
+        outdates_later_stages: false,
     };
     Ok(Planned {
         plan,

@@ -88,6 +88,9 @@ pub struct Dependencies {
     /// The checksums that version 0.1.0 took of a few bytes of each input, by its name.
     #[serde(default)]
     pub excerpts: BTreeMap<String, u32>,
+    /// Whether something has changed that the later stages of named groups have used.
+    #[serde(default)]
+    pub outdates_later_stages: bool,
 }
 
 /// The [makers](Setting::maker) of earlier launches that differ from a launch's own, each with the

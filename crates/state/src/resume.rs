@@ -33,6 +33,9 @@ pub fn check(state: &Path, mut ledger: Ledger, new: &Dependencies) -> Result<Led
     if let Some(watched) = &new.watched_tasks {
         ledger.overwrite(&RangeSet::from(0..u64::MAX).minus(watched));
     }
+    if new.outdates_later_stages {
+        ledger.restart_from_kept_pairs();
+    }
     check_against(state, ledger, &old, new)
 }
 

@@ -1,10 +1,15 @@
 //! `logstep call`
 
+mod shell;
+
 use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use logstep_engine::ClusterOptions;
 use logstep_genomics::{Caller, Campaign, Options};
+use logstep_stream::Commands;
+
+use self::shell::StreamShell;
 
 /// Align a cohort's reads, and call its variants into one VCF
 ///
@@ -34,6 +39,9 @@ pub struct Args {
     options: Options,
 
     #[command(flatten)]
+    watch: logstep_watch::Options,
+
+    #[command(flatten)]
     cluster: ClusterOptions,
 }
 
@@ -43,7 +51,13 @@ const EXAMPLE: &str = "Example:
 
 impl Args {
     pub fn run(mut self) -> Result<ExitCode> {
-        self.cluster.is_self_contained = self.options.caller == Caller::Builtin;
+        let each = &self.options.each;
+        each.check()?;
+        if each.is_given() && !self.watch.unwatched {
+            logstep_watch::check()?;
+        }
+        self.cluster.is_self_contained =
+            self.options.caller == Caller::Builtin && each.is_within_memory();
         let replaces = self.cluster.overwrite.then(|| self.output.clone());
         let state = self.cluster.state.clone().unwrap_or(self.output.with_added_extension("state"));
         let scratch = self.cluster.overwrite.then(|| state.join("scratch"));
@@ -56,7 +70,8 @@ impl Args {
             is_quiet: self.cluster.quiet,
             ..self.options
         };
-        let job = Campaign::new(self.reference, self.samples, options);
+        let shell = StreamShell(Commands::new(self.watch, self.output.clone(), state));
+        let job = Campaign::new(self.reference, self.samples, options).with_shell(shell);
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }
 }

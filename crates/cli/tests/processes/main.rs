@@ -29,6 +29,7 @@ mod cram_top_ups;
 mod crashes;
 mod dates;
 mod delivery;
+mod each;
 mod edited_outputs;
 mod edits;
 mod examples;

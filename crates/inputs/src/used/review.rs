@@ -36,6 +36,8 @@ pub struct Review {
     variables: Option<Resumed>,
     /// The task numbers whose work it is of.
     pub tasks: RangeSet,
+    /// Whether named groups must go through their later stages again.
+    pub outdates_later_stages: bool,
     warnings: Vec<String>,
     /// That of the launch before, in the same case.
     head: Option<Head>,
@@ -62,7 +64,9 @@ impl Review {
         let Some(watching) = spec.job.watching() else { return Ok(None) };
         let mut review = Self::default();
         let Some(saved) = saved.filter(|it| it.has_work()) else { return Ok(Some(review)) };
-        review.reducers = (saved.is_finished() || !saved.parts().is_empty()).then(Carried::default);
+        let has_names = saved.shape().has_named_groups();
+        let has_reduced = has_names || saved.is_finished() || !saved.parts().is_empty();
+        review.reducers = has_reduced.then(Carried::default);
         match head_of(&spec.state, saved.launch())? {
             Some(head) => {
                 review.compare_variables(&spec.state, &head, &watching)?;
@@ -71,6 +75,8 @@ impl Review {
                 }
                 review.head = Some(head);
             }
+            // Its saved work has run none of the user's code.
+            None if has_names => {}
             None => {
                 review.differences = changed_guesses(spec, saved.launch(), &watching, false)?;
                 if !changed_guesses(spec, saved.launch(), &watching, true)?.is_empty() {
@@ -85,6 +91,10 @@ impl Review {
         }
         if review.reducers.is_none() {
             saved.restart_last_stage();
+        }
+        review.outdates_later_stages = has_names && review.reducers.is_none();
+        if review.outdates_later_stages {
+            saved.restart_from_kept_pairs();
         }
         if !saved.has_work() {
             return Ok(Some(Self::default()));

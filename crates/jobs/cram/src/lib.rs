@@ -14,6 +14,7 @@ mod record;
 
 pub use encoder::Encoder;
 pub use layout::{END_MARKER, IndexEntry, Version, write_start};
+pub use reader::index::read_index;
 pub use reader::{Bookmark, History, Limits, Reader, Reference, StoredGroup, StoredRead};
 pub use record::{Feature, Mate, Position, Record, flags};
 

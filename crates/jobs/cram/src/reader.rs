@@ -9,6 +9,7 @@ mod bam;
 mod bgzf;
 pub mod cram;
 mod header;
+pub mod index;
 mod input;
 mod primers;
 

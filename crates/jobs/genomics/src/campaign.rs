@@ -2,6 +2,7 @@
 
 mod artefact;
 mod delivery;
+mod each;
 mod finished;
 mod finisher;
 mod gone;
@@ -34,10 +35,11 @@ use anyhow::{Context as _, anyhow, ensure};
 use logstep_align::{Genome, Index};
 use logstep_api::{
     Context, Delivery, Emit, FindShrunk, Finish, Found, FrozenNames, Item, Job, Listed, Pairs,
-    Part, Plan, Proportions, Result, Setting, Source, Stage, TaskId, WrittenPart, checksums::List,
-    print_line,
+    Part, Place, Plan, Proportions, Result, Setting, Source, Stage, TaskId, Watching, WrittenPart,
+    checksums::List, print_line,
 };
 
+pub use self::each::{Outcome, Shell};
 pub(crate) use self::reuse::unless_trouble;
 use self::{
     finisher::Finisher,
@@ -78,6 +80,8 @@ pub struct Campaign {
     input_reference: bam::InputReference,
     /// See [`Delivery::note_own`].
     own_deliveries: Mutex<BTreeSet<String>>,
+    /// Those of `--each`, if that is given.
+    commands: Option<each::Commands>,
     /// The threads that are aligning.
     crew: Crew,
     /// Those that are weighing or finishing a sample. They are counted apart because the map goes on
@@ -118,9 +122,36 @@ impl Campaign {
             letters,
             input_reference: Default::default(),
             own_deliveries: Mutex::default(),
+            commands: None,
             crew,
             weighers,
         }
+    }
+
+    /// The same, with a `shell` for the commands of `--each`.
+    #[must_use]
+    pub fn with_shell(self, shell: impl Shell + 'static) -> Self {
+        let commands = self.options.each.is_given().then(|| each::Commands::new(Box::new(shell)));
+        Self { commands, ..self }
+    }
+
+    /// Adds to a `plan` what the results of those depend on.
+    fn with_commands(&self, mut plan: Plan) -> Result<Plan> {
+        if let Some(commands) = &self.commands {
+            plan.settings.extend(commands.plan(&self.options)?);
+        }
+        Ok(plan)
+    }
+
+    fn settings_of_commands(&self) -> Vec<Setting> {
+        self.commands.iter().flat_map(|it| it.settings(&self.options)).collect()
+    }
+
+    /// Runs them on the sample in a `slot`.
+    fn run_commands(&self, slot: u32, cx: &Context) -> Result<()> {
+        let Self { commands: Some(commands), reference, options, .. } = self else { return Ok(()) };
+        let sample = self.study(cx)?.in_slot(slot, cx)?;
+        each::Task { commands, reference, options, sample, slot, cx }.run()
     }
 
     fn project(&self) -> Project<'_> {
@@ -131,7 +162,8 @@ impl Campaign {
     fn plan_after(&self, saved: Option<&[u8]>, may_lack_outputs: bool) -> Result<Plan> {
         self.folders.clear();
         let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        plan::make(&self.reference, self.project(), &own, (saved, may_lack_outputs))
+        let plan = plan::make(&self.reference, self.project(), &own, (saved, may_lack_outputs))?;
+        self.with_commands(plan)
     }
 
     /// The host's copy of the index, mapped on first use.
@@ -340,7 +372,16 @@ impl Campaign {
 
 impl Job for Campaign {
     fn settings(&self) -> Vec<Setting> {
-        [self.options.settings(), digests::settings(&self.options)].concat()
+        [self.options.settings(), digests::settings(&self.options), self.settings_of_commands()]
+            .concat()
+    }
+
+    fn watching(&self) -> Option<Watching> {
+        self.commands.as_ref().map(each::Commands::watching)
+    }
+
+    fn place_of(&self, path: &Path) -> Place {
+        self.commands.as_ref().map_or(Place::Shared, |it| it.place_of(path))
     }
 
     fn input_options(&self) -> Vec<Setting> {
@@ -380,7 +421,8 @@ impl Job for Campaign {
     }
 
     fn plan_by_output(&self, output: &Path) -> Result<Option<Plan>> {
-        plan::by_output(&self.reference, output, self.project())
+        let plan = plan::by_output(&self.reference, output, self.project())?;
+        plan.map(|it| self.with_commands(it)).transpose()
     }
 
     fn recognises(&self, folder: &List) -> bool {
@@ -466,7 +508,7 @@ impl Job for Campaign {
     }
 
     fn is_chain_quick(&self) -> bool {
-        true
+        self.commands.is_none()
     }
 
     fn takes_receipts(&self) -> bool {
@@ -530,7 +572,9 @@ impl Job for Campaign {
         let ((genome, dictionary), study) = (self.letters(cx)?, self.study(cx)?);
         let (options, crew) = (&self.options, &self.weighers);
         let finisher = Finisher { genome, dictionary, study, options, crew, cx };
-        finisher.reduce(pairs, out, |slot, summaries| self.cram(slot, cx)?.index(summaries))
+        let index_cram =
+            |slot, summaries: &mut logstep_api::Values| self.cram(slot, cx)?.index(summaries);
+        finisher.reduce(pairs, out, index_cram, |slot| self.run_commands(slot, cx))
     }
 
     fn unpack(&self, recipe: &[u8], stretch: &[u8], out: &mut dyn Emit) -> Result<()> {

@@ -50,5 +50,5 @@ mod vcf;
 use logstep_caller::{evidence, haplotype, pile, pileup};
 use logstep_reads::{allele, lanes, read};
 
-pub use campaign::{Caller, Campaign};
+pub use campaign::{Caller, Campaign, Outcome, Shell};
 pub use options::Options;

@@ -1,13 +1,17 @@
 //! What the user decides about a campaign, apart from its files.
 
 mod bands;
+mod each;
 
 use std::{num::NonZeroU64, path::PathBuf};
 
 use logstep_api::{Setting, Trust, size::parse_task_size};
 use logstep_cram::Version;
 
-pub use self::bands::Bands;
+pub use self::{
+    bands::Bands,
+    each::{Command, Each},
+};
 use crate::Caller;
 
 /// The options of `logstep call` that decide its answer.
@@ -56,7 +60,7 @@ pub struct Options {
     // storage is. Turn it on to call structural variants or to look at reads. See journal/cram.md
     // and journal/dry-run.md.
     /// Also keep every read, sorted and indexed, in samples/NAME.cram
-    #[arg(long)]
+    #[arg(long, default_value_if("commands", clap::builder::ArgPredicate::IsPresent, "true"))]
     pub cram: bool,
 
     /// The FASTA file that CRAM inputs were made with, if that is not --reference or they have no MD5s
@@ -159,6 +163,10 @@ pub struct Options {
     /// has called from reads. The VCF's header then records each sample's caller
     #[arg(long)]
     pub mix_callers: bool,
+
+    /// The user's own commands.
+    #[command(flatten)]
+    pub each: Each,
 
     /// The job's output, for messages.
     #[arg(skip)]

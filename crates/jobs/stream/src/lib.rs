@@ -10,6 +10,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
 mod bash;
+mod commands;
 mod each_key;
 mod inherited;
 mod inputs;
@@ -44,8 +45,8 @@ use logstep_api::{
 
 use logstep_watch::Folders;
 
-pub use crate::tasks::TaskSize;
 use crate::{bash::Bash, lines::Splitter, shell::Shell, table::Table, text::Parked};
+pub use crate::{commands::Commands, shell::Failed, tasks::TaskSize};
 
 /// The digest of this job's code.
 pub const DIGEST: &str = env!("DIGEST");

@@ -7,19 +7,19 @@ mod lingering;
 mod reducing;
 
 use std::{
-    ffi::OsStr,
+    ffi::{OsStr, OsString},
     fmt::Display,
     io::{self, ErrorKind, PipeReader, PipeWriter, Read, Write},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Context, CpuWatch, Killed, TaskId};
+use logstep_api::{Context, CpuWatch, Killed, TaskId, Use};
 use logstep_io::process::{has_had_stop_signal, spawn};
-use logstep_watch::{Fault, Interim, Rules, Watcher, Wording};
+use logstep_watch::{Fault, Folders, Interim, Rules, Watcher, Wording};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -65,6 +65,17 @@ const AND_HINT: &str = "\n`&&` excuses only the \"no\" of grep, cmp or diff. If 
 const TRACER_HINT: &str = "\nA program has tried to trace another, as gdb, strace and LeakSanitizer do, \
     and logstep is tracing both. Give --unwatched to allow that.";
 
+/// A command has failed by itself.
+#[derive(Debug, derive_more::Display)]
+#[display("{message}")]
+pub struct Failed {
+    message: String,
+    /// The exit status that shows it, if one does.
+    pub code: Option<i32>,
+}
+
+impl std::error::Error for Failed {}
+
 /// A command that is yet to start.
 #[derive(Clone, Copy)]
 pub struct Shell<'a> {
@@ -74,13 +85,25 @@ pub struct Shell<'a> {
     task: Option<TaskId>,
     input: Option<&'a Path>,
     key: Option<&'a OsStr>,
+    variables: &'a [(&'a str, OsString)],
+    provided: &'a [PathBuf],
     cx: &'a Context,
 }
 
 impl<'a> Shell<'a> {
     /// The script that was given to `option`.
     pub fn new(option: &'static str, script: &'a str, bash: &'a Bash, cx: &'a Context) -> Self {
-        Self { option, script, bash, task: None, input: None, key: None, cx }
+        Self {
+            option,
+            script,
+            bash,
+            task: None,
+            input: None,
+            key: None,
+            variables: &[],
+            provided: &[],
+            cx,
+        }
     }
 
     pub fn task(self, task: TaskId) -> Self {
@@ -95,6 +118,20 @@ impl<'a> Shell<'a> {
     /// Names the key whose values its input is.
     pub fn key(self, key: &'a OsStr) -> Self {
         Self { key: Some(key), ..self }
+    }
+
+    /// Gives it more `variables`, and some paths that the job has `provided`, which are not compared.
+    pub fn with(self, variables: &'a [(&'a str, OsString)], provided: &'a [PathBuf]) -> Self {
+        Self { variables, provided, ..self }
+    }
+
+    /// As [`filter`](Self::filter), for a command that has no input and whose output is dropped. Gives what it has used.
+    pub fn run(self) -> Result<Vec<Use>> {
+        let sink = &mut |_: &[u8]| Ok(());
+        let mut running = self.start(sink)?;
+        running.uses = Some(Vec::new());
+        running.finish()?;
+        Ok(running.uses.take().unwrap_or_default())
     }
 
     /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it has
@@ -138,8 +175,11 @@ impl<'a> Shell<'a> {
         command.envs(self.task.map(|task| ("LOGSTEP_TASK", task.to_string())));
         command.envs(self.input.map(|path| ("LOGSTEP_INPUT", path)));
         command.envs(self.key.map(|key| ("LOGSTEP_KEY", key)));
+        command.envs(self.variables.iter().cloned());
         // The engine has its own record of the input.
         let folders = self.bash.folders.clone().map(|folders| folders.skipping(self.input));
+        let provide = |folders: Folders, path: &PathBuf| folders.with_system(path);
+        let folders = folders.map(|folders| self.provided.iter().fold(folders, provide));
         let rules = folders.map(|it| Rules::fenced(it, Wording::default()));
         let streams = [their_stdin.into(), their_stdout.into(), their_stderr.into()];
         let child = self.cx.await_storage(|| spawn(command, streams.map(Some)))?;
@@ -161,6 +201,7 @@ impl<'a> Shell<'a> {
             exit_wait: SHORTEST_WAIT,
             last_write: Instant::now(),
             intake: Intake::new(),
+            uses: None,
             shell: self,
             sink,
         })
@@ -190,6 +231,8 @@ struct Running<'a> {
     exit_wait: Duration,
     last_write: Instant,
     intake: Intake,
+    /// What it has used, if that is wanted.
+    uses: Option<Vec<Use>>,
 }
 
 /// What a turn waits for, besides the command's output.
@@ -252,11 +295,13 @@ impl Running<'_> {
         Ok(())
     }
 
-    fn check_uses(&self) -> Result<()> {
+    fn check_uses(&mut self) -> Result<()> {
         let Shell { bash, cx, .. } = self.shell;
         cx.await_storage(|| bash.shared.iter().try_for_each(|name| cx.check_shared_file(name)))?;
         let Some(watcher) = self.child.watcher() else { return Ok(()) };
-        cx.note_uses(cx.await_storage(|| watcher.take())?)
+        let uses = cx.await_storage(|| watcher.take())?;
+        self.uses.iter_mut().for_each(|kept| kept.clone_from(&uses));
+        cx.note_uses(uses)
     }
 
     /// A scheduler signals every process. A command may catch that, and exit with 0 before it has done its
@@ -396,10 +441,11 @@ impl Running<'_> {
         };
         let of_fence = self.child.watcher().and_then(Watcher::hint).map(|it| format!("\n{it}"));
         let hint = of_fence.as_deref().unwrap_or(hint);
-        match String::from_utf8_lossy(shown).trim_end() {
-            "" => bail!("{failed}, with nothing on its stderr{hint}"),
-            stderr => bail!("{failed}. The end of its stderr:\n{stderr}{hint}"),
-        }
+        let message = match String::from_utf8_lossy(shown).trim_end() {
+            "" => format!("{failed}, with nothing on its stderr{hint}"),
+            stderr => format!("{failed}. The end of its stderr:\n{stderr}{hint}"),
+        };
+        Err(Failed { message, code }.into())
     }
 }
 

@@ -30,6 +30,7 @@ fn dependencies(inputs: &[(&str, &str, u64)]) -> Dependencies {
         stamps: BTreeMap::new(),
         repaired: RangeSet::default(),
         watched_tasks: None,
+        outdates_later_stages: false,
         guesses: Vec::new(),
     }
 }

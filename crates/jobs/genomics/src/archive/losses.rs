@@ -155,6 +155,11 @@ impl Loss {
                 names.remove(&cram);
             }
         }
+        // A command can make its results again, whatever they are called.
+        let samples = BTreeSet::from_iter(described.iter().map(|it| &*it.sample));
+        let owner =
+            |name: &str| Some(samples.contains(name.strip_prefix("samples/")?.split_once('/')?.0));
+        names.retain(|name, _| owner(name) != Some(true));
         names.retain(|name, _| may_exist(&folder.join(name)));
         // One that was kept in pieces is a folder.
         let crams = names.keys().map(|it| cram::delivered_name(it));

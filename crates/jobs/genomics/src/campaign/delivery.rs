@@ -38,7 +38,7 @@ impl Delivery for Campaign {
     }
 
     fn rename<'a>(&self, file: &'a str) -> &'a str {
-        cram::delivered_name(file)
+        name_in_parcel(file)
     }
 
     fn more_files(
@@ -49,7 +49,7 @@ impl Delivery for Campaign {
     ) -> Result<Vec<(String, Vec<u8>)>> {
         let study = self.study(cx)?;
         let sample = study.in_slot(slot, cx)?;
-        let settings = serde_json::to_vec_pretty(&settings(sample, study, &self.options)?)?;
+        let settings = serde_json::to_vec_pretty(&settings(sample, study, self)?)?;
         let note = notes.first().map(|note| postcard::from_bytes(note)).transpose()?;
         let Some(SampleNote::Evidence(all)) = note else {
             bail!("{} has no evidence", sample.name)
@@ -105,7 +105,7 @@ impl Delivery for Campaign {
         let (study, options) = (self.study(cx)?, &self.options);
         let sample = study.in_slot(slot, cx)?;
         let compare = || {
-            let old = evidence_that_fits(old, sample, study, options)?;
+            let old = evidence_that_fits(old, sample, study, self)?;
             old.maker.check("it", options)?;
             let new = evidence_in(new, sample, options)?;
             ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
@@ -130,7 +130,7 @@ impl Campaign {
         study: &Study,
     ) -> Result<Option<String>> {
         let (folder, Self { options, folders, .. }) = (self.destination().join(name), self);
-        let evidence = match unless_trouble(evidence_that_fits(&folder, sample, study, options))? {
+        let evidence = match unless_trouble(evidence_that_fits(&folder, sample, study, self))? {
             Ok(evidence) => evidence,
             Err(difference) => return in_words(Err(difference)),
         };
@@ -144,6 +144,15 @@ impl Campaign {
             return Ok(None);
         }
         finished::difference(&evidence, sample, sets, self.project())
+    }
+}
+
+/// What a `file` of an output is called in its sample's own folder.
+pub fn name_in_parcel(file: &str) -> &str {
+    match cram::delivered_name(file) {
+        // A command's results.
+        name if name != file => name.split_once('/').map_or(name, |it| it.1),
+        _ => file,
     }
 }
 
@@ -169,7 +178,8 @@ fn renamed_in<'a>(folders: &[PathBuf], study: &'a Study) -> Result<Vec<(&'a Samp
 }
 
 /// Everything but its reads and the caller's version that decides a sample's folder.
-fn settings(sample: &Sample, study: &Study, options: &Options) -> Result<Provenance> {
+fn settings(sample: &Sample, study: &Study, job: &Campaign) -> Result<Provenance> {
+    let options = &job.options;
     let own = [
         ("the sample", sample.name.clone()),
         ("its sex", sample.sex.to_string()),
@@ -184,19 +194,20 @@ fn settings(sample: &Sample, study: &Study, options: &Options) -> Result<Provena
     settings.remove(&digests::evidence().name);
     settings.extend(own.map(|(name, value)| (name.to_owned(), value)));
     settings.extend(options.other_bands().map(|it| (GVCF_BANDS.to_owned(), it.to_string())));
+    settings.extend(job.settings_of_commands().into_iter().map(|it| (it.name, it.value)));
     Ok(settings)
 }
 
-fn check_settings(folder: &Path, sample: &Sample, study: &Study, options: &Options) -> Result<()> {
+fn check_settings(folder: &Path, sample: &Sample, study: &Study, job: &Campaign) -> Result<()> {
     let path = folder.join(SETTINGS);
     let text = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let old: Provenance =
         serde_json::from_slice(&text).with_context(|| format!("{} is damaged", path.display()))?;
-    let new = settings(sample, study, options)?;
+    let new = settings(sample, study, job)?;
     let difference = |name: &String| {
         let [then, now] = [&old, &new].map(|it| it.get(name).map_or("not set", String::as_str));
         (then != now
-            && (name != TASK_SIZE || options.cram)
+            && (name != TASK_SIZE || job.options.cram)
             && (name != LANES || sample.pin.is_none()))
         .then(|| format!("{name} was {then}, and is now {now}"))
     };
@@ -211,10 +222,10 @@ fn evidence_that_fits(
     folder: &Path,
     sample: &Sample,
     study: &Study,
-    options: &Options,
+    job: &Campaign,
 ) -> Result<Candidate> {
-    let evidence = evidence_in(folder, sample, options)?;
-    check_settings(folder, sample, study, options)?;
+    let evidence = evidence_in(folder, sample, &job.options)?;
+    check_settings(folder, sample, study, job)?;
     ensure!(!evidence.has_other_patient(&sample.patient), "its patient is not the same");
     Ok(evidence)
 }

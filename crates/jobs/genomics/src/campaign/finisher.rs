@@ -80,6 +80,7 @@ impl Finisher<'_> {
         pairs: &mut Pairs,
         out: &mut dyn Emit,
         index_cram: impl Fn(u32, &mut Values) -> Result<()>,
+        run_commands: impl Fn(u32) -> Result<()>,
     ) -> Result<()> {
         while let Some(mut values) = pairs.next_key()? {
             let Some(ArtefactKey { slot, kind }) = ArtefactKey::decode(values.key()) else {
@@ -88,7 +89,10 @@ impl Finisher<'_> {
             let column = self.cx.place_of_slot(slot)?;
             match kind {
                 Kind::Cram => index_cram(slot, &mut values)?,
-                Kind::Evidence => self.take_evidence((slot, column), &mut values, out)?,
+                Kind::Evidence => {
+                    run_commands(slot)?;
+                    self.take_evidence((slot, column), &mut values, out)?
+                }
             }
         }
         Ok(())

@@ -1,0 +1,181 @@
+//! `call --each`: a user's command runs once on each sample's CRAM file, and its results appear whole.
+
+use crate::{
+    harness::{Job, Signal, wait_until},
+    last_copy::{CALL, call, project},
+};
+
+/// Notes its run, and leaves what only the right file with a sound index gives.
+const COUNT: &str = "n=echo {sample} >>ran; mkdir {out}/in; samtools idxstats {cram} >{out}/in/qc.tsv
+    samtools view -T {reference} {cram} chr1:5000-9000 >{out}/reads.sam; zcat {cram}.crai >{out}/index";
+
+/// No two of its runs give the same.
+const CHANCE: &str = "n=echo {sample} >>ran; sh tool.sh >{out}/word; date +%N >{out}/time";
+
+fn with_command(command: &str) -> Job {
+    let job = project().args(["--each", command, "--host-path", "ran", "--host-path", "go"]);
+    job.write("tool.sh", "echo old");
+    job
+}
+
+/// The samples on which it has run since this was last asked.
+fn runs(job: &Job) -> String {
+    job.sh("touch ran; sort ran | xargs; rm ran").trim().to_owned()
+}
+
+#[track_caller]
+fn assert_has_counts(job: &Job, samples: &str) {
+    job.sh(&format!(
+        "set -e; logstep verify out; cd out/samples; for it in {samples}; do
+            samtools idxstats $it.cram | cmp - $it/n/in/qc.tsv; zcat $it.cram.crai | cmp - $it/n/index
+            samtools view -T ../../ref.fa $it.cram chr1:5000-9000 | cmp - $it/n/reads.sam; test -s $it/n/reads.sam
+        done"
+    ));
+}
+
+#[test]
+fn results_are_in_the_output_and_in_delivered_folders_with_the_serial_runs_bytes() {
+    let job = with_command(COUNT).args(["--deliver", "done"]);
+    job.sh("rm ref.fa.fai");
+    for host in job.start_hosts(&[2, 1], "") {
+        host.wait().assert_success();
+    }
+    assert_eq!(runs(&job), "A B C");
+    job.write("each", COUNT);
+    call(&job, r#"--each "$(cat each)" --host-path ran --output serial --deliver alone --serial"#);
+    job.sh("set -e; test ! -e ref.fa.fai; diff -r out/samples serial/samples
+        for it in A B C; do diff -r out/samples/$it/n done/$it/n; diff -r done/$it/n alone/$it/n; logstep verify done/$it; done");
+    assert_has_counts(&job, "A B C");
+    job.run("").assert_success();
+    job.sh("cp -r out copy; echo >>copy/samples/B/n/index; ! logstep verify copy");
+}
+
+#[test]
+fn a_cram_file_of_several_waves_is_given_whole() {
+    let job = with_command(COUNT);
+    job.sh("logstep simulate --output deep --reference ref.fa --patients 1 --depth 3000; sh sheet A=../deep/reads/P0001");
+    job.run("--memory 16MiB").assert_success();
+    assert!(job.reported("phases") > 4.0, "the sample took one wave");
+    assert_has_counts(&job, "A");
+}
+
+#[test]
+fn adding_a_sample_runs_one_command() {
+    let job = with_command(CHANCE);
+    job.sh("sh sheet A B");
+    job.run("--deliver done").assert_success();
+    job.sh("rm ran; sh sheet A B C; mv out first; rm -r out.state");
+    for options in ["--reuse first", "--reuse done --serial"] {
+        job.run(options).assert_success();
+        assert_eq!(runs(&job), "C", "{options}");
+        job.sh("set -e; diff -r first/samples/A out/samples/A; logstep verify out; rm -rf out out.state");
+    }
+    job.sh("sh sheet A B; rm first/samples/B/n/time; cp first/samples.csv sheet.csv");
+    job.run("--reuse first").assert_success();
+    assert_eq!(runs(&job), "B");
+    job.sh("sh sheet C A B");
+    job.run("--overwrite").assert_success();
+    assert_eq!(runs(&job), "C");
+    job.run("--overwrite --each other=true").assert_success();
+    assert_eq!(runs(&job), "");
+    job.sh("diff -r first/samples/A out/samples/A && ! ls -d out.replaced-*");
+}
+
+#[test]
+fn a_failure_costs_only_its_sample() {
+    let job = with_command(&format!(
+        "{CHANCE}; [ ! -e go/fail-{{sample}} ] || {{ echo broken >&2; exit 3; }}"
+    ));
+    job.sh("mkdir go; touch go/fail-B");
+    job.run("--keep-going --deliver done").assert_refused(&["--each n on sample B", "broken"]);
+    assert_eq!(job.sh("ls done | xargs; grep -v B ran | sort | xargs"), "A C\nA C\n");
+    job.assert_no_output();
+    job.sh("rm go/fail-B ran; mv done/C taken; sh sheet C B A");
+    job.run("--keep-going --deliver done").assert_success();
+    assert_eq!(runs(&job), "B");
+    job.sh("diff -r taken/n out/samples/C/n && diff -r done/A/n out/samples/A/n");
+}
+
+#[test]
+fn an_edited_script_has_every_command_run_again_and_nothing_aligned() {
+    let job = with_command(&format!("{CHANCE}; [ ! -e go/fail-{{sample}} ]"));
+    job.sh("mkdir go; touch go/fail-C");
+    job.run("--keep-going").assert_refused(&["sample C"]);
+    job.sh("rm go/fail-C ran; echo echo new >tool.sh; mv reads archive");
+    job.run("").assert_success();
+    assert_eq!(runs(&job), "A B C");
+    assert_eq!(job.sh("cat out/samples/*/n/word | xargs"), "new new new\n");
+    job.sh("mv archive reads; echo echo newer >tool.sh");
+    job.run("").assert_refused(&["tool.sh"]);
+    job.run("--overwrite").assert_success();
+    assert_eq!(job.sh("cat out/samples/*/n/word | xargs"), "newer newer newer\n");
+}
+
+#[test]
+fn a_kill_leaves_no_half_and_costs_no_command_that_has_ended() {
+    let wait = "until [ {sample} != C ] || [ -e go ]; do sleep 0.1; done";
+    for signal in [Signal::KILL, Signal::INT] {
+        let job =
+            with_command(&format!("{CHANCE}; echo 1 >>{{out}}/two; {wait}; echo 2 >>{{out}}/two"));
+        let host = job.start("");
+        wait_until("the third command waits", || job.sh("cat ran || true").contains('C'));
+        host.signal_all(signal);
+        assert!(!host.wait().status.success());
+        job.assert_no_output();
+        let begun = runs(&job);
+        job.sh("touch go");
+        job.run("").assert_success();
+        assert_eq!(runs(&job).len() + begun.len(), "A B CC".len(), "{begun}");
+        assert_eq!(job.sh("cat out/samples/*/n/two | xargs"), "1 2 1 2 1 2\n");
+    }
+}
+
+#[test]
+fn a_command_may_change_only_its_own_folders() {
+    for (script, words) in [
+        ("echo x >log; true", "may not change log"),
+        ("echo x >>{cram}", "may not change"),
+        ("false | cat", "sample A"),
+        ("ln -s {cram} {out}/link", "neither a file nor a link"),
+        ("no-such-program", "not found"),
+    ] {
+        let job = with_command(&format!("n={script}"));
+        job.sh("sh sheet A");
+        job.run("").assert_refused(&["--each n on sample A", words]);
+        job.sh("test ! -e log");
+    }
+}
+
+#[test]
+fn names_stay_text() {
+    let job = with_command(
+        r#"n=printf '%s|' {sample} "{sample}" '{sample}' {sex} {a,b} >{out}/said; ls {cram}"#,
+    );
+    let name = "a b'$(touch go);*";
+    job.write(
+        "sheet.csv",
+        format!("patient,sex,sample,lane,fastq_1\np,XY,{name},1,reads/A/00000_R1.fq.gz\n"),
+    );
+    job.run("").assert_success();
+    assert_eq!(
+        job.sh("test ! -e go && cat out/samples/*/n/said"),
+        format!("{name}|{name}|{name}|XY|a|b|")
+    );
+}
+
+#[test]
+fn commands_take_turns_by_the_cores_and_the_memory_that_they_need() {
+    let alone = "n=mkdir go; cat {cram} >/dev/null; sleep 0.2; rmdir go";
+    for needs in ["--each-cores n=2", "--each-memory n=20MiB"] {
+        let job = project();
+        job.write("each", format!("{alone} && echo >>ran"));
+        let options = r#"--each "$(cat each) || exit" --host-path go --host-path ran --output out"#;
+        let call = CALL.replace("--threads 1", "--threads 3 --memory 128MiB");
+        job.sh(&format!("{call} {options} {needs}"));
+        assert_eq!(job.sh("wc -l <ran; logstep logs out.state | grep -c mkdir || true"), "3\n0\n");
+    }
+    let job = with_command("n=true");
+    job.run("--each-memory n=1GiB --memory 1GiB").assert_refused(&["--memory 4096MiB"]);
+    job.run("--each-cores m=2").assert_refused(&["names no command"]);
+    job.run("--each n=false").assert_refused(&["two commands named n"]);
+}

@@ -1,0 +1,256 @@
+//! `--each`: the user's own commands, which run on a sample's CRAM file as its second stage begins.
+//!
+//! That stage is done again after any loss and any edit of the sheet, and a command may take hours. So what one leaves is
+//! put on a shelf at once, and reaches the output from there or from an earlier output alike. See `journal/each-sample.md`.
+
+mod cores;
+mod inputs;
+mod placeholders;
+mod results;
+
+use std::{
+    ffi::OsString,
+    path::{Path, PathBuf},
+    sync::OnceLock,
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use logstep_api::{Attempt, BadGroup, Context, Place, Setting, Use, Watching};
+
+use self::{
+    cores::Cores,
+    inputs::Inputs,
+    results::{Held, Subject},
+};
+use super::plan;
+use crate::{Options, cram, options::Command, study::Sample};
+
+/// Runs shell commands in an attempt's folders.
+pub trait Shell: Send + Sync {
+    /// Whether they are watched and fenced.
+    fn is_watched(&self) -> bool;
+
+    /// See [`Job::place_of`](logstep_api::Job::place_of).
+    fn place_of(&self, path: &Path) -> Place;
+
+    /// A `script`, with whatever tells the values of the variables that it names.
+    fn with_its_variables(&self, script: &str) -> String;
+
+    /// The user's own programs that a `script` finds on `$PATH`.
+    fn programs_of(&self, script: &str) -> Result<Vec<PathBuf>>;
+
+    /// Runs a `script` with more `variables`. The paths that the job has `provided` are not among its uses. An error
+    /// says nothing of the sample.
+    fn run(
+        &self,
+        script: &str,
+        variables: &[(&str, OsString)],
+        provided: &[PathBuf],
+        cx: &Context,
+    ) -> Result<Outcome>;
+}
+
+/// How a command has ended.
+pub enum Outcome {
+    /// It has succeeded, and used these.
+    Done(Vec<Use>),
+    /// It has failed as it would on any host, with this message.
+    Failed(String),
+}
+
+/// All the commands of a campaign.
+pub struct Commands {
+    shell: Box<dyn Shell>,
+    cores: Cores,
+    /// [Those](Shell::programs_of) of each command.
+    programs: OnceLock<Vec<Vec<PathBuf>>>,
+}
+
+/// The commands' work on one sample.
+pub struct Task<'a> {
+    pub commands: &'a Commands,
+    pub reference: &'a Path,
+    pub options: &'a Options,
+    pub sample: &'a Sample,
+    pub slot: u32,
+    pub cx: &'a Context,
+}
+
+impl Commands {
+    pub fn new(shell: Box<dyn Shell>) -> Self {
+        Self { shell, cores: Cores::default(), programs: OnceLock::new() }
+    }
+
+    /// See [`Job::watching`](logstep_api::Job::watching). No variable is frozen, since a forgotten `module load` would then
+    /// hold for the whole campaign.
+    pub fn watching(&self) -> Watching {
+        Watching { is_watched: self.shell.is_watched(), checks_finished: true, ..<_>::default() }
+    }
+
+    pub fn place_of(&self, path: &Path) -> Place {
+        self.shell.place_of(path)
+    }
+
+    /// Their texts, which decide a sample's results.
+    pub fn settings(&self, options: &Options) -> impl Iterator<Item = Setting> {
+        options.each.commands().map(|Command { name, script, .. }| {
+            let text = self.shell.with_its_variables(script);
+            Setting::new(&format!("--each {name}"), text).for_last_reduce()
+        })
+    }
+
+    /// Refuses a command that no node has room for, and gives the settings that only storage can tell.
+    pub fn plan(&self, options: &Options) -> Result<Vec<Setting>> {
+        let mut settings = Vec::new();
+        for (command, programs) in options.each.commands().zip(self.programs(options)?) {
+            let (name, needed) =
+                (command.name, command.memory_bytes.unwrap_or(0).saturating_mul(4));
+            ensure!(
+                options.memory_bytes.is_none_or(|it| it >= needed),
+                "--each-memory {name} takes a node with at least --memory {}MiB, since commands may have a quarter",
+                needed.div_ceil(1 << 20)
+            );
+            let programs = Vec::from_iter(programs.iter().map(|it| it.to_string_lossy())).join(" ");
+            let setting = Setting::new(&format!("what $PATH has for --each {name}"), &programs);
+            settings.extend((!programs.is_empty()).then(|| setting.for_last_reduce()));
+        }
+        Ok(settings)
+    }
+
+    fn programs(&self, options: &Options) -> Result<&[Vec<PathBuf>]> {
+        if let Some(programs) = self.programs.get() {
+            return Ok(programs);
+        }
+        let found = options.each.commands().map(|it| self.shell.programs_of(it.script));
+        let found = found.collect::<Result<_>>()?;
+        Ok(self.programs.get_or_init(|| found))
+    }
+}
+
+impl Task<'_> {
+    /// Adds each command's results to the output.
+    pub fn run(&self) -> Result<()> {
+        let Self { commands, options, sample, slot, cx, .. } = *self;
+        let [name, _] = cram::names(&sample.name);
+        let cram = cx.sum_of_saved_output(slot, &name)?.with_context(|| {
+            format!("an earlier release has saved sample {}: finish the job without --each, and reuse it", sample.name)
+        })?;
+        let mut inputs = None;
+        for (command, programs) in options.each.commands().zip(commands.programs(options)?) {
+            let subject = Subject {
+                sample: &sample.name,
+                name: command.name,
+                command: commands.shell.with_its_variables(command.script),
+                sex: placeholders::names_sex(command.script).then_some(sample.sex),
+                cram,
+            };
+            let held = match self.find(&subject, programs)? {
+                Some(held) => held,
+                None => self.make(command, (&subject, programs), &mut inputs)?,
+            };
+            held.publish(cx)?;
+        }
+        Ok(())
+    }
+
+    /// Results that will do. Those of `--reuse` do as they are, and the job's own only if they have used what is there now.
+    fn find(&self, subject: &Subject, programs: &[PathBuf]) -> Result<Option<Held>> {
+        let Self { commands, options, slot, cx, .. } = *self;
+        let if_current = |held: Option<Held>| {
+            let uses = held.as_ref().map(|it| it.uses_now(programs, &*commands.shell, cx));
+            match uses.transpose()?.flatten() {
+                Some(uses) => cx.note_uses(uses).map(|()| held),
+                None => Ok(None),
+            }
+        };
+        // A tool may write the date, and the output is to have the bytes that have been delivered.
+        let parcel = options.deliver.as_ref().map(|it| it.join(subject.sample));
+        let delivered =
+            parcel.as_ref().map(|it| Held::open(it, subject, cx)).transpose()?.flatten();
+        let is_delivered = delivered.is_some();
+        if let Some(held) = if_current(delivered)? {
+            return Ok(Some(held));
+        }
+        let rows = || plan::rows_to_reuse(cx.plan_data(), cx.place_of_slot(slot)?);
+        let earlier = options.may_reuse().then(rows).transpose()?.map(|it| it.candidates.all);
+        let (own, named): (Vec<_>, Vec<_>) =
+            earlier.into_iter().flatten().partition(|it| it.is_own);
+        for candidate in named {
+            if let Some(held) = Held::open(&candidate.archived.output, subject, cx)? {
+                return Ok(Some(held));
+            }
+        }
+        if let Some(parcel) = parcel.filter(|_| is_delivered) {
+            bail!(self.failure(
+                subject.name,
+                &format!(
+                    "{} has its results already, and a program or a file that it used has changed since. Move that \
+                     folder away and give --overwrite, or accept the change by --assume-unchanged PATH",
+                    parcel.display()
+                )
+            ));
+        }
+        for folder in own.into_iter().map(|it| it.archived.output).chain([subject.shelf(cx)]) {
+            if let Some(held) = if_current(Held::open(&folder, subject, cx)?)? {
+                return Ok(Some(held));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Runs a `command`, and shelves its results.
+    fn make(
+        &self,
+        command: Command,
+        (subject, programs): (&Subject, &[PathBuf]),
+        inputs: &mut Option<Inputs>,
+    ) -> Result<Held> {
+        let Self { commands, sample, cx, .. } = *self;
+        results::clear_shelf(subject, cx);
+        let inputs = match inputs {
+            Some(inputs) => inputs,
+            none => none.insert(Inputs::lay_out(&sample.name, self.slot, cx)?),
+        };
+        let _attempt = Attempt::begin(cx);
+        let variables = [
+            (placeholders::CRAM, inputs.cram.clone().into()),
+            (placeholders::REFERENCE, inputs::reference(self.reference, cx)?.into()),
+            (placeholders::SAMPLE, sample.name.clone().into()),
+            (placeholders::SEX, sample.sex.to_string().into()),
+        ];
+        let outcome = {
+            let bytes = command.memory_bytes.unwrap_or(0);
+            let _cores = commands.cores.take(command.cores, cx)?;
+            let _memory = cx.borrower(1).borrow(bytes..=bytes, None, || {})?;
+            cx.restart_timeout();
+            let script = placeholders::fill(command.script);
+            commands.shell.run(&script, &variables, &inputs.provided, cx)
+        };
+        let named = || format!("--each {} on sample {}", command.name, sample.name);
+        match outcome.with_context(named)? {
+            Outcome::Failed(message) => bail!(self.failure(command.name, &message)),
+            Outcome::Done(uses) => {
+                cx.count("commands_run", 1);
+                let shelved = results::shelve(subject, programs, uses, cx);
+                self.unless_the_systems(command.name, shelved)
+            }
+        }
+    }
+
+    /// An error in the results of the command of this `name` is the sample's alone.
+    fn unless_the_systems<T>(&self, name: &str, result: Result<T>) -> Result<T> {
+        let is_the_systems = |it: &std::io::Error| it.raw_os_error().is_some();
+        result.map_err(|error| {
+            let may_pass = error.chain().any(|it| it.downcast_ref().is_some_and(is_the_systems));
+            match may_pass || self.cx.is_cancelled() {
+                true => error,
+                false => self.failure(name, &format!("{error:#}")).into(),
+            }
+        })
+    }
+
+    fn failure(&self, name: &str, why: &str) -> BadGroup {
+        let cause = format!("--each {name} on sample {}: {why}", self.sample.name);
+        BadGroup { slot: self.slot, cause }
+    }
+}

@@ -1,0 +1,77 @@
+//! The same shell, watcher and fence for the commands of another job.
+
+use std::{
+    collections::BTreeSet,
+    env,
+    ffi::OsString,
+    fmt::Write,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use logstep_api::{Context, Environment, Job, Place, Result, Use, VariableNames};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Options, Stream, bash, look};
+
+/// Runs commands that read no lines, and leave their results in `$LOGSTEP_OUT`.
+pub struct Commands(Stream);
+
+impl Commands {
+    /// For a job with this `output` and `state` folder.
+    pub fn new(watch: logstep_watch::Options, output: PathBuf, state: PathBuf) -> Self {
+        Self(Stream::new(Options { watch, own_folders: vec![output, state], ..<_>::default() }))
+    }
+
+    /// Whether they are watched and fenced.
+    pub fn are_watched(&self) -> bool {
+        !self.0.options.watch.unwatched
+    }
+
+    /// See [`Job::place_of`].
+    pub fn place_of(&self, path: &Path) -> Place {
+        self.0.place_of(path)
+    }
+
+    /// A `script`, with a checksum of each variable and exported function that it names. Their values may be secrets.
+    pub fn with_its_variables(&self, script: &str) -> String {
+        let excused = self.0.options.watch.host_var.clone();
+        let mut names = VariableNames { excused, ..<_>::default() };
+        bash::add_words_of(script, &mut names.words);
+        let (environment, mut text) = (Environment::of_this_process(&names), script.to_owned());
+        for (name, value) in names.words.iter().filter_map(|it| Some((it, environment.get(it)?))) {
+            _ = write!(text, "  # ${name} has checksum {:016x}", xxh3_64(value.as_bytes()));
+        }
+        text
+    }
+
+    /// The programs that `$PATH` has for the words of a `script`, unless they are the system's or may differ.
+    pub fn programs_of(&self, script: &str) -> Result<Vec<PathBuf>> {
+        let words = script.split(|it: char| !it.is_alphanumeric() && !"_.+-/".contains(it));
+        let words = BTreeSet::from_iter(words.filter(|it| !it.is_empty() && !it.contains('/')));
+        let may_differ = self.0.options.watch.host_var.iter().any(|it| it == "PATH");
+        let folders = env::var_os("PATH").filter(|_| !may_differ && self.are_watched());
+        let mut programs = Vec::new();
+        for word in words {
+            for path in folders.iter().flat_map(env::split_paths).map(|it| it.join(word)) {
+                if look::metadata(&path)?.is_some_and(|it| it.is_file()) {
+                    programs.extend((self.place_of(&path) != Place::Excused).then_some(path));
+                    break;
+                }
+            }
+        }
+        Ok(programs)
+    }
+
+    /// Runs the `script` of an `option` in the attempt's folders, with more `variables`, and gives what it has used. The
+    /// paths that the job has `provided` do not count.
+    pub fn run(
+        &self,
+        (option, script): (&'static str, &str),
+        variables: &[(&str, OsString)],
+        provided: &[PathBuf],
+        cx: &Context,
+    ) -> Result<Vec<Use>> {
+        self.0.shell(option, script, cx)?.with(variables, provided).run()
+    }
+}

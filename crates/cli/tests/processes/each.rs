@@ -179,3 +179,38 @@ fn commands_take_turns_by_the_cores_and_the_memory_that_they_need() {
     job.run("--each-cores m=2").assert_refused(&["names no command"]);
     job.run("--each n=false").assert_refused(&["two commands named n"]);
 }
+
+const FREEBAYES: &str = "fb=freebayes -f {reference} --gvcf {cram} | bgzip >{out}/{sample}.g.vcf.gz; echo {sample} >>ran";
+
+#[test]
+fn the_cohort_of_a_commands_gvcfs_is_that_of_a_sheet_of_them() {
+    let job = with_command(FREEBAYES).args(["--gvcf-from", "fb"]);
+    job.sh("sh sheet A B");
+    job.run("--serial").assert_success();
+    job.sh("mv out first; rm ran; sh sheet A B C");
+    for host in job.start_hosts(&[1, 2], "--reuse first") {
+        host.wait().assert_success();
+    }
+    assert_eq!(runs(&job), "C");
+    call(&job, "--output own --reuse out");
+    call(&job, "--output fresh --serial");
+    job.sh("(echo patient,sample,gvcf; for it in A B C; do echo $it,$it,out/samples/$it/fb/$it.g.vcf.gz; done) >sheet.csv");
+    call(&job, "--output joined --serial");
+    job.sh("set -e; cmp out/cohort.vcf.gz joined/cohort.vcf.gz; cmp own/cohort.vcf.gz fresh/cohort.vcf.gz
+        bcftools view -h out/cohort.vcf.gz | grep -qi freebayes; bcftools view -H out/cohort.vcf.gz | grep -q 0/1");
+}
+
+#[test]
+fn a_command_without_one_sound_gvcf_fails_its_sample() {
+    let plain =
+        "bcftools mpileup -f {reference} {cram} | bcftools call -mv -Oz -o {out}/calls.vcf.gz";
+    for (script, words) in [
+        ("true", "no gVCF"),
+        ("touch {out}/a.g.vcf {out}/b.gvcf.gz", "both a.g.vcf and b.gvcf.gz"),
+        (plain, "no reference blocks"),
+    ] {
+        let job = with_command(&format!("n={script}"));
+        job.sh("sh sheet A");
+        job.run("--gvcf-from n").assert_refused(&["--each n on sample A", words]);
+    }
+}

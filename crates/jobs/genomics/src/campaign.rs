@@ -148,10 +148,13 @@ impl Campaign {
     }
 
     /// Runs them on the sample in a `slot`.
-    fn run_commands(&self, slot: u32, cx: &Context) -> Result<()> {
-        let Self { commands: Some(commands), reference, options, .. } = self else { return Ok(()) };
-        let sample = self.study(cx)?.in_slot(slot, cx)?;
-        each::Task { commands, reference, options, sample, slot, cx }.run()
+    fn run_commands(&self, slot: u32, out: &mut dyn Emit, cx: &Context) -> Result<Option<Maker>> {
+        let Self { commands: Some(commands), reference, options, .. } = self else {
+            return Ok(None);
+        };
+        let (letters, study) = (self.letters(cx)?, self.study(cx)?);
+        let sample = study.in_slot(slot, cx)?;
+        each::Task { commands, reference, letters, study, options, sample, slot, cx }.run(out)
     }
 
     fn project(&self) -> Project<'_> {
@@ -574,7 +577,7 @@ impl Job for Campaign {
         let finisher = Finisher { genome, dictionary, study, options, crew, cx };
         let index_cram =
             |slot, summaries: &mut logstep_api::Values| self.cram(slot, cx)?.index(summaries);
-        finisher.reduce(pairs, out, index_cram, |slot| self.run_commands(slot, cx))
+        finisher.reduce(pairs, out, index_cram, |slot, out| self.run_commands(slot, out, cx))
     }
 
     fn unpack(&self, recipe: &[u8], stretch: &[u8], out: &mut dyn Emit) -> Result<()> {
@@ -593,7 +596,7 @@ impl Job for Campaign {
         let settings = [self.input_options(), self.settings()].concat();
         self.joint(cx)?.finish(
             whole,
-            self.index_if_shared(cx)?,
+            self.index_if_shared(cx)?.filter(|_| self.options.each.gvcf_from.is_none()),
             &settings,
             plan::dropped_in(cx.plan_data())?,
             cx,

@@ -238,6 +238,12 @@ impl Options {
             .chain(newer)
             .chain(shards)
             .chain(masks)
+            .chain(
+                self.each
+                    .gvcf_from
+                    .iter()
+                    .map(|it| Setting::new("--gvcf-from", it).for_last_reduce()),
+            )
             .chain(self.other_bands().map(|it| Setting::new(GVCF_BANDS, it).for_last_reduce()))
             .collect()
     }

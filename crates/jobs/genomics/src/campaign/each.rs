@@ -4,6 +4,7 @@
 //! put on a shelf at once, and reaches the output from there or from an earlier output alike. See `journal/each-sample.md`.
 
 mod cores;
+mod gvcf;
 mod inputs;
 mod placeholders;
 mod results;
@@ -15,7 +16,8 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use logstep_api::{Attempt, BadGroup, Context, Place, Setting, Use, Watching};
+use logstep_align::Genome;
+use logstep_api::{Attempt, BadGroup, Context, Emit, Place, Setting, Use, Watching};
 
 use self::{
     cores::Cores,
@@ -23,7 +25,14 @@ use self::{
     results::{Held, Subject},
 };
 use super::plan;
-use crate::{Options, cram, options::Command, study::Sample};
+use crate::{
+    Options,
+    archive::Maker,
+    cram,
+    index::Dictionary,
+    options::Command,
+    study::{Sample, Study},
+};
 
 /// Runs shell commands in an attempt's folders.
 pub trait Shell: Send + Sync {
@@ -70,6 +79,8 @@ pub struct Commands {
 pub struct Task<'a> {
     pub commands: &'a Commands,
     pub reference: &'a Path,
+    pub letters: (&'a Genome, &'a Dictionary),
+    pub study: &'a Study,
     pub options: &'a Options,
     pub sample: &'a Sample,
     pub slot: u32,
@@ -128,14 +139,15 @@ impl Commands {
 }
 
 impl Task<'_> {
-    /// Adds each command's results to the output.
-    pub fn run(&self) -> Result<()> {
+    /// Adds each command's results to the output. Under `--gvcf-from`, it also sends the sample's genotypes on to the cohort,
+    /// and gives their caller.
+    pub fn run(&self, out: &mut dyn Emit) -> Result<Option<Maker>> {
         let Self { commands, options, sample, slot, cx, .. } = *self;
         let [name, _] = cram::names(&sample.name);
         let cram = cx.sum_of_saved_output(slot, &name)?.with_context(|| {
             format!("an earlier release has saved sample {}: finish the job without --each, and reuse it", sample.name)
         })?;
-        let mut inputs = None;
+        let (mut inputs, mut caller) = (None, None);
         for (command, programs) in options.each.commands().zip(commands.programs(options)?) {
             let subject = Subject {
                 sample: &sample.name,
@@ -149,8 +161,11 @@ impl Task<'_> {
                 None => self.make(command, (&subject, programs), &mut inputs)?,
             };
             held.publish(cx)?;
+            if options.each.gvcf_from.as_deref() == Some(command.name) {
+                caller = Some(self.send_gvcf(command.name, &held, out)?);
+            }
         }
-        Ok(())
+        Ok(caller)
     }
 
     /// Results that will do. Those of `--reuse` do as they are, and the job's own only if they have used what is there now.

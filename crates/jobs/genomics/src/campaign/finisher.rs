@@ -80,7 +80,7 @@ impl Finisher<'_> {
         pairs: &mut Pairs,
         out: &mut dyn Emit,
         index_cram: impl Fn(u32, &mut Values) -> Result<()>,
-        run_commands: impl Fn(u32) -> Result<()>,
+        run_commands: impl Fn(u32, &mut dyn Emit) -> Result<Option<Maker>>,
     ) -> Result<()> {
         while let Some(mut values) = pairs.next_key()? {
             let Some(ArtefactKey { slot, kind }) = ArtefactKey::decode(values.key()) else {
@@ -90,18 +90,20 @@ impl Finisher<'_> {
             match kind {
                 Kind::Cram => index_cram(slot, &mut values)?,
                 Kind::Evidence => {
-                    run_commands(slot)?;
-                    self.take_evidence((slot, column), &mut values, out)?
+                    let caller = run_commands(slot, out)?;
+                    self.take_evidence((slot, column), caller, &mut values, out)?
                 }
             }
         }
         Ok(())
     }
 
-    /// Writes the sample's file of evidence and its gVCF, while each window goes on to its block.
+    /// Writes the sample's file of evidence and its gVCF, while each window goes on to its block. None does if the
+    /// cohort has the sample's genotypes from another `caller`.
     fn take_evidence(
         &self,
         (slot, column): (u32, u32),
+        caller: Option<Maker>,
         values: &mut Values,
         out: &mut dyn Emit,
     ) -> Result<()> {
@@ -116,7 +118,7 @@ impl Finisher<'_> {
         out.emit_ordered(
             &EvidenceKey::Header.encode(),
             column.into(),
-            &postcard::to_stdvec(&maker)?,
+            &postcard::to_stdvec(caller.as_ref().unwrap_or(&maker))?,
         )?;
         if let Some(sites) = options.sites.as_ref().filter(|_| column == 0) {
             given::send(sites, (study, genome), out, cx)?;

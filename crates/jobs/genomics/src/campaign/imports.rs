@@ -1,6 +1,6 @@
 //! The samples that the sheet gives as gVCFs: what they rule out, and their map task.
 
-use std::path::Path;
+use std::{os::unix::fs::FileExt, path::Path};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use logstep_align::Genome;
@@ -15,7 +15,7 @@ use crate::{
     grid::window_start,
     import,
     index::Dictionary,
-    sheet::{Lane, Sheet},
+    sheet::{Lane, Sex, Sheet},
     study::{Sample, Study},
 };
 
@@ -71,9 +71,6 @@ pub fn map(
     // A chunk's windows must have no other's between them.
     let (mut chunk, mut next) = (Chunk::default(), 0);
     let take = |window: u32, evidence: &[u8]| {
-        if study.extent.as_ref().is_some_and(|it| !it.keeps(window, import::LONGEST_DELETION)) {
-            return Ok(());
-        }
         if chunk.is_full() || window != next && !is_within_a_contig(reference.0, next, window) {
             cx.check_wanted()?;
             relay::emit_windows(lane.sample, std::mem::take(&mut chunk).bytes(), out)?;
@@ -81,18 +78,8 @@ pub fn map(
         next = window + 1;
         chunk.push(window, evidence)
     };
-    let read = || {
-        let mut reader = Reader::new(file.clone(), stamp.bytes)?;
-        reader.borrow_from(fastq::source::lender(1, cx));
-        let is_plain = reader.format() == Format::Plain;
-        let (header, ending) = import::read(reader.into_stream(), reference, take)?;
-        if is_plain {
-            ending.check(&header, *sex, reference.0, study)?;
-        }
-        anyhow::Ok(header)
-    };
-    let header =
-        read().with_context(|| format!("cannot take {} for sample {sample}", path.display()))?;
+    let header = read((file.clone(), stamp.bytes), *sex, (reference, study), take, cx)
+        .with_context(|| format!("cannot take {} for sample {sample}", path.display()))?;
     relay::emit_windows(lane.sample, chunk.bytes(), out)?;
     let receipt = file.receipt_of(0..stamp.bytes)?;
     file.close()?;
@@ -107,6 +94,29 @@ pub fn map(
         ));
     }
     relay::note_import(lane.sample, &Maker::of_gvcf(&header.source), out)
+}
+
+/// Gives `take` each window that the `study` needs of a gVCF `file` of so many `bytes`, whose sample has this `sex`.
+pub fn read(
+    (file, bytes): (impl FileExt + Send + Sync + 'static, u64),
+    sex: Sex,
+    (reference, study): ((&Genome, &Dictionary), &Study),
+    mut take: impl FnMut(u32, &[u8]) -> Result<()>,
+    cx: &Context,
+) -> Result<import::Header> {
+    let take_if_needed = |window: u32, evidence: &[u8]| {
+        let is_needed =
+            study.extent.as_ref().is_none_or(|it| it.keeps(window, import::LONGEST_DELETION));
+        if is_needed { take(window, evidence) } else { Ok(()) }
+    };
+    let mut reader = Reader::new(file, bytes)?;
+    reader.borrow_from(fastq::source::lender(1, cx));
+    let is_plain = reader.format() == Format::Plain;
+    let (header, ending) = import::read(reader.into_stream(), reference, take_if_needed)?;
+    if is_plain {
+        ending.check(&header, sex, reference.0, study)?;
+    }
+    Ok(header)
 }
 
 /// Whether the windows from the one before `next` up to a later `window` all lie in one contig. None that has been

@@ -23,6 +23,12 @@ pub struct Each {
     /// How much memory that command needs. It then comes out of --memory, of which commands may have a quarter
     #[arg(long, value_name = "NAME=SIZE", value_parser = parse_memory)]
     each_memory: Vec<(String, u64)>,
+
+    // Gains the genotypes of a caller that the user has validated. Off, because ours needs nothing installed, and
+    // is far quicker. See journal/each-sample.md.
+    /// Join the cohort from the gVCF that this command of --each writes for each sample
+    #[arg(long, value_name = "NAME", conflicts_with = "caller")]
+    pub(crate) gvcf_from: Option<String>,
 }
 
 /// One of them.
@@ -61,7 +67,8 @@ impl Each {
         }
         let cores = self.each_cores.iter().map(|it| ("--each-cores", &it.0));
         let memory = self.each_memory.iter().map(|it| ("--each-memory", &it.0));
-        for (option, name) in cores.chain(memory) {
+        let caller = self.gvcf_from.iter().map(|it| ("--gvcf-from", it));
+        for (option, name) in cores.chain(memory).chain(caller) {
             ensure!(names.contains(name), "{option} names no command: add --each {name}=CMD");
         }
         Ok(())

@@ -175,6 +175,12 @@ impl Held {
         Ok(())
     }
 
+    /// The name and the path of each of the command's own files.
+    pub fn files(&self) -> impl Iterator<Item = (&str, PathBuf)> {
+        let own = self.files.0.keys().filter(|it| !it.starts_with(archive::FOLDER));
+        own.filter_map(|name| Some((name.splitn(4, '/').nth(3)?, self.path_of(name))))
+    }
+
     fn path_of(&self, name: &str) -> PathBuf {
         self.folder.join(if self.is_parcel { name_in_parcel(name) } else { name })
     }

@@ -115,6 +115,9 @@ impl Segment {
             }
         }
         decoded.records = records.map(Records::finish).transpose()?;
+        if options.each.gvcf_from.is_some() {
+            return Ok(Decoded { windows: Chunk::default(), levels: Vec::new(), ..decoded });
+        }
         Ok(if is_alone { decoded } else { Decoded { windows: self.windows, ..decoded } })
     }
 }

@@ -3,7 +3,7 @@
 BUILD_PACKAGES := build-essential libclang-dev zlib1g-dev
 DEMO_PACKAGES := bcftools
 # Other people's genomics tools check our answers. The rest makes up rig/.
-TEST_PACKAGES := acl bcftools bwa dwgsim freebayes multiqc plink2 python3 samtools strace tabix time \
+TEST_PACKAGES := acl bcftools bwa delly dwgsim freebayes multiqc plink2 python3 samtools strace tabix time \
 	bzip2 xz-utils zip zstd \
 	fuse3 iproute2 nftables moosefs-chunkserver moosefs-client moosefs-master \
 	python3-cloudpickle python3-h5py python3-joblib python3-numpy python3-pandas python3-scipy \

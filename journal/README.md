@@ -112,6 +112,7 @@ a MooseFS file server on one machine.
 - [Genotyping a cohort](joint-genotyping.md): any number of alleles, one set of bytes, and joint bcftools.
 - [Sample QC](sample-qc.md): contamination, sex and duplicates, from sums that any node can add to.
 - [Receipts](receipts.md): checksums of what tasks have read, in place of excerpts and excuses.
+- [A command for each sample](each-sample.md): where `--each` runs, how its results outlive a wave, and what `--gvcf-from` replaces.
 - [Other callers' gVCFs](gvcf-input.md): stated genotypes, alleles that are taken apart, and a parser of our own.
 - [Pinned sheets](pinned-sheets.md): why "gone means archived" could not be mended, and what took its place.
 - [Keeping the evidence](reuse.md): `--reuse`, gVCFs, and why small samples once shared a file.

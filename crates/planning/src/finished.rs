@@ -501,6 +501,7 @@ pub fn check_by_output(spec: &JobSpec, launch: u64, commit_log: &CommitLog) -> R
     });
     let Some(plan) = plan? else { return Ok(false) };
     resume::check_finished_but_for_tasks(state, launch, &complete(spec, plan)?.dependencies)?;
+    refuse(state, used::changes_since_finished(spec, launch)?)?;
     Ok(true)
 }
 

@@ -40,6 +40,9 @@ fn the_guide_leads_through_two_releases_and_a_withdrawal() {
     };
     job.sh("bcftools view -s far joint/cohort.vcf.gz >far.vcf; grep '^far.*bcftools' joint/qc.tsv");
     assert!(!carried("far.vcf").is_empty() && carried("far.vcf") == carried("far.g.vcf.gz"));
+    job.sh("set -e; logstep verify tools2; diff -r tools1/samples/P0001 tools2/samples/P0001
+        delly call -g ref.fa -o plain.bcf batch2/samples/P0003.cram; bcftools view -H plain.bcf >plain
+        bcftools view -H tools2/samples/P0003/sv/sv.bcf | cmp - plain; bcftools view -h tools2/cohort.vcf.gz | grep -qi freebayes");
     job.sh("grep -q P0002 multiqc/multiqc_report.html");
 }
 

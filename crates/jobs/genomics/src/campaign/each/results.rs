@@ -236,6 +236,10 @@ pub fn shelve(
         !matches!(version, Version::Former(_))
             && (version.aspect() != Aspect::Listing || working.join(path) != working)
     });
+    // The project may move.
+    for Use { path, .. } in &mut uses {
+        *path = path.strip_prefix(&working).unwrap_or(path).to_owned();
+    }
     write(&subject.file_beside("uses"), &postcard::to_stdvec(&(programs, uses))?)?;
     let files =
         list().0.into_iter().map(|(name, it)| (name, (it.bytes, format!("{:016x}", it.crc))));

@@ -1,0 +1,50 @@
+# A command for each sample
+
+## The problem
+
+A consortium needs delly, a typer or its own validated caller on every CRAM. A trial ran delly by `logstep stream --whole-files`: adding a third sample ran all three again, and nothing was delivered with its sample. So users kept a workflow manager beside logstep.
+
+## Where it runs
+
+Only the chosen option was built. The others were judged from the code.
+
+| Option | Verdict |
+| --- | --- |
+| A second job over the first's output, as first designed | Its map tasks would be scheduled best. But nobody is delivered before all are aligned, and one bad lane leaves no CRAM to start from. `status`, `undo`, `--overwrite` and archived reads would each need to know of two state folders |
+| An errand of the delivery | It would need its own record in the log, its own retries, and a way back into the cohort for a gVCF |
+| The second stage, with the CRAM's bytes as pairs | No change to the engine. But those pairs are kept until the job ends, and would grow from 2% of the input to about half |
+| **The second stage, which reads the file that the first has saved** | Chosen. Deliveries, `--keep-going`, `verify` and the serial run needed nothing. The engine gained one call, by the manifests that a wave has anyway |
+
+The price is that commands are reducers. A team goes on to its second stage before any manifest lists its files, so `--each` does without teams, and a lost host ends all commands of a wave.
+To mend that, a team's survey must carry what its first stage has appended.
+
+A sample's index is made under another key than its evidence, and so perhaps on another node. The command's copy is read from the containers' heads instead, and a test holds the two equal.
+
+## The shelf
+
+The second stage starts again after each loss and each edit of the sheet, which would have run every command again. So results go into the state folder as soon as a command ends, by one rename, laid out as an output of their own.
+Then one piece of code takes them from the shelf, from a delivered folder or from an earlier output, and checks every byte first. Damaged ones count as none.
+
+That also settles tools that write the date: the first run to end counts, so an output has the bytes that were delivered.
+
+## What is the same command
+
+| Question | Ruling | Why |
+| --- | --- | --- |
+| Under `--reuse` | The text, the variables that it names, the CRAM's checksum, and the sex if it is named | An upgrade of a tool must not cost a cohort's results unasked |
+| Within one job | Also each file that it has used | Otherwise a resume would mix two versions of a script |
+| What an edit costs | The later stages, and no alignment | The table of uses knew only mappers, whose change discards all work, and last reducers. These uses count as a reducer's |
+| Variables | Not frozen, unlike `stream`'s | A forgotten `module load` would hold for the whole campaign, and `--overwrite` from another login would align everybody again |
+
+A placeholder becomes a variable, and not quoted text. To know which quotes surround it takes a parser of the shell, and ours is twenty lines. If it errs, a word is split, but no name is run.
+
+A finished job that `--overwrite` holds against its output was at first taken for unchanged after an edit of the script, since that check knew of no uses. A test found it.
+
+## `--gvcf-from`
+
+The gVCF's windows go to the cohort's blocks as the file is read. They are pairs, so their order does not matter. To store them as the sample's evidence would spare a later release that reading.
+But the same reads would then have two kinds of evidence, and `--reuse` without the option would give another caller's genotypes unasked. So evidence stays ours. The cohort's VCF has the bytes of a run from a sheet of the same gVCFs.
+
+## Not tried
+
+GATK, DeepVariant, any tool in a container, a whole genome, and more than one machine.

@@ -18,6 +18,8 @@ Only the chosen option was built. The others were judged from the code.
 The price is that commands are reducers. A team goes on to its second stage before any manifest lists its files, so `--each` does without teams, and a lost host ends all commands of a wave.
 To mend that, a team's survey must carry what its first stage has appended.
 
+The engine ends a whole wave if a reducer is silent for 20 s, and the job if one times out. In a trial, a `sleep 45` was killed and run again, and one hung sample under `--task-timeout` held back all others. So the shell times these commands itself.
+
 A sample's index is made under another key than its evidence, and so perhaps on another node. The command's copy is read from the containers' heads instead, and a test holds the two equal.
 
 ## The shelf

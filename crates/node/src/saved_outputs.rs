@@ -41,12 +41,12 @@ impl SavedOutputs for OfWave {
     }
 
     fn pieces(&self, slot: u32, name: &str, cx: &Context) -> Result<Vec<PathBuf>> {
-        let folder = &self.runtime.folders.out;
         let progress = |_: &[u8]| {
             cx.note_progress();
             if cx.is_cancelled() { Err(Error::Cancelled) } else { Ok(()) }
         };
         let check = |Content { file, sum, .. }| {
+            let folder = self.runtime.folders.of(&file);
             folder.open(&file)?.verify(0, sum, progress)?;
             Ok(folder.path_of(&file))
         };

@@ -70,7 +70,8 @@ impl Args {
             is_quiet: self.cluster.quiet,
             ..self.options
         };
-        let shell = StreamShell(Commands::new(self.watch, self.output.clone(), state));
+        let folders = [self.output.clone(), state];
+        let shell = StreamShell(Commands::new(self.watch, folders, self.cluster.task_timeout));
         let job = Campaign::new(self.reference, self.samples, options).with_shell(shell);
         Ok(logstep_engine::run(job, &self.output, &self.cluster))
     }

@@ -97,6 +97,15 @@ fn a_failure_costs_only_its_sample() {
 }
 
 #[test]
+fn so_does_a_command_that_hangs() {
+    let job = with_command("n=[ {sample} != B ] || sleep 1000");
+    job.sh("sh sheet A B");
+    let exit = job.run("--keep-going --deliver done --task-timeout 3s");
+    exit.assert_refused(&["--each n on sample B", "--task-timeout"]);
+    assert_eq!(job.sh("ls done"), "A\n");
+}
+
+#[test]
 fn an_edited_script_has_every_command_run_again_and_nothing_aligned() {
     let job = with_command(&format!("{CHANCE}; [ ! -e go/fail-{{sample}} ]"));
     job.sh("mkdir go; touch go/fail-C");

@@ -7,6 +7,7 @@ use std::{
     fmt::Write,
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use logstep_api::{Context, Environment, Job, Place, Result, Use, VariableNames};
@@ -15,27 +16,36 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Options, Stream, bash, look};
 
 /// Runs commands that read no lines, and leave their results in `$LOGSTEP_OUT`.
-pub struct Commands(Stream);
+pub struct Commands {
+    /// It has no command of its own.
+    stream: Stream,
+    timeout: Option<Duration>,
+}
 
 impl Commands {
-    /// For a job with this `output` and `state` folder.
-    pub fn new(watch: logstep_watch::Options, output: PathBuf, state: PathBuf) -> Self {
-        Self(Stream::new(Options { watch, own_folders: vec![output, state], ..<_>::default() }))
+    /// For a job with these `own_folders`: its output and its state. A command fails if it outlasts the `timeout`.
+    pub fn new(
+        watch: logstep_watch::Options,
+        own_folders: [PathBuf; 2],
+        timeout: Option<Duration>,
+    ) -> Self {
+        let options = Options { watch, own_folders: own_folders.into(), ..<_>::default() };
+        Self { stream: Stream::new(options), timeout }
     }
 
     /// Whether they are watched and fenced.
     pub fn are_watched(&self) -> bool {
-        !self.0.options.watch.unwatched
+        !self.stream.options.watch.unwatched
     }
 
     /// See [`Job::place_of`].
     pub fn place_of(&self, path: &Path) -> Place {
-        self.0.place_of(path)
+        self.stream.place_of(path)
     }
 
     /// A `script`, with a checksum of each variable and exported function that it names. Their values may be secrets.
     pub fn with_its_variables(&self, script: &str) -> String {
-        let excused = self.0.options.watch.host_var.clone();
+        let excused = self.stream.options.watch.host_var.clone();
         let mut names = VariableNames { excused, ..<_>::default() };
         bash::add_words_of(script, &mut names.words);
         let (environment, mut text) = (Environment::of_this_process(&names), script.to_owned());
@@ -49,7 +59,7 @@ impl Commands {
     pub fn programs_of(&self, script: &str) -> Result<Vec<PathBuf>> {
         let words = script.split(|it: char| !it.is_alphanumeric() && !"_.+-/".contains(it));
         let words = BTreeSet::from_iter(words.filter(|it| !it.is_empty() && !it.contains('/')));
-        let may_differ = self.0.options.watch.host_var.iter().any(|it| it == "PATH");
+        let may_differ = self.stream.options.watch.host_var.iter().any(|it| it == "PATH");
         let folders = env::var_os("PATH").filter(|_| !may_differ && self.are_watched());
         let mut programs = Vec::new();
         for word in words {
@@ -72,6 +82,6 @@ impl Commands {
         provided: &[PathBuf],
         cx: &Context,
     ) -> Result<Vec<Use>> {
-        self.0.shell(option, script, cx)?.with(variables, provided).run()
+        self.stream.shell(option, script, cx)?.with(variables, provided).run(self.timeout)
     }
 }

@@ -3,6 +3,7 @@
 //! One thread polls all three of its pipes, so neither side can wait for the other for ever, and a
 //! cancellation is seen even while the command is silent.
 
+mod alone;
 mod lingering;
 mod reducing;
 
@@ -125,15 +126,6 @@ impl<'a> Shell<'a> {
         Self { variables, provided, ..self }
     }
 
-    /// As [`filter`](Self::filter), for a command that has no input and whose output is dropped. Gives what it has used.
-    pub fn run(self) -> Result<Vec<Use>> {
-        let sink = &mut |_: &[u8]| Ok(());
-        let mut running = self.start(sink)?;
-        running.uses = Some(Vec::new());
-        running.finish()?;
-        Ok(running.uses.take().unwrap_or_default())
-    }
-
     /// Feeds the command what `source` yields, and gives its output to `sink`. It succeeds when it has
     /// exited with 0 and its last process has ended, whether or not it has read its input, unless the watcher
     /// has found a fault or the engine a second version of a path. The source goes on to its end in any
@@ -184,6 +176,7 @@ impl<'a> Shell<'a> {
         let streams = [their_stdin.into(), their_stdout.into(), their_stderr.into()];
         let child = self.cx.await_storage(|| spawn(command, streams.map(Some)))?;
         Ok(Running {
+            pid: child.id(),
             memory: Sampler::new(child.id()),
             cpu: CpuWatch::new(child.id()),
             child: Ward::new(child, rules, self.cx)?,
@@ -213,6 +206,8 @@ struct Running<'a> {
     shell: Shell<'a>,
     sink: Sink<'a>,
     child: Arc<Ward>,
+    /// The shell's.
+    pid: u32,
     stand_ins: Vec<StandIn<'a>>,
     memory: Sampler,
     cpu: CpuWatch,
@@ -276,11 +271,17 @@ impl Running<'_> {
     }
 
     fn finish(&mut self) -> Result<()> {
+        self.finish_with(|_| Ok(()))
+    }
+
+    /// The same, with a `check` after each turn.
+    fn finish_with(&mut self, mut check: impl FnMut(&mut Self) -> Result<()>) -> Result<()> {
         // At the end of its input, a command may write a file that another attempt has made by now.
         ensure!(!self.shell.cx.is_cancelled(), "cancelled");
         let was_running = self.stdin.take().is_some();
         while !self.is_done() {
             self.turn(Awaited::Exit)?;
+            check(self)?;
         }
         self.drain_stderr()?;
         if !was_running {

@@ -28,8 +28,10 @@ pub fn outline_for(
     options: &Options,
     cx: &Context,
 ) -> Result<Option<Outline>> {
+    // Under `--gvcf-from` the last stage must not read them.
     let needs_windows = options.gvcf && maker.source().is_none()
         || options.deliver.is_some()
+        || options.each.gvcf_from.is_some()
         || study.is_of_one_sample();
     if needs_windows || maker.has_format_1 || !archived.receipt.is_worth_a_link(&sample.name) {
         return Ok(None);

@@ -39,6 +39,8 @@ pub struct Windows<'a> {
     depths: baseline::Counter<'a>,
     track: Option<Track<'a>>,
     gvcf: Option<&'a mut Gvcf>,
+    /// Under `--gvcf-from`, the cohort is genotyped from others.
+    are_genotyped: bool,
 }
 
 impl<'a> Windows<'a> {
@@ -47,12 +49,15 @@ impl<'a> Windows<'a> {
         let depths = baseline::Counter::new(column, study, genome.size());
         let track = options.cnv.then(|| Track::new(genome, study, column, cx));
         let blocks = Blocks::new(study.samples.len());
-        Self { column, blocks, profile: Profile::default(), depths, track, gvcf }
+        let are_genotyped = options.each.gvcf_from.is_none();
+        Self { column, blocks, profile: Profile::default(), depths, track, gvcf, are_genotyped }
     }
 
     pub fn take(&mut self, decoded: Decoded, out: &mut dyn Emit) -> Result<()> {
         let Decoded { windows, profile, depths, records } = decoded;
-        in_place::send_windows(windows.bytes(), self.blocks, self.column, out)?;
+        if self.are_genotyped {
+            in_place::send_windows(windows.bytes(), self.blocks, self.column, out)?;
+        }
         if let Some((gvcf, records)) = self.gvcf.as_mut().zip(records) {
             gvcf.append(records)?;
         }
@@ -68,7 +73,8 @@ impl<'a> Windows<'a> {
         if let Some(track) = &mut self.track {
             binned.into_iter().try_for_each(|window| track.add(window))?;
         }
-        levels.into_iter().try_for_each(|(window, level)| self.depths.add(window, level, out))
+        let mut levels = levels.into_iter().filter(|_| self.are_genotyped);
+        levels.try_for_each(|(window, level)| self.depths.add(window, level, out))
     }
 
     pub fn finish(mut self, out: &mut dyn Emit) -> Result<Profile> {
@@ -115,9 +121,6 @@ impl Segment {
             }
         }
         decoded.records = records.map(Records::finish).transpose()?;
-        if options.each.gvcf_from.is_some() {
-            return Ok(Decoded { windows: Chunk::default(), levels: Vec::new(), ..decoded });
-        }
         Ok(if is_alone { decoded } else { Decoded { windows: self.windows, ..decoded } })
     }
 }

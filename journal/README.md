@@ -129,6 +129,7 @@ a MooseFS file server on one machine.
 - [Many cores inflate one gzip file](parallel-inflating.md): placeholders, and a checksum of text that is not yet known.
 - [Inputs as people have them](inputs-as-people-have-them.md): soft-clipped primers, unused read groups, UMIs in names, and empty cells.
 - [BAM and CRAM as input](bam-input.md): mates brought together in bounded memory.
+- [A file's own alignments](kept-alignments.md): `--keep-alignments`, and what other aligners' records become.
 
 ## Measurements
 

@@ -16,8 +16,9 @@ use self::shell::StreamShell;
 /// The sheet is nf-core/sarek's: patient,sample,lane,fastq_1,fastq_2, with paths that start from
 /// its own folder. A sample may have many rows, fastq_2 may be empty, and a path may be a pattern
 /// such as p1/*_R1.fq.gz. Files are plain, gzip or BGZF, of any size: large ones are spread over
-/// the cluster. A column bam or cram may stand for the FASTQ columns: its reads are aligned afresh.
-/// So may a column gvcf, with one sample's gVCF of any caller: its genotypes are kept as they are.
+/// the cluster. A column bam or cram may stand for the FASTQ columns: its reads are aligned afresh,
+/// unless --keep-alignments is given. So may a column gvcf, with one sample's gVCF of any caller: its
+/// genotypes are kept as they are.
 /// Every file that a row names must be there. Once reads are archived, `logstep pin` writes a sheet
 /// that names their evidence instead.
 #[derive(clap::Args)]

@@ -25,6 +25,7 @@ fn the_guide_leads_through_two_releases_and_a_withdrawal() {
         logstep index ref.fa; logstep call --reference ref.fa --samples far/samples.csv --output far/out --cram --serial
         bcftools mpileup -f ref.fa -a AD,DP -g 5 far/out/samples/P0001.cram | bcftools call -m -g 5 -Oz -o far.g.vcf.gz
         printf 'patient,sex,sample,gvcf\nfar,XX,far,far.g.vcf.gz\n' >partner.csv
+        printf 'patient,sex,sample,cram\nold,XX,old,far/out/samples/P0001.cram\n' >archive.csv
         printf 'chr1\t5000\t20000\n' >genes.bed"#);
     let script = commands().join("\n").replace("plink2 ", "plink2 --memory 1000 ");
     job.write("multiqc_config.yaml", "no_version_check: true\n");
@@ -43,6 +44,7 @@ fn the_guide_leads_through_two_releases_and_a_withdrawal() {
     job.sh("set -e; logstep verify tools2; diff -r tools1/samples/P0001 tools2/samples/P0001
         delly call -g ref.fa -o plain.bcf batch2/samples/P0003.cram; bcftools view -H plain.bcf >plain
         bcftools view -H tools2/samples/P0003/sv/sv.bcf | cmp - plain; bcftools view -h tools2/cohort.vcf.gz | grep -qi freebayes");
+    job.sh("bcftools view -h wider/cohort.vcf.gz | grep 'on kept alignments for old$'");
     job.sh("grep -q P0002 multiqc/multiqc_report.html");
 }
 

@@ -43,6 +43,7 @@ mod gvcf_input;
 mod half_files;
 mod harness;
 mod hidden_folder;
+mod kept_alignments;
 mod kept_folders;
 mod known_issues;
 mod large_files;

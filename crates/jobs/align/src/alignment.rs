@@ -122,6 +122,24 @@ impl Alignments {
         self.methods[read]
     }
 
+    /// Starts a batch whose alignments are [given](Self::push).
+    pub fn clear(&mut self) {
+        self.reset(0);
+    }
+
+    /// Adds a read that another aligner has placed, or not. Its hit comes with the positions of its contig, and is
+    /// clipped where it leaves those.
+    pub fn push(&mut self, placed: Option<(Hit, Range<u64>)>) {
+        let read = self.hits.len();
+        self.hits.push(None);
+        if let Some((hit, contig)) = placed {
+            self.set(read, hit);
+            if hit.end > contig.end {
+                self.confine(read, contig.start as i64..contig.end as i64);
+            }
+        }
+    }
+
     /// Gives a quality of 0 to each hit that has an end where it `is_doubtful`.
     pub(crate) fn doubt_where(&mut self, is_doubtful: impl Fn(u64) -> bool) {
         for (hit, _) in self.hits.iter_mut().flatten() {

@@ -15,7 +15,10 @@ mod record;
 pub use encoder::Encoder;
 pub use layout::{END_MARKER, IndexEntry, Version, write_start};
 pub use reader::index::read_index;
-pub use reader::{Bookmark, History, Limits, Reader, Reference, StoredGroup, StoredRead};
+pub use reader::{
+    Bookmark, History, Limits, Reader, Reference, StoredAlignment, StoredContig, StoredGroup,
+    StoredRead,
+};
 pub use record::{Feature, Mate, Position, Record, flags};
 
 /// How the name starts that a [`Reader`] makes up for a read that was stored without one.

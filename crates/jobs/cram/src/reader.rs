@@ -13,13 +13,13 @@ pub mod index;
 mod input;
 mod primers;
 
-use std::os::unix::fs::FileExt;
+use std::{ops::Range, os::unix::fs::FileExt};
 
 use anyhow::{Result, ensure};
 
 pub use self::{
     allowance::Limits,
-    header::{History, StoredGroup},
+    header::{Contig as StoredContig, History, StoredGroup},
 };
 use self::{bam::Bam, cram::Cram, primers::Clips};
 use crate::flags;
@@ -62,11 +62,36 @@ pub struct StoredRead<'a> {
     pub pair: [u64; 2],
     /// Whether it starts with a soft clip that only its own reference, which is unknown, could tell from a primer.
     pub may_have_primer: bool,
+    /// Where it lies, unless its flags say that it is unmapped.
+    pub alignment: StoredAlignment<'a>,
+    /// The bases that its CIGAR has before these, and after them.
+    pub trimmed: [usize; 2],
     /// As the genome runs. Any that BAM has no code for stand for `N`.
     letters: &'a [u8],
     /// Phred scores, as the genome runs. All are 255 if it has none.
     qualities: &'a [u8],
 }
+
+/// Where a file has put a read.
+#[derive(Clone, Copy)]
+pub struct StoredAlignment<'a> {
+    /// Its contig's place in the header.
+    pub contig: i32,
+    /// From 0.
+    pub start: u32,
+    /// Its mapping quality.
+    pub mapping_quality: u8,
+    /// The text of its `SA` tag, if it is clipped.
+    pub splits: &'a [u8],
+    /// As BAM has it.
+    cigar: &'a [u8],
+}
+
+/// The letter of each of BAM's codes for an operation of a CIGAR.
+const OPERATIONS: &[u8; 16] = b"MIDNSHP=X???????";
+
+/// Is given each contig of a header.
+type SeeContig<'s> = dyn FnMut(&StoredContig) -> Result<()> + 's;
 
 /// Is given each read, and says whether it wants more.
 type Take<'t> = dyn FnMut(StoredRead) -> Result<bool> + 't;
@@ -94,15 +119,30 @@ impl<'a> Reader<'a> {
         reference: &'a dyn Reference,
         limits: Limits<'a>,
     ) -> Result<Self> {
+        Self::open_and_list(file, size, reference, limits, None)
+    }
+
+    /// The same, and shows each contig of the header to whoever would `see` it.
+    pub fn open_and_list(
+        file: impl FileExt + Send + 'static,
+        size: u64,
+        reference: &'a dyn Reference,
+        limits: Limits<'a>,
+        mut see: Option<&mut SeeContig>,
+    ) -> Result<Self> {
+        let list = &mut |text: &[u8]| match &mut see {
+            Some(see) => header::contigs(text).try_for_each(|contig| see(&contig?)),
+            None => Ok(()),
+        };
         let mut magic = [0; 4];
         ensure!(size >= magic.len() as u64, OTHER_FORMAT);
         file.read_exact_at(&mut magic, 0)?;
         let file = input::Source::new(Box::new(file), size);
         let (first, origins, format) = if magic == *b"CRAM" {
-            let (cram, origins) = Cram::open(file, reference, limits)?;
+            let (cram, origins) = Cram::open(file, reference, limits, list)?;
             (cram.first(), origins, Format::Cram(cram))
         } else {
-            let (bam, origins) = Bam::open(file, reference, limits)?;
+            let (bam, origins) = Bam::open(file, reference, limits, list)?;
             (bam.tell(), origins, Format::Bam(bam))
         };
         let clips =
@@ -170,7 +210,22 @@ impl<'a> Reader<'a> {
     }
 }
 
+impl StoredAlignment<'_> {
+    /// The length and the letter of each operation of its CIGAR. One that BAM does not define is `?`.
+    pub fn operations(&self) -> impl DoubleEndedIterator<Item = (u32, u8)> + Clone {
+        let words = self.cigar.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+        words.map(|word| (word >> 4, OPERATIONS[word as usize & 15]))
+    }
+}
+
 impl StoredRead<'_> {
+    /// The same with only some of its `bases`, as the genome runs.
+    pub fn part(self, bases: Range<usize>) -> Self {
+        let trimmed = [self.trimmed[0] + bases.start, self.trimmed[1] + self.bases() - bases.end];
+        let (letters, qualities) = (&self.letters[bases.clone()], &self.qualities[bases]);
+        Self { letters, qualities, trimmed, ..self }
+    }
+
     /// How many bases it has.
     pub fn bases(&self) -> usize {
         self.qualities.len()

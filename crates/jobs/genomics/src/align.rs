@@ -29,7 +29,7 @@ use crate::{
 const METHOD_COUNTERS: [&str; 3] = ["reads_by_proof", "reads_by_search", "reads_by_minibwa"];
 
 /// Fits any short-read library loosely.
-const INSERT: InsertSize = InsertSize { mean: 400, deviation: 250, least: 1, most: 1500 };
+pub const INSERT: InsertSize = InsertSize { mean: 400, deviation: 250, least: 1, most: 1500 };
 
 /// Hashes of the names and bases of a task's reads.
 #[derive(Clone, Copy)]
@@ -42,7 +42,8 @@ pub struct Hashes {
 
 /// One lane on its way through the aligner.
 pub struct Task<'a> {
-    index: &'a Index,
+    /// There is none if the reads come with their alignments.
+    index: Option<&'a Index>,
     cx: &'a Context,
     finds_splits: bool,
     intake: Mutex<Intake<'a>>,
@@ -52,7 +53,7 @@ pub struct Task<'a> {
 
 impl<'a> Task<'a> {
     pub fn new(
-        index: &'a Index,
+        index: Option<&'a Index>,
         reader: &'a mut dyn Reads,
         router: Router<'a>,
         cx: &'a Context,
@@ -113,10 +114,14 @@ impl<'a> Task<'a> {
         if outlet.error.is_none() {
             let routed = filled.and_then(|()| {
                 ensure!(!self.cx.is_cancelled(), "the task was cancelled");
-                for read in 0..worker.batch.len() {
-                    outlet.reads_by_method[worker.hits.method(read) as usize] += 1;
+                let Worker { aligner, batch, hits, splits } = &*worker;
+                if aligner.is_none() {
+                    return outlet.router.route(batch, &batch.kept.hits, &batch.kept.splits);
                 }
-                outlet.router.route(&worker.batch, &worker.hits, &worker.splits)
+                for read in 0..batch.len() {
+                    outlet.reads_by_method[hits.method(read) as usize] += 1;
+                }
+                outlet.router.route(batch, hits, splits)
             });
             outlet.error = routed.err();
         }
@@ -147,7 +152,7 @@ struct Outlet<'a> {
 }
 
 struct Worker<'a> {
-    aligner: Aligner<'a>,
+    aligner: Option<Aligner<'a>>,
     batch: Batch,
     hits: Alignments,
     splits: Splits,
@@ -167,9 +172,9 @@ impl Intake<'_> {
 }
 
 impl<'a> Worker<'a> {
-    fn new(index: &'a Index) -> Self {
+    fn new(index: Option<&'a Index>) -> Self {
         Self {
-            aligner: Aligner::new(index, Simd::detect()),
+            aligner: index.map(|it| Aligner::new(it, Simd::detect())),
             batch: Batch::default(),
             hits: Alignments::default(),
             splits: Splits::default(),
@@ -178,15 +183,16 @@ impl<'a> Worker<'a> {
 
     /// Aligns the batch, and returns the nanoseconds of CPU time that the aligner took.
     fn align(&mut self, insert: Option<InsertSize>, finds_splits: bool) -> u64 {
+        let Some(aligner) = &mut self.aligner else { return 0 };
         let reads = (0..self.batch.len()).map(|index| self.batch.get(index));
         // Archives and converters rename reads, so their bases break ties.
         let queries: Vec<_> = reads
             .map(|read| Query { name: read.bases, bases: read.bases, qualities: read.qualities })
             .collect();
         let before = thread_cpu_ns();
-        self.aligner.align(&queries, insert, &mut self.hits);
+        aligner.align(&queries, insert, &mut self.hits);
         if finds_splits {
-            self.splits.find(&mut self.aligner, &queries, &self.hits, insert.is_some());
+            self.splits.find(aligner, &queries, &self.hits, insert.is_some());
         }
         thread_cpu_ns() - before
     }

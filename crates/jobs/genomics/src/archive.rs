@@ -27,7 +27,7 @@ pub use self::{
     extent::Extent,
     frames::{Frames, Stretches, read},
     maker::Maker,
-    manifest::{INDEX_DIGEST, Manifest, REFERENCE},
+    manifest::{ALT_LIST, FAST_PATH, INDEX_DIGEST, Manifest, REFERENCE},
     pack::{LEAST_LINKED_BYTES, Receipt, Section},
     renamed::former_files,
 };

@@ -7,6 +7,7 @@
 //! aligned alone. Each pair also sends a short [mark](marks), which shows if it comes twice.
 
 mod blocks;
+mod kept;
 pub mod marks;
 mod read_groups;
 mod reference;
@@ -19,10 +20,11 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Cursor, Emit, Handover, InputFile, Receipt, SequenceId};
-use logstep_cram::{Bookmark, Limits, Reader, flags};
+use logstep_cram::{Bookmark, Limits, Reader, StoredContig, flags};
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::{
+    kept::Contigs,
     read_groups::ReadGroups,
     samples::OneSample,
     sorter::{Sorted, Sorter},
@@ -30,6 +32,7 @@ use self::{
     templates::{Entry, Kind, Rest, Templates},
 };
 pub use self::{
+    kept::Kept,
     read_groups::{Numbering, check_libraries, number as number_read_groups},
     reference::{InputReference, Reference},
 };
@@ -68,6 +71,8 @@ pub struct Task<'a> {
     pub reference: Reference<'a>,
     /// Whether the reads may be amplicons, whose primers may have been clipped.
     pub keeps_duplicates: bool,
+    /// Whether the reads come with the file's alignments.
+    pub keeps_alignments: bool,
     pub cx: &'a Context,
 }
 
@@ -77,6 +82,13 @@ pub struct Share {
     pub receipt: Option<Receipt>,
     /// See [`ReadGroups::into_described`].
     pub read_groups: Vec<(u32, String)>,
+}
+
+/// What a file's header says of all its reads.
+struct Header<'a> {
+    sample: OneSample,
+    /// There are none unless its alignments are kept.
+    contigs: Option<Contigs<'a>>,
 }
 
 /// The tasks' two sequences.
@@ -182,17 +194,22 @@ impl Task<'_> {
             1 => file.expect(bytes.clone()),
             _ => file.read_part_keeping(source::room_for(slice.bytes, self.cx)),
         }
-        let mut reader = Reader::open(file.clone(), file.bytes(), &self.reference, limits)?;
+        let mut contigs = self.keeps_alignments.then(|| Contigs::new(self.reference.own()));
+        let mut list = contigs.as_mut().map(|all| |contig: &StoredContig| all.add(contig));
+        let list = list.as_mut().map(|it| it as _);
+        let mut reader =
+            Reader::open_and_list(file.clone(), file.bytes(), &self.reference, limits, list)?;
+        contigs.iter().try_for_each(Contigs::check_is_aligned)?;
         if self.keeps_duplicates {
             reader.expect_amplicons();
         }
-        let sample = &OneSample::of(&mut reader)?;
+        let header = &Header { sample: OneSample::of(&mut reader)?, contigs };
         let (last, groups, _) = match starts {
-            None => self.sort_reads(reader.first(), &mut reader, sample, slice, Some(take))?,
+            None => self.sort_reads(reader.first(), &mut reader, header, slice, Some(take))?,
             Some(starts) => {
                 file.fetch(bytes.clone())?;
                 file.expect(bytes);
-                self.sort_from_cursor(starts, &mut reader, sample, slice, take)?
+                self.sort_from_cursor(starts, &mut reader, header, slice, take)?
             }
         };
         take(&last).map(|()| groups)
@@ -203,7 +220,7 @@ impl Task<'_> {
         &self,
         starts: &mut dyn Handover,
         reader: &mut Reader,
-        sample: &OneSample,
+        header: &Header,
         slice: Slice,
         take: &mut TakeChunk,
     ) -> Result<(Sorted, ReadGroups, Bookmark)> {
@@ -211,14 +228,14 @@ impl Task<'_> {
         // Nothing may be aligned on a guess, so such a slice is one chunk.
         let guess = reader.guess(slice.range().start);
         let guessed =
-            guess.and_then(|guess| self.sort_reads(guess, reader, sample, slice, None).ok());
+            guess.and_then(|guess| self.sort_reads(guess, reader, header, slice, None).ok());
         let start = find_start(reader, slice, starts, self.cx)?;
         if let Some(sorted @ (_, _, end)) = guessed.filter(|_| guess == Some(start)) {
             return publish_end(slice, end, starts).map(|()| sorted);
         }
         publish_end(slice, reader.skim(start, slice.range().end)?, starts)?;
         let take = reader.is_cram().then_some(take);
-        self.sort_reads(start, reader, sample, slice, take)
+        self.sort_reads(start, reader, header, slice, take)
     }
 
     /// Sorts the reads from `start` to the end of `slice`, and gives the last chunk. There are others only
@@ -227,23 +244,26 @@ impl Task<'_> {
         &self,
         start: Bookmark,
         reader: &mut Reader,
-        sample: &OneSample,
+        header: &Header,
         slice: Slice,
         mut take: Option<&mut TakeChunk>,
     ) -> Result<(Sorted, ReadGroups, Bookmark)> {
+        let Header { sample, contigs } = header;
         let mut groups = ReadGroups::new(reader, sample, self.lane);
         let is_own = reader.history().is_aligned_by_logstep;
         let (mut sorter, mut entry, mut serial) = (self.sorter(4), Vec::new(), slice.index << 32);
         let (mut start, mut chunk_bytes, mut in_doubt) = (start, 0, 0);
         loop {
-            start = reader.read(start, slice.range().end, |read| {
+            start = reader.read(start, slice.range().end, |mut read| {
                 ensure!(!self.cx.is_cancelled(), "the task was cancelled");
                 if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) == 0 {
                     serial += 1;
                     in_doubt += u64::from(read.may_have_primer);
                     sample.check(read.read_group)?;
                     let origin = groups.origin_of(read.read_group);
-                    Entry::encode(read, origin, serial, is_own, &mut entry)?;
+                    let verdict =
+                        contigs.as_ref().map(|it| it.verdict_on(&mut read)).transpose()?;
+                    Entry::encode((read, verdict), origin, serial, is_own, &mut entry)?;
                     sorter.push(&entry)?;
                     chunk_bytes += entry.len();
                 }
@@ -310,6 +330,7 @@ impl Task<'_> {
             self.lane.numbering,
             self.slice.bytes,
             self.keeps_duplicates,
+            self.keeps_alignments,
         );
         Ok(SequenceId(xxh3_128(&postcard::to_stdvec(&identity)?)))
     }

@@ -189,6 +189,11 @@ impl Campaign {
         }
     }
 
+    /// The sequence that reads lie on: that of the `index`, if they are aligned here.
+    fn genome<'a>(&'a self, index: Option<&'a Index>, cx: &Context) -> Result<&'a Genome> {
+        index.map_or_else(|| Ok(self.letters(cx)?.0), |it| Ok(it.genome()))
+    }
+
     fn index_prefix(&self, cx: &Context) -> PathBuf {
         cx.shared_dir().join(self.reference.file_name().map_or(Path::new(""), Path::new))
     }
@@ -227,19 +232,19 @@ impl Campaign {
         if slice.index == 0 {
             relay::name_files(lane, out)?;
         }
-        let (index, folder) = (self.index(cx)?, self.folders.root());
+        let index = (!self.options.keep_alignments).then(|| self.index(cx)).transpose()?;
+        let (genome, folder) = (self.genome(index, cx)?, self.folders.root());
         let mut all_hashes = Vec::new();
         let mut align = |reads: &mut dyn Reads, paired, out: &mut dyn Emit| {
             let circle = self.study(cx)?.karyotype.mitochondrion();
-            let router =
-                Router::new(lane.sample, paired, &self.options, index.genome(), circle, out);
+            let router = Router::new(lane.sample, paired, &self.options, genome, circle, out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
             let sample = &self.study(cx)?.in_slot(lane.sample, cx)?.name;
             let reads = &mut LaneReads::new(reads, lane, slice, sample);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
             ensure!(
-                !index.has_proved_damaged(),
+                !index.is_some_and(Index::has_proved_damaged),
                 "the index of {} is damaged: {}",
                 self.reference.display(),
                 index::remedy(&self.reference)
@@ -252,8 +257,17 @@ impl Campaign {
                 let own = self.letters(cx)?;
                 let other = self.input_reference.get(self.options.input_reference.as_deref())?;
                 let reference = bam::Reference::new(other, own);
-                let keeps_duplicates = self.options.keep_duplicates;
-                let task = bam::Task { folder, lane, slice, reference, keeps_duplicates, cx };
+                let (keeps_duplicates, keeps_alignments) =
+                    (self.options.keep_duplicates, index.is_none());
+                let task = bam::Task {
+                    folder,
+                    lane,
+                    slice,
+                    reference,
+                    keeps_duplicates,
+                    keeps_alignments,
+                    cx,
+                };
                 let share = task.run(&mut align, out)?;
                 if self.options.cram {
                     self.cram(lane.sample, cx)?
@@ -345,10 +359,7 @@ impl Campaign {
 
     fn weigh(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
         let (study, index) = (self.study(cx)?, self.index_if_shared(cx)?);
-        let genome = match index {
-            Some(index) => index.genome(),
-            None => self.letters(cx)?.0,
-        };
+        let genome = self.genome(index, cx)?;
         let mut weigher = Weigher::new((genome, index), study, &self.options, cx);
         let mut workspace = Workspace::default();
         while let Some(mut values) = pairs.next_key()? {

@@ -18,6 +18,9 @@ pub const CRAM: &str = env!("CRAM_DIGEST");
 /// Evidence that comes from a gVCF has this and its caller's name in the place of a digest.
 pub(crate) const OF_GVCF: &str = "gvcf:";
 
+/// Evidence that was made under `--keep-alignments` has this before its digest.
+pub(crate) const OF_KEPT: &str = "kept:";
+
 /// A row for each digest that has been released: its caller version, the digest, and more.
 const VERSIONS: &str = include_str!("../caller-versions.tsv");
 
@@ -45,6 +48,7 @@ impl CallerVersion {
         if let Some(source) = digest.strip_prefix(OF_GVCF) {
             return Self::Gvcf(source.to_owned());
         }
+        let digest = digest.strip_prefix(OF_KEPT).unwrap_or(digest);
         let version_in = |row: &str| {
             let mut fields = row.split('\t');
             fields.next()?.parse().ok().filter(|_| fields.next() == Some(digest))

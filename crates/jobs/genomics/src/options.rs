@@ -29,6 +29,14 @@ pub struct Options {
     #[arg(long)]
     pub keep_duplicates: bool,
 
+    // Gains calls that rest on an archive's own alignments and UMIs, and needs no index. Off, because our own
+    // aligner's are the ones that the caller was tuned on, and the file must be of --reference. Turn it on
+    // if the alignments are your standard. See journal/kept-alignments.md.
+    /// Call from the positions, CIGARs, mapping qualities and duplicate flags of the sheet's BAM and CRAM
+    /// files, without aligning. The reference needs no index
+    #[arg(long)]
+    pub keep_alignments: bool,
+
     // Gains a VCF without the thinly covered calls outside a panel; no gain in time was measured.
     // Off, because only the user knows the intervals. Give it for exomes and panels. It has no
     // journal entry of its own: see docs/calling.md.
@@ -204,6 +212,11 @@ impl Options {
         (self.gvcf_bands != Bands::default()).then_some(self.gvcf_bands)
     }
 
+    /// Whether duplicates are found by their ends, and not kept or taken from their flags.
+    pub(crate) fn finds_duplicates(&self) -> bool {
+        !self.keep_duplicates && !self.keep_alignments
+    }
+
     /// Whether evidence may take the place of some sample's reads.
     pub(crate) fn may_reuse(&self) -> bool {
         !self.reuse.is_empty() || self.replaces.is_some()
@@ -235,6 +248,7 @@ impl Options {
             .into_iter()
             .chain(outputs)
             .chain(version)
+            .chain(self.keep_alignments.then(|| Setting::new("--keep-alignments", true)))
             .chain(newer)
             .chain(shards)
             .chain(masks)

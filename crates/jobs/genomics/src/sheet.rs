@@ -180,6 +180,11 @@ impl Row {
         cells.map(|it| &*it.text).filter(|it| !pattern::is_pattern(it))
     }
 
+    /// Whether its reads can have no alignments.
+    pub fn is_fastq(&self) -> bool {
+        self.format == Format::Fastq
+    }
+
     /// Whether it names a gVCF in place of reads.
     pub fn is_gvcf(&self) -> bool {
         self.format == Format::Gvcf

@@ -19,12 +19,7 @@ use logstep_align::Genome;
 
 use self::bgzf::Bgzf;
 pub use self::index::Tiles;
-use crate::{
-    archive::Maker,
-    digests::{self, CallerVersion},
-    index::Dictionary,
-    study::Sample,
-};
+use crate::{archive::Maker, digests, index::Dictionary, study::Sample};
 
 /// The empty BGZF block that ends a file.
 pub const END_OF_FILE: [u8; 28] =
@@ -54,9 +49,12 @@ impl<W: Write> Writer<W> {
         writeln!(self.out, "##fileformat=VCFv4.2\n{definitions}")?;
         writeln!(self.out, "##logstepEvidenceDigest={}", digests::EVIDENCE)?;
         writeln!(self.out, "##logstepJointDigest={}", digests::JOINT)?;
-        if samples.iter().any(|(_, maker)| maker.other_version().is_some()) {
+        if samples
+            .iter()
+            .any(|(_, maker)| maker.other_version().is_some() || maker.has_kept_alignments())
+        {
             for (Sample { name, .. }, maker) in samples {
-                let version = CallerVersion::of_digest(&maker.evidence);
+                let version = maker.description();
                 writeln!(self.out, "##logstepCallerVersion={version} for {name}")?;
             }
         }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use memchr::memchr;
 
 use super::{
-    CORRUPT, LETTERS, Limits, OTHER_FORMAT, Reference, StoredRead, Take,
+    CORRUPT, LETTERS, Limits, OTHER_FORMAT, Reference, StoredAlignment, StoredRead, Take,
     allowance::Allowance,
     bgzf::Bgzf,
     cram::genome::{Genome, Letters},
@@ -39,6 +39,7 @@ impl<'a> Bam<'a> {
         file: Source,
         reference: &'a dyn Reference,
         limits: Limits<'a>,
+        see_header: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<(Self, Origins)> {
         let mut input = Bgzf::open(file)?;
         ensure!(input.has_more()? && input.array()? == *b"BAM\x01", OTHER_FORMAT);
@@ -49,6 +50,7 @@ impl<'a> Bam<'a> {
             let name_bytes = input.u32()? as usize;
             input.skip(name_bytes + size_of::<u32>())?;
         }
+        see_header(&header)?;
         let genome =
             limits.keep(Genome::bytes_for(&header)).and_then(|()| Genome::new(&header, reference));
         Ok((Self { input, limits, genome: genome.ok() }, Origins::of(&header, limits)?))
@@ -83,7 +85,8 @@ impl<'a> Bam<'a> {
                 None => large.insert(allowance.zeros(2 * bytes)?).split_at_mut(bytes),
             };
             self.input.fill(record)?;
-            let (read, packed, alignment) = parse(record)?;
+            let (read, packed) = parse(record)?;
+            let alignment = read.alignment;
             for (two, &codes) in letters.as_chunks_mut().0.iter_mut().zip(packed) {
                 *two = UNPACKED[usize::from(codes)];
             }
@@ -118,30 +121,14 @@ impl<'a> Bam<'a> {
     }
 }
 
-/// Where a read lies.
-struct Alignment<'r> {
-    contig: i32,
-    start: u32,
-    cigar: &'r [u8],
-}
-
-impl Alignment<'_> {
-    /// The length and the letter of each operation.
-    fn operations(&self) -> impl DoubleEndedIterator<Item = (usize, Option<&u8>)> + Clone {
-        let words = self.cigar.as_chunks().0.iter().copied().map(u32::from_le_bytes);
-        words.map(|word| (word as usize >> 4, b"MIDNSHP=X".get(word as usize & 15)))
-    }
-
+impl StoredAlignment<'_> {
     fn outline(&self) -> primers::Alignment {
-        let of_kind = |kinds: &'static [u8]| {
-            move |(_, operation): &(usize, Option<&u8>)| {
-                operation.is_some_and(|it| kinds.contains(it))
-            }
-        };
+        let of_kind = |kinds: &'static [u8]| move |(_, letter): &(u32, u8)| kinds.contains(letter);
         let clipped = |outer: &mut dyn Iterator<Item = _>| {
-            outer.take_while(of_kind(b"SH")).filter(of_kind(b"S")).map(|it| it.0).sum()
+            outer.take_while(of_kind(b"SH")).filter(of_kind(b"S")).map(|it| it.0 as usize).sum()
         };
-        let covered: usize = self.operations().filter(of_kind(b"MDN=X")).map(|it| it.0).sum();
+        let covered: usize =
+            self.operations().filter(of_kind(b"MDN=X")).map(|it| it.0 as usize).sum();
         primers::Alignment {
             contig: self.contig,
             span: self.start.into()..u64::from(self.start) + covered as u64,
@@ -154,7 +141,8 @@ impl Alignment<'_> {
         let genome = genome.context("the header does not list its contigs")?;
         let (mut index, mut position) = (0, u64::from(self.start));
         for (length, operation) in self.operations() {
-            let operation = operation.context(CORRUPT)?;
+            let (length, operation) = (length as usize, &operation);
+            ensure!(*operation != b'?', CORRUPT);
             if b"M=X".contains(operation) {
                 let bases = bases.get_mut(index..index + length).context(CORRUPT)?;
                 let mut letters = vec![0; length];
@@ -173,17 +161,17 @@ impl Alignment<'_> {
 /// Whether a whole record starts here, with its size.
 fn seems_a_record(mut bytes: &[u8]) -> bool {
     let record = bytes.u32().ok().and_then(|size| bytes.get(..size as usize));
-    record.and_then(|record| parse(record).ok()).is_some_and(|(read, _, alignment)| {
-        alignment.contig >= -1
+    record.and_then(|record| parse(record).ok()).is_some_and(|(read, _)| {
+        read.alignment.contig >= -1
             && !read.name.is_empty()
             && read.name.iter().all(u8::is_ascii_graphic)
     })
 }
 
 /// Gives the read without its letters, and then its bases as they are packed.
-fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8], Alignment<'_>)> {
+fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8])> {
     let (contig, start) = (record.u32()?.cast_signed(), record.u32()?);
-    let [name_bytes, _mapping_quality, _bin, _] = record.array()?;
+    let [name_bytes, mapping_quality, _bin, _] = record.array()?;
     let (operations, flags, bases) = (record.u16()?, record.u16()?, record.u32()? as usize);
     let (mate, _template_length) = ((record.u32()?.cast_signed(), record.u32()?), record.u32()?);
     ensure!(name_bytes > 0, CORRUPT);
@@ -191,20 +179,26 @@ fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8], Alignment<'_>)> {
     let cigar = split(&mut record, 4 * usize::from(operations))?;
     let packed_bases = split(&mut record, bases.div_ceil(2))?;
     let qualities = split(&mut record, bases)?;
-    let (read_group, pair) = (read_group(record)?, pair_at([(contig, start), mate]));
+    let (read_group, pair) = (text_of_tag(*b"RG", record)?, pair_at([(contig, start), mate]));
+    let mut alignment = StoredAlignment { contig, start, mapping_quality, splits: &[], cigar };
+    if operations > 1 && alignment.operations().any(|it| it.1 == b'S') {
+        alignment.splits = text_of_tag(*b"SA", record).unwrap_or_default();
+    }
     let read = StoredRead {
         name,
         read_group,
         flags,
         pair,
         may_have_primer: false,
+        alignment,
+        trimmed: [0; 2],
         letters: &[],
         qualities,
     };
-    Ok((read, packed_bases, Alignment { contig, start, cigar }))
+    Ok((read, packed_bases))
 }
 
-fn read_group(mut tags: &[u8]) -> Result<&[u8]> {
+fn text_of_tag(wanted: [u8; 2], mut tags: &[u8]) -> Result<&[u8]> {
     while let Some((&[name @ .., kind], rest)) = tags.split_first_chunk::<3>() {
         tags = rest;
         let value = match kind {
@@ -215,7 +209,7 @@ fn read_group(mut tags: &[u8]) -> Result<&[u8]> {
             }
             _ => split(&mut tags, value_bytes(kind)?)?,
         };
-        if name == *b"RG" && kind == b'Z' {
+        if name == wanted && kind == b'Z' {
             return Ok(value);
         }
     }

@@ -86,11 +86,13 @@ impl<'a> Cram<'a> {
         file: Source,
         reference: &'a dyn Reference,
         limits: Limits<'a>,
+        see_header: &mut dyn FnMut(&[u8]) -> Result<()>,
     ) -> Result<(Self, header::Origins)> {
         let (mut file, mut allowance) = (Containers::open(file)?, Allowance::new(limits));
         let (text, first) = file.header(&mut allowance)?;
         let group_bytes = header::read_groups(&text).map(|name| name.len() + 48).sum::<usize>();
         limits.keep(group_bytes + Genome::bytes_for(&text))?;
+        see_header(&text)?;
         let read_groups = header::read_groups(&text).map(Box::from).collect();
         let genome = Genome::new(&text, reference)?;
         Ok((Self { file, first, genome, read_groups, limits }, header::Origins::of(&text, limits)?))

@@ -11,10 +11,27 @@ const MOST_SHOWN_BYTES: usize = 256;
 
 /// One `@SQ` line.
 pub struct Contig<'a> {
+    /// `SN`.
     pub name: &'a [u8],
+    /// `LN`.
     pub length: u32,
     /// In hexadecimal.
     pub md5: Option<&'a [u8]>,
+}
+
+impl Contig<'_> {
+    /// Whether its line states this MD5, or none.
+    pub fn may_have_md5(&self, md5: [u8; 16]) -> bool {
+        self.md5.is_none_or(|stated| {
+            let stated = str::from_utf8(stated).map(|digits| u128::from_str_radix(digits, 16));
+            stated == Ok(Ok(u128::from_be_bytes(md5)))
+        })
+    }
+
+    /// For a message.
+    pub fn shown_name(&self) -> Cow<'_, str> {
+        shown(self.name)
+    }
 }
 
 pub fn contigs(header: &[u8]) -> impl Iterator<Item = Result<Contig<'_>>> {

@@ -67,10 +67,8 @@ impl Clips {
             [0, 1].map(|side| if is_primer[side] == Some(true) { at.clipped[side] } else { 0 });
         let kept = before..read.bases() - after;
         StoredRead {
-            letters: &read.letters[kept.clone()],
-            qualities: &read.qualities[kept],
             may_have_primer: is_primer[first].is_none() && at.clipped[first] >= SHORTEST,
-            ..read
+            ..read.part(kept)
         }
     }
 }

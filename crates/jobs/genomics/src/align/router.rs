@@ -20,6 +20,8 @@ pub struct Router<'a> {
     paired: bool,
     caller: Caller,
     keeps_duplicates: bool,
+    /// Whether fragments with the same ends may all count, as where UMIs have told them apart.
+    sets_apart: bool,
     genome: &'a Genome,
     simd: Simd,
     fragment: Fragment,
@@ -64,6 +66,7 @@ impl<'a> Router<'a> {
             paired,
             caller,
             keeps_duplicates,
+            sets_apart: !options.finds_duplicates(),
             genome,
             simd: Simd::detect(),
             fragment,
@@ -124,6 +127,11 @@ impl<'a> Router<'a> {
                 )?;
             }
             match self.caller {
+                _ if !self.keeps_duplicates && batch.kept.is_duplicate(index) => {
+                    let reads = [first, second].iter().flatten().count() as u64;
+                    self.tally.sifted += reads;
+                    self.tally.duplicates += reads;
+                }
                 Caller::Builtin => {
                     let mismatches = hits.mismatches(index).zip(hits.mismatches(index + 1));
                     self.emit_packed(
@@ -202,7 +210,7 @@ impl<'a> Router<'a> {
             && let Some(mates) = self.fragment.plain([first, second])
         {
             for (number, mut envelope) in mates {
-                if self.keeps_duplicates {
+                if self.sets_apart {
                     envelope.molecule = envelope.molecule.set_apart(reads);
                 }
                 let (read, value) = ([first, second][number], &mut self.outlet.value);
@@ -218,7 +226,7 @@ impl<'a> Router<'a> {
             [None, None] => return Ok(()),
         };
         for (segment, mut envelope) in segments.into_iter().flatten() {
-            if self.keeps_duplicates {
+            if self.sets_apart {
                 envelope.molecule = envelope.molecule.set_apart(reads);
             }
             let written = self.packer.pack(segment, envelope, &mut self.outlet.value)?;

@@ -31,7 +31,8 @@ pub struct Maker {
 impl Maker {
     /// This build.
     pub fn this(options: &Options) -> Self {
-        Self::new(digests::EVIDENCE, digests::CRAM, options)
+        let kept = if options.keep_alignments { digests::OF_KEPT } else { "" };
+        Self::new(&format!("{kept}{}", digests::EVIDENCE), digests::CRAM, options)
     }
 
     /// The release that wrote state format 9, whose saved samples do not name their maker.
@@ -47,6 +48,25 @@ impl Maker {
     /// That caller, if it is one.
     pub fn source(&self) -> Option<&str> {
         self.evidence.strip_prefix(digests::OF_GVCF)
+    }
+
+    /// Whether it has called from a file's own alignments.
+    pub fn has_kept_alignments(&self) -> bool {
+        self.evidence.starts_with(digests::OF_KEPT)
+    }
+
+    /// Its caller version, and whose alignments it has taken if they were not its own.
+    pub fn description(&self) -> String {
+        let kept = if self.has_kept_alignments() { " on kept alignments" } else { "" };
+        format!("{}{kept}", CallerVersion::of_digest(&self.evidence))
+    }
+
+    /// Why its evidence cannot stand for files that are called with these `options`, if that is for its alignments.
+    pub fn other_alignments(&self, options: &Options) -> Option<String> {
+        let (then, now) =
+            if options.keep_alignments { ("without", "given") } else { ("with", "not given") };
+        (self.source().is_none() && self.has_kept_alignments() != options.keep_alignments)
+            .then(|| format!("it was made {then} --keep-alignments, which is {now} now"))
     }
 
     /// The build that has these among its [`digests::settings`].
@@ -82,7 +102,7 @@ impl Maker {
             );
         }
         // The CRAM's digest covers the evidence's code too, so it tells nothing once that has changed.
-        let cram = self.cram.as_deref().filter(|_| self.evidence == digests::EVIDENCE);
+        let cram = self.cram.as_deref().filter(|_| self.evidence.ends_with(digests::EVIDENCE));
         ensure!(
             cram.is_none_or(|cram| cram == digests::CRAM),
             "{what} comes with CRAM files that this build would write otherwise: the build's cram \

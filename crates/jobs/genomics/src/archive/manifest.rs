@@ -60,6 +60,11 @@ pub(super) struct CramEntry {
     digest: String,
 }
 
+/// The names under which the provenance has what only our aligner goes by.
+pub const FAST_PATH: &str = "the index's fast path";
+pub const ALT_LIST: &str = "the list of ALT contigs";
+const OF_ALIGNER: [&str; 3] = [FAST_PATH, ALT_LIST, INDEX_DIGEST];
+
 /// The name under which the provenance has the digest of the index's files.
 pub const INDEX_DIGEST: &str = "the index's digest";
 
@@ -186,16 +191,20 @@ impl Manifest {
     }
 
     fn check_fits_in(&self, study: &Study, counts: fn(&str) -> bool) -> Result<()> {
-        let is_of_gvcf =
-            |it: &Entry| it.made_by.as_ref().is_some_and(|it| it.starts_with(digests::OF_GVCF));
-        let has_only_gvcfs = self.samples.iter().all(is_of_gvcf);
+        let are_all_of = |kinds: &[&str]| {
+            let is_of_one = |maker: &String| kinds.iter().any(|it| maker.starts_with(it));
+            self.samples.iter().all(|it| it.made_by.as_ref().is_some_and(is_of_one))
+        };
+        let has_only_gvcfs = are_all_of(&[digests::OF_GVCF]);
+        let is_unaligned = are_all_of(&[digests::OF_GVCF, digests::OF_KEPT]);
         ensure!(
-            has_only_gvcfs || study.provenance.contains_key(INDEX_DIGEST),
+            is_unaligned || study.provenance.contains_key(INDEX_DIGEST),
             "it has samples that were aligned, and the reference's index is missing: run `logstep index`"
         );
         // No aligner or caller of ours has had a say in what a gVCF gives.
         let counts =
             |name: &str| counts(name) && (!has_only_gvcfs || [REFERENCE, TARGETS].contains(&name));
+        let counts = |name: &str| counts(name) && !(is_unaligned && OF_ALIGNER.contains(&name));
         let then = |name: &str| self.made_with.get(name).map_or("unknown", String::as_str);
         let build = digests::evidence().name;
         let difference = |(name, now): (&String, &String)| {

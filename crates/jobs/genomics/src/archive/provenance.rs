@@ -13,10 +13,7 @@ use logstep_io::fs::{unless_absent, unreadable};
 use serde::{Deserialize, Serialize};
 
 use super::{FOLDER, Maker, StoredContents};
-use crate::{
-    digests::CallerVersion,
-    study::{Sample, Study},
-};
+use crate::study::{Sample, Study};
 
 const NAME: &str = "provenance.json";
 
@@ -184,7 +181,7 @@ pub fn file(
 ) -> Result<(String, Vec<u8>)> {
     let origins = samples.iter().zip(0..).map(|((sample, maker), column)| Origin {
         sample: &sample.name,
-        caller_version: CallerVersion::of_digest(&maker.evidence).to_string(),
+        caller_version: maker.description(),
         inputs: inputs.remove(&column).unwrap_or_default().sorted(),
     });
     let options = options.iter().map(|option| (&option.name, &option.value));

@@ -37,6 +37,11 @@ impl<'a> Reference<'a> {
         let genomes = given.into_iter().chain([own]).map(|it| (it, numbers(it.0))).collect();
         Self { genomes, bases: RefCell::default() }
     }
+
+    /// The job's.
+    pub(super) fn own(&self) -> Letters<'a> {
+        self.genomes[self.genomes.len() - 1].0
+    }
 }
 
 impl logstep_cram::Reference for Reference<'_> {

@@ -5,9 +5,11 @@ use std::{collections::VecDeque, mem, path::Path};
 use anyhow::{Context, Result, anyhow, ensure};
 use logstep_align::Simd;
 use logstep_cram::{StoredRead, flags};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::{
+    kept::Verdict,
     marks::{Mark, STRAY, WHOLE},
     sorter::{Merge, Sorted, Sorter},
 };
@@ -20,7 +22,7 @@ use crate::{
 /// few are a fair sample of the insert sizes, which those of a file sorted by position are not.
 ///
 /// The bytes are a [`Mark`], the read group and the name after their lengths, the read's place in the file, its number in
-/// its pair, its origin, its bases and its qualities.
+/// its pair, its origin, any [`Verdict`] after its length, its bases and its qualities.
 pub struct Entry<'a> {
     /// The [`Mark`], which mates have in common.
     key: &'a [u8],
@@ -31,11 +33,16 @@ pub struct Entry<'a> {
     /// Whether another pair may have its key. First and second mates are then paired in their order.
     may_have_namesakes: bool,
     origin: ReadOrigin,
+    /// It is empty unless alignments are kept.
+    verdict: &'a [u8],
     letters: &'a [u8],
 }
 
 /// The bit of an entry's number that says that it may have namesakes.
 const NAMESAKES: u8 = 0x80;
+
+/// The one that says that it has a verdict.
+const HAS_VERDICT: u8 = 0x40;
 
 /// If more pairs than this have one name and one place, some of their reads are aligned alone.
 const MOST_NAMESAKES: usize = 256;
@@ -76,7 +83,7 @@ impl<'a> Entry<'a> {
     /// `--cram` gives all lanes of a row one read group, though their reads may have the same names. So in a
     /// file that `is_aligned_by_logstep`, mates must also agree on where they lie.
     pub fn encode(
-        read: StoredRead,
+        (read, verdict): (StoredRead, Option<Verdict>),
         origin: ReadOrigin,
         serial: u64,
         is_aligned_by_logstep: bool,
@@ -111,9 +118,17 @@ impl<'a> Entry<'a> {
         bytes.push(b'@');
         bytes.extend_from_slice(name);
         bytes.extend(serial.to_be_bytes());
-        bytes.push(number | (NAMESAKES * u8::from(is_aligned_by_logstep)));
+        let has_verdict = HAS_VERDICT * u8::from(verdict.is_some());
+        bytes.push(number | has_verdict | (NAMESAKES * u8::from(is_aligned_by_logstep)));
         bytes.extend(origin.library.0.to_le_bytes());
         bytes.extend(origin.extra_group.to_le_bytes());
+        if let Some(verdict) = verdict {
+            let start = bytes.len() + size_of::<u32>();
+            bytes.resize(start, 0);
+            *bytes = postcard::to_extend(&verdict, mem::take(bytes))?;
+            let length = (bytes.len() - start) as u32;
+            bytes[start - size_of::<u32>()..start].copy_from_slice(&length.to_le_bytes());
+        }
         Simd::detect().run(
             #[inline(always)]
             || read.append_as_sequenced(bytes),
@@ -131,11 +146,19 @@ impl<'a> Entry<'a> {
             let key = &bytes[..size_of::<Mark>()];
             let (&[.., number], rest) = rest.split_first_chunk::<9>()?;
             let (&library, rest) = rest.split_first_chunk()?;
-            let (&group, letters) = rest.split_first_chunk()?;
+            let (&group, rest) = rest.split_first_chunk()?;
+            let (verdict, letters) = match number & HAS_VERDICT {
+                0 => rest.split_at(0),
+                _ => {
+                    let (&length, rest) = rest.split_first_chunk()?;
+                    rest.split_at_checked(u32::from_le_bytes(length) as usize)?
+                }
+            };
             let [library, extra_group] = [library, group].map(u32::from_le_bytes);
             let origin = ReadOrigin { library: Library(library), extra_group };
-            let (number, may_have_namesakes) = (number & !NAMESAKES, number & NAMESAKES != 0);
-            Some(Self { key, title, number, may_have_namesakes, origin, letters })
+            let (number, may_have_namesakes) =
+                (number & !(NAMESAKES | HAS_VERDICT), number & NAMESAKES != 0);
+            Some(Self { key, title, number, may_have_namesakes, origin, verdict, letters })
         };
         decode().context("a sorted read is damaged")
     }
@@ -252,8 +275,12 @@ impl Reads for Templates<'_> {
         while !batch.is_full()
             && let Some(entries) = self.next()?
         {
+            let mut verdicts = SmallVec::<[Verdict; 2]>::new();
             for entry in entries {
-                let Entry { title, origin, letters, .. } = Entry::decode(entry)?;
+                let Entry { title, origin, verdict, letters, .. } = Entry::decode(entry)?;
+                if !verdict.is_empty() {
+                    verdicts.push(postcard::from_bytes(verdict)?);
+                }
                 let (bases, qualities) = letters.split_at(letters.len() / 2);
                 let pushed = Simd::detect().run(
                     #[inline(always)]
@@ -267,6 +294,7 @@ impl Reads for Templates<'_> {
                     )
                 })?;
             }
+            batch.kept.add(&verdicts);
         }
         Ok(())
     }

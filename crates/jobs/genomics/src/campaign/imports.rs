@@ -1,4 +1,4 @@
-//! The samples that the sheet gives as gVCFs: what they rule out, and their map task.
+//! The samples that come as gVCFs or with their alignments: what they rule out, and a gVCF's map task.
 
 use std::{os::unix::fs::FileExt, path::Path};
 
@@ -15,12 +15,26 @@ use crate::{
     grid::window_start,
     import,
     index::Dictionary,
-    sheet::{Lane, Sex, Sheet},
+    sheet::{Lane, Row, Sex, Sheet},
     study::{Sample, Study},
 };
 
-/// Refuses options that take reads, if a row of the `sheet` has a gVCF.
+/// Refuses options that take reads, if a row of the `sheet` has a gVCF, or alignments, if one has FASTQ files.
 pub fn check_options(sheet: &Sheet, options: &Options) -> Result<()> {
+    if options.keep_alignments {
+        ensure!(
+            options.caller == Caller::Builtin,
+            "--keep-alignments takes the built-in caller: leave out --caller"
+        );
+        let has_fastq = |&number: &usize| sheet.rows_of(number as u32).iter().any(Row::is_fastq);
+        if let Some(number) = (0..sheet.samples.len()).find(has_fastq) {
+            bail!(
+                "sample {} has FASTQ files, which have no alignments for --keep-alignments. Leave that out, or call such \
+                 samples in a batch of their own, and join the two with `logstep pin`, --reuse and --mix-callers",
+                sheet.samples[number]
+            );
+        }
+    }
     let Some(sample) = sheet.first_with_gvcf() else { return Ok(()) };
     ensure!(
         !options.cram,
@@ -34,7 +48,7 @@ pub fn check_options(sheet: &Sheet, options: &Options) -> Result<()> {
     Ok(())
 }
 
-/// Refuses gVCFs beside samples that logstep has called from reads, unless the user accepts that. Each sample of the
+/// Refuses gVCFs beside samples that logstep has called from reads, and kept alignments beside its own, unless the user accepts that. Each sample of the
 /// `sheet` has some `candidates`.
 pub fn check_mix(sheet: &Sheet, candidates: &[Candidates], options: &Options) -> Result<()> {
     let is_imported = |&number: &usize| match sheet.rows_of(number as u32).first() {
@@ -48,6 +62,20 @@ pub fn check_mix(sheet: &Sheet, candidates: &[Candidates], options: &Options) ->
              --mix-callers to accept that: qc.tsv then names each sample's source",
             sheet.samples[imported],
             sheet.samples[own]
+        ),
+        _ => {}
+    }
+    let has_kept = |&number: &usize| match sheet.rows_of(number as u32).first() {
+        Some(_) => options.keep_alignments,
+        None => candidates[number].all.first().is_some_and(|it| it.maker.has_kept_alignments()),
+    };
+    let mut own = (0..sheet.samples.len()).filter(|it| !is_imported(it));
+    match (own.clone().find(has_kept), own.find(|it| !has_kept(it))) {
+        (Some(kept), Some(aligned)) if !options.mix_callers => bail!(
+            "sample {} is called from its file's own alignments, and logstep has aligned sample {}. Aligners differ as \
+             batches do. Give --mix-callers to accept that: the VCF's header then says how each sample was made",
+            sheet.samples[kept],
+            sheet.samples[aligned]
         ),
         _ => Ok(()),
     }

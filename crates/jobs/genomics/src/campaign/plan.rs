@@ -51,7 +51,7 @@ pub fn make(
 ) -> Result<Plan> {
     let (mut plan, sheet, mut study) = without_sources(reference, project.sheet, options, say)?;
     // A CRAM file would pass the wrong libraries on.
-    if options.cram || !options.keep_duplicates {
+    if options.cram || options.finds_duplicates() {
         check_top_ups(&sheet, folders)?;
     }
     // Another build's plan may not decode.
@@ -289,9 +289,9 @@ struct Reference {
 }
 
 impl Reference {
-    /// It needs an index only if the `sheet` has reads.
+    /// It needs an index only if the `sheet` has reads to align.
     fn open(path: &Path, sheet: &Sheet, options: &Options) -> Result<Self> {
-        let has_reads = sheet.rows.iter().any(|it| !it.is_gvcf());
+        let has_reads = !options.keep_alignments && sheet.rows.iter().any(|it| !it.is_gvcf());
         if !has_reads && !index::is_indexed(path)? {
             let Unindexed { genome, roles, digest } = Unindexed::read(path)?;
             let inputs = vec![reference_input(genome.size(), &digest)];
@@ -301,8 +301,8 @@ impl Reference {
         let roles = manifest.roles(path, &genome)?;
         let inputs = evidence_inputs(&manifest, &roles.listed, options.caller)?;
         // Saved work depends on what is shared, and a sheet of evidence may yet be given reads.
-        let has_only_gvcfs = !has_reads && !sheet.rows.is_empty();
-        let sharing = if has_only_gvcfs { Sharing::Letters } else { Sharing::Index };
+        let aligns_nothing = options.keep_alignments || !has_reads && !sheet.rows.is_empty();
+        let sharing = if aligns_nothing { Sharing::Letters } else { Sharing::Index };
         Ok(Self { genome, roles, inputs, sharing, manifest: Some(manifest) })
     }
 }
@@ -323,9 +323,9 @@ fn evidence_inputs(
     };
     let mut inputs = vec![
         reference_input(index.bases, &index.digest),
-        Input::of_all_tasks("the index's fast path", index.fast_path),
+        Input::of_all_tasks(crate::archive::FAST_PATH, index.fast_path),
         Input::of_all_tasks(crate::archive::INDEX_DIGEST, index.digest_of_files()),
-        Input::of_all_tasks("the list of ALT contigs", alt_contigs),
+        Input::of_all_tasks(crate::archive::ALT_LIST, alt_contigs),
     ];
     if caller == Caller::Bcftools {
         inputs.push(Input::of_all_tasks(bcftools::NAME, bcftools::version()?));

@@ -82,6 +82,11 @@ impl<'a> Outputs<'a> {
             let unfit = self.misfit.clone().or(other_maker);
             own.iter_mut().for_each(|it| (it.is_own, it.unfit) = (true, unfit.clone()));
             let mut found = [own, named].concat();
+            for candidate in
+                found.iter_mut().filter(|it| sample.pin.is_none() && it.unfit.is_none())
+            {
+                candidate.unfit = candidate.maker.other_alignments(self.options);
+            }
             if found.iter().all(|it| it.unfit.is_some()) {
                 check_none_is_too_narrow(
                     found.iter().chain(&self.named.find_by_name(sample, cram)),

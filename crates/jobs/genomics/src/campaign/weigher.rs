@@ -44,7 +44,8 @@ impl<'a> Weigher<'a> {
         cx: &'a Context,
     ) -> Self {
         let (caller, regions) = (options.caller, options.caller.regions());
-        let sieve = Sieve::new(caller, options.keep_duplicates, study.karyotype.mitochondrion());
+        let sieve =
+            Sieve::new(caller, !options.finds_duplicates(), study.karyotype.mitochondrion());
         let (pileup, findings) =
             (Pileup::new(genome), Findings::new(regions.size, study.karyotype.mitochondrion()));
         Self {
@@ -92,7 +93,7 @@ impl<'a> Weigher<'a> {
                 {
                     let cause = format!(
                         "sample {sample}: {one} and {other} have the same reads, or start with them, and \
-                         --keep-duplicates would count them twice. Take one of them out of the sheet, and \
+                         --keep-duplicates or --keep-alignments would count them twice. Take one of them out of the sheet, and \
                          run again with --overwrite"
                     );
                     bail!(BadGroup { slot, cause });

@@ -63,7 +63,7 @@ impl Backlog {
             self.unjudged.push_back((self.held.entries.len(), candidate));
             self.rivals.add(candidate, records.has_both());
         }
-        let entry = self.held.push(part, start, false);
+        let entry = self.held.push(part, start, records.template.is_flagged);
         for which in 0..1 + usize::from(records.has_both()) {
             let placement = &records.placements[which];
             self.held.slots.push(Slot::new(placement.start - self.held.origin, entry, which));

@@ -43,6 +43,8 @@ const AHEAD: usize = 8;
 pub struct Emitter<'a> {
     genome: &'a Genome,
     row: Row,
+    /// Whether an input's duplicates stay flagged.
+    keeps_flags: bool,
     coder: Coder<'a>,
     outlet: Outlet,
     /// Those of each read of the fragment.
@@ -67,7 +69,15 @@ impl<'a> Emitter<'a> {
     pub fn new(genome: &'a Genome, sample: u32, row: Row, options: &Options) -> Self {
         let (code, bodies, cigars) = Default::default();
         let coder = Coder { lister: Lister::new(genome), code };
-        Self { genome, row, coder, outlet: Outlet::new(sample, options), bodies, cigars }
+        Self {
+            genome,
+            row,
+            keeps_flags: !options.keep_duplicates,
+            coder,
+            outlet: Outlet::new(sample, options),
+            bodies,
+            cigars,
+        }
     }
 
     /// Starts on the fragment whose first read has this `index`.
@@ -79,7 +89,7 @@ impl<'a> Emitter<'a> {
         paired: bool,
         out: &mut dyn Emit,
     ) -> Result<()> {
-        let Self { genome, row, coder, outlet, bodies, cigars } = self;
+        let Self { genome, row, keeps_flags, coder, outlet, bodies, cigars } = self;
         outlet.rank = rank;
         if index == 0 {
             let fastq::Read { name, bases, qualities, .. } = batch.get(0);
@@ -114,6 +124,7 @@ impl<'a> Emitter<'a> {
             read_group: row.place_of(reads[0].extra_group),
             library: reads[0].library,
             merit: duplicates::merit(junctions.count(), rank, index >> usize::from(paired)),
+            is_flagged: *keeps_flags && batch.kept.is_duplicate(index),
             junctions,
             code: coder.code,
         };

@@ -53,7 +53,7 @@ const FURTHEST_MATE: u64 = 1000;
 
 impl Outlet {
     pub fn new(sample: u32, options: &Options) -> Self {
-        let (flags_duplicates, regions) = (!options.keep_duplicates, options.caller.regions());
+        let (flags_duplicates, regions) = (options.finds_duplicates(), options.caller.regions());
         let crowding = Crowding { counts: Box::new([0; _]), pairs: 0 };
         let (unmapped, (rank, waiting, value)) = ((Bin::Unmapped(0), 0), Default::default());
         Self { sample, unmapped, rank, regions, flags_duplicates, crowding, waiting, value }

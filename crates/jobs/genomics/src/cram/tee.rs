@@ -106,7 +106,7 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
             if !part.is_empty() {
                 let start = self.region.map_or(0, |it| self.regions.start(it, order));
                 self.cutter.take_back_mates(self.space, start)?;
-                self.space.backlog.add(part, start, !self.cutter.cram.options.keep_duplicates)?;
+                self.space.backlog.add(part, start, self.cutter.cram.options.finds_duplicates())?;
                 if self.space.backlog.is_full() {
                     self.cutter.cut(self.space, false)?;
                 }

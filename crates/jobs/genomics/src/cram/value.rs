@@ -26,6 +26,8 @@ pub struct Template<'a> {
     pub library: Library,
     /// See [`merit`](super::duplicates::merit).
     pub merit: u32,
+    /// Whether its input has flagged it as a duplicate, under `--keep-alignments`.
+    pub is_flagged: bool,
     pub junctions: Junctions,
     pub code: qualities::Code,
 }
@@ -59,6 +61,7 @@ const IS_SECOND: u8 = 4;
 const HAS_LIBRARY: u8 = 8;
 const IS_SPLIT: u8 = 16;
 const HAS_JUNCTIONS: u8 = 32;
+const IS_FLAGGED: u8 = 64;
 
 /// In place of the distance to the mate, this says that its start follows.
 const FAR: i16 = i16::MIN;
@@ -103,10 +106,12 @@ impl<'a> Records<'a> {
     /// Appends all but the first record's start, which is in its pair's order.
     #[inline(always)]
     pub fn write(&self, out: &mut Vec<u8>) -> postcard::Result<()> {
-        let Template { name, read_group, library, merit, junctions, code } = self.template;
+        let Template { name, read_group, library, merit, is_flagged, junctions, code } =
+            self.template;
         let is_split = !self.split.others.is_empty();
         let bits = self.number.map_or(0, |number| IS_PAIRED | (IS_SECOND * number as u8))
             | (HAS_LIBRARY * u8::from(library.is_named()))
+            | (IS_FLAGGED * u8::from(is_flagged))
             | (IS_SPLIT * u8::from(is_split))
             | (HAS_JUNCTIONS * u8::from(!junctions.is_empty()));
         out.extend_from_slice(&[bits, name.len() as u8]);
@@ -170,7 +175,8 @@ impl<'a> Records<'a> {
         };
         let name = rest.split_off(..usize::from(name_bytes))?;
         let bodies = rest.split_at_checked(rest.len().checked_sub(second_bytes)?)?.into();
-        let template = Template { name, read_group, library, merit, junctions, code };
+        let is_flagged = bits & IS_FLAGGED != 0;
+        let template = Template { name, read_group, library, merit, is_flagged, junctions, code };
         Some(Self { template, split, placements: [own, mate], number, bodies })
     }
 

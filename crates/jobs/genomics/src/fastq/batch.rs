@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{LONGEST_READ, Read};
 use crate::{
+    bam::Kept,
     lanes::{self, LANES, mask},
     sheet::{Library, ReadOrigin},
 };
@@ -25,6 +26,8 @@ pub struct Batch {
     hash: u64,
     /// How many of their bases were `=`.
     pub(super) equal_signs: usize,
+    /// Their file's alignments, under `--keep-alignments`.
+    pub(crate) kept: Kept,
 }
 
 /// Where a read lies in the text.
@@ -82,6 +85,7 @@ impl Batch {
 
     pub(crate) fn clear(&mut self) {
         self.reads.clear();
+        self.kept.clear();
         (self.text_bytes, self.weight, self.hash, self.equal_signs) = (0, 0, 0, 0);
     }
 

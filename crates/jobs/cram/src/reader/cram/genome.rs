@@ -70,11 +70,7 @@ impl<'a> Genome<'a> {
     fn look_up(&self, contig: &header::Contig) -> Contig {
         let taken = Cell::new(None);
         let fits_anew = |length, md5| {
-            let has_md5 = |stated| {
-                let stated = str::from_utf8(stated).map(|digits| u128::from_str_radix(digits, 16));
-                stated == Ok(Ok(u128::from_be_bytes(md5)))
-            };
-            let fits = length == u64::from(contig.length) && contig.md5.is_none_or(has_md5);
+            let fits = length == u64::from(contig.length) && contig.may_have_md5(md5);
             fits && taken.replace(Some(md5)) != Some(md5)
         };
         let number = self.find(contig, &fits_anew);

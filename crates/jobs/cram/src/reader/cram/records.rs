@@ -15,7 +15,7 @@ use super::{
 use crate::{
     flags,
     reader::{
-        CORRUPT, StoredRead, Take,
+        CORRUPT, OPERATIONS, StoredAlignment, StoredRead, Take,
         allowance::Allowance,
         pair_at,
         primers::{Alignment, Clips},
@@ -57,6 +57,11 @@ struct Read<'a> {
     end: u64,
     clipped: [usize; 2],
     pair: [u64; 2],
+    mapping_quality: u8,
+    /// As BAM has it, and the bases of the read that it covers so far.
+    cigar: Vec<[u8; 4]>,
+    covered: usize,
+    splits: Cow<'a, [u8]>,
     name: Cow<'a, [u8]>,
     read_group: Cow<'a, [u8]>,
     bases: Vec<u8>,
@@ -85,6 +90,14 @@ impl<'a> Records<'a> {
                 flags: read.flags,
                 pair: read.pair,
                 may_have_primer: false,
+                alignment: StoredAlignment {
+                    contig: read.contig,
+                    start: (read.position - 1) as u32,
+                    mapping_quality: read.mapping_quality,
+                    splits: text(&read.splits),
+                    cigar: read.cigar.as_flattened(),
+                },
+                trimmed: [0; 2],
                 letters: &read.bases,
                 qualities: &read.qualities,
             };
@@ -165,11 +178,14 @@ impl<'a> Records<'a> {
 
     fn decode_tags(&mut self, read: &mut Read<'a>) -> Result<()> {
         let set = self.streams.size(&self.scheme.fields.tag_set)?;
+        read.splits = Cow::default();
         for (tag, place) in self.scheme.tag_sets.get(set).context(CORRUPT)? {
             let value = self.streams.bytes(&self.scheme.tags[place.context(CORRUPT)?])?;
             // A read group that the header does not list is an ordinary tag.
             if tag == b"RGZ" {
                 read.read_group = value;
+            } else if tag == b"SAZ" {
+                read.splits = value;
             }
         }
         Ok(())
@@ -177,10 +193,11 @@ impl<'a> Records<'a> {
 
     fn decode_bases(&mut self, read: &mut Read) -> Result<()> {
         let (fields, is_mapped) = (&self.scheme.fields, read.flags & flags::UNMAPPED == 0);
-        read.clipped = [0; 2];
+        (read.clipped, read.covered) = ([0; 2], 0);
+        read.cigar.clear();
         if is_mapped {
             self.decode_alignment(read)?;
-            self.streams.integer(&fields.mapping_quality)?;
+            read.mapping_quality = self.streams.integer(&fields.mapping_quality)? as u8;
         } else {
             self.streams.fill(&fields.base, &mut read.bases)?;
         }
@@ -213,6 +230,7 @@ impl<'a> Records<'a> {
             self.decode_feature(kind, offset, read, &mut done)?;
         }
         self.match_up_to(read.bases.len(), read, &mut done)?;
+        read.note_matches(done.read);
         read.end = done.contig;
         Ok(())
     }
@@ -226,6 +244,10 @@ impl<'a> Records<'a> {
     ) -> Result<()> {
         let (fields, streams) = (&self.scheme.fields, &mut self.streams);
         let mut put = |read: &mut Read, bases: &[u8], is_aligned: bool| {
+            if !is_aligned {
+                read.note_gap(done.read, if kind == b'S' { b'S' } else { b'I' }, bases.len());
+                read.covered += bases.len();
+            }
             done.read += bases.len();
             done.contig += if is_aligned { bases.len() as u64 } else { 0 };
             read.put_bases(offset, bases)
@@ -251,8 +273,12 @@ impl<'a> Records<'a> {
             }
             b'Q' => read.put_qualities(offset, &[streams.byte(&fields.quality)?])?,
             b'q' => read.put_qualities(offset, &streams.bytes(&fields.qualities)?)?,
-            b'D' => done.contig += streams.size(&fields.deletion)? as u64,
-            b'N' => done.contig += streams.size(&fields.skip)? as u64,
+            b'D' | b'N' => {
+                let length =
+                    streams.size(if kind == b'D' { &fields.deletion } else { &fields.skip })?;
+                read.note_gap(done.read, kind, length);
+                done.contig += length as u64;
+            }
             b'H' => drop(streams.integer(&fields.hard_clip)?),
             b'P' => drop(streams.integer(&fields.padding)?),
             _ => bail!(CORRUPT),
@@ -275,6 +301,21 @@ impl<'a> Records<'a> {
 }
 
 impl Read<'_> {
+    /// Adds to its CIGAR the matches up to the offset `end`.
+    fn note_matches(&mut self, end: usize) {
+        if let Some(length @ 1..) = end.checked_sub(self.covered) {
+            self.cigar.push(((length as u32) << 4).to_le_bytes());
+            self.covered = end;
+        }
+    }
+
+    /// The same, and then an operation with this `letter`.
+    fn note_gap(&mut self, offset: usize, letter: u8, length: usize) {
+        self.note_matches(offset);
+        let code = OPERATIONS.iter().take_while(|&&it| it != letter).count();
+        self.cigar.push(((length.min((1 << 28) - 1) << 4 | code) as u32).to_le_bytes());
+    }
+
     fn put_bases(&mut self, offset: usize, bases: &[u8]) -> Result<()> {
         if self.cram_flags & LACKS_BASES == 0 {
             let room = self.bases.get_mut(offset..offset + bases.len()).context(CORRUPT)?;

@@ -1,0 +1,182 @@
+//! `--keep-alignments`: the calls rest on what a BAM or CRAM file says of its reads.
+
+use crate::harness::Job;
+
+const CALL: &str = "logstep call --reference ref.fa --samples sheet.csv --keep-alignments";
+
+/// The records of an output's VCF, and its counts of reads.
+const ANSWER: &str = "gzip -dc cohort.vcf.gz | grep -v '^#'; cut -f 2-4 qc.tsv";
+
+/// A patient whose reads bwa has aligned into `all.bam`, with duplicates flagged and some reads split. The reference has no index.
+fn campaign() -> Job {
+    let job = Job::new().answered_by(ANSWER);
+    job.sh(r#"set -e
+        logstep simulate --output sim --patients 1 --genome-size 150k --depth 20
+        cp sim/ref.fa . && bwa index ref.fa && samtools faidx ref.fa
+        for m in 1 2; do gzip -dc sim/reads/*/*_R$m.fq.gz >$m.fq; done
+        head -n 400 1.fq | awk 'NR % 4 == 1 { $0 = "@single" NR } NR % 4 == 2 { s = $0
+            $0 = substr(s, 1, 75) substr(last s, 1, 75); last = s } 1' >single.fq
+        for m in 1 2; do head -n 4000 $m.fq | awk 'NR % 4 == 1 { $0 = "@copy" NR } 1' >copy.fq; cat copy.fq >>$m.fq; done
+        { bwa mem ref.fa 1.fq 2.fq; bwa mem ref.fa single.fq | grep -v ^@; } |
+            samtools fixmate -m - - | samtools sort | samtools markdup -S - all.bam
+        test $(samtools view -c -f 2048 all.bam) -gt 0 && test $(samtools view -c -f 1024 all.bam) -gt 0
+        printf 'patient,sample,lane,bam\np,s,1,in\n' >sheet.csv && cp all.bam in"#);
+    job.write("answer", ANSWER);
+    job.sh(&format!("{CALL} --serial --output first && cd first && sh ../answer >../expected"));
+    job.args(CALL.split(' '))
+}
+
+/// Makes `in` of `all.bam` with an awk `program` run on its records.
+fn edit(job: &Job, program: &str) {
+    job.write("edit.awk", format!("/^@/ {{ print; next }}\n{program}\n{{ print }}"));
+    job.sh(
+        "samtools view -h all.bam | awk -F '\\t' -v OFS='\\t' -f edit.awk | samtools view -b >in",
+    );
+}
+
+#[test]
+fn the_calls_are_the_same_from_any_order_format_and_spelling_and_on_any_cluster() {
+    let job = campaign();
+    let score = job.sh("bcftools view -H -f PASS first/cohort.vcf.gz | wc -l");
+    assert!(score.trim().parse::<u32>().unwrap() > 50, "{score}");
+    for make in [
+        "samtools sort -n all.bam",
+        "{ samtools view -H all.bam; samtools view all.bam | shuf; } | samtools view -b",
+        "samtools view -C -T ref.fa --output-fmt-option seqs_per_slice=1000 all.bam",
+        "samtools view -b -F 2304 all.bam",
+    ] {
+        job.sh(&format!("{make} >in"));
+        job.finish(job.start_hosts(&[1, 2], "--threads 1 --memory 32MiB --task-size 200KiB"));
+        job.reset();
+    }
+    job.sh("samtools calmd -e -b all.bam ref.fa >in");
+    job.check("--serial --input-reference ref.fa");
+    // As DRAGEN and other aligners would have it.
+    edit(&job, r#"$5 == 60 { $5 = 250 } $6 == "150M" { $6 = "3H100=1X2P49=" }"#);
+    job.check("--serial");
+}
+
+#[test]
+fn a_host_may_be_killed() {
+    let job = campaign().args(["--task-size", "20KiB"]);
+    let host = job.start("--nodes 1 --threads 1 --save-every 1ms");
+    job.await_saved_over(2);
+    host.kill();
+    job.finish([job.start("--nodes 3 --threads 1")]);
+}
+
+#[test]
+fn flags_qualities_and_positions_are_obeyed() {
+    let job = campaign();
+    let call = |program: &str, options: &str| {
+        edit(&job, program);
+        job.sh(&format!(
+            "{CALL} {options} --serial --output edited && bcftools query -i 'FILTER=\"PASS\"' -f '%CHROM\\n' edited/cohort.vcf.gz |
+             uniq | xargs && rm -r edited*"
+        ))
+    };
+    assert_eq!(call("", ""), "chr1 chr2 chr3\n");
+    let duplicates = r#"$3 == "chr2" && int($2 / 1024) % 2 == 0 { $2 += 1024 }"#;
+    assert_eq!(call(duplicates, ""), "chr1 chr3\n");
+    assert_eq!(call(duplicates, "--keep-duplicates"), "chr1 chr2 chr3\n");
+    assert_eq!(call(r#"$3 == "chr1" { $2 += 512 } $3 == "chr3" { $5 = 0 }"#, ""), "chr2\n");
+
+    // Copies that are not flagged are other molecules, as UMIs can tell.
+    edit(&job, "int($2 / 1024) % 2 { $2 -= 1024 }");
+    job.sh(&format!("{CALL} --serial --output unflagged"));
+    let depth = |output: &str| {
+        let sum = "awk '{ sum += $1 } END { print sum }'";
+        let depths =
+            job.sh(&format!("bcftools query -f '[%DP]\\n' {output}/cohort.vcf.gz | {sum}"));
+        depths.trim().parse::<u32>().unwrap()
+    };
+    assert!(depth("unflagged") > depth("first"));
+}
+
+#[test]
+fn an_intron_is_no_deletion_and_an_overhang_is_clipped() {
+    let job = campaign();
+    job.sh(r#"set -e
+        part() { samtools faidx ref.fa chr1:$1 | tail -n +2 | tr -d '\n'; }
+        end=$(awk '$1 == "chr1" { print $2 }' ref.fa.fai)
+        read() { printf 'r%s\t0\tchr1\t%s\t60\t%s\t*\t0\t0\t%s\t%s\n' $1 $2 $3 $4 $(echo $4 | tr ACGTN FFFFF); }
+        { samtools view -H all.bam
+          for n in $(seq 30); do
+              read $n $((1000 + n)) $((80 - n))M100N$((20 + n))M $(part $((1000 + n))-1079)$(part 1180-$((1199 + n)))
+              read end$n $((end - 79)) 2I90M $(part $((end - 81))-$end)ACGTACGTAC
+          done; } | samtools view -b >in"#);
+    job.sh(&format!("{CALL} --serial --cram --output odd"));
+    assert_eq!(job.sh("bcftools view -H odd/cohort.vcf.gz"), "");
+    let cigars =
+        job.sh("samtools view -T ref.fa odd/samples/s.cram | grep -E '^r(1|end1)\t' | cut -f 6");
+    assert_eq!(cigars, "79M\n2S80M10S\n");
+}
+
+#[test]
+fn the_cram_has_the_files_alignments_and_flags() {
+    let job = campaign();
+    job.sh(&format!("{CALL} --nodes 2 --threads 2 --cram --gvcf --cnv --output whole"));
+    job.sh("cd whole && sh ../answer | cmp - ../expected");
+    let records = |file: &str, options: &str| {
+        let fields = r"awk '{ print $1, int($2 / 4) % 2, int($2 / 16) % 2, int($2 / 1024), $3, $4, $5, $6 }'";
+        job.sh(&format!("samtools view -T ref.fa {options} {file} | {fields} | sort"))
+    };
+    assert!(records("whole/samples/s.cram", "-F 2052") == records("all.bam", "-F 2052"));
+    let places = |file: &str| {
+        job.sh(&format!("samtools view -T ref.fa -f 2048 {file} | cut -f 1,3,4 | sort"))
+    };
+    assert_eq!(places("whole/samples/s.cram"), places("all.bam"));
+}
+
+#[test]
+fn other_contigs_and_reads_without_alignments_are_refused_by_name() {
+    let job = campaign();
+    let reheader = |script: &str| {
+        format!("samtools view -H all.bam | sed '{script}' | samtools reheader - all.bam >in")
+    };
+    for (make, why) in [
+        (reheader("s/SN:chr2/SN:2/"), "its contig 2 is not in --reference"),
+        (reheader("/SN:chr2/s/LN:/LN:1/"), "its contig chr2 has 1"),
+        (reheader(&format!("/SN:chr3/s/$/\\tM5:{:032}/", 1)), "its contig chr3 has other bases"),
+        ("samtools import -1 1.fq -2 2.fq -O bam -o in".to_owned(), "no alignments to keep"),
+    ] {
+        job.sh(&make);
+        job.run("--serial").assert_refused(&["in", why]);
+        job.assert_no_output();
+    }
+    // A contig without reads does no harm.
+    job.sh(&reheader("/SN:chr3/a @SQ\\tSN:decoy\\tLN:1000"));
+    job.check("--serial");
+
+    job.sh("printf 'patient,sample,lane,bam\\np,s,1,in\\np,s,2,twin\\n' >sheet.csv && cp in twin");
+    job.run("--serial").assert_refused(&["twin", "same reads"]);
+    job.reset();
+    job.sh("printf 'patient,sample,lane,bam,fastq_1,fastq_2\\np,s,1,in,,\\nq,t,1,,1.fq,\\n' >sheet.csv");
+    job.run("--serial").assert_refused(&["sample t has FASTQ files", "--keep-alignments"]);
+}
+
+#[test]
+fn evidence_says_how_it_was_made() {
+    let job = campaign();
+    job.sh("grep -q 'on kept alignments' first/evidence/provenance.json");
+    let said = job.sh(&format!("{CALL} --serial --reuse first --output again 2>&1"));
+    assert!(said.contains("1 reused"), "{said}");
+
+    let plain = "logstep call --reference ref.fa --serial";
+    job.sh(&format!("{plain} --samples first/samples.csv --reuse first --output pinned"));
+    job.sh("cmp first/cohort.vcf.gz pinned/cohort.vcf.gz && logstep index ref.fa");
+    let refusal = |command: &str| job.sh(&format!("! {command} --output refused 2>&1"));
+    let said = refusal(&format!("{plain} --samples sheet.csv --reuse first"));
+    assert!(said.contains("it was made with --keep-alignments"), "{said}");
+
+    job.sh(&format!(
+        "printf 'patient,sample,lane,fastq_1,fastq_2\\nq,t,1,1.fq,2.fq\\n' >reads.csv &&
+         {plain} --samples reads.csv --output aligned &&
+         logstep pin sheet.csv reads.csv --reuse first --reuse aligned >both.csv"
+    ));
+    let both = format!("{plain} --samples both.csv --reuse first --reuse aligned");
+    assert!(refusal(&both).contains("Give --mix-callers"));
+    let header = job
+        .sh(&format!("{both} --mix-callers --output both && bcftools view -h both/cohort.vcf.gz"));
+    assert!(header.contains(" on kept alignments for s\n") && !header.contains("alignments for t"));
+}

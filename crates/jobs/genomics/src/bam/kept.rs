@@ -1,0 +1,286 @@
+//! The alignments that a file has, under `--keep-alignments`.
+//!
+//! Each primary record's goes with its read through the pairing, in the terms of our own aligner. See
+//! `journal/kept-alignments.md`.
+
+use std::{collections::HashMap, ops::Range};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_align::{Alignments, Genome, Hit, Operation};
+use logstep_cram::{StoredContig, StoredRead, flags};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    align::{INSERT, Splits},
+    index::Dictionary,
+};
+
+/// Where the contigs of a file's header lie in the reference.
+pub struct Contigs<'a> {
+    genome: &'a Genome,
+    dictionary: &'a Dictionary,
+    numbers: HashMap<&'a [u8], usize>,
+    /// The number of each in the reference, or else its name.
+    listed: Vec<Result<usize, Box<str>>>,
+}
+
+/// What a file has said of a batch's reads.
+#[derive(Default)]
+pub struct Kept {
+    pub hits: Alignments,
+    pub splits: Splits,
+    /// For each read.
+    duplicates: Vec<bool>,
+}
+
+/// What a file says of one read.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Verdict {
+    is_duplicate: bool,
+    primary: Option<Placed>,
+    supplementary: Vec<Placed>,
+}
+
+/// One alignment of a read.
+#[derive(Serialize, Deserialize)]
+struct Placed {
+    /// The positions of its contig.
+    contig: Range<u64>,
+    start: u64,
+    is_reverse: bool,
+    quality: u8,
+    clipped: [u32; 2],
+    /// The length of each match, insertion and deletion between the clips, with its letter.
+    steps: Vec<(u32, u8)>,
+}
+
+/// That of our aligner and of bwa. DRAGEN's go on to 250.
+const BEST_QUALITY: u8 = 60;
+
+/// A CRAM file of ours has no more for one read.
+const MOST_SUPPLEMENTARY: usize = 2;
+
+const REMEDY: &str = "Give the reference that it was aligned to, or leave out --keep-alignments";
+
+impl<'a> Contigs<'a> {
+    pub fn new((genome, dictionary): (&'a Genome, &'a Dictionary)) -> Self {
+        let numbers = genome.contigs().map(|it| it.name).zip(0..).collect();
+        Self { genome, dictionary, numbers, listed: Vec::new() }
+    }
+
+    /// Takes the header's next. One that the reference lacks does no harm until a read lies on it.
+    pub fn add(&mut self, contig: &StoredContig) -> Result<()> {
+        let name = contig.shown_name();
+        let Some(&number) = self.numbers.get(contig.name) else {
+            self.listed.push(Err(name.into()));
+            return Ok(());
+        };
+        let span = self.genome.contig(number).span;
+        let (length, own) = (contig.length, span.end - span.start);
+        ensure!(
+            u64::from(length) == own,
+            "its contig {name} has {length} bases, and that of --reference has {own}. {REMEDY}"
+        );
+        ensure!(
+            self.dictionary.checksums.get(number).is_none_or(|&md5| contig.may_have_md5(md5)),
+            "its contig {name} has other bases than that of --reference, by their MD5. {REMEDY}"
+        );
+        self.listed.push(Ok(number));
+        Ok(())
+    }
+
+    /// Refuses a file whose header has listed none.
+    pub fn check_is_aligned(&self) -> Result<()> {
+        ensure!(
+            !self.listed.is_empty(),
+            "its header lists no contig, so it has no alignments to keep. Leave out --keep-alignments"
+        );
+        Ok(())
+    }
+
+    /// That of a primary record. A spliced `read` loses all but its longest part, since an intron is no deletion.
+    pub fn verdict_on(&self, read: &mut StoredRead) -> Result<Verdict> {
+        let is_duplicate = read.flags & flags::DUPLICATE != 0;
+        let mut verdict = Verdict { is_duplicate, ..Verdict::default() };
+        let (at, name) = (read.alignment, read.name.escape_ascii());
+        let is_placed = at.contig >= 0 && at.operations().next().is_some() && read.bases() > 0;
+        if read.flags & (flags::UNMAPPED | flags::FAILED_QC) != 0 || !is_placed {
+            return Ok(verdict);
+        }
+        let listed = self.listed.get(at.contig as usize);
+        let number = match listed.context("a read is on a contig that the header does not list")? {
+            Ok(number) => *number,
+            Err(contig) => bail!("its contig {contig} is not in --reference. {REMEDY}"),
+        };
+        let mut operations = SmallVec::<[_; 8]>::from_iter(at.operations());
+        let [before, after] = read.trimmed;
+        ensure!(
+            total(&operations, READ) == (before + read.bases() + after) as u64
+                && total(&operations, b"MIDNSHP=X") == total(&operations, b"MIDNSHP=X?"),
+            "the CIGAR of `{name}` does not fit its bases"
+        );
+        let mut start = u64::from(at.start);
+        let mut stored = before..before + read.bases();
+        if operations.iter().any(|it| it.1 == b'N') {
+            let part = longest_part(&operations);
+            let first = total(&operations[..part.start], READ) as usize;
+            let end = first + total(&operations[part.clone()], READ) as usize;
+            start += total(&operations[..part.start], b"MDN=X");
+            let kept = stored.start.max(first)..stored.end.min(end).max(stored.start.max(first));
+            *read = read.part(kept.start - before..kept.end - before);
+            (stored, operations) = (kept.start - first..kept.end - first, operations[part].into());
+        }
+        let is_reverse = read.flags & flags::REVERSE != 0;
+        let trimmed =
+            [stored.start as u32, (total(&operations, READ) as usize - stored.end) as u32];
+        let primary = self.place((number, start), is_reverse, at.mapping_quality, &operations);
+        verdict.primary = primary.and_then(|it| it.without_clipped(trimmed));
+
+        let is_whole = |it: &Placed| it.bases() == read.bases() as u64;
+        let others = at.splits.split(|&it| it == b';').filter_map(|it| self.parse_split(it));
+        verdict.supplementary = others.filter(is_whole).take(MOST_SUPPLEMENTARY).collect();
+        Ok(verdict)
+    }
+
+    /// One alignment of an `SA` tag. The calls do not depend on it, so one that makes no sense is left out.
+    fn parse_split(&self, text: &[u8]) -> Option<Placed> {
+        let mut fields = str::from_utf8(text).ok()?.split(',');
+        let number = *self.numbers.get(fields.next()?.as_bytes())?;
+        let start = fields.next()?.parse::<u32>().ok()?.checked_sub(1)?;
+        let is_reverse = fields.next()? == "-";
+        let operation = |text: &str| {
+            let (&letter, digits) = text.as_bytes().split_last()?;
+            let length: u16 = str::from_utf8(digits).ok()?.parse().ok()?;
+            (letter != b'N').then_some((length.into(), if letter == b'H' { b'S' } else { letter }))
+        };
+        let operations = fields.next()?.split_inclusive(|it: char| !it.is_ascii_digit());
+        let operations = operations.map(operation).collect::<Option<Vec<_>>>()?;
+        self.place((number, start.into()), is_reverse, fields.next()?.parse().ok()?, &operations)
+    }
+
+    /// Nothing if no base is aligned within the contig, or the alignment is too long. Gaps at its ends become clips.
+    fn place(
+        &self,
+        (contig, offset): (usize, u64),
+        is_reverse: bool,
+        quality: u8,
+        operations: &[(u32, u8)],
+    ) -> Option<Placed> {
+        let is_match = |&(length, letter): &(u32, u8)| length > 0 && MATCHES.contains(&letter);
+        let (first, last) =
+            (operations.iter().position(is_match)?, operations.iter().rposition(is_match)?);
+        let mut steps = Vec::<(u32, u8)>::new();
+        for &(length, letter) in operations[first..=last].iter().filter(|it| it.0 > 0) {
+            let letter = match letter {
+                b'M' | b'=' | b'X' => b'M',
+                b'I' | b'S' => b'I',
+                b'D' => b'D',
+                _ => continue,
+            };
+            match steps.last_mut() {
+                Some(step) if step.1 == letter => step.0 = step.0.saturating_add(length),
+                _ => steps.push((length, letter)),
+            }
+        }
+        let contig = self.genome.contig(contig).span;
+        let start = contig.start + offset + total(&operations[..first], b"D");
+        let clipped =
+            [&operations[..first], &operations[last + 1..]].map(|it| total(it, READ) as u32);
+        let quality = quality.min(BEST_QUALITY);
+        (start < contig.end && total(&steps, b"MD") <= Hit::LONGEST_SPAN).then_some(Placed {
+            contig,
+            start,
+            is_reverse,
+            quality,
+            clipped,
+            steps,
+        })
+    }
+}
+
+/// The operations that take bases of the read, and those that align them.
+const READ: &[u8] = b"MIS=X";
+const MATCHES: &[u8] = b"M=X";
+
+/// The length of the `operations` that have one of these `letters`.
+fn total(operations: &[(u32, u8)], letters: &[u8]) -> u64 {
+    operations.iter().filter(|it| letters.contains(&it.1)).map(|it| u64::from(it.0)).sum()
+}
+
+/// Those of a spliced read's `operations` between two skips that align the most bases.
+fn longest_part(operations: &[(u32, u8)]) -> Range<usize> {
+    let parts = operations.split(|it| it.1 == b'N').scan(0, |next, part| {
+        let start = std::mem::replace(next, *next + part.len() + 1);
+        Some(start..start + part.len())
+    });
+    parts.max_by_key(|it| total(&operations[it.clone()], MATCHES)).unwrap_or_default()
+}
+
+impl Placed {
+    fn bases(&self) -> u64 {
+        total(&self.steps, READ) + u64::from(self.clipped[0]) + u64::from(self.clipped[1])
+    }
+
+    /// The same, once so many clipped bases have gone from each end.
+    fn without_clipped(self, [left, right]: [u32; 2]) -> Option<Self> {
+        let clipped = [self.clipped[0].checked_sub(left)?, self.clipped[1].checked_sub(right)?];
+        Some(Self { clipped, ..self })
+    }
+
+    /// It lacks its CIGAR, and is not proper.
+    fn outline(&self) -> Hit<'static> {
+        let &Self { start, is_reverse: reverse, quality, clipped, .. } = self;
+        let end = start + total(&self.steps, b"MD");
+        Hit { start, end, clipped, reverse, proper: false, quality, cigar: &[] }
+    }
+
+    fn add_to(&self, proper: bool, hits: &mut Alignments) {
+        let cigar =
+            SmallVec::<[_; 3]>::from_iter(self.steps.iter().map(
+                |&(length, letter)| match letter {
+                    b'M' => Operation::Match(length),
+                    b'I' => Operation::Insertion(length),
+                    _ => Operation::Deletion(length),
+                },
+            ));
+        hits.push(Some((Hit { proper, cigar: &cigar, ..self.outline() }, self.contig.clone())));
+    }
+}
+
+impl Kept {
+    pub fn clear(&mut self) {
+        self.hits.clear();
+        self.splits.clear();
+        self.duplicates.clear();
+    }
+
+    /// Adds the `verdicts` on a fragment's one or two reads.
+    ///
+    /// Aligners differ on which pairs are proper, so they are judged as ours would judge them.
+    pub fn add(&mut self, verdicts: &[Verdict]) {
+        let proper = match verdicts {
+            [Verdict { primary: Some(a), .. }, Verdict { primary: Some(b), .. }] => {
+                a.contig == b.contig && a.outline().faces(&b.outline(), INSERT.most as u64)
+            }
+            _ => false,
+        };
+        let is_duplicate = verdicts.iter().any(|it| it.is_duplicate);
+        for Verdict { primary, supplementary, .. } in verdicts {
+            for other in supplementary {
+                other.add_to(proper, self.splits.add_part_of(self.duplicates.len()));
+            }
+            match primary {
+                Some(primary) => primary.add_to(proper, &mut self.hits),
+                None => self.hits.push(None),
+            }
+            self.duplicates.push(is_duplicate);
+        }
+    }
+
+    /// Whether a read of this one's fragment is flagged. None is, unless alignments are kept.
+    #[inline]
+    pub fn is_duplicate(&self, read: usize) -> bool {
+        self.duplicates.get(read).is_some_and(|&it| it)
+    }
+}

@@ -1,0 +1,28 @@
+# A file's own alignments
+
+**The problem.** A consortium's CRAMs are made to a standard, and its duplicates may be marked by UMI. logstep aligned them afresh, so 0.6% to 0.8% of real reads moved, and the UMIs were lost.
+
+## Where the alignments enter
+
+- **Straight from a sorted file to the regions** was not built. The caller merges mates that overlap, and needs both 5' ends of a pair. So it would need a second way to pair reads, for sorted files only.
+- **Chosen: in place of the aligner.** Reads are [paired as before](bam-input.md), and each carries what its record said (`bam/kept.rs`). A batch then comes with its hits. Slices, strays, saves, memory and every output are unchanged, and so is the count of passes over a file.
+
+| Decision | Why |
+| --- | --- |
+| A flagged pair is counted in the map, and sends nothing to the caller | It costs no shuffle, and the sieve then looks for no duplicates |
+| Fragments with the same ends are told apart by their bases, as amplicons are | Otherwise two molecules of different UMIs would be phased as one |
+| Proper pairs are judged anew | Aligners differ, and the caller trusts an improper read less |
+| A spliced read keeps its longest part | As a clip or a deletion, the rest would spell the intron's loss |
+| A contig that the reference lacks is refused only once a read lies on it | Headers often list decoys whose reads were filtered out |
+| Supplementary records are made from `SA` | The primary record has all the bases, and the CRAM's writer takes a read's alignments together |
+| Each sample's maker is marked, and not the job's settings | A release can then join both kinds, and say which is which |
+
+## Errors
+
+bwa's alignments of the real reads, with samtools' duplicate flags. A wrong genotype counts twice, and bcftools is cut at a QUAL of 20.
+
+| | Variants | Our aligner | Kept | bcftools |
+| --- | --- | --- | --- | --- |
+| HG002, HiSeq | 235 | 0 | 0 | 6 |
+| NA12878, Platinum | 197 | 4 | 4 | 14 |
+| HG002, NovaSeq | 360 | 0 | 0 | 8 |

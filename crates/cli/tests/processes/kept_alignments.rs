@@ -151,8 +151,8 @@ fn other_contigs_and_reads_without_alignments_are_refused_by_name() {
     job.sh("printf 'patient,sample,lane,bam\\np,s,1,in\\np,s,2,twin\\n' >sheet.csv && cp in twin");
     job.run("--serial").assert_refused(&["twin", "same reads"]);
     job.reset();
-    job.sh("printf 'patient,sample,lane,bam,fastq_1,fastq_2\\np,s,1,in,,\\nq,t,1,,1.fq,\\n' >sheet.csv");
-    job.run("--serial").assert_refused(&["sample t has FASTQ files", "--keep-alignments"]);
+    job.sh("printf 'patient,sample,lane,bam,fastq_1,fastq_2\\np,s,1,in,,\\np,s,2,,1.fq,\\n' >sheet.csv");
+    job.run("--serial").assert_refused(&["sample s has FASTQ files", "--keep-alignments"]);
 }
 
 #[test]
@@ -178,5 +178,12 @@ fn evidence_says_how_it_was_made() {
     assert!(refusal(&both).contains("Give --mix-callers"));
     let header = job
         .sh(&format!("{both} --mix-callers --output both && bcftools view -h both/cohort.vcf.gz"));
+    // One sheet may have both.
+    job.sh(&format!(
+        "printf 'patient,sample,lane,bam,fastq_1,fastq_2\\np,s,1,in,,\\nq,t,1,,1.fq,2.fq\\n' >sheet.csv &&
+         {CALL} --nodes 2 --threads 1 --mix-callers --cram --output one && cmp one/cohort.vcf.gz both/cohort.vcf.gz &&
+         cmp one/qc.tsv both/qc.tsv && test $(samtools view -T ref.fa -c -f 1024 one/samples/t.cram) -gt 1000"
+    ));
+    assert!(refusal(CALL).contains("Give --mix-callers"));
     assert!(header.contains(" on kept alignments for s\n") && !header.contains("alignments for t"));
 }

@@ -57,7 +57,7 @@ use crate::{
     crew::Crew,
     digests,
     fastq::{LaneReads, Reader, Reads},
-    grid::Regions,
+    grid::{ReadKey, Regions},
     index::{self, Dictionary, Sharing},
     pileup,
     sheet::{self, Folders, Format, Lane, Sheet},
@@ -73,6 +73,8 @@ pub struct Campaign {
     /// Those that the sheet's patterns have been matched in.
     folders: Folders,
     options: Options,
+    /// The same without `--keep-alignments`, for the samples that have none.
+    afresh: Options,
     index: OnceLock<Index>,
     opening_index: Mutex<()>,
     study: OnceLock<Study>,
@@ -115,6 +117,7 @@ impl Campaign {
             reference,
             sheet,
             folders,
+            afresh: Options { keep_alignments: false, ..options.clone() },
             options,
             index,
             opening_index,
@@ -189,6 +192,13 @@ impl Campaign {
         }
     }
 
+    /// Those that hold for the sample in a `slot`.
+    fn options_of(&self, slot: u32, cx: &Context) -> Result<&Options> {
+        let is_aligned =
+            self.options.keep_alignments && self.study(cx)?.in_slot(slot, cx)?.has_fastq;
+        Ok(if is_aligned { &self.afresh } else { &self.options })
+    }
+
     /// The sequence that reads lie on: that of the `index`, if they are aligned here.
     fn genome<'a>(&'a self, index: Option<&'a Index>, cx: &Context) -> Result<&'a Genome> {
         index.map_or_else(|| Ok(self.letters(cx)?.0), |it| Ok(it.genome()))
@@ -213,7 +223,7 @@ impl Campaign {
 
     fn cram<'a>(&'a self, slot: u32, cx: &'a Context) -> Result<Cram<'a>> {
         let (genome, dictionary) = self.letters(cx)?;
-        Cram::new(genome, dictionary, self.study(cx)?, slot, &self.options, cx)
+        Cram::new(genome, dictionary, self.study(cx)?, slot, self.options_of(slot, cx)?, cx)
     }
 
     /// The plan's study, decoded on first use. It fails on a host that has another bcftools.
@@ -232,12 +242,13 @@ impl Campaign {
         if slice.index == 0 {
             relay::name_files(lane, out)?;
         }
-        let index = (!self.options.keep_alignments).then(|| self.index(cx)).transpose()?;
+        let options = self.options_of(lane.sample, cx)?;
+        let index = (!options.keep_alignments).then(|| self.index(cx)).transpose()?;
         let (genome, folder) = (self.genome(index, cx)?, self.folders.root());
         let mut all_hashes = Vec::new();
         let mut align = |reads: &mut dyn Reads, paired, out: &mut dyn Emit| {
             let circle = self.study(cx)?.karyotype.mitochondrion();
-            let router = Router::new(lane.sample, paired, &self.options, genome, circle, out);
+            let router = Router::new(lane.sample, paired, options, genome, circle, out);
             let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
             let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
             let sample = &self.study(cx)?.in_slot(lane.sample, cx)?.name;
@@ -358,11 +369,12 @@ impl Campaign {
     }
 
     fn weigh(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (study, index) = (self.study(cx)?, self.index_if_shared(cx)?);
-        let genome = self.genome(index, cx)?;
-        let mut weigher = Weigher::new((genome, index), study, &self.options, cx);
-        let mut workspace = Workspace::default();
+        let (mut weigher, mut workspace) = (None, Workspace::default());
         while let Some(mut values) = pairs.next_key()? {
+            let weigher = match &mut weigher {
+                Some(weigher) => weigher,
+                none => none.insert(self.weigher(values.key(), cx)?),
+            };
             match Bin::of_key(values.key()).filter(|_| self.options.cram) {
                 Some((sample, bin)) => {
                     let weigh = |region, reads: &mut dyn RegionReads| weigher.weigh(region, reads);
@@ -380,7 +392,18 @@ impl Campaign {
                 None => weigher.take(&mut values, out)?,
             }
         }
-        weigher.finish(out)
+        weigher.map_or(Ok(()), |it| it.finish(out))
+    }
+
+    /// That of the sample whose first stage has this `key`.
+    fn weigher<'a>(&'a self, key: &[u8], cx: &'a Context) -> Result<Weigher<'a>> {
+        let slot = match Bin::of_key(key) {
+            Some((slot, _)) => slot,
+            None => ReadKey::decode(key)?.sample(),
+        };
+        let options = self.options_of(slot, cx)?;
+        let index = if options.keep_alignments { None } else { self.index_if_shared(cx)? };
+        Ok(Weigher::new((self.genome(index, cx)?, index), self.study(cx)?, options, cx))
     }
 }
 

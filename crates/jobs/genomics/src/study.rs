@@ -26,7 +26,7 @@ use crate::{
     archive::Extent,
     given,
     index::{Roles, Sharing, Unlisted},
-    sheet::{EvidenceId, Paths, Sex, Sheet},
+    sheet::{EvidenceId, Paths, Row, Sex, Sheet},
 };
 
 /// The planner makes it, and every node gets it with the plan.
@@ -92,6 +92,9 @@ pub struct Sample {
     /// this was made from. A plan stores it after the study, which has the layout that earlier releases gave it.
     #[serde(skip)]
     pub pin: Option<EvidenceId>,
+    /// Whether its reads come with no alignments that could be kept. A plan stores it as it does the pin.
+    #[serde(skip)]
+    pub has_fastq: bool,
 }
 
 impl Sample {
@@ -109,6 +112,7 @@ impl Sample {
             lanes: Vec::new(),
             cram_version: Default::default(),
             pin: sheet.pins[index].id,
+            has_fastq: sheet.rows_of(index as u32).iter().any(Row::is_fastq),
         };
         Ok(sheet.paths()?.into_iter().enumerate().map(sample).collect())
     }

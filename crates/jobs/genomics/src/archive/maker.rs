@@ -61,11 +61,10 @@ impl Maker {
         format!("{}{kept}", CallerVersion::of_digest(&self.evidence))
     }
 
-    /// Why its evidence cannot stand for files that are called with these `options`, if that is for its alignments.
-    pub fn other_alignments(&self, options: &Options) -> Option<String> {
-        let (then, now) =
-            if options.keep_alignments { ("without", "given") } else { ("with", "not given") };
-        (self.source().is_none() && self.has_kept_alignments() != options.keep_alignments)
+    /// Why its evidence cannot stand for files whose alignments `are_kept` now, or are not.
+    pub fn other_alignments(&self, are_kept: bool) -> Option<String> {
+        let (then, now) = if are_kept { ("without", "given") } else { ("with", "not given") };
+        (self.source().is_none() && self.has_kept_alignments() != are_kept)
             .then(|| format!("it was made {then} --keep-alignments, which is {now} now"))
     }
 

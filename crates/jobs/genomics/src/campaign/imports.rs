@@ -19,19 +19,19 @@ use crate::{
     study::{Sample, Study},
 };
 
-/// Refuses options that take reads, if a row of the `sheet` has a gVCF, or alignments, if one has FASTQ files.
+/// Refuses options that take reads, if a row of the `sheet` has a gVCF, and samples that could keep only some of their alignments.
 pub fn check_options(sheet: &Sheet, options: &Options) -> Result<()> {
     if options.keep_alignments {
         ensure!(
             options.caller == Caller::Builtin,
             "--keep-alignments takes the built-in caller: leave out --caller"
         );
-        let has_fastq = |&number: &usize| sheet.rows_of(number as u32).iter().any(Row::is_fastq);
-        if let Some(number) = (0..sheet.samples.len()).find(has_fastq) {
-            bail!(
-                "sample {} has FASTQ files, which have no alignments for --keep-alignments. Leave that out, or call such \
-                 samples in a batch of their own, and join the two with `logstep pin`, --reuse and --mix-callers",
-                sheet.samples[number]
+        for (number, sample) in (0..).zip(&sheet.samples) {
+            let rows = sheet.rows_of(number);
+            ensure!(
+                rows.iter().all(Row::is_fastq) || !rows.iter().any(Row::is_fastq),
+                "sample {sample} has FASTQ files beside its BAM or CRAM files, and --keep-alignments could not find the \
+                 duplicates between them. Leave that out, or align those reads and mark all duplicates first"
             );
         }
     }
@@ -48,8 +48,8 @@ pub fn check_options(sheet: &Sheet, options: &Options) -> Result<()> {
     Ok(())
 }
 
-/// Refuses gVCFs beside samples that logstep has called from reads, and kept alignments beside its own, unless the user accepts that. Each sample of the
-/// `sheet` has some `candidates`.
+/// Refuses gVCFs beside samples that logstep has called from reads, and kept alignments beside its own, unless the user
+/// accepts that. Each sample of the `sheet` has some `candidates`.
 pub fn check_mix(sheet: &Sheet, candidates: &[Candidates], options: &Options) -> Result<()> {
     let is_imported = |&number: &usize| match sheet.rows_of(number as u32).first() {
         Some(row) => row.is_gvcf(),
@@ -66,7 +66,7 @@ pub fn check_mix(sheet: &Sheet, candidates: &[Candidates], options: &Options) ->
         _ => {}
     }
     let has_kept = |&number: &usize| match sheet.rows_of(number as u32).first() {
-        Some(_) => options.keep_alignments,
+        Some(row) => options.keep_alignments && !row.is_fastq(),
         None => candidates[number].all.first().is_some_and(|it| it.maker.has_kept_alignments()),
     };
     let mut own = (0..sheet.samples.len()).filter(|it| !is_imported(it));

@@ -39,6 +39,8 @@ struct Rest {
     /// See [`Study::given_sites`].
     given_sites: Option<String>,
     sharing: Sharing,
+    /// Whether each sample [has FASTQ files](study::Sample::has_fastq).
+    have_fastq: Vec<bool>,
 }
 
 /// The folders that the job delivers for the samples in `own` are not reused. `saved` is the data of the last launch's
@@ -87,6 +89,7 @@ pub fn make(
         way_to_sheet: Some(project.way_to_sheet()?),
         given_sites: study.given_sites.clone(),
         sharing: study.sharing,
+        have_fastq: study.samples.iter().map(|it| it.has_fastq).collect(),
     };
 
     // No listing has the files that evidence stands for, and `--overwrite` must not delete them.
@@ -173,9 +176,10 @@ pub fn has_lost_own_output(saved: &[u8], options: &Options) -> Result<bool> {
 
 /// The study in a plan's `data`.
 pub fn study_in(data: &[u8]) -> Result<Study> {
-    let (mut study, Rest { pins, given_sites, sharing, .. }) = decode(data)?;
+    let (mut study, Rest { pins, given_sites, sharing, have_fastq, .. }) = decode(data)?;
     (study.given_sites, study.sharing) = (given_sites, sharing);
     study.samples.iter_mut().zip(pins).for_each(|(sample, pin)| sample.pin = pin);
+    study.samples.iter_mut().zip(have_fastq).for_each(|(sample, has)| sample.has_fastq = has);
     Ok(study)
 }
 
@@ -291,7 +295,8 @@ struct Reference {
 impl Reference {
     /// It needs an index only if the `sheet` has reads to align.
     fn open(path: &Path, sheet: &Sheet, options: &Options) -> Result<Self> {
-        let has_reads = !options.keep_alignments && sheet.rows.iter().any(|it| !it.is_gvcf());
+        let is_aligned = |it: &Row| it.is_fastq() || !it.is_gvcf() && !options.keep_alignments;
+        let has_reads = sheet.rows.iter().any(is_aligned);
         if !has_reads && !index::is_indexed(path)? {
             let Unindexed { genome, roles, digest } = Unindexed::read(path)?;
             let inputs = vec![reference_input(genome.size(), &digest)];
@@ -301,7 +306,7 @@ impl Reference {
         let roles = manifest.roles(path, &genome)?;
         let inputs = evidence_inputs(&manifest, &roles.listed, options.caller)?;
         // Saved work depends on what is shared, and a sheet of evidence may yet be given reads.
-        let aligns_nothing = options.keep_alignments || !has_reads && !sheet.rows.is_empty();
+        let aligns_nothing = !has_reads && !sheet.rows.is_empty();
         let sharing = if aligns_nothing { Sharing::Letters } else { Sharing::Index };
         Ok(Self { genome, roles, inputs, sharing, manifest: Some(manifest) })
     }

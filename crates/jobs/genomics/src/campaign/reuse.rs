@@ -85,7 +85,9 @@ impl<'a> Outputs<'a> {
             for candidate in
                 found.iter_mut().filter(|it| sample.pin.is_none() && it.unfit.is_none())
             {
-                candidate.unfit = candidate.maker.other_alignments(self.options);
+                candidate.unfit = candidate
+                    .maker
+                    .other_alignments(self.options.keep_alignments && !sample.has_fastq);
             }
             if found.iter().all(|it| it.unfit.is_some()) {
                 check_none_is_too_narrow(

@@ -91,9 +91,11 @@ impl<'a> Weigher<'a> {
                 // Otherwise the second copy of each read is dropped as a duplicate.
                 if let Some([one, other]) = twins.as_ref().filter(|_| self.sieve.keeps_duplicates())
                 {
+                    let kept =
+                        if self.maker.has_kept_alignments() { "alignments" } else { "duplicates" };
                     let cause = format!(
                         "sample {sample}: {one} and {other} have the same reads, or start with them, and \
-                         --keep-duplicates or --keep-alignments would count them twice. Take one of them out of the sheet, and \
+                         --keep-{kept} would count them twice. Take one of them out of the sheet, and \
                          run again with --overwrite"
                     );
                     bail!(BadGroup { slot, cause });

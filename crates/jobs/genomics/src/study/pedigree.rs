@@ -135,6 +135,7 @@ mod tests {
             lanes: Vec::new(),
             cram_version: Default::default(),
             pin: None,
+            has_fastq: false,
         };
         ["kid", "dad", "mum"].into_iter().enumerate().map(sample).collect()
     }

@@ -107,8 +107,9 @@ impl Mate {
                 self.is_settled = true;
                 break;
             };
-            let limit =
-                if budget.allows_many_gaps { self.limit(self.places[index].rescued) } else { 0 };
+            let is_worth_many_gaps =
+                budget.allows_many_gaps && !reference.is_in_array(self.places[index].span());
+            let limit = if is_worth_many_gaps { self.limit(self.places[index].rescued) } else { 0 };
             let place = &mut self.places[index];
             let strand = &read.strands[usize::from(place.reverse)];
             let tried = place.origins[0];

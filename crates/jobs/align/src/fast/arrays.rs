@@ -35,7 +35,6 @@ const SOME: u8 = 3;
 const SHORTEST: usize = 5;
 
 /// A tile's state has these bits above the number of its crowded seeds. None is ever cleared.
-const UNKNOWN: u8 = 0;
 const COUNTED: u8 = 1 << 5;
 const OUTSIDE: u8 = 1 << 6;
 const INSIDE: u8 = 1 << 7;
@@ -43,7 +42,7 @@ const INSIDE: u8 = 1 << 7;
 impl Arrays {
     /// For a genome of so many `bases`.
     pub fn new(bases: u64) -> Self {
-        Self { bases, tiles: (0..bases.div_ceil(TILE)).map(|_| AtomicU8::new(UNKNOWN)).collect() }
+        Self { bases, tiles: (0..bases.div_ceil(TILE)).map(|_| AtomicU8::new(0)).collect() }
     }
 
     /// Whether a seed's places crowd together, far more than so many would by chance, and over more than a
@@ -96,18 +95,19 @@ impl Arrays {
         let crowded = |tile: usize| self.crowded_seeds(tile, table);
         let repetitive = |tiles: Range<usize>| tiles.filter(|&it| crowded(it) >= MANY).count();
         let (first, end) = (tile.saturating_sub(SHORTEST - 1), tile + SHORTEST);
-        let is_inside =
-            [tile, tile.wrapping_sub(1), tile + 1].iter().all(|&it| crowded(it) >= SOME)
-                && repetitive(first..tile) > 0
-                && repetitive(tile + 1..end) > 0
-                && repetitive(first..end) >= SHORTEST;
+        // Three tiles in a row ask about the same one first, so most are never probed.
+        let nearest = [(tile + 1) / 3 * 3, tile, tile.wrapping_sub(1), tile + 1];
+        let is_inside = nearest.iter().all(|&it| crowded(it) >= SOME)
+            && repetitive(first..tile) > 0
+            && repetitive(tile + 1..end) > 0
+            && repetitive(first..end) >= SHORTEST;
         self.tiles[tile].fetch_or(if is_inside { INSIDE } else { OUTSIDE }, Relaxed);
         is_inside
     }
 
     fn crowded_seeds(&self, tile: usize, table: &SeedTable) -> u8 {
         let Some(state) = self.tiles.get(tile) else { return 0 };
-        if state.load(Relaxed) == UNKNOWN {
+        if state.load(Relaxed) & COUNTED == 0 {
             let first = tile as u64 * TILE;
             let starts = (first..first + TILE).step_by(TILE as usize / usize::from(PROBES));
             let starts = starts.map(|start| start as i64);

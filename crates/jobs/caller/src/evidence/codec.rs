@@ -10,8 +10,8 @@ use logstep_align::Simd;
 use smallvec::SmallVec;
 
 use super::{
-    Breakpoint, Evidence, Phase, Site, Stray, StrayGap, Support, accumulate, genotypes,
-    site::Alleles, thinning::Level,
+    Breakpoint, Evidence, Phase, Site, Stray, StrayGap, Support, genotypes, site::Alleles,
+    thinning::Level,
 };
 use crate::{
     allele::{self, Allele, BASES, Kind},
@@ -229,15 +229,23 @@ fn read_depths(bits: &mut Reader, depths: &mut Vec<u16>) -> Result<()> {
     depths.clear();
     let count @ 1.. = bits.number(1)? as usize else { return Ok(()) };
     ensure!(count <= WINDOW, "a window's depths are damaged");
-    let (mut changes, mut offset) = ([0; WINDOW], 0usize);
+    // Each depth is stored for a whole vector of offsets, which mostly reaches the next change.
+    const RUN: usize = 16;
+    depths.resize(WINDOW + RUN, 0);
+    let (all, mut offset, mut depth) = (&mut depths[..WINDOW + RUN], 0usize, 0u16);
     bits.pairs(count, [gap_order(count), 1], |[distance, change]| {
-        offset += distance as usize;
+        let next = (offset + distance as usize).min(WINDOW);
+        if next > offset + RUN {
+            all[offset + RUN..next].fill(depth);
+        }
         // The size less 1, and then a bit that is set if the depth falls.
         let (size, falls) = ((change >> 1) as i16, change as i16 & 1);
-        changes[offset % WINDOW] = (size ^ falls.wrapping_neg()).wrapping_add(1 - falls);
+        depth = depth.wrapping_add_signed((size ^ falls.wrapping_neg()).wrapping_add(1 - falls));
+        offset = next;
+        all[next..next + RUN].fill(depth);
     })?;
-    accumulate(&mut changes);
-    depths.extend(changes.iter().map(|&depth| depth as u16));
+    all[offset..].fill(depth);
+    depths.truncate(WINDOW);
     Ok(())
 }
 

@@ -94,7 +94,11 @@ impl<'a> Outputs<'a> {
                     found.iter().chain(&self.named.find_by_name(sample, cram)),
                 )?;
             }
-            found.sort_by_cached_key(|it| it.maker.other_version().map(Reverse));
+            // Only a file that has the sample's name can be linked.
+            let is_renamed = |it: &Candidate| sample.pin.is_some() && it.sample != sample.name;
+            found.sort_by_cached_key(|it| {
+                (it.maker.other_version().map(Reverse), !it.is_own, is_renamed(it))
+            });
             all.push(Candidates {
                 all: found,
                 most_read: suspects.most_read(&sample.name),

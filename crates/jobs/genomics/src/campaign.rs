@@ -586,7 +586,7 @@ impl Job for Campaign {
             Work::Lane(lane, _) if lane.format == Format::Gvcf => imports::map(
                 (&lane, self.folders.root()),
                 self.letters(cx)?,
-                self.study(cx)?,
+                (self.study(cx)?, &self.crew),
                 out,
                 cx,
             ),

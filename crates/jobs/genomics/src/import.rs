@@ -1,10 +1,11 @@
 //! Turns one sample's gVCF, of any caller, into evidence.
 //!
-//! The file is read once, from end to end. Its [`header`] must fit the reference. Each [`record`] says something of a
+//! The file is read once, from end to end, and idle threads parse each [`batch`] of its lines. Its [`header`] must fit the reference. Each [`record`] says something of a
 //! stretch of positions, and may have [`sites`], whose alleles are taken apart into [`atoms`]. Both are gathered by
 //! [`windows`]. Its [`ending`] may show that it is cut short. See `journal/gvcf-input.md`.
 
 mod atoms;
+mod batch;
 mod ending;
 mod header;
 mod lines;
@@ -19,13 +20,14 @@ use std::{collections::HashMap, io::BufRead, ops::Range};
 use anyhow::{Context, Result, bail, ensure};
 use logstep_align::{Contig, Genome};
 
-pub use self::{ending::Ending, header::Header};
 use self::{
+    batch::{Batch, Block},
     lines::Lines,
     record::{Layout, Record},
     windows::Windows,
 };
-use crate::index::Dictionary;
+pub use self::{ending::Ending, header::Header};
+use crate::{crew::Crew, index::Dictionary, pipeline};
 
 /// The FILTER of those records of logstep's own gVCFs that are left to the cohort's model, as reads are.
 pub const WEAK: &str = "Weak";
@@ -55,11 +57,13 @@ struct Importer<'a, F> {
 }
 
 /// Gives `take` the number and the encoded evidence of each window that the gVCF in `text` says anything of. They
-/// ascend, apart from those at the ends of contigs, unless the file has its contigs in another order.
+/// ascend, apart from those at the ends of contigs, unless the file has its contigs in another order. Helpers come while the
+/// `crew` has fewer than so many `threads`.
 pub fn read(
-    text: impl BufRead,
+    text: impl BufRead + Send,
     (genome, dictionary): (&Genome, &Dictionary),
-    take: impl FnMut(u32, &[u8]) -> Result<()>,
+    (crew, threads): (&Crew, usize),
+    take: impl FnMut(u32, &[u8]) -> Result<()> + Send,
 ) -> Result<(Header, Ending)> {
     let mut lines = Lines::new(text);
     let header = Header::read(&mut lines, genome, dictionary)?;
@@ -74,9 +78,17 @@ pub fn read(
         is_own: header.source.starts_with("logstep"),
         last_misnamed: header.source.starts_with("freebayes").then(Vec::new),
     };
-    while let Some((number, line)) = lines.next()? {
-        importer.add(line).with_context(|| format!("line {number}"))?;
-    }
+    let mut number = lines.number;
+    let add = |batch: Batch| {
+        batch.lines().try_for_each(|(line, block)| {
+            number += 1;
+            importer
+                .add(lines::whole(line, number)?, block)
+                .with_context(|| format!("line {number}"))
+        })
+    };
+    let batches = std::iter::from_fn(|| lines.next_batch().transpose());
+    pipeline::run(crew, threads, batches, |text| Ok(Batch::parse(text)), add)?;
     ensure!(
         importer.has_blocks,
         "it has no reference blocks, so it does not tell where the sample is 0/0 and where it has no data. Give the \
@@ -86,7 +98,15 @@ pub fn read(
 }
 
 impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
-    fn add(&mut self, line: &[u8]) -> Result<()> {
+    /// Takes a `line`, which may have been parsed as a `block`.
+    #[inline]
+    fn add(&mut self, line: &[u8], block: Option<&Block>) -> Result<()> {
+        let (name, contig) = &self.contig;
+        let is_of_this_contig =
+            !contig.is_empty() && line.strip_prefix(*name).is_some_and(|it| it.starts_with(b"\t"));
+        if let Some(block) = block.filter(|_| is_of_this_contig) {
+            return self.add_block(block);
+        }
         if line.is_empty() {
             return Ok(());
         }
@@ -97,26 +117,38 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
             }
             self.enter(record.contig)?;
         }
+        if record.is_block() {
+            return self.add_block(&Block::of(&record)?);
+        }
+        self.advance_to(&record.span)?;
+        self.ending.depth = None;
+        sites::add(&record, self.is_own, (self.genome, self.contig.1.clone()), &mut self.windows)
+    }
+
+    #[inline]
+    fn add_block(&mut self, block: &Block) -> Result<()> {
+        let span = self.advance_to(&block.span)?;
+        self.has_blocks |= block.is_only_in_a_gvcf;
+        self.ending.depth = Some(block.band.depth);
+        self.windows.cover(span, block.band);
+        Ok(())
+    }
+
+    /// Takes the next record's positions in its contig, and gives those in the genome.
+    #[inline]
+    fn advance_to(&mut self, span: &Range<u64>) -> Result<Range<u64>> {
         let (name, contig) = &self.contig;
         let length = contig.end - contig.start;
         ensure!(
-            record.span.end <= length,
+            span.end <= length,
             "it reaches position {} of {}, which has {length} bases: {OTHER_REFERENCE}",
-            record.span.end,
+            span.end,
             String::from_utf8_lossy(name),
         );
-        let span = contig.start + record.span.start..contig.start + record.span.end;
+        let span = contig.start + span.start..contig.start + span.end;
         self.windows.advance_to(span.start)?;
         self.ending.rest.start = self.ending.rest.start.max(span.end);
-        if record.is_block() {
-            let band = record.band()?;
-            self.has_blocks |= record.is_only_in_a_gvcf();
-            self.ending.depth = Some(band.depth);
-            self.windows.cover(span, band);
-            return Ok(());
-        }
-        self.ending.depth = None;
-        sites::add(&record, self.is_own, (self.genome, contig.clone()), &mut self.windows)
+        Ok(span)
     }
 
     /// freebayes gives a contig's last block the next contig's name. So the first block under each later name says nothing.

@@ -37,6 +37,7 @@ pub mod index;
 mod options;
 mod pgen;
 pub mod pin;
+mod pipeline;
 mod qc;
 mod scratch;
 pub mod sheet;

@@ -3,7 +3,6 @@
 //! It runs as soon as the sample is weighed, and again if the cohort, a sex or `--par` changes. It
 //! cannot tell a sample that this launch has aligned from one that is resumed or reused.
 
-mod pipeline;
 mod segments;
 mod windows;
 
@@ -31,6 +30,7 @@ use crate::{
     given,
     grid::{ArtefactKey, EvidenceKey, Kind},
     index::Dictionary,
+    pipeline,
     qc::Profile,
     sheet::Inventory,
     study::Study,

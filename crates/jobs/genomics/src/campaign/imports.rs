@@ -11,6 +11,7 @@ use super::{relay, reuse::Candidates};
 use crate::{
     Caller, Options,
     archive::{Chunk, Contents, Maker},
+    crew::Crew,
     fastq,
     grid::window_start,
     import,
@@ -85,13 +86,14 @@ pub fn check_mix(sheet: &Sheet, candidates: &[Candidates], options: &Options) ->
 pub fn map(
     (lane, folder): (&Lane, &Path),
     reference: (&Genome, &Dictionary),
-    study: &Study,
+    (study, crew): (&Study, &Crew),
     out: &mut dyn Emit,
     cx: &Context,
 ) -> Result<()> {
     let listed @ (name, stamp) = lane.files.first().context("its listing is damaged")?;
     let (path, Sample { name: sample, sex, .. }) =
         (folder.join(name), study.in_slot(lane.sample, cx)?);
+    let _place = crew.join();
     relay::name_files(lane, out)?;
     let file = InputFile::open_even_if_touched(folder, name, *stamp, cx)?;
     file.expect(0..stamp.bytes);
@@ -106,8 +108,9 @@ pub fn map(
         next = window + 1;
         chunk.push(window, evidence)
     };
-    let header = read((file.clone(), stamp.bytes), *sex, (reference, study), take, cx)
-        .with_context(|| format!("cannot take {} for sample {sample}", path.display()))?;
+    let header =
+        read((file.clone(), stamp.bytes), *sex, (reference, study), (crew, cx.threads()), take, cx)
+            .with_context(|| format!("cannot take {} for sample {sample}", path.display()))?;
     relay::emit_windows(lane.sample, chunk.bytes(), out)?;
     let receipt = file.receipt_of(0..stamp.bytes)?;
     file.close()?;
@@ -125,11 +128,13 @@ pub fn map(
 }
 
 /// Gives `take` each window that the `study` needs of a gVCF `file` of so many `bytes`, whose sample has this `sex`.
+/// See [`import::read`] for the `helpers`.
 pub fn read(
     (file, bytes): (impl FileExt + Send + Sync + 'static, u64),
     sex: Sex,
     (reference, study): ((&Genome, &Dictionary), &Study),
-    mut take: impl FnMut(u32, &[u8]) -> Result<()>,
+    helpers: (&Crew, usize),
+    mut take: impl FnMut(u32, &[u8]) -> Result<()> + Send,
     cx: &Context,
 ) -> Result<import::Header> {
     let take_if_needed = |window: u32, evidence: &[u8]| {
@@ -140,7 +145,7 @@ pub fn read(
     let mut reader = Reader::new(file, bytes)?;
     reader.borrow_from(fastq::source::lender(1, cx));
     let is_plain = reader.format() == Format::Plain;
-    let (header, ending) = import::read(reader.into_stream(), reference, take_if_needed)?;
+    let (header, ending) = import::read(reader.into_stream(), reference, helpers, take_if_needed)?;
     if is_plain {
         ending.check(&header, sex, reference.0, study)?;
     }

@@ -1,4 +1,4 @@
-//! The lines of a file, each of a bounded length, mostly without a copy.
+//! The lines of a file, each of a bounded length.
 
 use std::io::{BufRead, Read};
 
@@ -7,18 +7,19 @@ use anyhow::{Result, ensure};
 /// It has room for a deletion of two million bases.
 pub const LONGEST: u64 = 4 << 20;
 
+/// A batch has about so much text.
+const BATCH_BYTES: u64 = 128 << 10;
+
 pub struct Lines<R> {
     text: R,
-    /// So many bytes of its buffer are those of the last line.
-    lent: usize,
-    /// The last line, if that did not lie in one buffer.
-    joined: Vec<u8>,
-    number: u64,
+    line: Vec<u8>,
+    /// That of the last that has come by itself.
+    pub number: u64,
 }
 
 impl<R: BufRead> Lines<R> {
     pub fn new(text: R) -> Self {
-        Self { text, lent: 0, joined: Vec::new(), number: 0 }
+        Self { text, line: Vec::new(), number: 0 }
     }
 
     /// The first bytes of the file.
@@ -27,24 +28,40 @@ impl<R: BufRead> Lines<R> {
     }
 
     /// The next line's number, and its text without the line break.
-    #[inline]
     pub fn next(&mut self) -> Result<Option<(u64, &[u8])>> {
-        self.text.consume(std::mem::take(&mut self.lent));
+        self.line.clear();
         self.number += 1;
-        let number = self.number;
-        if let Some(end) = memchr::memchr(b'\n', self.text.fill_buf()?) {
-            self.lent = end + 1;
-            return Ok(Some((number, self.text.fill_buf()?[..end].trim_ascii_end())));
+        if self.text.by_ref().take(LONGEST).read_until(b'\n', &mut self.line)? == 0 {
+            return Ok(None);
         }
-        self.joined.clear();
-        let bytes = self.text.by_ref().take(LONGEST).read_until(b'\n', &mut self.joined)?;
-        if bytes > 0 && !self.joined.ends_with(b"\n") {
-            ensure!(
-                (bytes as u64) < LONGEST,
-                "line {number} is longer than 4 MiB, as no gVCF's of one sample is"
-            );
-            anyhow::bail!("it is truncated: line {number} has no end. Copy the file again");
-        }
-        Ok((bytes > 0).then(|| (number, self.joined.trim_ascii_end())))
+        Ok(Some((self.number, whole(&self.line, self.number)?)))
     }
+
+    /// Many more, with their line breaks. They are not known to be [`whole`].
+    pub fn next_batch(&mut self) -> Result<Option<Vec<u8>>> {
+        let mut batch = Vec::with_capacity(BATCH_BYTES as usize + 1024);
+        while (batch.len() as u64) < BATCH_BYTES
+            && let text @ [_, ..] = self.text.fill_buf()?
+        {
+            let taken = text.len().min(BATCH_BYTES as usize - batch.len());
+            batch.extend_from_slice(&text[..taken]);
+            self.text.consume(taken);
+        }
+        self.text.by_ref().take(LONGEST).read_until(b'\n', &mut batch)?;
+        Ok(Some(batch).filter(|it| !it.is_empty()))
+    }
+}
+
+/// The `line` of this `number` without its break. It fails if it has none, or is too long.
+#[inline]
+pub fn whole(line: &[u8], number: u64) -> Result<&[u8]> {
+    ensure!(
+        (line.len() as u64) < LONGEST,
+        "line {number} is longer than 4 MiB, as no gVCF's of one sample is"
+    );
+    ensure!(
+        line.ends_with(b"\n"),
+        "it is truncated: line {number} has no end. Copy the file again"
+    );
+    Ok(line.trim_ascii_end())
 }

@@ -37,8 +37,12 @@ fn import_text(text: &[u8]) -> Result<(Header, Imported)> {
         assert!(windows.insert(window, evidence).is_none(), "window {window} comes twice");
         Ok(())
     };
-    let (header, _) =
-        read(BufReader::with_capacity(100, text), (&REFERENCE.0, &REFERENCE.1), take)?;
+    let (header, _) = read(
+        BufReader::with_capacity(100, text),
+        (&REFERENCE.0, &REFERENCE.1),
+        (&Crew::default(), 4),
+        take,
+    )?;
     Ok((header, Imported(windows)))
 }
 
@@ -259,6 +263,24 @@ fn overlapping_blocks_give_the_least_quality_in_any_order_of_contigs() {
             );
         }
     }
+}
+
+#[test]
+fn a_file_of_many_batches_loses_no_line_and_numbers_them_all() {
+    let block = |it: usize| {
+        let (contig, position) = (["a", "b", "c"][it / 5000], it % 5000 + 1);
+        format!(
+            "{contig} {position} . N <*> . . END={position};{:x<99} GT:GQ 0/0:{}",
+            "",
+            it % 90 + 1
+        )
+    };
+    let records = Vec::from_iter((0..15_000).map(block));
+    let text = text_of(&Vec::from_iter(records.iter().map(String::as_str)));
+    let imported = import_text(text.as_bytes()).unwrap().1;
+    assert!((0..15_000).all(|it| imported.reference_at(it + 1) == Some((it % 90 + 1) as u8)));
+    let refusal = import_text(text.replace("c\t4000\t", "c\tx\t").as_bytes()).err().unwrap();
+    assert_eq!(format!("{refusal:#}"), "line 14002: its POS is no position");
 }
 
 #[test]

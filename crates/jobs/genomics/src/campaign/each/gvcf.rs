@@ -9,7 +9,7 @@ use logstep_api::Emit;
 use logstep_io::fs::unreadable;
 
 use super::{Task, results::Held};
-use crate::{archive::Maker, campaign::imports, grid::Blocks};
+use crate::{archive::Maker, campaign::imports, crew::Crew, grid::Blocks};
 
 /// How its name may end, without `.gz`. A caller may write its plain VCF too.
 const ENDINGS: [&[&str]; 2] = [&[".g.vcf", ".gvcf"], &[".vcf"]];
@@ -35,7 +35,9 @@ impl Task<'_> {
             anyhow::ensure!(emitted.is_ok(), "the reading has been given up");
             Ok(())
         };
-        let header = imports::read((file, bytes), sample.sex, (letters, study), send, cx);
+        // Other samples' commands have the node's other cores.
+        let alone = (&Crew::default(), 1);
+        let header = imports::read((file, bytes), sample.sex, (letters, study), alone, send, cx);
         // The engine's own errors are not the file's.
         emitted?;
         let header = header.with_context(|| format!("--gvcf-from cannot take its {file_name}"));

@@ -1,0 +1,49 @@
+//! Some lines whose reference blocks have been parsed. That is most of the work, and any thread can do it.
+
+use std::ops::Range;
+
+use super::record::{Layout, Record};
+use crate::evidence::Band;
+
+pub struct Batch {
+    text: Vec<u8>,
+    /// Where each line ends, and what it says if it is a sound block.
+    lines: Vec<(usize, Option<Block>)>,
+}
+
+/// What a record without an alternate allele says.
+pub struct Block {
+    /// Counted from its contig's 0.
+    pub span: Range<u64>,
+    pub band: Band,
+    pub is_only_in_a_gvcf: bool,
+}
+
+impl Block {
+    pub fn of(record: &Record) -> anyhow::Result<Self> {
+        let (span, is_only_in_a_gvcf) = (record.span.clone(), record.is_only_in_a_gvcf());
+        Ok(Self { span, band: record.band()?, is_only_in_a_gvcf })
+    }
+}
+
+impl Batch {
+    pub fn parse(text: Vec<u8>) -> Self {
+        let (mut layout, mut start) = (Layout::default(), 0);
+        let unended = (!text.ends_with(b"\n")).then_some(text.len());
+        let ends = memchr::memchr_iter(b'\n', &text).map(|it| it + 1).chain(unended);
+        let parse = |end| {
+            let line = text[std::mem::replace(&mut start, end)..end].trim_ascii_end();
+            let record = Record::parse(line, &mut layout).ok().filter(Record::is_block);
+            (end, record.and_then(|it| Block::of(&it).ok()))
+        };
+        Self { lines: ends.map(parse).collect(), text }
+    }
+
+    /// Each with its line break.
+    pub fn lines(&self) -> impl Iterator<Item = (&[u8], Option<&Block>)> {
+        let mut start = 0;
+        self.lines.iter().map(move |(end, block)| {
+            (&self.text[std::mem::replace(&mut start, *end)..*end], block.as_ref())
+        })
+    }
+}

@@ -53,6 +53,10 @@ pub struct Leader {
     presence: Arc<()>,
     /// When it has last told its host of a silent commit.
     told_of_silence: Option<Instant>,
+    /// Whether the host has been told to revise the view while it starts, rather than open yet another epoch.
+    starts_revisable: bool,
+    /// The latest revision since it started and its position, until there is a committer to take that.
+    early_revision: Option<(Arc<EpochRecord>, u64)>,
 }
 
 enum State {
@@ -97,6 +101,11 @@ impl Leader {
     ) -> Self {
         let startup = Startup::new(&opening.view, &mut node_state.memory.lock(), opening.gaps());
         let (epoch, since_crash) = (opening.view.epoch, opening.losses.since_crash);
+        // To read the log may take longer than the time between two losses. Only a job with teams has had revisions.
+        let starts_revisable = opening.view.revisions > 0;
+        if starts_revisable {
+            node_state.uplink.tell_host(ToHost::MayRevise(Some(epoch)));
+        }
         let bad_task_note = BadTaskNote::new(opening.launch.id, epoch);
         let state =
             State::Loading(startup, EpochWriter::new(node_state.clone(), opening, position + 1));
@@ -112,6 +121,8 @@ impl Leader {
             started,
             presence,
             told_of_silence,
+            starts_revisable,
+            early_revision: None,
         }
     }
 
@@ -129,6 +140,14 @@ impl Leader {
                     self.started.elapsed(),
                 );
                 (leading.revision, leading.told_host) = (Some((opening, position)), None);
+            }
+            State::Loading(startup, _) | State::Recovering(startup, _) if self.starts_revisable => {
+                startup.handle_revision(
+                    (view, opening.gaps()),
+                    (memory, age),
+                    self.started.elapsed(),
+                );
+                self.early_revision = Some((opening, position));
             }
             _ => {
                 self.retire(memory);
@@ -176,6 +195,9 @@ impl Leader {
             | State::Resigned(startup) => {
                 startup.handle_host_status(host_status);
                 let decided = startup.handle_report(report, now);
+                if decided.1.is_some() && mem::take(&mut self.starts_revisable) {
+                    self.node_state.uplink.tell_host(ToHost::MayRevise(None));
+                }
                 for failure in startup.poll_findings() {
                     self.node_state.uplink.tell_host(ToHost::Failed(failure));
                 }
@@ -215,6 +237,14 @@ impl Leader {
             State::Loading(startup, writer) => self.recover(startup, writer),
             State::Recovering(startup, result) => match result.try_recv() {
                 Ok((committer, ledger)) => self.lead(startup, committer, ledger),
+                // It has told the host why it has given up, but what that meant to do may lapse with the view.
+                Err(TryRecvError::Disconnected) if mem::take(&mut self.starts_revisable) => {
+                    self.node_state.uplink.tell_host(ToHost::MayRevise(None));
+                    if self.early_revision.is_some() {
+                        ask_for_an_epoch(&self.node_state, self.epoch);
+                    }
+                    State::Recovering(startup, result)
+                }
                 Err(_) => State::Recovering(startup, result),
             },
             State::Leading(mut leading) => {
@@ -283,8 +313,8 @@ impl Leader {
             committer: Whereabouts::Here(Box::new(committer)),
             latency_probe: reads_storage.then(|| LatencyProbe::start(spec.state.join("log"))),
             told_host: None,
-            wants_revisions: false,
-            revision: None,
+            wants_revisions: self.starts_revisable,
+            revision: self.early_revision.take(),
         }))
     }
 }

@@ -218,6 +218,10 @@ impl Coordinator {
             && map::has_room_for_teams(coordinator.ledger.shape(), &coordinator.members);
         coordinator.map.scheduler.homes.spread(startup.teams.given_up());
         coordinator.teams.history = startup.teams;
+        // The tree of a revised view does not wait for first reports.
+        if coordinator.members.is_revision() {
+            coordinator.map.scheduler.spoken_for = coordinator.ledger.shape().tasks();
+        }
         coordinator.handle_bad_groups(startup.bad_groups);
         coordinator.settle();
         coordinator
@@ -545,7 +549,7 @@ impl Coordinator {
 
     /// Whether a new view would, though it kept the leader.
     fn has_work_of_all(&self) -> bool {
-        self.is_busy() && !self.wants_revisions() || self.saves.is_under_way()
+        (self.is_busy() || self.saves.is_under_way()) && !self.wants_revisions()
     }
 
     /// Whether hosts are about to join or leave, which would destroy work that all nodes started now.

@@ -238,6 +238,11 @@ impl Members {
         self.epoch
     }
 
+    /// Whether their view revises another.
+    pub(crate) fn is_revision(&self) -> bool {
+        !self.are_all
+    }
+
     pub(crate) fn view_id(&self) -> ViewId {
         self.view_id
     }

@@ -121,9 +121,9 @@ impl Shape {
         stage != Stage::FIRST && self.is_last(stage)
     }
 
-    /// Whether it has so many groups that teams may each take some by themselves.
+    /// Whether it has groups that teams may each take by themselves: samples, or many of any kind.
     pub fn may_have_teams(&self) -> bool {
-        self.group_starts.len() as u64 >= FEWEST_GROUPS_FOR_TEAMS
+        self.has_named_groups() || self.group_starts.len() as u64 >= FEWEST_GROUPS_FOR_TEAMS
     }
 
     /// The number of sources that the nodes list.

@@ -190,7 +190,13 @@ impl Homes {
             };
             let is_kept = home.is_some_and(|home| {
                 home.ranks.add(&ranks.within(&members.rank_set()));
-                holders.full.get(&group).into_iter().for_each(|full| home.full.add(full));
+                holders
+                    .full
+                    .get(&group)
+                    .into_iter()
+                    .for_each(|full| home.full.add(&full.within(&home.ranks)));
+                // More of its sources may have been listed, or pairs have turned out larger.
+                home.size = home.size.max(size_of(group).unwrap_or(0));
                 // While hosts keep being lost, even a large team is safer than a wave of all.
                 are_short_lived && !home.is_found
                     || home.ranks.len() + home.vacancies() <= members.largest_team()

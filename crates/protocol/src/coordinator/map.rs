@@ -86,8 +86,12 @@ impl Fit {
 
 /// Whether a job's groups could have homes among these `members`, if all were of one size.
 pub fn has_room_for_teams(shape: &Shape, members: &Members) -> bool {
-    let places = shape.groups(Stage::FIRST).len().saturating_mul(members.largest_team());
-    shape.may_have_teams() && places >= GROUPS_A_LANE * FEWEST_LANES
+    let groups = shape.groups(Stage::FIRST).len();
+    let places = groups.saturating_mul(members.largest_team());
+    // A few groups get homes only if storage is the limit, which takes many nodes.
+    let are_enough =
+        groups >= FEWEST_LANES || members.largest_team() >= GROUPS_A_LANE * FEWEST_LANES;
+    shape.may_have_teams() && are_enough && places >= GROUPS_A_LANE * FEWEST_LANES
 }
 
 /// About how much the tasks of some whole groups read. It is never 0 if they have any.

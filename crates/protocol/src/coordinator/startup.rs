@@ -69,6 +69,21 @@ impl Startup {
         }
     }
 
+    /// Goes on in a revised `view`, with these `gaps` between losses. The node has lived for its `age`.
+    pub fn handle_revision(
+        &mut self,
+        (view, gaps): (&View, Option<Gaps>),
+        (memory, age): (&mut Memory, Duration),
+        now: Duration,
+    ) {
+        self.health.retire(memory);
+        memory.second_attempts = mem::take(&mut self.second_attempts);
+        memory.handle_view(view, age);
+        (self.members, self.gaps, self.unsaved) = (Members::of(view), gaps, Unsaved::Unknown);
+        self.health.start_again(memory, &self.members, now);
+        self.second_attempts = mem::take(&mut memory.second_attempts);
+    }
+
     /// Ends the epoch, and leaves what the next leader on this node is to know.
     pub fn retire(mut self, memory: &mut Memory) {
         self.health.retire(memory);
@@ -84,10 +99,10 @@ impl Startup {
     pub fn handle_report(&mut self, report: Report, now: Duration) -> (Orders, Option<Renewal>) {
         self.requested_halt = report.requested_halt(self.members.nodes());
         let may_leave = report.has_one_that_stays(self.members.nodes());
-        let Report { claims, evidence, health, silent, .. } = report;
+        let Report { claims, evidence, health, silent, unheard, .. } = report;
         if !claims.finished.is_empty() {
             self.unsaved = Unsaved::Something;
-        } else if self.unsaved == Unsaved::Unknown && silent.is_empty() {
+        } else if self.unsaved == Unsaved::Unknown && silent.is_empty() && unheard.is_empty() {
             self.unsaved = Unsaved::Nothing;
         }
         let late = health.delays.ranks.clone();

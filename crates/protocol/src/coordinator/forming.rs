@@ -14,7 +14,7 @@ use super::{
 use crate::saved::manifest::Manifest;
 
 /// A leader that has led no view before knows nothing of earlier teams. While hosts keep being lost, it has teams only if
-/// some have saved their work within so many epochs.
+/// some have saved their work within so many epochs, or the job has had hardly more.
 const RECENT_EPOCHS: u32 = 2;
 
 /// A member of a larger team is to hold one in so many of the bytes that it has for pairs. Its share of the shuffle then
@@ -41,6 +41,7 @@ impl Coordinator {
         };
         let is_promising = || {
             teams.history.has_led
+                || members.epoch().0 <= 1 + RECENT_EPOCHS
                 || !pacing.are_teams_short_lived(now)
                 || ledger.manifests(Stage::FIRST.next()).iter().rev().any(is_recent)
         };

@@ -57,12 +57,20 @@ struct Home {
     ranks: RangeSet,
     /// Those of them that get no more tasks, since they have no room.
     full: RangeSet,
-    /// How many others it is to have.
-    size: u64,
+    need: Need,
     /// Whether it is only where its tasks were found to be.
     is_found: bool,
     /// The rank with which the next deal begins, so that all get alike when tasks are scarce.
     turn: u64,
+}
+
+/// What a group needs of its home.
+#[derive(Clone, Copy, Default)]
+pub struct Need {
+    /// How many nodes that are not full.
+    pub size: u64,
+    /// Whether they are several, and would each have to spill if they took another such group meanwhile.
+    pub is_heavy: bool,
 }
 
 /// What there is to deal at one tick.
@@ -78,8 +86,10 @@ pub struct Stock<'a> {
     pub withheld: &'a RangeSet,
     /// Whether no more tasks will become known.
     pub is_all: bool,
-    /// How many nodes a group needs that has not been begun, if it may have a home.
-    pub size_of: &'a dyn Fn(u64) -> Option<u64>,
+    /// Whether any task is under way that is not overdue.
+    pub is_moving: bool,
+    /// That of a group that has not been begun, if it may have a home.
+    pub need_of: &'a dyn Fn(u64) -> Option<Need>,
     pub nodes: &'a Nodes<'a>,
 }
 
@@ -112,7 +122,7 @@ struct Dealer<'a> {
     deals: BTreeMap<Rank, Deal>,
     /// For each group with a home, the tasks that are left to deal, if any are.
     left: BTreeMap<u64, RangeSet>,
-    /// The ranks that those tasks wait for.
+    /// The ranks that those tasks wait for, and others that are to begin no group.
     occupied: RangeSet,
     /// The ranks of all homes.
     housed: RangeSet,
@@ -124,7 +134,7 @@ impl Home {
     }
 
     fn vacancies(&self) -> u64 {
-        self.size.saturating_sub(self.takers().len())
+        self.need.size.saturating_sub(self.takers().len())
     }
 }
 
@@ -173,20 +183,20 @@ impl Homes {
     }
 
     /// Takes who asks for tasks, and who has some. A group that was begun in an earlier view is at home on its holders,
-    /// if it has a size.
+    /// if it may have one.
     pub fn handle_claims(
         &mut self,
         (askers, holders): (BTreeMap<Rank, Demand>, Holders),
         (members, are_short_lived): (&Members, bool),
-        size_of: impl Fn(u64) -> Option<u64>,
+        need_of: impl Fn(u64) -> Option<Need>,
     ) {
         self.askers = askers;
         let mut homeless = Vec::new();
         for (group, ranks) in holders.all.into_iter().filter(|it| !self.spread.contains(it.0)) {
             let home = match self.by_group.entry(group) {
                 Entry::Occupied(entry) => Some(entry.into_mut()),
-                Entry::Vacant(entry) => size_of(group)
-                    .map(|size| entry.insert(Home { size, is_found: true, ..Home::default() })),
+                Entry::Vacant(entry) => need_of(group)
+                    .map(|need| entry.insert(Home { need, is_found: true, ..Home::default() })),
             };
             let is_kept = home.is_some_and(|home| {
                 home.ranks.add(&ranks.within(&members.rank_set()));
@@ -196,7 +206,8 @@ impl Homes {
                     .into_iter()
                     .for_each(|full| home.full.add(&full.within(&home.ranks)));
                 // More of its sources may have been listed, or pairs have turned out larger.
-                home.size = home.size.max(size_of(group).unwrap_or(0));
+                home.need =
+                    need_of(group).filter(|it| it.size > home.need.size).unwrap_or(home.need);
                 // While hosts keep being lost, even a large team is safer than a wave of all.
                 are_short_lived && !home.is_found
                     || home.ranks.len() + home.vacancies() <= members.largest_team()
@@ -224,6 +235,10 @@ impl Homes {
         self.by_group.iter_mut().for_each(|(&group, home)| dealer.open(group, home));
         let waited_for = dealer.left.keys().map(|group| self.by_group[group].takers());
         dealer.occupied = Vec::from_iter(waited_for).iter().collect();
+        // If nothing moves, no memory will be freed, and it is better to spill.
+        if stock.is_moving || !dealer.deals.is_empty() || !stock.nodes.reducing.is_empty() {
+            dealer.occupied.add(&self.heavily_laden(stock));
+        }
         for (&group, home) in &mut self.by_group {
             if home.vacancies() > 0 && dealer.left.contains_key(&group) {
                 dealer.recruit(group, home, &mut self.placement);
@@ -253,6 +268,13 @@ impl Homes {
         }
     }
 
+    /// The nodes that are to begin no group until they are rid of a [heavy](Need::is_heavy) one.
+    fn heavily_laden(&self, stock: &Stock) -> RangeSet {
+        let held_up = stock.shape.groups_fed_by(Stage::FIRST, stock.withheld);
+        let homes = self.by_group.iter().filter(|(group, _)| !held_up.contains(**group));
+        homes.filter(|(_, home)| home.need.is_heavy).map(|(_, home)| &home.ranks).collect()
+    }
+
     /// Finds homes for the groups of some `unbegun` tasks, and gives the tasks that have to wait for one.
     fn begin_groups(
         &mut self,
@@ -270,7 +292,7 @@ impl Homes {
                 break;
             }
             from = tasks.end;
-            let Some(size) = (stock.size_of)(group) else {
+            let Some(need) = (stock.need_of)(group) else {
                 set_aside.push(dealer.set_aside(unbegun.within(&tasks.into())));
                 misfits += 1;
                 if misfits >= LOOKAHEAD && dealer.allowance.is_empty() {
@@ -278,9 +300,9 @@ impl Homes {
                 }
                 continue;
             };
-            let mut home = Home { size, ..Home::default() };
+            let mut home = Home { need, ..Home::default() };
             // Within a tick, a node takes small groups until it has enough.
-            if size == 1 && last.len() == 1 && dealer.eager().covers(&last) {
+            if need.size == 1 && last.len() == 1 && dealer.eager().covers(&last) {
                 home.ranks = last;
             }
             dealer.open(group, &mut home);
@@ -289,7 +311,7 @@ impl Homes {
                 dealer.left.remove(&group);
                 return unbegun.within(&(task..u64::MAX).into());
             }
-            if dealer.left.contains_key(&group) {
+            if need.is_heavy || dealer.left.contains_key(&group) {
                 dealer.occupied.add(&home.ranks);
             }
             (last, misfits) = (home.ranks.clone(), 0);
@@ -311,7 +333,8 @@ impl Homes {
         while !idle.is_empty() && dealer.allowance.now > 0 {
             let may_grow = |group: u64, home: &Home| {
                 !nodes.are_short_lived
-                    || home.ranks.len() < nodes.members.largest_team().min(MOST_GROWTH * home.size)
+                    || home.ranks.len()
+                        < nodes.members.largest_team().min(MOST_GROWTH * home.need.size)
                     || !running.contains(group) && !dealer.is_dealt_to(home)
             };
             let homes =

@@ -7,7 +7,10 @@ use logstep_collective::view::{HostId, Rank};
 use logstep_store::ranges::RangeSet;
 
 use super::{
-    homes::Nodes, planner::Planner, scheduler::Scheduler, second_attempts::SecondAttempts,
+    homes::{Need, Nodes},
+    planner::Planner,
+    scheduler::Scheduler,
+    second_attempts::SecondAttempts,
     throttle::Throttle,
 };
 use crate::{
@@ -63,13 +66,13 @@ struct Fit {
 
 impl Fit {
     /// The fewest nodes that hold a group, and keep the cores or storage busy. There are none if that is most nodes.
-    fn size_of(
+    fn need_of(
         &self,
         group: u64,
         ledger: &Ledger,
         planner: &Planner,
         members: &Members,
-    ) -> Option<u64> {
+    ) -> Option<Need> {
         let Room { alone, in_company } = self.room?;
         let numbers = ledger.shape().tasks_of(group..group.saturating_add(1));
         let tasks = planner.tasks().within(&numbers.clone().into()).len();
@@ -80,7 +83,7 @@ impl Fit {
         let size = to_hold.max(to_keep_up);
         (size <= members.largest_team()
             && !planner.sequences().starve(members.threads_a_node(), &numbers))
-        .then_some(size)
+        .then_some(Need { size, is_heavy: size > 1 && bytes / size > alone / 2 })
     }
 }
 
@@ -138,14 +141,14 @@ impl Map {
         let fit = self.fit(ledger, FEWEST_LANES);
         let askers = fit.room.is_some() || !self.scheduler.homes.is_empty();
         let askers = claims.askers.by_rank(if askers { members.nodes() } else { 0 });
-        let size_of = |group| fit.size_of(group, ledger, &self.planner, members);
-        self.scheduler.homes.handle_claims((askers, holders), nodes, size_of);
+        let need_of = |group| fit.need_of(group, ledger, &self.planner, members);
+        self.scheduler.homes.handle_claims((askers, holders), nodes, need_of);
     }
 
     /// The fewest nodes that each group needs, unless it is left to all.
     pub fn sizes(&self, ledger: &Ledger, members: &Members) -> impl Fn(u64) -> Option<u64> {
         let fit = self.fit(ledger, FEWEST_LANES);
-        move |group| fit.size_of(group, ledger, &self.planner, members)
+        move |group| Some(fit.need_of(group, ledger, &self.planner, members)?.size)
     }
 
     /// About how much the tasks of some groups read.
@@ -199,11 +202,11 @@ impl Map {
         let (members, planner) = (nodes.members, &self.planner);
         let at_once = self.throttle.limit(members.threads());
         let fit = self.fit(ledger, self.lanes(members));
-        let size_of = |group| fit.size_of(group, ledger, planner, members);
+        let need_of = |group| fit.need_of(group, ledger, planner, members);
         let mut assignment = self.scheduler.poll_assignment(
             ledger.shape(),
             planner,
-            (nodes, &size_of),
+            (nodes, &need_of),
             at_once,
             closed,
         );

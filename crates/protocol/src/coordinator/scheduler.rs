@@ -10,7 +10,7 @@ use logstep_store::ranges::RangeSet;
 use logstep_timing::{LONGEST_TICK, SHORTEST_TICK, TICK_COST};
 
 use super::{
-    homes::{Dealt, Homes, Nodes, Stock},
+    homes::{Dealt, Homes, Need, Nodes, Stock},
     planner::Planner,
     second_attempts::SecondAttempts,
 };
@@ -54,6 +54,8 @@ pub struct Scheduler {
     seconded: RangeSet,
     accepted: RangeSet,
     demand: Demand,
+    /// Whether any task is under way that is not overdue.
+    is_moving: bool,
     /// How many tasks the nodes want in reserve.
     reserve: u64,
     /// Moving sums of the tasks run and the seconds they took, which give the recent mean task
@@ -82,6 +84,7 @@ impl Scheduler {
             seconded: RangeSet::default(),
             accepted: RangeSet::default(),
             demand: Demand::default(),
+            is_moving: false,
             reserve: 0,
             timed: (0.0, 0.0),
             nodes: members.nodes(),
@@ -146,6 +149,7 @@ impl Scheduler {
         self.withheld.remove(&claims.inherited);
         self.pending.add(&claims.returned.plus(&claims.lost));
         (self.demand, self.reserve) = (claims.demand, claims.reserve);
+        self.is_moving = claims.outstanding > claims.stuck;
         self.second_attempts.advance(now, &self.done);
         // A task that was just given back may be one that its node keeps giving back, for want of room
         // beside a hung one. It must not keep that from its second attempt.
@@ -188,12 +192,12 @@ impl Scheduler {
     }
 
     /// `at_once` is how many tasks can run at a time, given the threads and what storage allows. A group gets
-    /// a home if it has a size.
+    /// a home if it has a need that one can meet.
     pub fn poll_assignment(
         &mut self,
         shape: &Shape,
         planner: &Planner,
-        (nodes, size_of): (&Nodes, &dyn Fn(u64) -> Option<u64>),
+        (nodes, need_of): (&Nodes, &dyn Fn(u64) -> Option<Need>),
         at_once: u64,
         closed: bool,
     ) -> Assignment {
@@ -222,7 +226,8 @@ impl Scheduler {
             known: &self.tasks,
             withheld: &self.withheld.plus(&postponed),
             is_all: planner.unlistable().is_some(),
-            size_of,
+            is_moving: self.is_moving,
+            need_of,
             nodes,
         };
         let Dealt { deals, kept, allowance: demand } = self.homes.deal(&stock, demand);

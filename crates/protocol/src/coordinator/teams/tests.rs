@@ -57,12 +57,15 @@ impl Cluster {
     }
 
     fn of(hosts: Vec<Host>, sizes: &[u64], memory: &mut Memory) -> Self {
-        let view = View::new(Epoch(1), hosts);
         let groups = (0..sizes.len()).map(|group| sizes[..group].iter().sum()).collect();
-        let shape = Shape::of(&Plan { groups, stages: 2, ..Plan::new(sizes.iter().sum()) });
+        let plan = Plan { groups, stages: 2, ..Plan::new(sizes.iter().sum()) };
+        Self::planned(hosts, (&plan, 10_000), memory)
+    }
+
+    fn planned(hosts: Vec<Host>, (plan, task_bytes): (&Plan, u64), memory: &mut Memory) -> Self {
+        let (view, shape) = (View::new(Epoch(1), hosts), Shape::of(plan));
         let save_every = Duration::from_secs(600).into();
-        let settings =
-            Settings { save_every, keep_going: false, task_bytes: 10_000, group_overhead: 0 };
+        let settings = Settings { save_every, keep_going: false, task_bytes, group_overhead: 0 };
         let startup = Startup::new(&view, memory, None);
         let coordinator = Coordinator::new(startup, Ledger::new(1, shape.unwrap()), settings);
         let (now, next, mappers, by_teams, by_all, stuck, failing) = Default::default();

@@ -106,3 +106,27 @@ fn a_broken_link_costs_only_the_wave() {
     assert!(cluster.holders.range(0..20).eq(before.range(0..20)));
     assert!(cluster.by_teams.contains(0));
 }
+
+#[test]
+fn nodes_that_a_group_fills_begin_no_other_until_it_is_reduced() {
+    let hosts = (0..HOSTS).map(host).collect();
+    let cluster = Cluster::of(hosts, &[60; 16], &mut Memory::default());
+    let cluster = Cluster { stuck: Some(Rank(7)), ..cluster }.run();
+    let on_the_stuck = cluster.mappers.iter().filter(|(_, ranks)| ranks.contains(&Rank(7)));
+    assert_eq!(on_the_stuck.count(), 1);
+    assert!(cluster.by_teams.len() > 2, "the others have not gone on");
+}
+
+#[test]
+fn a_lone_sample_has_a_team_if_storage_cannot_feed_most_nodes() {
+    let plan =
+        Plan { groups: vec![0], group_names: vec!["one".into()], stages: 2, ..Plan::new(20) };
+    for (task_bytes, has_team) in [(16 << 20, true), (10_000, false)] {
+        let hosts = (0..64).map(|id| Host { memory_bytes: 1 << 30, ..host(id) }).collect();
+        let cluster = Cluster::planned(hosts, (&plan, task_bytes), &mut Memory::default()).run();
+        assert_eq!(
+            [cluster.by_teams.len(), cluster.by_all.len()],
+            [has_team, !has_team].map(u64::from)
+        );
+    }
+}

@@ -15,8 +15,8 @@ Only the chosen option was built. The others were judged from the code.
 | The second stage, with the CRAM's bytes as pairs | No change to the engine. But those pairs are kept until the job ends, and would grow from 2% of the input to about half |
 | **The second stage, which reads the file that the first has saved** | Chosen. Deliveries, `--keep-going`, `verify` and the serial run needed nothing. The engine gained one call, by the manifests that a wave has anyway |
 
-The price is that commands are reducers. A team goes on to its second stage before any manifest lists its files, so `--each` does without teams, and a lost host ends all commands of a wave.
-To mend that, a team's survey must carry what its first stage has appended.
+The price is that commands are reducers. At first they ran in waves of all nodes, so any lost host ended all of them. A team could not simply go on into them: no manifest lists its CRAM file yet, and its alignments would stay unsaved for hours.
+So a team now ends after the first stage, and each sample becomes a *stray*. A free node takes as many of those as it has threads. To share them among all nodes, and not the free ones, would leave each busy for an hour with one command.
 
 The engine ends a whole wave if a reducer is silent for 20 s, and the job if one times out. In a trial, a `sleep 45` was killed and run again, and one hung sample under `--task-timeout` held back all others. So the shell times these commands itself.
 

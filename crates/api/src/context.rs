@@ -148,7 +148,7 @@ impl Context {
     }
 
     /// The size and the checksum of the output's file of this `name`, if the first stage has made it for the group in
-    /// a `slot`. Only that group's second stage may ask, in a job whose chain is not [quick](crate::Job::is_chain_quick).
+    /// a `slot`. Only that group's second stage may ask, in a job that is [watching](crate::Job::watching).
     pub fn sum_of_saved_output(&self, slot: u32, name: &str) -> anyhow::Result<Option<Sum>> {
         self.saved.as_ref().map_or(Ok(None), |it| it.sum(slot, name))
     }

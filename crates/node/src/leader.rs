@@ -304,6 +304,9 @@ impl Leader {
         let settings = Settings { save_every, keep_going, task_bytes, group_overhead };
         let mut coordinator = Coordinator::new(startup, ledger, settings);
         coordinator.deliver(committer.groups_to_deliver(), keep_going);
+        if spec.job.watching().is_some() {
+            coordinator.expect_commands();
+        }
         if !spec.job.has_side_effects() {
             coordinator.allow_races();
         }

@@ -1,7 +1,7 @@
 //! `call --each`: a user's command runs once on each sample's CRAM file, and its results appear whole.
 
 use crate::{
-    harness::{Job, Signal, wait_until},
+    harness::{Host, Job, Signal, wait_until},
     last_copy::{CALL, call, project},
 };
 
@@ -137,6 +137,25 @@ fn a_kill_leaves_no_half_and_costs_no_command_that_has_ended() {
         assert_eq!(runs(&job).len() + begun.len(), "A B CC".len(), "{begun}");
         assert_eq!(job.sh("cat out/samples/*/n/two | xargs"), "1 2 1 2 1 2\n");
     }
+}
+
+#[test]
+fn a_lost_host_costs_only_its_own_commands() {
+    let job = with_command(
+        "n=echo {sample} >>ran; until [ -e go ]; do sleep 0.1; done; echo >{out}/done",
+    );
+    job.sh("sh sheet A B");
+    let mut hosts = job.start_hosts(&[1, 1], "");
+    wait_until("each host runs one", || job.sh("cat ran || true").lines().count() == 2);
+    let leads = |it: &Host| it.stderr().contains("saved phase");
+    wait_until("the leader has spoken", || hosts.iter().any(leads));
+    let lost = hosts.iter().position(|it| !leads(it)).unwrap();
+    hosts.remove(lost).kill();
+    wait_until("it is missed", || job.count("live_nodes") == 1);
+    job.sh("touch go");
+    hosts.remove(0).wait().assert_success();
+    assert_eq!(runs(&job).split(' ').count(), 3);
+    job.sh("logstep verify out && ls out/samples/A/n/done out/samples/B/n/done");
 }
 
 #[test]

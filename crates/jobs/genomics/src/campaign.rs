@@ -545,7 +545,7 @@ impl Job for Campaign {
     }
 
     fn is_chain_quick(&self) -> bool {
-        self.commands.is_none()
+        true
     }
 
     fn takes_receipts(&self) -> bool {

@@ -16,6 +16,12 @@ use super::{Coordinator, activity::Activity, forming::Candidate};
 const FUTILE_EPOCHS: u32 = 2;
 
 impl Coordinator {
+    /// Says that the later stages of named groups run a user's commands, which may take hours and read what the first
+    /// stage has saved. All groups then become strays after that, so a loss costs only the commands of one node.
+    pub fn expect_commands(&mut self) {
+        self.teams.expects_commands = self.ledger.shape().has_named_groups();
+    }
+
     /// All strays that have no team yet, and those whose pairs are saved, the later stages first.
     pub(super) fn find_strays(&self, now: Duration) -> (RangeSet, Vec<Candidate>) {
         let strays = self.ledger.shape().stages().rev().flat_map(|it| self.strays(it, now));
@@ -46,11 +52,15 @@ impl Coordinator {
             && pacing.is_chain_quick();
         let (are_safer, is_later) = (pacing.are_teams_safer(now), stage != Stage::FIRST);
         let has_had_team = teams.tried_in(stage);
-        if !is_for_teams || !are_safer && has_had_team.is_empty() {
+        let has_commands = is_later && teams.expects_commands;
+        if !is_for_teams || !are_safer && !has_commands && has_had_team.is_empty() {
             return Vec::new();
         }
         let complete =
             self.complete_groups(stage).minus(&teams.groups()).minus(&teams.left_to_all());
+        if has_commands {
+            return self.side_by_side(stage, &complete);
+        }
         let homeless = complete.minus(&self.map.scheduler.homes.groups());
         let any_will_do = is_later && self.futile_epochs() >= FUTILE_EPOCHS;
         let size_of = self.map.sizes(ledger, &self.members);
@@ -63,5 +73,20 @@ impl Coordinator {
             Some(Candidate { stage, groups: group.into(), home: RangeSet::default(), size })
         };
         homeless.iter().filter_map(candidate).collect()
+    }
+
+    /// Shares some `groups` out among the free nodes, and gives none more than its threads take at once.
+    fn side_by_side(&self, stage: Stage, groups: &RangeSet) -> Vec<Candidate> {
+        let Self { members, teams, .. } = self;
+        let free = members.rank_set().minus(&teams.ranks_at_work()).minus(&teams.silent);
+        let each =
+            groups.len().div_ceil(free.len().max(1)).clamp(1, members.threads_a_node().max(1));
+        let candidate = |some: &[u64]| Candidate {
+            stage,
+            groups: some.iter().map(|&it| it..it + 1).collect(),
+            home: RangeSet::default(),
+            size: teams.least_size(stage, some[0]).max(1),
+        };
+        Vec::from_iter(groups.iter()).chunks(each as usize).map(candidate).collect()
     }
 }

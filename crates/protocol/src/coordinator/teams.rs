@@ -51,6 +51,8 @@ const CUT_OFFS: u32 = 3;
 pub struct Teams {
     /// Whether the job and the cluster are such that there may be any.
     pub are_possible: bool,
+    /// See [`Coordinator::expect_commands`].
+    pub expects_commands: bool,
     at_work: BTreeMap<TeamId, Team>,
     /// Results for the next record.
     ready: Vec<Reduced>,
@@ -299,7 +301,8 @@ impl Coordinator {
         let made = Manifest::encode(own, &result.saved_runs, &[], &[]).map(|(it, _)| it);
         groups.iter().for_each(|it| _ = self.teams.next_sizes.remove(&(result.stage, it)));
         team.results.push(result);
-        if shape.has_groups(stage) && !shape.is_last(stage) && !self.is_stopping() {
+        let may_go_on = !self.is_stopping() && !self.teams.expects_commands;
+        if shape.has_groups(stage) && !shape.is_last(stage) && may_go_on {
             let pairs = (&RangeSet::default(), made.as_slice());
             let step;
             (team.wave, step) = Wave::start(stage, groups, &self.ledger, pairs, &team.members, now);

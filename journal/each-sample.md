@@ -18,6 +18,13 @@ Only the chosen option was built. The others were judged from the code.
 The price is that commands are reducers. At first they ran in waves of all nodes, so any lost host ended all of them. A team could not simply go on into them: no manifest lists its CRAM file yet, and its alignments would stay unsaved for hours.
 So a team now ends after the first stage, and each sample becomes a *stray*. A free node takes as many of those as it has threads. To share them among all nodes, and not the free ones, would leave each busy for an hour with one command.
 
+24 small samples with a command of 5 s ran on six hosts as processes, of which one was killed or paused every 4 s or so. These are single runs of the test profile on three cores of a shared machine. Each had the serial run's results and cohort.
+
+| | Seconds | Commands begun |
+| --- | --- | --- |
+| Waves of all nodes | 37, 26 | 52, 34 |
+| Teams | 18, 20, 20 | 26, 26, 26 |
+
 The engine ends a whole wave if a reducer is silent for 20 s, and the job if one times out. In a trial, a `sleep 45` was killed and run again, and one hung sample under `--task-timeout` held back all others. So the shell times these commands itself.
 
 A sample's index is made under another key than its evidence, and so perhaps on another node. The command's copy is read from the containers' heads instead, and a test holds the two equal.

@@ -227,12 +227,12 @@ impl Task<'_> {
             none => none.insert(Inputs::lay_out(&sample.name, self.slot, cx)?),
         };
         let _attempt = Attempt::begin(cx);
-        let variables = [
+        let mut variables = vec![
             (placeholders::CRAM, inputs.cram.clone().into()),
             (placeholders::REFERENCE, inputs::reference(self.reference, cx)?.into()),
             (placeholders::SAMPLE, sample.name.clone().into()),
-            (placeholders::SEX, sample.sex.to_string().into()),
         ];
+        variables.extend(subject.sex.map(|it| (placeholders::SEX, it.to_string().into())));
         let outcome = {
             let bytes = command.memory_bytes.unwrap_or(0);
             let _cores = commands.cores.take(command.cores, cx)?;

@@ -15,11 +15,11 @@ None of the losing options below was built. Their verdicts are by reasoning, unl
 | A bucket without rows of one input | Every task sends every bucket a piece, if only an empty one. So all buckets have the same columns and types | Passing `None`, which every join would have to test for |
 | Splitters and hot keys | A step of its own samples one task in eight. It is saved, so a resume has the same buckets | The engine's sketches, which depend on the cluster. Mapping in the script, which would start Polars' threads before the fork |
 | Comparing rows with splitters | Column by column, by their ranks among the splitters' values | A prefix of the first column, which puts a whole chromosome in one bucket |
-| Large values | The node cuts them into pairs of 64 KiB, and streams those to the reducing worker | Larger blocks in the router and the merge, which hold one from every sender. So this is Python's alone, and `stream` and Rust jobs are as they were |
+| Large values | The node cuts them into records of 64 KiB | Larger blocks in the router and the merge, which hold one from every sender. This was Python's alone at first, and is [now the engine's](#touching-storage-once) |
 | The output's copy | Tasks' files of 256 KiB or more are linked, if a copy would have the same access and only the owner may write them | Linking all. Whoever may write in the output could then change the pickles that a resume loads |
 | A notebook's cell that is run again | It does the job again, if its text is the same and it has finished that job in this session | Reusing the steps. Another cell may have changed a package's setting |
 
-## Measured
+## Measured at first
 
 `bench/rivals/table_jobs.py` at its large size, on two cores of a machine whose load was 60 to 90, with a development build. All engines gave the same answers. The runs alternated, and the rivals ran only twice.
 Ray was not run, nor the small size, nor 32 cores. **Every target for time is missed.**
@@ -40,14 +40,51 @@ The rechunk does not use tables, and so shows what the large values gain alone. 
 | Before | 2,075 | 1,038 | 3.0 | 19,482 |
 | After | 1,556 | 519 | 2.0 | 15,470 |
 
+## Touching storage once
+
+A profile of that version had the rechunk read its input three times, and a reducer's file written twice. Pages being cleared were 35% to 46% of the sort's samples.
+
+| Question | Chosen | And not |
+| --- | --- | --- |
+| Large values in any job | The collector cuts them into fragments with the pair's own key and place, and the reducer's merge joins them. An id keeps two equal pairs apart where content decides ties | Python's own fragments, which are deleted. They could not serve a chained stage, and `stream` would have needed the same again |
+| The input's checksums | A chunk of a Zarr array counts as a file in `tasks` does: beyond 1 MiB it has only its stamp. That also spares the reading as the step ends. Mounts without change times keep the sums | Dropping the sums of all files that the first task does not read, which would refuse a resume for any table that a script makes anew. Summing through a memory map, which would only hide the reading from the modelled server |
+| A reducer's files | From 256 KiB on, the node sums, syncs and links the task's own file, unless that has a second name or other permissions than a copy would | A rename, which would break a link to it beside it |
+| The script's check of its output | Linked files of a large step that is under an hour old go by their dates, as in [the last check](last-check.md) | Reading all of them on one host |
+| The output's pairs | The script still copies them | Linking them, which was built and taken back: [output and step could be changed through each other](bugs/new-python-output-linked-to-saved-step.md) |
+| Pickling | A large value's pickler notices the script's classes and foreign byte orders itself | Searching the pickle for them. That was 7.5% of the rechunk's samples, and a chance match had the value pickled again |
+| pandas' guessed types | Each bucket notes a digest of its types. If those differ, one more step writes the files again with one schema | Types from the input, which say nothing of the columns that `reduce` makes |
+
+Other files of 1 to 64 MiB whose paths a function builds are still read twice, for the checksum and by the task. A host's page cache should serve the second, but that was not measured on a file server.
+
+These are three alternating runs each, with a new seed and release builds, on two cores of a shared machine whose load was 60 to 75 and whose disk was busy. The answers agreed with the rivals'.
+"Before" is the version above. For both, the times now leave out the import of `pyarrow`, about 0.3 s, as they do the rivals' imports. Ray was not run, nor Spark on the tables, since the trial found both slower than Dask there.
+
+| Job | Before, s | Now, s | Rival, s | Lead, by the middles | Target |
+| --- | --- | --- | --- | --- | --- |
+| Group-by | 3.5, 2.8, 2.9 | 2.8, 2.4, 2.9 | Dask 9.6, 8.9, 8.9 | 3.2, and 3.1 before | 3 |
+| Join | 4.0, 4.0, 5.2 | 4.1, 4.2, 4.7 | Dask 8.5, 7.9, 7.2 | 1.9 | 2.5, **missed** |
+| Sort | 3.6, 3.9, 3.0 | 4.4, 3.6, 3.1 | Spark 9.0, 7.0, 7.6 | 2.1 | 4, **missed** |
+| Rechunk | 3.3, 2.9, 3.1 | 3.0, 2.2, 2.5 | Dask 1.9, 2.5, 3.5 | 1.0 | 1.3, **missed** |
+| Rechunk at 250 MB/s | 10.6, once | 6.4, 6.8, 6.9 | Dask 5.6, 4.8, 5.4 | 0.8 | 0.95, **missed** |
+| Its MB read and written | 1,556 and 519 | 545 and 519 | 518 and 518 | 1.03 of the least | 1.05 |
+
+So the gain is in storage's traffic, and the tables' times on a local disk have not moved by more than their noise. The changes were not all timed apart:
+
+- **The link** spares the sort 500 MB of writes. With its output in memory, the sort took 2.4, 2.4 and 1.9 s for 2.5, 3.2 and 2.5. On the disk it took 3.2, 2.5 and 3.5 s for 2.8, 3.0 and 2.6. The join gained nothing sure on either.
+- **Starting the writeback** as each file is written: 3.2 s against 3.3 for the sort, and 3.5 against 3.6 for the join, by the middles of three. That is within the noise. It stays since the copy had done the same.
+- **Placing strings by their first eight bytes** took the search from about 5% of the sort's samples to under 3%.
+
 ## Where the time still goes
 
-- **The input is read three times** if its files have up to 64 MiB and `tasks` does not name them: by the task, for the watcher's checksum, and as the step ends. The target of 1.05 needs both of those gone. A budget for each node would make it depend on the cluster whether a rewritten file is refused, so nothing was changed.
-- **A reducer's file is written twice,** in its folder and in the step's. One sort took 0.6 s for the sample, 1.7 s to map, 1.5 s to reduce, 0.5 s to start and wait, and 0.5 s to publish, most of that in checking the output again.
-- **Fresh pages.** In a profile before the output was linked, Linux had 75% of the sort's samples: a third of those idle, and a quarter clearing pages. Polars had 13% of the group-by's, and logstep's own program 3%.
+- **Fresh pages** are still 42% of the sort's samples: the node's for the pairs, and the page cache's for the output. On this virtual machine the same 500 MB cost the node from 0.2 to 1.3 s, from run to run. Only a node that gave its pairs' pages back as it reduces could spare some.
+- **The sample** is a step of its own, with new workers, and takes 0.3 to 0.8 s of a sort or a join.
+- **On the server,** a worker computes or waits, and never both. So the rechunk takes about the sum of 4.1 s of transfer and its 2.4 s on a local disk.
+- **The output is read once for its sums, and then read back twice.**
 
 ## Wrong guesses
 
 - Arrow's `to_numpy` and `take` import pandas in each worker, if that is installed. Numbers now go by their buffers.
+- Polars 2 reads `POLARS_MAX_THREADS` as it is imported, and not on first use, so each worker had a thread for every core. It now reads that again.
+- The copy of a reducer's files was 20% of the sort's samples, so the link was to save most of a second. On a busy disk, the wait for the sync took its place.
 - Hashing a whole column at once took 77 ms, for the fresh arrays. In blocks of 32,768 rows it takes 12.
 - The first version cut any hot range of keys into parts by task, though only those of one key then ascend. It takes several inputs to meet that, and `test_buckets.py` now checks it.

@@ -27,3 +27,15 @@ bwa's alignments of the real reads, with samtools' duplicate flags. A wrong geno
 | HG002, HiSeq | 235 | 0 | 0 | 6 |
 | NA12878, Platinum | 197 | 4 | 4 | 14 |
 | HG002, NovaSeq | 360 | 0 | 0 | 8 |
+
+## Time
+
+400,000 of bwa's sorted reads on chromosome 20, on three shared cores and a debug build. Each figure is the median of three runs.
+
+| | CPU seconds, aligned | Kept | Wall seconds, aligned | Kept |
+| --- | --- | --- | --- | --- |
+| BAM | 1.96 | 1.54 | 0.77 | 0.63 |
+| CRAM | 2.31 | 2.09 | 1.07 | 1.03 |
+
+So it is hardly quicker, since decoding and pairing cost more than our aligner does. Kept hits also lack the aligner's bits of mismatches, and take the packer's slower way.
+What it does save is the index: a host loads 16 MB of this reference, and not 205. The file's bytes are read once.

@@ -28,6 +28,13 @@ bwa's alignments of the real reads, with samtools' duplicate flags. A wrong geno
 | NA12878, Platinum | 197 | 4 | 4 | 14 |
 | HG002, NovaSeq | 360 | 0 | 0 | 8 |
 
+With bwa put before `bench/accuracy --seed 31337`, one run each, the harder sets agree too:
+
+| Errors | NovaSeq at 7x | At 13x | At 25x | Flat at 13x | Stutter | Short inserts | 5% apart | HLA |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Our aligner | 321 | 23 | 0 | 29 | 4 | 15 | 16 | 560 |
+| Kept | 320 | 20 | 1 | 27 | 4 | 13 | 16 | 546 |
+
 ## Time
 
 400,000 of bwa's sorted reads on chromosome 20, on three shared cores and a debug build. Each figure is the median of three runs.

@@ -120,7 +120,7 @@ so at 15x one end in seven has no such clip. About seven fragments cross that en
 - **The depth must beat two other stories:** that a chromosome is missing beyond the ends, and that nothing is amiss.
 
 The sets have 150-base reads and inserts of 300 to 400. *Genes* are 180 with five exons, a third of those over a kilobase, and a SNP in every 230 bases of the copy. *Variants* are 450 loci with one or two deletions of up to 6 kb,
-insertions or replaced blocks, and SNPs around them. *Close* has 420 deletions with an intron's ends, 3 kb apart. In *uneven* and *close*, two loci in seven are 1.6 times as deep. Each figure sums three seeds. No weight was tuned to these.
+insertions or replaced blocks, and SNPs around them. *Close* has 420 deletions with an intron's ends, 3 kb apart. In *uneven* and *close*, two loci in seven are 1.6 times as deep. Each figure sums three seeds. No weight was tuned to these, though later rules were checked on them.
 
 | At 30x, and at 15x | Edges | Shores |
 | --- | --- | --- |
@@ -135,11 +135,13 @@ insertions or replaced blocks, and SNPs around them. *Close* has 420 deletions w
 
 Three seeds that were used in tuning had 1 and 5 long exons of 296. An exon that is known to have a copy loses its true variants inland, as before, since nothing tells whose they are.
 
+On seed 31337, which played no part either, `bench/accuracy` has the same errors as before in 21 of its 22 sets with a truth, and two fewer among missing paralogues.
+
 **Wrong guesses.**
 - That two strong shores make an exon. Between two deletions 6 kb apart they lost a tenth of all SNPs. A shallow stretch now gets no benefit of the doubt, and a dip within it counts against it.
 - That two leaps are no accident. NovaSeq's fragments reach 1,400 bases, and eighths of HG002 had 28 more errors. A weak shore's mates must now be a kilobase further than it.
 - That a leap links exons. In HLA-DRB1 a mobile element's reads leapt to where it had been put in, and the chain cost 93 errors. Only a stretch with an intron's ends, a tail or two skips now speaks for its neighbours.
-- To believe a lone intron 4 dB sooner lost 16 more of 280 close deletions.
+- To believe a lone intron 4 dB sooner lost about 16 more of 280 close deletions.
 
 **Left open.** A region is weighed by itself. So the part of an exon that lies across a region's border is known only by its own end, and is missed if few reads show that, or its depth is low by chance. Most misses are such.
 The neighbour knows, but only the evidence could pass that on.

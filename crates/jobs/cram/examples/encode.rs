@@ -5,30 +5,36 @@
 
 use std::{io, time::Instant};
 
-use logstep_cram::{Encoder, Mate, Position, Record, Version, flags};
+use logstep_cram::{Containers, Encoder, Mate, Position, Record, Version, flags};
 
 /// Those of one region at 30x.
 const READS: usize = 13_000;
+
+/// They are encoded so many times in a row.
+const REGIONS: usize = 16;
 
 fn main() -> anyhow::Result<()> {
     let lines = io::stdin().lines().take(4 * READS).collect::<io::Result<Vec<_>>>()?;
     let reads = lines.as_chunks::<4>().0;
     for version in [Version::V3_0, Version::V3_1] {
-        let (mut encoder, mut out, mut best) = (Encoder::new(version), Vec::new(), u128::MAX);
-        for _ in 0..100 {
-            let started = Instant::now();
-            out.clear();
+        let (mut encoder, mut best, mut bytes) = (Encoder::new(version), u128::MAX, 0);
+        for _ in 0..20 {
+            let (started, mut out) = (Instant::now(), Containers::default());
             encode(reads, &mut encoder, &mut out)?;
-            best = best.min(2 * started.elapsed().as_nanos() / reads.len() as u128);
+            best = best.min(2 * started.elapsed().as_nanos() / (REGIONS * reads.len()) as u128);
+            bytes = 2 * out.bytes.len() / (REGIONS * reads.len());
         }
-        println!("{version}: {best} ns and {} bytes a pair", 2 * out.len() / reads.len());
+        println!("{version}: {best} ns and {bytes} bytes a pair");
     }
     Ok(())
 }
 
-fn encode(reads: &[[String; 4]], encoder: &mut Encoder, out: &mut Vec<u8>) -> anyhow::Result<()> {
-    let mut containers = reads.chunks(encoder.reads_per_container(reads.len()));
-    while let Some(reads) = containers.next() {
+fn encode(
+    reads: &[[String; 4]],
+    encoder: &mut Encoder,
+    out: &mut Containers,
+) -> anyhow::Result<()> {
+    for _ in 0..REGIONS {
         let position = Some(Position { contig: 0, offset: 0 });
         encoder.begin(position, |letters| letters.resize(1 << 17, b'A'));
         for (number, [.., qualities]) in reads.iter().enumerate() {
@@ -57,7 +63,8 @@ fn encode(reads: &[[String; 4]], encoder: &mut Encoder, out: &mut Vec<u8>) -> an
                 Ok(())
             })?;
         }
-        encoder.end(containers.len() == 0, out, &mut Vec::new())?;
+        encoder.end(4, out)?;
     }
+    encoder.flush(out);
     Ok(())
 }

@@ -6,6 +6,7 @@ mod columns;
 mod container;
 mod gzip;
 mod htscodecs;
+mod queue;
 mod rans;
 #[cfg(test)]
 mod tests;
@@ -17,26 +18,32 @@ use anyhow::{Context, Result};
 use md5::{Digest, Md5};
 
 use self::{
-    codecs::Codecs,
     columns::{Columns, Name, Series, tags},
     container::Slice,
-    rans::BLOCKS,
+    queue::Queue,
 };
 use crate::{Feature, IndexEntry, Mate, Position, Record, Version, flags, layout::write_itf8};
 
-/// Encodes a few neighbouring containers at a time. Their bytes depend on their own reads alone.
+/// Encodes one container after another. The bytes of each depend on its own reads alone.
 pub struct Encoder {
     columns: Columns,
     names: Vec<Name>,
-    codecs: Codecs,
     /// The letters from the start of the open container on.
     reference: Vec<u8>,
-    ended: Vec<Slice>,
     slice: Slice,
     /// Where the last read starts in its contig.
     last_start: u64,
     read: OpenRead,
-    blocks: [Vec<u8>; BLOCKS],
+    queue: Queue,
+}
+
+/// Some that are ready, and their entries in the index.
+#[derive(Default)]
+pub struct Containers {
+    /// They lie end to end.
+    pub bytes: Vec<u8>,
+    /// One for each.
+    pub index: Vec<IndexEntry>,
 }
 
 /// The read that has been begun.
@@ -53,12 +60,6 @@ struct OpenRead {
     /// The index of each base that is stored together with its quality.
     spelt_out: Vec<u32>,
 }
-
-/// htslib's default. To find one read, a reader decodes all of its container.
-const MOST_READS: usize = 10_000;
-
-/// Each container costs about 3 KB, which is 8% of so many reads with binned qualities.
-const FEW_READS: usize = 3000;
 
 /// The bits of [`Series::CramFlags`].
 const HAS_QUALITIES: u8 = 1;
@@ -77,26 +78,21 @@ const SUBSTITUTES: [Option<u8>; 256] = {
 };
 
 impl Encoder {
+    /// A container should have no more. To find one read, a reader decodes all of its container. But each
+    /// costs about 3 KB, which is 1% of so many reads with binned qualities.
+    pub const MOST_READS: usize = 16_000;
+
     /// For a file of this `version`.
     pub fn new(version: Version) -> Self {
-        let (columns, names, reference, ended, slice, read, blocks) = Default::default();
-        let codecs = Codecs::new(version);
-        Self { columns, names, codecs, reference, ended, slice, last_start: 0, read, blocks }
-    }
-
-    /// How many of these `reads` a container should have at most.
-    pub fn reads_per_container(&self, reads: usize) -> usize {
-        let side_by_side = if self.codecs.version == Version::V3_0 { reads / FEW_READS } else { 1 };
-        reads.div_ceil(side_by_side.clamp(1, BLOCKS)).min(MOST_READS)
+        let (columns, names, reference, slice, read) = Default::default();
+        Self { columns, names, reference, slice, last_start: 0, read, queue: Queue::new(version) }
     }
 
     /// Begins a container whose first read lies at `start`, or one of reads that lie nowhere. `fetch`
     /// gives the reference's letters from there on, which must reach under all the reads.
     pub fn begin(&mut self, start: Option<Position>, fetch: impl FnOnce(&mut Vec<u8>)) {
-        if self.ended.is_empty() {
-            self.columns.clear();
-            self.names.clear();
-        }
+        self.columns = self.queue.columns();
+        self.names.clear();
         self.last_start = start.map_or(0, |start| start.offset);
         self.slice = Slice { start, end: self.last_start, ..Slice::default() };
         fetch(&mut self.reference);
@@ -215,46 +211,22 @@ impl Encoder {
         Ok(())
     }
 
-    /// Ends the container, which must have a read. Once a few have ended, or if it `is_last`, they are
-    /// appended to `out`, and their entries to `index`.
-    pub fn end(
-        &mut self,
-        is_last: bool,
-        out: &mut Vec<u8>,
-        index: &mut Vec<IndexEntry>,
-    ) -> Result<()> {
-        let Self { columns, codecs, ended, slice, blocks, .. } = self;
-        let md5 = Md5::digest(&self.reference[..slice.span() as usize]).into();
-        ended.push(Slice {
-            ends: columns.ends(),
-            md5: slice.start.map_or([0; _], |_| md5),
-            ..*slice
-        });
-        if !is_last && ended.len() < BLOCKS && codecs.version == Version::V3_0 {
-            return Ok(());
+    /// Ends the container, which must have a read. It goes to `out` once it is ready, and so do earlier ones.
+    ///
+    /// A few are encoded faster side by side than one by one. So up to `most_waiting` are left unfinished.
+    pub fn end(&mut self, most_waiting: usize, out: &mut Containers) -> Result<()> {
+        let mut slice = std::mem::take(&mut self.slice);
+        if slice.start.is_some() {
+            slice.md5 = Md5::digest(&self.reference[..slice.span() as usize]).into();
         }
-        let (mut names, mut rest) = ([&[][..]; BLOCKS], &self.names[..]);
-        for (names, slice) in names.iter_mut().zip(&*ended) {
-            (*names, rest) = rest.split_at(slice.records as usize);
-        }
-        let (scheme, stored) = columns.scheme();
-        blocks.iter_mut().for_each(Vec::clear);
-        for &series in &stored {
-            let (mut parts, mut start) = ([&[][..]; BLOCKS], 0);
-            for (part, end) in parts.iter_mut().zip(ended.iter().map(|it| it.ends[series as usize]))
-            {
-                (*part, start) = (&columns[series][start..end], end);
-            }
-            let packed = codecs.pack(series, parts, names)?;
-            for (((method, packed), part), out) in packed.into_iter().zip(parts).zip(&mut *blocks) {
-                container::write_column(series.id(), method, packed, part.len(), out);
-            }
-        }
-        let ids = Vec::from_iter(stored.into_iter().map(Series::id));
-        index.extend(
-            ended.drain(..).zip(blocks).map(|(it, blocks)| it.write(&scheme, &ids, blocks, out)),
-        );
+        self.queue.push(slice, std::mem::take(&mut self.columns), &self.names)?;
+        self.queue.drain_to(most_waiting, out);
         Ok(())
+    }
+
+    /// Gives `out` all containers that have ended.
+    pub fn flush(&mut self, out: &mut Containers) {
+        self.queue.drain_to(0, out);
     }
 }
 

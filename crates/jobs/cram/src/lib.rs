@@ -12,7 +12,7 @@ mod layout;
 mod reader;
 mod record;
 
-pub use encoder::Encoder;
+pub use encoder::{Containers, Encoder};
 pub use layout::{END_MARKER, IndexEntry, Version, write_start};
 pub use reader::index::read_index;
 pub use reader::{

@@ -53,7 +53,7 @@ use crate::{
     align::{self, Router},
     archive::{Archived, Contents, Maker, Recogniser, Sorter},
     bam, bcftools,
-    cram::{Bin, Cram, Workspace},
+    cram::{Appender, Bin, Cram},
     crew::Crew,
     digests,
     fastq::{LaneReads, Reader, Reads},
@@ -369,7 +369,7 @@ impl Campaign {
     }
 
     fn weigh(&self, pairs: &mut Pairs, out: &mut dyn Emit, cx: &Context) -> Result<()> {
-        let (mut weigher, mut workspace) = (None, Workspace::default());
+        let (mut weigher, mut appender) = (None, None);
         while let Some(mut values) = pairs.next_key()? {
             let weigher = match &mut weigher {
                 Some(weigher) => weigher,
@@ -378,13 +378,11 @@ impl Campaign {
             match Bin::of_key(values.key()).filter(|_| self.options.cram) {
                 Some((sample, bin)) => {
                     let weigh = |region, reads: &mut dyn RegionReads| weigher.weigh(region, reads);
-                    self.cram(sample, cx)?.append(
-                        bin,
-                        &mut values,
-                        (&self.weighers, &mut workspace),
-                        out,
-                        weigh,
-                    )?;
+                    let appender = match &mut appender {
+                        Some(appender) => appender,
+                        none => none.insert(Appender::new(self.cram(sample, cx)?, &self.weighers)),
+                    };
+                    appender.append(bin, &mut values, out, weigh)?;
                     if let Bin::Region(region) = bin {
                         weigher.send(sample, region, out)?;
                     }
@@ -392,6 +390,7 @@ impl Campaign {
                 None => weigher.take(&mut values, out)?,
             }
         }
+        appender.map_or(Ok(()), |it| it.finish(out))?;
         weigher.map_or(Ok(()), |it| it.finish(out))
     }
 

@@ -6,9 +6,10 @@
 //! | --- | --- | --- |
 //! | map | emits every read whole, as its differences from the reference | [`emitter`], [`outlet`], [`value`] |
 //! | chain | gives the caller its values, and flags duplicates | [`sorter`], [`tee`], [`backlog`], [`duplicates`], [`junctions`] |
-//! | | encodes a [`Bin`] as containers, and appends them to the sample's file | [`writer`], [`section`] |
+//! | | encodes a [`Bin`] as containers, and appends them to the sample's file | [`appender`], [`writer`], [`section`] |
 //! | next chain | writes the file's index | [`Cram::index`] |
 
+mod appender;
 mod backlog;
 mod batch;
 mod bin;
@@ -29,23 +30,21 @@ mod writer;
 use anyhow::{Context as _, Result, ensure};
 use libdeflater::{CompressionLvl, Compressor};
 use logstep_align::Genome;
-use logstep_api::{Context, Emit, Values};
+use logstep_api::{Context, Values};
 use logstep_cram::Version;
 
+use self::header::Header;
 pub use self::{
+    appender::Appender,
     bin::Bin,
     emitter::Emitter,
     files::{ArchivedCram, Checksums, check_is_whole, checksums_in, delivered_name, names},
-    tee::Workspace,
 };
-use self::{header::Header, section::Section, tee::Tee};
 use crate::{
     Options,
-    crew::Crew,
     grid::{ArtefactKey, Kind},
     index::Dictionary,
     sheet::{ReadGroup, Sheet},
-    sieve::RegionReads,
     study::Study,
 };
 
@@ -101,39 +100,6 @@ impl<'a> Cram<'a> {
         Ok(Emitter::new(self.header.genome, self.key.slot, row, self.options))
     }
 
-    /// Appends a bin to the file, while `weigh` takes the caller's values from among a region's reads.
-    /// Idle threads of the reducers' crew help.
-    pub fn append(
-        &self,
-        bin: Bin,
-        values: &mut Values,
-        crew_and_space: (&Crew, &mut Workspace),
-        out: &mut dyn Emit,
-        weigh: impl FnOnce(u32, &mut dyn RegionReads) -> Result<()>,
-    ) -> Result<()> {
-        let mut section = self.section();
-        match bin {
-            Bin::Header => {
-                let groups = self.header.read_groups(values)?;
-                logstep_cram::write_start(
-                    self.options.cram_version,
-                    || self.header.lines(&groups),
-                    |it| section.push(it),
-                )?
-            }
-            Bin::Region(region) => {
-                let mut tee = Tee::new(self, crew_and_space, Some(region), values, &mut section);
-                weigh(region, &mut tee)?;
-                tee.finish()?;
-            }
-            Bin::Unmapped(_) => {
-                Tee::new(self, crew_and_space, None, values, &mut section).finish()?
-            }
-            Bin::End => section.push(logstep_cram::END_MARKER)?,
-        }
-        section.finish(self.key, bin, out)
-    }
-
     /// Writes the index, from what each section has said of itself.
     pub fn index(&self, summaries: &mut Values) -> Result<()> {
         let [_, name] = files::names(&self.header.sample.name);
@@ -145,10 +111,5 @@ impl<'a> Cram<'a> {
         let mut packed = vec![0; compressor.gzip_compress_bound(text.len())];
         let size = compressor.gzip_compress(&text, &mut packed)?;
         self.cx.append_output(&name, &packed[..size])
-    }
-
-    fn section(&self) -> Section<'a> {
-        let [name, _] = files::names(&self.header.sample.name);
-        Section::new(name, self.cx)
     }
 }

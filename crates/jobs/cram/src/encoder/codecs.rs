@@ -7,13 +7,13 @@ use super::{
     columns::{Name, Series},
     gzip,
     htscodecs::{self, ORDER_1, PACKED},
-    rans::{BLOCKS, Order, Rans},
+    rans::Order,
     tokeniser::Tokeniser,
 };
 use crate::Version;
 
 /// A block's codec, by the specification's number.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Method {
     Raw = 0,
     Gzip = 1,
@@ -24,10 +24,8 @@ pub enum Method {
 
 /// Packs one column after another.
 pub struct Codecs {
-    pub version: Version,
+    version: Version,
     tokeniser: Tokeniser,
-    rans: Rans,
-    packed: [Vec<u8>; BLOCKS],
 }
 
 /// No codec makes fewer bytes than these any shorter.
@@ -38,62 +36,50 @@ const LEAST_TOKENISED: usize = 200;
 
 impl Codecs {
     pub fn new(version: Version) -> Self {
-        let (tokeniser, packed) = Default::default();
-        Self { version, tokeniser, rans: Rans::new(Simd::detect()), packed }
+        Self { version, tokeniser: Tokeniser::default() }
     }
 
-    /// Packs the `blocks` of one series, which belong to containers with these `names`.
-    pub fn pack<'a>(
-        &'a mut self,
+    /// Packs the `block` of a series into `out`, in a container with these `names`. One whose method is
+    /// [`Method::Rans4x8`] is left for [`Rans`](super::rans::Rans), which takes several at once.
+    pub fn pack(
+        &mut self,
         series: Series,
-        blocks: [&'a [u8]; BLOCKS],
-        names: [&[Name]; BLOCKS],
-    ) -> Result<[(Method, &'a [u8]); BLOCKS]> {
-        let Self { version, tokeniser, rans, packed } = self;
-        let long = blocks.map(|block| if block.len() < LEAST_BYTES { &[] } else { block });
-        packed.iter_mut().for_each(Vec::clear);
-        let each = long.into_iter().zip(names).zip(&mut *packed);
-        let mut each = each.filter(|((block, _), _)| !block.is_empty());
-        let usual = if series == Series::MateCigar { usual_length(blocks[0]) } else { None };
-        let method = match (series, version) {
-            (Series::Name, Version::V3_1) if names[0].len() >= LEAST_TOKENISED => {
-                each.try_for_each(|((text, names), out)| tokeniser.encode(text, names, out))?;
+        block: &[u8],
+        names: &[Name],
+        out: &mut Vec<u8>,
+    ) -> Result<Method> {
+        let usual = if series == Series::MateCigar { usual_length(block) } else { None };
+        Ok(match (series, self.version) {
+            _ if block.len() < LEAST_BYTES => Method::Raw,
+            (Series::Name, Version::V3_1) if names.len() >= LEAST_TOKENISED => {
+                self.tokeniser.encode(block, names, out)?;
                 Method::Tokeniser
             }
             _ if series == Series::Name || usual.is_some() => {
-                for ((text, names), out) in each {
-                    Simd::detect().specialize(
-                        #[inline(always)]
-                        |simd| match usual {
-                            None => {
-                                gzip::names(simd, text, names, out);
-                                gzip::improve(text, names, out);
-                            }
-                            Some(usual) => gzip::tags(simd, text, usual, out),
-                        },
-                    );
-                }
+                Simd::detect().specialize(
+                    #[inline(always)]
+                    |simd| match usual {
+                        None => {
+                            gzip::names(simd, block, names, out);
+                            gzip::improve(block, names, out);
+                        }
+                        Some(usual) => gzip::tags(simd, block, usual, out),
+                    },
+                );
                 Method::Gzip
             }
-            (_, Version::V3_0) => {
-                rans.encode(series.order(), long, packed);
-                Method::Rans4x8
-            }
+            (_, Version::V3_0) => Method::Rans4x8,
             (_, Version::V3_1) => {
-                let order = match series.order() {
-                    _ if series == Series::Qualities && seem_binned(blocks[0]) => PACKED,
-                    _ if series == Series::Qualities => PACKED | ORDER_1,
-                    Order::Zero => 0,
-                    Order::One => ORDER_1,
+                let order = match (series, series.order()) {
+                    (Series::Qualities, _) if seem_binned(block) => PACKED,
+                    (Series::Qualities | Series::MateCigar, _) => PACKED | ORDER_1,
+                    (_, Order::Zero) => 0,
+                    (_, Order::One) => ORDER_1,
                 };
-                each.try_for_each(|((block, _), out)| htscodecs::rans(order, block, out))?;
+                htscodecs::rans(order, block, out)?;
                 Method::RansNx16
             }
-        };
-        Ok(std::array::from_fn(|it| match packed[it].len() < long[it].len() {
-            true => (method, &packed[it][..]),
-            false => (Method::Raw, blocks[it]),
-        }))
+        })
     }
 }
 

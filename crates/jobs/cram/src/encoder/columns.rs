@@ -100,9 +100,6 @@ const BYTE_ARRAY_STOP: u8 = 5;
 #[derive(Default)]
 pub struct Columns([Vec<u8>; ALL.len()]);
 
-/// A place in each column.
-pub type Offsets = [usize; ALL.len()];
-
 /// One of the names in their column, where each ends with a zero.
 #[derive(Clone, Copy)]
 pub struct Name {
@@ -113,11 +110,9 @@ pub struct Name {
 }
 
 impl Name {
-    /// Where it lies in the text of a container whose `first` name is given.
     #[inline(always)]
-    pub fn place_after(&self, first: &Self) -> Range<usize> {
-        let start = (self.start - first.start) as usize;
-        start..start + self.length as usize
+    pub fn place(&self) -> Range<usize> {
+        self.start as usize..(self.start + self.length) as usize
     }
 }
 
@@ -141,10 +136,6 @@ impl Columns {
         self.0.iter_mut().for_each(Vec::clear);
     }
 
-    pub fn ends(&self) -> Offsets {
-        self.0.each_ref().map(Vec::len)
-    }
-
     #[inline(always)]
     pub fn number(&mut self, series: Series, number: u32) {
         write_itf8(number, &mut self[series]);
@@ -163,7 +154,7 @@ impl Columns {
         self[series].extend_from_slice(b"\0\t");
     }
 
-    /// The containers' compression header, and the series that need a block. One whose numbers are all
+    /// The container's compression header, and the series that need a block. One whose numbers are all
     /// the same needs none.
     pub fn scheme(&self) -> (Vec<u8>, Vec<Series>) {
         let (mut fields, mut tags, mut stored) = (Vec::new(), Vec::new(), Vec::new());

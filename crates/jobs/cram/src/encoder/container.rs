@@ -1,6 +1,6 @@
 //! The heads of a container, of its slice and of its blocks.
 
-use super::{codecs::Method, columns::Offsets};
+use super::codecs::Method;
 use crate::{IndexEntry, Position, layout::write_itf8};
 
 /// Where a container's reads lie, and how many they are.
@@ -13,8 +13,6 @@ pub struct Slice {
     pub bases: u64,
     /// That of the reference under them.
     pub md5: [u8; 16],
-    /// Where its blocks end.
-    pub ends: Offsets,
 }
 
 /// The kinds of block.

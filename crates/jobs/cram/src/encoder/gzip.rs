@@ -19,6 +19,9 @@ const HASH_BITS: u32 = 11;
 /// A sequencer's name for a pair takes no more than this.
 const USUAL_BYTES: usize = 12;
 
+/// A repeat costs about as much as so many letters. One that goes on from the name before costs nothing.
+const LETTERS_A_REPEAT: usize = 4;
+
 /// It says deflate, and gives no date, name or system.
 const GZIP_HEAD: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 
@@ -33,16 +36,25 @@ pub fn names(simd: Simd, text: &[u8], names: &[Name], out: &mut Vec<u8>) {
         #[inline(always)]
         |piece, repeats| {
             while let Some(name) = names.get(index)
-                && let Range { start, end } = name.place_after(&names[0])
+                && let Range { start, end } = name.place()
                 && end <= piece.end
             {
                 let (own, back) = (start - 1..end, name.repeats as usize);
                 let distance_to = |back: usize| (name.start - names[index - back].start) as usize;
-                let (length, distance) = match distance_to(back) {
+                let (mut length, distance) = match distance_to(back) {
                     distance @ 1..=Repeat::FARTHEST if back < index => (own.len(), distance),
                     _ => beginnings.search(simd, text, own.clone(), distance_to(1)),
                 };
-                repeats.extend(repeat(&piece, own.start, length, distance));
+                let last = repeats.last_mut().filter(|it| piece.start + it.end() == own.start);
+                let longer = last.filter(|_| back == 0).map(|last| {
+                    let room = Repeat::LONGEST - usize::from(last.length);
+                    let rest = own.start..own.end.min(own.start + room);
+                    (alike(simd, text, rest, last.distance.into()), last)
+                });
+                match longer.filter(|(more, _)| more + LETTERS_A_REPEAT >= length) {
+                    Some((more, last)) => (length, last.length) = (more, last.length + more as u16),
+                    None => repeats.extend(repeat(&piece, own.start, length, distance)),
+                }
                 if length < own.len() {
                     let ending = shared_ending(simd, text, own.clone()).min(own.len() - length);
                     repeats.extend(repeat(&piece, end - ending, ending, own.len()));

@@ -4,30 +4,38 @@ use logstep_align::Simd;
 use super::{
     columns::Name,
     gzip,
-    rans::{BLOCKS, Order, Rans},
+    rans::{Order, Rans},
 };
 use crate::reader::cram::codecs::rans::decode_4x8;
 
 #[test]
-fn any_blocks_come_back_from_rans_and_are_the_same_on_any_processor() {
+fn any_blocks_come_back_from_rans_and_are_the_same_on_any_processor_and_beside_any_others() {
     let mut rng = Rng::with_seed(1);
-    let mut coders = Vec::from_iter(Simd::available().into_iter().map(Rans::new));
+    let processors = Simd::available().into_iter().chain([Simd::detect()]);
+    let mut coders = Vec::from_iter(processors.map(Rans::new));
     for _ in 0..150 {
         let (usual, rarity, longest) = (rng.u8(..), 1 << rng.u8(..14), 64 << rng.u8(..13));
-        let (order, others) =
-            ([Order::Zero, Order::One][rng.usize(..2)], ..=u8::MAX >> rng.u8(..8));
-        let blocks: [Vec<u8>; BLOCKS] = std::array::from_fn(|_| {
-            let length = if rng.u8(..5) == 0 { 0 } else { rng.usize(32..longest) };
-            (0..length)
+        let others = ..=u8::MAX >> rng.u8(..8);
+        let blocks: [Vec<u8>; 6] = std::array::from_fn(|_| {
+            (0..rng.usize(32..longest))
                 .map(|_| if rng.u32(..rarity) == 0 { rng.u8(others) } else { usual })
                 .collect()
         });
-        let mut packed = vec![Default::default(); coders.len()];
-        for (coder, packed) in coders.iter_mut().zip(&mut packed) {
-            coder.encode(order, blocks.each_ref().map(Vec::as_slice), packed);
-        }
-        assert!(packed.iter().all(|it| *it == packed[0]));
-        for (block, packed) in blocks.iter().zip(&packed[0]).filter(|(it, _)| !it.is_empty()) {
+        let orders: [_; 6] = std::array::from_fn(|_| [Order::Zero, Order::One][rng.usize(..2)]);
+        // Each coder has the blocks in another order, and so beside other ones.
+        let pack = |coder: &mut Rans<usize>| {
+            let (mut tags, mut all) = (Vec::from_iter(0..blocks.len()), Vec::new());
+            rng.shuffle(&mut tags);
+            for tag in tags {
+                all.extend(coder.push(tag, orders[tag], blocks[tag].clone()));
+            }
+            all.extend(std::iter::from_fn(|| coder.pop()));
+            all.sort_by_key(|it| it.tag);
+            Vec::from_iter(all.into_iter().map(|it| it.packed))
+        };
+        let packed = Vec::from_iter(coders.iter_mut().map(pack));
+        assert!(packed.iter().all(|it| *it == packed[0] && it.len() == blocks.len()));
+        for (block, packed) in blocks.iter().zip(&packed[0]) {
             let mut unpacked = vec![0; block.len()];
             decode_4x8(packed, &mut unpacked).unwrap();
             assert!(unpacked == *block);

@@ -40,7 +40,7 @@ const MOST_DIGITS: usize = 9;
 
 impl Tokeniser {
     pub fn encode(&mut self, text: &[u8], names: &[Name], out: &mut Vec<u8>) -> Result<()> {
-        let spelt = names.iter().map(|name| &text[name.place_after(&names[0])]);
+        let spelt = names.iter().map(|name| &text[name.place()]);
         self.places.resize_with(MOST_PLACES, Default::default);
         self.places.iter_mut().flatten().for_each(Vec::clear);
         let prefix = prefix_of(spelt.clone());

@@ -1,11 +1,11 @@
-//! One bin's stretch of a sample's file. Its bytes go straight to the file, and only a summary goes
+//! One reducer's stretch of a sample's file. Its bytes go straight to the file, and only summaries go
 //! on to the next stage, for the index.
 
 use std::io::Write;
 
 use anyhow::Result;
 use logstep_api::{Context, Emit, Values};
-use logstep_cram::IndexEntry;
+use logstep_cram::{Containers, IndexEntry};
 use serde::{Deserialize, Serialize};
 
 use super::Bin;
@@ -30,9 +30,14 @@ impl<'a> Section<'a> {
         Self { file, cx, summary: Summary::default() }
     }
 
-    pub fn push_containers(&mut self, bytes: &[u8], containers: &[IndexEntry]) -> Result<()> {
-        self.summary.containers.extend_from_slice(containers);
-        self.push(bytes)
+    /// Leaves `containers` empty.
+    pub fn take(&mut self, containers: &mut Containers) -> Result<()> {
+        if !containers.index.is_empty() {
+            self.summary.containers.append(&mut containers.index);
+            self.push(&containers.bytes)?;
+            containers.bytes.clear();
+        }
+        Ok(())
     }
 
     /// For the bytes before the file's first container, or after its last.
@@ -41,8 +46,9 @@ impl<'a> Section<'a> {
         self.cx.append_output(&self.file, bytes)
     }
 
-    pub fn finish(self, key: ArtefactKey, bin: Bin, out: &mut dyn Emit) -> Result<()> {
-        let summary = postcard::to_stdvec(&self.summary)?;
+    /// Emits what it has appended since the last time. No other summary may name the same `bin`.
+    pub fn summarize(&mut self, key: ArtefactKey, bin: Bin, out: &mut dyn Emit) -> Result<()> {
+        let summary = postcard::to_stdvec(&std::mem::take(&mut self.summary))?;
         out.emit_ordered(&key.encode(), bin.order(), &summary)
     }
 }

@@ -27,6 +27,9 @@ use crate::{
 /// About what a batch takes while it is encoded. Threads help only if the node's scratch space has that.
 const BYTES_A_BATCH: usize = 8 << 20;
 
+/// So many unfinished containers keep the encoder's lanes full, if there is memory for them.
+const MOST_WAITING: usize = 5;
+
 /// The file and the caller take turns, so that each finds its tables in the cache. A turn has about so many
 /// bytes for the caller.
 const TURN_BYTES: usize = 8 << 10;
@@ -116,6 +119,13 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
     }
 }
 
+impl Workspace {
+    /// Appends the containers that are still unfinished.
+    pub fn flush(&mut self, section: &mut Section) -> Result<()> {
+        self.own.as_mut().map_or(Ok(()), |(_, writer)| section.take(writer.flush()))
+    }
+}
+
 impl Cutter<'_, '_> {
     /// Gives the backlog all shelved mates that start no later than `start`.
     #[inline(always)]
@@ -142,19 +152,24 @@ impl Cutter<'_, '_> {
 
         let own = space.own.get_or_insert_with(new);
         space.backlog.cut(is_last, &mut own.0, &mut self.shelf)?;
-        let encode =
-            |(batch, writer): &mut (Batch, Writer)| writer.encode(batch, is_placed, header);
+        // The helpers' containers lie between this thread's earlier ones and its next.
+        if !self.waiting.is_empty() {
+            self.section.take(own.1.flush())?;
+        }
+        let encode = |(batch, writer): &mut (Batch, Writer), most_waiting| {
+            writer.encode(batch, is_placed, header, most_waiting)
+        };
         thread::scope(|scope| {
-            let helpers = self.waiting.iter_mut().map(|(work, _)| scope.spawn(|| encode(work)));
+            let helpers = self.waiting.iter_mut().map(|(work, _)| scope.spawn(|| encode(work, 0)));
             let helpers = Vec::from_iter(helpers);
-            encode(own)?;
+            encode(own, MOST_WAITING.min(cx.scratch_bytes() / BYTES_A_BATCH / 2))?;
             let mut outcomes = helpers.into_iter().map(|helper| helper.join());
             outcomes.try_for_each(|it| it.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
         })?;
-        for ((_, writer), _) in self.waiting.drain(..) {
-            self.section.push_containers(&writer.bytes, &writer.containers)?;
+        for ((_, mut writer), _) in self.waiting.drain(..) {
+            self.section.take(&mut writer.ready)?;
         }
-        self.section.push_containers(&own.1.bytes, &own.1.containers)
+        self.section.take(&mut own.1.ready)
     }
 }
 

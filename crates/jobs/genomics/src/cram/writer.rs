@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use logstep_align::{Genome, Simd, prefetch};
-use logstep_cram::{Encoder, IndexEntry, Mate, Position, Record, Version, flags};
+use logstep_cram::{Containers, Encoder, Mate, Position, Record, Version, flags};
 
 use super::{
     batch::{Batch, Slot},
@@ -18,9 +18,8 @@ const AHEAD: usize = 6;
 /// Encodes one batch after another.
 pub struct Writer {
     encoder: Encoder,
-    /// The containers of the last batch.
-    pub bytes: Vec<u8>,
-    pub containers: Vec<IndexEntry>,
+    /// Its containers, until they are taken.
+    pub ready: Containers,
     /// For each entry of the batch, the places of its records among the slots.
     places: Vec<[u32; 2]>,
     /// The CIGAR of the last read that matched as a whole, after its length.
@@ -37,16 +36,21 @@ struct Home<'a> {
 
 impl Writer {
     pub fn new(version: Version) -> Self {
-        let (bytes, containers, places, plain_cigar, letters) = Default::default();
+        let (ready, places, plain_cigar, letters) = Default::default();
         let encoder = Encoder::new(version);
-        Self { encoder, bytes, containers, places, plain_cigar, letters }
+        Self { encoder, ready, places, plain_cigar, letters }
     }
 
-    /// Encodes a batch, all of whose reads have a position if it `is_placed`, or else none.
-    pub fn encode(&mut self, batch: &Batch, is_placed: bool, header: &Header) -> Result<()> {
+    /// Encodes a batch, all of whose reads have a position if it `is_placed`, or else none. Up to
+    /// `most_waiting` containers are left to be finished beside later ones, or by [`flush`](Self::flush).
+    pub fn encode(
+        &mut self,
+        batch: &Batch,
+        is_placed: bool,
+        header: &Header,
+        most_waiting: usize,
+    ) -> Result<()> {
         let Header { genome, dictionary, .. } = *header;
-        self.bytes.clear();
-        self.containers.clear();
         self.places.clear();
         self.places.resize(batch.entries.len(), [u32::MAX; 2]);
         for (place, slot) in (0..).zip(&batch.slots) {
@@ -54,12 +58,11 @@ impl Writer {
         }
 
         let (start_of, mut first) = (|slot: &Slot| batch.origin + slot.offset(), 0);
-        let most = self.encoder.reads_per_container(batch.slots.len());
         while let Some(start) = batch.slots.get(first).map(start_of) {
             let contig = genome.contig_at(start);
             let home = Home { genome, number: contig.number as u32, span: contig.span };
             let left = batch.slots[first..].partition_point(|it| start_of(it) < home.span.end);
-            let slots = first..first + left.div_ceil(left.div_ceil(most));
+            let slots = first..first + left.div_ceil(left.div_ceil(Encoder::MOST_READS));
             let end = start_of(&batch.slots[slots.end - 1]) + u64::from(batch.longest_span.max(1));
             self.encoder.begin(is_placed.then(|| home.locate(start)), |letters| {
                 let span = start..end.min(home.span.end);
@@ -71,9 +74,15 @@ impl Writer {
                 || self.write_records(batch, slots.clone(), &home),
             )?;
             first = slots.end;
-            self.encoder.end(first == batch.slots.len(), &mut self.bytes, &mut self.containers)?;
+            self.encoder.end(most_waiting, &mut self.ready)?;
         }
         Ok(())
+    }
+
+    /// Gives all its containers that have not been taken.
+    pub fn flush(&mut self) -> &mut Containers {
+        self.encoder.flush(&mut self.ready);
+        &mut self.ready
     }
 
     #[inline(always)]

@@ -123,6 +123,8 @@ a MooseFS file server on one machine.
 - [A CRAM for each sample](cram.md): one file from many reducers, without a chromosome in memory.
 - [The CRAM's columns](cram-columns.md): one form of a read from the aligner on, and the codecs.
 - [What `--cram` costs](cram-lanes.md): rANS on sixteen lanes, and names deflated without a search.
+- [One container for a region](whole-containers.md): smaller CRAM files, with blocks of several containers side by side.
+- [One shuffled value for a pair](one-value-a-pair.md): the reducer restores the caller's values from the file's records.
 - [One large pair of gzip files](large-files.md): spread over the cluster, and read once.
 - [Parsing, packing and BAM input](parsing-and-packing.md): reads used where they lie, and masks that were not one instruction.
 - [An inflater of our own](inflater.md): lanes that synchronise themselves.

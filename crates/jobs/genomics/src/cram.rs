@@ -1,11 +1,11 @@
 //! `--cram`: each sample's reads, sorted, as one indexed CRAM file.
 //!
-//! The reads travel under the caller's keys, and mostly with its values:
+//! The reads travel under the caller's keys, and mostly in place of its values:
 //!
 //! | Step | What it does | Module |
 //! | --- | --- | --- |
 //! | map | emits every read whole, as its differences from the reference | [`emitter`], [`outlet`], [`value`] |
-//! | chain | gives the caller its values, and flags duplicates | [`sorter`], [`tee`], [`backlog`], [`duplicates`], [`junctions`] |
+//! | chain | gives the caller its values, and flags duplicates | [`sorter`], [`tee`], [`stand_ins`], [`backlog`], [`duplicates`], [`junctions`] |
 //! | | encodes a [`Bin`] as containers, and appends them to the sample's file | [`appender`], [`writer`], [`section`] |
 //! | next chain | writes the file's index | [`Cram::index`] |
 
@@ -23,6 +23,7 @@ mod outlet;
 mod section;
 mod shelf;
 mod sorter;
+mod stand_ins;
 mod tee;
 mod value;
 mod writer;

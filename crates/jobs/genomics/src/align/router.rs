@@ -99,6 +99,7 @@ impl<'a> Router<'a> {
 
     #[inline(always)]
     fn emit_reads(&mut self, batch: &Batch, hits: &Alignments, splits: &Splits) -> Result<()> {
+        let stands_in = self.outlet.cram.is_some() && !self.sets_apart;
         for index in (0..batch.len()).step_by(2) {
             // With the forward mate first, the branches on their strands can be predicted.
             let left = index + usize::from(hits.get(index).is_some_and(|hit| hit.reverse));
@@ -109,7 +110,7 @@ impl<'a> Router<'a> {
             // Plain pairs need no reference, and even a prefetch waits for the page table.
             let is_plain = self.paired
                 && hits.mismatches(index).and(hits.mismatches(index + 1)).is_some()
-                && matches!(mates, [Some(left), Some(right)] if left.end <= right.start);
+                && matches!(mates, [Some(left), Some(right)] if stands_in || left.end <= right.start);
             if !is_plain {
                 mates.iter().flatten().for_each(|hit| self.genome.prefetch(hit.start));
             }
@@ -204,6 +205,11 @@ impl<'a> Router<'a> {
                 let written = self.packer.pack(&mut segment, envelope, &mut self.outlet.value)?;
                 self.outlet.emit(written)?;
             }
+            return Ok(());
+        }
+        if let Some(cram) = self.outlet.cram.as_mut().filter(|_| !self.sets_apart)
+            && cram.stand_in(mismatches.is_some(), self.outlet.out)?
+        {
             return Ok(());
         }
         if let ([Some(first), Some(second)], Some(mismatches)) = (reads, mismatches)

@@ -123,9 +123,11 @@ impl Reads {
 
     fn proportions(self, options: &Options) -> Proportions {
         let Self { file_bytes, count, bases, name_bytes, quality_bytes } = self;
+        // Unless the job finds the duplicates, the caller's values travel beside the file's.
+        let overhead = if options.finds_duplicates() { 15.0 } else { 28.0 };
         let (mapped, cram) = match options.cram {
             true => (
-                32.0 * count + 0.5 * name_bytes + 1.5 * quality_bytes,
+                overhead * count + name_bytes / 3.0 + 1.5 * quality_bytes,
                 count + 0.2 * name_bytes + quality_bytes,
             ),
             false => (0.1 * bases, 0.0),

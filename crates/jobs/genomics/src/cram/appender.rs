@@ -16,7 +16,7 @@ pub struct Appender<'a> {
     cram: Cram<'a>,
     /// That of the node's reducers, whose idle threads help.
     crew: &'a Crew,
-    space: Workspace,
+    space: Workspace<'a>,
     section: Section<'a>,
     /// Its summary has yet to be emitted.
     last: Option<Bin>,
@@ -26,7 +26,7 @@ impl<'a> Appender<'a> {
     pub fn new(cram: Cram<'a>, crew: &'a Crew) -> Self {
         let [name, _] = files::names(&cram.header.sample.name);
         let section = Section::new(name, cram.cx);
-        Self { cram, crew, space: Workspace::default(), section, last: None }
+        Self { space: Workspace::new(cram.header.genome), cram, crew, section, last: None }
     }
 
     /// Appends a bin, while `weigh` takes the caller's values from among a region's reads.

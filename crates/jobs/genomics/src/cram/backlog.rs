@@ -9,8 +9,9 @@ use super::{
     batch::{Batch, Entry, Slot},
     duplicates::{self, Candidate, Rivals},
     shelf::{Mate, Shelf},
-    value::{self, DAMAGED, Records},
+    value::{DAMAGED, Records},
 };
+use crate::read::Rank;
 
 /// A batch is cut when any of these has been added since the last.
 const MOST: Load = Load { records: 20_000, bases: 3 << 20, bytes: 2 << 20 };
@@ -44,13 +45,15 @@ impl Backlog {
         self.added = Load::default();
     }
 
-    /// Takes the file's `part` of a value whose order has this `start`.
+    /// Takes the bid of a read that is elsewhere, or is yet to come.
+    pub fn add_candidate(&mut self, candidate: Candidate) {
+        self.rivals.add(candidate, false);
+    }
+
+    /// Takes the file's `part` of a value, which holds these `records`. They have a `rank` if duplicates are flagged.
     #[inline(always)]
-    pub fn add(&mut self, part: &[u8], start: u64, flags_duplicates: bool) -> Result<()> {
-        if let Some(candidate) = value::candidate(part) {
-            self.rivals.add(candidate?, false);
-            return Ok(());
-        }
+    pub fn add(&mut self, part: &[u8], records: &Records, rank: Option<Rank>) {
+        let start = records.placements[0].start;
         // In a deep pile an entry is judged before it can be forgotten.
         let oldest = self.held.entries.len().saturating_sub(duplicates::MEMORY.molecules / 3);
         self.judge_while(|number, it| {
@@ -58,8 +61,9 @@ impl Backlog {
         });
         self.rivals.offset = (start - self.held.origin) as i32;
 
-        let records = Records::read(part, start).context(DAMAGED)?;
-        if flags_duplicates && let Some(candidate) = Candidate::of(&records, 0) {
+        if let Some(rank) = rank
+            && let Some(candidate) = Candidate::of(records, 0, rank)
+        {
             self.unjudged.push_back((self.held.entries.len(), candidate));
             self.rivals.add(candidate, records.has_both());
         }
@@ -72,16 +76,15 @@ impl Backlog {
             self.added.bases += placement.length;
         }
         self.added.bytes += part.len();
-        Ok(())
     }
 
     /// Takes back some shelved mates, if any start no later than `start`.
     #[inline(always)]
     pub fn take_back(&mut self, shelf: &mut Shelf, start: u64) -> Result<bool> {
-        let due = shelf.first_offset().filter(|offset| self.held.origin + offset <= start);
+        let due = shelf.first_key().filter(|offset| self.held.origin + offset <= start);
         let Some(offset) = due else { return Ok(false) };
         self.rivals.offset = offset as i32;
-        shelf.take_first(|Mate { part, start, is_duplicate }| {
+        shelf.take_first_mates(|Mate { part, start, is_duplicate }| {
             let entry = self.held.push(part, start, is_duplicate);
             self.held.slots.push(Slot::new(offset, entry, 1));
             self.added.records += 1;
@@ -165,7 +168,7 @@ fn shelve_if_many(batch: &mut Batch, count: usize, offset: u64, shelf: &mut Shel
     let (mut alone, whole): (Vec<Slot>, Vec<Slot>) =
         ahead.iter().partition(|slot| first_whole.is_none_or(|first| slot.entry() < first));
     alone.sort_unstable();
-    shelf.put(batch, &alone)?;
+    shelf.put_mates(batch, &alone)?;
     batch.slots.truncate(count + behind.len());
     batch.slots.extend(whole);
     Ok(())

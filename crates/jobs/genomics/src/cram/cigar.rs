@@ -4,6 +4,8 @@ use std::io::{Result, Write};
 
 use logstep_align::{Genome, Hit, Operation};
 
+use super::value::Placement;
+
 /// Appends the CIGAR, with soft clips.
 pub fn write(hit: &Hit, out: &mut Vec<u8>) {
     let [left, right] = hit.clipped.map(|bases| (bases > 0).then_some((bases, b'S')));
@@ -16,6 +18,30 @@ pub fn write(hit: &Hit, out: &mut Vec<u8>) {
         out.extend_from_slice(itoa::Buffer::new().format(bases).as_bytes());
         out.push(letter);
     }
+}
+
+/// Gives the clips of a read that has this `placement`, and replaces `operations` with the rest of its CIGAR.
+#[inline(always)]
+pub fn read(placement: &Placement, operations: &mut Vec<Operation>) -> Option<[u32; 2]> {
+    let (mut clipped, mut bases) = ([0; 2], 0u32);
+    operations.clear();
+    if placement.cigar.is_empty() {
+        operations.push(Operation::Match(placement.length));
+    }
+    for &letter in placement.cigar {
+        if letter.is_ascii_digit() {
+            bases = bases.checked_mul(10)?.checked_add((letter - b'0').into())?;
+            continue;
+        }
+        match (letter, std::mem::take(&mut bases)) {
+            (b'S', bases) => clipped[usize::from(!operations.is_empty())] = bases,
+            (b'M', bases) => operations.push(Operation::Match(bases)),
+            (b'I', bases) => operations.push(Operation::Insertion(bases)),
+            (b'D', bases) => operations.push(Operation::Deletion(bases)),
+            _ => return None,
+        }
+    }
+    Some(clipped)
 }
 
 /// Appends one alignment of an `SA` tag, which has so many `edits`.

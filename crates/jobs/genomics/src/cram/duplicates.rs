@@ -65,17 +65,10 @@ pub struct End {
     is_reverse: bool,
 }
 
-/// The number of a fragment's `splits`, and then its `rank`. Its `number` in its batch, in the lowest byte,
-/// only breaks ties between fragments of the same name.
-#[inline(always)]
-pub fn merit(splits: usize, rank: Rank, number: usize) -> u32 {
-    (splits as u32) << 29 | u32::from(rank.0) << 8 | number as u32 & 255
-}
-
 impl Candidate {
     /// That of the first of `records`, or of the second. Gives nothing if it can be no duplicate.
     #[inline(always)]
-    pub fn of(records: &Records, which: usize) -> Option<Self> {
+    pub fn of(records: &Records, which: usize, rank: Rank) -> Option<Self> {
         let Records { template, split, placements, .. } = records;
         let (own, mate) = (&placements[which], &placements[which ^ 1]);
         let end = End::of_record(records, which)?;
@@ -87,8 +80,9 @@ impl Candidate {
             true => alone.wrapping_add(End::of(mate)?.hash(template.library)),
             false => alone,
         };
-        let (merit, number) = (u64::from(template.merit >> 8), u64::from(template.merit & 255));
-        let name = xxh3_64_with_seed(template.name, 0) >> 40;
+        let merit = (template.junctions.count() as u64) << 21 | u64::from(rank.0);
+        let (name, number) =
+            (xxh3_64_with_seed(template.name.0, 0) >> 40, u64::from(template.number));
         let score = merit << 40 | name << 16 | u64::from(template.read_group & 255) << 8 | number;
         Some(Self { molecule, alone, score, junctions: template.junctions })
     }

@@ -1,8 +1,9 @@
 //! The map's part: every read is emitted, mapped or not, and so is each supplementary alignment of a
 //! split read.
 //!
-//! Most pairs travel whole with the first of their values for the caller, under its key and with its
-//! order. So the engine has no more to sort, and the caller sees what it would without `--cram`.
+//! Most pairs travel as one value, which [stands in](super::stand_ins) for the caller's. Other records travel with
+//! one of the caller's values, under its key and with its order. Either way, the caller sees what it would without
+//! `--cram`.
 
 use std::borrow::Cow;
 
@@ -15,10 +16,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::{
     bin::Bin,
     cigar,
-    duplicates::{self, End},
+    duplicates::End,
     junctions::Junctions,
     outlet::Outlet,
-    value::{Placement, Records, Split, Template, features::Lister, qualities::Code},
+    value::{Placement, Records, Split, Template, features::Lister, name::Name, qualities::Code},
 };
 use crate::{
     Options,
@@ -50,6 +51,7 @@ pub struct Emitter<'a> {
     /// Those of each read of the fragment.
     bodies: [Vec<u8>; 2],
     cigars: [Vec<u8>; 2],
+    name: Vec<u8>,
 }
 
 /// Where a task's row stands among the read groups that the sheet gives its sample.
@@ -67,16 +69,18 @@ struct Coder<'a> {
 
 impl<'a> Emitter<'a> {
     pub fn new(genome: &'a Genome, sample: u32, row: Row, options: &Options) -> Self {
-        let (code, bodies, cigars) = Default::default();
+        let (code, bodies, cigars, name) = Default::default();
         let coder = Coder { lister: Lister::new(genome), code };
+        let keeps_flags = !options.keep_duplicates;
         Self {
             genome,
             row,
-            keeps_flags: !options.keep_duplicates,
+            keeps_flags,
             coder,
             outlet: Outlet::new(sample, options),
             bodies,
             cigars,
+            name,
         }
     }
 
@@ -89,7 +93,7 @@ impl<'a> Emitter<'a> {
         paired: bool,
         out: &mut dyn Emit,
     ) -> Result<()> {
-        let Self { genome, row, keeps_flags, coder, outlet, bodies, cigars } = self;
+        let Self { genome, row, keeps_flags, coder, outlet, bodies, cigars, name } = self;
         outlet.rank = rank;
         if index == 0 {
             let fastq::Read { name, bases, qualities, .. } = batch.get(0);
@@ -118,12 +122,11 @@ impl<'a> Emitter<'a> {
             }
         }
 
-        let name = shared_name(reads)?;
         let template = Template {
-            name: &name,
+            name: Name::pack(&shared_name(reads)?, name),
             read_group: row.place_of(reads[0].extra_group),
             library: reads[0].library,
-            merit: duplicates::merit(junctions.count(), rank, index >> usize::from(paired)),
+            number: (index >> usize::from(paired)) as u8,
             is_flagged: *keeps_flags && batch.kept.is_duplicate(index),
             junctions,
             code: coder.code,
@@ -149,6 +152,13 @@ impl<'a> Emitter<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Emits the fragment in place of the caller's values, which must be those of
+    /// [`Fragment::pair`](crate::read::Fragment::pair), or else says that it cannot.
+    #[inline(always)]
+    pub fn stand_in(&mut self, has_mismatches: bool, out: &mut dyn Emit) -> Result<bool> {
+        self.outlet.stand_in(has_mismatches, out)
     }
 
     /// Emits one of the caller's values, whose read starts at `start`.

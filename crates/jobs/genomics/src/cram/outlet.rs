@@ -33,6 +33,8 @@ pub struct Outlet {
 #[derive(Default)]
 struct Waiting {
     start: Option<u64>,
+    /// Where they end, if they are both mates, and mapped.
+    end_of_pair: Option<u64>,
     /// Empty once it is emitted.
     value: Vec<u8>,
 }
@@ -79,6 +81,9 @@ impl Outlet {
     /// Has `records` wait in one of two places, until the caller's values have come.
     #[inline(always)]
     pub fn hold(&mut self, place: usize, records: &Records, out: &mut dyn Emit) -> Result<()> {
+        let [own, mate] = &records.placements;
+        let is_pair = records.has_both() && own.is_mapped() && mate.is_mapped();
+        self.waiting[place].end_of_pair = is_pair.then(|| own.end().max(mate.end()));
         self.waiting[place].start = start_of(records);
         records.write(&mut self.waiting[place].value)?;
         self.send_candidates(records, out)
@@ -117,11 +122,30 @@ impl Outlet {
         out.emit_ordered(&key, order, &self.value)
     }
 
+    /// Emits the whole pair that waits, for the reducer to [restore](super::stand_ins) the caller's values from.
+    /// Says whether it could: no other region may need those.
+    #[inline(always)]
+    pub fn stand_in(&mut self, has_mismatches: bool, out: &mut dyn Emit) -> Result<bool> {
+        let Waiting { start: Some(start), end_of_pair: Some(end), ref mut value } = self.waiting[0]
+        else {
+            return Ok(false);
+        };
+        let (region, last) = self.regions.needing(&(start..end)).into_inner();
+        if value.is_empty() || region != last {
+            return Ok(false);
+        }
+        value::end_stand_in(value, has_mismatches);
+        let key = ReadKey::Region { sample: self.sample, region }.encode();
+        out.emit_ordered(&key, self.regions.order(region, start, self.rank), value)?;
+        value.clear();
+        Ok(true)
+    }
+
     /// Emits the records that still wait.
     #[inline(always)]
     pub fn flush(&mut self, out: &mut dyn Emit) -> Result<()> {
         for place in 0..self.waiting.len() {
-            let Waiting { start, ref mut value } = self.waiting[place];
+            let Waiting { start, ref mut value, .. } = self.waiting[place];
             if !value.is_empty() {
                 std::mem::swap(&mut self.value, value);
                 value.clear();
@@ -147,7 +171,7 @@ impl Outlet {
             if is_in_time && span.contains(&first) && span.contains(&last) {
                 continue;
             }
-            let Some(candidate) = Candidate::of(records, which) else { continue };
+            let Some(candidate) = Candidate::of(records, which, self.rank) else { continue };
             for region in self.regions.of(first)..=self.regions.of(last) {
                 if !is_in_time || region != home {
                     self.value.clear();

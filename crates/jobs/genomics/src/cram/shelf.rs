@@ -1,4 +1,4 @@
-//! Second mates that wait for their turn outside the backlog, since a deep pile has too many for its memory.
+//! Second mates that wait for their turn in a spool, since a deep pile has too many for the memory.
 
 use std::{collections::BTreeSet, path::Path};
 
@@ -10,10 +10,10 @@ use super::{
 };
 use crate::spool::Spool;
 
-/// Mates in bundles, each of which has some that start at one offset.
+/// Bundles of mates, each of which has a key that says when it is due.
 pub struct Shelf<'a> {
     bundles: Spool<'a>,
-    /// The offset and the number of each bundle that has not been taken.
+    /// The key and the number of each bundle that has not been taken.
     waiting: BTreeSet<(u64, usize)>,
     count: usize,
 }
@@ -31,36 +31,45 @@ impl<'a> Shelf<'a> {
         Self { bundles: Spool::new(memory_limit, folder), waiting: BTreeSet::new(), count: 0 }
     }
 
-    /// Takes the second mates in these `slots` of a batch, which must be sorted.
-    pub fn put(&mut self, batch: &Batch, slots: &[Slot]) -> Result<()> {
+    pub fn put(&mut self, key: u64, bundle: &[u8]) -> Result<()> {
+        self.bundles.push(bundle)?;
+        self.waiting.insert((key, self.count));
+        self.count += 1;
+        Ok(())
+    }
+
+    /// Takes the second mates in these `slots` of a batch, which must be sorted. Their keys are their offsets.
+    pub fn put_mates(&mut self, batch: &Batch, slots: &[Slot]) -> Result<()> {
         for slots in slots.chunk_by(|a, b| a.offset() == b.offset()) {
             let mut bundle = Vec::new();
             for slot in slots {
                 let Entry { start, is_duplicate, .. } = batch.entries[slot.entry()];
                 Mate { part: batch.part(slot.entry()), start, is_duplicate }.write(&mut bundle);
             }
-            self.bundles.push(&bundle)?;
-            self.waiting.insert((slots[0].offset(), self.count));
-            self.count += 1;
+            self.put(slots[0].offset(), &bundle)?;
         }
         Ok(())
     }
 
-    /// Where the first mates start.
     #[inline(always)]
-    pub fn first_offset(&self) -> Option<u64> {
-        self.waiting.first().map(|&(offset, _)| offset)
+    pub fn first_key(&self) -> Option<u64> {
+        self.waiting.first().map(|&(key, _)| key)
     }
 
     /// Hands `take` each mate of the first bundle.
-    pub fn take_first(&mut self, mut take: impl FnMut(Mate) -> Result<()>) -> Result<()> {
-        let Some((_, number)) = self.waiting.pop_first() else { return Ok(()) };
-        self.bundles.for_each(number..number + 1, |_, mut bundle| {
+    pub fn take_first_mates(&mut self, mut take: impl FnMut(Mate) -> Result<()>) -> Result<()> {
+        self.take_first(|mut bundle| {
             while !bundle.is_empty() {
                 take(Mate::read(&mut bundle).context(DAMAGED)?)?;
             }
             Ok(())
-        })?;
+        })
+    }
+
+    /// Hands `take` the earliest bundle of the least key.
+    pub fn take_first(&mut self, mut take: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        let Some((_, number)) = self.waiting.pop_first() else { return Ok(()) };
+        self.bundles.for_each(number..number + 1, |_, bundle| take(bundle))?;
         if self.waiting.is_empty() {
             self.bundles.clear();
             self.count = 0;

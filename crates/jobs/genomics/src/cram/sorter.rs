@@ -11,6 +11,9 @@ use logstep_api::Values;
 /// so it takes over 100,000 of them.
 const MOST_BYTES: usize = 1 << 20;
 
+/// Up to so many bytes of values that have been given stay in the buffer.
+const KEPT_BYTES: usize = 2 << 10;
+
 /// Reads a region's values one lot ahead.
 #[derive(Default)]
 pub struct Sorter {
@@ -23,24 +26,37 @@ pub struct Sorter {
 }
 
 impl Sorter {
-    /// The order and the bytes of the next value.
-    pub fn next(&mut self, values: &mut Values) -> Result<Option<(u64, &[u8])>> {
+    /// The order of the next value.
+    #[inline(always)]
+    pub fn peek(&mut self, values: &mut Values) -> Result<Option<u64>> {
         if self.lot.is_empty() {
             self.read_lot(values)?;
         }
-        Ok(self.lot.pop().map(|place| (self.order, &self.bytes[place])))
+        Ok(self.lot.last().map(|_| self.order))
+    }
+
+    /// The order and the bytes of the value that was [peeked](Self::peek) at.
+    #[inline(always)]
+    pub fn pop(&mut self) -> Option<(u64, &[u8])> {
+        self.lot.pop().map(|place| (self.order, &self.bytes[place]))
     }
 
     fn read_lot(&mut self, values: &mut Values) -> Result<()> {
+        let mut first = self.bytes.len();
         if let Some((order, place)) = self.ahead.take() {
-            self.bytes.drain(..place.start);
-            self.lot.push(0..place.len());
+            // Few lots have more than one value, so the bytes are moved only now and then.
+            let dropped = if place.start < KEPT_BYTES { 0 } else { place.start };
+            self.bytes.drain(..dropped);
+            first = place.start - dropped;
+            self.lot.push(first..place.end - dropped);
             self.order = order;
         }
         while let Some(pair) = values.next_pair()? {
             let place = self.bytes.len()..self.bytes.len() + pair.value.len();
             self.bytes.extend_from_slice(pair.value);
-            if !self.lot.is_empty() && (pair.order != self.order || place.start > MOST_BYTES) {
+            if !self.lot.is_empty()
+                && (pair.order != self.order || place.start - first > MOST_BYTES)
+            {
                 self.ahead = Some((pair.order, place));
                 break;
             }

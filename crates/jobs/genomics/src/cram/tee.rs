@@ -6,6 +6,7 @@
 use std::{collections::VecDeque, ops::Range, thread};
 
 use anyhow::{Context, Result};
+use logstep_align::{Genome, Simd};
 use logstep_api::Values;
 
 use super::{
@@ -15,7 +16,8 @@ use super::{
     section::Section,
     shelf::Shelf,
     sorter::Sorter,
-    value::{self, DAMAGED},
+    stand_ins::{StandIns, Upcoming},
+    value::{self, DAMAGED, ForCaller, Records},
     writer::Writer,
 };
 use crate::{
@@ -41,7 +43,9 @@ pub struct Tee<'t, 's, 'p, 'a> {
     regions: Regions,
     /// Nothing in a bin of reads that have no position.
     region: Option<u32>,
-    space: &'t mut Workspace,
+    space: &'t mut Workspace<'s>,
+    upcoming: Upcoming<'t>,
+    turn: Turn,
     cutter: Cutter<'t, 's>,
 }
 
@@ -57,12 +61,17 @@ struct Cutter<'t, 's> {
 }
 
 /// Memory that serves bin after bin.
-#[derive(Default)]
-pub struct Workspace {
+pub struct Workspace<'s> {
     backlog: Backlog,
     own: Option<(Batch, Writer)>,
-    /// The caller's values of one turn, and the order and the place of those that it has yet to take.
-    for_caller: Vec<u8>,
+    stand_ins: StandIns<'s>,
+}
+
+/// The caller's values of one turn.
+#[derive(Default)]
+struct Turn {
+    bytes: Vec<u8>,
+    /// The order and the place of those that it has yet to take.
     untaken: VecDeque<(u64, Range<usize>)>,
 }
 
@@ -70,17 +79,19 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
     /// The `crew` is that of the node's reducers.
     pub fn new(
         cram: &'t Cram<'t>,
-        (crew, space): (&'t Crew, &'t mut Workspace),
+        (crew, space): (&'t Crew, &'t mut Workspace<'s>),
         region: Option<u32>,
         values: &'t mut Values<'p, 'a>,
         section: &'t mut Section<'s>,
     ) -> Self {
         let regions = cram.options.caller.regions();
         space.backlog.begin(region.map_or(0, |region| regions.span(region).start));
-        let shelf = Shelf::new(cram.cx.scratch_bytes() / 4, cram.cx.scratch_dir());
+        let [shelf, for_values] =
+            [4, 16].map(|share| Shelf::new(cram.cx.scratch_bytes() / share, cram.cx.scratch_dir()));
+        let (upcoming, (sorter, turn)) = (Upcoming::new(for_values), Default::default());
         let (is_placed, waiting) = (region.is_some(), Vec::new());
         let cutter = Cutter { cram, crew, is_placed, section, shelf, waiting };
-        Self { values, sorter: Sorter::default(), regions, region, space, cutter }
+        Self { values, sorter, regions, region, space, upcoming, turn, cutter }
     }
 
     /// Encodes the last reads.
@@ -91,35 +102,79 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
     }
 
     /// Gives the backlog its parts of the next values, and keeps the caller's.
+    #[inline(always)]
     fn take_turn(&mut self) -> Result<()> {
-        self.space.for_caller.clear();
-        while self.space.for_caller.len() < TURN_BYTES {
-            let next = match self.region {
-                Some(_) => self.sorter.next(self.values)?,
+        let Self { values, sorter, regions, region, space, upcoming, turn, cutter } = self;
+        turn.bytes.clear();
+        while turn.bytes.len() < TURN_BYTES {
+            let next = if region.is_some() {
+                let last = sorter.peek(values)?.unwrap_or(u64::MAX);
+                if upcoming.release(last, |order, value| turn.push(order, value))? {
+                    continue;
+                }
+                sorter.pop()
+            } else {
                 // Each batch has an order of its own, and its names compress best as they came.
-                None => self.values.next_read()?,
+                values.next_read()?
             };
             let Some((order, value)) = next else { break };
-            let Workspace { for_caller, untaken, .. } = self.space;
-            let (part, read) = value::parts(value).context(DAMAGED)?;
-            if !read.is_empty() {
-                untaken.push_back((order, for_caller.len()..for_caller.len() + read.len()));
-                for_caller.extend_from_slice(read);
+            let (part, for_caller) = value::parts(value).context(DAMAGED)?;
+            if let ForCaller::Value(read @ [_, ..]) = for_caller {
+                turn.push(order, read);
             }
-            if !part.is_empty() {
-                let start = self.region.map_or(0, |it| self.regions.start(it, order));
-                self.cutter.take_back_mates(self.space, start)?;
-                self.space.backlog.add(part, start, self.cutter.cram.options.finds_duplicates())?;
-                if self.space.backlog.is_full() {
-                    self.cutter.cut(self.space, false)?;
-                }
+            if part.is_empty() {
+                continue;
+            }
+            let (start, rank) =
+                (region.map_or(0, |it| regions.start(it, order)), Regions::rank(order));
+            cutter.take_back_mates(space, start)?;
+            if let Some(candidate) = value::candidate(part) {
+                space.backlog.add_candidate(candidate?);
+                continue;
+            }
+            let records = Records::read(part, start).context(DAMAGED)?;
+            if let ForCaller::Restored { has_mismatches } = for_caller {
+                let region = region.context(DAMAGED)?;
+                space.stand_ins.pack(
+                    &records,
+                    has_mismatches,
+                    #[inline(always)]
+                    |own_start, read| {
+                        if own_start > start {
+                            return upcoming.push(regions.order(region, own_start, rank), read);
+                        }
+                        debug_assert_eq!(own_start, start);
+                        turn.push(order, read);
+                        Ok(())
+                    },
+                )?;
+            }
+            space.backlog.add(
+                part,
+                &records,
+                cutter.cram.options.finds_duplicates().then_some(rank),
+            );
+            if space.backlog.is_full() {
+                cutter.cut(space, false)?;
             }
         }
         Ok(())
     }
 }
 
-impl Workspace {
+impl Turn {
+    #[inline(always)]
+    fn push(&mut self, order: u64, value: &[u8]) {
+        self.untaken.push_back((order, self.bytes.len()..self.bytes.len() + value.len()));
+        self.bytes.extend_from_slice(value);
+    }
+}
+
+impl<'s> Workspace<'s> {
+    pub fn new(genome: &'s Genome) -> Self {
+        Self { backlog: Backlog::default(), own: None, stand_ins: StandIns::new(genome) }
+    }
+
     /// Appends the containers that are still unfinished.
     pub fn flush(&mut self, section: &mut Section) -> Result<()> {
         self.own.as_mut().map_or(Ok(()), |(_, writer)| section.take(writer.flush()))
@@ -175,10 +230,13 @@ impl Cutter<'_, '_> {
 
 impl RegionReads for Tee<'_, '_, '_, '_> {
     fn next_read(&mut self) -> Result<Option<(u64, &[u8])>> {
-        if self.space.untaken.is_empty() {
-            self.take_turn()?;
+        if self.turn.untaken.is_empty() {
+            Simd::detect().run(
+                #[inline(always)]
+                || self.take_turn(),
+            )?;
         }
-        let Workspace { for_caller, untaken, .. } = self.space;
-        Ok(untaken.pop_front().map(|(order, place)| (order, &for_caller[place])))
+        let Turn { bytes, untaken } = &mut self.turn;
+        Ok(untaken.pop_front().map(|(order, place)| (order, &bytes[place])))
     }
 }

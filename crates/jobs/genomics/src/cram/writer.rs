@@ -25,6 +25,7 @@ pub struct Writer {
     /// The CIGAR of the last read that matched as a whole, after its length.
     plain_cigar: (u32, String),
     letters: Vec<u8>,
+    name: Vec<u8>,
 }
 
 /// The contig of a container.
@@ -36,9 +37,9 @@ struct Home<'a> {
 
 impl Writer {
     pub fn new(version: Version) -> Self {
-        let (ready, places, plain_cigar, letters) = Default::default();
+        let (ready, places, plain_cigar, letters, name) = Default::default();
         let encoder = Encoder::new(version);
-        Self { encoder, ready, places, plain_cigar, letters }
+        Self { encoder, ready, places, plain_cigar, letters, name }
     }
 
     /// Encodes a batch, all of whose reads have a position if it `is_placed`, or else none. Up to
@@ -109,7 +110,7 @@ impl Writer {
         distance: i32,
         home: &Home,
     ) -> Result<()> {
-        let Self { encoder, plain_cigar, letters, .. } = self;
+        let Self { encoder, plain_cigar, letters, name, .. } = self;
         let Records { template, split, placements, bodies, .. } = records;
         let (own, mate) = (&placements[which], &placements[which ^ 1]);
         let number = records.number.map(|number| number ^ which);
@@ -126,7 +127,7 @@ impl Writer {
         };
         let has_position = number.is_some() && (own.is_mapped() || mate.is_mapped());
         encoder.begin_read(&Record {
-            name: template.name,
+            name: template.name.unpack(name),
             flags: flags_of(own, mate, number)
                 | flag(split.is_supplementary, flags::SUPPLEMENTARY)
                 | flag(is_duplicate, flags::DUPLICATE),

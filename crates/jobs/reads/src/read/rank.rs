@@ -3,6 +3,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Aligned;
+use crate::lanes;
 
 /// The merit of a fragment, which both its reads share. The highest wins.
 ///
@@ -27,9 +28,11 @@ impl Rank {
     pub fn of(reads: [Option<&Aligned>; 2]) -> Self {
         let (mut sum, mut hash) = (0, 0u64);
         for Aligned { read, .. } in reads.into_iter().flatten() {
-            for &letter in read.qualities {
-                sum += u32::from(letter.saturating_sub(b'!'));
-            }
+            let letters = match read.qualities {
+                few if few.len() < 16 => few.iter().copied().map(u32::from).sum(),
+                many => lanes::sum(many),
+            };
+            sum += letters.saturating_sub(u32::from(b'!') * read.qualities.len() as u32);
             hash = hash.wrapping_add(xxh3_64(read.bases));
         }
         let lot = (hash as u32 ^ sum).wrapping_mul(0x9e37_79b9) >> (u32::BITS - LOT_BITS);

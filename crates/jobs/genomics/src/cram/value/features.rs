@@ -1,14 +1,17 @@
 //! A read's bases, as the list of what a CRAM record calls its features, as the genome runs.
 //!
-//! Each is a byte for its kind, and two for the index of its first base. A gap or a clip then has two
+//! Each is two bytes for its kind and the index of its first base, which takes two more if it is large. A gap or a clip then has two
 //! for its length, and half a byte for each of its bases. All of an unmapped read is one clip.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use logstep_align::{Genome, Hit, Operation};
 use logstep_cram::Feature;
 
-use super::{DAMAGED, take};
-use crate::lanes::{self, LANES, mask, pop_lowest};
+use super::{DAMAGED, Placement, take};
+use crate::{
+    lanes::{self, LANES, mask, pop_lowest},
+    read::complement,
+};
 
 /// BAM's letters for bases. The place of one is its code, which is also the kind of its feature.
 const LETTERS: &[u8; 16] = b"=ACMGRSVTWYHKDBN";
@@ -18,6 +21,11 @@ const END: u8 = 0;
 const CLIP: u8 = 16;
 const INSERTION: u8 = 17;
 const DELETION: u8 = 18;
+
+const KIND_BITS: u32 = 5;
+
+/// In place of an index, this says that it follows.
+const LARGE_INDEX: u16 = u16::MAX >> KIND_BITS;
 
 /// The code of each letter, and that of its complement. As in BAM, a letter that has none is `N`.
 const CODES: [[u8; 256]; 2] = {
@@ -36,6 +44,9 @@ pub struct Lister<'g> {
     reference: Vec<u8>,
     letters: Vec<u8>,
 }
+
+/// Gives reads their bases back.
+pub struct Restorer<'g>(Lister<'g>);
 
 /// A read's bases as they were sequenced, to be looked at as the genome runs.
 #[derive(Clone, Copy)]
@@ -93,8 +104,10 @@ impl<'g> Lister<'g> {
     fn compare(&mut self, strand: Strand, hit: &Hit, out: &mut Vec<u8>) {
         self.genome.fetch(hit.start..hit.end, &mut self.reference);
         self.letters.clear();
-        let letter = |index| LETTERS[usize::from(strand.code(index) & 15)];
-        self.letters.extend((0..strand.bases.len()).map(letter));
+        self.letters.extend_from_slice(strand.bases);
+        if strand.is_reverse {
+            reverse_complement(&mut self.letters);
+        }
 
         let [left, right] = hit.clipped.map(|bases| bases as usize);
         strand.write_stretch(CLIP, 0, left, out);
@@ -128,6 +141,87 @@ impl<'g> Lister<'g> {
     }
 }
 
+impl<'g> Restorer<'g> {
+    pub fn new(genome: &'g Genome) -> Self {
+        Self(Lister::new(genome))
+    }
+
+    /// Gives what follows the list in a `body`. If it has only mismatches, those may be `listed`: as a bit for each
+    /// position, and among the bases as they were sequenced.
+    #[inline(always)]
+    pub fn skim<'a>(
+        &mut self,
+        body: &'a [u8],
+        placement: &Placement,
+        mut listed: Option<(&mut [u64; 4], &mut [u8])>,
+    ) -> Result<&'a [u8]> {
+        read(
+            body,
+            &mut self.0.letters,
+            #[inline(always)]
+            |index, feature| {
+                if let (Some((bits, bases)), Feature::Base(base)) = (&mut listed, feature) {
+                    let (index, is_reverse) = (index as usize, placement.is_reverse());
+                    *bits.get_mut(index / LANES).context(DAMAGED)? |= 1 << (index % LANES);
+                    let at = if is_reverse { bases.len().wrapping_sub(1 + index) } else { index };
+                    *bases.get_mut(at).context(DAMAGED)? = as_sequenced(base, is_reverse);
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// Replaces `bases` with those of the mapped read that has this `body`, as they were sequenced.
+    #[inline(always)]
+    pub fn restore(
+        &mut self,
+        body: &[u8],
+        placement: &Placement,
+        bases: &mut Vec<u8>,
+    ) -> Result<()> {
+        let (Lister { genome, reference, letters }, is_reverse) =
+            (&mut self.0, placement.is_reverse());
+        genome.fetch(placement.start..placement.end(), reference);
+        let mut reference = &reference[..];
+        // The last step turns only A, C, G and T rightly. So a listed letter goes in as what that step turns into it.
+        let listed =
+            |&base: &u8| if is_reverse { complement(as_sequenced(base, true)) } else { base };
+        bases.clear();
+        read(body, letters, |index, feature| {
+            let matches = (index as usize).checked_sub(bases.len()).context(DAMAGED)?;
+            bases.extend_from_slice(reference.split_off(..matches).context(DAMAGED)?);
+            let (own, passed) = match &feature {
+                Feature::Base(base) => (std::slice::from_ref(base), 1),
+                Feature::Clip(own) | Feature::Insertion(own) => (*own, 0),
+                Feature::Deletion(length) => (&[][..], *length as usize),
+            };
+            bases.extend(own.iter().map(listed));
+            reference.split_off(..passed).map(drop).context(DAMAGED)
+        })?;
+        bases.extend_from_slice(reference);
+        ensure!(bases.len() == placement.length as usize, DAMAGED);
+        if is_reverse {
+            reverse_complement(bases);
+        }
+        Ok(())
+    }
+}
+
+/// A listed `letter`, as the sequencer has read it.
+#[inline(always)]
+fn as_sequenced(letter: u8, is_reverse: bool) -> u8 {
+    LETTERS[usize::from(CODES[usize::from(is_reverse)][usize::from(letter)] & 15)]
+}
+
+/// No other letter becomes one of A, C, G and T.
+#[inline(always)]
+fn reverse_complement(letters: &mut [u8]) {
+    letters.reverse();
+    for letter in letters {
+        *letter = complement(*letter);
+    }
+}
+
 impl Strand<'_> {
     #[inline(always)]
     fn code(self, index: usize) -> u8 {
@@ -157,8 +251,11 @@ impl Strand<'_> {
 #[inline(always)]
 fn write_head(kind: u8, index: usize, out: &mut Vec<u8>) {
     const { assert!(crate::fastq::LONGEST_READ < 1 << 16 && Hit::LONGEST_SPAN < 1 << 16) };
-    let [low, high] = (index as u16).to_le_bytes();
-    out.extend_from_slice(&[kind, low, high]);
+    let index = index as u16;
+    out.extend_from_slice(&(u16::from(kind) | index.min(LARGE_INDEX) << KIND_BITS).to_le_bytes());
+    if index >= LARGE_INDEX {
+        out.extend_from_slice(&index.to_le_bytes());
+    }
 }
 
 /// Hands `add` each feature of the list that `bytes` start with, after its index. Gives what follows
@@ -170,8 +267,12 @@ pub fn read<'a>(
     mut add: impl FnMut(u32, Feature) -> Result<()>,
 ) -> Result<&'a [u8]> {
     let number = |bytes: &mut &[u8]| take(bytes).map(u16::from_le_bytes).context(DAMAGED);
-    while let [kind @ 1..=u8::MAX] = take(&mut bytes).context(DAMAGED)? {
-        let index = number(&mut bytes)?;
+    while let [low @ 1..=u8::MAX] = take(&mut bytes).context(DAMAGED)? {
+        let ([high], kind) = (take(&mut bytes).context(DAMAGED)?, low % (1 << KIND_BITS));
+        let index = match u16::from_le_bytes([low, high]) >> KIND_BITS {
+            LARGE_INDEX => number(&mut bytes)?,
+            small => small,
+        };
         let feature = match kind {
             ..CLIP => Feature::Base(LETTERS[usize::from(kind)]),
             DELETION => Feature::Deletion(number(&mut bytes)?.into()),

@@ -1,4 +1,4 @@
-//! Where a read lies: all that its own record and its mate's need to know, in three bytes for most.
+//! Where a read lies: all that its own record and its mate's need to know, in four bytes for most pairs.
 
 use logstep_align::{Hit, Operation};
 
@@ -26,6 +26,10 @@ const IS_MAPPED: u8 = 1;
 const IS_REVERSE: u8 = 2;
 const IS_PROPER: u8 = 4;
 const HAS_CIGAR: u8 = 8;
+
+/// The bits of the two reads of a usual pair, and their mapping quality.
+const USUAL_BITS: [u8; 2] = [IS_MAPPED | IS_PROPER, IS_MAPPED | IS_PROPER | IS_REVERSE];
+const USUAL_QUALITY: u8 = 60;
 
 impl<'a> Placement<'a> {
     /// That of a read of this `length`. Its CIGAR goes into `text`.
@@ -62,6 +66,25 @@ impl<'a> Placement<'a> {
 
     pub fn end(&self) -> u64 {
         self.start + u64::from(self.span)
+    }
+
+    /// The lengths of a `pair` and the distance between its starts, if it has nothing else to tell.
+    #[inline(always)]
+    pub(super) fn usual_pair([left, right]: &[Self; 2]) -> Option<[u8; 4]> {
+        let [low, high] = u16::try_from(right.start.wrapping_sub(left.start)).ok()?.to_le_bytes();
+        let bytes = [left.length.try_into().ok()?, right.length.try_into().ok()?, low, high];
+        let is_sure = [left.quality, right.quality] == [USUAL_QUALITY; 2];
+        (is_sure && [left.bits, right.bits] == USUAL_BITS).then_some(bytes)
+    }
+
+    #[inline(always)]
+    pub(super) fn of_usual_pair([left, right, low, high]: [u8; 4], start: u64) -> [Self; 2] {
+        let of = |start, length: u8, bits| {
+            let (length, quality) = (length.into(), USUAL_QUALITY);
+            Self { start, span: length, length, clipped: 0, quality, bits, cigar: &[] }
+        };
+        let mates_start = start + u64::from(u16::from_le_bytes([low, high]));
+        [of(start, left, USUAL_BITS[0]), of(mates_start, right, USUAL_BITS[1])]
     }
 
     /// Appends all but its start.

@@ -14,6 +14,10 @@ use crate::lanes::{self, LANES, mask, pop_lowest};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Code(pub [u8; 4]);
 
+/// Those that need not be spelt out with each pair: that of changes, and the bins of NovaSeq 6000, NovaSeq X and
+/// NextSeq 2000.
+const KNOWN: [Code; 4] = [Code([0; 4]), Code(*b"F:,#"), Code(*b"I9-#"), Code(*b"C;-#")];
+
 /// An exception is a byte. Its low bits count the usual qualities before it, and its top two are its
 /// place in the code. If they are 0, its letter follows.
 const STEP_BITS: u32 = 6;
@@ -56,7 +60,23 @@ impl Code {
         letters.sort_by_key(|&letter| Reverse(counts[usize::from(letter)]));
         let commonest = std::array::from_fn(|rank| letters.get(rank).copied().unwrap_or(0));
         let is_usual = 3 * counts[usize::from(commonest[0])] > 2 * counts.iter().sum::<usize>();
-        if is_usual { Self(commonest) } else { Self::default() }
+        let suits = |known: &Self| {
+            known.0[0] == commonest[0]
+                && commonest.iter().all(|it| *it == 0 || known.0.contains(it))
+        };
+        let own = KNOWN.into_iter().find(suits).unwrap_or(Self(commonest));
+        if is_usual { own } else { Self::default() }
+    }
+
+    /// Its place among the [`KNOWN`], or else the next number. It has three bits.
+    #[inline(always)]
+    pub fn number(self) -> u8 {
+        KNOWN.iter().position(|&it| it == self).unwrap_or(KNOWN.len()) as u8
+    }
+
+    #[inline(always)]
+    pub fn of_number(number: u8) -> Option<Self> {
+        KNOWN.get(usize::from(number)).copied()
     }
 
     /// Appends the `letters` of a FASTQ record.

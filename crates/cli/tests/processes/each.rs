@@ -159,6 +159,27 @@ fn a_lost_host_costs_only_its_own_commands() {
 }
 
 #[test]
+fn no_output_has_the_results_of_two_programs_of_one_name() {
+    let job = with_command("n=tool >{out}/word; [ ! -e go/fail-{sample} ]");
+    job.sh("for it in old new; do mkdir $it; echo echo $it >$it/tool; chmod +x $it/tool; done; mkdir go; touch go/fail-C");
+    let start = |folder, options: &str| {
+        job.start_under(&["sh", "-c", r#"PATH=$PWD/$0:$PATH exec "$@""#, folder], options)
+    };
+    start("old", "--keep-going").wait().assert_refused(&["sample C"]);
+    job.sh("rm go/fail-C");
+    start("new", "").wait().assert_success();
+    assert_eq!(job.sh("cat out/samples/*/n/word | xargs; rm -r out out.state"), "new new new\n");
+
+    let list = Job::loopback_hosts(3);
+    let hosts = ["new", "new", "old"].into_iter().enumerate();
+    let hosts =
+        Vec::from_iter(hosts.map(|(at, it)| start(it, &format!("{list} --host-index {at}"))));
+    let exits = Vec::from_iter(hosts.into_iter().map(Host::wait));
+    assert!(exits.iter().any(|it| it.status.success()), "{}", exits[0].stderr);
+    assert_eq!(job.sh("cat out/samples/*/n/word | uniq -c | awk '{ print $1 }'"), "3\n");
+}
+
+#[test]
 fn a_command_may_change_only_its_own_folders() {
     for (script, words) in [
         ("echo x >log; true", "may not change log"),

@@ -168,7 +168,9 @@ impl Campaign {
     fn plan_after(&self, saved: Option<&[u8]>, may_lack_outputs: bool) -> Result<Plan> {
         self.folders.clear();
         let own = self.own_deliveries.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        let plan = plan::make(&self.reference, self.project(), &own, (saved, may_lack_outputs))?;
+        let programs = self.commands.as_ref().map(|it| it.programs(&self.options)).transpose()?;
+        let own = (&own, programs.unwrap_or_default());
+        let plan = plan::make(&self.reference, self.project(), own, (saved, may_lack_outputs))?;
         self.with_commands(plan)
     }
 

@@ -73,6 +73,8 @@ pub struct Commands {
     cores: Cores,
     /// [Those](Shell::programs_of) of each command.
     programs: OnceLock<Vec<Vec<PathBuf>>>,
+    /// The same on the host that has planned the launch.
+    planned: OnceLock<Vec<Vec<PathBuf>>>,
 }
 
 /// The commands' work on one sample.
@@ -89,7 +91,7 @@ pub struct Task<'a> {
 
 impl Commands {
     pub fn new(shell: Box<dyn Shell>) -> Self {
-        Self { shell, cores: Cores::default(), programs: OnceLock::new() }
+        Self { shell, cores: Cores::default(), programs: OnceLock::new(), planned: OnceLock::new() }
     }
 
     /// See [`Job::watching`](logstep_api::Job::watching). No variable is frozen, since a forgotten `module load` would then
@@ -128,13 +130,34 @@ impl Commands {
         Ok(settings)
     }
 
-    fn programs(&self, options: &Options) -> Result<&[Vec<PathBuf>]> {
+    /// Those that each command finds on this host.
+    pub fn programs(&self, options: &Options) -> Result<&[Vec<PathBuf>]> {
         if let Some(programs) = self.programs.get() {
             return Ok(programs);
         }
         let found = options.each.commands().map(|it| self.shell.programs_of(it.script));
         let found = found.collect::<Result<_>>()?;
         Ok(self.programs.get_or_init(|| found))
+    }
+
+    /// The same, unless the launch was planned with others. The work then goes to another host.
+    fn programs_as_planned(&self, options: &Options, cx: &Context) -> Result<&[Vec<PathBuf>]> {
+        let planned = match self.planned.get() {
+            Some(planned) => planned,
+            None => {
+                let planned = plan::programs_in(cx.plan_data())?;
+                self.planned.get_or_init(|| planned)
+            }
+        };
+        let own = self.programs(options)?;
+        ensure!(
+            own == planned,
+            "the commands of --each find {:?} on this host's $PATH, and {:?} on another's. Give all hosts the same, or \
+             --host-var PATH if they may differ",
+            own.concat(),
+            planned.concat()
+        );
+        Ok(own)
     }
 }
 
@@ -148,7 +171,9 @@ impl Task<'_> {
             format!("an earlier release has saved sample {}: finish the job without --each, and reuse it", sample.name)
         })?;
         let (mut inputs, mut caller) = (None, None);
-        for (command, programs) in options.each.commands().zip(commands.programs(options)?) {
+        for (command, programs) in
+            options.each.commands().zip(commands.programs_as_planned(options, cx)?)
+        {
             let subject = Subject {
                 sample: &sample.name,
                 name: command.name,

@@ -41,6 +41,8 @@ struct Rest {
     sharing: Sharing,
     /// Whether each sample [has FASTQ files](study::Sample::has_fastq).
     have_fastq: Vec<bool>,
+    /// What the planner's `$PATH` has for each command of `--each`.
+    programs: Vec<Vec<PathBuf>>,
 }
 
 /// The folders that the job delivers for the samples in `own` are not reused. `saved` is the data of the last launch's
@@ -48,7 +50,7 @@ struct Rest {
 pub fn make(
     reference: &Path,
     project @ Project { options, folders, .. }: Project,
-    own: &BTreeSet<String>,
+    (own, programs): (&BTreeSet<String>, &[Vec<PathBuf>]),
     (saved, may_lack_outputs): (Option<&[u8]>, bool),
 ) -> Result<Plan> {
     let (mut plan, sheet, mut study) = without_sources(reference, project.sheet, options, say)?;
@@ -89,6 +91,7 @@ pub fn make(
         way_to_sheet: Some(project.way_to_sheet()?),
         given_sites: study.given_sites.clone(),
         sharing: study.sharing,
+        programs: programs.to_vec(),
         have_fastq: study.samples.iter().map(|it| it.has_fastq).collect(),
     };
 
@@ -181,6 +184,11 @@ pub fn study_in(data: &[u8]) -> Result<Study> {
     study.samples.iter_mut().zip(pins).for_each(|(sample, pin)| sample.pin = pin);
     study.samples.iter_mut().zip(have_fastq).for_each(|(sample, has)| sample.has_fastq = has);
     Ok(study)
+}
+
+/// The programs that the commands of a plan's `data` are to find on `$PATH`.
+pub fn programs_in(data: &[u8]) -> Result<Vec<Vec<PathBuf>>> {
+    Ok(decode(data)?.1.programs)
 }
 
 /// How many samples the sheet of a plan's `data` has dropped.

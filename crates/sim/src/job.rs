@@ -28,13 +28,7 @@ pub use spec::Spec;
 use spec::{HEADER, Item, SHARED_FILE, TRAILER};
 use std::sync::Arc;
 
-use crate::{
-    cluster::MORE_INPUTS,
-    excuses::{self, Excuse, Whom},
-    fake::{machines, storage::GONE},
-    fault::storm,
-    site::Term,
-};
+use crate::{cluster::MORE_INPUTS, excuses, fake::storage::GONE, fault::storm};
 
 impl Job for Spec {
     fn settings(&self) -> Vec<Setting> {
@@ -220,12 +214,14 @@ impl Spec {
     /// Takes a reducer's time for one key.
     fn ponder(&self, items: &[Item], cx: &Context) -> Result<()> {
         if !self.value_time.is_zero() {
-            let time = self.value_time * items.len() as u32;
-            // Nothing tells so long a call from one that hangs.
-            if time >= STALL.first {
-                Excuse::Stall.grant(Whom::Only(vec![machines::current()]), Term::For(time));
+            let mut left = self.value_time * items.len() as u32;
+            // Nothing else tells a call that lasts as long as a stall from one that hangs.
+            while left >= STALL.first {
+                logstep_io::thread::sleep(STALL.first / 2);
+                left -= STALL.first / 2;
+                cx.note_progress();
             }
-            logstep_io::thread::sleep(time);
+            logstep_io::thread::sleep(left);
             cx.check_wanted()?;
         }
         Ok(())

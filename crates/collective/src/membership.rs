@@ -22,6 +22,7 @@
 //! for themselves, all together, and what several of them meet ends all.
 
 mod bits;
+mod change;
 mod config;
 mod evictions;
 mod haste;
@@ -37,15 +38,18 @@ mod seats;
 mod tests;
 mod verdict;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use logstep_timing::{ENDLESS, FORGIVEN, OVERDUE};
 
 pub use config::{Config, Roster, Seat};
-pub use interface::{Action, Admission, Ending, LinkEvent, Local, LogStatus, Reply, Waiting};
+pub use interface::{
+    Action, Admission, Ending, LinkEvent, Local, LogStatus, Opening, Reply, Waiting,
+};
 pub use message::Message;
 
 use self::{
+    change::Change,
     config::Timing,
     evictions::Evictions,
     haste::Haste,
@@ -71,6 +75,8 @@ pub struct Membership<O, E> {
     host_state: HostState,
     role: Role,
     opening: Option<O>,
+    /// How that differs from the view just before it, if this host knew that one.
+    change: Option<Arc<Change<O>>>,
     /// A view that had already ended when this host started, or that its members have deserted. Its
     /// ending belongs to an earlier launch, and must not make this host exit.
     ended_before_start: Option<ViewId>,
@@ -144,7 +150,7 @@ struct LogRequests {
     no_proposal_before: Duration,
 }
 
-impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
+impl<O: Opening, E: Ending> Membership<O, E> {
     /// Starts as an outsider, given a first look at the commit log.
     pub fn new(config: Config, now: Duration, first: LogStatus<O, E>) -> Self {
         let view = first.opening.as_ref().map(AsRef::as_ref);
@@ -169,6 +175,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             role: Role::Outsider(Outsider::newcomer(first.ending.is_some(), first.heartbeat)),
             ended_before_start: view.filter(|_| first.ending.is_some()).map(|view| view.id()),
             opening: first.opening,
+            change: None,
             log_requests: LogRequests::default(),
             refusal: None,
             hearsay: None,
@@ -199,6 +206,13 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             Body::Beat => {}
             Body::Ping => links.handle_ping(seat, *now + timing.suspect_after),
             Body::Opened(opening) => self.adopt(opening),
+            Body::Changed(change) if change.base == self.view_id() => {
+                match self.opening.as_ref().and_then(|it| change.apply_to(it.as_ref())) {
+                    Some(opening) => self.adopt(opening),
+                    None => self.log_requests.look_now = true,
+                }
+            }
+            Body::Changed(_) => {}
             Body::Gossip(gossip) if header.view_id == self.view_id() => {
                 let HostState { roll, seats, now, .. } = &mut self.host_state;
                 roll.merge(&gossip, is_same_roster, seats, *now);
@@ -233,6 +247,12 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             (Local::Loaded, Role::Outsider(outsider)) => outsider.handle_loaded(),
             (Local::Admission(admission), Role::Member(member)) => {
                 member.handle_admission(admission)
+            }
+            (Local::Hurry, Role::Member(_)) => {
+                let HostState { roll, timing, now, .. } = &mut self.host_state;
+                if !roll.is_hurried(*now, timing.haste) {
+                    roll.hurry(*now);
+                }
             }
             (Local::LinkBroken { view_id, peer, timed_out }, Role::Member(member)) => {
                 if let Some(view) = view.filter(|view| view.id() == view_id) {
@@ -505,7 +525,7 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
         let header = self.host_state.config.header(self.view_id());
         let HostState { links, seats, roll, now, .. } = &mut self.host_state;
         links.maintain(seats, *now, &mut self.actions);
-        links.flush(header, self.opening.as_ref(), roll, &mut self.actions);
+        links.flush(header, (self.opening.as_ref(), self.change.as_ref()), roll, &mut self.actions);
     }
 
     fn handle_log_status(&mut self, LogStatus { opening, ending, heartbeat }: LogStatus<O, E>) {
@@ -540,6 +560,8 @@ impl<O: AsRef<View> + Clone, E: Ending> Membership<O, E> {
             || (view.id() > self.view_id().next() && self.host_state.has_applied());
         let host_state = &mut self.host_state;
         let before = self.opening.as_ref().map(AsRef::as_ref);
+        let just_before = before.filter(|it| it.id().next() == view.id());
+        self.change = just_before.map(|before| Arc::new(Change::between(before, &opening)));
         if let Some(before) = before {
             let HostState { evictions, haste, roll, timing, now, .. } = host_state;
             evictions.handle_view(before, view, *now);

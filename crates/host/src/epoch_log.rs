@@ -4,8 +4,8 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use logstep_collective::{
-    membership::LogStatus,
-    view::{Epoch, View, ViewId},
+    membership::{LogStatus, Opening},
+    view::{Epoch, Host, View, ViewId},
 };
 use logstep_protocol::{
     losses::Losses,
@@ -283,6 +283,14 @@ impl EpochLog {
             let path = self.log.path(position);
             format!("{} was written by another version of logstep: use that one", path.display())
         })
+    }
+}
+
+impl Opening for LoggedEpoch {
+    fn with_hosts(&self, hosts: Vec<Host>) -> Self {
+        let mut opening = EpochRecord::clone(&self.opening);
+        opening.view.hosts = hosts;
+        Self { opening: Arc::new(opening), ..*self }
     }
 }
 

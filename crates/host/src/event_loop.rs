@@ -449,6 +449,7 @@ impl EventLoop {
             }
             ToHost::Log { task, text } => self.recorder.log(task, text),
             ToHost::Terminated => self.conduct().heed(Stop::Host),
+            ToHost::Hurry => self.tell(Local::Hurry),
             ToHost::Fenced => self.tell(Local::Fenced),
             ToHost::Progress { progress, log_len, admission, is_output_held } => {
                 if let Some(late_looks) = &mut self.late_looks {

@@ -12,6 +12,7 @@ use serde::Serialize;
 use crate::{
     Machine, Network, World,
     links::{Link, Traffic},
+    shared_view::SharedView,
     world::Deed,
 };
 
@@ -60,7 +61,7 @@ pub struct HostProcess {
     pub(crate) roster: Arc<Roster>,
     pub(crate) links: BTreeMap<Seat, Link>,
     /// Set once it has had its first look at storage.
-    membership: Option<Membership<Arc<View>, Ending>>,
+    membership: Option<Membership<SharedView, Ending>>,
     timer: Option<Duration>,
     next_serial: u32,
     starting_nodes: u32,
@@ -149,11 +150,11 @@ impl World {
         self.process_on(machine).filter(|&pid| self.hosts[pid].membership.is_some())
     }
 
-    pub(crate) fn receive(&mut self, pid: Pid, message: Message<Arc<View>, Ending>) {
+    pub(crate) fn receive(&mut self, pid: Pid, message: Message<SharedView, Ending>) {
         self.drive(pid, |membership, now| membership.handle_message(now, message));
     }
 
-    pub(crate) fn reply(&mut self, pid: Pid, reply: Reply<Arc<View>, Ending>) {
+    pub(crate) fn reply(&mut self, pid: Pid, reply: Reply<SharedView, Ending>) {
         self.drive(pid, |membership, now| membership.handle_reply(now, reply));
     }
 
@@ -194,7 +195,7 @@ impl World {
     pub(crate) fn drive(
         &mut self,
         pid: Pid,
-        input: impl FnOnce(&mut Membership<Arc<View>, Ending>, Duration),
+        input: impl FnOnce(&mut Membership<SharedView, Ending>, Duration),
     ) {
         let now = self.now();
         let Some(membership) = &mut self.hosts[pid].membership else { return };
@@ -214,7 +215,7 @@ impl World {
         }
     }
 
-    fn act(&mut self, pid: Pid, action: Action<Arc<View>, Ending>) {
+    fn act(&mut self, pid: Pid, action: Action<SharedView, Ending>) {
         let machine = self.hosts[pid].machine;
         match action {
             Action::Dial(seat, address) => self.dial(pid, seat, address),
@@ -253,7 +254,7 @@ impl World {
         }
     }
 
-    fn enter(&mut self, pid: Pid, view: Arc<View>) {
+    fn enter(&mut self, pid: Pid, view: SharedView) {
         self.hosts[pid].entered = Some(view.epoch);
         if view.hosts[0].id == self.hosts[pid].id {
             self.trace(format_args!("the leader enters {}", describe(&view)));

@@ -13,6 +13,7 @@ mod links;
 mod network;
 mod nodes;
 pub mod scale;
+mod shared_view;
 mod storage;
 pub mod trial;
 mod world;

@@ -1,13 +1,13 @@
 //! Membership's links, as TCP carries them: in order, held back by a cut, given up after a while.
 
-use std::{collections::VecDeque, net::SocketAddr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Seat},
     view::{Host, View},
 };
 
-use crate::{Ending, Machine, Network, Pid, World};
+use crate::{Ending, Machine, Network, Pid, World, shared_view::SharedView};
 
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 const FIRST_SYN_RETRY: Duration = Duration::from_secs(1);
@@ -15,7 +15,7 @@ const KNOCK_LIMIT: Duration = Duration::from_secs(2);
 /// Sizing every message of every host would take most of a large run's time.
 const SIZED_HOSTS: usize = 64;
 
-type Letter = Message<Arc<View>, Ending>;
+type Letter = Message<SharedView, Ending>;
 
 /// One host's link to one seat.
 pub(crate) struct Link {

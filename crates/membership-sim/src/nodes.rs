@@ -3,14 +3,14 @@
 //! An epoch works while all its nodes are up, have entered it, and can reach their peers and
 //! storage. Its leader then saves phases.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use logstep_collective::{
     membership::{Admission, Local},
     view::{Host, NodeId, View},
 };
 
-use crate::{Ending, Network, Pid, World, storage::Record};
+use crate::{Ending, Network, Pid, World, shared_view::SharedView, storage::Record};
 
 const TICK: Duration = Duration::from_millis(200);
 const TICKS_PER_PHASE: u64 = 10;
@@ -20,7 +20,7 @@ const FULL_MESH: usize = 32;
 /// One host's nodes in one epoch.
 struct Shift {
     pid: Pid,
-    view: Arc<View>,
+    view: SharedView,
     /// Places in the view.
     peers: Vec<usize>,
     cut_since: BTreeMap<usize, Duration>,
@@ -121,7 +121,7 @@ fn lost_node(world: &World, host: &Host) -> Option<u32> {
 
 impl World {
     /// Has a host's nodes work in a new epoch.
-    pub(crate) fn start_work(&mut self, pid: Pid, view: Arc<View>) {
+    pub(crate) fn start_work(&mut self, pid: Pid, view: SharedView) {
         let (id, size) = (self.hosts[pid].id, view.hosts.len());
         let me = view.hosts.iter().position(|host| host.id == id);
         let me = me.expect("a host enters only its own epochs");

@@ -4,7 +4,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
@@ -13,7 +12,7 @@ use logstep_collective::{
     view::{Epoch, View},
 };
 
-use crate::{Ending, Machine, Pid, World};
+use crate::{Ending, Machine, Pid, World, shared_view::SharedView};
 
 const PLANNING: Duration = Duration::from_millis(500);
 
@@ -38,7 +37,7 @@ pub(crate) struct Server {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Record {
-    Opening(Arc<View>),
+    Opening(SharedView),
     Phase,
     End(Ending),
 }
@@ -63,7 +62,7 @@ impl Server {
 }
 
 impl Record {
-    fn view(&self) -> Option<&Arc<View>> {
+    fn view(&self) -> Option<&SharedView> {
         if let Self::Opening(view) = self { Some(view) } else { None }
     }
 }
@@ -94,7 +93,7 @@ impl World {
     }
 
     /// What a host finds in the log, unless that fails.
-    pub(crate) fn look(&mut self, pid: Pid) -> Option<LogStatus<Arc<View>, Ending>> {
+    pub(crate) fn look(&mut self, pid: Pid) -> Option<LogStatus<SharedView, Ending>> {
         self.succeeds().then_some(())?;
         let (known, now) = (self.known_len(pid), self.now());
         let fresh = (self.server.log.len(), now + self.up_to(self.server.staleness));
@@ -114,7 +113,7 @@ impl World {
     /// Carries out a proposal, as `logstep_engine`'s `EpochLog` does.
     pub(crate) fn propose(&mut self, pid: Pid, view: View) {
         let len_when_judged = self.known_len(pid);
-        let consider = move |world: &mut Self, seen: Option<LogStatus<Arc<View>, Ending>>| {
+        let consider = move |world: &mut Self, seen: Option<LogStatus<SharedView, Ending>>| {
             let Some(LogStatus { opening, ending, .. }) = &seen else {
                 return world.reply(pid, Reply::Looked(None));
             };
@@ -135,8 +134,8 @@ impl World {
     }
 
     /// Appends an opening. If its launch `goes_on`, the old leader's phases do not stop it.
-    fn open(&mut self, pid: Pid, view: Arc<View>, goes_on: bool) {
-        let (position, record) = (self.hosts[pid].log_len, Record::Opening(Arc::clone(&view)));
+    fn open(&mut self, pid: Pid, view: SharedView, goes_on: bool) {
+        let (position, record) = (self.hosts[pid].log_len, Record::Opening(view.clone()));
         self.hosts[pid].log_len += 1;
         let conclude = move |world: &mut Self, _| {
             if goes_on && matches!(world.server.log[position], Record::Phase) {

@@ -58,6 +58,22 @@ fn a_silent_host_is_left_out_in_time_and_rejoins_as_the_junior() {
 }
 
 #[test]
+fn a_leader_that_only_waits_has_a_silent_host_dropped_soon_and_no_other_nor_the_next() {
+    let mut world = working(16, 0);
+    world.inject(Fault::Pause(9));
+    world.tell(0, Local::Hurry);
+    expect_work(&mut world, 15, 2 * SOON);
+    world.inject(Fault::Wake(9));
+    expect_work(&mut world, 16, LONG);
+
+    world.tell(0, Local::Hurry);
+    world.run_for(SUSPECT_AFTER);
+    world.inject(Fault::Pause(5));
+    world.run_for(SUSPECT_AFTER - SOON);
+    assert_eq!(members(&world).len(), 16);
+}
+
+#[test]
 fn a_host_that_keeps_being_dropped_is_excluded_the_third_time() {
     each_victim(4, |world, victim| {
         for excluded in [0, 0, 1] {
@@ -423,6 +439,7 @@ fn a_signal_to_any_host_stops_them_all_and_does_not_stop_the_next_launch() {
 fn a_large_cluster_loses_seventy_hosts_at_once_and_no_healthy_one() {
     let stretches = scale::run(300, 0, false).unwrap();
     assert!(stretches.iter().all(|stretch| stretch.most_links <= 24), "{stretches:#?}");
+    assert!(stretches[2].most_bytes < stretches[0].most_bytes / 10, "{stretches:#?}");
     assert!(stretches[3].time <= SUSPECT_AFTER + Duration::from_secs(15), "{stretches:#?}");
 }
 

@@ -408,6 +408,9 @@ impl Leading {
             admission,
             is_output_held: self.coordinator.is_output_held(),
         });
+        if self.coordinator.awaits_only_the_silent(now) {
+            node_state.uplink.tell_host(ToHost::Hurry);
+        }
     }
 }
 

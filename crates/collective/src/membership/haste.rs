@@ -3,6 +3,8 @@
 //! No wave ends while a member is silent. So if silences come about as often as `--suspect-after`,
 //! waiting each one out stops the job. Once two have lasted that long, the next are expected to as well.
 //!
+//! The leader may also ask for haste, while the job does nothing but wait for a silent host whose loss would cost little.
+//!
 //! A host that is dropped in haste may only have been busy. It keeps the haste up only if it stays
 //! away for the whole time, so that wrong suspicions cannot feed on each other.
 
@@ -34,7 +36,7 @@ impl Haste {
         let silent: BTreeSet<_> = silent.map(|(_, accused, _)| before.hosts[accused].id).collect();
         let mut dropped = silent.into_iter().filter(|&id| view.hosts.iter().all(|it| it.id != id));
         // Hosts that fall silent together, as a rack does, are one loss.
-        let due = now + (timing.suspect_after - self.patience(timing, now));
+        let due = now + (timing.suspect_after - self.patience(roll, timing, now));
         self.dropped.extend(dropped.next().map(|id| (id, due)));
     }
 
@@ -54,8 +56,9 @@ impl Haste {
     }
 
     /// The silence after which a neighbour is accused.
-    pub fn patience(&self, timing: &Timing, now: Duration) -> Duration {
+    pub fn patience(&self, roll: &RollCall, timing: &Timing, now: Duration) -> Duration {
         match self.long_silences[1] {
+            _ if roll.is_hurried(now, 2 * timing.haste) => self.least_patience(timing, now),
             Some(earlier) if now < earlier + 2 * timing.brief => self.least_patience(timing, now),
             _ => timing.suspect_after,
         }

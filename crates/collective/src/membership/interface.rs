@@ -77,6 +77,8 @@ pub enum Local<E> {
     Loaded,
     /// The leader says whether hosts may join now.
     Admission(Admission),
+    /// The leader says that the job does nothing but wait for silent hosts, whose loss would cost little.
+    Hurry,
     /// A node's link failed, so its view cannot go on.
     LinkBroken {
         /// The view.
@@ -150,6 +152,13 @@ pub enum Reply<O, E> {
         /// Whether every address refused the connection, or was answered by another process.
         all_gone: bool,
     },
+}
+
+/// The record of a view.
+pub trait Opening: AsRef<View> + Clone {
+    /// The same, with these `hosts` in the place of its view's.
+    #[must_use]
+    fn with_hosts(&self, hosts: Vec<Host>) -> Self;
 }
 
 /// One look at shared storage. It may be stale.

@@ -10,6 +10,7 @@ use logstep_timing::REDIAL;
 
 use super::{
     Action, LinkEvent, Message, Seat,
+    change::Change,
     message::{Body, Header},
     roll::RollCall,
     seats::Seats,
@@ -171,7 +172,7 @@ impl Links {
     pub fn flush<O: Clone, E>(
         &mut self,
         header: Header,
-        opening: Option<&O>,
+        (opening, change): (Option<&O>, Option<&Arc<Change<O>>>),
         roll: &mut RollCall,
         out: &mut VecDeque<Action<O, E>>,
     ) {
@@ -182,7 +183,12 @@ impl Links {
             if !peer.up_to_date && peer.view_id.is_some() {
                 peer.up_to_date = true;
                 match opening.filter(|_| peer.view_id < Some(header.view_id)) {
-                    Some(opening) => send(Body::Opened(opening.clone())),
+                    Some(opening) => {
+                        send(match change.filter(|it| peer.view_id == Some(it.base)) {
+                            Some(change) => Body::Changed(Arc::clone(change)),
+                            None => Body::Opened(opening.clone()),
+                        })
+                    }
                     None => peer.owed_beat = true,
                 }
                 if let Some(all) = everything.get_or_insert_with(|| roll.all().map(Arc::new)) {

@@ -398,7 +398,7 @@ impl Member {
             });
             let patience = match is_accused {
                 true => haste.least_patience(timing, *now),
-                false => haste.patience(timing, *now),
+                false => haste.patience(roll, timing, *now),
             };
             if *now > neighbour.last_heard(host_state) + patience {
                 suspicions.insert(neighbour.index, Suspicion::Silent);

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::bits::Bits;
+use super::{bits::Bits, change::Change};
 use crate::view::{Exclusion, Host, HostId, ViewId};
 
 /// From one host to another. It names its sender, so the receiver keeps no state for a link.
@@ -34,6 +34,8 @@ pub(super) enum Body<O, E> {
     Ping,
     /// A durable record that the receiver seems to lack.
     Opened(O),
+    /// The same for a receiver that has the view before.
+    Changed(Arc<Change<O>>),
     Gossip(Arc<Gossip>),
     Ended {
         view_id: ViewId,
@@ -55,6 +57,7 @@ pub(super) struct Gossip {
     pub applicants: Bits,
     pub renew: bool,
     pub stop: bool,
+    pub hurries: u32,
     pub notices: Vec<Arc<Notice>>,
 }
 

@@ -24,6 +24,8 @@ pub(super) struct RollCall {
     /// Whether the nodes need a new view, even one with the same members.
     renew: bool,
     stop: bool,
+    /// How often the leader has asked for [haste](super::haste), and when this host last heard of that.
+    hurries: (u32, Option<Duration>),
     member_notices: BTreeMap<usize, Arc<Notice>>,
     /// The applicants' notices, by seat. It is a vector since at start-up every seat has one, and
     /// is empty until the first arrives.
@@ -71,6 +73,7 @@ impl RollCall {
             applicants: Bits::new(roster.size()),
             renew: false,
             stop: false,
+            hurries: (0, None),
             member_notices: BTreeMap::new(),
             applications: Vec::new(),
             fresh: Vec::new(),
@@ -118,6 +121,9 @@ impl RollCall {
         if gossip.stop {
             self.raise_stop();
         }
+        if gossip.hurries > self.hurries.0 {
+            (self.hurries, self.changed) = ((gossip.hurries, Some(now)), true);
+        }
     }
 
     /// Starts the next roll call. Hosts that do so at the same time pick the same number, so their
@@ -160,6 +166,15 @@ impl RollCall {
 
     pub fn raise_stop(&mut self) {
         self.changed |= !std::mem::replace(&mut self.stop, true);
+    }
+
+    pub fn hurry(&mut self, now: Duration) {
+        (self.hurries, self.changed) = ((self.hurries.0.saturating_add(1), Some(now)), true);
+    }
+
+    /// Whether the leader has asked for haste `within` some time.
+    pub fn is_hurried(&self, now: Duration, within: Duration) -> bool {
+        self.hurries.1.is_some_and(|then| now < then + within)
     }
 
     pub fn renew(&self) -> bool {
@@ -279,7 +294,8 @@ impl RollCall {
 
     fn gossip(&self, notices: Vec<Arc<Notice>>) -> Gossip {
         let (members, applicants) = (self.members.clone(), self.applicants.clone());
-        Gossip { call: self.call, members, applicants, renew: self.renew, stop: self.stop, notices }
+        let Self { call, renew, stop, hurries: (hurries, _), .. } = *self;
+        Gossip { call, members, applicants, renew, stop, hurries, notices }
     }
 
     fn begin(&mut self, call: u32, now: Duration) {

@@ -14,7 +14,13 @@ use crate::view::{Build, Epoch, Host, HostId, Node, View, ViewId};
 const NOW: Duration = Duration::ZERO;
 
 #[derive(Clone)]
-struct Opening(View);
+pub(super) struct Opening(pub View);
+
+impl super::Opening for Opening {
+    fn with_hosts(&self, hosts: Vec<Host>) -> Self {
+        Self(View { hosts, ..self.0.clone() })
+    }
+}
 
 impl AsRef<View> for Opening {
     fn as_ref(&self) -> &View {

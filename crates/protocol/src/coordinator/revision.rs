@@ -18,6 +18,7 @@ use std::{mem, time::Duration};
 use logstep_api::Stage;
 use logstep_collective::view::View;
 use logstep_store::ranges::RangeSet;
+use logstep_timing::SILENCE;
 
 use super::{Coordinator, Memory, activity::Activity, lost_reducers::Reducers, pacing::Load};
 use crate::{losses::Gaps, members::Members, message::orders::Command, saved::listing::Listing};
@@ -70,6 +71,19 @@ impl Coordinator {
             || self.commits.has_discard()
             || self.repairs.is_under_way();
         !awaits_its_end && !is_repairing
+    }
+
+    /// Whether silent nodes had better be dropped soon. The others have no task left, and what the silent hold would take
+    /// no longer to do again than to wait for.
+    pub fn awaits_only_the_silent(&self, now: Duration) -> bool {
+        let (levels, scheduler) = (self.levels, &self.map.scheduler);
+        let is_recent = || scheduler.longest_wait(scheduler.held(), now) <= Some(2 * SILENCE);
+        levels.silent > 0
+            && levels.outstanding + levels.loading == 0
+            && self.map.is_nearly_done()
+            && matches!(self.activity, Activity::Idle | Activity::Teams)
+            && self.wants_revisions()
+            && is_recent()
     }
 
     /// Whether a step or an errand has failed, which the next epoch is to do again.

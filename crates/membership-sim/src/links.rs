@@ -4,7 +4,7 @@ use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use logstep_collective::{
     membership::{LinkEvent, Message, Reply, Seat},
-    view::{Host, View},
+    view::Host,
 };
 
 use crate::{Ending, Machine, Network, Pid, World, shared_view::SharedView};

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use logstep_collective::{
     membership::{Admission, Local},
-    view::{Host, NodeId, View},
+    view::{Host, NodeId},
 };
 
 use crate::{Ending, Network, Pid, World, shared_view::SharedView, storage::Record};

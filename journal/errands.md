@@ -91,7 +91,7 @@ A build in which no last stage shuffles passed 200 seeds with named groups, and 
 **What the checks found.** With late parts planted, keys were *missing* from the output, where we had expected them twice: the leader dropped any part whose first key it had. It now halts unless a part is wholly new or wholly known.
 Four of the first 300 fresh seeds with such pauses failed. We first took their kinds of job out of the scenario, which was wrong, and they are back.
 One was the engine's fault. A task waited for a paused host's cursor for all of `--suspect-after`, and was taken for hung after a minute. It now waits 30 s at most, and then finds the cursor itself.
-Two had a key whose reducer lasted as long as a stall, which the simulator now excuses. In the last, the user's folder was still away as the job ended.
+Two had a key whose reducer lasted as long as a stall, which the simulator excused for a while. Its job now says that it is at work, as a real one must, and the excuse is gone. In the last, the user's folder was still away as the job ended.
 One fresh seed in 250 met an older crash. A team whose shuffle lasted a second had its links measured by the epoch's ranks.
 
 ## After 250 machines
@@ -123,6 +123,7 @@ To read it only after the seal would save more, but all damage would then cost a
 ### Deliveries
 A round was recorded when all of it had ended, so one fault brought back up to 37 folders. An errand now has at most 16 parcels, packs them all, renames them all, and is recorded at once.
 That leaves the folders of a host that is lost before it answers, and those that appear while there is no leader. Each parcel therefore has a stub in the outbox, which outlives it. Whoever closes the outbox takes a stub without its parcel as delivered.
+At first it then deleted the outbox. In one of 14 runs with two faults, the second came before the record, and 32 of 40 folders came again. The outbox now stays until the record has them.
 Stubs count only within a launch. We weighed keeping them by the folder's checksum, but a stale one would then keep `--overwrite` from replacing a damaged folder, and a missing folder is worse than a second.
 
 ## What remains

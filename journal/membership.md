@@ -111,7 +111,19 @@ of a sample of 64). No healthy host was dropped. The simulator has no limit on C
 | 10 killed, 10 paused, 50 cut | 14.3 | 1 | 16 | 415 | 5158 | 6953 |
 | all 70 come back | 3.3 | 1 | 21 | 502 | 5101 | 236 |
 
-Peers and messages grow with the logarithm. Bytes are the member list, one to three times over each link.
+Peers and messages grow with the logarithm. Bytes were the member list, one to three times over each link.
+
+A peer that has the view before is now told only [what has changed](../crates/collective/src/membership/change.rs), with a digest of the result. At 1,000 hosts, a killed node then costs a host 14 KiB in place of 433, and the loss of 70 hosts 149 in place of 582 (one seed).
+At 8,000 the simulation was given up after six minutes on a shared core, since each host now builds its own copy of each view. The log still has every view whole.
+
+## Haste while the job only waits
+On 32 hosts with a pause every 10 s, a campaign of 30 s lost most at the end of its map. A silent host held finished tasks, and all others waited out `--suspect-after` for it.
+Dropping a host from a campaign costs only its own work. So the leader now asks all hosts for [haste](streams-of-failures.md) if the map has nothing left to deal, no host that answers has a task, and no unsaved task is older than 20 s.
+Its host could simply have accused the silent ones. But the leader cannot tell a silent node from those below it in the tree, and to accuse a host that answers gets one of the two dropped.
+
+## Hosts that cannot reach a few others
+We tried 18 seeds of 24 or 96 hosts with 12 to 60 pairs cut. Where the hosts lose each other too, all settled within five views, since a host rejoins only once it hears those that it was in conflict with.
+Where only their nodes do, one seed of two had a view every 10 s for good. This simulator has no probation, which would lengthen those turns. That is not mended.
 
 ## Measured on real processes
 8 hosts of 8 nodes in the rig, on MooseFS, `--suspect-after 10s`, with tasks of 1 s and

@@ -190,7 +190,7 @@ Seeds from 240,000,000,000 lose hosts and nodes in every way for 20 s, on cluste
 
 ## What remains
 - A silent node still holds up the teams below it in the tree until it is dropped. On average that is about four nodes among 8,000.
-- Each revision carries the whole view: by its size, 360 kB at 8,000 hosts, to a dozen peers each. Gossip could carry the difference.
+- Each revision has the whole view in the log: 360 kB at 8,000 hosts. Gossip carries [only the change](membership.md).
 - A host that cannot reach a few others still ends each wave of all that it is in, and its trial still asks a witness and not its accusers.
 - `Admission` and `is_epoch_near` stay, to guard waves of all and saves. They go with step 6.
 

@@ -408,7 +408,7 @@ impl Committer {
         )?;
         disputed::settle(&node_state.files.anchor, &self.writer.opening.launch)?;
         if let Some(dispatch) = &mut self.dispatch {
-            dispatch.close(&self.writer, runtime)?;
+            dispatch.close(self.phases.ledger(), &self.writer, runtime)?;
         }
         let staging = Staging {
             job: runtime.job(),

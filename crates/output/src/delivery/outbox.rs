@@ -14,6 +14,7 @@
 //!
 //! A node may be lost between its rename and the record of that, and the user may take the folder away meanwhile. So it
 //! first puts a *stub* beside the parcel. A stub without its parcel tells whoever closes the outbox that this one has left.
+//! A closed outbox stays as it is until a record has all such parcels, and is renamed once more before it is emptied.
 //! Nobody deletes a parcel before its stub. Stubs count only in their own launch, since a later one may have other inputs.
 
 use std::{
@@ -37,6 +38,7 @@ use crate::replaced::Tag;
 
 const OPEN: &str = "outbox";
 const CLOSED: &str = "closed";
+const SPENT: &str = "spent";
 const STUB: &str = "stub";
 
 /// The extension of a folder in which an earlier release had a delivered one for the moment of replacing it.
@@ -87,7 +89,7 @@ fn parse_stub(name: &str) -> Option<(&str, u32, u64)> {
     Some((parcel, parcel.split_once('-')?.1.parse().ok()?, u64::from_str_radix(mark, 16).ok()?))
 }
 
-/// Those from an `outbox` that this process has just closed.
+/// Those from a closed `outbox`.
 fn departures_from(outbox: &Path, destination: &Path) -> io::Result<Departures> {
     // A rename that a crash of the server undoes must not count.
     [destination, outbox].into_iter().try_for_each(sync_dir)?;
@@ -103,16 +105,20 @@ fn departures_from(outbox: &Path, destination: &Path) -> io::Result<Departures> 
 }
 
 /// Closes and deletes the outboxes of all epochs before this `epoch`, and any that a job with an earlier log has
-/// left. Gives the parcels that this `launch` has sent from them to the `destination`, as far as their stubs say.
+/// left. Gives the parcels that this `launch` has sent from them to the `destination`, and that no record has as
+/// `delivered`. An outbox that tells of any is only closed.
 ///
 /// `check_log` is called once they are listed, since those of another log may also be a later job's.
 pub fn close_before(
     (log, launch, epoch): (LogId, u64, Epoch),
     (depot, destination): (&Path, Option<&Path>),
+    delivered: &RangeSet,
     check_log: impl FnOnce() -> Result<()>,
 ) -> Result<Departures> {
     let is_earlier = |name: &str| match name.rsplit_once('.') {
-        Some((stem, OPEN | CLOSED)) => Tag::parse(stem, log).is_none_or(|(its, _)| its < epoch),
+        Some((stem, OPEN | CLOSED | SPENT)) => {
+            Tag::parse(stem, log).is_none_or(|(its, _)| its < epoch)
+        }
         _ => false,
     };
     refresh(depot);
@@ -122,19 +128,25 @@ pub fn close_before(
     }
     let mut departures = Departures::new();
     for outbox in earlier {
-        let closed = close(&outbox)?;
-        let is_own = outbox
-            .file_name()
-            .is_some_and(|it| it.to_string_lossy().contains(&format!("-{launch:016x}-")));
-        if let Some(destination) = destination.filter(|_| is_own && outbox != closed) {
+        let is_spent = outbox.extension().is_some_and(|it| it == SPENT);
+        let mut closed = if is_spent { outbox } else { rename(&outbox, CLOSED)? };
+        let name = closed.file_name().unwrap_or_default().to_string_lossy();
+        if !is_spent && name.contains(&format!("-{launch:016x}-")) {
             // Without them, a folder may only come twice.
-            departures.extend(departures_from(&closed, destination).unwrap_or_default());
+            let left = destination.and_then(|it| departures_from(&closed, it).ok());
+            let mut left = left.unwrap_or_default();
+            left.retain(|&slot, _| !delivered.contains(slot.into()));
+            if !left.is_empty() {
+                departures.append(&mut left);
+                continue;
+            }
+            closed = rename(&closed, SPENT)?;
         }
         let stubs = files::list(&closed, |it| it.ends_with(STUB));
         remove_stubs(&stubs.with_context(|| unreadable(&closed))?)?;
         for entry in files::leftovers(&closed, |_| true) {
             if entry.extension().is_none_or(|it| it != TRASH) {
-                files::delete_all(&[close(&entry)?]);
+                files::delete_all(&[rename(&entry, CLOSED)?]);
             } else if fs::remove_dir(&entry).is_err() {
                 warn(&[format!(
                     "{} has a delivered folder that an earlier release was replacing, and which may be a \
@@ -149,8 +161,8 @@ pub fn close_before(
 }
 
 /// Gives the folder's new name. Another leader may have been quicker.
-fn close(folder: &Path) -> Result<PathBuf> {
-    let closed = folder.with_extension(CLOSED);
+fn rename(folder: &Path, extension: &str) -> Result<PathBuf> {
+    let closed = folder.with_extension(extension);
     match patiently(|| if folder == closed { Ok(()) } else { fs::rename(folder, &closed) }) {
         Err(error) if error.kind() != ErrorKind::NotFound => {
             Err(error).with_context(|| format!("cannot rename {}", folder.display()))
@@ -173,8 +185,15 @@ mod tests {
             fs::create_dir(&stays).unwrap();
             [left, stays].iter().for_each(|parcel| drop(leave_stub(parcel, 7).unwrap()));
         }
-        let close = || close_before((log, 9, Epoch(2)), (dir.path(), Some(dir.path())), || Ok(()));
-        assert_eq!(close().unwrap(), [(11, 7)].into());
+        let close = |delivered: RangeSet| {
+            let places = (dir.path(), Some(dir.path()));
+            close_before((log, 9, Epoch(2)), places, &delivered, || Ok(())).unwrap()
+        };
+        // The first leader to find it may be lost before it is recorded.
+        for _ in 0..2 {
+            assert_eq!(close(RangeSet::default()), [(11, 7)].into());
+        }
+        assert!(close(11.into()).is_empty());
         assert!(files::leftovers(dir.path(), |_| true).is_empty());
     }
 }

@@ -74,8 +74,6 @@ impl Courier<'_> {
     /// The first half of that, which leaves the destination alone.
     pub fn pack(&self, parcel: &Parcel) -> Result<Packed> {
         if let Some(mark) = parcel.arrived {
-            // This node's answer may be lost too.
-            outbox::leave_stub(self.folder_of(parcel).path(), mark)?;
             return Ok(Packed::Settled(Arrival::InPlace(mark)));
         }
         let folder = self.folder_of(parcel);

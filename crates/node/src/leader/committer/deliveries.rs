@@ -53,7 +53,7 @@ impl Dispatch {
         let (launch, epoch) = (&writer.opening.launch, writer.opening.view.epoch);
         // An earlier launch may have delivered, though this one does not.
         let unrecorded = match runtime.plan.shape.has_named_groups() {
-            true => unrecorded_among(close_outboxes_before(epoch, writer, runtime)?, ledger),
+            true => close_outboxes_before(epoch, ledger, writer, runtime)?,
             false => Departures::new(),
         };
         if runtime.job().delivery().is_none() {
@@ -77,6 +77,7 @@ impl Dispatch {
 
     /// Clears up once the `ledger` has all of the last delivery.
     pub fn handle_commit(&mut self, ledger: &Ledger) {
+        self.unrecorded.retain(|&slot, _| !ledger.delivered().contains(slot.into()));
         if self.staging.is_some() && ledger.delivered().covers(&self.groups) {
             self.outbox_path
                 .as_deref()
@@ -100,8 +101,13 @@ impl Dispatch {
     }
 
     /// Leaves nothing behind, once every group has been delivered.
-    pub fn close(&mut self, writer: &EpochWriter, runtime: &JobRuntime) -> Result<()> {
-        close_outboxes_before(Epoch(writer.opening.view.epoch.0 + 1), writer, runtime)?;
+    pub fn close(
+        &mut self,
+        ledger: &Ledger,
+        writer: &EpochWriter,
+        runtime: &JobRuntime,
+    ) -> Result<()> {
+        close_outboxes_before(self.epoch.next(), ledger, writer, runtime)?;
         self.clear_up();
         // Even if it has no copies, a host that was lost as it planned may have left it.
         if let Some(delivery) = runtime.job().delivery() {
@@ -165,9 +171,9 @@ impl Committer {
             self.dispatch.as_mut().filter(|it| it.outbox != Some(it.wanted_outbox))
         {
             if dispatch.outbox.is_some() {
-                let left =
-                    close_outboxes_before(dispatch.epoch.next(), &self.writer, &self.runtime)?;
-                dispatch.unrecorded.append(&mut unrecorded_among(left, self.phases.ledger()));
+                let (next, ledger) = (dispatch.epoch.next(), self.phases.ledger());
+                dispatch.unrecorded =
+                    close_outboxes_before(next, ledger, &self.writer, &self.runtime)?;
             }
             let launch = &self.writer.opening.launch;
             let name = outbox::name(launch.log, launch.id, dispatch.epoch, dispatch.wanted_outbox);
@@ -180,7 +186,7 @@ impl Committer {
             batch
                 .parcels
                 .iter_mut()
-                .for_each(|it| it.arrived = dispatch.unrecorded.remove(&it.slot));
+                .for_each(|it| it.arrived = dispatch.unrecorded.get(&it.slot).copied());
         }
         Ok(Outcome::Output(OutputOutcome::Packed(batch.parcels)))
     }
@@ -188,6 +194,7 @@ impl Committer {
 
 fn close_outboxes_before(
     epoch: Epoch,
+    ledger: &Ledger,
     writer: &EpochWriter,
     runtime: &JobRuntime,
 ) -> Result<Departures> {
@@ -196,12 +203,12 @@ fn close_outboxes_before(
     for depot in [runtime.folders.out.path()].into_iter().chain(runtime.plan.copies.as_deref()) {
         let check_log = || writer.log().check_id(1);
         let names = (launch.log, launch.id, epoch);
-        departures.extend(outbox::close_before(names, (depot, destination), check_log)?);
+        departures.extend(outbox::close_before(
+            names,
+            (depot, destination),
+            ledger.delivered(),
+            check_log,
+        )?);
     }
     Ok(departures)
-}
-
-fn unrecorded_among(mut departures: Departures, ledger: &Ledger) -> Departures {
-    departures.retain(|&slot, _| !ledger.delivered().contains(slot.into()));
-    departures
 }

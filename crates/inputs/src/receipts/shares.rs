@@ -21,7 +21,7 @@ use logstep_io::{
 };
 use logstep_protocol::saved::intake::Reading;
 use logstep_state::JobSpec;
-use logstep_store::note;
+use logstep_store::{note, stuck::Patience};
 use logstep_timing::{HICCUP, PROGRESS, ROUND, SILENCE};
 use serde::{Deserialize, Serialize};
 
@@ -146,8 +146,13 @@ impl Pass<'_> {
         let state =
             Mutex::new((Note { began: time::date(), bytes: 0, stands: None }, Instant::now()));
         let put = |note: Note| {
-            path.into_iter()
-                .for_each(|it| note::put(it, &note, self.folder.as_deref().unwrap_or(it)))
+            let Some((path, folder)) = path.map(Path::to_owned).zip(self.folder.clone()) else {
+                return;
+            };
+            let _ = Patience::default().wait_for(move || {
+                note::put(&path, &note, &folder);
+                Ok(())
+            });
         };
         let progress = |bytes| {
             let (note, noted) = &mut *state.lock();

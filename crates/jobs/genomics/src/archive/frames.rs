@@ -18,9 +18,11 @@ use super::{
 };
 use crate::qc::Tally;
 
-/// A stretch ends with the frame that takes it to so many bytes, or to one in so many of all before it. So ranges of the
-/// genome are read with little to spare, however small the file is.
-const STRETCH_BYTES: u64 = 32 << 10;
+/// A stretch must fit one of the engine's blocks, and the last needs room for the tally.
+const STRETCH_BYTES: u64 = 60 << 10;
+
+/// It ends sooner, once it has one in so many of the bytes before it. So ranges of the genome are read with little to
+/// spare, however small the file is.
 const STRETCH_SHARE: u64 = 256;
 
 /// Each of some whole frames, with the number of its first window. Together they are all of a file of one section, up to
@@ -72,9 +74,10 @@ impl Surveyor {
         let (window, Extent { offset, bytes, .. }) = *self.last();
         let is_first = offset == 0 && bytes == MAGIC.len() as u64;
         let first_window = || Chunk::first_window(frame).unwrap_or(window);
+        let is_full = bytes + frame.len() as u64 > STRETCH_BYTES || bytes >= offset / STRETCH_SHARE;
         if is_first {
             self.last().0 = first_window();
-        } else if !self.has_ended && bytes >= STRETCH_BYTES.min(offset / STRETCH_SHARE) {
+        } else if !self.has_ended && is_full {
             self.close();
             let next = Extent { offset: offset + bytes, bytes: 0, checksum: 0 };
             self.stretches.0.push((first_window(), next));
@@ -156,4 +159,41 @@ pub fn read(
         take(chunk)?;
     }
     frames.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use logstep_api::LinkedPairs;
+
+    use super::*;
+
+    #[test]
+    fn stretches_check_every_byte_and_give_every_chunk_however_large() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let chunk = |window| {
+            let (mut chunk, most) =
+                (Chunk::default(), if rng.u8(..20) == 0 { 60_000 } else { 13_000 });
+            chunk.push(window, &vec![7; rng.usize(..most)]).unwrap();
+            chunk.bytes().to_vec()
+        };
+        let chunks = Vec::from_iter((5..3000).map(chunk));
+        let (mut file, mut surveyor) = (MAGIC.to_vec(), Surveyor::new());
+        for frame in chunks.iter().chain(&[Vec::new(), Tally::default().encode().unwrap()]) {
+            file.extend((frame.len() as u32).to_le_bytes().iter().chain(frame));
+            surveyor.add(frame);
+        }
+        let (Stretches(stretches), mut end, mut found) = (surveyor.finish().1, 0, Vec::new());
+        for &(window, stretch) in &stretches {
+            let bytes = &file[end as usize..stretch.end() as usize];
+            assert_eq!(stretch, Extent::of(bytes, std::mem::replace(&mut end, stretch.end())));
+            assert_eq!(
+                Chunk::first_window(Stretches::chunks(bytes).next().unwrap()).unwrap(),
+                window
+            );
+            found.extend(Stretches::chunks(bytes));
+        }
+        assert!(end == file.len() as u64 && found == chunks && stretches.len() < chunks.len() / 2);
+        let stretches = stretches.into_iter().map(|it| (Vec::new(), it.1)).collect();
+        assert!(LinkedPairs { recipe: Vec::new(), stretches }.fit_blocks());
+    }
 }

@@ -58,7 +58,10 @@ To have the planner write the letters beside the reference or in the state folde
 An earlier trial, with other files on a quieter machine, had Hail at 120 s and bcftools at 113 s. Two more runs of logstep took 3.7 s each.
 
 One made-up gVCF of 3 Gb has 189 million lines, in 2.2 GB of BGZF and 16 GB of text. With no index, one run took 223 s and 215 s of CPU, and its node 1.3 GB. It left 0.55 GB of evidence.
-That is nearly all on one thread: the planner packs the reference, the node packs it again, and one task reads the file. To cut a large file into tasks, as a FASTQ file is, was not built, since a cohort has more files than cores.
+That was nearly all on one thread: the planner packs the reference, the node packs it again, and one task reads the file. To cut a large file into tasks, as a FASTQ file is, was not built, since a cohort has more files than cores.
+
+The task now has idle threads inflate and parse batches of 128 kB, while one gathers the windows in order. By a profile that one has about a third of the task's work, which bounds the gain.
+A job of one file of 100 Mb, with 5.6 million lines, took 2.18, 1.76 and 1.43 s against 2.11, 2.09 and 2.10, in turn on three cores that other work shared. It took a sixth more CPU time. The whole genome was not run again.
 
 ## The same person by three routes
 

@@ -22,6 +22,48 @@ That reading is also the link's check, since it is of the same inode as the outp
 | The outline at the end of the file of evidence | No new file, but every upgrade would write all evidence again |
 | A large pair for each sample and megabase | A reducer would hold 35 GB for one key of 100,000 samples |
 
+## Figures
+
+All are from three cores of a crowded machine, with storage in memory and three hosts on loopback addresses. Bytes and requests are the report's, less the index. "Before" is a64813bf.
+Reads for 100 genomes of 100 Mb did not fit the disk, so each person's evidence stands under several names. Such a cohort has fewer variants than a real one, which flatters the CPU time and not the bytes.
+
+| 24 samples of 100 Mb, with 840 MB of evidence | Read, MB | Written, MB | Requests | CPU seconds | Wall seconds |
+| --- | --- | --- | --- | --- | --- |
+| Before, `--pgen --no-vcf`, three runs | 1,848 to 1,936 | 2,669 to 2,791 | 14,100 to 14,400 | 33.8 to 37.9 | 12.2 to 13.2 |
+| Now, three runs in turn with those | 965 | 73 | 5,200 to 5,300 | 16.5 to 19.2 | 5.7 to 6.7 |
+| Before and now with a dense VCF of 16 MB, one run | 1,908 and 943 | 2,644 and 84 | 12,600 and 3,800 | 33.0 and 16.5 | 11.8 and 5.8 |
+| Before and now with `--cnv`, one run | 1,939 and 1,257 | 2,837 and 72 | 14,300 and 5,500 | 43.5 and 23.7 | 16.0 and 10.2 |
+
+"Before" most likely also wrote the evidence anew here, as it took a copy under another name. Without that it would have written 840 MB less, and a genome would take 4.9 GB and not 6.0.
+
+An outline is 3.4% of its evidence, or 21% with `--cnv`, and is read twice: for use, and to check its link.
+
+**Samples apart from sites.** Among 4,000 people of 50 kb with `--rare-variants`, the last stage took 8.9 µs for a sample's window before this work, which is 27 s a genome. Decoding was a third of it. Their files are too small for an outline, so the cost for each sample of [a short genome](release.md) is unchanged.
+
+### Long reads, or a read for each reducer
+
+A linked run can be read both ways, and both are kept. Nodes first read long ranges of their own runs and shuffle them from memory. After a loss, a reducer reads its own range of every run.
+For this table the second was forced, by making the first test in `start_ranges_from_storage` true. It has 192 samples of 10 Mb, with 680 MB of evidence, and one run each.
+
+| Nodes | Long reads: MB read, requests | A read for each reducer |
+| --- | --- | --- |
+| 3 | 870, 18,400 | 885, 23,400 |
+| 24 | 861, 19,700 | 971, 46,100 |
+| 96 | 884, 37,700 | 1,016, 54,700 |
+
+The second grows only so little because the leader then cuts at most 42 ranges, and leaves the other nodes idle. With a range for each of 8,000 nodes, 100,000 genomes would take 800 million reads, and as many of an index of 0.5 MB.
+The first takes about samples times waves opens, and one read for each megabyte.
+
+### Faults
+
+Four hosts of two nodes made that release while one was killed or paused every few seconds, ten times in two runs. Both outputs equalled the calm one. They read 1,758 and 1,068 MB, and wrote what a calm run does.
+With two nodes of 32 MiB, a merge cannot open all 192 runs, and 720 MB were spilled.
+
+### Not built: shards in place
+
+The dense VCF is still written as parts, read, joined and read back. A reducer does not know its offset until all before it have ended, and the last stage commits its parts every few seconds so that a loss costs little.
+To hold a wave's text until the sizes are known, as CRAM's fragments are held, would give that up.
+
 ## Traps
 
 - A run that proves damaged is made again, which here would link the same file for ever. So the first damage leaves a mark, after which nothing is left unread, and the job names the file.

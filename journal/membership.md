@@ -121,6 +121,9 @@ On 32 hosts with a pause every 10 s, a campaign of 30 s lost most at the end of 
 Dropping a host from a campaign costs only its own work. So the leader now asks all hosts for [haste](streams-of-failures.md) if the map has nothing left to deal, no host that answers has a task, and no unsaved task is older than 20 s.
 Its host could simply have accused the silent ones. But the leader cannot tell a silent node from those below it in the tree, and to accuse a host that answers gets one of the two dropped.
 
+`bench/many-hosts --hosts 32 --patients 210 --every 0 10 --fault pause --seed 90217` then took 33.9 s against 30.5 s when calm, or 1.11 times, where the goal is 1.05. That is one run on a crowded machine, and its build also has teams of several.
+The second pause was waited for for 5 s in place of 10. What is left is the third, which met one of the last errands, and those wait 3 s for a silent node.
+
 ## Hosts that cannot reach a few others
 We tried 18 seeds of 24 or 96 hosts with 12 to 60 pairs cut. Where the hosts lose each other too, all settled within five views, since a host rejoins only once it hears those that it was in conflict with.
 Where only their nodes do, one seed of two had a view every 10 s for good. This simulator has no probation, which would lengthen those turns. That is not mended.

@@ -110,6 +110,9 @@ These causes have been mended since, with no new excuse:
 Only the first is a change to the engine. Group commit gave every seed another course meanwhile, so only 12775 was seen to pass by its fix.
 The first cause had shown in 2 of the first 4,000 seeds, and did not in 20,000 after its fix. Those had no other failure than 12775.
 
+Since then, one of 2,000 seeds from 61,000,000 failed. The rerun of a finished job hung on the note of a share of its inputs, whose write never returned (61001355). Such a write is now given up after 10 s.
+Seed 200000001440, in which a lone host's reads hang, once hung. It now takes another course, and 1,000 seeds with such reads did not show that again, so its cause is not known.
+
 **Open.** No whole sweep has been run since, so `make simulate` is not known to pass. These seeds of d638dbd3 now take another course, and their causes are not mended:
 
 | Seeds | What showed | What is known |

@@ -221,6 +221,31 @@ fn a_host_that_is_paused_while_it_joins_the_vcf_does_not_touch_the_output_when_i
 }
 
 #[test]
+fn a_loss_after_the_seal_does_not_have_the_leaders_host_publish_beside_it() {
+    let data = TempDir::new().unwrap();
+    let job = Job::call(data.path(), "--patients 16 --genome-size 10k --depth 5");
+    let list = Job::loopback_hosts(4);
+    let options =
+        |index| format!("{list} --host-index {index} --nodes 1 --threads 1 --start-wait 5m");
+    job.write("hold", "");
+    let (traced, check) =
+        (["env", "LOGSTEP_LOG=info"], Calls::first("pread64", "*.staging/checksums.tsv"));
+    let mut hosts = vec![job.start_faulty_under(&traced, check, Fault::Hold, &options(0))];
+    hosts.extend((1..4).map(|index| job.start(&options(index))));
+    let gate = Gate::reach(&job);
+
+    let proposals = |hosts: &[Host]| hosts[0].stderr().matches("proposing").count();
+    let before = proposals(&hosts);
+    hosts.pop().unwrap().kill();
+    wait_until("its host has met the seal", || {
+        proposals(&hosts) > before + 1 || job.output().exists()
+    });
+    job.assert_no_output();
+    gate.open();
+    job.finish(hosts);
+}
+
+#[test]
 fn status_says_that_a_new_launch_is_at_the_last_check() {
     let job = Job::grouping(&data::keyed(5 * MIB, |_, _| "key".into()));
     let _killed =

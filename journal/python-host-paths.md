@@ -31,7 +31,7 @@ It was also too strict, and refused a later step that opened a file with `"r+"` 
 
 The script and later steps now go by one rule, in `script/deeds.rs`, where there were three. A call that removes, replaces or empties a file clears it. Any other that could change it notes its size and a checksum, and the step holds only while the file still begins with those bytes.
 The checksum is of the last 64 KiB for a process that only appends, and otherwise of the last 64 MiB. A larger file must then keep its date. A file that the script keeps open through a step is noted as that step ends.
-If the name has another file by then, somebody else has put that there. The watcher writes down its findings as the script ends, since a copy of the project has other inodes.
+If the name has another file by then, somebody else has put that there. The watcher writes down its findings as the script exits. The first version still compared them later, and so blamed the job for a log that was emptied by hand between launches. After a kill that still happens, since nothing tells the two apart.
 
 The price is that a change to the tasks' SQLite database counts even if it only adds rows. Nothing in the file tells that from a `DELETE`.
 

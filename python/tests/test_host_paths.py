@@ -121,8 +121,10 @@ def test_nor_over_one_that_it_has_kept_open_through_the_step(run):
     assert "step 1 has saved work, but its tasks wrote rows" in run(script, status=1)
 
 
-def test_a_log_may_be_added_to_and_be_removed_by_hand(run):
+def test_a_log_may_be_added_to_and_be_emptied_or_removed_by_hand(run):
     run(script := HELD.format(then="os.write(rows, b'done')"))
+    assert "is reused" in run(script)
+    Path("rows").write_text("")
     assert "is reused" in run(script)
     os.remove("rows")
     assert "is reused" in run(script)

@@ -8,7 +8,8 @@
 //! that scripts have then done to the same files.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
     fs, io,
     path::{Path, PathBuf},
 };
@@ -16,9 +17,19 @@ use std::{
 use anyhow::Result;
 use logstep_io::{fs::if_present, process::random_bytes};
 
-use super::{deeds::Deed, job::real, records::TermLines};
+use super::{
+    deeds::Deed,
+    job::real,
+    records::{self, TermLines},
+};
 
 const EXTENSION: &str = "host-files";
+
+/// The file beside some lists that says how many lines of each writer have been [settled](HostFiles::settle).
+const SETTLED: &str = "settled";
+
+type Settled = BTreeMap<u64, usize>;
+type Line = (OsString, Deed);
 
 /// Who has done a deed.
 #[derive(Clone, Copy)]
@@ -86,14 +97,25 @@ impl HostFiles {
         _ = fs::remove_dir_all(self.lines(step, By::Script).folder);
     }
 
-    /// Writes down what the files' state shows. A copy of them would no longer show it.
+    /// As the script exits, writes down what the files' state shows. What becomes of them later is others' doing.
     pub fn settle(&self) -> Result<()> {
+        let mut counts = Vec::new();
         for step in self.steps()? {
+            for lines in [By::Tasks, By::Script].map(|by| self.lines(step, by)) {
+                let lists = lines.read::<Line>()?;
+                let opens = |it: &Line| matches!(it.1, Deed::Opens(_));
+                if lists.iter().flat_map(|it| &it.1).any(opens) {
+                    let of_writers = lists.iter().map(|(writer, lines)| (*writer, lines.len()));
+                    counts.push((lines.folder.join(SETTLED), Settled::from_iter(of_writers)));
+                }
+            }
+        }
+        for step in self.steps()?.into_iter().filter(|_| !counts.is_empty()) {
             for path in self.cleared(step)? {
                 self.note(step, By::Script, &path, &Deed::Clears)?;
             }
         }
-        Ok(())
+        Ok(counts.iter().try_for_each(|(file, settled)| records::replace(file, settled))?)
     }
 
     /// Once no work is left of the steps from the `first` on.
@@ -119,9 +141,16 @@ impl HostFiles {
     }
 
     fn read(&self, step: u64, by: By) -> Result<Vec<(PathBuf, Deed)>> {
-        let lines = self.lines(step, by).read::<(std::ffi::OsString, Deed)>()?;
-        let lines = lines.into_iter().flat_map(|it| it.1);
-        Ok(lines.map(|(path, deed)| (self.project.join(path), deed)).collect())
+        let (lines, mut deeds) = (self.lines(step, by), Vec::new());
+        let settled: Settled = records::read(&lines.folder.join(SETTLED))?.unwrap_or_default();
+        for (writer, lines) in lines.read::<Line>()? {
+            for (number, (path, deed)) in lines.into_iter().enumerate() {
+                let is_settled = settled.get(&writer).is_some_and(|&count| number < count);
+                let is_harmless = is_settled && matches!(deed, Deed::Opens(_));
+                deeds.push((self.project.join(path), if is_harmless { Deed::Adds } else { deed }));
+            }
+        }
+        Ok(deeds)
     }
 
     fn lines(&self, step: u64, by: By) -> TermLines {

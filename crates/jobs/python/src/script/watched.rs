@@ -387,6 +387,8 @@ impl Script {
 
     /// Before its launcher learns of that. Python does not tell its own exit handlers the status.
     fn handle_exit(&self, status: i32) {
+        // Otherwise the next launch goes by the files' state as it finds that.
+        self.recorded_jobs().iter().for_each(|(job, _)| _ = job.host_files.settle());
         let exits = self.state.lock().exits.take();
         _ = exits.map(|folder| fs::File::create(folder.join(status.to_string())));
         let is_past_block = |job: &Arc<Job>| {
@@ -417,9 +419,6 @@ impl Script {
             lead.shut_door();
         }
         self.watcher.get().inspect(|(watcher, _)| watcher.await_end(Duration::MAX));
-        for (job, term) in recorded {
-            job.written.end(term);
-            _ = job.host_files.settle();
-        }
+        recorded.iter().for_each(|(job, term)| job.written.end(*term));
     }
 }

@@ -36,7 +36,7 @@ Reads for 100 genomes of 100 Mb did not fit the disk, so each person's evidence 
 
 "Before" most likely also wrote the evidence anew here, as it took a copy under another name. Without that it would have written 840 MB less, and a genome would take 4.9 GB and not 6.0.
 
-An outline is 3.4% of its evidence, or 21% with `--cnv`, and is read twice: for use, and to check its link.
+An outline is 3.4% of its evidence, or 21% with `--cnv`, and in those runs was read twice: for use, and to check its link. Once the first reading counted for both, one run read 939 MB and wrote 45, which is 1.27 GB a genome for 1.34. With `--cnv` it read 1,084 and wrote 72.
 
 **Samples apart from sites.** Among 4,000 people of 50 kb with `--rare-variants`, the last stage took 8.9 µs for a sample's window before this work, which is 27 s a genome. Decoding was a third of it. Their files are too small for an outline, so the cost for each sample of [a short genome](release.md) is unchanged.
 
@@ -57,6 +57,7 @@ The first takes about samples times waves opens, and one read for each megabyte.
 ### Faults
 
 Four hosts of two nodes made that release while one was killed or paused every few seconds, ten times in two runs. Both outputs equalled the calm one. They read 1,758 and 1,068 MB, and wrote what a calm run does.
+Two more such runs of the 100 Mb samples with `--cnv` equalled theirs too. So did one that added three samples from reads and withdrew three, against `--serial`.
 With two nodes of 32 MiB, a merge cannot open all 192 runs, and 720 MB were spilled.
 
 ### Not built: shards in place

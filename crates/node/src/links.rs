@@ -59,7 +59,9 @@ impl Links {
         else {
             return Ok(None);
         };
-        if let Some((pairs, (group, runs))) = pairs.zip(self.runs.as_ref()) {
+        if let Some((pairs, (group, runs))) = pairs.zip(self.runs.as_ref())
+            && !pairs.stretches.is_empty()
+        {
             let Some(run) = self.run_of(&folder.path_of(file), pairs, *group)? else {
                 return Ok(None);
             };

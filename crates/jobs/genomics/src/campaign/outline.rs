@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Result;
-use logstep_api::{Context, OutputFile};
+use logstep_api::{Context, LinkedPairs, OutputFile};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_64_with_seed};
 
@@ -102,7 +102,8 @@ impl Outline {
             cx.count_read(end.len() as u64);
             let summary = Some(&end[..length as usize])
                 .filter(|it| xxh3_64_with_seed(it, seed) == checksum)?;
-            Some(Self { file, summary: postcard::from_bytes(summary).ok()?, end })
+            let summary: Summary = postcard::from_bytes(summary).ok()?;
+            (summary.frames_bytes + end.len() as u64 == size).then_some(Self { file, summary, end })
         };
         Ok(open().filter(|Self { summary, .. }| {
             !summary.stretches.0.is_empty() && (summary.has_bins || !options.cnv)
@@ -142,7 +143,9 @@ impl Outline {
         cx: &Context,
     ) -> Result<()> {
         let name = of.receipt.name_of_outline();
-        if self.summary.frames_bytes >= LEAST_LINKED_BYTES && cx.link_output(&name, &of.output)? {
+        // It holds no pairs, and all its bytes have just been checked.
+        let link = || cx.link_pairs(&name, &of.output, &LinkedPairs::default());
+        if self.summary.frames_bytes + self.end.len() as u64 > LEAST_LINKED_BYTES && link()? {
             return Ok(());
         }
         let mut copy = io::BufWriter::with_capacity(BUFFER_BYTES, cx.appender(&name)?);

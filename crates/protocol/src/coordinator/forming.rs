@@ -17,8 +17,8 @@ use crate::saved::manifest::Manifest;
 /// some have saved their work within so many epochs, or the job has had hardly more.
 const RECENT_EPOCHS: u32 = 2;
 
-/// A member of a larger team is to hold one in so many of the bytes that it has for pairs. Its share of the shuffle then
-/// fits beside that, and a member may take twice its share of the tasks before it has to spill.
+/// A member of a larger team is to hold one in so many of the bytes that it has for pairs, so that its share of the
+/// shuffle fits beside that. Nor does it hold over half of its room for map output, since tasks are not dealt evenly.
 const POOL_SHARE: u64 = 3;
 
 /// Complete groups that wait for a team.
@@ -49,7 +49,7 @@ impl Coordinator {
         (teams.are_possible && is_promising()).then(|| Room {
             // A spill starts a little short of what a node holds.
             alone: input(members.map_bytes() / 8 * 7),
-            in_company: input(members.pair_bytes() / POOL_SHARE),
+            in_company: input((members.pair_bytes() / POOL_SHARE).min(members.map_bytes() / 2)),
         })
     }
 

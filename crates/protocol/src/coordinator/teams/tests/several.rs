@@ -37,7 +37,7 @@ fn one_that_no_node_holds_gets_as_many_as_do_and_the_others_one_each() {
     let mut sizes = [10; 400];
     sizes[48] = 70;
     let cluster = Cluster::of((0..16).map(host).collect(), &sizes, &mut Memory::default()).run();
-    assert_eq!([47, 48, 49].map(|group| cluster.mappers[&group].len()), [1, 4, 1]);
+    assert_eq!([47, 48, 49].map(|group| cluster.mappers[&group].len()), [1, 5, 1]);
     assert!(cluster.by_teams.contains(48));
 }
 

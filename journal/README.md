@@ -24,7 +24,7 @@ a MooseFS file server on one machine.
 - [Outside faults](outside-faults.md): outages and kills cost time, and not attempts.
 - [An open roster](open-roster.md): hosts that join from another allocation.
 - [Cells, and what a lost host destroys](cells.md): waves side by side, reduces that outlived an epoch, and why both went.
-- [Teams](teams.md): group commit, a home for each sample, teams of one, losses that open no epoch, and the design of the steps that remain.
+- [Teams](teams.md): group commit, a home for each sample, teams of one and of several, and losses that open no epoch and end no save.
 - [Errands](errands.md): dealing the output, deliveries and the last stage in pieces, and attempts that wake late.
 - [Barriers, saves and compression](phases.md): overlap, how often to save, and LZ4.
 - [The commit log](commit-protocol.md): one order of events, from plain POSIX calls.

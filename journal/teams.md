@@ -1,12 +1,12 @@
 # Teams
 
-Code: `crates/protocol/src/coordinator/{commits,homes,teams,revision,strays}.rs`, `crates/protocol/src/message/team.rs` and `crates/node/src/{epoch,team}.rs`.
+Code: `crates/protocol/src/coordinator/{commits,homes,placement,forming,teams,revision,strays,saves}.rs`, `crates/protocol/src/message/team.rs` and `crates/node/src/{epoch,team,saves}.rs`.
 
 ## The problem
 On 250 machines, a loss every 10 s made a campaign 1.8 to 2.5 times as long, and with one every 5 s it did not end. A host's own work was only 5% to 18% of what its loss cost.
 The rest was the wave of all hosts: any loss discards it, and any silent host stops it. The lowest tasks went to any free thread, so a sample of 1.4 MB lay on ten hosts, and 500 of them moved 2.4 GB.
 
-The plan has eight steps. The first made the stalls into tests. This page has the next four, and the design of the rest.
+The plan has eight steps. The first made the stalls into tests. This page has the next five.
 
 | Step | | State |
 | --- | --- | --- |
@@ -14,11 +14,11 @@ The plan has eight steps. The first made the stalls into tests. This page has th
 | 3 | A sample is dealt to one node | Done |
 | 4 | Teams of one, side by side | Done |
 | 5 | A loss opens no epoch | [Done](#revisions), in jobs with teams |
-| 6 | Teams of several | [To do](#step-6-teams-of-several) |
+| 6 | Teams of several | [Done](#teams-of-several), but the wave of all nodes [remains](#what-remains) |
 | 7 | The last stage and the output by teams | Done, [as errands](errands.md) |
 | 8 | Repair within a team | Only if wanted |
 
-**A sample that fits no node still takes a wave of all nodes, which any loss ends.** It goes as it did.
+**A sample that needs over half of the nodes still takes a wave of all, which any loss ends.** The sections on homes, teams of one and revisions tell how those steps were built. [Teams of several](#teams-of-several) says what has changed since.
 
 ## Group commit
 A record has a list of entries. A discard is alone in its record, since what it costs is worked out from the ledger, which lacks the entries before it.
@@ -188,16 +188,64 @@ Every output equalled its build's serial run's. These are the seconds from the f
 The model checker replaces the leader's fellow at each tick of a job with teams, before and after a waiting commit, and at two ticks races that against a new epoch. The lost node's team answers late.
 Seeds from 240,000,000,000 lose hosts and nodes in every way for 20 s, on clusters of any shape. The entries of `old-bugs.toml` under "Revisions" plant the risks, and `fence-stepped-over` has moved with the fence.
 
+## Teams of several
+A sample that fitted no node took a wave of all nodes, so a campaign of 1 TB patients could not end under losses. And on 250 machines, teams took only 211 of 1,000 samples.
+
+**Why 211.** A home was all or nothing, and that cohort missed it narrowly in two ways.
+- A patient had 10.5 MB of input, and a node of 32 MiB was taken to hold 9.2. The pairs are only 6.4 MB, but that was unknown until the first wave had ended, and every patient that was begun by then was spread.
+  We reproduced that on six nodes: the first six patients were spread, and teams took the next 40. With a window of hundreds of tasks and a slow first wave, it would be hundreds.
+- The job had to be twice as large as a patient times the nodes that can map at once. That fails for 1,000 patients whenever the window exceeds 500 tasks. This is from the code, and the run's records do not have the window.
+
+Both now give the patient a few nodes of one host instead.
+
+### How many nodes
+A home has the larger of two numbers: the nodes that hold the sample, and those that get through it in half of the map's time. If that is over half of all nodes, the sample is spread.
+So six patients on 32 hosts that are bound by cores have teams of 11, and a lone patient has all nodes unless storage can feed only a quarter of them.
+
+One node may be filled to seven eighths of its room for map output. A member of a larger team also receives its share of the shuffle, and gets half of that room, or a third of its pool.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| Who holds a group? | Reports give a set of ranks for each group | The first design had the lowest and the highest, and teams as runs of ranks. But a spare joins at the far end of the view, and so does a second attempt. |
+| A task elsewhere | Its node joins the home | It used to spread the group. A home is now a fact, which holds for retries, second attempts and a new leader alike. |
+| A saved task | The team reads it back | Every team's wave is given the ledger's manifests, so a stray is only a team without a home. |
+| Idle nodes at the end | They join a home, unless another team will soon need them | A node is in one team at a time, so homes that overlap take turns. While hosts keep being lost, they at most double a home. |
+| The estimate was too small | A node that spills is made up for. A team whose survey does not fit is doubled | Neither costs a task. |
+| Links | A mesh for each team, labelled by epoch and team | It must outlive views, and those close all their links. It is opened by the first shuffle. |
+| Answers after a revision | The leader drops its sum, and every member answers again | Counting each member's answers would undo the summing in the tree. |
+| A broken link | The team is formed again. Only a timeout is told to the host | A closed link is usually a fellow that has heard of the team's end a moment sooner. |
+| A team is lost in its second stage | The first stage's result is kept, and one free node does the second | That result has the CRAM. |
+| A lost team's files | Those that the leader has heard of are deleted after the next record | No epoch comes to sweep them. |
+| A group that keeps losing teams | Left to all nodes after three, or after six if it needs several hosts and there are 24 or more | One in a thousand large patients would lose three by chance, and a wave of all stops every team. |
+
+### Saves
+A revision used to begin a save again, and on 250 machines the map stood still for 100 s. The save now goes on. The leader drops its sum and asks again, and a node that never got the order answers with nothing.
+It is committed like a save without some silent nodes, which the manifest could already express. It waits for nodes that have yet to report, but in only one view, or silent losses could hold it up for ever.
+
+The new view may accept other attempts at its tasks. A team does not mind, since it reduces whole groups. A wave of all might cut a group, and later waves would read the saved attempt. So none starts until that save has ended.
+
+### What went wrong on the way
+- **A third of all pairs was spilled.** A node that had mapped its share of one patient began the next while it waited for its team. Nodes that a group fills now begin no other, unless nothing at all moves.
+  That may idle cores at a team's barriers. We had no quiet machine to measure it on.
+- **Homes that outgrew half of the nodes were spread, and then saved.** That was 90 MB in a run of 446. While hosts keep being lost they now stay teams.
+- **At a kill a second, one epoch led to the next for 50 s** in the simulator, since each loss came before the leader had read the log. The first was opened by a loss in the last stage's shuffle.
+  That is now a revision, and so is a loss while a leader starts, if the job has had any.
+- In our first runs from tmpfs, the job read all its inputs a second time, and restarted hosts a third. We took that for a fault of the teams. It does not happen on a disk.
+
+### Teams of several, measured
+@@MEASURED
+### Checks of teams of several
+The model checker has two teams of two among four hosts, whose second members answer a tick late, and replaces a member at each tick. Seeds from 260,000,000,000 have a few groups that each need several nodes,
+and those from 440,000,000,000 a kill a second among 16 samples of four hosts each. `old-bugs.toml` plants five new risks: the checker finds three, and unit tests the two of saves. The checker has no save during a revision.
+
 ## What remains
+- **The wave of all nodes is still a second path,** with `Admission`, `is_epoch_near`, `splitters::fewest`, `AwaitingEpoch` and the pacing by the cluster's losses. Jobs without groups or with slow chains take it, and only it cuts a group, repairs damage and blames a host.
+  For teams to do those, `StageLedger::open` must become a map by group, and a `Failure` must carry its stage and groups in place of `Milestone::waves`. The tree must also split a team's steps, as it does those of all.
+- A lost leader ends every team's wave.
+- A team's links are not measured, so a slow one is found only in a wave of all.
+- A sample with a narrow sequence gets no home on nodes of over eight threads.
 - A silent node still holds up the teams below it in the tree until it is dropped. On average that is about four nodes among 8,000.
 - Each revision has the whole view in the log: 360 kB at 8,000 hosts. Gossip carries [only the change](membership.md).
-- A host that cannot reach a few others still ends each wave of all that it is in, and its trial still asks a witness and not its accusers.
-- `Admission` and `is_epoch_near` stay, to guard waves of all and saves. They go with step 6.
+- A host that cannot reach a few others still ends each wave that it shares with them, and its trial still asks a witness and not its accusers.
 
-### Step 6: teams of several
-- `Homes::ranks` maps a group to a `RangeSet`, of as many free nodes as `Fit` finds that it needs. `Dealer::give` deals to each that asks. `Holders` must then tell a few ranks from many: send the lowest and the highest, and take teams as runs of ranks.
-- `Team::rank` becomes that set, and `Teams::order` sends the step to each. `handle_team_answers` already waits for `members.nodes()` answers, and a `TeamStep`'s ranks are places in the team. `Report::add` should sum the answers of one team.
-- A node that spills has its team widened, instead of its group spread. A lost member costs the team its wave and that member's tasks. The others keep theirs, and a free node takes the place.
-- Teams must take over what they now leave to all nodes. For saved tasks, pass the ledger's manifests to `Wave::start`, which must then scan for all writers outside the team. To cut groups, `StageLedger::open` becomes a map by group.
-  For blame, a `Failure` carries its stage and groups, and is open until those are reduced. That replaces `Milestone::waves`, and the rule that teams and other work take turns.
-- A group that fits no fewer is then the team of all, and `Activity::Wave` goes.
+Only many machines can tell whether all 1,000 samples now have teams there, what a team's mesh costs to open among starved nodes, and whether a save outlasts a loss every 5 s.

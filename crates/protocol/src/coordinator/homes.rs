@@ -128,6 +128,13 @@ struct Dealer<'a> {
     housed: RangeSet,
 }
 
+impl Stock<'_> {
+    /// Whether any work is under way that is worth waiting for.
+    fn will_free_nodes(&self) -> bool {
+        self.is_moving || !self.nodes.reducing.is_empty()
+    }
+}
+
 impl Home {
     fn takers(&self) -> RangeSet {
         self.ranks.minus(&self.full)
@@ -236,7 +243,7 @@ impl Homes {
         let waited_for = dealer.left.keys().map(|group| self.by_group[group].takers());
         dealer.occupied = Vec::from_iter(waited_for).iter().collect();
         // If nothing moves, no memory will be freed, and it is better to spill.
-        if stock.is_moving || !dealer.deals.is_empty() || !stock.nodes.reducing.is_empty() {
+        if stock.will_free_nodes() || !dealer.deals.is_empty() {
             dealer.occupied.add(&self.heavily_laden(stock));
         }
         for (&group, home) in &mut self.by_group {
@@ -397,7 +404,8 @@ impl Dealer<'_> {
     /// Deals what is allowed of a group's tasks to some `ranks`, as far as they ask. Says whether any got one.
     fn give(&mut self, group: u64, ranks: &RangeSet, home: &mut Home) -> bool {
         let Stock { sequences, done, .. } = self.stock;
-        let Some(mut tasks) = self.left.remove(&group) else { return false };
+        let Some(mut kept) = self.left.remove(&group) else { return false };
+        let mut tasks = kept.take(kept.len().saturating_sub(self.share_of_vacancies(group, home)));
         let (count, later) = (tasks.len(), ranks.within(&(home.turn..u64::MAX).into()));
         let in_turn = Vec::from_iter(later.iter().chain(ranks.minus(&later).iter()));
         // Idle threads come before queues.
@@ -429,8 +437,21 @@ impl Dealer<'_> {
             home.turn = number + 1;
         }
         let has_dealt = tasks.len() < count;
+        tasks.add(&kept);
         self.left.extend((!tasks.is_empty()).then_some((group, tasks)));
         has_dealt
+    }
+
+    /// How many of a group's tasks are kept for the nodes that its home still lacks, since the others would spill them.
+    fn share_of_vacancies(&self, group: u64, home: &Home) -> u64 {
+        let Stock { shape, known, nodes, .. } = self.stock;
+        let may_come =
+            self.stock.will_free_nodes() && home.ranks.len() < nodes.members.largest_team();
+        if !(home.need.is_heavy && home.vacancies() > 0 && may_come) {
+            return 0;
+        }
+        known.within(&tasks_of(group, shape).into()).len().saturating_mul(home.vacancies())
+            / home.need.size
     }
 
     /// Shares out what is left of a group, for its home to go on with should the next orders not come.

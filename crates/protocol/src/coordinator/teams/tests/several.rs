@@ -130,3 +130,17 @@ fn a_lone_sample_has_a_team_if_storage_cannot_feed_most_nodes() {
         );
     }
 }
+
+/// Two homes of four leave one of nine nodes for the third group.
+#[test]
+fn a_home_that_lacks_nodes_keeps_their_share_of_the_tasks_for_them() {
+    let hosts = (0..9).map(host).collect();
+    let mut cluster = Cluster::of(hosts, &[60; 16], &mut Memory::default());
+    // No team answers, so the other homes stay occupied.
+    for _ in 0..100 {
+        cluster.next.teams.answers.clear();
+        cluster.next.claims.outstanding = 1;
+        cluster.tick();
+    }
+    assert_eq!((cluster.mappers[&2].len(), cluster.holders.range(120..180).count()), (1, 15));
+}

@@ -227,13 +227,31 @@ The new view may accept other attempts at its tasks. A team does not mind, since
 ### What went wrong on the way
 - **A third of all pairs was spilled.** A node that had mapped its share of one patient began the next while it waited for its team. Nodes that a group fills now begin no other, unless nothing at all moves.
   That may idle cores at a team's barriers. We had no quiet machine to measure it on.
+  We then guessed that members' shares were too large, and made them a sixth smaller, which changed nothing that we could see. The cause was the last home to open, which took a whole patient with the few nodes that were left.
+  It now keeps the missing nodes' share of the tasks for them. Under a kill every 5 s, spills fell from 72 MB to 29.
 - **Homes that outgrew half of the nodes were spread, and then saved.** That was 90 MB in a run of 446. While hosts keep being lost they now stay teams.
 - **At a kill a second, one epoch led to the next for 50 s** in the simulator, since each loss came before the leader had read the log. The first was opened by a loss in the last stage's shuffle.
   That is now a revision, and so is a loss while a leader starts, if the job has had any.
 - In our first runs from tmpfs, the job read all its inputs a second time, and restarted hosts a third. We took that for a fault of the teams. It does not happen on a disk.
 
 ### Teams of several, measured
-@@MEASURED
+Each figure is one run of `bench/many-hosts`, on a seed of its own, with six cores of a machine whose load was 50 to 115. Every output equalled the serial run's. Storage set the pace, at 25 MB/s.
+"Before" is a release build of 5d0fc182, and "after" a test build. The large patients are 12 of 2 Mb on nodes of 24 MiB, and each needs about eight nodes. In brackets are the bytes to storage, over the calm run's.
+
+| | Before: calm, s | With faults | After: calm, s | With faults | Goal |
+| --- | --- | --- | --- | --- | --- |
+| Large patients, 32 hosts, a kill every 5 s | 43.2 | 1.37 (1.93) | 43.3 | 1.14 (1.24) | 1.35 |
+| A pause every 10 s * | | | 46.0 | 1.01 (1.09) | 1.15 |
+| 24 hosts of two nodes, kills and pauses every 5 s, four of them the leader's | | | 40.6 | **1.83** (1.91) | |
+| 200 small patients, 64 hosts, a kill a second * | [29.7](#revisions-on-a-quiet-machine) | 1.48 to 1.55 (3.0) | 30.1 | 1.15 (1.01) | 1.25 |
+| One patient of 8 Mb at 15 MB/s, 32 hosts, a kill every 3 s * | 15.8 | 4.81 (27.4) | 16.4 | 1.49 (**2.89**) | (2) |
+
+The rows with a star are from before the last two changes to a home's size. Calm runs of the first row differed by a tenth from build to build, so its ratio is no more exact than that. Two earlier builds gave 0.94 and 1.28, the second with patients of 3 Mb.
+
+- **A lone patient still sends storage over twice its calm bytes.** It was spread before the first loss, so it had to be saved for a team to take it.
+- **Lost leaders cost most of the third row.** One was paused, which stopped all teams for 11 s. Two of the later leaders saved 83 MB of tasks, and we did not find which rule made them.
+- With large patients, the calm run sent storage 186 MB, where the wave of all sent 222.
+- Nothing bound by cores was run, since the machine was too crowded for that to mean anything. Nor were more than 64 hosts.
 ### Checks of teams of several
 The model checker has two teams of two among four hosts, whose second members answer a tick late, and replaces a member at each tick. Seeds from 260,000,000,000 have a few groups that each need several nodes,
 and those from 440,000,000,000 a kill a second among 16 samples of four hosts each. `old-bugs.toml` plants five new risks: the checker finds three, and unit tests the two of saves. The checker has no save during a revision.

@@ -64,7 +64,7 @@ The tails are short. The index's last machines were slower ones, and stage 3's h
 
 | Seconds over the limit | At d638dbd3 | Where | What the records show |
 | --- | --- | --- | --- |
-| 50 | 61 | The map | **Teams reduced only 211 of the 1,000 samples.** The others took six waves of all nodes. In the larger of those the server sent as little as 15 to 40 MB/s, and between them over 100. We did not find why so many samples had no home |
+| 50 | 61 | The map | **Teams reduced only 211 of the 1,000 samples.** The others took six waves of all nodes. In the larger of those the server sent as little as 15 to 40 MB/s, and between them over 100. [They were a little too large for a home](teams.md#teams-of-several), as far as we can tell |
 | 30 | 32 | The start and the index | As before, the hosts' one core is full |
 | 29 | 22 | After the seal | **This is worse.** The leader's last check took 17 s, while the server and all other hosts were idle |
 | 27 | 42 | The output | The last CRAMs are read back, and then the link is idle for 10 s before the joins |

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, io::Write};
 
 use anyhow::{Context as _, ensure};
 use logstep_align::{Genome, Index};
-use logstep_api::{Context, Finish, Pairs, Part, Result, Setting, Values, WrittenPart};
+use logstep_api::{Context, Finish, Pairs, Part, Result, Setting, Values, WrittenPart, parallel};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -145,7 +145,10 @@ impl Joint<'_> {
     /// The arrays of satellite among the positions that are called, each within one contig.
     fn arrays(&self, index: Option<&Index>) -> impl Iterator<Item = std::ops::Range<u64>> {
         let called = self.study.stretches(self.genome, 0..self.genome.size());
-        called.filter_map(move |(span, _)| Some(index?.arrays_within(span))).flatten()
+        let spans = Vec::from_iter(called.map(|(span, _)| span));
+        // This takes a CPU second in a human genome, and all other cores are idle by now.
+        let within = |index: &Index| parallel::map(&spans, |it| index.arrays_within(it.clone()));
+        index.map(within).into_iter().flatten().flatten()
     }
 
     /// The outputs that the job was given have `dropped` samples that this one has not. There is no `index`

@@ -1,7 +1,6 @@
 //! A read's qualities, in one of two codes of whole bytes.
 //!
 //! Today's sequencers give a few values, and mostly the same one, so only the *exceptions* are listed.
-//! A poor read has so many that a *map* of them is shorter.
 //! Older ones give forty, so a bit for each base tells of the *changes*, and each takes half a byte.
 
 use std::{cmp::Reverse, hint::select_unpredictable};
@@ -26,10 +25,6 @@ const LONGEST_STEP: usize = (1 << STEP_BITS) - 1;
 
 /// This byte only passes over [`LONGEST_STEP`] usual qualities.
 const SKIP: u8 = LONGEST_STEP as u8;
-
-/// No list has this byte. It starts a map: a bit for each quality that is an exception, and then one for each of
-/// those that is the code's third, and not its second.
-const MAP: u8 = u8::MAX;
 
 /// A change is its distance from the read's best quality. This one says that its letter follows.
 const FAR: u8 = 15;
@@ -88,13 +83,7 @@ impl Code {
     #[inline(always)]
     pub fn write(self, letters: &[u8], out: &mut Vec<u8>) {
         if self.0[0] != 0 {
-            let start = out.len();
-            self.write_exceptions(letters, out);
-            let listed = out.len() - start;
-            if listed > 2 + (letters.len() + listed) / 8 && self.write_map(letters, out) {
-                out.drain(start..start + listed);
-            }
-            return;
+            return self.write_exceptions(letters, out);
         }
         for stretch in letters.chunks(STRETCH) {
             Simd::detect().specialize(
@@ -116,10 +105,7 @@ impl Code {
         let first = out.len();
         if self.0[0] != 0 {
             out.resize(first + length, score(self.0[0]));
-            return match bytes {
-                [MAP, map @ ..] => self.read_map(map, is_reverse, &mut out[first..]),
-                list => self.read_exceptions(list, is_reverse, &mut out[first..]),
-            };
+            return self.read_exceptions(bytes, is_reverse, &mut out[first..]);
         }
         for done in (0..length).step_by(STRETCH) {
             Simd::detect().specialize(
@@ -161,50 +147,6 @@ impl Code {
             }
         }
         out.truncate(end);
-    }
-
-    /// Appends a [`MAP`], unless the `letters` have others than the code's first three. Says whether it has.
-    #[inline(always)]
-    fn write_map(self, letters: &[u8], out: &mut Vec<u8>) -> bool {
-        let ([usual, second, third, _], start, map_bytes) =
-            (self.0, out.len(), letters.len().div_ceil(8));
-        out.push(MAP);
-        out.resize(start + 1 + 2 * map_bytes, 0);
-        let ((map, choices), mut count) = (out[start + 1..].split_at_mut(map_bytes), 0);
-        for (at, map) in (0..).step_by(LANES).zip(map.chunks_mut(LANES / 8)) {
-            let (vector, first, valid) = lanes::load(letters, at);
-            let mut others = (valid & mask(|lane| vector[lane] != usual)) >> (at - first);
-            let seconds = mask(|lane| vector[lane] == second) >> (at - first);
-            let thirds = mask(|lane| vector[lane] == third) >> (at - first);
-            if others & !(seconds | thirds) != 0 {
-                out.truncate(start);
-                return false;
-            }
-            map.iter_mut().zip(others.to_le_bytes()).for_each(|(byte, bits)| *byte = bits);
-            while let Some(lane) = pop_lowest(&mut others) {
-                choices[count / 8] |= ((thirds >> lane & 1) as u8) << (count % 8);
-                count += 1;
-            }
-        }
-        out.truncate(start + 1 + map_bytes + count.div_ceil(8));
-        true
-    }
-
-    #[inline(always)]
-    fn read_map(self, bytes: &[u8], is_reverse: bool, scores: &mut [u8]) -> Option<()> {
-        let (map, choices) = bytes.split_at_checked(scores.len().div_ceil(8))?;
-        let (both, mut count) = ([score(self.0[1]), score(self.0[2])], 0);
-        for (at, map) in (0..).step_by(LANES).zip(map.chunks(LANES / 8)) {
-            let mut others = map.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
-            while let Some(lane) = pop_lowest(&mut others) {
-                let index =
-                    if is_reverse { scores.len().wrapping_sub(1 + at + lane) } else { at + lane };
-                *scores.get_mut(index)? =
-                    both[usize::from(choices.get(count / 8)? >> (count % 8) & 1)];
-                count += 1;
-            }
-        }
-        Some(())
     }
 
     #[inline(always)]

@@ -22,15 +22,9 @@ fn any_qualities_come_back_in_any_code_and_binned_ones_are_small() {
     let mut random = fastrand::Rng::with_seed(1);
     let all = Vec::from_iter(b'!'..=b'~');
     let nearly_one = [&[b'F'; 200][..], b":!"].concat();
-    for alphabet in [
-        &b"F"[..],
-        &nearly_one,
-        b"FFFFFFFFFFFF:,#",
-        b"FFFFFFF:,:,",
-        b"#(06<BFI",
-        b"#?@ABCDEFGHIJ",
-        &all,
-    ] {
+    for alphabet in
+        [&b"F"[..], &nearly_one, b"FFFFFFFFFFFF:,#", b"#(06<BFI", b"#?@ABCDEFGHIJ", &all]
+    {
         for length in (0..300).chain([512, 700]) {
             let letters =
                 Vec::from_iter((0..length).filter_map(|_| random.choice(alphabet).copied()));

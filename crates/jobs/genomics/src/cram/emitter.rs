@@ -19,7 +19,12 @@ use super::{
     duplicates::End,
     junctions::Junctions,
     outlet::Outlet,
-    value::{Placement, Records, Split, Template, features::Lister, name::Name, qualities::Code},
+    value::{
+        Placement, Records, Split, Template,
+        features::Lister,
+        name::{self, Name},
+        qualities::Code,
+    },
 };
 use crate::{
     Options,
@@ -51,7 +56,7 @@ pub struct Emitter<'a> {
     /// Those of each read of the fragment.
     bodies: [Vec<u8>; 2],
     cigars: [Vec<u8>; 2],
-    name: Vec<u8>,
+    name: name::Buffer,
 }
 
 /// Where a task's row stands among the read groups that the sheet gives its sample.

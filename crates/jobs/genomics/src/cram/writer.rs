@@ -9,7 +9,7 @@ use logstep_cram::{Containers, Encoder, Mate, Position, Record, Version, flags};
 use super::{
     batch::{Batch, Slot},
     header::Header,
-    value::{DAMAGED, Placement, Records, features},
+    value::{DAMAGED, Placement, Records, features, name},
 };
 
 /// A value is asked for so many records before it is needed.
@@ -25,7 +25,7 @@ pub struct Writer {
     /// The CIGAR of the last read that matched as a whole, after its length.
     plain_cigar: (u32, String),
     letters: Vec<u8>,
-    name: Vec<u8>,
+    name: name::Buffer,
 }
 
 /// The contig of a container.

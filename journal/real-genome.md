@@ -80,6 +80,10 @@ Only the last was built. A mark is now a pair of the first shuffle, and a repeat
 Our one count by `strace` does not test this. Its CRAM of 2 million pairs was too small to be sliced, so d638dbd3 wrote no scratch files either. It also ran on one host and on tmpfs, where that build read the input twice and read
 its outputs back twice. The passes were 3.44 before and 3.25 after, and FASTQ's traffic 3.39 and 3.24. **Neither goal, 1.1 and 1.5, is shown to be met.**
 
+A later count at a68bdbaf had a file that is sliced: the mix's 6 million pairs, on one host and on disk. A CRAM input passed **1.19** times, of which the strays were 0.16.
+FASTQ's traffic with `--deliver` was **1.88**: the input 1.02, the output 0.27, two readings back, and 0.03 of saved evidence. With one reading it would be 1.60, so 1.5 also needs an output that is a fifth smaller.
+A trial with zlib put two bits a base in the strays' files at 14% less, which would be 1.17. Neither goal is met.
+
 ## The whole job
 
 Release builds of d638dbd3 and 64d42501, in turn on 32 quiet cores: `bench/mix --pairs 8000000 --seed 41`. The later build has other changes too, to the caller and the engine.
@@ -140,7 +144,7 @@ Without Y, 2 of 56,000 SNPs are still lost on balance. `bench/mix` is frozen, so
 
 ## Not built
 
-- **One value for each pair,** for the caller and the CRAM. Outside the satellites the profile is flat: no function of packing, sorting or duplicates takes over 0.4 µs of an ordinary pair's 10.
+[One value for each pair](one-value-a-pair.md) and [smaller CRAMs](whole-containers.md) came later.
+
 - **Cutting noisy tails before the search.** The prototype saved 0.55 µs on other real reads, and changed 80 of 3,068 genotypes. The trio's pairs align in 2.6 µs, so there is less to gain.
-- **Smaller CRAMs.** HG002's has 19.5 bytes a read, and samtools' 18.4 without `NM`. The gap is spread over ten columns, and is mostly the tables of containers of 4,000 reads. Four of those are encoded side by side for speed.
 - **Profile-guided builds.**

@@ -26,6 +26,12 @@ struct Appending {
     /// Take so many milliseconds to chain each key.
     #[arg(long, default_value_t = 0)]
     ponder: u64,
+    /// In the last stage, show no sign of life for so many seconds at the first pair.
+    #[arg(long, default_value_t = 0)]
+    silence: u64,
+    /// Do that only in the first call that gets there.
+    #[arg(long)]
+    once: bool,
     #[command(flatten)]
     cluster: ClusterOptions,
 }
@@ -74,6 +80,10 @@ impl Job for Appending {
             thread::sleep(Duration::from_millis(20));
         }
         while let Some(pair) = pairs.next_pair()? {
+            let is_first = self.silence > 0 && (pair.key[0], pair.value[0]) == (0, 0);
+            if is_first && (!self.once || fs::File::create_new("silent").is_ok()) {
+                thread::sleep(Duration::from_secs(self.silence));
+            }
             writeln!(out, "{} {}", pair.key[0], pair.value[0])?;
         }
         Ok(())

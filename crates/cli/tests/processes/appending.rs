@@ -48,6 +48,20 @@ fn a_wave_that_outlasts_save_every_makes_way_for_smaller_ones_which_give_the_sam
 }
 
 #[test]
+fn a_range_that_hangs_on_one_host_is_overtaken_by_another_in_the_same_epoch() {
+    let job = job().args(["--silence", "3600", "--once"]);
+    job.finish(job.start_hosts(&[1, 1, 1], "--threads 1 --memory 1GiB"));
+    assert!(job.path("silent").exists());
+    assert_eq!(job.reported("epochs"), 1.0);
+}
+
+#[test]
+fn a_sound_call_that_is_silent_for_longer_than_a_stall_ends_with_the_serial_answer() {
+    let job = job().args(["--silence", "25"]);
+    job.finish(job.start_hosts(&[1, 1, 1], "--threads 1 --memory 1GiB"));
+}
+
+#[test]
 fn files_and_groups_may_be_larger_than_memory() {
     let job = job();
     job.args(["--values", "150"]).check("--nodes 2 --threads 1 --memory 16MiB");

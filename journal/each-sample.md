@@ -45,7 +45,8 @@ That also settles tools that write the date: the first run to end counts, so an 
 | What an edit costs | The later stages, and no alignment | The table of uses knew only mappers, whose change discards all work, and last reducers. These uses count as a reducer's |
 | Variables | Not frozen, unlike `stream`'s | A forgotten `module load` would hold for the whole campaign, and `--overwrite` from another login would align everybody again |
 
-A placeholder becomes a variable, and not quoted text. To know which quotes surround it takes a parser of the shell, and ours is twenty lines. If it errs, a word is split, but no name is run.
+A placeholder becomes a variable, and not quoted text. To know which quotes surround it takes a parser of the shell. The first had twenty lines, on the guess that an error would only split a word. A trial showed worse: in a here-document `{sex}` kept its quotes or stayed `${LOGSTEP_SEX}`, with status 0.
+Now `stream`'s parser, which is tested against bash, lists the braces whose quoting it knows, and any other placeholder is refused. To paste values into a quoted here-document would have made a sample's name Python's code.
 
 A finished job that `--overwrite` holds against its output was at first taken for unchanged after an edit of the script, since that check knew of no uses. A test found it.
 

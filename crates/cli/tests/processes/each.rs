@@ -213,6 +213,25 @@ fn names_stay_text() {
 }
 
 #[test]
+fn a_here_document_is_filled_in_unless_its_end_is_quoted() {
+    let script =
+        |end| format!("n=cat <<{end} >{{out}}/said\nit's {{sample}}\nE\necho {{sample}} >>ran");
+    with_command(&script("'E'")).run("").assert_refused(&["--each n", "line 2", "LOGSTEP_SAMPLE"]);
+    let job = with_command(&script("E"));
+    job.sh("sh sheet A");
+    job.run("").assert_success();
+    assert_eq!(job.sh("cat out/samples/A/n/said ran"), "it's A\nA\n");
+}
+
+#[test]
+fn a_command_gets_the_version_of_cram_that_is_asked_for() {
+    let job = with_command("n=head -c 6 {cram} >{out}/start");
+    job.sh("sh sheet A");
+    job.run("--cram-version 3.1").assert_success();
+    assert_eq!(job.sh("cat out/samples/A/n/start"), "CRAM\x03\x01");
+}
+
+#[test]
 fn commands_take_turns_by_the_cores_and_the_memory_that_they_need() {
     let alone = "n=mkdir go; cat {cram} >/dev/null; sleep 0.2; rmdir go";
     for needs in ["--each-cores n=2", "--each-memory n=20MiB"] {

@@ -16,6 +16,7 @@ use crate::Caller;
 
 /// The options of `logstep call` that decide its answer.
 #[derive(Clone, Debug, Default, clap::Args)]
+#[command(group(clap::ArgGroup::new("makes_cram").args(["cram", "commands"]).multiple(true)))]
 pub struct Options {
     /// What turns reads into genotypes
     #[arg(long, value_enum, default_value_t)]
@@ -87,7 +88,7 @@ pub struct Options {
     // read them. Choose it if all your tools use htslib 1.12 or htsjdk 4.3, or later ones.
     // See journal/cram-columns.md.
     /// The version of the CRAM files: 3.0, or 3.1, which is smaller but takes samtools 1.12 or GATK 4.7
-    #[arg(long, value_name = "VERSION", default_value_t, requires = "cram")]
+    #[arg(long, value_name = "VERSION", default_value_t, requires = "makes_cram")]
     pub cram_version: Version,
 
     /// How much of a lane's first file each task takes [default: all of a lane of up to 200MiB, or

@@ -18,6 +18,7 @@ mod lines;
 mod look;
 mod marks;
 mod memory;
+mod placeholders;
 mod read;
 mod recollection;
 mod shell;
@@ -46,7 +47,9 @@ use logstep_api::{
 use logstep_watch::Folders;
 
 use crate::{bash::Bash, lines::Splitter, shell::Shell, table::Table, text::Parked};
-pub use crate::{commands::Commands, shell::Failed, tasks::TaskSize};
+pub use crate::{
+    commands::Commands, placeholders::fill_placeholders, shell::Failed, tasks::TaskSize,
+};
 
 /// The digest of this job's code.
 pub const DIGEST: &str = env!("DIGEST");

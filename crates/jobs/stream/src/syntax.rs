@@ -5,7 +5,7 @@
 
 mod parser;
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use self::parser::Parser;
 
@@ -60,6 +60,19 @@ pub struct Substitution {
     pub body: List,
 }
 
+/// What bash makes of the text around a character.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Quoting {
+    Bare,
+    Single,
+    /// `$'...'`.
+    WithEscapes,
+    /// Also a here-document in which variables are expanded.
+    Double,
+    /// It is in a comment, or after a backslash.
+    Inert,
+}
+
 /// A whole text, up to the first statement that is not understood.
 #[derive(Default)]
 pub struct Script {
@@ -70,6 +83,9 @@ pub struct Script {
     pub in_documents: Vec<Substitution>,
     /// The words that bash expands to the names of files, if they have wildcards.
     pub arguments: Vec<Span>,
+    /// The place of each `{` for which a variable could stand as text. So none is listed in a sum, in `${...}`, or in a
+    /// here-document whose end is quoted.
+    pub braces: BTreeMap<usize, Quoting>,
 }
 
 impl Script {

@@ -28,6 +28,10 @@ impl Shell for StreamShell {
         self.0.with_its_variables(script)
     }
 
+    fn fill(&self, script: &str, placeholders: &[(&str, &str)]) -> Result<String> {
+        logstep_stream::fill_placeholders(script, placeholders)
+    }
+
     fn programs_of(&self, script: &str) -> Result<Vec<PathBuf>> {
         self.0.programs_of(script)
     }

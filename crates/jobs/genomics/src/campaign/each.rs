@@ -45,6 +45,9 @@ pub trait Shell: Send + Sync {
     /// A `script`, with whatever tells the values of the variables that it names.
     fn with_its_variables(&self, script: &str) -> String;
 
+    /// A `script` in which each of the `placeholders` has become its variable. It refuses one that could not.
+    fn fill(&self, script: &str, placeholders: &[(&str, &str)]) -> Result<String>;
+
     /// The user's own programs that a `script` finds on `$PATH`.
     fn programs_of(&self, script: &str) -> Result<Vec<PathBuf>>;
 
@@ -112,10 +115,15 @@ impl Commands {
         })
     }
 
-    /// Refuses a command that no node has room for, and gives the settings that only storage can tell.
+    fn filled(&self, Command { name, script, .. }: Command) -> Result<String> {
+        self.shell.fill(script, &placeholders::ALL).with_context(|| format!("--each {name}"))
+    }
+
+    /// Refuses a command that cannot be filled in or that no node has room for, and gives the settings that only storage can tell.
     pub fn plan(&self, options: &Options) -> Result<Vec<Setting>> {
         let mut settings = Vec::new();
         for (command, programs) in options.each.commands().zip(self.programs(options)?) {
+            self.filled(command)?;
             let (name, needed) =
                 (command.name, command.memory_bytes.unwrap_or(0).saturating_mul(4));
             ensure!(
@@ -263,7 +271,7 @@ impl Task<'_> {
             let _cores = commands.cores.take(command.cores, cx)?;
             let _memory = cx.borrower(1).borrow(bytes..=bytes, None, || {})?;
             cx.restart_timeout();
-            let script = placeholders::fill(command.script);
+            let script = commands.filled(command)?;
             commands.shell.run(&script, &variables, &inputs.provided, cx)
         };
         let named = || format!("--each {} on sample {}", command.name, sample.name);

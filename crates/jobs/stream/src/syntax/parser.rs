@@ -1,9 +1,9 @@
 //! Reads a text by recursive descent.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use super::{
-    Command, Kind, List, Pipeline, Place, Script, Span, Statement, Substitution, unquoted,
+    Command, Kind, List, Pipeline, Place, Quoting, Script, Span, Statement, Substitution, unquoted,
 };
 
 /// Bash may read the text here in a way that this does not know.
@@ -32,6 +32,9 @@ pub struct Parser<'a> {
     found: Vec<Substitution>,
     in_documents: Vec<Substitution>,
     arguments: Vec<Span>,
+    braces: BTreeMap<usize, Quoting>,
+    /// This is in a sum, a subscript or the like, where quotes have other rules.
+    is_in_bracket: bool,
 }
 
 struct Document {
@@ -48,6 +51,7 @@ impl<'a> Parser<'a> {
         while let Ok(statement) = parser.next_statement() {
             script.in_documents.append(&mut parser.in_documents);
             script.arguments.append(&mut parser.arguments);
+            script.braces.append(&mut parser.braces);
             let Some(statement) = statement else {
                 script.is_whole = parser.rest().is_empty();
                 break;
@@ -267,10 +271,12 @@ impl<'a> Parser<'a> {
         let Some(&operator) = operator.filter(|_| !starts_process_substitution(after)) else {
             return Ok(false);
         };
+        self.note_braces(self.at..self.at + descriptor.len(), Quoting::Bare);
         self.at += descriptor.len() + operator.len();
         self.skip_blanks();
         let target = &self.text[self.word()?];
         if ["<<", "<<-"].contains(&operator) {
+            self.braces.split_off(&(self.at - target.len()));
             self.awaited.push(Document {
                 last_line: unquoted(target),
                 is_indented: operator == "<<-",
@@ -325,27 +331,28 @@ impl<'a> Parser<'a> {
 
     /// Reads one character, or all of the quotation or expansion that it opens.
     fn piece(&mut self) -> Result<()> {
+        let start = self.at;
         if self.take("'") {
             self.at += self.rest().find('\'').unwrap_or(self.rest().len());
+            self.note_braces(start..self.at, Quoting::Single);
             self.expect("'")
         } else if self.take("$'") {
             while !self.rest().is_empty() && !self.rest().starts_with('\'') {
-                self.take("\\");
-                self.skip_char();
+                self.character(Quoting::WithEscapes);
             }
             self.expect("'")
         } else if self.take("\"") {
             while !self.rest().is_empty() && !self.rest().starts_with('"') {
-                self.quoted_piece()?;
+                self.quoted_piece(Quoting::Double)?;
             }
             self.expect("\"")
         } else {
-            self.quoted_piece()
+            self.quoted_piece(Quoting::Bare)
         }
     }
 
     /// The same where quotes mean nothing.
-    fn quoted_piece(&mut self) -> Result<()> {
+    fn quoted_piece(&mut self, quoting: Quoting) -> Result<()> {
         let is_unknown = |start: &&str| self.rest().starts_with(start);
         self.require(!["${ ", "${|", "${\n", "${\t"].iter().any(is_unknown))?;
         if self.arithmetic("$((")? {
@@ -362,16 +369,33 @@ impl<'a> Parser<'a> {
             // Whatever were put after these would be escaped, or join the word.
             self.require(!["\\", "\\\n"].contains(&self.rest()))?;
             if !self.take("$$") {
-                self.take("\\");
-                self.skip_char();
+                self.character(quoting);
             }
             Ok(())
         }
     }
 
+    /// Reads one, with any backslash before it.
+    fn character(&mut self, quoting: Quoting) {
+        let start = self.at;
+        let quoting = if self.take("\\") { Quoting::Inert } else { quoting };
+        self.skip_char();
+        self.note_braces(start..self.at, quoting);
+    }
+
+    fn note_braces(&mut self, span: Span, quoting: Quoting) {
+        if !self.is_in_bracket {
+            let places = self.text[span.clone()].match_indices('{');
+            self.braces.extend(places.map(|(at, _)| (span.start + at, quoting)));
+        }
+    }
+
     /// Reads past `closer`, and past any pairs of it and `opener` before that.
     fn up_to(&mut self, closer: char, opener: Option<char>) -> Result<()> {
-        self.nested(|parser| parser.rest_of_bracket(closer, opener))
+        let outer = mem::replace(&mut self.is_in_bracket, true);
+        self.nested(|parser| parser.rest_of_bracket(closer, opener))?;
+        self.is_in_bracket = outer;
+        Ok(())
     }
 
     fn rest_of_bracket(&mut self, closer: char, opener: Option<char>) -> Result<()> {
@@ -412,7 +436,9 @@ impl<'a> Parser<'a> {
 
     fn substitution(&mut self, is_of_process: bool) -> Result<()> {
         let outer = mem::take(&mut self.awaited);
+        let is_in_bracket = mem::take(&mut self.is_in_bracket);
         let body = self.list()?;
+        self.is_in_bracket = is_in_bracket;
         let unended = mem::replace(&mut self.awaited, outer);
         self.found.push(Substitution { is_of_process, body });
         self.require(unended.is_empty())
@@ -451,7 +477,7 @@ impl<'a> Parser<'a> {
             let (text_end, first) = (self.at + bytes, self.found.len());
             let end = mem::replace(&mut self.end, text_end);
             while is_expanded && !self.rest().is_empty() {
-                self.quoted_piece()?;
+                self.quoted_piece(Quoting::Double)?;
             }
             self.in_documents.extend(self.found.drain(first..));
             (self.at, self.end) = (text_end + line.len(), end);
@@ -508,7 +534,9 @@ impl<'a> Parser<'a> {
     fn skip_blanks(&mut self) {
         while self.take(" ") || self.take("\t") || self.take("\\\n") {}
         if self.rest().starts_with('#') {
+            let start = self.at;
             self.at += self.rest().find('\n').unwrap_or(self.rest().len());
+            self.note_braces(start..self.at, Quoting::Inert);
         }
     }
 

@@ -134,7 +134,7 @@ fn a_bad_sample_holds_back_nobody_and_no_file_is_copied_or_touched_again() {
 
 #[test]
 fn files_of_several_waves_are_joined_and_read_once_or_copied_to_another_file_system() {
-    let job = campaign_of("--patients 1 --genome-size 2M --depth 30");
+    let job = campaign_of("--patients 1 --genome-size 4M --depth 30");
     run_afresh(&job);
     let options = "--nodes 2 --threads 1 --memory 16MiB";
     job.run(options).assert_success();

@@ -53,7 +53,7 @@ fn results_are_in_the_output_and_in_delivered_folders_with_the_serial_runs_bytes
 #[test]
 fn a_cram_file_of_several_waves_is_given_whole() {
     let job = with_command(COUNT);
-    job.sh("rm -r reads ref.*; logstep simulate --output . --patients 1 --genome-size 1M --depth 60; logstep index ref.fa; sh sheet A=P0001");
+    job.sh("rm -r reads ref.*; logstep simulate --output . --patients 1 --genome-size 2M --depth 60; logstep index ref.fa; sh sheet A=P0001");
     job.run("--memory 16MiB").assert_success();
     assert!(job.reported("phases") > 4.0, "the sample took one wave");
     assert_has_counts(&job, "A");

@@ -254,7 +254,7 @@ fn a_discarded_cram_of_several_waves_is_kept_in_pieces() {
     let job =
         Job::new().args(CALL.split(' ')).args(["--cram", "--keep-going", "--memory", "16MiB"]);
     job.sh(&format!(
-        "set -e; logstep simulate --output . --patients 1 --genome-size 1M --depth 30; logstep index ref.fa
+        "set -e; logstep simulate --output . --patients 1 --genome-size 2M --depth 30; logstep index ref.fa
          cp samples.csv sheet.csv; {CALL} --cram --serial --output fresh
          gzip -dc reads/*/00000_R1* | head -4000 | gzip >good.fq.gz; head -c -8 good.fq.gz >bad.fq.gz
          echo B,B,1,bad.fq.gz, >>sheet.csv"

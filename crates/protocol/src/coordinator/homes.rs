@@ -10,7 +10,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BinaryHeap, btree_map::Entry},
     mem,
     ops::Range,
 };
@@ -117,6 +117,9 @@ pub struct Dealt {
 struct Dealer<'a> {
     stock: &'a Stock<'a>,
     askers: BTreeMap<Rank, Demand>,
+    /// Those that still ask for an idle thread, and those that do for their queue, once open groups are dealt.
+    idle: RangeSet,
+    queueing: RangeSet,
     allowance: Demand,
     returned: &'a RangeSet,
     deals: BTreeMap<Rank, Deal>,
@@ -232,14 +235,26 @@ impl Homes {
     /// Deals up to an `allowance` of tasks: first of the groups that have homes, and then of new ones.
     pub fn deal(&mut self, stock: &Stock, allowance: Demand) -> Dealt {
         let returned = &mem::take(&mut self.returned).within(stock.pending);
-        let (askers, (deals, left, occupied)) = (mem::take(&mut self.askers), Default::default());
+        let askers = mem::take(&mut self.askers);
+        let (idle, queueing, deals, left, occupied) = Default::default();
         let housed = self.by_group.values().map(|home| &home.ranks).collect();
-        let mut dealer =
-            Dealer { stock, askers, allowance, returned, deals, left, occupied, housed };
+        let mut dealer = Dealer {
+            stock,
+            askers,
+            idle,
+            queueing,
+            allowance,
+            returned,
+            deals,
+            left,
+            occupied,
+            housed,
+        };
 
         let mut set_aside =
             vec![dealer.set_aside(stock.for_anyone.within(&self.tasks(stock.shape)))];
         self.by_group.iter_mut().for_each(|(&group, home)| dealer.open(group, home));
+        (dealer.idle, dealer.queueing) = (dealer.asking(|it| it.now), dealer.asking(|it| it.ahead));
         let waited_for = dealer.left.keys().map(|group| self.by_group[group].takers());
         dealer.occupied = Vec::from_iter(waited_for).iter().collect();
         // If nothing moves, no memory will be freed, and it is better to spill.
@@ -337,20 +352,23 @@ impl Homes {
         let needed: RangeSet = self.among(&running).map(|(_, ranks)| ranks).collect();
         let mut idle = dealer.eager().minus(&needed).minus(nodes.reducing);
         let mut too_large = Vec::new();
-        while !idle.is_empty() && dealer.allowance.now > 0 {
-            let may_grow = |group: u64, home: &Home| {
-                !nodes.are_short_lived
-                    || home.ranks.len()
-                        < nodes.members.largest_team().min(MOST_GROWTH * home.need.size)
-                    || !running.contains(group) && !dealer.is_dealt_to(home)
-            };
-            let homes =
-                dealer.left.iter().map(|(group, left)| (*group, left, &self.by_group[group]));
-            let neediest = homes
-                .filter(|&(group, _, home)| may_grow(group, home))
-                .min_by_key(|(_, left, home)| Reverse(left.len() / home.ranks.len().max(1)));
-            let Some((group, ..)) = neediest else { break };
+        let want = |group: u64, home: &Home, dealer: &Dealer| {
+            Some((dealer.left.get(&group)?.len() / home.ranks.len().max(1), Reverse(group)))
+        };
+        let wants = self.by_group.iter().filter_map(|(&group, home)| want(group, home, dealer));
+        let mut neediest = BinaryHeap::from_iter(wants);
+        while !idle.is_empty()
+            && dealer.allowance.now > 0
+            && let Some((_, Reverse(group))) = neediest.pop()
+        {
             let home = self.by_group.get_mut(&group).expect("it has just been found");
+            let may_grow = !nodes.are_short_lived
+                || home.ranks.len()
+                    < nodes.members.largest_team().min(MOST_GROWTH * home.need.size)
+                || !running.contains(group) && !dealer.is_dealt_to(home);
+            if !may_grow {
+                continue;
+            }
             let (members, laden) = (nodes.members, &dealer.housed);
             let vacancies = Vacancies { members, eager: &idle, free: &idle, laden };
             let helper = self.placement.choose(1, &home.ranks, &vacancies);
@@ -359,6 +377,7 @@ impl Homes {
                 break;
             }
             home.ranks.add(&helper);
+            neediest.extend(want(group, home, dealer));
             too_large
                 .extend((home.ranks.len() > members.largest_team()).then_some(group..group + 1));
         }
@@ -427,8 +446,12 @@ impl Dealer<'_> {
             if now.is_empty() && ahead.is_empty() {
                 continue;
             }
-            for left in [asked, &mut self.allowance] {
+            for left in [&mut *asked, &mut self.allowance] {
                 *left = left.less(now.len(), ahead.len());
+            }
+            let asking = [(asked.now, &mut self.idle), (asked.ahead, &mut self.queueing)];
+            for (_, ranks) in asking.into_iter().filter(|(left, _)| *left == 0) {
+                ranks.remove(&number.into());
             }
             tasks.remove(&now.plus(&ahead));
             let deal = self.deals.entry(rank).or_default();
@@ -483,11 +506,16 @@ impl Dealer<'_> {
 
     /// The nodes that could begin another group now. Idle threads come before queues.
     fn eager(&self) -> RangeSet {
-        let Demand { now, ahead } = self.allowance;
-        let wants = |it: &Demand| if now > 0 { it.now > 0 } else { it.ahead.min(ahead) > 0 };
-        let askers = self.askers.iter().filter(|(_, asked)| wants(asked));
-        let ranks = askers.map(|(&Rank(rank), _)| u64::from(rank)..u64::from(rank) + 1);
-        ranks.collect::<RangeSet>().minus(&self.occupied)
+        match self.allowance {
+            Demand { now: 1.., .. } => self.idle.minus(&self.occupied),
+            Demand { ahead: 1.., .. } => self.queueing.minus(&self.occupied),
+            _ => RangeSet::default(),
+        }
+    }
+
+    fn asking(&self, count: impl Fn(&Demand) -> u64) -> RangeSet {
+        let askers = self.askers.iter().filter(|(_, asked)| count(asked) > 0);
+        askers.map(|(&Rank(rank), _)| u64::from(rank)..u64::from(rank) + 1).collect()
     }
 }
 

@@ -34,6 +34,8 @@ Counters now come with the answers to saves and surveys. A task can be in both, 
 | Each answer labels what it shares with earlier ones | Not built. It is wrong if a save is committed without a silent node. |
 | **Counters for each group** | Chosen. A wave starts only when no save awaits its record, so each later save of its groups is a part of it. The leader subtracts those, and a save counts nothing of a group that is reduced. |
 
+A node used to keep one sum for each batch and group. A fault test then found one task's reads counted twice. We infer that its batch was accepted in part from another node, and a node now keeps each task's amounts.
+
 ## Homes
 | Option | Outcome |
 | --- | --- |

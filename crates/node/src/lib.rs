@@ -48,6 +48,7 @@ mod saves;
 mod standing;
 mod steps;
 mod subranges;
+mod task_counters;
 mod team;
 mod test_writes;
 mod trial;

@@ -1,6 +1,6 @@
 //! The pairs that a node keeps: its unsaved map output, and copies of what it has saved.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use logstep_api::{Counters, Stage};
@@ -23,6 +23,7 @@ use logstep_timing::{LOCK_HANDOVER, STUCK_WRITE};
 use super::{
     blocking::blocking,
     pair_memory::{PairMemory, Purpose},
+    task_counters::TaskCounters,
 };
 
 /// Pairs of one stage, in memory or in this node's own spills.
@@ -65,8 +66,7 @@ enum Spill {
 #[derive(Default)]
 struct Unsaved {
     local_runs: LocalRuns,
-    /// What the job counted in each group of each batch, by its first task.
-    counters: Vec<(u64, Counters)>,
+    counters: TaskCounters,
 }
 
 /// The records of a saved run, still in memory.
@@ -82,21 +82,12 @@ impl MapOutputStore {
         Self { memory: PairMemory::new(budget), unsaved, copies, spill, spill_wanted, spill_ended }
     }
 
-    /// Takes the output of some tasks, and what the job counted in each of their groups.
-    pub fn add(
-        &self,
-        tasks: &RangeSet,
-        mut local_runs: LocalRuns,
-        counters: BTreeMap<u64, Counters>,
-        shape: &Shape,
-    ) {
+    /// Takes the output of some tasks, and what the job counted in each.
+    pub fn add(&self, tasks: &RangeSet, mut local_runs: LocalRuns, counters: Vec<(u64, Counters)>) {
         local_runs.keep(tasks);
         let mut unsaved = self.unsaved.lock();
         unsaved.local_runs.append(local_runs);
-        for (group, counters) in counters.into_iter().filter(|(_, it)| !it.is_empty()) {
-            let first = tasks.within(&shape.tasks_of(group..group + 1).into()).first();
-            unsaved.counters.extend(first.map(|task| (task, counters)));
-        }
+        unsaved.counters.add(tasks, counters);
     }
 
     /// The pairs of some unsaved tasks.
@@ -108,10 +99,7 @@ impl MapOutputStore {
 
     /// What the job counted in some unsaved tasks.
     pub fn counted_in(&self, tasks: &RangeSet, shape: &Shape) -> GroupCounters {
-        let (unsaved, mut sums) = (self.unsaved.lock(), GroupCounters::default());
-        let batches = unsaved.counters.iter().filter(|(task, _)| tasks.contains(*task));
-        batches.for_each(|(task, counters)| sums.count(shape.group_of(*task), counters));
-        sums
+        self.unsaved.lock().counters.sums(tasks, shape)
     }
 
     /// Drops the pairs of some tasks.
@@ -120,7 +108,7 @@ impl MapOutputStore {
             let mut unsaved = self.unsaved.lock();
             free(unsaved.local_runs.pieces.extract_if(.., |piece| tasks.covers(&piece.units)));
             unsaved.local_runs.remove(tasks);
-            unsaved.counters.retain(|(task, _)| !tasks.contains(*task));
+            unsaved.counters.remove(tasks);
         }
     }
 
@@ -329,8 +317,8 @@ mod tests {
         let shape = Shape::of(&Plan { groups: vec![0, 2], stages: 2, ..Plan::new(4) }).unwrap();
         let bases = |amount| Counters::from([("bases".to_owned(), amount)]);
         let store = MapOutputStore::new(Budget::new(64 << 20, 1));
-        let counted = BTreeMap::from([(0, bases(20)), (1, bases(1))]);
-        store.add(&(0..3).into(), LocalRuns::default(), counted, &shape);
+        let counted = vec![(0, bases(15)), (1, bases(5)), (2, bases(1))];
+        store.add(&(0..3).into(), LocalRuns::default(), counted);
         let counted_in = |tasks: RangeSet| {
             store.counted_in(&tasks, &shape).total(&(0..2).into(), &GroupCounters::default())
         };

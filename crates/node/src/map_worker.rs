@@ -1,6 +1,6 @@
 //! The threads that run map tasks. They know nothing of epochs, and work on through a recovery.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::Result;
 use logstep_api::{Attempt, Context, Counters, Pairs, Stage, TaskId};
@@ -9,7 +9,6 @@ use logstep_protocol::{
     message::{
         health::{Mode, Work},
         orders::Supply,
-        usage::add_counters,
     },
     shape,
     task_queue::Batch,
@@ -67,8 +66,8 @@ struct Worker<'a> {
 struct Output {
     done: RangeSet,
     local_runs: LocalRuns,
-    /// By group, since a batch's groups may be saved apart.
-    counters: BTreeMap<u64, Counters>,
+    /// Of each task that has counted anything.
+    counters: Vec<(u64, Counters)>,
     receipts: Vec<TaskReceipts>,
 }
 
@@ -103,7 +102,7 @@ impl<'a> Worker<'a> {
                 node_state.mapper.started.elapsed(),
             );
             self.runtime.receipt_book.add(&kept, receipts);
-            node_state.map_output.add(&kept, local_runs, counters, &self.runtime.plan.shape);
+            node_state.map_output.add(&kept, local_runs, counters);
             if !state.task_queue.has_queue() || failed {
                 node_state.uplink.news.notify_one();
             }
@@ -161,7 +160,7 @@ impl<'a> Worker<'a> {
         runtime.receipt_book.spill(|| node_state.mapper.held(), &node_state.files.anchor)?;
         let deadline = Instant::now() + 2 * BATCH_TIME;
         let (mut out, mut count, mut counters) =
-            (Collector::new(runtime, cx, sorter), 0, BTreeMap::new());
+            (Collector::new(runtime, cx, sorter), 0, Vec::new());
         let mut receipts = Vec::new();
         for task in tasks.iter() {
             match run_task(task, &mut out, combine_sorter, runtime, cx) {
@@ -173,8 +172,7 @@ impl<'a> Worker<'a> {
                     break;
                 }
             }
-            let group = runtime.plan.shape.group_of(task);
-            add_counters(counters.entry(group).or_default(), cx.take_counters());
+            counters.extend(Some((task, cx.take_counters())).filter(|it| !it.1.is_empty()));
             let own =
                 TaskReceipts { task, loose: cx.take_receipts(), files: cx.take_receipt_files() };
             receipts.extend(Some(own).filter(|it| !it.loose.is_empty() || !it.files.is_empty()));

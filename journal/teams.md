@@ -252,6 +252,7 @@ The rows with a star are from before the last two changes to a home's size. Calm
 
 - **A lone patient still sends storage over twice its calm bytes.** It was spread before the first loss, so it had to be saved for a team to take it.
 - **Lost leaders cost most of the third row.** One was paused, which stopped all teams for 11 s. Two of the later leaders saved 83 MB of tasks, and we did not find which rule made them.
+- An independent fault test killed a host each second, and two in five of those were the leader. Storage got 2.0 to 2.5 times the calm bytes in most runs, since nearly all pairs were saved.
 - With large patients, the calm run sent storage 186 MB, where the wave of all sent 222.
 - Nothing bound by cores was run, since the machine was too crowded for that to mean anything. Nor were more than 64 hosts.
 ### Checks of teams of several

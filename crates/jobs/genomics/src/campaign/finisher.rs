@@ -124,6 +124,8 @@ impl Finisher<'_> {
             given::send(sites, (study, genome), out, cx)?;
         }
         let (mut rest, mut first) = (Rest::new(cx), Chunk::default());
+        // Earlier releases saved no `Piece::Reused`.
+        rest.is_reused = original.is_some();
         let mut first = rest.until_chunk(values, &mut first)?.then_some(first);
         let original = original.filter(|it| rest.is_in_place || it.is_worth_a_link(&sample.name));
         let copy =

@@ -213,6 +213,16 @@ fn names_stay_text() {
 }
 
 #[test]
+fn a_sample_whose_folder_would_be_anothers_file_is_refused_before_any_work() {
+    let job = with_command(CHANCE);
+    for name in ["A.cram", "A.cram.crai", ".."] {
+        job.sh(&format!("sh sheet A {name}=B"));
+        job.run("").assert_refused(&[name, "rename it in the sheet"]);
+        assert_eq!(runs(&job), "");
+    }
+}
+
+#[test]
 fn a_here_document_is_filled_in_unless_its_end_is_quoted() {
     let script =
         |end| format!("n=cat <<{end} >{{out}}/said\nit's {{sample}}\nE\necho {{sample}} >>ran");

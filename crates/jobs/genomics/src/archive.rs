@@ -29,7 +29,7 @@ pub use self::{
     maker::Maker,
     manifest::{ALT_LIST, FAST_PATH, INDEX_DIGEST, Manifest, REFERENCE},
     pack::{LEAST_LINKED_BYTES, Receipt, Section},
-    renamed::former_files,
+    renamed::{ENDINGS, former_files},
 };
 
 /// The folder's name within the output.

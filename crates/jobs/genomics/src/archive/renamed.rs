@@ -16,7 +16,7 @@ use crate::campaign::unless_trouble;
 const MOST_FORMERS: usize = 16;
 
 /// What may follow a sample's name in the folder `samples`.
-const ENDINGS: [&str; 5] = ["cram", "cram.crai", "g.vcf.gz", "g.vcf.gz.tbi", "g.vcf.gz.csi"];
+pub const ENDINGS: [&str; 5] = ["cram", "cram.crai", "g.vcf.gz", "g.vcf.gz.tbi", "g.vcf.gz.csi"];
 
 /// See [`Job::former_files`](logstep_api::Job::former_files).
 pub fn former_files(old: &Path, new: &Path) -> Result<Vec<[String; 2]>> {

@@ -10,6 +10,7 @@ mod placeholders;
 mod results;
 
 use std::{
+    collections::HashSet,
     ffi::OsString,
     path::{Path, PathBuf},
     sync::OnceLock,
@@ -27,7 +28,7 @@ use self::{
 use super::plan;
 use crate::{
     Options,
-    archive::Maker,
+    archive::{ENDINGS, Maker},
     cram,
     index::Dictionary,
     options::Command,
@@ -167,6 +168,20 @@ impl Commands {
         );
         Ok(own)
     }
+}
+
+/// Refuses any of the `samples` whose name cannot be that of a folder beside the others' files.
+pub fn check_names(samples: &[String]) -> Result<()> {
+    let all = HashSet::<_>::from_iter(samples.iter().map(String::as_str));
+    for name in samples {
+        let owner = |ending: &&str| name.strip_suffix(ending)?.strip_suffix('.');
+        ensure!(
+            ![".", ".."].contains(&name.as_str())
+                && !ENDINGS.iter().filter_map(owner).any(|it| all.contains(it)),
+            "--each cannot name a folder for sample {name:?}, since samples/{name} is taken: rename it in the sheet"
+        );
+    }
+    Ok(())
 }
 
 impl Task<'_> {

@@ -254,6 +254,9 @@ pub fn without_sources(
              with # or is 0: rename it in the sheet"
         );
     }
+    if options.each.is_given() {
+        super::each::check_names(&sheet.samples)?;
+    }
     if options.cram {
         cram::describe_files(&sheet, options.cram_version, &mut study)?;
     }

@@ -21,7 +21,7 @@ use logstep_io::fs::unreadable;
 use rustix::io::Errno;
 
 use self::common_folders::Search;
-pub use self::record::files_held_by;
+pub use self::{common_folders::Purpose, record::files_held_by};
 use crate::{
     Gate, Rules,
     folders::{Folders, Kind, is_common, with_real_folder},

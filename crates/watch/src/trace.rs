@@ -36,6 +36,7 @@ use self::{
 };
 use crate::{
     EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
+    folders::is_common,
     mark::{Border, Nesting},
     paths::{Access, Heed, Named, Trouble},
     tree::Tree,
@@ -101,8 +102,8 @@ struct Thread {
     /// Whether a paused thread has started it.
     is_of_a_pause: bool,
     habits: Habits,
-    /// Whether its last calls are those with which an import comes to list the working folder.
-    is_importing: bool,
+    /// Its last calls are those with which an import comes to list this folder.
+    importing_from: Option<PathBuf>,
     nesting: Nesting,
     /// The marked text of the file that it has sourced last.
     _sourced: Option<Rc<fs::File>>,
@@ -336,9 +337,6 @@ impl Tracer<'_> {
         let mut paths = self.tree.paths();
         paths.note(&named, access)?;
         paths.note_code(&named.absolute, target.is_run);
-        if access == Access::List {
-            paths.note_search(&named, || habits::text_of_shell(tracee, &named.absolute))?;
-        }
         let Some(thread) = self.threads.get_mut(&tracee.0) else { return Ok(()) };
         for question in target.questions {
             // Python holds its cache against a module's date.
@@ -350,13 +348,26 @@ impl Tracer<'_> {
             };
             paths.ask(&named, question, heed)?;
         }
-        if access != Access::List {
-            thread.is_importing = thread.habits.is_python
-                && !named.was_relative
-                && paths.is_working_folder(&named)
-                && (access == Access::Look || thread.is_importing);
-        } else if !thread.is_importing && paths.is_working_folder(&named) {
-            paths.note_full_listing(thread.is_shell);
+        let path = &named.absolute;
+        let is_importing = thread.importing_from.as_ref() == Some(path);
+        if access == Access::List {
+            let purpose = || thread.habits.purpose_of_listing(tracee, path, is_importing);
+            paths.note_search(&named, purpose)?;
+            if !is_importing && paths.is_working_folder(&named) {
+                paths.note_full_listing(thread.is_shell);
+            }
+        } else if thread.habits.is_python {
+            // The depth spares most calls the look at storage.
+            let is_common = |it: &Path| it.iter().count() <= 3 && is_common(it);
+            let may_import = !named.was_relative
+                && (paths.is_working_folder(&named) || is_common(path))
+                && (access == Access::Look || is_importing);
+            thread.importing_from = may_import.then(|| path.clone());
+            if name.ends_with(b".py") && path.parent().is_some_and(is_common) {
+                thread.habits = thread.habits.after_importing(path);
+            }
+        } else {
+            thread.importing_from = None;
         }
         let Some((mark, start_up)) = self.tree.mark_sourced.get() else { return Ok(()) };
         let is_starting =

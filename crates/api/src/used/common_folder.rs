@@ -30,10 +30,17 @@ const OF_SESSIONS: &[&str] = &[
 /// An answer spells out so many names.
 const MOST_NAMED: usize = 8;
 
-/// The names in such a folder, each with whether the user may have staged it.
-pub struct CommonFolder(BTreeMap<OsString, bool>);
+/// A listing of such a folder.
+pub struct CommonFolder {
+    path: PathBuf,
+    /// Each with whether the user may have staged it.
+    names: BTreeMap<OsString, bool>,
+}
 
 impl CommonFolder {
+    /// The pattern of all that Python could import.
+    pub const MODULES: &str = "*.py or */*.py";
+
     /// As it is now.
     pub fn list(folder: &Path) -> io::Result<Self> {
         let list = || -> io::Result<HashSet<_>> {
@@ -51,15 +58,16 @@ impl CommonFolder {
                 && fs::symlink_metadata(folder.join(name))
                     .is_ok_and(|it| it.uid() == logstep_io::fs::user())
         };
-        Ok(Self(names.into_iter().map(|name| (name.clone(), may_be_staged(&name))).collect()))
+        let names = names.into_iter().map(|name| (name.clone(), may_be_staged(&name))).collect();
+        Ok(Self { path: folder.into(), names })
     }
 
     /// That to [`Question::Names`](super::Question::Names).
     pub fn answer(&self, pattern: &str, is_used: &dyn Fn(&OsStr) -> bool) -> String {
         let counts = |&(name, &may_be_staged): &(&OsString, _)| {
-            Self::fits(name, pattern) && (may_be_staged || is_used(name))
+            (may_be_staged || is_used(name)) && self.fits(name, pattern)
         };
-        let names = Vec::from_iter(self.0.iter().filter(counts).map(|it| it.0));
+        let names = Vec::from_iter(self.names.iter().filter(counts).map(|it| it.0));
         let (shown, rest) = names.split_at(names.len().min(MOST_NAMED));
         let more = match rest.len() {
             0 => String::new(),
@@ -71,8 +79,15 @@ impl CommonFolder {
     }
 
     /// Whether a `name` may fit a shell's `pattern`.
-    pub fn fits(name: &OsStr, pattern: &str) -> bool {
-        Pattern::new(pattern).map_or(true, |it| it.matches(&name.to_string_lossy()))
+    pub fn fits(&self, name: &OsStr, pattern: &str) -> bool {
+        if pattern != Self::MODULES {
+            return Pattern::new(pattern).map_or(true, |it| it.matches(&name.to_string_lossy()));
+        }
+        let is_module = |name: &OsStr| {
+            [".py", ".pyc", ".so"].iter().any(|it| name.as_bytes().ends_with(it.as_bytes()))
+        };
+        let within = || fs::read_dir(self.path.join(name)).into_iter().flatten().flatten();
+        is_module(name) || within().any(|it| is_module(&it.file_name()))
     }
 
     /// Whether a name is such as programs give their own files in `$TMPDIR`.

@@ -174,14 +174,21 @@ fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
         ("/tmp", "tmp", "cat FOLDER/*END"),
         ("/var/tmp", "staged", "cd FOLDER; echo *END | wc -w"),
         ("/tmp", "staged", "P=FOLDER/ E=END; set -- FOLDER/zz* $P*$E; echo $#"),
+        ("/tmp", "staged", "rm -f FOLDER/zz$$*; . ./count.sh"),
         ("/dev/shm", "staged", "ls FOLDER | wc -l"),
         ("/tmp", "staged", python),
+        (
+            "/tmp",
+            "staged",
+            "cd /tmp; python3 -c 'import os; os.stat(\"/tmp\"); os.listdir(\"/tmp\")'",
+        ),
     ] {
         let ending = format!(".{}", fastrand::u64(..));
         let stage = || tempfile::Builder::new().prefix(start).suffix(&ending).tempfile_in(folder);
         let uses = uses.replace("FOLDER", folder).replace("END", &ending);
         let _first = stage().unwrap();
-        let job = partly_saved(&format!("({uses}) >&2; cat"), ":", &[]);
+        let set_up = format!("echo 'echo {folder}/*{ending} | wc -w' >count.sh");
+        let job = partly_saved(&format!("({uses}) >&2; cat"), &set_up, &[]);
         let second = stage().unwrap();
         job.run("").assert_refused(&[folder, second.path().file_name().unwrap().to_str().unwrap()]);
         job.assert_no_output();
@@ -196,9 +203,24 @@ fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
 }
 
 #[test]
+fn so_it_does_a_new_package_that_python_could_import_from_there() {
+    let job = partly_saved("(cd /tmp; python3 -c 'import json'); cat", ":", &[]);
+    let package = tempfile::Builder::new().prefix("package").tempdir_in("/tmp").unwrap();
+    std::fs::write(package.path().join("__init__.py"), "").unwrap();
+    job.run("").assert_refused(&[package.path().file_name().unwrap().to_str().unwrap()]);
+}
+
+#[test]
 fn other_names_in_tmp_bar_no_resume() {
     let own = "touch /tmp/mine$$.a /tmp/mine$$.b; rm /tmp/mine$$.*";
-    for (uses, new) in [(own, "notes"), ("sh m.sh", "notes"), ("ls /tmp", "ssh-")] {
+    for (uses, new) in [
+        (own, "notes"),
+        ("sh m.sh", "notes"),
+        ("f=$(mktemp /tmp/my.XXXXXX); rm -f $f*", "notes"),
+        ("echo $((2*3)) >/tmp/p$$.1; grep '[0-9]*' /tmp/p$$.1; rm /tmp/p$$.*", "notes"),
+        ("cd /tmp; python3 -c 'import json'", "notes"),
+        ("ls /tmp", "ssh-"),
+    ] {
         let job = partly_saved(&format!("({uses}) >&2; cat"), &format!("echo '{own}' >m.sh"), &[]);
         let _new = tempfile::Builder::new().prefix(new).tempfile_in("/tmp").unwrap();
         assert_resumes(&job, &[], "");

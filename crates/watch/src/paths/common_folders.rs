@@ -17,6 +17,15 @@ use crate::folders::{Kind, is_common};
 /// The pattern of a program that may go by any name.
 const ALL: &str = "*";
 
+/// Why a process lists such a folder.
+pub enum Purpose {
+    /// A shell does so only for a pattern, which is in this text that it runs.
+    PatternIn(String),
+    /// Python looks for a module.
+    Import,
+    Unknown,
+}
+
 /// An attempt's listings of one such folder.
 pub struct Search {
     patterns: BTreeSet<String>,
@@ -25,18 +34,17 @@ pub struct Search {
 }
 
 impl Paths {
-    /// Notes that a process lists a folder, if that is such a one. A shell does so only for a pattern, which is in
-    /// the `text` that it runs, as far as that is known.
-    pub fn note_search(
-        &mut self,
-        named: &Named,
-        text: impl FnOnce() -> Option<String>,
-    ) -> Result<()> {
+    /// Notes that a process lists a folder, if that is such a one.
+    pub fn note_search(&mut self, named: &Named, purpose: impl FnOnce() -> Purpose) -> Result<()> {
         let (Kind::Local, folder) = self.classify(named, Access::List) else { return Ok(()) };
         if !is_common(&folder) {
             return Ok(());
         }
-        let mut patterns = text().map(|it| patterns_in(&it, &folder)).unwrap_or_default();
+        let mut patterns = match purpose() {
+            Purpose::PatternIn(text) => patterns_in(&text, &folder),
+            Purpose::Import => [CommonFolder::MODULES.into()].into(),
+            Purpose::Unknown => BTreeSet::new(),
+        };
         patterns.extend(patterns.is_empty().then(|| ALL.to_owned()));
         match self.searches.get_mut(&folder) {
             Some(search) => search.patterns.extend(patterns),
@@ -57,7 +65,7 @@ impl Paths {
             let used = found.filter_map(|(path, _)| path.strip_prefix(&folder).ok()?.iter().next());
             let used = HashSet::<&OsStr>::from_iter(used);
             // Its pattern may have come from anywhere.
-            if used.iter().any(|name| !patterns.iter().any(|it| CommonFolder::fits(name, it))) {
+            if used.iter().any(|name| !patterns.iter().any(|it| first.fits(name, it))) {
                 patterns.insert(ALL.into());
             }
             let now = CommonFolder::list(&folder).with_context(|| unreadable(&folder))?;
@@ -75,12 +83,19 @@ impl Paths {
 
 /// Those by which a shell's `text` may name things in a `folder`, with a wildcard for whatever the shell fills in. Any
 /// pattern in it may come to be applied there. It gives none unless one plainly is.
+///
+/// Those of `rm` need not count, since the fence lets it delete only the attempt's own names.
 fn patterns_in(text: &str, folder: &Path) -> BTreeSet<String> {
     let start = format!("{}/", folder.display());
-    let text = text.replace(['"', '\'', '\\'], "").replace("$?", "$").replace("[@]", "");
+    let text = without_expressions(text).replace(['"', '\'', '\\'], "");
+    let text = text.replace("$?", "$").replace("[@]", "");
     let is_wild = |it: &&str| it.contains(['*', '?']) || it.contains('[') && it.contains(']');
     let (mut patterns, mut is_named) = (BTreeSet::new(), false);
-    for word in text.split(|it: char| it.is_whitespace() || ";|&<>()=\0".contains(it)) {
+    for (program, word) in words_in(&text) {
+        if program == "rm" && word.starts_with('$') && is_wild(&word) {
+            is_named |= text.contains(&start);
+            continue;
+        }
         let Some(name) = word.strip_prefix(&start).and_then(|it| it.split('/').next()) else {
             // The start of a name may come from another word.
             let names = word.split('/').enumerate().filter(|(_, name)| is_wild(name));
@@ -94,6 +109,48 @@ fn patterns_in(text: &str, folder: &Path) -> BTreeSet<String> {
         patterns.insert(with_wildcards(name));
     }
     if is_named { patterns } else { BTreeSet::new() }
+}
+
+/// Each with the first word of its command.
+fn words_in(text: &str) -> impl Iterator<Item = (&str, &str)> {
+    text.split(|it| ";|&<>()`\n\0".contains(it)).flat_map(|command| {
+        let words = command.split(|it: char| it.is_whitespace() || it == '=');
+        let opens = |it: &&str| ["{", "do", "then", "else", "trap"].contains(it);
+        let program = command.split_whitespace().find(|it| !opens(it)).unwrap_or_default();
+        words.map(move |word| (program, word))
+    })
+}
+
+/// Drops sums, and what `grep` and its like are given first in quotes. A wildcard in those is no pattern of names.
+fn without_expressions(mut text: &str) -> String {
+    let mut kept = String::new();
+    while let Some(next) = text.chars().next() {
+        let (taken, instead) = match after_expression(text) {
+            Some(rest) if next == '$' => (text.len() - rest.len(), '$'),
+            Some(rest) if !kept.ends_with(char::is_alphanumeric) => (text.len() - rest.len(), ':'),
+            _ => (next.len_utf8(), next),
+        };
+        kept.push(instead);
+        text = &text[taken..];
+    }
+    kept
+}
+
+/// What follows the one that a `text` starts with, unless that may run a command.
+fn after_expression(text: &str) -> Option<&str> {
+    let (expression, rest) = match text.strip_prefix("$((") {
+        Some(sum) => sum.split_once("))").filter(|it| !it.0.contains(['(', ')']))?,
+        None => {
+            let mut rest = ["grep ", "sed ", "awk "].iter().find_map(|it| text.strip_prefix(it))?;
+            while rest.starts_with('-') {
+                rest = rest.trim_start_matches(|it: char| it == '-' || it.is_alphanumeric());
+                rest = rest.strip_prefix(' ')?;
+            }
+            let quote = rest.chars().next().filter(|it| ['"', '\''].contains(it))?;
+            rest[1..].split_once(quote).filter(|it| !it.0.starts_with([' ', ';']))?
+        }
+    };
+    (!expression.contains("$(") && !expression.contains('`')).then_some(rest)
 }
 
 /// Keeps what comes before the first expansion in a `name`, and after the last if that is plain.
@@ -114,6 +171,14 @@ fn a_text_gives_patterns_that_fit_all_that_it_may_name() {
         ("cat /tmp/$pattern", &["*"]),
         ("P=/tmp/; set -- /tmp/zz* $P*$E", &["", "*", "zz*"]),
         ("p='a*.fq'; echo /tmp/zz* $d$p", &["*a*.fq", "zz*"]),
+        ("f=$(mktemp /tmp/my.XXX); trap 'rm -f $f*' EXIT; rm $f.?", &["my.XXX"]),
+        (
+            "f=$(mktemp /tmp/my.XXX); rm $f* `echo $d/*.a`; echo rm $d/*.b",
+            &["*.a", "*.b", "my.XXX"],
+        ),
+        ("rm $f*", &[]),
+        (r#"grep -E "[0-9]*" /tmp/p$$ | sed 's/a*//'; echo $((2*3)); rm /tmp/p$$*"#, &["p*"]),
+        (r#"grep "$(echo $d/*.a)" $d/*.b /tmp/zz*"#, &["*.a", "*.b", "zz*"]),
         ("cd /tmp; cat *.fq /tmp/table", &[]),
     ] {
         assert_eq!(Vec::from_iter(patterns_in(text, "/tmp".as_ref())), patterns, "{text}");

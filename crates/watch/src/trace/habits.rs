@@ -9,7 +9,7 @@ use std::{ffi::OsStr, fs, os::unix::ffi::OsStrExt, path::Path};
 use logstep_api::Question;
 
 use super::tracee::Tracee;
-use crate::paths::Heed;
+use crate::paths::{Heed, Purpose};
 
 /// These go by such fields only if one of the words below tells them to.
 #[rustfmt::skip]
@@ -29,6 +29,8 @@ const MODE_WORDS: &[&str] = &[
 ];
 /// How the names start of those whose first operand is a script.
 const INTERPRETERS: [&str; 7] = ["sh", "bash", "dash", "python", "Rscript", "perl", "ruby"];
+/// By which Python's code lists a folder.
+const LISTING_WORDS: [&str; 5] = ["glob", "listdir", "scandir", "iterdir", "walk"];
 const MOST_SCRIPT_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Default)]
@@ -37,6 +39,10 @@ pub struct Habits {
     modes: Heed,
     /// It lists each folder in which it looks for a module.
     pub is_python: bool,
+    /// It is Python, and its code is known to have no [`LISTING_WORDS`].
+    lists_only_to_import: bool,
+    /// It has sourced a file that may have patterns for the likes of `/tmp`.
+    has_sourced_patterns: bool,
 }
 
 impl Habits {
@@ -50,7 +56,8 @@ impl Habits {
         let script =
             operands.first().filter(|_| INTERPRETERS.iter().any(|it| program.starts_with(it)));
         let script = script.map(|it| text_of(&tracee.entry("cwd").join(OsStr::from_bytes(it))));
-        let text = String::from_utf8_lossy(&line).replace('\0', " ") + &script.unwrap_or_default();
+        let script = script.unwrap_or_default();
+        let text = String::from_utf8_lossy(&line).replace('\0', " ") + &script;
         let has_option = |letters: &[u8]| {
             let short = options.iter().filter(|it| !it.starts_with(b"--"));
             short.copied().flatten().any(|it| letters.contains(it))
@@ -72,17 +79,34 @@ impl Habits {
         let [dates, modes] =
             [wants_dates, wants_modes].map(|it| if it { Heed::Always } else { usual });
         let name = tracee.program().and_then(|it| Some(it.file_name()?.to_owned()));
-        Self {
-            dates,
-            modes,
-            is_python: name.is_some_and(|it| it.as_bytes().starts_with(b"python")),
-        }
-        .running(&text)
+        let is_python = name.is_some_and(|it| it.as_bytes().starts_with(b"python"));
+        let is_known = !script.is_empty() || line.split(|&byte| byte == 0).nth(1) == Some(b"-c");
+        let lists_only_to_import = is_python && is_known && !has_any(&text, &LISTING_WORDS);
+        Self { dates, modes, is_python, lists_only_to_import, has_sourced_patterns: false }
+            .running(&text)
     }
 
     /// Those of a shell once it has sourced a file.
-    pub fn after_sourcing(self, script: &Path) -> Self {
-        self.running(&text_of(script))
+    pub fn after_sourcing(mut self, script: &Path) -> Self {
+        let text = text_of(script);
+        self.has_sourced_patterns |=
+            has_any(&text, &["/tmp", "/dev/shm"]) && text.contains(['*', '?', '[']);
+        self.running(&text)
+    }
+
+    /// Those of Python once it has found a `module` in the likes of `/tmp`.
+    pub fn after_importing(mut self, module: &Path) -> Self {
+        self.lists_only_to_import &= !has_any(&text_of(module), &LISTING_WORDS);
+        self
+    }
+
+    /// That for which the process lists a `folder`. Python `has_looked` at one just before it imports from there.
+    pub fn purpose_of_listing(self, tracee: Tracee, folder: &Path, has_looked: bool) -> Purpose {
+        if self.lists_only_to_import && has_looked && is_first_for_modules(tracee, folder) {
+            return Purpose::Import;
+        }
+        let text = text_of_shell(tracee, folder).filter(|_| !self.has_sourced_patterns);
+        text.map_or(Purpose::Unknown, Purpose::PatternIn)
     }
 
     pub fn heed_of(self, question: &Question) -> Heed {
@@ -99,17 +123,28 @@ impl Habits {
     }
 }
 
+/// Whether a `folder` is Python's working one, or has its script.
+fn is_first_for_modules(tracee: Tracee, folder: &Path) -> bool {
+    let line = fs::read(tracee.entry("cmdline")).unwrap_or_default();
+    let script = first_operand(&line).map(Path::new);
+    script.and_then(Path::parent) == Some(folder)
+        || tracee.file(libc::AT_FDCWD).is_some_and(|it| it == folder)
+}
+
+fn first_operand(line: &[u8]) -> Option<&OsStr> {
+    line.split(|&byte| byte == 0).skip(1).find(|it| !it.starts_with(b"-")).map(OsStr::from_bytes)
+}
+
 /// All that a process runs, if it is a shell that lists a `folder` other than its working one: its arguments, its
 /// script, and its variables and functions.
-pub fn text_of_shell(tracee: Tracee, folder: &Path) -> Option<String> {
+fn text_of_shell(tracee: Tracee, folder: &Path) -> Option<String> {
     let is_shell = ["sh", "bash", "dash"].contains(&tracee.program()?.file_name()?.to_str()?);
     if !is_shell || tracee.file(libc::AT_FDCWD)? == folder {
         return None;
     }
     let [line, variables] = ["cmdline", "environ"].map(|it| fs::read(tracee.entry(it)));
     let (line, variables) = (line.ok()?, variables.ok()?);
-    let script = line.split(|&byte| byte == 0).skip(1).find(|it| !it.starts_with(b"-"));
-    let script = script.map(|it| text_of(&tracee.entry("cwd").join(OsStr::from_bytes(it))));
+    let script = first_operand(&line).map(|it| text_of(&tracee.entry("cwd").join(it)));
     // The paths in any other variable differ from task to task, or from host to host.
     let is_code = |it: &&[u8]| it.starts_with(b"BASH_FUNC_") || it.contains(&b'*');
     let variables = Vec::from_iter(variables.split(|&byte| byte == 0).filter(is_code)).join(&0);

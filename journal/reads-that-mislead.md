@@ -145,3 +145,21 @@ On seed 31337, which played no part either, `bench/accuracy` has the same errors
 
 **Left open.** A region is weighed by itself. So the part of an exon that lies across a region's border is known only by its own end, and is missed if few reads show that, or its depth is low by chance. Most misses are such.
 The neighbour knows, but only the evidence could pass that on.
+
+## A lone intron between long exons
+
+The change above passed a false deletion in a test with 100x and a copy at 45x, whose exons have 2 kb and no clipped ends. The test's depth was lowered to 35, which hid that. It is 45 again.
+
+By chance its reads are 80 to 56, which suits a true deletion in a deep place better than a copy. Only the depth itself tells them apart, and no depth cost more than 12 dB, however far it reached and however even the library was.
+Now a depth that is still raised 1 to 1.5 kb from both ends costs up to 12 dB more, unless another stretch of the batch comes near it. Shorter exons need no such rule, since their other ends show.
+
+| Deletions that pass, of 20 seeds | Before | Now |
+| --- | --- | --- |
+| False: 100x, and a copy at 35x, 45x, 55x, 70x | 0, 1, 2, 9 | 0, 0, 0, 0 |
+| False: 30x, and a copy at 10x, 15x, 21x | 6, 12, 18 | 6, 4, 2 |
+| True: 30x, in a stretch of 4 kb with 30x, 40x, 48x | 20, 20, 20 | 20, 20, **5** |
+
+**The price** is the last figure: an even library's only deep stretch, with a deletion of an intron's ends in its middle. It has the counts of a copy at 70x, so one of the two must be wrong.
+In a genome a further copy is the likelier, and a call left out with a `GQ` of 10 misleads less than one that passes. *Genes*, *variants*, *uneven* and *close* have the same figures as before, on two new seeds at 15x and 30x.
+
+**A wrong guess** was that a library is even if under an eighth of it is as deep. *Uneven* then lost 6 more of 203 deletions, and 14 more SNPs.

@@ -78,6 +78,30 @@ fn an_intron_between_long_exons_is_deleted_only_if_it_has_lost_its_depth() {
 }
 
 #[test]
+fn an_intron_between_long_exons_is_not_deleted_however_many_reads_skip_it() {
+    for (start, depth) in [(10_000, 55), (10_000, 70), (7000, 60), (17_000, 70), (21_000, 70)] {
+        let mut cohort = Cohort::new(&[30_000], &[(start - 1, "AGT"), (start + 198, "AG")]);
+        cohort.shear("a", &cohort.chromosome(0..30_000, &[]), 100);
+        let copy = cohort.chromosome(start - 2000..start + 2000, &[(start, 200, "")]);
+        cohort.shear("a", &copy, depth);
+        assert_eq!(cohort.passing(), [], "{depth}x at {start}");
+    }
+}
+
+#[test]
+fn a_deletion_with_an_introns_ends_is_called_in_one_of_a_librarys_long_deep_stretches() {
+    let mut cohort = Cohort::new(&[GENOME], &[(9_999, "AGT"), (10_098, "AG")]);
+    let deletion = [(10_000, 100, "")];
+    let expected = person(&mut cohort, &[], &deletion);
+    for (span, own) in [(8000..12_000, &deletion[..]), (500..4500, &[]), (15_000..19_000, &[])] {
+        for edits in [&[][..], own] {
+            cohort.shear("a", &cohort.chromosome(span.clone(), edits), 20);
+        }
+    }
+    assert_eq!(cohort.passing(), expected);
+}
+
+#[test]
 fn a_chromosome_with_two_long_deletions_keeps_them_and_the_snp_between() {
     let mut cohort =
         Cohort::new(&[GENOME], &[(9_999, "AC"), (10_119, "G"), (10_399, "AC"), (10_549, "G")]);

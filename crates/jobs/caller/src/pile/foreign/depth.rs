@@ -53,6 +53,17 @@ const SEEN_TO_SKIP: f32 = 0.93;
 /// No depth is rarer than by these decibels, given baits, amplicons and biases of GC.
 const UNEVEN: f64 = 12.0;
 
+/// A bait, an amplicon or an island of GC seldom raises the depth further from a place than the first. Beyond
+/// that, it is measured for so many positions.
+const BAITS_REACH: i32 = 1000;
+const PROBE: i32 = 500;
+
+/// Few exons are longer.
+pub const LONG_EXON: i32 = 2500;
+
+/// A library is too even to have raised a depth if none of the batch's other stretches of this length comes near it.
+const STRETCH: i32 = 1500;
+
 /// The share of the usual depth that a stretch has with one further copy.
 const WITH_COPY: f32 = 1.5;
 
@@ -112,8 +123,28 @@ impl Pile {
         let skipping = Measure { mean, fragments: reads.len() };
         let both = inside.with(skipping);
         odds(inside, usual, || {
-            inside.misfit(skipping, 1.0, ALLELES_SPREAD) + both.unevenness(usual / 2.0)
+            inside.misfit(skipping, 1.0, ALLELES_SPREAD)
+                + both.unevenness(usual / 2.0)
+                + self.odds_of_long_exons(&span, usual)
         })
+    }
+
+    /// The decibels against a library's own unevenness, if the depth is still raised far from both ends of an
+    /// `intron`. Short exons are known by their other ends, so this is what the copy of a lone one looks like.
+    fn odds_of_long_exons(&self, intron: &Range<i32>, usual: f32) -> f64 {
+        let depth =
+            |start: i32, length| self.whole_depth((start..start + length).step_by(3 * STEP));
+        let sides = [intron.start - BAITS_REACH - PROBE, intron.end + BAITS_REACH];
+        let sides = sides.into_iter().map(|it| depth(it, PROBE)).filter(|it| it.fragments > 0);
+        let lower = sides.min_by(|a, b| a.mean.total_cmp(&b.mean));
+        let Some(lower) = lower.filter(|it| it.mean > usual) else { return 0.0 };
+        let Range { start, end } = self.in_sight();
+        let exons = intron.start - LONG_EXON - STRETCH..intron.end + LONG_EXON;
+        let others = (start..end - STRETCH).step_by(STRETCH as usize);
+        let others = others.filter(|it| !exons.contains(it)).map(|it| depth(it, STRETCH));
+        let deepest = others.filter(|it| it.fragments > 0).map(|it| it.mean).reduce(f32::max);
+        let is_even = deepest.is_some_and(|it| it < lower.mean.midpoint(usual));
+        if is_even { lower.unevenness(usual) } else { 0.0 }
     }
 
     /// The decibels that the depths in an exon's `span` and `beyond` its `ends` give for its having a further copy.

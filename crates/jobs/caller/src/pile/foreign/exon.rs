@@ -9,7 +9,7 @@ use logstep_align::Genome;
 
 use super::{
     ISLANDS, Suspect,
-    depth::NEAR,
+    depth::{LONG_EXON, NEAR},
     edge::Edge,
     sequel::{Sequel, WORD},
     shore::{STRONG, Shore},
@@ -86,9 +86,8 @@ const SPACING: usize = 40;
 /// The reads of two batches overlap by less than this.
 const OVERLAP: i32 = 700;
 
-/// Most exons are shorter than the first, and few longer than the second. In a longer stretch, two variants meet more often.
+/// Most exons are shorter. In a longer stretch, two variants meet more often.
 const SHORT: f64 = 400.0;
-const LONG: f64 = 2500.0;
 
 impl Way {
     /// The decibels that it gives for a copy, against a chromosome's own structural variant.
@@ -210,7 +209,7 @@ impl Pile {
         let are_introns = ends.iter().all(|it| it.way == Way::ShortIntron);
         let level = if are_introns { usual } else { WITHOUT_EXONS * usual };
         let dip = (self.deepest_dip(&span, level) - USUAL_DIP).max(0.0);
-        let mut shape = ends.iter().map(End::shape).sum::<f64>() - excess(LONG) - dip;
+        let mut shape = ends.iter().map(End::shape).sum::<f64>() - excess(LONG_EXON.into()) - dip;
         if ends.iter().all(|it| it.way.is_transcripts()) {
             shape += (BOTH_SPLICED - excess(SHORT)).max(0.0);
         }

@@ -80,11 +80,14 @@ pub fn keep_files(
 
 /// Keeps the files that have been written `since` an epoch began, by launches whose records are lost. It leaves out
 /// those of the work that is still `saved`. Says whether there were any.
+///
+/// `has_log_grown` is asked once they are listed. If it has, they may be a running job's, and none is kept.
 pub fn keep_leftovers(
     job: &dyn Job,
     folders: &Folders,
     (since, saved): (Epoch, Option<&Ledger>),
     kept: &Path,
+    has_log_grown: impl Fn() -> Result<bool>,
 ) -> Result<bool> {
     let unnamed = unnamed::since(since, saved, folders)?;
     // Once an output is sealed, its files have no other names. Epoch 0 has only the drafts of `keep`.
@@ -92,7 +95,7 @@ pub fn keep_leftovers(
     let outputs = outputs_in(folders, |name| {
         is_output(name) && files::epoch_of(name) >= Some(since.max(Epoch(1)))
     })?;
-    if unnamed.is_empty() && outputs.is_empty() {
+    if unnamed.is_empty() && outputs.is_empty() || has_log_grown()? {
         return Ok(false);
     }
     let more = panics::catch("describe_discarded", || job.describe_discarded(&[], &[]))?;

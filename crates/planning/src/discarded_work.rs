@@ -83,8 +83,13 @@ pub fn keep_forgotten(
         None => Tag { log: log_id, epoch: since }.beside(output),
     };
     let saved = log.ledger(records)?;
-    let has_kept = discarded::keep_leftovers(job, folders, (since, saved.as_ref()), &kept)?;
-    milestones::remove(&forgotten, folders);
+    // No record can then follow these, so all this is for whoever has overtaken the caller, or plans next.
+    let has_log_grown = || log.count().map(|count| count > records);
+    let has_kept =
+        discarded::keep_leftovers(job, folders, (since, saved.as_ref()), &kept, has_log_grown)?;
+    if has_kept || !forgotten.is_empty() && !has_log_grown()? {
+        milestones::remove(&forgotten, folders);
+    }
     Ok(has_kept)
 }
 

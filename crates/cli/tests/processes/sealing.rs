@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use crate::harness::{
     Host, Job, MIB, Signal, data,
     file_faults::{Calls, Fault},
-    wait_until,
+    procfs, wait_until,
 };
 
 const OPTIONS: &str = "--threads 1 --save-every 100ms";
@@ -243,6 +243,24 @@ fn a_loss_after_the_seal_does_not_have_the_leaders_host_publish_beside_it() {
     job.assert_no_output();
     gate.open();
     job.finish(hosts);
+}
+
+#[test]
+fn a_planner_that_wakes_at_the_seal_takes_none_of_the_jobs_files_for_those_of_a_lost_log() {
+    let data = TempDir::new().unwrap();
+    let job = Job::call(data.path(), "--patients 2 --genome-size 10k --depth 5");
+    let list = Job::loopback_hosts(2);
+    let options =
+        |index| format!("{list} --host-index {index} --nodes 1 --threads 1 --start-wait 1s");
+    let late = job.start_faulty(Calls::first("mkdir", "*.state/runs"), Fault::Stop, &options(0));
+    wait_until("it is paused as it plans", || procfs::is_stopped(late.pid()));
+    let other = Gate::start_leader(&job, &options(1));
+    let gate = Gate::reach(&job);
+    late.signal_all(Signal::CONT);
+    wait_until("it has planned, and has met the seal", || job.output().exists());
+    gate.open();
+    job.finish([late, other]);
+    assert_eq!(job.sh("find . -maxdepth 1 -name 'out.replaced*'"), "");
 }
 
 #[test]

@@ -14,6 +14,7 @@
 | Proper pairs are judged anew | Aligners differ, and the caller trusts an improper read less |
 | A spliced read keeps its longest part | As a clip or a deletion, the rest would spell the intron's loss |
 | A contig that the reference lacks is refused only once a read lies on it | Headers often list decoys whose reads were filtered out |
+| Each read's bases are compared with the reference | bwa writes no MD5. With another reference of the same names and lengths, 40,941 false calls passed in 60 kb. `NM` and `MD` may be missing or stale |
 | Supplementary records are made from `SA` | The primary record has all the bases, and the CRAM's writer takes a read's alignments together |
 | A sample of FASTQ files is aligned as usual, but none may have both kinds | Duplicates between its flagged reads and its new ones would go unseen |
 | Each sample's maker is marked, and not the job's settings | A release can then join both kinds, and say which is which |

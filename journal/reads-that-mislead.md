@@ -159,6 +159,8 @@ Now a depth that is still raised 1 to 1.5 kb from both ends costs up to 12 dB mo
 | False: 30x, and a copy at 10x, 15x, 21x | 6, 12, 18 | 6, 4, 2 |
 | True: 30x, in a stretch of 4 kb with 30x, 40x, 48x | 20, 20, 20 | 20, 20, **5** |
 
+**Left open** are the false ones at 30x, where chance often gives some fifteen skipping reads the look of a chromosome's.
+
 **The price** is the last figure: an even library's only deep stretch, with a deletion of an intron's ends in its middle. It has the counts of a copy at 70x, so one of the two must be wrong.
 In a genome a further copy is the likelier, and a call left out with a `GQ` of 10 misleads less than one that passes. *Genes*, *variants*, *uneven* and *close* have the same figures as before, on two new seeds at 15x and 30x.
 

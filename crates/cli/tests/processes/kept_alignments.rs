@@ -156,6 +156,27 @@ fn other_contigs_and_reads_without_alignments_are_refused_by_name() {
 }
 
 #[test]
+fn another_reference_is_known_by_the_reads_bases_where_the_header_has_no_md5() {
+    let job = campaign();
+    edit(&job, r#"$3 == "chr2" { $4 += 7 }"#);
+    job.run("--serial").assert_refused(&["in", "differ from --reference", "chr2:"]);
+    job.assert_no_output();
+    job.reset();
+
+    // A few such reads are left out, and call nothing.
+    job.sh(r#"set -e
+        { samtools view -h all.bam
+          for n in $(seq 9); do
+              bases=$(samtools faidx ref.fa chr2:$((5000 + n))-$((5099 + n)) | tail -n +2 | tr -d '\n')
+              printf 'odd%s\t0\tchr1\t%s\t60\t100M\t*\t0\t0\t%s\t%s\n' $n $((5000 + n)) $bases $(echo $bases | tr ACGTN FFFFF)
+          done; } | samtools view -b >in"#);
+    job.sh(&format!("{CALL} --serial --cram --output few"));
+    assert_eq!(job.sh("samtools view -T ref.fa -f 4 few/samples/s.cram | grep -c ^odd"), "9\n");
+    let records = |output: &str| job.sh(&format!("bcftools view -H {output}/cohort.vcf.gz"));
+    assert!(records("few") == records("first"));
+}
+
+#[test]
 fn evidence_says_how_it_was_made() {
     let job = campaign();
     job.sh("grep -q 'on kept alignments' first/evidence/provenance.json");

@@ -231,6 +231,11 @@ impl StoredRead<'_> {
         self.qualities.len()
     }
 
+    /// The letter and the Phred score of each base, as the genome runs.
+    pub fn calls(&self) -> impl Iterator<Item = (u8, u8)> {
+        self.letters.iter().copied().zip(self.qualities.iter().copied())
+    }
+
     /// Appends its bases and then its qualities, as FASTQ has them: in the order of sequencing.
     #[inline(always)]
     pub fn append_as_sequenced(&self, text: &mut Vec<u8>) -> Result<()> {

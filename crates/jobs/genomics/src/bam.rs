@@ -23,18 +23,18 @@ use logstep_api::{Context, Cursor, Emit, Handover, InputFile, Receipt, SequenceI
 use logstep_cram::{Bookmark, Limits, Reader, StoredContig, flags};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::{
+    kept::Kept,
+    read_groups::{Numbering, check_libraries, number as number_read_groups},
+    reference::{InputReference, Reference},
+};
 use self::{
-    kept::Contigs,
+    kept::{Contigs, Misfits},
     read_groups::ReadGroups,
     samples::OneSample,
     sorter::{Sorted, Sorter},
     strays::StrayFiles,
     templates::{Entry, Kind, Rest, Templates},
-};
-pub use self::{
-    kept::Kept,
-    read_groups::{Numbering, check_libraries, number as number_read_groups},
-    reference::{InputReference, Reference},
 };
 use crate::{
     digests,
@@ -253,6 +253,7 @@ impl Task<'_> {
         let is_own = reader.history().is_aligned_by_logstep;
         let (mut sorter, mut entry, mut serial) = (self.sorter(4), Vec::new(), slice.index << 32);
         let (mut start, mut chunk_bytes, mut in_doubt) = (start, 0, 0);
+        let mut misfits = Misfits::default();
         loop {
             start = reader.read(start, slice.range().end, |mut read| {
                 ensure!(!self.cx.is_cancelled(), "the task was cancelled");
@@ -261,9 +262,14 @@ impl Task<'_> {
                     in_doubt += u64::from(read.may_have_primer);
                     sample.check(read.read_group)?;
                     let origin = groups.origin_of(read.read_group);
-                    let verdict =
-                        contigs.as_ref().map(|it| it.verdict_on(&mut read)).transpose()?;
-                    Entry::encode((read, verdict), origin, serial, is_own, &mut entry)?;
+                    let verdict = contigs.as_ref().map(|it| it.verdict_on(&mut read, &mut misfits));
+                    Entry::encode(
+                        (read, verdict.transpose()?),
+                        origin,
+                        serial,
+                        is_own,
+                        &mut entry,
+                    )?;
                     sorter.push(&entry)?;
                     chunk_bytes += entry.len();
                 }
@@ -274,6 +280,7 @@ impl Task<'_> {
                 "many of its reads start with a soft clip, and only the reference of their alignments \
                  can tell whether those are primers. Name that as --input-reference"
             );
+            contigs.iter().try_for_each(|it| it.check_fit(&misfits))?;
             let chunk = sorter.finish()?;
             match &mut take {
                 Some(take) if chunk_bytes >= CHUNK_BYTES => take(&chunk)?,

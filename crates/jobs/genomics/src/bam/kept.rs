@@ -25,6 +25,18 @@ pub struct Contigs<'a> {
     listed: Vec<Result<usize, Box<str>>>,
 }
 
+/// Counts the reads of a slice whose bases are not those of the place that the file gives them.
+///
+/// Most BAM files have no MD5, so nothing else shows that they were aligned to another reference.
+#[derive(Default)]
+pub struct Misfits {
+    compared: u64,
+    count: u64,
+    /// Where the first one lies.
+    first: Option<u64>,
+    reference: Vec<u8>,
+}
+
 /// What a file has said of a batch's reads.
 #[derive(Default)]
 pub struct Kept {
@@ -60,6 +72,14 @@ const BEST_QUALITY: u8 = 60;
 
 /// A CRAM file of ours has no more for one read.
 const MOST_SUPPLEMENTARY: usize = 2;
+
+/// No aligner leaves so many good bases mismatched, if they are also most of those that it has aligned.
+const MISFITS_MISMATCHES: usize = 12;
+const GOOD_QUALITY: u8 = 10;
+
+/// A slice may have fewer misfits than the first, or under one in the second of its reads, by some tool's slip.
+const FEW_MISFITS: u64 = 10;
+const READS_PER_MISFIT: u64 = 1000;
 
 const REMEDY: &str = "Give the reference that it was aligned to, or leave out --keep-alignments";
 
@@ -99,8 +119,20 @@ impl<'a> Contigs<'a> {
         Ok(())
     }
 
+    /// Refuses a file that has more than a few `misfits`.
+    pub fn check_fit(&self, &Misfits { compared, count, first, .. }: &Misfits) -> Result<()> {
+        let are_many = count >= FEW_MISFITS && count * READS_PER_MISFIT >= compared;
+        let Some(position) = first.filter(|_| are_many) else { return Ok(()) };
+        let contig = self.genome.contig_at(position);
+        let (name, offset) = (contig.name.escape_ascii(), position - contig.span.start + 1);
+        bail!(
+            "many of its reads differ from --reference in most bases, as at {name}:{offset}. {REMEDY}"
+        )
+    }
+
     /// That of a primary record. A spliced `read` loses all but its longest part, since an intron is no deletion.
-    pub fn verdict_on(&self, read: &mut StoredRead) -> Result<Verdict> {
+    /// One of the `misfits` is taken for unmapped.
+    pub fn verdict_on(&self, read: &mut StoredRead, misfits: &mut Misfits) -> Result<Verdict> {
         let is_duplicate = read.flags & flags::DUPLICATE != 0;
         let mut verdict = Verdict { is_duplicate, ..Verdict::default() };
         let (at, name) = (read.alignment, read.name.escape_ascii());
@@ -136,6 +168,9 @@ impl<'a> Contigs<'a> {
             [stored.start as u32, (total(&operations, READ) as usize - stored.end) as u32];
         let primary = self.place((number, start), is_reverse, at.mapping_quality, &operations);
         verdict.primary = primary.and_then(|it| it.without_clipped(trimmed));
+        if verdict.primary.take_if(|it| misfits.takes(read, it, self.genome)).is_some() {
+            return Ok(verdict);
+        }
 
         let is_whole = |it: &Placed| it.bases() == read.bases() as u64;
         let others = at.splits.split(|&it| it == b';').filter_map(|it| self.parse_split(it));
@@ -215,6 +250,35 @@ fn longest_part(operations: &[(u32, u8)]) -> Range<usize> {
         Some(start..start + part.len())
     });
     parts.max_by_key(|it| total(&operations[it.clone()], MATCHES)).unwrap_or_default()
+}
+
+impl Misfits {
+    /// Whether a `read` that is so `placed` is one.
+    fn takes(&mut self, read: &StoredRead, placed: &Placed, genome: &Genome) -> bool {
+        genome
+            .fetch(placed.start..placed.outline().end.min(placed.contig.end), &mut self.reference);
+        let mut calls = read.calls().skip(placed.clipped[0] as usize);
+        let mut reference = self.reference.iter();
+        let (mut good, mut mismatches) = (0, 0);
+        for &(length, letter) in &placed.steps {
+            let (calls, bases) = (calls.by_ref(), reference.by_ref());
+            let (calls, bases) = (calls.take(length as usize), bases.take(length as usize));
+            match letter {
+                b'I' => calls.for_each(drop),
+                b'D' => bases.for_each(drop),
+                _ => calls.zip(bases).for_each(|((call, quality), &base)| {
+                    let is_good = quality >= GOOD_QUALITY && call != b'N' && base != b'N';
+                    good += usize::from(is_good);
+                    mismatches += usize::from(is_good && !call.eq_ignore_ascii_case(&base));
+                }),
+            }
+        }
+        let is_misfit = mismatches >= MISFITS_MISMATCHES && 2 * mismatches > good;
+        self.compared += 1;
+        self.count += u64::from(is_misfit);
+        self.first = self.first.or(is_misfit.then_some(placed.start));
+        is_misfit
+    }
 }
 
 impl Placed {

@@ -88,6 +88,18 @@ fn an_intron_between_long_exons_is_not_deleted_however_many_reads_skip_it() {
     }
 }
 
+/// An open bug: see `journal/reads-that-mislead.md`.
+#[test]
+#[should_panic(expected = "a spliced copy's intron passes")]
+fn nor_at_30x_where_no_read_shows_the_exons_other_ends() {
+    for start in (5000..25_000).step_by(1000) {
+        let mut cohort = Cohort::new(&[30_000], &[(start - 1, "AGT"), (start + 198, "AG")]);
+        cohort.shear("a", &cohort.chromosome(0..30_000, &[]), 30);
+        cohort.shear("a", &cohort.chromosome(start - 2000..start + 2000, &[(start, 200, "")]), 15);
+        assert_eq!(cohort.passing(), [], "a spliced copy's intron passes");
+    }
+}
+
 #[test]
 fn a_deletion_with_an_introns_ends_is_called_in_one_of_a_librarys_long_deep_stretches() {
     let mut cohort = Cohort::new(&[GENOME], &[(9_999, "AGT"), (10_098, "AG")]);

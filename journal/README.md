@@ -162,6 +162,8 @@ a MooseFS file server on one machine.
 - [The twelfth check](twelfth-check.md): many edits and few faults, other file systems, and the last tally of 0.2.0.
 - [A check of teams and group commit](check-of-teams.md): campaigns of many samples under faults, and the fault tests that were changed.
 - [A check of errands and revisions](check-of-errands.md): 642 runs under aimed faults, and the fault tests that were changed.
+- [A check of teams of several](check-of-teams-of-several.md): 390 runs under faults, with releases, `--each` and kept alignments.
+- [A review of the changed tests](review-of-changed-tests.md): those that came with teams of several, and one that hid a wrong answer.
 - [What the fixes since 0.2.0 cost in time](cost-of-the-fixes.md).
 - [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.
 - [Tests that were replaced](replaced-tests.md): the scenarios of 0.1.0 that have no successor, or a weaker one.

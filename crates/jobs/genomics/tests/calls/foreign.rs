@@ -113,6 +113,21 @@ fn a_deletion_with_an_introns_ends_is_called_in_one_of_a_librarys_long_deep_stre
     assert_eq!(cohort.passing(), expected);
 }
 
+/// An open bug: see `journal/reads-that-mislead.md`.
+#[test]
+#[should_panic(expected = "a true deletion is taken for an intron")]
+fn and_in_its_only_one() {
+    for start in (5000..25_000).step_by(1000) {
+        let mut cohort = Cohort::new(&[30_000], &[(start - 1, "AGT"), (start + 198, "AG")]);
+        for edits in [&[][..], &[(start, 200, "")]] {
+            cohort.shear("a", &cohort.chromosome(0..30_000, edits), 15);
+            cohort.shear("a", &cohort.chromosome(start - 2000..start + 2000, edits), 9);
+        }
+        let expected = [(start - 1, "0/1".to_owned())];
+        assert_eq!(cohort.passing(), expected, "a true deletion is taken for an intron");
+    }
+}
+
 #[test]
 fn a_chromosome_with_two_long_deletions_keeps_them_and_the_snp_between() {
     let mut cohort =

@@ -79,3 +79,15 @@ fn a_saved_sample_that_is_dropped_can_be_pinned_from_its_kept_folder() {
     project.sh(&format!("{call} --reuse half.replaced-*"));
     assert_eq!(project.genotypes("half"), project.genotypes("done"));
 }
+
+#[test]
+fn the_samples_that_an_unfinished_campaign_has_reused_count_as_reused() {
+    let Some(project) = restore("call") else { return };
+    let call = CALL.replace("samples.", "four.");
+    let said = project.sh(&format!(
+        "cp reads/P0001/00000_R2.fq.gz fourth_R2.fq.gz &&
+         {call} --cram --gvcf --reuse done --mix-callers --output reusing 2>&1"
+    ));
+    assert_eq!(project.tasks_run("reusing.state"), 1);
+    assert!(said.contains("1 aligned, 3 reused"), "{said}");
+}

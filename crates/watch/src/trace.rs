@@ -316,6 +316,10 @@ impl Tracer<'_> {
             self.threads.entry(tracee.0).and_modify(|thread| thread._sourced = text);
             return Ok(());
         }
+        // The fence passes over a look at the system's modules.
+        self.threads
+            .entry(tracee.0)
+            .and_modify(|it| it.habits = it.habits.after_naming(tracee, &name));
         let Some((named, access)) =
             self.admit(tracee, &target, OsStr::from_bytes(&name).as_ref())?
         else {
@@ -351,6 +355,7 @@ impl Tracer<'_> {
         let path = &named.absolute;
         let is_importing = thread.importing_from.as_ref() == Some(path);
         if access == Access::List {
+            thread.habits = thread.habits.after_listing(tracee, path);
             let purpose = || thread.habits.purpose_of_listing(tracee, path, is_importing);
             paths.note_search(&named, purpose)?;
             if !is_importing && paths.is_working_folder(&named) {
@@ -363,9 +368,6 @@ impl Tracer<'_> {
                 && (paths.is_working_folder(&named) || is_common(path))
                 && (access == Access::Look || is_importing);
             thread.importing_from = may_import.then(|| path.clone());
-            if name.ends_with(b".py") && path.parent().is_some_and(is_common) {
-                thread.habits = thread.habits.after_importing(path);
-            }
         } else {
             thread.importing_from = None;
         }

@@ -175,6 +175,7 @@ fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
         ("/var/tmp", "staged", "cd FOLDER; echo *END | wc -w"),
         ("/tmp", "staged", "P=FOLDER/ E=END; set -- FOLDER/zz* $P*$E; echo $#"),
         ("/tmp", "staged", "rm -f FOLDER/zz$$*; . ./count.sh"),
+        ("/tmp", "staged", "export PYTHONPATH=$PWD; cd /tmp; python3 -B -c 'import count'"),
         ("/dev/shm", "staged", "ls FOLDER | wc -l"),
         ("/tmp", "staged", python),
         (
@@ -187,7 +188,10 @@ fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
         let stage = || tempfile::Builder::new().prefix(start).suffix(&ending).tempfile_in(folder);
         let uses = uses.replace("FOLDER", folder).replace("END", &ending);
         let _first = stage().unwrap();
-        let set_up = format!("echo 'echo {folder}/*{ending} | wc -w' >count.sh");
+        let set_up = format!(
+            "echo 'echo {folder}/*{ending} | wc -w' >count.sh
+             echo 'import os; os.stat(\"/tmp\"); os.listdir(\"/tmp\")' >count.py"
+        );
         let job = partly_saved(&format!("({uses}) >&2; cat"), &set_up, &[]);
         let second = stage().unwrap();
         job.run("").assert_refused(&[folder, second.path().file_name().unwrap().to_str().unwrap()]);

@@ -93,7 +93,7 @@ fn patterns_in(text: &str, folder: &Path) -> BTreeSet<String> {
     let (mut patterns, mut is_named) = (BTreeSet::new(), false);
     for (program, word) in words_in(&text) {
         if program == "rm" && word.starts_with('$') && is_wild(&word) {
-            is_named |= text.contains(&start);
+            is_named |= text.contains(&start) && !may_read_a_pattern(&text);
             continue;
         }
         let Some(name) = word.strip_prefix(&start).and_then(|it| it.split('/').next()) else {
@@ -109,6 +109,14 @@ fn patterns_in(text: &str, folder: &Path) -> BTreeSet<String> {
         patterns.insert(with_wildcards(name));
     }
     if is_named { patterns } else { BTreeSet::new() }
+}
+
+/// Whether a shell's `text` takes in data, apart from what `mktemp` prints and from logstep's own start of it.
+fn may_read_a_pattern(text: &str) -> bool {
+    let text = ["$(mktemp", "$(builtin trap", "builtin read -r -t"]
+        .iter()
+        .fold(text.to_owned(), |text, it| text.replace(it, ""));
+    ["$(", "`", "read", "mapfile", "source ", " . "].iter().any(|it| text.contains(it))
 }
 
 /// Each with the first word of its command.
@@ -173,10 +181,11 @@ fn a_text_gives_patterns_that_fit_all_that_it_may_name() {
         ("p='a*.fq'; echo /tmp/zz* $d$p", &["*a*.fq", "zz*"]),
         ("f=$(mktemp /tmp/my.XXX); trap 'rm -f $f*' EXIT; rm $f.?", &["my.XXX"]),
         (
-            "f=$(mktemp /tmp/my.XXX); rm $f* `echo $d/*.a`; echo rm $d/*.b",
+            "f=$(mktemp /tmp/my.XXX); rm $f* <(echo $d/*.a); echo rm $d/*.b",
             &["*.a", "*.b", "my.XXX"],
         ),
         ("rm $f*", &[]),
+        ("f=$(mktemp /tmp/my.XXX); rm $f*; set -- $(cat pattern)", &[]),
         (r#"grep -E "[0-9]*" /tmp/p$$ | sed 's/a*//'; echo $((2*3)); rm /tmp/p$$*"#, &["p*"]),
         (r#"grep "$(echo $d/*.a)" $d/*.b /tmp/zz*"#, &["*.a", "*.b", "zz*"]),
         ("cd /tmp; cat *.fq /tmp/table", &[]),

@@ -41,6 +41,8 @@ pub struct Habits {
     pub is_python: bool,
     /// It is Python, and its code is known to have no [`LISTING_WORDS`].
     lists_only_to_import: bool,
+    /// Its script has none, and has yet to import anything. The modules of Python's own start list no such folder.
+    is_starting: bool,
     /// It has sourced a file that may have patterns for the likes of `/tmp`.
     has_sourced_patterns: bool,
 }
@@ -80,10 +82,9 @@ impl Habits {
             [wants_dates, wants_modes].map(|it| if it { Heed::Always } else { usual });
         let name = tracee.program().and_then(|it| Some(it.file_name()?.to_owned()));
         let is_python = name.is_some_and(|it| it.as_bytes().starts_with(b"python"));
-        let is_known = !script.is_empty() || line.split(|&byte| byte == 0).nth(1) == Some(b"-c");
-        let lists_only_to_import = is_python && is_known && !has_any(&text, &LISTING_WORDS);
-        Self { dates, modes, is_python, lists_only_to_import, has_sourced_patterns: false }
-            .running(&text)
+        let is_known = (!script.is_empty() || has_code(&line)) && !has_option(b"IP");
+        let is_starting = is_python && is_known && !has_any(&text, &LISTING_WORDS);
+        Self { dates, modes, is_python, is_starting, ..Self::default() }.running(&text)
     }
 
     /// Those of a shell once it has sourced a file.
@@ -94,9 +95,26 @@ impl Habits {
         self.running(&text)
     }
 
-    /// Those of Python once it has found a `module` in the likes of `/tmp`.
-    pub fn after_importing(mut self, module: &Path) -> Self {
-        self.lists_only_to_import &= !has_any(&text_of(module), &LISTING_WORDS);
+    /// Those of Python once it has used a `name`, which may be a module's. The standard ones list only when told to.
+    pub fn after_naming(mut self, tracee: Tracee, name: &[u8]) -> Self {
+        if self.lists_only_to_import {
+            let path = tracee.entry("cwd").join(OsStr::from_bytes(name));
+            let name = String::from_utf8_lossy(name);
+            let is_standard = name.contains("/lib/python3") && !name.contains("-packages/");
+            self.lists_only_to_import = is_standard
+                || match name.ends_with(".py") {
+                    true => !has_any(&text_of(&path), &LISTING_WORDS),
+                    false => !(name.ends_with(".so") && has_any(&name, &[".cpython-", ".abi3."])),
+                };
+        }
+        self
+    }
+
+    /// Those of Python as it lists a `folder`. Its script's first import lists the first folder of its path.
+    pub fn after_listing(mut self, tracee: Tracee, folder: &Path) -> Self {
+        if self.is_starting && is_first_for_modules(tracee, folder) {
+            (self.is_starting, self.lists_only_to_import) = (false, true);
+        }
         self
     }
 
@@ -123,12 +141,24 @@ impl Habits {
     }
 }
 
-/// Whether a `folder` is Python's working one, or has its script.
+/// Whether a `folder` has Python's script, or is its working one if it has no such file.
 fn is_first_for_modules(tracee: Tracee, folder: &Path) -> bool {
-    let line = fs::read(tracee.entry("cmdline")).unwrap_or_default();
-    let script = first_operand(&line).map(Path::new);
-    script.and_then(Path::parent) == Some(folder)
-        || tracee.file(libc::AT_FDCWD).is_some_and(|it| it == folder)
+    let [line, variables] =
+        ["cmdline", "environ"].map(|it| fs::read(tracee.entry(it)).unwrap_or_default());
+    let script = first_operand(&line).filter(|_| !has_code(&line)).map(Path::new);
+    let first = tracee
+        .file(libc::AT_FDCWD)
+        .map(|it| it.join(script.and_then(Path::parent).unwrap_or("".as_ref())));
+    first.is_some_and(|it| it == folder)
+        && !variables.split(|&byte| byte == 0).any(|it| it.starts_with(b"PYTHONSAFEPATH="))
+}
+
+/// Whether the first operand in Python's command `line` is its code.
+fn has_code(line: &[u8]) -> bool {
+    line.split(|&byte| byte == 0)
+        .skip(1)
+        .take_while(|it| it.starts_with(b"-"))
+        .any(|it| it == b"-c")
 }
 
 fn first_operand(line: &[u8]) -> Option<&OsStr> {

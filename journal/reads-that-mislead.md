@@ -144,7 +144,27 @@ On seed 31337, which played no part either, `bench/accuracy` has the same errors
 - To believe a lone intron 4 dB sooner lost about 16 more of 280 close deletions.
 
 **Left open.** A region is weighed by itself. So the part of an exon that lies across a region's border is known only by its own end, and is missed if few reads show that, or its depth is low by chance. Most misses are such.
-The neighbour knows, but only the evidence could pass that on.
+
+### Seeing further past a border
+
+A region gets the reads within 384 bases of it, and a batch within a region looks as far ahead. An exon's other end is often 1 to 3 kb away.
+Sending only the clipped and leaping reads from further off would not do: an end is weighed by the ordinary depth on both its sides, which would then seem to be nothing.
+
+So all reads within 2,048 bases were sent, as a trial. `REGIONS.padding` grew, and `PADDING`, which bounds windows and phase sets, stayed 384. Each figure is from one run of fresh seeds: four for *genes*, and one for the rest.
+
+| At 30x, and at 15x | 384 | 2,048 |
+| --- | --- | --- |
+| Long exons across a border with false SNPs | 1, 3 | 0, 0 |
+| All long exons with any, of 392 | 1, 6 | 0, 3 |
+| Short ones, of 701 | 0, 7 | 0, 9 |
+| False calls in genes | 3, 39 | 0, 25 |
+| True SNPs lost beside the exons | 24, 160 | 29, 157 |
+| SNPs lost in *variants*, *uneven* and *close*, of 1,220 | 17, 41 | 19, 37 |
+
+The NovaSeq trio kept the alleles, filters and genotypes of all 464 records. The test of this bug passed, as did the other tests in `calls`.
+
+**It is not adopted yet.** At 15x it missed three exons of one gene far from any border, which 384 had found, and the cause is unknown. By arithmetic it also shuffles and piles 5% more reads.
+CRAM output, which shares the padding, was not tested with it. The next steps are to explain that gene, to let a batch look as far ahead as a region, and to measure the cost.
 
 ## A lone intron between long exons
 

@@ -564,7 +564,7 @@ The open ones are also among the README's [known issues](../../README.md#known-i
 - [`undo` could not take back the `--overwrite` of a finished job, and could take back an older one](undo-of-finished-job-refused.md).
 - [An upgrade discarded a campaign, and `--trust-dates` did not keep it](upgrade-discards-campaign.md).
 - [A file's date changed, and mixed a resume](used-date-mixes-resume.md). The rest is outside the contract.
-- [A new name directly in `/tmp` mixed a resume](used-names-in-tmp.md). **Open** for a pattern that is read from data.
+- [A new name directly in `/tmp` mixed a resume](used-names-in-tmp.md).
 - [`$WINDOW` differed between hosts, and Snakemake's variables cost all saved work](used-everyday-variables.md)
 - [A finished job stood under a `PATH` that found another tool](used-finished-job-other-path.md).
 - [A moved project resumed with another tool, or lost its work](used-move-mixes-versions.md).

@@ -13,9 +13,10 @@ which uses a name that none of its patterns fits. The fence's notes tell the nam
 At first only words that named the folder counted, and an independent test hid `$P*$E` behind `/tmp/zz*`.
 Then a trial found sound jobs stopped by another program's file: `rm $f*`, `grep "[0-9]*"` and `$((2*3))` each stood for `*`. Those no longer count, and a sourced file's patterns now do.
 Python lists its script's folder for each `import`. That counts for modules alone, if it has just looked at the folder and none of its code outside the standard library has a word such as `glob` or `listdir`. The first version read only the script, and missed a library's count.
+`rm /tmp/mine$$.*; set -- $(cat pattern); echo $#` still mixed a resume, since that pattern is in no text and no call shows it. To refuse every such text with a `$(...)` or a `read` would stop many sound jobs.
+But the expanded word is in the shell's memory while it lists, so the patterns found there count too.
 
-**What is left.** `rm /tmp/mine$$.*; set -- $(cat pattern); echo $#` still mixes a resume: that pattern is in no text, and no call shows it. To refuse every such text with a `$(...)` or a `read` would stop many sound jobs. The test is `known_issues::inputs::a_resume_notices_a_new_name_in_tmp_that_a_pattern_from_a_file_fits`.
-A task that only counts such names depends on its host, as one that reads the clock does.
+**What is left.** A task that only counts such names depends on its host, as one that reads the clock does.
 Python's glob of the task's own files counts in full. Its calls are those of any other glob, so to excuse it would bring the mix back.
 
 **Tests.** `used_files::a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits` and `other_names_in_tmp_bar_no_resume`.

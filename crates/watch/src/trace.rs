@@ -1,6 +1,7 @@
 //! The thread that traces a tree of processes.
 
 mod calls;
+mod expansions;
 mod fencing;
 mod habits;
 mod interpreters;

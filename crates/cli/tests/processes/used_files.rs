@@ -176,6 +176,8 @@ fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
         ("/tmp", "staged", "P=FOLDER/ E=END; set -- FOLDER/zz* $P*$E; echo $#"),
         ("/tmp", "staged", "rm -f FOLDER/zz$$*; . ./count.sh"),
         ("/tmp", "staged", "export PYTHONPATH=$PWD; cd /tmp; python3 -B -c 'import count'"),
+        ("/tmp", "staged", "rm -f FOLDER/mine$$.*; echo $(cat pattern)"),
+        ("/tmp", "staged", "sh -c 'rm -f FOLDER/mine$$.*; read it <pattern; echo $it'"),
         ("/dev/shm", "staged", "ls FOLDER | wc -l"),
         ("/tmp", "staged", python),
         (
@@ -189,7 +191,7 @@ fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
         let uses = uses.replace("FOLDER", folder).replace("END", &ending);
         let _first = stage().unwrap();
         let set_up = format!(
-            "echo 'echo {folder}/*{ending} | wc -w' >count.sh
+            "echo 'echo {folder}/*{ending} | wc -w' >count.sh; echo '{folder}/*{ending}' >pattern
              echo 'import os; os.stat(\"/tmp\"); os.listdir(\"/tmp\")' >count.py"
         );
         let job = partly_saved(&format!("({uses}) >&2; cat"), &set_up, &[]);
@@ -223,6 +225,7 @@ fn other_names_in_tmp_bar_no_resume() {
         ("f=$(mktemp /tmp/my.XXXXXX); rm -f $f*", "notes"),
         ("echo $((2*3)) >/tmp/p$$.1; grep '[0-9]*' /tmp/p$$.1; rm /tmp/p$$.*", "notes"),
         ("cd /tmp; python3 -c 'import json'", "notes"),
+        ("echo $(date) >/tmp/p$$.1; for it in /tmp/p$$.* /tmp/*.fq; do rm -f $it; done", "notes"),
         ("ls /tmp", "ssh-"),
     ] {
         let job = partly_saved(&format!("({uses}) >&2; cat"), &format!("echo '{own}' >m.sh"), &[]);

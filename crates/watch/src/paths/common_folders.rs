@@ -19,8 +19,11 @@ const ALL: &str = "*";
 
 /// Why a process lists such a folder.
 pub enum Purpose {
-    /// A shell does so only for a pattern, which is in this text that it runs.
-    PatternIn(String),
+    /// A shell does so only for a pattern, which is in the `text` that it runs, or among those that it has `expanded`.
+    Pattern {
+        text: String,
+        expanded: BTreeSet<String>,
+    },
     /// Python looks for a module.
     Import,
     Unknown,
@@ -41,7 +44,16 @@ impl Paths {
             return Ok(());
         }
         let mut patterns = match purpose() {
-            Purpose::PatternIn(text) => patterns_in(&text, &folder),
+            Purpose::Pattern { text, expanded } => {
+                let mut patterns = patterns_in(&text, &folder);
+                if !patterns.is_empty() && may_read_a_pattern(&text) {
+                    // Each attempt would have another for its own files.
+                    let is_covered = |it: &String| patterns.iter().any(|wider| covers(wider, it));
+                    patterns
+                        .extend(Vec::from_iter(expanded.into_iter().filter(|it| !is_covered(it))));
+                }
+                patterns
+            }
             Purpose::Import => [CommonFolder::MODULES.into()].into(),
             Purpose::Unknown => BTreeSet::new(),
         };
@@ -109,6 +121,21 @@ fn patterns_in(text: &str, folder: &Path) -> BTreeSet<String> {
         patterns.insert(with_wildcards(name));
     }
     if is_named { patterns } else { BTreeSet::new() }
+}
+
+/// Whether all that fits a `pattern` plainly fits a `wider` one.
+fn covers(wider: &str, mut pattern: &str) -> bool {
+    let mut pieces = wider.split('*');
+    let ends = pieces
+        .next()
+        .zip(pieces.next_back())
+        .filter(|_| !wider.contains(['?', '[']) && !pattern.contains('['));
+    let Some(within) = ends.and_then(|(start, end)| pattern.strip_prefix(start)?.strip_suffix(end))
+    else {
+        return false;
+    };
+    pattern = within;
+    pieces.all(|piece| pattern.split_once(piece).inspect(|it| pattern = it.1).is_some())
 }
 
 /// Whether a shell's `text` takes in data, apart from what `mktemp` prints and from logstep's own start of it.
@@ -192,4 +219,15 @@ fn a_text_gives_patterns_that_fit_all_that_it_may_name() {
     ] {
         assert_eq!(Vec::from_iter(patterns_in(text, "/tmp".as_ref())), patterns, "{text}");
     }
+}
+
+#[test]
+fn a_pattern_covers_only_those_that_find_no_more() {
+    assert!(covers("mine*.*", "mine12.*") && covers("*", "a*") && covers("*.fq", "a?*.fq"));
+    assert!(
+        !covers("mine*", "*.fq")
+            && !covers("a?", "a*")
+            && !covers("*a*", "[ab]")
+            && !covers("a*.*", "a*")
+    );
 }

@@ -8,7 +8,7 @@ use std::{ffi::OsStr, fs, os::unix::ffi::OsStrExt, path::Path};
 
 use logstep_api::Question;
 
-use super::tracee::Tracee;
+use super::{expansions, tracee::Tracee};
 use crate::paths::{Heed, Purpose};
 
 /// These go by such fields only if one of the words below tells them to.
@@ -124,7 +124,10 @@ impl Habits {
             return Purpose::Import;
         }
         let text = text_of_shell(tracee, folder).filter(|_| !self.has_sourced_patterns);
-        text.map_or(Purpose::Unknown, Purpose::PatternIn)
+        let known = text.and_then(|text| {
+            Some(Purpose::Pattern { text, expanded: expansions::patterns_for(tracee, folder)? })
+        });
+        known.unwrap_or(Purpose::Unknown)
     }
 
     pub fn heed_of(self, question: &Question) -> Heed {

@@ -31,13 +31,3 @@ fn a_plain_input_that_is_misread_once_changes_no_answer() {
         "the misread byte is in the output"
     );
 }
-
-#[test]
-#[should_panic(expected = "the resume has missed the new name")]
-fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_from_a_file_fits() {
-    let map = "rm -f /tmp/mine$$.*; echo $(cat pattern) >&2; cat";
-    let job = partly_saved(map, "echo '/tmp/*.counted' >pattern", &[]);
-    let _new =
-        tempfile::Builder::new().prefix("new").suffix(".counted").tempfile_in("/tmp").unwrap();
-    assert!(!job.run("--threads 1").status.success(), "the resume has missed the new name");
-}

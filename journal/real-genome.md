@@ -142,6 +142,39 @@ Without Y, 2 of 56,000 SNPs are still lost on balance. `bench/mix` is frozen, so
 
 **Nor does the aligner explain [the errors at 13x](real-reads.md).** On three seeds the child's quarters have 18, 13 and 18 errors, and 18, 13 and 16 when minibwa aligns every read. All but those two are the same errors.
 
+## The whole job again
+
+Release builds of d638dbd3 and ae950e03, in turn on 32 quiet cores of an AMD EPYC: the jobs of `bench/mix --pairs 8000000 --seed 604117`, a fresh seed. Both used the index that d638dbd3 built.
+
+| µs a pair (of which aligning) | d638dbd3 | ae950e03 |
+| --- | --- | --- |
+| The mix | 17.1 (8.1), 19.1 (9.5), 16.2 (8.3) | 13.1 (4.0), 12.8 (4.0), 12.7 (4.0) |
+| The trio, as 30 samples | 8.8 (2.4), 11.1 (3.0), 9.9 (2.7) | **12.2 (3.1), 12.2 (3.1), 11.5 (2.9)** |
+| Ordinary | 9.4 (2.7), 11.2 (3.2), 10.1 (2.8) | **11.3 (2.7), 11.3 (2.8), 11.2 (2.7)** |
+| Alpha satellite | 31 (19), 38 (24), 34 (21) | 18 (6), 18 (6), 17 (6) |
+| Diverged alpha satellite | 59 (42), 73 (54), 63 (44) | 22 (9), 20 (8), 20 (8) |
+| Diverged simple satellite | 212 (175), 230 (187), 216 (176) | 38 (24), 37 (24), 37 (24) |
+| Failed mate | 32 (25), 42 (31), 38 (27) | 16 (4), 13 (4), 14 (4) |
+| Foreign | 82 (77), 93 (85), 91 (83) | 80 (70), 73 (66), 77 (70) |
+
+The bytes and the recall were the same in each round. Traffic was counted once, on one host.
+
+| | d638dbd3 | ae950e03 |
+| --- | --- | --- |
+| Bytes shuffled a pair: the mix, the trio, ordinary pairs | 140, 136, 135 | 89, 86, 84 |
+| Bytes a read of CRAM 3.0 | 21.1, 20.8, 20.6 | 20.6, 20.2, 19.9 |
+| Bytes a read of gVCF | 3.98, 0.49, 2.44 | 0.98, 0.37, 0.82 |
+| Traffic over FASTQ, with `--deliver` | 2.04 | 1.89 |
+| Passes over a CRAM input | 3.61 | **2.44** |
+| The mix's recall: SNPs, indels | 98.84%, 98.84% | **98.76%**, 98.84% |
+| Idle cores in the mix's job, which lasts seconds | 23% to 24% | 26% to 27% |
+
+- **The mix takes 0.67 to 0.78 of the time, but the trio 1.10 to 1.39, and ordinary pairs 1.01 to 1.20.** The trio's aligning is back near d638dbd3's, so most of the rise lies outside the aligner. We did not profile it.
+- **A CRAM input passed 2.44 times, where [a68bdbaf's passed 1.19](#passes-over-a-cram-input).** That count had another seed, a smaller genome and another machine. We have not found why they differ.
+- The recall of SNPs fell about as much as [on seed 41](#the-snps-that-were-lost), where most of it was Y. This seed's were not traced.
+- The ordinary pairs are still like the trio: within 3% in the share that is proved, and in each output's bytes.
+- CRAM 3.1, and a job of a minute, were not run.
+
 ## Not built
 
 [One value for each pair](one-value-a-pair.md) and [smaller CRAMs](whole-containers.md) came later.

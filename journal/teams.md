@@ -255,6 +255,38 @@ The rows with a star are from before the last two changes to a home's size. Calm
 - An independent fault test killed a host each second, and two in five of those were the leader. Storage got 2.0 to 2.5 times the calm bytes in most runs, since nearly all pairs were saved.
 - With large patients, the calm run sent storage 186 MB, where the wave of all sent 222.
 - Nothing bound by cores was run, since the machine was too crowded for that to mean anything. Nor were more than 64 hosts.
+
+### Teams of several on a quiet machine
+Release builds of d638dbd3 and ae950e03, in turn on 32 cores of an AMD EPYC. The jobs and faults are those of `bench/many-hosts --limit 80`, with the data of seed 88243, and the victims of seeds 88241 to 88243.
+The four jobs ran side by side, each on cores of its own. Every job that ended had its build's serial output, and no host was excluded.
+
+| Job | Cores | Options |
+| --- | --- | --- |
+| Large, bound by storage | 6 | `--hosts 32 --shape large --patients 12 --genome-size 2M --memory 24MiB --every 0 5 --fault kill` |
+| Large, bound by cores | 8 | `--hosts 30 --shape large --patients 24 --rate 0 --every 0 5 --fault kill` |
+| Small, 32 hosts | 4 | `--hosts 32 --patients 200 --every 0 10 --fault pause` |
+| Small, 64 hosts | 4 | `--hosts 64 --patients 200 --every 0 1 --fault kill` |
+
+These are the seconds from the first epoch, with the MB sent to storage in brackets.
+
+| | d638dbd3 | ae950e03 | Over calm | Goal |
+| --- | --- | --- | --- | --- |
+| Large, bound by storage, calm | 39.4 (209), 39.3 (209), 39.3 (206) | **40.8 (160), 40.7 (160), 40.9 (160)** | | |
+| A kill every 5 s | 56.4 (423), 53.1 (372), 55.1 (391) | 45.0 (195), 41.9 (165), 43.5 (183) | 1.10, 1.03, 1.06 | 1.35 |
+| Large, bound by cores, calm | 20.8 (1,205), 22.3 (1,171), 21.8 (1,211) | **24.9** (1,005), 21.2 (952), **23.4** (969) | | |
+| A kill every 5 s | 22.7 (1,218), 24.6 (1,240), 22.9 (1,378) | **26.1** (1,009), 20.8 (1,002), **24.3** (1,073) | 1.05, 0.98, 1.04 | 1.35 |
+| Small, 32 hosts, calm | 29.6, 29.5, 29.7 (140) | 28.1, 28.1, 28.2 (126) | | |
+| A pause every 10 s | 46.7 (208), 47.9 (230), 47.9 (231) | 28.6, 36.4, 28.7 (127) | 1.02, **1.30**, 1.02 | **1.05: missed** |
+| Small, 64 hosts, calm | 29.9, 30.1, 30.2 (140) | 28.5 (126), 28.4 (126), 28.5 (128) | | |
+| A kill every second | 51.3 (223), given up (1,446), 48.0 (206) | 32.2 (159), 35.3 (160), 30.3 (128) | 1.13, 1.24, 1.06 | 1.25 |
+
+- Storage received at most 1.27 times a calm run's bytes.
+- **One run with pauses lost 8 s.** It had one epoch, did 1% of its tasks twice, and stored no more than the others. So it waited, and we did not find for what.
+- **A calm run of large patients is slower than d638dbd3's:** by 4% when bound by storage, though it stores less, and by 7% in the median when bound by cores, where the ranges overlap.
+- **The job bound by cores shows no gain.** It meets only four or five kills, and a lost host's share of a core goes to the others. d638dbd3 took 1.05 to 1.10 times its calm run, so this is not the case in which it took 2.8.
+- In one calm run bound by cores, teams took 23 of the 24 patients. In every other run they took all.
+- Large patients under pauses, a lone patient, faults aimed at the leader and more than 64 hosts were not run.
+
 ### Checks of teams of several
 The model checker has two teams of two among four hosts, whose second members answer a tick late, and replaces a member at each tick. Seeds from 260,000,000,000 have a few groups that each need several nodes,
 and those from 440,000,000,000 a kill a second among 16 samples of four hosts each. `old-bugs.toml` plants five new risks: the checker finds three, and unit tests the two of saves. The checker has no save during a revision.

@@ -95,7 +95,7 @@ Two had a key whose reducer lasted as long as a stall, which the simulator excus
 One fresh seed in 250 met an older crash. A team whose shuffle lasted a second had its links measured by the epoch's ranks.
 
 ## After 250 machines
-[That run](where-the-time-goes.md#with-teams-revisions-and-errands) showed what follows. Its records gave the causes. **None of these changes has been timed on such a cluster,** so each gain is an estimate.
+[That run](where-the-time-goes.md#with-teams-revisions-and-errands) showed what follows. Its records gave the causes. None of these changes was timed by itself. In a later run with all of them, the link was still idle for 8 s before the joins, so the notes were at most a third of that wait.
 
 | What showed | Cause | Change |
 | --- | --- | --- |

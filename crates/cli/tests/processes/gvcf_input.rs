@@ -207,6 +207,7 @@ fn plain_text_is_refused_unless_it_ends_where_a_whole_file_does() {
     let halves = |contig| [block(contig, 1, 900, 30), block(contig, 901, 3000, 30)];
     let whole = [halves("chr1"), halves("chrX")].concat();
     let [deep, tapering] = [30, 1].map(|it| [block("chrX", 5, 2990, it)]);
+    let joined = "##bcftools_viewCommand=view -r chr1 all.gz\n##bcftools_concatCommand=concat a b";
     let bcftools = "##bcftools_callVersion=1.16";
     for (records, line, options, refusal) in [
         (&whole[..], "##", "", None),
@@ -217,6 +218,7 @@ fn plain_text_is_refused_unless_it_ends_where_a_whole_file_does() {
         (&whole[..1], "##", "--targets exons.bed --padding 9", Some("stops at chr1:900")),
         (&whole[2..], "##", "", None),
         (&whole[..2], "##bcftools_viewCommand=view -r chr1 all.g.vcf.gz; Date=today", "", None),
+        (&whole[..2], joined, "", Some("stops before chrX")),
         (&tapering, bcftools, "", None),
         (&tapering, "##", "", Some("stops at chrX:2990")),
         (&deep, bcftools, "", Some("stops at chrX:2990")),

@@ -77,6 +77,8 @@ impl Ending {
         if self.contigs.len() == 1 && is_chosen {
             return None;
         }
-        [first].into_iter().chain(lacking).find(|it| it.number > last.number)
+        // If the file has an order of its own, any may have been next.
+        let is_in_order = self.contigs.is_sorted();
+        [first].into_iter().chain(lacking).find(|it| !is_in_order || it.number > last.number)
     }
 }

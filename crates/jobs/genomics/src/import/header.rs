@@ -37,6 +37,13 @@ const CALLERS: [(&str, &str, &str); 10] = [
 
 const REBLOCKED: [&str; 2] = ["##GATKCommandLine=<ID=ReblockGVCF", "##source=ReblockGVCF"];
 
+/// A file that was joined from parts has the commands of the first alone.
+const JOINED: [&str; 3] = [
+    "##bcftools_concatCommand",
+    "##GATKCommandLine=<ID=GatherVcfs",
+    "##GATKCommandLine=<ID=MergeVcfs",
+];
+
 /// The options by which GATK, bcftools and freebayes take a region.
 const REGION_OPTIONS: [&str; 8] =
     ["-L", "--intervals", "intervals", "-r", "--region", "--regions", "-t", "--targets"];
@@ -62,6 +69,7 @@ impl Header {
 
         let contigs = HashMap::<_, _>::from_iter(genome.contigs().map(|it| (it.name, it)));
         let (mut caller, mut is_reblocked, mut regions) = (None, false, Vec::new());
+        let mut is_joined = false;
         loop {
             let (number, line) = lines
                 .next()?
@@ -70,6 +78,7 @@ impl Header {
             if line.starts_with("#CHROM") {
                 let name = caller.map_or("an unknown caller".into(), |(_, name)| name);
                 let source = name + if is_reblocked { " reblocked" } else { "" };
+                regions.retain(|_| !is_joined);
                 return Ok(Self { sample: only_sample(&line)?, source, regions });
             }
             ensure!(
@@ -82,6 +91,7 @@ impl Header {
                 continue;
             }
             is_reblocked |= REBLOCKED.iter().any(|it| line.starts_with(it));
+            is_joined |= JOINED.iter().any(|it| line.starts_with(it));
             caller = caller.into_iter().chain(caller_in(&line)).min();
             regions.extend(regions_in(&line).take(MOST_REGIONS - regions.len()));
         }

@@ -393,7 +393,16 @@ impl Tracer<'_> {
     fn tell_observer(&self, tracee: Tracee, target: &Target, name: &Path) -> Result<(), Trouble> {
         let Some(observer) = self.tree.observer.get() else { return Ok(()) };
         let Some(named) = self.locate(tracee, target.folder, name) else { return Ok(()) };
-        let found = self.tree.paths().act_of(&named, target.access);
+        let reopened = through_process(tracee, name)
+            .filter(|(.., rest)| rest.as_os_str().is_empty() && target.access.may_change())
+            .and_then(|(owner, file, _)| self.host_path(tracee, owner.file(file)?))
+            .filter(|it| it.is_absolute());
+        let found = match reopened.or_else(|| target.is_linked.then(|| named.absolute.clone())) {
+            Some(file) => {
+                self.tree.paths().act_by_alias(file, &named, target.access, target.is_linked)
+            }
+            None => self.tree.paths().act_of(&named, target.access),
+        };
         let (path, act, fails_with) = match found {
             Ok(Some(found)) => found,
             // Whoever has asked for the pause meets that error too, and may outlast it.
@@ -408,7 +417,9 @@ impl Tracer<'_> {
 
     /// Where a name leads from an open folder, or from the working folder.
     fn locate(&self, tracee: Tracee, folder: i32, name: &Path) -> Option<Named> {
-        let (owner, folder, name) = through_process(tracee, name).unwrap_or((tracee, folder, name));
+        let within =
+            through_process(tracee, name).filter(|(.., rest)| !rest.as_os_str().is_empty());
+        let (owner, folder, name) = within.unwrap_or((tracee, folder, name));
         let (absolute, was_relative) = match name.is_absolute() {
             true => (name.to_owned(), false),
             false => (owner.file(folder)?.join(name), true),
@@ -593,7 +604,7 @@ fn through_process(tracee: Tracee, name: &Path) -> Option<(Tracee, i32, &Path)> 
         "fd" => next()?.parse().ok()?,
         _ => return None,
     };
-    Some((owner, folder, steps.as_path())).filter(|(.., rest)| !rest.as_os_str().is_empty())
+    Some((owner, folder, steps.as_path()))
 }
 
 /// Whether running a program would make a process another user, which no traced process may become.

@@ -92,6 +92,23 @@ impl Paths {
         }
     }
 
+    /// [The act](Self::act_of) of a call that names a `file` by its descriptor, or by which it `is_linked`. Its new name may
+    /// change a file in a host path unseen, so a link there counts as an opening.
+    pub fn act_by_alias(
+        &mut self,
+        file: PathBuf,
+        named: &Named,
+        access: Access,
+        is_linked: bool,
+    ) -> Result<Option<(PathBuf, Act, Option<i32>)>> {
+        let file = Named { absolute: file, was_relative: false };
+        let opening = Access::Open { present: Some(Change::Append), absent: None, may_read: false };
+        match self.act_of(&file, if is_linked { opening } else { access })? {
+            found @ Some((_, Act::Unshared(_), _)) => Ok(found),
+            _ => self.act_of(named, access),
+        }
+    }
+
     /// The last three fields of a [`Touch`]. None unless the call is on a shared path, or [changes](Act::Unshared) another.
     pub fn act_of(
         &mut self,

@@ -54,6 +54,8 @@ A profile of that version had the rechunk read its input three times, and a redu
 | Pickling | A large value's pickler notices the script's classes and foreign byte orders itself | Searching the pickle for them. That was 7.5% of the rechunk's samples, and a chance match had the value pickled again |
 | pandas' guessed types | Each bucket notes a digest of its types. If those differ, one more step writes the files again with one schema | Types from the input, which say nothing of the columns that `reduce` makes |
 
+At first only pandas' files were held to one schema, and files without a common one were left as they were. A trial found that pandas then reads the folder by its first file's schema, and drops other columns, fields and time zones without a word. So all libraries' files are compared, and those are refused.
+
 Other files of 1 to 64 MiB whose paths a function builds are still read twice, for the checksum and by the task. A host's page cache should serve the second, but that was not measured on a file server.
 
 These are three alternating runs each, with a new seed and release builds, on two cores of a shared machine whose load was 60 to 75 and whose disk was busy. The answers agreed with the rivals'.

@@ -326,7 +326,7 @@ def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
     """With the list. Tasks' large files are linked instead, where a copy would get the same access.
 
     A write to such a file in the output damages the step too, which a rerun then does again. So
-    one that others may write is copied.
+    one that others may write is copied, and so is one that an earlier output still has.
     """
     shutil.copyfile(source / LIST, target / LIST)
     sync(target / LIST)
@@ -337,7 +337,8 @@ def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
         if name.startswith(f"{FILES}/") and sizes[name] >= _LINKED_BYTES:
             # It may be on another file system, or on one without links.
             with suppress(OSError):
-                if _access_of(source / name) == due and is_owners_alone:
+                is_shared = (source / name).stat().st_nlink > 1
+                if _access_of(source / name) == due and is_owners_alone and not is_shared:
                     os.link(source / name, target / name)
         if not exists(target / name):
             shutil.copyfile(source / name, target / name)

@@ -1,7 +1,7 @@
 """The files of a step with `write=`.
 
-pandas guesses a column's type from its values, so one bucket's file may have integers where
-another's has floats, or no type at all. Few programs would read those as one table. So each such
+Libraries guess a column's type from its values, so one bucket's file may have integers where
+another's has floats, or no type at all. Few programs would read those as one table. So each
 bucket says which types it has written, and if they differ, a further step writes all files again.
 """
 
@@ -23,15 +23,15 @@ FORMATS = "parquet", "npy"
 
 
 def write(thing: Any, path: Path) -> bytes:
-    """In the format that the path ends in. Returns a digest of the types, if those are guesses."""
+    """In the format that the path ends in. Returns a digest of a table's columns and types."""
     if path.suffix == ".npy":
         if not is_a(thing, "numpy.ndarray"):
             raise TypeError(f'write="npy" takes NumPy arrays, and not a {type(thing).__name__}')
         package("numpy").save(path, thing, allow_pickle=False)
         return b""
     if is_a(thing, "polars.DataFrame", "polars.LazyFrame"):
-        collected(thing).write_parquet(path, compression="snappy")
-        return b""
+        (frame := collected(thing)).write_parquet(path, compression="snappy")
+        return digest(str(frame.schema)).encode()
     if (table := Table.of(thing)) is None:
         raise TypeError(f'write="parquet" takes tables, and not a {type(thing).__name__}')
     rows = table.rows
@@ -42,12 +42,13 @@ def write(thing: Any, path: Path) -> bytes:
         null = package("pyarrow").null()
         rows = _cast(rows, [null if _has_no_categories(it) else it.type for it in rows.columns])
     package("pyarrow.parquet").write_table(rows, path)
-    return digest(list(map(str, rows.schema.types))).encode() * (table.kind == Kind.PANDAS)
+    return digest([(it.name, str(it.type)) for it in rows.schema]).encode()
 
 
 def common_types(result: Result) -> bytes | None:
-    """A pickled list of types that holds all the files' values, if they differ and there is one.
+    """A pickled list of types that holds all the files' values, if they differ.
 
+    It refuses files that cannot be one table, of which a reader might drop some values unasked.
     What `write` has returned follows the pickle in each of the result's records.
     """
     examples = {}
@@ -61,12 +62,17 @@ def common_types(result: Result) -> bytes | None:
         return None
     arrow, parquet = package("pyarrow"), package("pyarrow.parquet")
     schemas = [parquet.read_schema(result.files / name) for name in examples.values()]
-    if any(it.names != schemas[0].names for it in schemas):
+    schemas = [it for it in schemas if it.names]
+    columns = [{field.name: field.type for field in it} for it in schemas]
+    if all(it == columns[0] for it in columns):
         return None
+    remedy = "have `reduce` return the same columns, of the same types, for each bucket"
+    for other in (it for it in schemas if it.names != schemas[0].names):
+        raise TypeError(f"one file has {schemas[0].names} and another {other.names}: {remedy}")
     try:
         return pickle.dumps(arrow.unify_schemas(schemas, promote_options="permissive").types, 4)
-    except arrow.ArrowException:
-        return None
+    except arrow.ArrowException as error:
+        raise TypeError(f"the files cannot be one table ({error}): {remedy}") from None
 
 
 def rewrite(_: int, names: list[str], shared: tuple[Result, bytes]) -> str:
@@ -82,13 +88,14 @@ def rewrite(_: int, names: list[str], shared: tuple[Result, bytes]) -> str:
 
 
 def _cast(rows: Any, kinds: list[Any]) -> Any:
-    """An integer becomes a float as it would in pandas."""
+    """Only a table of pandas may have an integer rounded to a float, as pandas would."""
     arrow, was = package("pyarrow"), rows.schema
     for place, (field, kind) in enumerate(zip(was, kinds)):
         if field.type != kind:
             column = arrow.nulls(len(rows), kind)
             if rows[place].null_count < len(rows):
-                column = rows[place].cast(kind, safe=not arrow.types.is_floating(kind))
+                may_round = was.pandas_metadata is not None and arrow.types.is_floating(kind)
+                column = rows[place].cast(kind, safe=not may_round)
             rows = rows.set_column(place, field.with_type(kind), column)
     return rows if rows.schema == was else without_outdated_dtypes(rows, was)
 

@@ -139,6 +139,38 @@ def test_files_get_one_type_for_each_column_though_pandas_guesses_several(run):
     assert run(script).count("is reused") == 2
 
 
+BY_BUCKET = """
+    import datetime, pandas as pd, polars as pl
+    def rows(it):
+        n = int(it["key"][0])
+        return {0}.DataFrame({1})
+    with logstep.Job("out", threads=1) as job:
+        job.run([{0}.DataFrame(dict(key=range(4)))], by="key", write="parquet", reduce=rows)
+"""
+
+
+@pytest.mark.parametrize(
+    "values", [[None, 1, None, 3], [1, 0.5, 2, 2.5], [{"a": 1}, {"b": 2}, {"a": 3}, {"b": 4}]]
+)
+def test_so_do_those_of_polars(run, values):
+    run(BY_BUCKET.format("pl", f"dict(key=[n], v=[{values}[n]])"))
+    expected = pa.array(values).to_pylist()
+    assert pq.read_table("out/files").sort_by("key")["v"].to_pylist() == expected
+
+
+@pytest.mark.parametrize("library", ["pd", "pl"])
+@pytest.mark.parametrize(
+    "columns",
+    [
+        "dict(key=[n], more=[1]) if n else dict(key=[n])",
+        "dict(v=[datetime.datetime(2020, 1, 1, tzinfo=datetime.timezone.utc if n else None)])",
+    ],
+)
+def test_files_that_cannot_be_one_table_are_refused(run, library, columns):
+    assert "the same columns" in run(BY_BUCKET.format(library, columns), status=1)
+    assert not os.path.exists("out")
+
+
 def test_integers_of_128_bits_are_keys_and_values(run):
     said = run("""
         import polars as pl
@@ -254,6 +286,16 @@ def test_large_values_travel_in_memory_and_arrive_whole_and_in_order(run):
             print(job.run(range(4), map=values, reduce=check)[0])
     """)
     assert said.startswith("(True, True)")
+
+
+def test_two_outputs_of_one_step_share_no_file(run):
+    script = """
+        os.umask(0o22)
+        def make(n): yield n, (logstep.out() / "large").write_bytes(bytes(1 << 20))
+        with logstep.Job("out", threads=1) as job: job.run([0], map=make)
+    """
+    run(script), os.rename("out", "kept"), run(script)
+    assert not os.path.samefile("out/files/large", "kept/files/large")
 
 
 @pytest.mark.parametrize("umask, has_own_acl", [(0o22, False), (0o22, True), (0o02, False)])

@@ -118,6 +118,20 @@ The seven true calls that no longer pass are five losses between repeats and two
 
 **What cannot be told.** A dip to half the depth whose two ends are those of a run of homozygosity has just the reads of a deletion between repeats. So has a rise to twice the depth those of two further copies.
 
+### True deletions in and between dips
+
+Two deletions with both breakpoints had no record, for two reasons.
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| 10 kb within a dip to 0.65 that heterozygotes refute | One copy and the dip had the same depth in the model, and no breakpoint could resume a bias | A state with the depth of half a copy, which is entered from a dip and left for it only at breakpoints. Its copies are counted against the dip's depth |
+| 8 kb between dips in a run of homozygosity, in a sample with many dips | The sample's drift was so great that the ordinary stretches between losses passed for drift, and all became one stretch | Drift joins nothing to a loss that has both breakpoints |
+
+Both are now found in the four simulated samples that showed them. On one fresh seed of `bench/copies --small --biased`, 77123, all 66 records are as before, and no call is false.
+
+**Still open.** A deletion of 3 kb that just fills the gap between two dips to half has no record. The depth is level across all three, so only its breakpoints speak for it, and they never make an event without a change in depth.
+The test `a_short_deletion_is_called_between_two_dips_of_its_own_depth` is expected to fail. Nor does the new state cover a deletion that crosses a dip's end, which was not tried.
+
 ## Figures
 
 [The guide](../docs/caller.md#copy-number) has those of seed 73519, from before the last fix above, which that seed prompted.

@@ -48,7 +48,8 @@ impl Segmentation {
             }
             around.retain(|it| it.span.end >= event.span.end);
             let background = around.last().map_or(self.ploidy, |it| it.count.copies);
-            let (mean, weight) = (copies / f64::from(bins), self.noise.weight * f64::from(bins));
+            let worth = f64::from(bins) * self.dip_around(run).unwrap_or(1.0);
+            let (mean, weight) = (copies / worth, self.noise.weight * worth);
             let for_change = FOR_A_BORDER * f64::from(event.sharp_ends);
             let count = Count::of(mean, weight, background, for_change);
             if bins > 0 && count.copies != background {
@@ -66,6 +67,18 @@ impl Segmentation {
             }
         }
         events
+    }
+
+    /// The share of the usual depth on either side of a `run`, if it lies between breakpoints in a dip.
+    fn dip_around(&self, run: &Segment) -> Option<f64> {
+        let [first, next] =
+            run.ends.map(|cut| self.segments.partition_point(|it| it.span().start < cut.position));
+        let sides = [self.segments[..first].last()?, self.segments.get(next)?];
+        let is_a_dip = |it: &&Segment| it.is_biased && it.copies() < 2.0 * f64::from(it.bins());
+        (run.ends.iter().all(|it| it.is_sharp) && sides.iter().all(is_a_dip)).then(|| {
+            let [before, after] = sides;
+            (before.copies() + after.copies()) / f64::from(2 * (before.bins() + after.bins()))
+        })
     }
 
     /// The runs of all levels in that order, each with its event, whose copies are yet to be counted.
@@ -144,7 +157,11 @@ impl Segmentation {
         let is_sharp = gap.ends.iter().all(|end| end.is_sharp);
         let is_clear = is_sharp && gap.span().count() >= SHORTEST as usize;
         let is_faint = !is_clear && f64::from(gap.bins()) * self.noise.weight <= WIDEST_GAP;
-        let is_drift = || [run, next].iter().all(|it| self.contrast([it, &gap], is_sharp) < 0.0);
+        // A loss between two breakpoints is whole, however much the depth drifts beside it.
+        let is_whole =
+            |it: &Segment| it.state < self.ploidy && it.ends.iter().all(|end| end.is_sharp);
+        let may_go_on = |it: &Segment| !is_whole(it) && self.contrast([it, &gap], is_sharp) < 0.0;
+        let is_drift = || may_go_on(run) && may_go_on(next);
         let first = self.segments.partition_point(|it| it.span().start < gap.span().start);
         let mut within =
             self.segments[first..].iter().take_while(|it| it.span().start < next.span().start);
@@ -234,6 +251,25 @@ mod tests {
             bias::is_ruled_out(events.iter().map(|it| it.for_bias))
         };
         assert_eq!([30, 160].map(is_confirmed), [true, false]);
+    }
+
+    #[test]
+    fn a_loss_between_breakpoints_is_not_joined_to_a_dip_beside_it_however_depth_drifts() {
+        let mut segmenter =
+            Segmenter::new(0, 2, Noise { weight: 4.0, drift: 0.2, heterozygosity: 0.0 });
+        for bin in 0..1000 {
+            let is_low = (200..400).contains(&bin) || (500..560).contains(&bin);
+            let border = Border { position: bin * BIN, rises: bin == 560 };
+            let borders = Vec::from_iter([500, 560].contains(&bin).then_some(border));
+            segmenter.add(
+                bin * BIN..(bin + 1) * BIN,
+                if is_low { 1.0 } else { 2.0 },
+                None,
+                &borders,
+            );
+        }
+        let spans = Vec::from_iter(segmenter.finish().events().into_iter().map(|it| it.span));
+        assert_eq!(spans, [200 * BIN..400 * BIN, 500 * BIN..560 * BIN]);
     }
 
     #[test]

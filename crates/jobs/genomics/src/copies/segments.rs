@@ -1,7 +1,7 @@
 //! Cuts a chromosome's bins into runs of one copy number, by Viterbi's algorithm.
 //!
 //! A diploid stretch also has states in which only the depth has changed, and the [SNPs](hets) are those of
-//! two copies. They are no events.
+//! two copies. They are no events. A last state is a loss within such a dip, and needs a breakpoint at each end.
 //!
 //! Each state keeps its best path as a list of runs, and paths share what they have in common. So memory
 //! grows with the events, the heterozygotes and the gaps between usable bins, and not with the bins.
@@ -17,6 +17,10 @@ use super::{
 /// From no copies up. The last stands for any more.
 pub const STATES: usize = 9;
 
+/// The places among a diploid stretch's paths of the dip, and of a loss within it.
+const DIP: usize = STATES;
+const LOSS_IN_A_DIP: usize = STATES + REFUTABLE.len();
+
 /// What a change of state costs, as a logarithm. Two of them keep chance from making an event anywhere
 /// in a genome.
 pub const CHANGE: f64 = 9.5;
@@ -28,7 +32,7 @@ const CHANGE_AT_A_BORDER: f64 = 1.0;
 pub struct Segmenter {
     ploidy: u8,
     noise: Noise,
-    /// One for each number of copies, and then those of a bias.
+    /// One for each number of copies, then those of a bias, and then [`LOSS_IN_A_DIP`].
     paths: Vec<Path>,
     passed: Totals,
     resumptions: Vec<(u32, u64)>,
@@ -100,21 +104,22 @@ impl Segmenter {
         let passed = Totals::default();
         let start = Cut { position: start, is_sharp: false, states: [ploidy; 2], before: passed };
         let biases = REFUTABLE.into_iter().filter(|_| ploidy == 2).map(|level| (level, ploidy));
+        let line = |mean: f64| (noise.weight * libm::log(mean), -noise.weight * mean);
         let path = |(level, state): (u8, u8)| {
             let start = Cut { states: [ploidy, state], ..start };
             let last = Run { state, is_biased: level != state, start, previous: None };
-            let mean = NO_COPY.max(level.into());
-            let line = (noise.weight * libm::log(mean), -noise.weight * mean);
             let score = if level == ploidy { 0.0 } else { -CHANGE - last.rarity() };
-            Path { level, line, score, last }
+            Path { level, line: line(NO_COPY.max(level.into())), score, last }
         };
-        let paths = (0..STATES as u8).map(|state| (state, state)).chain(biases).map(path).collect();
+        let states = (0..STATES as u8).map(|state| (state, state)).chain(biases);
+        let loss_in_a_dip = Path { line: line(0.5), score: f64::NEG_INFINITY, ..path((1, 1)) };
+        let paths = states.map(path).chain((ploidy == 2).then_some(loss_in_a_dip)).collect();
         Self { ploidy, noise, paths, passed, resumptions: Vec::new(), hets: Vec::new() }
     }
 
     /// Takes the next usable bin, and the `borders` between it and the last.
     pub fn add(&mut self, span: Range<u64>, copies: f64, hets: Option<Hets>, borders: &[Border]) {
-        let all = 0..self.paths.len();
+        let all = 0..self.paths.len().min(LOSS_IN_A_DIP);
         let by_score = |a: &usize, b: &usize| self.paths[*a].score.total_cmp(&self.paths[*b].score);
         let best = all.clone().max_by(by_score).unwrap_or_default();
         self.branch(best, all.clone(), span.start, false);
@@ -123,6 +128,11 @@ impl Segmenter {
                 let state = usize::from(self.paths[from].last.state);
                 let to = if border.rises { state + 1..STATES } else { 0..state };
                 self.branch(from, to, border.position, true);
+            }
+            if self.ploidy == 2 {
+                let [from, to] =
+                    if border.rises { [LOSS_IN_A_DIP, DIP] } else { [DIP, LOSS_IN_A_DIP] };
+                self.branch(from, to..to + 1, border.position, true);
             }
         }
         for Path { level, line: (slope, intercept), score, last } in &mut self.paths {
@@ -156,7 +166,8 @@ impl Segmenter {
 
     pub fn finish(self) -> Segmentation {
         let score = |it: &Path| it.score - if it.level == self.ploidy { 0.0 } else { CHANGE };
-        let best = self.paths.iter().max_by(|a, b| score(a).total_cmp(&score(b)));
+        let best =
+            self.paths.iter().take(LOSS_IN_A_DIP).max_by(|a, b| score(a).total_cmp(&score(b)));
         let states = [best.map_or(self.ploidy, |it| it.last.state), self.ploidy];
         let mut end =
             Cut { position: self.passed.end, is_sharp: false, states, before: self.passed };

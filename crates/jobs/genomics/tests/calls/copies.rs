@@ -184,6 +184,33 @@ fn a_change_in_depth_is_an_event_only_if_the_snps_agree() {
     assert_eq!(carried(&cohort, 0), [""; 0]);
 }
 
+/// The loci of a sample that lacks `deleted` on one chromosome, and whose library keeps a `share` of each position's depth.
+fn loci_with_dips(deleted: Range<usize>, share: impl Fn(usize) -> f64) -> Vec<String> {
+    const SIZE: usize = 500_000;
+    let mut cohort = Cohort::new(&[SIZE], &[]);
+    let snps = Vec::from_iter((700..SIZE).step_by(1600).map(|it| cohort.snp(it)));
+    let deletion = [(deleted.start, deleted.len(), "")];
+    let [whole, short] = [&snps[..], &deletion].map(|it| cohort.chromosome(0..SIZE, it));
+    let in_the_reference = |at| if at < deleted.start { at } else { at + deleted.len() };
+    shear_unevenly(&mut cohort, "a", &whole, 0, |at| 20.0 * share(at));
+    shear_unevenly(&mut cohort, "a", &short, 1, |at| 20.0 * share(in_the_reference(at)));
+    loci(&cohort)
+}
+
+#[test]
+fn a_deletion_with_both_breakpoints_is_called_within_a_dip_that_the_snps_refute() {
+    let share = |at| if (70_000..140_000).contains(&at) { 0.65 } else { 1.0 };
+    assert_eq!(loci_with_dips(100_000..110_000, share), ["c0 100 110 <DEL> PASS 1"]);
+}
+
+#[test]
+#[should_panic = "the deletion is lost"]
+fn a_short_deletion_is_called_between_two_dips_of_its_own_depth() {
+    let share = |at: usize| if matches!(at / 1000, 80..100 | 103..120) { 0.5 } else { 1.0 };
+    let loci = loci_with_dips(100_000..103_000, share);
+    assert_eq!(loci, ["c0 100 103 <DEL> PASS 1"], "the deletion is lost");
+}
+
 #[test]
 fn a_change_in_depth_that_nothing_confirms_does_not_pass() {
     let mut cohort = Cohort::with_names(&["1", "X", "Y"], &[200_000, 260_000, 270_000], &[]);

@@ -4,6 +4,14 @@
 **With a host lost every 5 s the job now ends, but after 720 s, or 2.3 times the calm run.** The goal was 1.2 times. Storage received 3.5 times as much as when calm, and the goal was at most twice.
 The two largest causes are a last stage that is dealt to one host, and saves that each loss begins again. [d638dbd3's run](#the-question-at-d638dbd3) is further down.
 
+## With teams of several
+
+The question was written before any machine was borrowed:
+
+> On 250 machines with 8,000 nodes, d4768b8f took 1.67 times the floor when calm. With a loss every 5 s it took 2.3 times as long, and sent storage 3.5 times as much. The goals are 1.15, 1.2 and 2.
+> With teams of several, saves that outlive a revision, errands dealt across hosts and a shared last check, do those goals hold on real machines, and where does the time still go?
+> And do four large patients, which d638dbd3 never finished with a loss every 5 s, now end? One machine cannot tell, since its hosts starve each other and pay nothing for a link or a request.
+
 ## With teams, revisions and errands
 
 The question was written before any machine was borrowed:

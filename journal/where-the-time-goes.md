@@ -1,8 +1,8 @@
 # Where the time goes
 
-**At d4768b8f, 8,000 nodes on 250 machines took 308 s, which is 2.45 times the limit.** d638dbd3 took 376 s.
-**With a host lost every 5 s the job now ends, but after 720 s, or 2.3 times the calm run.** The goal was 1.2 times. Storage received 3.5 times as much as when calm, and the goal was at most twice.
-The two largest causes are a last stage that is dealt to one host, and saves that each loss begins again. [d638dbd3's run](#the-question-at-d638dbd3) is further down.
+**At ae950e03, 8,000 nodes on 250 machines took 279 and 292 s, which is 1.5 to 1.6 times the floor.** The goal of 1.15 is missed. d4768b8f took 308 s, and d638dbd3 376 s.
+**With a host lost every 5 s they took 238 and 265 s, and storage received hardly more.** So both goals for losses are met there. Four large patients took 1.24 times their calm run, against a goal of 1.2.
+The time now goes to the index, and to a map that leaves a quarter of the server's link idle. The runs of [d4768b8f](#with-teams-revisions-and-errands) and [d638dbd3](#the-question-at-d638dbd3) are further down.
 
 ## With teams of several
 
@@ -12,7 +12,82 @@ The question was written before any machine was borrowed:
 > With teams of several, saves that outlive a revision, errands dealt across hosts and a shared last check, do those goals hold on real machines, and where does the time still go?
 > And do four large patients, which d638dbd3 never finished with a loss every 5 s, now end? One machine cannot tell, since its hosts starve each other and pay nothing for a link or a request.
 
+The program was ae950e03's release build, and the cohort, the options and the server were [as before](#what-ran). The server had 18 GB or more free.
+These machines were faster than d4768b8f's: the median one deflated 31 to 35 MB/s, where it had been 27. So part of the calm gain may be theirs.
+**All six outputs equalled the serial run's,** in the VCF, `qc.tsv` and every CRAM and gVCF. Every host that was not killed or paused exited with 0, and none was excluded.
+
+### A thousand small patients
+
+The columns are in the order of the runs. Hosts were killed and paused in turn, and none came back. The first run with losses had d4768b8f's victims, and the second had new ones.
+
+| | Calm | A loss every 5 s | Calm again | Losses again |
+| --- | --- | --- | --- | --- |
+| Hosts lost | 0 | 47 | 0 | 52 |
+| **Time,** until the last had exited | **279 s** | **238 s** | **292 s** | **265 s** |
+| Over the limit of 126 s | 2.22x | 1.90x | 2.32x | 2.11x |
+| Over the floor of 182 s. The goal when calm is 1.15x | **1.53x** | 1.31x | **1.60x** | 1.45x |
+| Over the better calm run. The goal is 1.2x | | **0.85x** | | **0.95x** |
+| GB that the server received. The goal is 2x calm | 3.4 | **3.5** | 3.4 | **3.5** |
+| GB that it sent | 16.7 | 18.2 | 16.9 | 18.2 |
+| Seconds until the first epoch | 16 | 7 | 6 | 13 |
+| Then until the map begins. The server needs 20 | 51 | 41 | 39 | 49 |
+| Until the last input is read. It needs 105 | 147 | 122 | 153 | 136 |
+| Until the last stage is committed | 15 | 42 | 17 | 32 |
+| Until the seal. In these two rows it needs 28, to read the output back | 36 | 17 | 49 | 20 |
+| Until the last exit | 14 | 9 | 28 | 15 |
+| The server's link was busy in the map | 73% | 97% | 74% | 87% |
+
+What had stood in the way is gone:
+
+- **Teams reduced all 1,000 samples in every run,** where they had reduced 211. Only the last stage takes all nodes.
+- **A loss no longer stops the map.** At d4768b8f it stood still for 108 s, while the server received 7.9 GB.
+- **Under losses the last stage ran on 23 machines,** in 27 s or less and beside the reading back. It had taken 207 s.
+- **The last check is passed 5 s after the seal,** and 13 s in the second calm run. It had taken over 20 s when calm, and 53 s under losses.
+
+The changes ran only together, so we cannot say what each gains by itself.
+
+**Losses do not make a job faster, as far as we know.** We had expected them to cost a fifth. The calm runs lost more in the map than the losses cost, and we can explain that for only one of them.
+Two runs of each are few. They are also kind in two ways: the machines compute for 1% of the time, so lost cores cost nothing, and the leader was lost only once in each, before the map began.
+
+### Four large patients
+
+These are `bench/scale/large-pairs SHARED large 4 20` on a genome of 100 Mb, which is 3.9 GB. Each machine had one node of `--memory 2GiB`. Each figure is of one run, and d638dbd3's were on other machines.
+
+| | Calm | A loss every 5 s | d638dbd3, calm | d638dbd3, a loss every 5 s |
+| --- | --- | --- | --- | --- |
+| **Time** | **80 s** | **100 s,** with 19 hosts lost | 94 s | Given up at 330 s, with no task saved |
+| Against the goals of 1.15x and 1.2x | **1.26x** the floor of 64 s | **1.24x** calm | 1.44x | |
+| GB that the server received | 1.3 | 1.5 | 1.4 | 25.8 |
+
+Both goals for time are missed. When calm, each patient had a team of 16 to 26 hosts, and the link was 97% busy in the map. The rest is 10 s before the map, and 12 s at the end with the link all but idle.
+With losses, **the leader's pause cost 15 of the 20 s.** It came at 30 s, the dealt tasks had been read by 33 s, and the next epoch opened at 49 s. That follows from `--suspect-after 15s`.
+
+### What to mend first
+
+1. **The map loses 42 to 48 s when calm, and we suspect [the throttle](throttle.md).** It judges the server by one thread's requests on the leader's host, so it takes that host's delays for the server's.
+   In the second calm run the hypervisor took 37% to 48% of the leader's core from 152 s to 200 s, and the input fell to between 25 and 55 MB/s. That run's slow ending also had a starved leader.
+   In the first the leader had its core, yet the server's rate rose and fell between 44 and 120 MB/s about every 30 s. We do not know why, nor why the runs with losses were spared.
+   The window was not recorded, so none of this is proved. Record it first. Then try a probe on several hosts, and take the least delay.
+2. **The index takes 39 to 51 s, where the server needs 20.** As before, the hosts' one core is full: 70% goes to links, and a fifth or more to the hypervisor. The goal allows 27 s in all, so these machines can hardly meet it.
+3. **The link is all but idle for 8 to 16 s between the reading back and the joins.** Reading the notes [64 at a time](errands.md#after-250-machines) has not removed that.
+4. **Hosts exit 4 to 15 s after the last check,** when the output is already in place.
+5. **The first epoch opens after 6 to 16 s.** In the first run the others began without host 0, which had proposed first. It joined at 60 s, in a second epoch, and the map began 7 s after that.
+
+In each run of small patients, 8 to 28 tasks took over 16 s. The logs show such tasks only at the start of the map. We did not find the cause.
+
+A seventh run was stopped in its first minute, and has no records: we had enlarged the server's disk in memory, and MooseFS took that disk out of use. The server was restarted before the two runs marked "again".
+Other rates of loss, a job bound by cores, and more than 250 machines were not run.
+
+`bench/scale/table` prints each run's phases, tails and requests from these records, in which only the names of the machines, of the link and of the shared folder were changed:
+
+    bench/scale/table bench/results/time-250-hosts-several.tar.xz calm/1-campaign_cohort --server-mbit 800
+
+The other runs are `losses/1-faults_cohort`, `calm-again/1-campaign_cohort`, `losses-again/1-faults_cohort`, `large-calm/1-campaign_large` and `large-losses/1-faults_large`.
+
 ## With teams, revisions and errands
+
+**At d4768b8f the calm run took 308 s, which is 2.45 times the limit. With a host lost every 5 s it took 720 s,** and storage received 3.5 times as much.
+The two largest causes were a last stage that was dealt to one host, and saves that each loss began again.
 
 The question was written before any machine was borrowed:
 

@@ -1,8 +1,8 @@
 # Who may read what is published
 
 **The problem.** Everything is made in a private folder and renamed into place, so it has the access of the wrong folder. Three routines each mended
-one side of that, for the top folder only. Independent tests found [a closed folder opened](bugs/access-closed-folder-opened-to-its-group.md),
-[a default ACL ignored](bugs/access-delivery-ignores-default-acl.md) and [colleagues shut out](bugs/access-colleagues-shut-out.md).
+one side of that, for the top folder only. Independent tests found [a closed folder opened](bugs/access/access-closed-folder-opened-to-its-group.md),
+[a default ACL ignored](bugs/access/access-delivery-ignores-default-acl.md) and [colleagues shut out](bugs/access/access-colleagues-shut-out.md).
 
 **The rule** is in `io::access`, and `output::access` applies it to a tree just before its rename. A new file or folder is as if made in its place. A folder
 that replaces one has that one's access, as it would if it had been emptied and filled again. A file that replaces one grants only what both would.

@@ -57,7 +57,7 @@ Four bits of the name's hash in a read's order should remove most of that, for a
 
 ## CRAM without a second copy of the reference
 
-The decoder is our own, since htslib [cannot be trusted with a file from outside](bugs/security-05-cram-overflows-heap.md). It
+The decoder is our own, since htslib [cannot be trusted with a file from outside](bugs/access/security-05-cram-overflows-heap.md). It
 takes the letters under each read from the index that the host already holds.
 
 A slice has an MD5 of the reference only if it is of one contig. For the others, a wrong reference would give

@@ -70,9 +70,9 @@ another was added at the top, and the project was moved. On three hosts it then 
 | 9 | An `--overwrite` that is killed between its two renames, and then moved, publishes and exits 1 | False failure | Histories | Mended, with a test in `places.rs` |
 | 10 | A host exited if its trial of tracing was killed | False failure | `check.py` | Mended, and not tried again |
 | 11 | `stream` does not compare a file's mode, date or attributes, nor one that a task opens to append | Wrong answer | By hand | Outside the contract |
-| 12 | A Python script turns a listing, a variable or stdin into a package's setting | Wrong answer | By hand | [Open](bugs/new-python-resume-mixes-what-the-script-makes.md) |
-| 13 | `--overwrite` stops at a damaged file of the old output | False failure | By hand | [Open](bugs/new-call-overwrite-stops-at-a-damaged-file.md) |
-| 14 | A sample that `--reuse` took under a new name is not recognised once the project has moved | False failure | Histories | [Open](bugs/new-call-renamed-reuse-after-a-move.md) |
+| 12 | A Python script turns a listing, a variable or stdin into a package's setting | Wrong answer | By hand | [Open](bugs/python/new-python-resume-mixes-what-the-script-makes.md) |
+| 13 | `--overwrite` stops at a damaged file of the old output | False failure | By hand | [Open](bugs/samples/new-call-overwrite-stops-at-a-damaged-file.md) |
+| 14 | A sample that `--reuse` took under a new name is not recognised once the project has moved | False failure | Histories | [Open](bugs/samples/new-call-renamed-reuse-after-a-move.md) |
 
 Every wrong answer was found by hand, and most lost work by the histories. These attempts by hand found nothing:
 

@@ -53,7 +53,7 @@ The numbers are those of [the list](../check/PROMISES.md). "Held" means that no 
 2. A batch's counters all went to its first group, so the report counted too many bases after a loss. Mended in 1039561d.
 3. Two teams in one record both counted a group that the first had only surveyed. Mended in 56246ad4.
 4. A stop by SIGINT or SIGTERM published folders without recording them, so the resume delivered them again. Mended in d63854fe. In 12 runs since, it recurred twice, each time after a second Ctrl-C had made a host quit at once.
-5. [Mended since](bugs/late-writer-moves-a-published-date.md). An errand that wakes after the commit writes the same bytes into a published file, or sets its date. htslib may then say that the index is older than its data. Five runs met it, two of them on purpose.
+5. [Mended since](bugs/storage/late-writer-moves-a-published-date.md). An errand that wakes after the commit writes the same bytes into a published file, or sets its date. htslib may then say that the index is older than its data. Five runs met it, two of them on purpose.
 6. Mended since. One run left an empty `.deliver.logstep-*` among the delivered folders, from a restarted host's probe.
 
 **The "moment" is a whole delivery.** Folders are recorded a round at a time, so one fault can bring back all of that round's, also those that appear some seconds after it. That happened in 93 runs, to as many as 37 of 40 samples. That has been [mended since](errands.md#deliveries).

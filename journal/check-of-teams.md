@@ -56,6 +56,6 @@ These were judged by reading. None was run.
 | A hang's 300 s count from when it strikes (b1df8bbe) | **Looser by the wait for that, and justified.** The limit is meant to run from the last fault. Each hang uses up a drawn fault, and the hour's limit stands, so a livelock cannot renew it. The seed that led to it, 48530, was not seen to pass by it. |
 | `blame.rs` passes over an exclusion that an old epoch repeats (b1df8bbe) | **Justified.** The same host and reason must have been judged before, and the speaker's epoch must be behind. A second, real exclusion in the same words, from a leader that is already overtaken, is now judged only if the excluded host tells of it. Seed 53704 was not seen to pass by it either. |
 | `seeds.rs` in 4033dc25 | **Stricter.** It adds two tests, and changes no seed or limit. Seeds from 210 to 300 billion no longer edit their job, but no earlier test used those. |
-| `seeds.rs` in 3fafecfb | The ignored replay of ten old seeds is now expected to pass. That is no evidence, since their course has moved, and several of [their causes are open](bugs/new-control-found-by-fresh-seeds.md). |
+| `seeds.rs` in 3fafecfb | The ignored replay of ten old seeds is now expected to pass. That is no evidence, since their course has moved, and several of [their causes are open](bugs/open/new-control-found-by-fresh-seeds.md). |
 | `commit_protocol` in d71f596a and 4033dc25 | **Stricter.** Every scenario and invariant stays, and there are three more scenarios. One gap: "saved twice" and "reduced twice" hold an entry against earlier records, and not against the others of its own. There only the check of counters could notice. |
 | The coordinator's tests in d71f596a | **As strict.** The bench no longer skips a wait that is gone, and `commit` fails unless its record has one change. Three tests are new. |

@@ -8,7 +8,7 @@ The evidence has each position's depth already, so a call should cost no second 
 1. The first stage adds *breakpoints* to the evidence: places where three or more fragments, and one for each 8x of depth, are clipped or lose their mates in the same direction.
 2. The second stage bins a sample's depth by 128 bases, divides by its own median for that GC content, and runs Viterbi over nine states. Its events and its bins go to *tracts* of 256 kb.
 3. The last stage gives events with the same ends one record, and measures everybody else there.
-   In 0.2.0 it merged events that overlap by half, and learnt each locus's frequencies and bias from the cohort. [That gave patients each other's events.](bugs/call-cnv-of-another-patient.md) The figures below are from before the change.
+   In 0.2.0 it merged events that overlap by half, and learnt each locus's frequencies and bias from the cohort. [That gave patients each other's events.](bugs/calls/call-cnv-of-another-patient.md) The figures below are from before the change.
 
 ## Choices
 

@@ -63,7 +63,7 @@ With storage as the limit, the output's reading took the last 10 s of a job, aft
 For eight gzip pairs on six hosts of the rig, with MooseFS at 50 MB/s and three busy cores, the server's last stretch of pure reading fell from 10 s to 4 s at a third of the rate. It served the same 2.64 GB. That is one run each.
 A file that is over four times one node's share is now read by all nodes, as joined files were.
 
-Each folder gets the output's last check. That reads all of any folder under 128 MiB, so the same job with `--deliver` was served 3.15 GB. For a while a folder's check went by the bookmarks of a moment before instead, which [let damage through](bugs/deliver-date-that-moves-late.md).
+Each folder gets the output's last check. That reads all of any folder under 128 MiB, so the same job with `--deliver` was served 3.15 GB. For a while a folder's check went by the bookmarks of a moment before instead, which [let damage through](bugs/samples/deliver-date-that-moves-late.md).
 
 ## What the independent check found
 - The first version trusted any whole folder of a sample that the ledger had delivered. After a resume with another `--deliver`, that could be another person's. Hence the sums of the lists in the log.

@@ -30,7 +30,7 @@ waves unless waiting would cost more. The last host is never excluded. Slow link
 `logstep status`, the report and stderr name each excluded host and the reason. It loses its unsaved work. Its command
 keeps running, and exits with the others. Meanwhile it repeats its trial, ever less often, and returns once it has kept
 passing for 10 s, at half the others' speed or better. It stays out for 10 s at least, and each relapse within half an
-hour makes that four times as long. A sound host is [now and then excluded too](bugs/new-control-sound-host-is-excluded.md), and returns in that way. That has been seen with a file server that starves
+hour makes that four times as long. A sound host is [now and then excluded too](bugs/control/new-control-sound-host-is-excluded.md), and returns in that way. That has been seen with a file server that starves
 some writers, a badly overloaded planner, and a small cluster in which half of a host's peers had bad links.
 
 A host whose mount is wrong exits with that error instead if it sees neither the job's secret nor its log, is the last member, or can reach no other host. The others go on.

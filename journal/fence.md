@@ -6,7 +6,7 @@ Users' jobs still exited 0 with half a file, or with lost lines. A task that sta
 Four tasks that left their writing to the background lost all four files. Hosts that appended to one file on NFS lost each other's lines.
 
 Each such report had brought a rule: a journal of tasks' changes, weights for what may have been undone, signs for files that were begun, a second stop at every call to see whether a file was read, `O_DSYNC` for parts of a file.
-They all tried to infer what a task had meant from calls that two intentions make alike. The last of them, [the signs](bugs/used-killed-attempt-leaves-half-a-file.md), took 650 lines and left seven kinds of case open.
+They all tried to infer what a task had meant from calls that two intentions make alike. The last of them, [the signs](bugs/commands/used-killed-attempt-leaves-half-a-file.md), took 650 lines and left seven kinds of case open.
 
 ## Options
 
@@ -63,7 +63,7 @@ But in the 18 unchanged ones where the folder or its link lay outside `/tmp`, th
 That was not enough, since a resume knew only its own allocation's folder. So each launch notes the planner's, and a file that has gone together with one of those is no change. The same refusal had hit any `$TMPDIR` outside `/tmp`.
 
 That alone would have brought a wrong answer, and so showed one that was there: the listing of the host's `$TMPDIR` itself was never compared, so `cat $SLURM_TMPDIR/*.fq` missed a new file wherever the two variables are equal.
-That rule dated from when tasks kept their own files there. The listing is now compared, less the names that programs give their temporary files. [`/tmp` itself](bugs/used-names-in-tmp.md) has a rule of its own.
+That rule dated from when tasks kept their own files there. The listing is now compared, less the names that programs give their temporary files. [`/tmp` itself](bugs/commands/used-names-in-tmp.md) has a rule of its own.
 
 ## What it has replaced
 

@@ -7,9 +7,9 @@ A host that lacks a mount sees an empty folder. At 74314151 many hosts worked ou
 [voted](second-opinions.md#second-opinions-on-inputs) on counts and sums of them. Each hole in that got a mechanism of its own: envoys, a census, last calls,
 a wait for latecomers, stored disputes. That came to 1,900 lines, and still:
 
-- [A lone host of two](bugs/new-launch-all-who-are-asked-lack-a-mount.md) lost 60% of a sample's reads, with status 0 and no warning.
-- [The only sound host was outvoted](bugs/new-launch-outvoted-by-count.md) if the bare mount point held more bytes than its mount.
-- [Files that moved about](bugs/new-launch-changing-folder-makes-a-dispute.md) stopped the job, and sums could not tell when a dispute was over.
+- [A lone host of two](bugs/launch/new-launch-all-who-are-asked-lack-a-mount.md) lost 60% of a sample's reads, with status 0 and no warning.
+- [The only sound host was outvoted](bugs/launch/new-launch-outvoted-by-count.md) if the bare mount point held more bytes than its mount.
+- [Files that moved about](bugs/launch/new-launch-changing-folder-makes-a-dispute.md) stopped the job, and sums could not tell when a dispute was over.
 - Ten million pairs of files took about 240 million requests to list.
 
 A missing mount can hide a file only from a wildcard or a folder. Once the file has a name, it gives an error. All the trouble came of finding names more than once,

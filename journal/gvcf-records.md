@@ -35,9 +35,9 @@ Of 152 SNPs and indels of up to 30 bases at 5%, all had a record at 300x and at 
 
 **The circle.** Reads that crossed the origin were clipped, and the clips assembled into a breakpoint, which cut 8 bases off every read. Mates across it were improper, which cast doubt on 400 bases at each end.
 A second, shifted copy in the index is the usual cure, but needs a new index, and leaves each read with two places. Instead a fragment near the origin is unrolled after alignment, and cut there again (`read/circle.rs`).
-For an indel [at the origin itself](bugs/new-call-indel-at-the-origin.md), the caller's reference runs on round the circle too.
+For an indel [at the origin itself](bugs/calls/new-call-indel-at-the-origin.md), the caller's reference runs on round the circle too.
 
-**`N`.** See [its page](bugs/new-call-unknown-base-deleted.md).
+**`N`.** See [its page](bugs/calls/new-call-unknown-base-deleted.md).
 
 ## One record at a position
 

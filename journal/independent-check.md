@@ -656,9 +656,9 @@ BAM files with whole records hidden in tags, and 0.1.0's half-finished samples. 
 ### What it found
 
 1. **Lost reads, mended in 061c027a.** samtools could not decode a CRAM container whose reads all had no bases, though the job ended with 0. Trimmers leave such reads. 0.1.0 was right.
-2. **`--cram` passes `--memory` plus 48 MiB with many threads.** A node of 64 MiB and 8 threads held 123 MiB, and one of 128 MiB and 32 threads held 253. 0.1.0 held 135 in the first case. At af13eccb the first case still held 116, for [a second cause](bugs/new-call-cram-memory-of-each-thread.md), which has since been mended.
+2. **`--cram` passes `--memory` plus 48 MiB with many threads.** A node of 64 MiB and 8 threads held 123 MiB, and one of 128 MiB and 32 threads held 253. 0.1.0 held 135 in the first case. At af13eccb the first case still held 116, for [a second cause](bugs/calls/new-call-cram-memory-of-each-thread.md), which has since been mended.
 3. **A false refusal, mended in 7e7a0f8d.** A script that imported joblib before logstep could not resume.
-4. [A `chmod` of a large file that a mapper reads](bugs/new-stream-large-file-in-doubt.md) takes `--trust-dates`. It is open.
+4. [A `chmod` of a large file that a mapper reads](bugs/open/new-stream-large-file-in-doubt.md) takes `--trust-dates`. It is open.
 5. Some duplicates' supplementary records are not flagged, as in 0.1.0. The guide now says so, and `odd_reads.py` leaves that flag out. The first 30 seeds, in which 8 showed it, are not in the table.
 6. Where comments are most of a FASTQ file's text, the CRAM's unmapped reads come in another order than without them. The records are the same, and so are the bytes on any cluster.
    `odd_reads.py` still fails for it, as with seed 5200413.
@@ -749,7 +749,7 @@ All five had status 0, and none needed a fault.
 | 1 | **Another person's genotypes.** A sheet that swaps two names by `was` was pinned again, from the output that already had the swap. That swapped them back | Refused since 849f4a31, and tried again. It still happens if the sheet's paths have been changed too, since `was` is then all that there is to go by |
 | 2 | **A person left out.** Two sites' sheets each had a `P0001`, with the reads gone. `pin` made one row of them | Refused since 849f4a31, and tried again |
 | 3 | **An opened folder.** A pinned sample was renamed, and its new delivered folder did not take the mode of the old one. Former names were sought by rows alone, which a pinned sample lacks | Mended: they are sought by id too. Both new tests fail without that |
-| 4 | **Fewer reads.** A sample that was dropped, and put back after a purge, is called from what is left. d638dbd3 refused | [Open](bugs/sample-put-back-after-a-purge.md) |
+| 4 | **Fewer reads.** A sample that was dropped, and put back after a purge, is called from what is left. d638dbd3 refused | [Open](bugs/samples/sample-put-back-after-a-purge.md) |
 | 5 | **A stale gVCF.** With d638dbd3's evidence and `--mix-callers`, the output gets a gVCF with `PGT`, and the delivered folder keeps one without | Left, since a folder is written once. The guide and the changelog say so |
 
 These refusals are needless, and remain:
@@ -786,7 +786,7 @@ It followed the new filters, contigs' roles and inputs, with simulated reads unl
 | SNPs between two insertions of one chromosome | 25 of 25 | 7 | Mended |
 | True losses of copies, with 10% of another person's reads | All | Only two short ones | Mended |
 | Steps in copies within a gain | 4 of 4 | 0 | Mended |
-| Deletions with an intron's ends, and SNPs between replaced blocks, at uneven depth | 50 of 50 | 40 | [Mended](bugs/call-true-variants-taken-for-foreign.md) |
+| Deletions with an intron's ends, and SNPs between replaced blocks, at uneven depth | 50 of 50 | 40 | [Mended](bugs/calls/call-true-variants-taken-for-foreign.md) |
 | The X of a human reference with yeast added | | An autosome | Mended |
 | d638dbd3's evidence, made with other ALT contigs than today's | | Reused | Refused |
 | Primers that an unknown tool has clipped, in logstep's CRAM or for another reference | | 25 of 65 calls wrong | Mended, and refused |

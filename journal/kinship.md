@@ -22,7 +22,7 @@ A parent and a sibling have the same kinship. Telling them apart takes the count
 
 ## Only where both have reads
 
-The sketch above was that of 0.2.0. It took a site without reads for `0/0`, so [exomes came out unrelated](bugs/call-exome-kinship.md). The errors in this table are reckoned, not measured.
+The sketch above was that of 0.2.0. It took a site without reads for `0/0`, so [exomes came out unrelated](bugs/calls/call-exome-kinship.md). The errors in this table are reckoned, not measured.
 
 | Option | Verdict |
 | --- | --- |

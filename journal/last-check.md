@@ -110,7 +110,7 @@ A bookmark is a small file in `scratch/` that says: after the file was given thi
 still bears that date, and leaves the date alone. Otherwise it sets a new date, and starts from the first byte. The last check accepts a file whose date is that of a
 complete bookmark. So every byte is still read after the date that the last look finds, and nothing was added to a message or a record. A new launch ignores
 old bookmarks, since it may come weeks later. A bit that flips on a disk now goes unseen from the reading in any epoch of the launch, not only the last.
-Since then, [every file of over 1 MiB has one](bugs/large-outputs-02-assembly-restarts-from-zero.md), and [so has the last check](bugs/large-outputs-03-last-check-restarts-from-zero.md).
+Since then, [every file of over 1 MiB has one](bugs/storage/large-outputs-02-assembly-restarts-from-zero.md), and [so has the last check](bugs/storage/large-outputs-03-last-check-restarts-from-zero.md).
 
 `bench/read-back`: a file that takes 20 s to read, and another host killed every 8 s. Three runs each, alternately:
 
@@ -119,7 +119,7 @@ Since then, [every file of over 1 MiB has one](bugs/large-outputs-02-assembly-re
 | 40ce9da | Never, in 80 s | | 3.7 to 3.8 |
 | Now | Each time, with the right output | 31, 42, 25 | 1.12, 1.42, 1.04 |
 
-Joined files are now [kept across epochs too](bugs/large-outputs-02-assembly-restarts-from-zero.md), and read back before the seal.
+Joined files are now [kept across epochs too](bugs/storage/large-outputs-02-assembly-restarts-from-zero.md), and read back before the seal.
 
 ## A third: that a deleted folder can be told from a removed output
 A sealed folder that is deleted loses the job. In 0fd6824 we took it for withdrawn if the saved work was

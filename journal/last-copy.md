@@ -5,7 +5,7 @@ The choice among rivals that this page describes has been replaced by [pinned sh
 ## The problem
 
 A consortium archives its FASTQ once it has CRAMs. It then tops samples up, corrects mix-ups and withdraws people. With those chores, 0.2.0
-[deleted the only CRAM](bugs/overwrite-deletes-the-only-cram.md), or [gave one patient another's genotypes](bugs/reuse-puts-back-superseded-evidence.md), and exited 0.
+[deleted the only CRAM](bugs/samples/overwrite-deletes-the-only-cram.md), or [gave one patient another's genotypes](bugs/samples/reuse-puts-back-superseded-evidence.md), and exited 0.
 
 There were two causes. Deletion was guarded from the new sheet, days before it happened. And five routines said whether evidence stood, each over other candidates.
 
@@ -60,7 +60,7 @@ In the three failures, a delivered folder that was about to be replaced was not 
 
 In the last row, the refusal came of an undone run's folder that counted for ever, and is mended. The two wrong samples were saved work that an `undo` had brought back, while the undone run had read newer lanes.
 That is what `undo` promises, so the model now allows it. Five more seeds failed only as the model demanded the reuse of an output that it had shipped.
-Of 240 later seeds, from 220,000, two failed, and the model was changed for both. One took a refused sample for saved. In the other, an output was moved away and a lane purged, and the sample was called from the rest. That was [a bug](bugs/reuse-sees-only-the-folders-that-it-is-given.md), and the model forbids it again.
+Of 240 later seeds, from 220,000, two failed, and the model was changed for both. One took a refused sample for saved. In the other, an output was moved away and a lane purged, and the sample was called from the rest. That was [a bug](bugs/samples/reuse-sees-only-the-folders-that-it-is-given.md), and the model forbids it again.
 
 Earlier runs served to mend the model, and are not counted. It had demanded success of a rerun between true rivals, which may add to 0.2.0's refusals, and had not looked again after an undo. With the two new chores, 6 of 200 seeds failed, as it demanded a deleted delivery, or success with one lane under two patients. One run ended when the machine had no processes left.
 

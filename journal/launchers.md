@@ -15,7 +15,7 @@ Code: `crates/launcher`. A *task* here is a process that the launcher starts, an
 
 Job numbers repeat: a requeued job keeps its own, and MPICH gives none. So a host trusts no name. It believes only a
 roster that holds the random number that it has just drawn. The price is that a host must be there when the roster
-is written. [A later one](bugs/known-07-one-host-does-not-start.md) only stands by.
+is written. [A later one](bugs/launch/known-07-one-host-does-not-start.md) only stands by.
 
 **Several tasks on a host** must share one copy of the index, so the first becomes the host's command and the others
 wait on a Unix socket for its exit status. They block the stop signals, since mpirun ends the job when any task exits

@@ -17,7 +17,7 @@ four million, and are then one, as all were before.
 ## The read groups of BAM files
 
 A CRAM record names its read group by its place in the header, and a region's reducer hears nothing of the other regions. At first a BAM file's groups were
-[simply dropped](bugs/new-call-cram-forgets-libraries.md).
+[simply dropped](bugs/calls/new-call-cram-forgets-libraries.md).
 
 | Option | Why not |
 | --- | --- |

@@ -4,7 +4,7 @@
 
 The tracer sees every stage of a pipeline end, but not whether the command deals with the last one's status.
 When `b` fails, `a | b && c; d` and `a | b || d` make the same system calls and set off the same traps. The first has lost data, and the second is sound.
-Only the text tells them apart. An ERR trap [missed the first](bugs/stream-failed-stage-counts.md).
+Only the text tells them apart. An ERR trap [missed the first](bugs/commands/stream-failed-stage-counts.md).
 
 ## Options
 

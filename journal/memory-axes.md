@@ -11,17 +11,17 @@ With `--memory 64MiB` the limit is 112 MiB, and a few KB more for each sample.
 
 | Axis | Size | At first | Now | What grew |
 | --- | --- | --- | --- | --- |
-| Lanes | One sample of 100,000 pairs of files | **181** | 109 | Copies of its receipts. [Under 1 KB a file is left](bugs/memory-sample-of-very-many-files.md) |
+| Lanes | One sample of 100,000 pairs of files | **181** | 109 | Copies of its receipts. [Under 1 KB a file is left](bugs/memory/memory-sample-of-very-many-files.md) |
 | Tasks | Ten million, in `stream` | 100 and **120** | 77 | Freed memory between tiny runs, and whole plans that the leader read for their heads |
 | Samples | 10,000, of 20 lanes each | 156 | 122 | The names in `provenance.json`, which are now 131,072 at most, and the lists of output files |
 | Depth | A million, on a target of 1 kb, in lanes of 500 pairs | Not run | 73 | |
 | Contigs | 30,000 | 34 | 36 | |
 
-"At first" already has [receipts that spill](bugs/memory-receipts-of-many-tasks.md). Without those, 400,000 tasks took 300 MiB, and now take 15.
+"At first" already has [receipts that spill](bugs/memory/memory-receipts-of-many-tasks.md). Without those, 400,000 tasks took 300 MiB, and now take 15.
 
 ## Ten million lanes
 
-1,000 patients of 10,000 lanes ran with `--cram --gvcf`, on three nodes of 192 MiB and a reference of 30 Mb. We killed the job as it began [its last check](bugs/last-check-of-inputs-restarts.md), so that the next launch had to look at all
+1,000 patients of 10,000 lanes ran with `--cram --gvcf`, on three nodes of 192 MiB and a reference of 30 Mb. We killed the job as it began [its last check](bugs/launch/last-check-of-inputs-restarts.md), so that the next launch had to look at all
 20 million files. Throughout that check we killed the leader every 5 s.
 
 | | Largest node | Host |
@@ -31,7 +31,7 @@ With `--memory 64MiB` the limit is 112 MiB, and a few KB more for each sample.
 | Its check, which ended after 25 kills | 63 MiB, where [0.2.0's leader took 630](scale-on-one-machine.md#ten-million-lanes) | 63 MiB |
 | The output | 106 MiB | 34 MiB |
 
-Planning went through all receipts in about 20 s, on one host. It has since got [a bookmark](bugs/planning-reviews-receipts-from-zero.md).
+Planning went through all receipts in about 20 s, on one host. It has since got [a bookmark](bugs/launch/planning-reviews-receipts-from-zero.md).
 
 ## Wrong guesses
 

@@ -59,7 +59,7 @@ A record's spare is taken to appear with the record, and each write of one is he
 
 In a further scenario, the rival has an edited mapper and `--overwrite`. It must use none of the old work, and the output must be the old one until
 the new one is sealed, and the new one for good once it is there. That holds. The first leader dies there once it has tried its rename, since it would
-otherwise have over 500,000 histories. A search that let it go on found [a false failure](bugs/new-state-late-clean-up-fails-overwrite.md), which is mended.
+otherwise have over 500,000 histories. A search that let it go on found [a false failure](bugs/storage/new-state-late-clean-up-fails-overwrite.md), which is mended.
 
 Another finding is left. A replaced leader that wakes during or after the final clean-up finds a folder without its marker, and
 tells its host that its mount is wrong. The checker allows that only once the output is in place.

@@ -26,7 +26,7 @@ Steps, saves and commits have the same formula: the least for their kind, or ten
 The judge had a module for each gauge. It is now one table, with one rule for a bad mark, one for a streak and one for a debt. What went:
 
 - Loading had its own limit, and a clock that was carried across epochs and guessed by a new leader. Hosts now report how long they took.
-- Of two hosts, the one whose reports paused was guessed at. [Nobody is](bugs/new-control-junior-of-two-is-blamed.md).
+- Of two hosts, the one whose reports paused was guessed at. [Nobody is](bugs/control/new-control-junior-of-two-is-blamed.md).
 - A crawling link ordered both a save and a test write. The test write is enough.
 - Failed steps were kept twice, once to blame the work and once the host. One list now gives each failure a *charge*, which is proven after so many epochs.
 

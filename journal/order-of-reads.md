@@ -1,7 +1,7 @@
 # The order of the reads
 
-**The problem.** The same reads gave other calls in another order, in other lanes or from a BAM file, so [`--reuse` could differ from a run from scratch](bugs/call-order-of-reads.md).
-The same cause [filtered long amplicons](bugs/call-long-inserts-improper.md). Now a map task learns nothing from its reads, and a reducer sees them in an order of their contents.
+**The problem.** The same reads gave other calls in another order, in other lanes or from a BAM file, so [`--reuse` could differ from a run from scratch](bugs/calls/call-order-of-reads.md).
+The same cause [filtered long amplicons](bugs/calls/call-long-inserts-improper.md). Now a map task learns nothing from its reads, and a reducer sees them in an order of their contents.
 
 | What depended on the order | Now | Options that lost |
 | --- | --- | --- |

@@ -16,7 +16,7 @@ But a call that fails does so at once. Four seconds of EIO spent three epochs, a
 
 The second limit is for work that takes over 30 s to reach a bad block. While storage does not answer at all, no epoch opens and no task is tried again, so such an outage may last for any time.
 The rule replaces the six errors of a task, and the flag that gave a lone host one more commit. A leader repeats its calls within its epoch, and steps down only after those 30 s. Hand-overs lapse after half an hour.
-If the log takes no write either, the work is not at fault, and [hosts wait for 15 minutes](bugs/awaited-for-ever.md).
+If the log takes no write either, the work is not at fault, and [hosts wait for 15 minutes](bugs/control/awaited-for-ever.md).
 
 ## Kills
 

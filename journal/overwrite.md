@@ -39,7 +39,7 @@ Only the files in the old output's own list are deleted. A folder that holds oth
 
 ## Taking it back
 The first design deleted the discarded work in the new launch's first sweep. So it had to know that the old job was dead and not paused, and it asked a lock on the file server.
-That was [wrong both ways](bugs/new-state-paused-job-overwritten.md), and no help against a mistyped command, which is the likelier way to lose a campaign.
+That was [wrong both ways](bugs/storage/new-state-paused-job-overwritten.md), and no help against a mistyped command, which is the likelier way to lose a campaign.
 
 Now a launch lists the log's lengths at which a ledger was superseded, and later launches carry the list on. Sweeps and releases spare those ledgers' files, and the last clean-up takes all.
 
@@ -49,7 +49,7 @@ Now a launch lists the log's lengths at which a ledger was superseded, and later
 | Copy the old phases to the end of the log | Not built. A campaign has thousands, and a kill would leave half. |
 | **`logstep undo` appends one record, which says how many of the earlier ones count** | Chosen. It fences a running launch like any record. All who read the log backwards share one iterator, which jumps there, so receipts and listings follow with no code of their own. |
 
-A finished job's old output stays until the new one is in place, and `undo` [appends its seal again](bugs/undo-of-finished-job-refused.md).
+A finished job's old output stays until the new one is in place, and `undo` [appends its seal again](bugs/storage/undo-of-finished-job-refused.md).
 
 ## Tests
 A preloaded library kills or pauses a whole run just before its n-th change to a name, for every n (`crates/cli/tests/processes/overwrite.rs`).
@@ -59,7 +59,7 @@ At first it missed the latter, because the signal stopped a thread only after it
 ## What is left
 - A finished job keeps no map output, so a new reducer costs it everything.
 - A process of the old run that is paused between finding a work folder empty and removing it can fail the new launch. The same command then resumes.
-- A single host that starts late with the old command and `--overwrite` cannot be told from a user who has changed their mind, [once the newer job has finished](bugs/overwrite-late-host-replaces-newer-job.md).
+- A single host that starts late with the old command and `--overwrite` cannot be told from a user who has changed their mind, [once the newer job has finished](bugs/storage/overwrite-late-host-replaces-newer-job.md).
 
 ## In detail
 

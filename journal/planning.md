@@ -29,7 +29,7 @@ own ways, which we have not measured. So each folder is listed once, and its fil
 the listing's order. Links, new files and anything amiss get the old, closer look. The stamps are
 the same, so the tasks, the refusals and the errors are too.
 
-This has since been taken out: [a cached listing can hide an edit](bugs/new-state-cache-hides-a-change.md).
+This has since been taken out: [a cached listing can hide an edit](bugs/storage/new-state-cache-hides-a-change.md).
 
 Alternately, on a quiet machine:
 

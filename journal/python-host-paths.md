@@ -43,7 +43,7 @@ The price is that a change to the tasks' SQLite database counts even if it only 
 
 ## Files that a call leaves open
 
-`_left_open.py` flushed those after each call, and searched for objects that would need closing. It was kept for host paths, where [rows were lost with the worker](bugs/new-python-file-left-open.md).
+`_left_open.py` flushed those after each call, and searched for objects that would need closing. It was kept for host paths, where [rows were lost with the worker](bugs/python/new-python-file-left-open.md).
 Now the rule of `logstep.out()` holds there too: a call that leaves a file open fails. That takes 20 lines for 165. It refuses a plain file or a lock that a worker keeps, which used to pass. Logs and SQLite's databases still do.
 
 ## Test

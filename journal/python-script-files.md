@@ -5,8 +5,8 @@ This is about d638dbd3, which has the code. [Pure steps and one driver](python-o
 ## The problem
 In 0.2.0 a script could exit 0 with emptied, doubled or missing files. There were two causes.
 
-- A resume [skipped saved steps, and ran the script's code again](bugs/python-resume-spoils-files.md) on files that had moved on.
-- [Other hosts' writes were pretended](bugs/python-other-hosts-spoil-files.md), which held only until a script read back, appended, removed or kept a file open.
+- A resume [skipped saved steps, and ran the script's code again](bugs/python/python-resume-spoils-files.md) on files that had moved on.
+- [Other hosts' writes were pretended](bugs/python/python-other-hosts-spoil-files.md), which held only until a script read back, appended, removed or kept a file open.
 
 ## Other hosts
 | Option | Outcome |

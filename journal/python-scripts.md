@@ -48,7 +48,7 @@ The engine holds a task's file to being there, and no shorter. That misses an ar
 
 ## The environment and the arguments
 At first the script kept its own environment, since the state folder is only known at the `Job`. Only the variables that its code named were compared, and only the arguments that spelt no option's value.
-Both guesses [mixed two versions](bugs/new-python-resume-mixes-what-the-script-makes.md).
+Both guesses [mixed two versions](bugs/python/new-python-resume-mixes-what-the-script-makes.md).
 
 | For variables | Outcome |
 | --- | --- |

@@ -50,7 +50,7 @@ A profile of that version had the rechunk read its input three times, and a redu
 | The input's checksums | A chunk of a Zarr array counts as a file in `tasks` does: beyond 1 MiB it has only its stamp. That also spares the reading as the step ends. Mounts without change times keep the sums | Dropping the sums of all files that the first task does not read, which would refuse a resume for any table that a script makes anew. Summing through a memory map, which would only hide the reading from the modelled server |
 | A reducer's files | From 256 KiB on, the node sums, syncs and links the task's own file, unless that has a second name or other permissions than a copy would | A rename, which would break a link to it beside it |
 | The script's check of its output | Linked files of a large step that is under an hour old go by their dates, as in [the last check](last-check.md) | Reading all of them on one host |
-| The output's pairs | The script still copies them | Linking them, which was built and taken back: [output and step could be changed through each other](bugs/new-python-output-linked-to-saved-step.md) |
+| The output's pairs | The script still copies them | Linking them, which was built and taken back: [output and step could be changed through each other](bugs/python/new-python-output-linked-to-saved-step.md) |
 | Pickling | A large value's pickler notices the script's classes and foreign byte orders itself | Searching the pickle for them. That was 7.5% of the rechunk's samples, and a chance match had the value pickled again |
 | pandas' guessed types | Each bucket notes a digest of its types. If those differ, one more step writes the files again with one schema | Types from the input, which say nothing of the columns that `reduce` makes |
 

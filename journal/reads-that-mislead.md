@@ -81,7 +81,7 @@ A lone skip is an intron if it has the usual ends, `GT` and `AG`, and has not lo
 
 ## Weighing the shape and the depth
 
-The shares above [lost true variants](bugs/call-true-variants-taken-for-foreign.md), and are gone. They judged some 30 reads against the whole pile's depth. Now `pile/foreign/depth.rs` gives odds, from three things that the shares left out:
+The shares above [lost true variants](bugs/calls/call-true-variants-taken-for-foreign.md), and are gone. They judged some 30 reads against the whole pile's depth. Now `pile/foreign/depth.rs` gives odds, from three things that the shares left out:
 
 - **A chromosome that leaves the reference comes back,** and a microbe does not. So the shape sets the odds to start from: 6 dB for foreign reads without a return, and 19 dB against with one, or less if what is skipped has an intron's ends.
 - **It is missing all the way.** The depth is taken over the whole stretch up to that return, which has several times the reads of an edge.

@@ -6,7 +6,7 @@ Saved work is good only while the inputs hold what it has read. 0.1.0 told that 
 could not tell a `chmod` from an edit whose date was put back, and asked the user for an *excuse*. Reviews of that release found:
 
 - A `chmod`, a hard link or a migration stopped a job that was reading a sliced lane. Lanes that came back from `tar`, which keeps whole seconds, cost all saved work.
-- An edit was still missed by the rerun of a `--reuse`, and just after an excuse ([storage 16](bugs/storage-16-swapped-inputs-unnoticed.md), [excuses](bugs/new-state-excuse-hides-later-edits.md)).
+- An edit was still missed by the rerun of a `--reuse`, and just after an excuse ([storage 16](bugs/storage/storage-16-swapped-inputs-unnoticed.md), [excuses](bugs/storage/new-state-excuse-hides-later-edits.md)).
 - A large lane was asked for 2.97 times: to prefetch it, to inflate it, and to hash it for `--reuse`. Excerpts cost MooseFS 1 to 2 MB a file, for its read-ahead. The report showed none of it.
 - Four fifths of a sliced lane came in reads of 128 KiB with read-ahead off, each of which is a request of its own on Lustre.
 

@@ -10,7 +10,7 @@ diploid. Neither comes with an `.alt` file, so variants under their ALT contigs 
 | --- | --- | --- |
 | Refuse an unmasked Y | Ten lines | The commonest downloads would not work |
 | Mask Y in `logstep index` | Nothing to do in a job | A new index has another digest, which old evidence names. A CRAM needs the true letters. `index` does not see `--par` |
-| Treat the copies as ALT contigs | No new index, and both aligners have the rule already | A mate that is sought beside Y's own sequence lands in the copy, so [variants near the boundary passed twice](bugs/new-call-par-edge-called-twice.md) |
+| Treat the copies as ALT contigs | No new index, and both aligners have the rule already | A mate that is sought beside Y's own sequence lands in the copy, so [variants near the boundary passed twice](bugs/calls/new-call-par-edge-called-twice.md) |
 | **Mask the copies as the index is opened** | No new index, and the aligner and the caller see what a masked reference has | One comparison whenever the fast path reads the genome, and a second view of it for CRAMs |
 
 The third was built first, and the fourth replaced it. All 28 variants pass with either.

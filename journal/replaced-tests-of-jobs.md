@@ -64,7 +64,7 @@ Jobs were tiny, on three cores of a crowded machine. NFS, real hosts, large file
 | Find | Outcome |
 | --- | --- |
 | Keys, or chunked tasks, that shared a call shared `$LOGSTEP_OUT`. Of three programs' files of one name, the last was published with status 0. `logstep.out()` did not list what a later key's program had made. | Mended. Each item that starts a process has its own folder. |
-| A kept pool, or a cached path, [wrote in an earlier call's folder](bugs/python-earlier-calls-folder.md). Two files of six were published, with status 0. | Mended. |
+| A kept pool, or a cached path, [wrote in an earlier call's folder](bugs/python/python-earlier-calls-folder.md). Two files of six were published, with status 0. | Mended. |
 | A script that had appended under d638dbd3 appended again at its resume. | Mended. The old ledger shows such a file. |
 | An upgrade that changes `$PYTHONPATH` restarts the script with the old module, which fails with `unknown variant`. | Open. Give `host_var="PYTHONPATH"`, which was not tried. |
 | A combiner of `stream` has no `$LOGSTEP_TASK` to name its file after. | Open, and loud: two tasks then use one name. |

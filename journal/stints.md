@@ -10,7 +10,7 @@ A user's reducer may take hours over a few kilobytes. The ledger knew only a pre
 
 | Option | Result |
 | --- | --- |
-| Time the waves, from a small one on | Built (27399bac), and [removed](bugs/new-timed-waves.md). Every wave is a barrier, and quick jobs paid for it too |
+| Time the waves, from a small one on | Built (27399bac), and [removed](bugs/commands/new-timed-waves.md). Every wave is a barrier, and quick jobs paid for it too |
 | Give up a late wave, and start again smaller | Kept for the stages before the last. It costs quick jobs nothing, but repeats calls, which commands with side effects must be spared |
 | Have all nodes stop at a deadline, and commit in rounds | Not built. Each round waits for its slowest key |
 | **End each call by its own clock, and commit parts out of order** | Kept for the last stage |

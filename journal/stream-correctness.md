@@ -61,7 +61,7 @@ Those are five alternating rounds of `bench/tiny-files` at 10bf6fa on a quiet 32
 kernel's cache and equal outputs. A file server was not tried.
 
 ## The traps' blind spots
-The traps and tree-sitter have since gone: see [why](bugs/jobs-02-failure-before-and.md).
+The traps and tree-sitter have since gone: see [why](bugs/commands/jobs-02-failure-before-and.md).
 
 Three forms still lost lines with status 0: a pipeline that ends an `eval`, one in the background, and `( (a) | (b) )`.
 In each, no simple command runs in the shell that waits for the pipeline, so no trap does. We first only documented them.

@@ -66,7 +66,7 @@ The shorter wait grows again with each gap that turns out to be harmless.
 ## Joining the output
 
 A file that several hosts join used to start from nothing when one of them was lost, so one large CRAM file never got finished. An epoch now takes over the file that the last began,
-and keeps the stretches that are synced. What is left of the problem is in [its page](bugs/large-outputs-02-assembly-restarts-from-zero.md).
+and keeps the stretches that are synced. What is left of the problem is in [its page](bugs/storage/large-outputs-02-assembly-restarts-from-zero.md).
 
 ## What the simulator's streams found
 

@@ -1,8 +1,8 @@
 # Thinning, and what must not notice it
 
 Piles are thinned to about 250 reads, so a genome of 300x is thinned everywhere. Three bugs came of counting reads after that:
-[no mask](bugs/large-inputs-01-no-mask-in-deep-samples.md), [wrong duplications](bugs/large-inputs-03-deep-duplications-heterozygous.md)
-and [starved neighbours](bugs/calls-03-thinning-starves-neighbour.md). The rule now is that whatever compares one depth with another
+[no mask](bugs/calls/large-inputs-01-no-mask-in-deep-samples.md), [wrong duplications](bugs/calls/large-inputs-03-deep-duplications-heterozygous.md)
+and [starved neighbours](bugs/calls/calls-03-thinning-starves-neighbour.md). The rule now is that whatever compares one depth with another
 undoes the thinning first. Shares at one position, such as `AB`, `FS` and `QD`, need not. `DP` and `AD` stay thinned.
 
 | What counts reads | How it allows for thinning |
@@ -33,8 +33,8 @@ usual size, and of one seed, so a few errors either way are chance.
 | SNP sites in 15 people with a missing paralogue | 870 and 862 | 7 | 7 | 53 | 2 |
 
 Nothing has changed at 30x. The two depths draw other people for HLA. A tenth of the reads of those at 300x gives 696 errors, so
-HLA was 9% worse at 300x than at 30x. The cause was [reads from elsewhere](bugs/new-call-strays-pass-at-300x.md), and that page has a newer
-table, of more seeds. The table is from before [a change to `StrandBias`](bugs/new-call-deep-homozygotes-fail-strand-bias.md),
+HLA was 9% worse at 300x than at 30x. The cause was [reads from elsewhere](bugs/calls/new-call-strays-pass-at-300x.md), and that page has a newer
+table, of more seeds. The table is from before [a change to `StrandBias`](bugs/calls/new-call-deep-homozygotes-fail-strand-bias.md),
 which saves 6 more errors in the duplications, and 2 in the paralogues.
 
 | Wrong genotypes in tandem duplications of 80 to 250 bases, of 240 | 30x | 100x | 300x | 600x |
@@ -46,9 +46,9 @@ which saves 6 more errors in the duplications, and 2 in the paralogues.
 
 ## After a tester's finds
 
-The fixes for [shares of clear reads](bugs/new-call-shares-of-clear-reads.md), [many copies](bugs/new-call-many-copies-not-masked.md),
-[doubled duplications](bugs/new-call-duplication-called-twice.md), [grown repeats](bugs/new-call-grown-repeat-wrong-length.md),
-[triplications](bugs/new-call-triplication-called-as-duplication.md) and [rival alleles](bugs/new-call-rival-alleles-hide-a-site.md), on sets made in the same way.
+The fixes for [shares of clear reads](bugs/calls/new-call-shares-of-clear-reads.md), [many copies](bugs/calls/new-call-many-copies-not-masked.md),
+[doubled duplications](bugs/calls/new-call-duplication-called-twice.md), [grown repeats](bugs/calls/new-call-grown-repeat-wrong-length.md),
+[triplications](bugs/calls/new-call-triplication-called-as-duplication.md) and [rival alleles](bugs/calls/new-call-rival-alleles-hide-a-site.md), on sets made in the same way.
 These are sums over seeds 561204, 830917 and 294466, and rows with a star have only the first. HLA was looked at in choosing between two forms of the second fix.
 
 | | Of | 30x, before | after | 300x, before | after |
@@ -68,7 +68,7 @@ These are sums over seeds 561204, 830917 and 294466, and rows with a star have o
 
 HLA is 2% worse at 300x, and worse with each seed. With the first, nearly all of that is one place, where strays are a fifth of the reads.
 
-The table is from before [a change to the merging of mates](bugs/new-call-amplicon-insertion-lost.md). With that, HLA has 1,444 errors at 30x and 1,944 at 300x,
+The table is from before [a change to the merging of mates](bugs/calls/new-call-amplicon-insertion-lost.md). With that, HLA has 1,444 errors at 30x and 1,944 at 300x,
 and the paralogues have 492 at 300x. No other figure moves by more than 4. At 300x, HLA has 1,828 if clipped mates that stay apart give up their overlap again,
 and 1,754 if mates are not merged by their bases either.
 
@@ -93,7 +93,7 @@ The same sets again, against 27d24a8. These are sums over the three seeds, and r
 | Real reads of HG002 and NA12878, at their own depths | 432 | 4 | 4 | | |
 
 At 30x no kind is worse beyond chance. At 300x none is worse than at 30x but HLA. A tenth of the same people's reads gives 1,710 errors there, so 300x is 5% worse:
-689 against 641, 641 against 561, and 463 against 508. One such set moves by a tenth by chance, but [strays](bugs/new-call-strays-pass-at-300x.md) are a known cause.
+689 against 641, 641 against 561, and 463 against 508. One such set moves by a tenth by chance, but [strays](bugs/calls/new-call-strays-pass-at-300x.md) are a known cause.
 
 The sets of full size, at 30x and with seed 561204, compare so with `bench/results/accuracy.json`. The rivals, `ceu`, `calibration` and `breakpoints` were not run again.
 

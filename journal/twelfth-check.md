@@ -21,7 +21,7 @@ The eleventh check ended with a run at 0470a2e0.
 | 6800167 | **A wrong answer.** After R1 and R2 were swapped, a delivered folder kept its old CRAM | [Mended](checksums.md) |
 | 6800058 | With a host that lacked a mount, `--keep-going` failed before it had delivered | Mended |
 | 6800157 | A host that joined as `--overwrite` ended exited 1 | Mended |
-| 6810016 | A host with a wrong mount exited 1 | [A stated limit](bugs/new-errors-first-look-fails.md): it had started on that mount. The judge looks only at a host's last fault, and is unchanged |
+| 6810016 | A host with a wrong mount exited 1 | [A stated limit](bugs/control/new-errors-first-look-fails.md): it had started on that mount. The judge looks only at a host's last fault, and is unchanged |
 | 6820003 | A lone host that was struck every second never finished | Losses now count across launches. A host must still live long enough to save |
 
 The wrong answer came in the last minutes, after some 500 histories that deliver. It needed no fault, and nor had any other wrong answer of that check.
@@ -82,7 +82,7 @@ The seeds are from 224,800,000, with about ten runnable threads for each core. N
 - The four failures under Slurm were the harness's. Since the watcher starts a Python script's engine, it took that engine for a node, and killed it. It now picks real nodes, and those seeds pass.
 
 At 92c12f3a, 146 of the 148 scripts of [the old bugs](bugs/README.md) were right, six of them [adapted](replaced-tests.md#the-reviews-scripts). The others meet stated behaviour:
-[damage after the last reading](bugs/known-11-damage-after-the-last-reading.md), and `--overwrite` of a finished `stream`.
+[damage after the last reading](bugs/storage/known-11-damage-after-the-last-reading.md), and `--overwrite` of a finished `stream`.
 
 Not covered: Lustre, GPFS, real reads, more than 40 hosts in an allocation, and the examples in Rust and Nextflow.
 

@@ -13,7 +13,7 @@ harmless changes were refused. No reading of text can tell what a program will o
 
 | Option | Result |
 | --- | --- |
-| A preloaded library that wraps `open` | [Tried before](bugs/new-stream-resume-mixes-unnamed-data.md). It misses static programs and `env -i`, and sees no signal. |
+| A preloaded library that wraps `open` | [Tried before](bugs/commands/new-stream-resume-mixes-unnamed-data.md). It misses static programs and `env -i`, and sees no signal. |
 | Seccomp's user notification | Under a 1 ms timer, `os.path.exists` denied an existing file 675 times in 100,000. It sees no deaths. |
 | Declared inputs, as in Bazel or Nextflow | Closes nothing without a sandbox, which would refuse the guide's commands. Landlock misses `stat`. |
 | **`ptrace`, with a seccomp filter** | A prototype in C mixed none of the 13, and cost less than the rewriting. Chosen. |
@@ -29,7 +29,7 @@ One thread traces each command, in the node. It needs no helper process, and a c
   Taking every such fork was wrong: in `{ grep x >&2 || true; } 2>&1 | cat`, `grep` is only redirected.
 - **The last stage is left to bash,** by one ERR trap, since only bash knows whether `if` tests it. So `a | b && c; d` and `a | b & wait` ignore an error of `b`, as
   bash does, where the rewriting did not. A crash or a kill is still seen there.
-- **SIGPIPE** is excused if the write that raised it was to one of the task's own pipes. At first [any pipe that nobody read](bugs/new-stream-broken-socket-once-excused.md) would do.
+- **SIGPIPE** is excused if the write that raised it was to one of the task's own pipes. At first [any pipe that nobody read](bugs/commands/new-stream-broken-socket-once-excused.md) would do.
 - **A stage is awaited** after its shell has exited, since it may close its output before it fails. Awaiting all of them hung on `daemon | logger &`,
   so one whose partner is still running is not.
 - **Containers.** A process with other mounts has its paths translated by `mountinfo`. The first design marked such a job as blind, and asked for an excuse at its resume.
@@ -58,7 +58,7 @@ And the table may have the entries of a few finished tasks that a kill has left 
 If the odd host finishes the first attempt, its version is the job's, and the others are the ones that fail and name the path.
 
 **A task's changes are written down before they are made.** Otherwise a cache that a killed attempt had made would look like an edit. A node reads others' changes
-only when it meets a second version. [What each change has left](bugs/new-stream-written-file-not-compared.md) is written down too. `__pycache__` is left out altogether: Python looks at the source in any case, and users delete that folder at will.
+only when it meets a second version. [What each change has left](bugs/commands/new-stream-written-file-not-compared.md) is written down too. `__pycache__` is left out altogether: Python looks at the source in any case, and users delete that folder at will.
 
 **Checksums.** Each node sums a file of up to 64 MiB when it first opens it, or 256 KiB if it only looks. Summing later, and only if the table lacked the stamp, would spare
 storage at scale, but left a window in which an edit that kept the date was taken for the version that had been read.
@@ -68,7 +68,7 @@ storage at scale, but left a window in which an edit that kept the date was take
 | Real path | Why not |
 | --- | --- |
 | The original | A shared script without the `x` bit no longer ran, a stray write reached the user's file, and an edit stopped the job. |
-| A copy in the host's `/tmp` | Built again before [the old page](bugs/new-stream-shared-file-has-no-real-path.md) was reread: node runs another account's `/tmp/node_modules`. |
+| A copy in the host's `/tmp` | Built again before [the old page](bugs/commands/new-stream-shared-file-has-no-real-path.md) was reread: node runs another account's `/tmp/node_modules`. |
 | A copy in the state folder, by its path | A wrong mount over the state folder hid it from commands, which a test of mounts caught. |
 | **That copy, by the host's open file** | Chosen. The tracer refuses writes to it, even by root. |
 

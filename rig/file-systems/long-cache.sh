@@ -1,5 +1,5 @@
 # In place of scenario.sh, by SCENARIO=long-cache gluster.sh: a task of the second host makes a file that
-# the first has just found absent. See journal/bugs/python-script-reads-stale-file.md.
+# the first has just found absent. See journal/bugs/python/python-script-reads-stale-file.md.
 host_count=2
 mount_options=${MOUNT_OPTIONS---attribute-timeout=600 --entry-timeout=600}
 

@@ -116,7 +116,7 @@ pub trait Job: Send + Sync + 'static {
 
     // Gains files that no second attempt spoils. Off, because a hung host then costs a minute or
     // more, and most Rust jobs only emit pairs. Turn it on if `map` changes anything else. See
-    // journal/bugs/jobs-05-stream-second-attempt-spoils-file.md.
+    // journal/bugs/commands/jobs-05-stream-second-attempt-spoils-file.md.
     /// Whether a map task may change anything outside [its own folders](Context::out_dir). No second attempt
     /// is then started beside a slow one. Instead, an attempt fails if its [`CpuWatch`] finds it idle for long, or if it takes
     /// far too long.

@@ -78,7 +78,7 @@ pub struct ClusterOptions {
 
     // Gains an end to a task that spins for ever; that was not measured. Off, because no one limit
     // suits all jobs, and too low a one fails sound work. Set it if you know how long a task can
-    // take. See journal/bugs/new-control-every-thread-hangs.md.
+    // take. See journal/bugs/control/new-control-every-thread-hangs.md.
     /// An attempt at a map or a reduce that takes longer has failed [default: none]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     pub task_timeout: Option<Duration>,
@@ -86,7 +86,7 @@ pub struct ClusterOptions {
     // Gains the names of all bad inputs in one run, in place of a run for each; that was not
     // measured. Off, because the job then holds the cluster long after it is sure to fail. Turn it
     // on for a first run over inputs that nobody has checked. See
-    // journal/bugs/control-12-keep-going-memory.md.
+    // journal/bugs/memory/control-12-keep-going-memory.md.
     /// When a task has failed for good, do and save all other work, then name every such task
     #[arg(long)]
     pub keep_going: bool,

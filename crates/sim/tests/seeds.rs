@@ -153,7 +153,7 @@ fn damage_is_followed_into_a_staging_folder_that_is_taken_over_before_its_first_
     simulate("replay --quiet 2470");
 }
 
-/// See `journal/bugs/new-control-found-by-fresh-seeds.md`.
+/// See `journal/bugs/open/new-control-found-by-fresh-seeds.md`.
 #[test]
 #[ignore = "any change of the engine may give these seeds another course"]
 fn the_seeds_that_have_failed_a_whole_sweep_pass() {

@@ -2,7 +2,7 @@
 //!
 //! All programs of a host make names there, so two listings are seldom equal. A name counts if it fits the pattern
 //! for which the folder was listed, and the user may have staged it or the attempt has used it. See
-//! `journal/bugs/used-names-in-tmp.md`.
+//! `journal/bugs/commands/used-names-in-tmp.md`.
 
 use std::{
     collections::{BTreeMap, HashSet},

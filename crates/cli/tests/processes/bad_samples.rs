@@ -70,7 +70,7 @@ fn samples_may_be_dropped_and_archived_while_anothers_files_are_late() {
     assert_eq!(job.sh("ls dir"), "A\nB\nC\n");
 }
 
-/// See `journal/bugs/keep-going-stops-at-missing-files.md`.
+/// See `journal/bugs/open/keep-going-stops-at-missing-files.md`.
 #[test]
 #[should_panic(expected = "a sound sample is held back")]
 fn a_late_sample_holds_back_no_other_that_is_added_to_a_finished_output() {

@@ -49,7 +49,7 @@ fn an_error_that_is_bound_to_recur_ends_the_launch_with_its_cause_and_keeps_the_
     }
 }
 
-/// See `journal/bugs/leaders-last-steps-need-one-epoch.md`.
+/// See `journal/bugs/open/leaders-last-steps-need-one-epoch.md`.
 #[test]
 #[should_panic(expected = "the notes were merged again")]
 fn a_later_leader_does_not_merge_the_notes_again() {

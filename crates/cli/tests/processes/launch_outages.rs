@@ -96,7 +96,7 @@ fn a_touch_of_the_plan_as_it_loads_does_no_harm() {
     host.wait().assert_success();
 }
 
-/// See `journal/bugs/outage-at-launch-fails-the-job.md`. To a map, a cut is the same as an error.
+/// See `journal/bugs/open/outage-at-launch-fails-the-job.md`. To a map, a cut is the same as an error.
 #[test]
 #[should_panic(expected = "it has died of a signal")]
 fn an_index_that_fails_to_be_read_in_planning_kills_no_host() {

@@ -297,7 +297,7 @@ fn a_corrected_patient_reaches_the_delivered_folder() {
     call(&job, "--output release --reuse dir");
 }
 
-/// See `journal/bugs/archiving-at-a-launch-fails-a-resume.md`.
+/// See `journal/bugs/open/archiving-at-a-launch-fails-a-resume.md`.
 #[test]
 #[should_panic(expected = "the resume has failed")]
 fn the_reads_of_a_saved_sample_may_be_archived_as_a_resume_starts() {

@@ -327,7 +327,7 @@ fn a_correction_with_other_rows_is_a_second_version_of_a_finished_campaigns_evid
     assert!(said.contains("sample P0001 has two versions"), "{said}");
 }
 
-/// See `journal/bugs/upgrade-two-refusals-of-old-campaigns.md`.
+/// See `journal/bugs/open/upgrade-two-refusals-of-old-campaigns.md`.
 #[test]
 #[should_panic(expected = "it is refused")]
 fn an_old_campaign_delivers_once_it_is_finished() {

@@ -79,7 +79,7 @@ pub struct Options {
 
     // Gains bcl2fastq's single reads as they are. Off, because a file that was cut between two blocks
     // looks the same. Give it once the files' checksums are verified. See
-    // journal/bugs/call-cut-lane-taken-for-whole.md.
+    // journal/bugs/calls/call-cut-lane-taken-for-whole.md.
     /// Take BGZF files of single reads for whole though they have no end-of-file block, as from bcl2fastq
     #[arg(long)]
     pub allow_missing_eof: bool,

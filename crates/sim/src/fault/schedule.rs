@@ -137,7 +137,7 @@ struct Ambush {
 pub struct Focus {
     // Gains failures that take several faults of one kind, sooner; how much was not measured. Off,
     // because a sweep should mix all kinds. Turn it on to hunt or confirm one cause. See
-    // journal/bugs/new-control-found-by-fresh-seeds.md.
+    // journal/bugs/open/new-control-found-by-fresh-seeds.md.
     /// Draw only the faults whose names start so, such as BadMount,Pause
     #[arg(long, value_delimiter = ',', value_name = "NAMES")]
     pub faults: Vec<String>,

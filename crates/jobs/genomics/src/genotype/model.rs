@@ -337,7 +337,7 @@ impl<'a> Chooser<'a> {
 }
 
 /// What a genotype's `quality` is worth if it rests on so few `reads`. It then leans on the prior, and on
-/// each chromosome's being read as often as the other. See `journal/bugs/call-gq-too-hopeful.md`.
+/// each chromosome's being read as often as the other. See `journal/bugs/calls/call-gq-too-hopeful.md`.
 fn calibrated(quality: f64, kind: Kind, reads: u32) -> f64 {
     /// Lower qualities are as good as their word.
     const HONEST: f64 = 4.0;

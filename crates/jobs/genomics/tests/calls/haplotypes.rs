@@ -419,7 +419,7 @@ fn two_further_copies_of_a_long_stretch_are_both_called() {
     assert_eq!(passing_changes(&cohort), expected);
 }
 
-/// An open bug: see `journal/bugs/new-call-triplication-called-as-duplication.md`.
+/// An open bug: see `journal/bugs/calls/new-call-triplication-called-as-duplication.md`.
 #[test]
 #[should_panic(expected = "a copy is missing")]
 fn two_further_copies_that_no_read_reaches_across_are_both_called() {
@@ -548,7 +548,7 @@ fn a_repeat_that_has_grown_by_two_long_units_gets_no_longer_allele() {
     assert_eq!(passing_changes(&cohort), expected);
 }
 
-/// An open bug: see `journal/bugs/new-call-long-units-miscounted.md`.
+/// An open bug: see `journal/bugs/calls/new-call-long-units-miscounted.md`.
 #[test]
 #[should_panic(expected = "a repeat has the wrong length")]
 fn a_repeat_that_has_grown_far_beyond_a_reads_length_gets_its_true_length() {

@@ -159,7 +159,7 @@ fn a_hot_spot_with_a_few_strays_keeps_its_homozygotes() {
     assert_eq!(calls.passing, own);
 }
 
-/// An open bug: see `journal/bugs/new-call-hot-spot-with-strays-masked.md`.
+/// An open bug: see `journal/bugs/calls/new-call-hot-spot-with-strays-masked.md`.
 #[test]
 #[should_panic(expected = "true homozygotes are masked")]
 fn a_hot_spot_whose_strays_are_as_deep_as_the_genome_keeps_its_homozygotes() {
@@ -298,7 +298,7 @@ fn a_few_stray_reads_pass_no_more_often_for_being_ten_times_as_many() {
     assert_depth_adds_no_false_calls(10);
 }
 
-/// An open bug: see `journal/bugs/new-call-strays-pass-at-300x.md`.
+/// An open bug: see `journal/bugs/calls/new-call-strays-pass-at-300x.md`.
 #[test]
 #[should_panic(expected = "more false calls pass at 300x")]
 fn strays_that_are_a_fifth_of_the_reads_pass_no_more_often_for_being_ten_times_as_many() {

@@ -130,7 +130,7 @@ impl Head {
 logstep_protocol::stored!("used::": Entry, Head);
 
 #[test]
-fn what_releases_have_stored_is_read() {
+fn every_shape_of_a_released_type_is_read() {
     logstep_protocol::stored::examples::read::<Entry>();
     logstep_protocol::stored::examples::read::<Head>();
 }

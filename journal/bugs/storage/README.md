@@ -100,3 +100,4 @@
 - [Three small faults around `--overwrite` and `undo`](undo-small-faults.md)
 - [`undo` in a copy put back a folder that the original had replaced](undo-takes-another-historys-shelf.md)
 - [`verify` passed two delivered folders whose names were swapped](verify-passes-swapped-folders.md)
+- [`--serial` wrote the cohort's index before its VCF](serial-index-older-than-its-vcf.md)

@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::{
     kept::Kept,
-    read_groups::{Numbering, check_libraries, number as number_read_groups},
+    read_groups::{check_libraries, number as number_read_groups},
     reference::{InputReference, Reference},
 };
 use self::{
@@ -40,7 +40,7 @@ use crate::{
     digests,
     fastq::{Batch, Reads, source},
     sheet::Lane,
-    slice::Slice,
+    slice::{Slice, stray_tasks},
 };
 
 /// What each thread's decoder may hold unless the memory is tiny: a CRAM slice of the usual size.
@@ -98,11 +98,6 @@ enum Sequence {
     Starts,
     /// A cursor is empty, and says that the strays of the slice before have been written.
     Strays,
-}
-
-/// How many tasks pair the strays of a lane of so many slices.
-pub fn stray_tasks(slices: u64) -> u64 {
-    if slices == 1 { 0 } else { slices.div_ceil(8).min(64) }
 }
 
 impl Task<'_> {

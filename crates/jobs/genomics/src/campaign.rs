@@ -18,7 +18,7 @@ mod proportions;
 mod relay;
 mod replaced;
 mod reuse;
-pub(crate) mod reused_folders;
+mod reused_folders;
 mod twins;
 mod weigher;
 mod work;
@@ -40,7 +40,6 @@ use logstep_api::{
 };
 
 pub use self::each::{Outcome, Shell};
-pub(crate) use self::reuse::unless_trouble;
 use self::{
     finisher::Finisher,
     gone::Project,
@@ -51,7 +50,7 @@ use self::{
 use crate::{
     Options,
     align::{self, Router},
-    archive::{Archived, Contents, Maker, Recogniser, Sorter},
+    archive::{Archived, Contents, Maker, Recogniser, Sorter, unless_trouble},
     bam, bcftools,
     cram::{Appender, Bin, Cram},
     crew::Crew,
@@ -59,7 +58,7 @@ use crate::{
     fastq::{LaneReads, Reader, Reads},
     grid::{ReadKey, Regions},
     index::{self, Dictionary, Sharing},
-    pileup,
+    maker, pileup,
     sheet::{self, Folders, Format, Lane, Sheet},
     sieve::RegionReads,
     slice::Slice,
@@ -447,7 +446,7 @@ impl Job for Campaign {
         let saved = saved();
         if let Some(saved) = &saved
             && plan::has_lost_own_output(saved, &self.options)?
-            && let Ok(plan) = reuse::unless_trouble(self.plan_after(Some(saved), true))?
+            && let Ok(plan) = unless_trouble(self.plan_after(Some(saved), true))?
         {
             return Ok(plan);
         }
@@ -482,11 +481,11 @@ impl Job for Campaign {
     }
 
     fn former_files(&self, old: &Path, new: &Path) -> Result<Vec<[String; 2]>> {
-        Ok(reuse::unless_trouble(crate::archive::former_files(old, new))?.unwrap_or_default())
+        Ok(unless_trouble(crate::archive::former_files(old, new))?.unwrap_or_default())
     }
 
     fn check_maker(&self, makers: &[Setting]) -> Result<()> {
-        Maker::of_settings(makers).check("the saved work of some samples", &self.options)
+        maker::check(&Maker::of_settings(makers), "the saved work of some samples", &self.options)
     }
 
     fn takes_any_task_count(&self) -> bool {

@@ -16,7 +16,6 @@ mod bin;
 mod cigar;
 mod duplicates;
 mod emitter;
-mod files;
 mod header;
 mod junctions;
 mod outlet;
@@ -35,12 +34,8 @@ use logstep_api::{Context, Values};
 use logstep_cram::Version;
 
 use self::header::Header;
-pub use self::{
-    appender::Appender,
-    bin::Bin,
-    emitter::Emitter,
-    files::{ArchivedCram, Checksums, check_is_whole, checksums_in, delivered_name, names},
-};
+pub use self::{appender::Appender, bin::Bin, emitter::Emitter};
+pub use crate::archive::cram_files::{ArchivedCram, delivered_name, names};
 use crate::{
     Options,
     grid::{ArtefactKey, Kind},
@@ -103,7 +98,7 @@ impl<'a> Cram<'a> {
 
     /// Writes the index, from what each section has said of itself.
     pub fn index(&self, summaries: &mut Values) -> Result<()> {
-        let [_, name] = files::names(&self.header.sample.name);
+        let [_, name] = names(&self.header.sample.name);
         let mut text = Vec::new();
         section::write_index(summaries, &mut text)?;
         // A stream through flate2 would do too. But glibc before 2.38 seldom reuses a freed block for

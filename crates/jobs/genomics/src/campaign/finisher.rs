@@ -30,7 +30,7 @@ use crate::{
     given,
     grid::{ArtefactKey, EvidenceKey, Kind},
     index::Dictionary,
-    pipeline,
+    maker, pipeline,
     qc::Profile,
     sheet::Inventory,
     study::Study,
@@ -110,11 +110,11 @@ impl Finisher<'_> {
         let Self { genome, study, options, cx, .. } = *self;
         let sample = &study.samples[column as usize];
         let Origin { maker, original } = match ArtefactKey::is_of_format_9(values.key()) {
-            true => Origin { maker: Maker::of_format_9(options), original: None },
+            true => Origin { maker: maker::of_format_9(options), original: None },
             false => postcard::from_bytes(values.next_value()?.context("a key has no value")?)?,
         };
         // The launch has checked this, but the one before may have saved more since.
-        maker.check(&format!("the saved work of sample {}", sample.name), options)?;
+        maker::check(&maker, &format!("the saved work of sample {}", sample.name), options)?;
         out.emit_ordered(
             &EvidenceKey::Header.encode(),
             column.into(),

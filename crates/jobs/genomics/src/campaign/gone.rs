@@ -15,12 +15,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     kept,
-    reuse::unless_trouble,
     work::{Rows, Work},
 };
 use crate::{
     Options,
-    archive::{Candidate, Comparison, Manifest},
+    archive::{Candidate, Comparison, Manifest, unless_trouble},
     sheet::{self, EvidenceId, Files, Folders, Inventory, RowSet, is_absence},
     study::{Sample, Study},
 };

@@ -12,10 +12,10 @@ use std::{
 use anyhow::Result;
 use logstep_api::{BadGroup, Context, Emit, LinkedPairs};
 
-use super::{outline::Outline, reuse};
+use super::outline::Outline;
 use crate::{
     Options,
-    archive::{self, Archived, Chunk, Maker, Receipt, Stretches},
+    archive::{self, Archived, Chunk, Maker, Receipt, Stretches, unless_trouble},
     grid::Blocks,
     study::{Sample, Study},
 };
@@ -101,7 +101,7 @@ pub fn sound_file(
     };
     let mut first_flaw = None;
     for path in copy.map(Archived::path).into_iter().chain([held_at(receipt, cx).1]) {
-        match reuse::unless_trouble(archive::read(&path, receipt, cx, note_progress))? {
+        match unless_trouble(archive::read(&path, receipt, cx, note_progress))? {
             Ok(_) => return Ok(path),
             Err(flaw) => first_flaw = first_flaw.or(Some(flaw)),
         }

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{Catalogue, REFERENCE},
+    archive::{Catalogue, REFERENCE, unless_trouble},
     bam, bcftools, cram, digests,
     index::{self, Roles, Sharing, Unindexed},
     sheet::{EvidenceId, Folders, Format, Row, RowSet, Sheet},
@@ -129,7 +129,7 @@ fn check_top_ups(sheet: &Sheet, folders: &Folders) -> Result<()> {
     };
     let check = |sets: &&[RowSet]| {
         let lanes = sets.iter().map(|it| it.lanes(folders)).collect::<Result<Vec<_>>>();
-        let Ok(lanes) = reuse::unless_trouble(lanes)? else { return Ok(()) };
+        let Ok(lanes) = unless_trouble(lanes)? else { return Ok(()) };
         let lanes = Vec::from_iter(lanes.into_iter().flatten());
         bam::check_libraries(&sheet.samples[sets[0].sample() as usize], &lanes, folders.root())
     };

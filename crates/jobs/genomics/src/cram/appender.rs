@@ -4,7 +4,7 @@ use anyhow::Result;
 use logstep_api::{Emit, Values};
 
 use super::{
-    Bin, Cram, files,
+    Bin, Cram, names,
     section::Section,
     tee::{Tee, Workspace},
 };
@@ -24,7 +24,7 @@ pub struct Appender<'a> {
 
 impl<'a> Appender<'a> {
     pub fn new(cram: Cram<'a>, crew: &'a Crew) -> Self {
-        let [name, _] = files::names(&cram.header.sample.name);
+        let [name, _] = names(&cram.header.sample.name);
         let section = Section::new(name, cram.cx);
         Self { space: Workspace::new(cram.header.genome), cram, crew, section, last: None }
     }

@@ -23,7 +23,7 @@ pub use self::{
     findings::Findings,
     observation::{Locus, NOT_PLAIN, Observation, Plain},
     site::{Phase, Sighting, Site, Support, genotype_index, genotypes},
-    stated::{Band, Changes, DECIBELS_A_READ, Stated, Statement},
+    stated::{Band, Changes, DECIBELS_A_READ, PROBES, Stated, Statement},
     thinning::Thinning,
     weight::{Weight, in_16_bits},
 };

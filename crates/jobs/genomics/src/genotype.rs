@@ -27,7 +27,7 @@ use logstep_api::Values;
 pub use self::{
     candidate::{Call, Candidate, Class, Genotypes},
     model::{call_builtin, call_given},
-    unreliable::{Bed, Reason, Verdict},
+    unreliable::{Bed, Reason, Verdict, surely_mixed_reads},
     variant::Variant,
 };
 use self::{

@@ -27,7 +27,7 @@ impl Evidence {
         let mut out = Writer::new(bytes);
         out.number(self.arrivals, 6);
         if let Some(statement) = &self.statement {
-            stated::write(&mut out, &self.sites, statement);
+            stated::write(&mut out, self, statement);
             return out.finish();
         }
         write_levels(&mut out, &self.thinning.0);
@@ -146,8 +146,8 @@ impl Evidence {
         (self.arrivals, self.is_in_array) = (bits.number(6)?, false);
         if layout == Layout::Current {
             let mut ahead = bits.clone();
-            if ahead.number(1)? == stated::MARK {
-                return stated::read_head(&mut ahead, self).map(|()| ahead);
+            if let mark @ (stated::MARK | stated::MARK_WITH_DEPTHS) = ahead.number(1)? {
+                return stated::read_head(&mut ahead, mark, self).map(|()| ahead);
             }
             read_levels(&mut bits, &mut self.thinning.0)?;
         }

@@ -15,8 +15,11 @@ use std::{collections::BTreeMap, ops::Range};
 use anyhow::Result;
 use logstep_align::Genome;
 
-pub use self::bed::{Bed, Reason};
 use self::witness::{Stretch, Witness};
+pub use self::{
+    bed::{Bed, Reason},
+    witness::surely_mixed_reads,
+};
 use super::Variant;
 use crate::{evidence::Evidence, study::Study};
 
@@ -95,7 +98,8 @@ impl<'a> Judge<'a> {
             let position = origin + u64::from(site.offset);
             let inheritance = self.study.karyotype.at(position);
             let ploidy = inheritance.ploidy(self.study.samples[sample].sex);
-            witness.add_site(position, site, inheritance, ploidy);
+            let recounted = evidence.statement.as_ref().and_then(|_| witness::recounted(site));
+            witness.add_site(position, recounted.as_ref().unwrap_or(site), inheritance, ploidy);
         }
     }
 
@@ -172,7 +176,7 @@ impl<'a> Judge<'a> {
                 stretch: witness.stretch_near(position, PADDING),
                 is_carrier: call.is_carrier(),
                 is_doubled: witness.is_doubled_at(position),
-                is_deep: witness.is_deep(position, class.reads.depth, inheritance),
+                is_deep: witness.is_deep(position, &class.reads, inheritance),
                 reads: class.reads.reads(),
                 alternate_reads: class.reads.reads() - class.reads.support(0).reads,
             }
@@ -186,7 +190,7 @@ impl<'a> Judge<'a> {
         let (mut depth, mut usual) = (0.0, 0.0);
         for (&sample, witness) in &self.witnesses {
             if let Some(own) = witness.usual_depth(inheritance) {
-                depth += witness.before_thinning(position, variant.of_sample(sample).0.reads.depth);
+                depth += witness.full_depth(position, &variant.of_sample(sample).0.reads);
                 usual += own;
             }
         }

@@ -168,8 +168,8 @@ fn the_reference_is_not_sure_where_an_eighth_of_a_deep_pile_shows_a_variant() {
     cohort.tile("a", 1000..2000, &[(1500, 1, "G")]);
     cohort.call(Builtin, "--gvcf --keep-duplicates");
     let records = cohort.records("out/samples/a.g.vcf.gz");
-    let block = records.iter().find(|record| record[1] == "1501").unwrap();
-    assert!(block[9].starts_with("0/0:160:10:"), "{block:?}");
+    let record = record_at(&records, 1500);
+    assert_eq!(["GT", "DP", "GQ"].map(|key| value(record, 0, key)), ["0/0", "160", "10"]);
 }
 
 #[test]

@@ -108,13 +108,13 @@ impl Segment {
                 decoded.windows.push(window, &sites)?;
             }
             decoded.profile.add_window(window, &evidence, study, genome);
+            decoded.depths.levels.extend(Level::of(&evidence).map(|level| (window, level)));
             // A block's depth is the least of many positions, which says little of copies.
             if evidence.statement.is_some() {
                 records = None;
                 continue;
             }
             decoded.depths.binned.extend(options.cnv.then(|| Track::bin(window, &evidence)));
-            decoded.depths.levels.push((window, Level::of(&evidence)));
             if let Some(records) = &mut records {
                 evidence.ignore_deleted_unknown_bases(genome, window);
                 records.add(window, &evidence)?;

@@ -81,11 +81,9 @@ pub use stint::{Overrun, Ration, Stint};
 pub use task_files::{Attempt, FILES, TaskFolders};
 #[doc(hidden)]
 pub use task_files::{chain_past_files, reduce_past_files, remove_abandoned_folders};
-#[doc(hidden)]
-pub use used::portable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
 #[doc(hidden)]
-pub use used::{CommonFolder, UseTable};
+pub use used::{UseTable, portable, temporary_folders};
 
 /// The file that marks an output with evidence, which may be all that is left of its inputs.
 pub const EVIDENCE_MANIFEST: &str = "evidence/manifest.json";

@@ -17,6 +17,7 @@
 //! ```text
 //! used/launch-ID/head             what the launch has gone on from
 //! used/launch-ID/first-map.uses   what all nodes compare with, and the same for the reducer
+//! used/launch-ID/listings         what /tmp and its like hold for its tasks
 //! used/launch-ID/*.uses           each node's other entries, and the rest of earlier launches'
 //! used/launch-ID/*.accepted       the edits that later launches have accepted
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
@@ -35,6 +36,7 @@ mod comparer;
 mod dissent;
 mod examiner;
 pub mod finished;
+mod first_listings;
 mod guesses;
 mod journal;
 mod large_files;

@@ -1,9 +1,14 @@
 //! One node's part of the table.
 
-use std::{collections::HashMap, io, path::PathBuf, sync::Arc};
+use std::{
+    collections::HashMap,
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use logstep_api::{Aspect, Environment, Use, UseTable, Version};
+use logstep_api::{Aspect, Environment, Use, UseTable, Version, temporary_folders::Names};
 use logstep_io::{fs, sync::Mutex};
 use logstep_protocol::stored;
 use logstep_state::{JobSpec, errors::is_not_found};
@@ -14,7 +19,9 @@ use logstep_store::{
 };
 
 use super::{
-    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, dissent, first_path, is_closer_look,
+    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, dissent,
+    first_listings::FirstListings,
+    first_path, is_closer_look,
     journal::{self, Journal},
     large_files, launch_folder, read_head, work_folder,
 };
@@ -28,6 +35,7 @@ pub struct Table {
     /// The serial run has no state folder, and keeps its table in memory.
     launch: Option<(Anchor, u64)>,
     opened: Mutex<Option<Arc<Opened>>>,
+    listings: Mutex<Option<FirstListings>>,
 }
 
 struct Opened {
@@ -58,7 +66,8 @@ impl Table {
     /// That of a job that is watching.
     pub fn of(spec: &JobSpec, launch: Option<(Anchor, u64)>) -> Option<Arc<Self>> {
         spec.job.watching()?;
-        Some(Arc::new(Self { spec: spec.clone(), launch, opened: Mutex::default() }))
+        let (opened, listings) = Default::default();
+        Some(Arc::new(Self { spec: spec.clone(), launch, opened, listings }))
     }
 
     /// Whether there is anything to [sync](Self::sync).
@@ -225,6 +234,19 @@ impl UseTable for Table {
 
     fn note_first_looks(&self, uses: Vec<Use>) -> Result<()> {
         self.compare_with_first(&uses).map_err(|error| self.blame_mount(error))
+    }
+
+    fn first_listing(&self, folder: &Path) -> Result<Option<Names>> {
+        self.open().map_err(|error| self.blame_mount(error))?;
+        let slot = &mut *self.listings.lock();
+        let listings = match (slot.take(), &self.launch) {
+            (Some(known), _) => known,
+            (_, Some((_, launch))) => {
+                FirstListings::read(&launch_folder(&self.spec.state, *launch))?
+            }
+            _ => FirstListings::default().completed(&*self.spec.job),
+        };
+        Ok(slot.insert(listings).get(folder).cloned())
     }
 
     fn environment(&self) -> Result<Option<Arc<Environment>>> {

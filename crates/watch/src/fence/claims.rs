@@ -13,8 +13,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{CommonFolder, shell_word};
+use logstep_api::{shell_word, temporary_folders::NOTE};
 use logstep_io::fs::{TempFolder, remove_tree, unreadable};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::paths::entry_at;
 
@@ -114,7 +115,9 @@ impl Claims {
     }
 
     fn note_of(&self, name: &Path) -> PathBuf {
-        CommonFolder::note_of(name, &self.job)
+        let [own, job] = [name.file_name().unwrap_or_default(), self.job.as_os_str()]
+            .map(|it| xxh3_64(it.as_encoded_bytes()));
+        name.with_file_name(format!("{NOTE}{own:016x}-{job:016x}"))
     }
 }
 

@@ -56,7 +56,7 @@ A profile of that version had the rechunk read its input three times, and a redu
 
 At first only pandas' files were held to one schema, and files without a common one were left as they were. A trial found that pandas then reads the folder by its first file's schema, and drops other columns, fields and time zones without a word. So all libraries' files are compared, and those are refused.
 
-Other files of 1 to 64 MiB whose paths a function builds are still read twice, for the checksum and by the task. A host's page cache should serve the second, but that was not measured on a file server.
+The rule for Zarr [has since been replaced](#no-rule-for-zarr), so the rechunk's figures on the modelled server below are of a version that is gone.
 
 These are three alternating runs each, with a new seed and release builds, on two cores of a shared machine whose load was 60 to 75 and whose disk was busy. The answers agreed with the rivals'.
 "Before" is the version above. For both, the times now leave out the import of `pyarrow`, about 0.3 s, as they do the rivals' imports. Ray was not run, nor Spark on the tables, since the trial found both slower than Dask there.
@@ -75,6 +75,28 @@ So the gain is in storage's traffic, and the tables' times on a local disk have 
 - **The link** spares the sort 500 MB of writes. With its output in memory, the sort took 2.4, 2.4 and 1.9 s for 2.5, 3.2 and 2.5. On the disk it took 3.2, 2.5 and 3.5 s for 2.8, 3.0 and 2.6. The join gained nothing sure on either.
 - **Starting the writeback** as each file is written: 3.2 s against 3.3 for the sort, and 3.5 against 3.6 for the join, by the middles of three. That is within the noise. It stays since the copy had done the same.
 - **Placing strings by their first eight bytes** took the search from about 5% of the sort's samples to under 3%.
+
+## No rule for Zarr
+
+That rule served one format, and narrowed a promise: a copy of an array took `trust_dates`. The input had been read three times, and each reading has a general answer.
+
+| Reading | Now |
+| --- | --- |
+| The watcher's, for the checksum, as a task opens the file | It stays, for any file of up to 64 MiB. It is the one that reaches storage |
+| The task's own, a moment later on the same host | The host's page cache serves it. The modelled server has no such cache, and counts it |
+| The leader's as the step ends, for mounts whose stamps hide an edit | Only if a second attempt has read the file too, or it has at most 1 MiB. A node lists such a file a second time. One attempt alone cannot disagree with another |
+
+## The output's links
+
+A large file of the output is a hard link of the last step's, so to edit it in place changed `result.files`.
+
+| Option | Verdict |
+| --- | --- |
+| Copy them all | Right, but it writes the output twice, from one host. It is what an unwatched script or a notebook now does |
+| Make them read-only | Root and `chmod` get through, and other jobs' outputs may be edited |
+| **Part the two before the script writes** | Chosen. The watcher stops that call anyway, and finds the step's file by its inode, so a renamed output counts too |
+
+Anybody else's write moves the file's date. `result.files` and a rerun look at those dates, and then the checksum decides. A path that the script has taken earlier, and reads after such an edit, is not checked again.
 
 ## Where the time still goes
 

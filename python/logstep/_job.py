@@ -232,6 +232,7 @@ class Job:
         # Another command's steps may have written over this one's files.
         leads = self._lead.leads()
         self._destination.publish(self._last, self._run, self._place)
+        self._last._publisher = os.getpid()
         _PUBLISHED[self._output] = _watcher.running_cell()
         self._frozen.forget()
         if leads:

@@ -131,7 +131,7 @@ class SavedStep:
         return [names[it] for it in others]
 
     def discard_if_cleared(self) -> str | None:
-        """In the lead, if the job has cleared what the step's tasks have written in a host path.
+        """In the lead, if what the step's tasks have written in a host path has been cleared.
 
         Without `overwrite`, it returns a refusal instead.
         """
@@ -141,7 +141,7 @@ class SavedStep:
             if not self._overwrites:
                 return (
                     f"step {self.number} has saved work, but its tasks wrote {path} in a host "
-                    "path, and the script or a later step has since removed or rewritten that. "
+                    "path, and that has since been removed or rewritten. "
                     "Pass overwrite=True to do the step again, or name the file or its folder in "
                     "assume_unchanged= if nothing needs it. Files in logstep.out() are kept with "
                     "their step"

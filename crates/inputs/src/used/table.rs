@@ -1,7 +1,7 @@
 //! One node's part of the table.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     io,
     path::{Path, PathBuf},
     sync::Arc,
@@ -20,6 +20,7 @@ use logstep_store::{
 
 use super::{
     Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, dissent,
+    examiner::is_of_bulk,
     first_listings::FirstListings,
     first_path, is_closer_look,
     journal::{self, Journal},
@@ -52,6 +53,8 @@ struct Opened {
 #[derive(Default)]
 struct Entries {
     known: HashMap<Key, Entry>,
+    /// The [bulk](is_of_bulk) among those that has a second entry, since a second attempt has read it.
+    repeated: HashSet<Key>,
     listed: Listed,
     unsynced: Vec<Entry>,
     /// How many have left that list.
@@ -215,11 +218,15 @@ impl Table {
         new.iter().for_each(|it| entries.listed.add(&opened.comparer, &it.used));
         // What is forgotten is on storage, where the leader will compare it.
         if entries.known.len() > 2 * MOST_COMMON_ENTRIES && self.launch.is_some() {
-            (entries.known, entries.has_first) = <_>::default();
+            (entries.known, entries.repeated, entries.has_first) = <_>::default();
         }
-        entries
-            .known
-            .extend(new.iter().map(|entry| (opened.comparer.key_of(&entry.used), entry.clone())));
+        for entry in &new {
+            let key = opened.comparer.key_of(&entry.used);
+            if entries.known.insert(key.clone(), entry.clone()).is_some() && is_of_bulk(&entry.used)
+            {
+                entries.repeated.insert(key);
+            }
+        }
         if self.launch.is_some() {
             entries.unsynced.extend(new);
         }
@@ -258,7 +265,7 @@ impl Opened {
     /// The entries that one attempt's uses add to the known ones, unless they contradict those or each other.
     fn select_new(
         &self,
-        Entries { known, listed, .. }: &Entries,
+        Entries { known, repeated, listed, .. }: &Entries,
         uses: Vec<Use>,
         is_of_reducer: bool,
     ) -> Result<Vec<Entry>> {
@@ -274,6 +281,7 @@ impl Opened {
                     is_closer_look(used, &earlier.used)
                         || listed.is_narrowed_by(&self.comparer, used)
                         || earlier.is_of_reducer && !is_of_reducer
+                        || is_of_bulk(used) && !repeated.contains(&key)
                 }
             };
             if says_more && self.is_to_be_compared(used)? {

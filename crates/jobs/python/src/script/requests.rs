@@ -291,7 +291,11 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
         Action::Compare { step, working, places } => {
             json!(job.changed_since(step, &working, &places)?)
         }
-        Action::ClearedSince { step } => json!(job.cleared_since(step)?),
+        Action::ClearedSince { step } => {
+            let has_others =
+                script.led_job().is_some_and(|it| it.lead.as_ref().is_some_and(Lead::has_others));
+            json!(job.cleared_since(step, has_others)?)
+        }
         Action::ForgetHostFiles { first } => json!(job.host_files.forget_from(first)?),
         Action::NotWritten { mut paths } => {
             let written = job.written.read(|_| true)?;

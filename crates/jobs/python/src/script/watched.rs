@@ -2,6 +2,7 @@
 
 mod files;
 mod host_paths;
+mod linked_files;
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -99,6 +100,7 @@ impl Script {
         let script = Arc::clone(self);
         watcher.observe(Box::new(move |touch| {
             script.guard.admit(&touch, &script)?;
+            script.spare_saved_steps(&touch)?;
             let change = touch.act.change().filter(|_| !script.guard.is_log(&touch.path));
             change.map_or(Ok(()), |it| script.note_change(&touch.path, it))
         }));

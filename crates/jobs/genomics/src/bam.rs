@@ -37,6 +37,7 @@ use self::{
     templates::{Entry, Kind, Rest, Templates},
 };
 use crate::{
+    cram::{self, Whereabouts},
     digests,
     fastq::{Batch, Reads, source},
     sheet::Lane,
@@ -58,7 +59,15 @@ const FEW_CLIPS: u64 = 100;
 /// Aligns some reads, which may be paired.
 type Align<'f> = dyn FnMut(&mut dyn Reads, bool, &mut dyn Emit) -> Result<()> + 'f;
 
-type TakeChunk<'f> = dyn FnMut(&Sorted) -> Result<()> + 'f;
+type TakeChunk<'f> = dyn FnMut(&Chunk) -> Result<()> + 'f;
+
+/// Some of a slice's records.
+struct Chunk {
+    /// The [`Entry`] of each primary one.
+    reads: Sorted,
+    /// What a [`cram::Copier`] has made of them all, if there is one.
+    copies: Sorted,
+}
 
 /// One task of a BAM or CRAM lane.
 pub struct Task<'a> {
@@ -73,15 +82,16 @@ pub struct Task<'a> {
     pub keeps_duplicates: bool,
     /// Whether the reads come with the file's alignments.
     pub keeps_alignments: bool,
+    /// There is one under `--cram`.
+    pub emitter: Option<cram::Emitter<'a>>,
     pub cx: &'a Context,
 }
 
-/// What a task has learned of its share of the file. One that pairs strays has none.
-#[derive(Default)]
-pub struct Share {
-    pub receipt: Option<Receipt>,
-    /// See [`ReadGroups::into_described`].
-    pub read_groups: Vec<(u32, String)>,
+/// What a task has learned from its slice for the header of its sample's CRAM file.
+struct Learned {
+    groups: ReadGroups,
+    /// The `@PG` lines, if records are copied and the slice is the first.
+    programs: Vec<Box<[u8]>>,
 }
 
 /// What a file's header says of all its reads.
@@ -101,19 +111,19 @@ enum Sequence {
 }
 
 impl Task<'_> {
-    /// Gives `align` the task's pairs, and then its single reads if there are any.
-    pub fn run(&self, align: &mut Align, out: &mut dyn Emit) -> Result<Share> {
+    /// Gives `align` the task's pairs, and then its single reads if there are any. One that pairs strays has no receipt.
+    pub fn run(&self, align: &mut Align, out: &mut dyn Emit) -> Result<Option<Receipt>> {
         if self.slice.index == 0 {
             self.sender().introduce(out)?;
         }
-        let (strays, share) = match self.slice.index.checked_sub(self.slice.count) {
+        let (strays, receipt) = match self.slice.index.checked_sub(self.slice.count) {
             None => self.align_slice(self.slice, align, out)?,
-            Some(share) => (Some(self.sort_strays(share)?), Share::default()),
+            Some(share) => (Some(self.sort_strays(share)?), None),
         };
         if let Some(strays) = strays {
             self.align_sorted(&strays, Kind::Stray, None, align, out)?;
         }
-        Ok(share)
+        Ok(receipt)
     }
 
     /// Aligns the pairs among some reads, and then any of the `lone` kind. For a chunk, it sends the marks and keeps the `strays`.
@@ -142,7 +152,7 @@ impl Task<'_> {
         slice: Slice,
         align: &mut Align,
         out: &mut dyn Emit,
-    ) -> Result<(Option<Sorted>, Share)> {
+    ) -> Result<(Option<Sorted>, Option<Receipt>)> {
         let join = |sequence| anyhow::Ok(self.cx.handover(self.id(sequence)?, slice.index));
         let mut handovers = match slice.count {
             1 => None,
@@ -152,21 +162,39 @@ impl Task<'_> {
         let file = InputFile::open_even_if_touched(self.folder, path, *stamp, self.cx)?;
         let (mut rest, mut is_aligning) = (self.sorter(1).packing(), false);
         let starts = handovers.as_mut().map(|(starts, _)| &mut **starts);
-        let groups = self.read_slice(&file, slice, starts, &mut |chunk| {
-            let aligned = self.align_sorted(chunk, Kind::Single, Some(&mut rest), align, out);
-            aligned.inspect_err(|_| is_aligning = true)
+        let learned = self.read_slice(&file, slice, starts, &mut |chunk| {
+            let aligned =
+                self.align_sorted(&chunk.reads, Kind::Single, Some(&mut rest), align, out);
+            let sent = aligned.and_then(|()| self.send_copies(&chunk.copies, out));
+            sent.inspect_err(|_| is_aligning = true)
         });
         file.check()?;
-        let groups =
-            if is_aligning { groups } else { groups.context(source::unreadable(file.path())) }?;
+        let Learned { groups, programs } =
+            if is_aligning { learned } else { learned.context(source::unreadable(file.path())) }?;
         let receipt = Some(file.receipt_of(slice.range())?);
         file.close()?;
+        if let Some(emitter) = &self.emitter {
+            emitter.describe(&groups.into_described(slice.index), out)?;
+            emitter.name_programs(&programs, out)?;
+        }
 
-        let share = Share { receipt, read_groups: groups.into_described(slice.index) };
-        let Some((_, written)) = &mut handovers else { return Ok((Some(rest.finish()?), share)) };
+        let Some((_, written)) = &mut handovers else { return Ok((Some(rest.finish()?), receipt)) };
         self.stray_files()?.write(slice.index, &rest.finish()?)?;
         written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
-        Ok((None, share))
+        Ok((None, receipt))
+    }
+
+    fn send_copies(&self, copies: &Sorted, out: &mut dyn Emit) -> Result<()> {
+        let Some(copier) = self.copier() else { return Ok(()) };
+        let (mut copies, mut entry) = (copies.merge()?, Vec::new());
+        while copies.next(&mut entry)? {
+            copier.emit(&entry, out)?;
+        }
+        Ok(())
+    }
+
+    fn copier(&self) -> Option<cram::Copier<'_>> {
+        self.emitter.as_ref()?.copier()
     }
 
     /// Gives `take` each chunk of a slice.
@@ -176,7 +204,7 @@ impl Task<'_> {
         slice: Slice,
         starts: Option<&mut (dyn Handover + 'static)>,
         take: &mut TakeChunk,
-    ) -> Result<ReadGroups> {
+    ) -> Result<Learned> {
         // The scratch space is an eighth of the thread's share of the memory.
         let scratch_bytes = self.cx.scratch_bytes();
         let limits = Limits {
@@ -198,6 +226,11 @@ impl Task<'_> {
         if self.keeps_duplicates {
             reader.expect_amplicons();
         }
+        let mut programs = Vec::new();
+        if self.copier().is_some() {
+            reader.give_whole_records();
+            programs.extend(reader.programs().iter().filter(|_| slice.index == 0).cloned());
+        }
         let header = &Header { sample: OneSample::of(&mut reader)?, contigs };
         let (last, groups, _) = match starts {
             None => self.sort_reads(reader.first(), &mut reader, header, slice, Some(take))?,
@@ -207,7 +240,7 @@ impl Task<'_> {
                 self.sort_from_cursor(starts, &mut reader, header, slice, take)?
             }
         };
-        take(&last).map(|()| groups)
+        take(&last).map(|()| Learned { groups, programs })
     }
 
     /// [Sorts](Self::sort_reads) the reads of one of several slices, and publishes where the next starts.
@@ -218,7 +251,7 @@ impl Task<'_> {
         header: &Header,
         slice: Slice,
         take: &mut TakeChunk,
-    ) -> Result<(Sorted, ReadGroups, Bookmark)> {
+    ) -> Result<(Chunk, ReadGroups, Bookmark)> {
         // A skim of a BAM file inflates all of it, while later tasks wait. A right guess spares that.
         // Nothing may be aligned on a guess, so such a slice is one chunk.
         let guess = reader.guess(slice.range().start);
@@ -242,16 +275,26 @@ impl Task<'_> {
         header: &Header,
         slice: Slice,
         mut take: Option<&mut TakeChunk>,
-    ) -> Result<(Sorted, ReadGroups, Bookmark)> {
+    ) -> Result<(Chunk, ReadGroups, Bookmark)> {
         let Header { sample, contigs } = header;
         let mut groups = ReadGroups::new(reader, sample, self.lane);
         let is_own = reader.history().is_aligned_by_logstep;
         let (mut sorter, mut entry, mut serial) = (self.sorter(4), Vec::new(), slice.index << 32);
         let (mut start, mut chunk_bytes, mut in_doubt) = (start, 0, 0);
-        let mut misfits = Misfits::default();
+        let (mut misfits, mut copier, mut copies) =
+            (Misfits::default(), self.copier(), self.sorter(2));
         loop {
             start = reader.read(start, slice.range().end, |mut read| {
                 ensure!(!self.cx.is_cancelled(), "the task was cancelled");
+                if let Some((copier, contigs)) = copier.as_mut().zip(contigs.as_ref()) {
+                    sample.check(read.read_group)?;
+                    let extra_group = groups.origin_of(read.read_group).extra_group;
+                    let at = Whereabouts { contigs: contigs.of_record(&read)?, extra_group };
+                    copier.encode(&read.whole(), at, &mut entry).with_context(|| {
+                        format!("--cram cannot keep the record of `{}`", read.name.escape_ascii())
+                    })?;
+                    copies.push(&entry)?;
+                }
                 if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) == 0 {
                     serial += 1;
                     in_doubt += u64::from(read.may_have_primer);
@@ -276,12 +319,13 @@ impl Task<'_> {
                  can tell whether those are primers. Name that as --input-reference"
             );
             contigs.iter().try_for_each(|it| it.check_fit(&misfits))?;
-            let chunk = sorter.finish()?;
+            let chunk = Chunk { reads: sorter.finish()?, copies: copies.finish()? };
             match &mut take {
                 Some(take) if chunk_bytes >= CHUNK_BYTES => take(&chunk)?,
                 _ => return Ok((chunk, groups, start)),
             }
-            (sorter, chunk_bytes) = (self.sorter(4).in_memory_of(chunk), 0);
+            (sorter, chunk_bytes) = (self.sorter(4).in_memory_of(chunk.reads), 0);
+            copies = self.sorter(2).in_memory_of(chunk.copies);
         }
     }
 
@@ -310,7 +354,7 @@ impl Task<'_> {
         sorter.finish()
     }
 
-    /// One that has so many `eighths` of the scratch space. A task may have four at once.
+    /// One that has so many `eighths` of the scratch space. A task may have five at once.
     fn sorter(&self, eighths: usize) -> Sorter {
         Sorter::new(self.cx.scratch_bytes() / 8 * eighths, self.cx.scratch_dir())
     }

@@ -247,11 +247,11 @@ impl Campaign {
         let index = (!options.keep_alignments).then(|| self.index(cx)).transpose()?;
         let (genome, folder) = (self.genome(index, cx)?, self.folders.root());
         let mut all_hashes = Vec::new();
+        let emitter = || self.options.cram.then(|| self.cram(lane.sample, cx)?.emitter(&lane.name));
         let mut align = |reads: &mut dyn Reads, paired, out: &mut dyn Emit| {
             let circle = self.study(cx)?.karyotype.mitochondrion();
             let router = Router::new(lane.sample, paired, options, genome, circle, out);
-            let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
-            let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
+            let router = router.with_cram(emitter().transpose()?);
             let sample = &self.study(cx)?.in_slot(lane.sample, cx)?.name;
             let reads = &mut LaneReads::new(reads, lane, slice, sample);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
@@ -278,15 +278,10 @@ impl Campaign {
                     reference,
                     keeps_duplicates,
                     keeps_alignments,
+                    emitter: emitter().transpose()?,
                     cx,
                 };
-                let share = task.run(&mut align, out)?;
-                if self.options.cram {
-                    self.cram(lane.sample, cx)?
-                        .emitter(&lane.name)?
-                        .describe(&share.read_groups, out)?;
-                }
-                Vec::from_iter(share.receipt)
+                Vec::from_iter(task.run(&mut align, out)?)
             }
             (_, files) => {
                 let mut reader = Reader::open_slice(folder, files, slice, cx)?

@@ -5,6 +5,7 @@
 //! | Step | What it does | Module |
 //! | --- | --- | --- |
 //! | map | emits every read whole, as its differences from the reference | [`emitter`], [`outlet`], [`value`] |
+//! | | or, under `--keep-alignments`, each record as it came | [`verbatim`] |
 //! | chain | gives the caller its values, and flags duplicates | [`sorter`], [`tee`], [`stand_ins`], [`backlog`], [`duplicates`], [`junctions`] |
 //! | | encodes a [`Bin`] as containers, and appends them to the sample's file | [`appender`], [`writer`], [`section`] |
 //! | next chain | writes the file's index | [`Cram::index`] |
@@ -25,6 +26,7 @@ mod sorter;
 mod stand_ins;
 mod tee;
 mod value;
+mod verbatim;
 mod writer;
 
 use anyhow::{Context as _, Result, ensure};
@@ -34,7 +36,12 @@ use logstep_api::{Context, Values};
 use logstep_cram::Version;
 
 use self::header::Header;
-pub use self::{appender::Appender, bin::Bin, emitter::Emitter};
+pub use self::{
+    appender::Appender,
+    bin::Bin,
+    emitter::Emitter,
+    verbatim::{Copier, Whereabouts},
+};
 pub use crate::archive::cram_files::{ArchivedCram, delivered_name, names};
 use crate::{
     Options,

@@ -43,8 +43,8 @@ impl<'a> Appender<'a> {
         }
         match bin {
             Bin::Header => {
-                let groups = cram.header.read_groups(values)?;
-                let lines = || cram.header.lines(&groups);
+                let told = cram.header.hear(values)?;
+                let lines = || cram.header.lines(&told);
                 logstep_cram::write_start(cram.options.cram_version, lines, |it| section.push(it))
             }
             Bin::Region(region) => {

@@ -6,6 +6,7 @@
 
 mod candidate;
 mod census;
+mod contest;
 mod heteroplasmy;
 mod model;
 mod stated;
@@ -32,6 +33,7 @@ pub use self::{
 };
 use self::{
     census::{Census, Reading},
+    contest::Contests,
     unreliable::Judge,
 };
 use crate::{
@@ -73,6 +75,7 @@ pub struct Genotyper<'a> {
     readings: Vec<Reading>,
     /// By position.
     suggestions: BTreeMap<(u64, Kind), Suggestions>,
+    contests: Contests,
     /// Those that wait for the model.
     batch: Vec<Candidate>,
     /// Under `--sites`, the requests at each of those, and at the loci that will join them.
@@ -115,6 +118,7 @@ impl<'a> Genotyper<'a> {
             evidence,
             readings,
             suggestions,
+            contests: Contests::default(),
             batch,
             requests,
             batch_bytes,
@@ -167,6 +171,7 @@ impl<'a> Genotyper<'a> {
         self.spooled.clear();
         self.requested.clear();
         self.suggestions.clear();
+        self.contests = Contests::default();
         Ok(())
     }
 
@@ -174,6 +179,7 @@ impl<'a> Genotyper<'a> {
         self.evidence.decode_sites(bytes)?;
         self.has_stated |= self.evidence.statement.is_some();
         self.evidence.ignore_deleted_unknown_bases(self.genome, window);
+        self.contests.add(sample, grid::window_start(window), &self.evidence);
         let position = |site: &Site| grid::window_start(window) + u64::from(site.offset);
         let mitochondrion = self.study.karyotype.mitochondrion();
         let sites = self.evidence.sites.iter();
@@ -309,11 +315,12 @@ impl<'a> Genotyper<'a> {
         for (candidate, genotypes) in self.batch.drain(..).zip(settled) {
             let requests = self.requests.pop_front();
             let genotypes = stated::overrule(&candidate, genotypes);
-            let variant = match (mitochondrion.contains(&candidate.locus.position), genotypes) {
+            let mut variant = match (mitochondrion.contains(&candidate.locus.position), genotypes) {
                 (true, genotypes) => heteroplasmy::variant(candidate, genotypes),
                 (false, Some(genotypes)) => Variant::new(candidate, genotypes, Vec::new()),
                 (false, None) => continue,
             };
+            self.contests.settle(&mut variant);
             match requests {
                 Some(all) => all.iter().try_for_each(|it| take(variant.as_requested(it, &all)))?,
                 None => variant.in_use().map_or(Ok(()), &mut take)?,

@@ -126,6 +126,7 @@ impl<'a> Judge<'a> {
             het_density: stretch.map(Stretch::het_density),
         };
         if let Some((_, reason)) = self.last.filter(|&(last, _)| last == position) {
+            let reason = reason.or(variant.contested.as_ref().map(|_| Reason::Copy));
             return Verdict { reason, ..verdict };
         }
 
@@ -136,7 +137,7 @@ impl<'a> Judge<'a> {
             _ if self.has_excess_heterozygotes(&verdict, &testimonies) => {
                 Some((position..position + 1, Reason::ExcessHet))
             }
-            _ => None,
+            _ => variant.contested.clone().map(|span| (span, Reason::Copy)),
         };
         self.regions.end_by(position, suspicion.as_ref().map(|&(_, reason)| reason));
         match suspicion {

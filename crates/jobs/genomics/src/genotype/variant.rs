@@ -1,5 +1,7 @@
 //! A locus that somebody turned out to carry, or that `--sites` asks for.
 
+use std::ops::Range;
+
 use super::{Call, Candidate, Class, Genotypes};
 use crate::{
     allele::Kind,
@@ -22,6 +24,8 @@ pub struct Variant {
     pub minor: Vec<u32>,
     /// It is empty unless `--sites` has given one.
     pub id: Vec<u8>,
+    /// A stretch around it, if most of its carriers may have it from a [copy](super::contest) of that.
+    pub contested: Option<Range<u64>>,
 }
 
 impl Variant {
@@ -29,7 +33,8 @@ impl Variant {
         let (Candidate { locus, classes, class_of }, Genotypes { quality, calls }) =
             (candidate, genotypes);
         let (classes, copies, id) = (classes.into_iter().zip(calls).collect(), vec![], vec![]);
-        let mut variant = Self { locus, quality, classes, class_of, copies, minor, id };
+        let mut variant =
+            Self { locus, quality, classes, class_of, copies, minor, id, contested: None };
         variant.count_copies();
         variant
     }
@@ -75,6 +80,23 @@ impl Variant {
             variant.quality = 0.0;
         }
         variant
+    }
+
+    /// Gives these `samples` no genotype.
+    pub(super) fn withhold(&mut self, samples: impl Iterator<Item = usize>) {
+        for sample in samples {
+            let (number, new) = (self.class_of[sample] as usize, self.classes.len() as u32);
+            let (class, call) = &mut self.classes[number];
+            if class.samples == 1 {
+                *call = Call::missing(call.ploidy);
+            } else {
+                class.samples -= 1;
+                let own = (Class { samples: 1, ..class.clone() }, Call::missing(call.ploidy));
+                self.classes.push(own);
+                self.class_of[sample] = new;
+            }
+        }
+        self.count_copies();
     }
 
     /// Leaves the alleles with these numbers, in this order. Any other in a genotype becomes the reference's.

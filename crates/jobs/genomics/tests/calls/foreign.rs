@@ -1,11 +1,11 @@
 //! Reads that share only a short stretch with the reference: a microbe's, or those of a spliced copy of a gene.
 
-use std::ops::Range;
+use std::{fs, ops::Range};
 
 use fastrand::Rng;
 use logstep_genomics::Caller::Builtin;
 
-use crate::cohort::{Cohort, Edit, random_bases, record_at};
+use crate::cohort::{Cohort, Edit, random_bases, record_at, value};
 
 const GENOME: usize = 40_000;
 
@@ -25,6 +25,24 @@ fn person(cohort: &mut Cohort, both: &[usize], one: &[Edit]) -> Vec<(usize, Stri
 /// The bases of `span` with a SNP at its middle.
 fn differing(cohort: &Cohort, span: Range<usize>) -> String {
     cohort.chromosome(span.clone(), &[cohort.snp(span.start.midpoint(span.end))])
+}
+
+/// Asserts that a `record` of the last call is filtered and in `unreliable.bed`, and that the gVCF claims nothing there.
+#[track_caller]
+fn assert_contested(cohort: &Cohort, record: &[String]) {
+    assert_eq!(record[6], "PossibleCopy");
+    let number = |text: &str| text.parse::<usize>().unwrap();
+    let (first, last) = (number(&record[1]), number(&record[1]) + record[3].len() - 1);
+    let bed = fs::read_to_string(cohort.path("out/unreliable.bed")).unwrap();
+    let mut regions = bed.lines().map(|it| Vec::from_iter(it.split('\t')));
+    let has_it =
+        |it: Vec<&str>| number(it[1]) < first && last <= number(it[2]) && it[3] == record[6];
+    assert!(regions.any(has_it), "{first}: {bed}");
+    let blocks = cohort.records("out/samples/a.g.vcf.gz");
+    let from = blocks.partition_point(|it| number(&it[1]) <= first) - 1;
+    for block in blocks[from..].iter().take_while(|it| number(&it[1]) <= last) {
+        assert_eq!([&*block[4], value(block, 0, "GQ")], ["<NON_REF>", "0"], "{block:?}");
+    }
 }
 
 #[test]
@@ -88,9 +106,7 @@ fn an_intron_between_long_exons_is_not_deleted_however_many_reads_skip_it() {
     }
 }
 
-/// An open bug: see `journal/reads-that-mislead.md`.
 #[test]
-#[should_panic(expected = "a spliced copy's intron passes")]
 fn nor_at_30x_where_no_read_shows_the_exons_other_ends() {
     for start in (5000..25_000).step_by(1000) {
         let mut cohort = Cohort::new(&[30_000], &[(start - 1, "AGT"), (start + 198, "AG")]);
@@ -113,18 +129,21 @@ fn a_deletion_with_an_introns_ends_is_called_in_one_of_a_librarys_long_deep_stre
     assert_eq!(cohort.passing(), expected);
 }
 
-/// An open bug: see `journal/reads-that-mislead.md`.
+/// Its reads are those of a spliced copy, but for chance.
 #[test]
-#[should_panic(expected = "a true deletion is taken for an intron")]
-fn and_in_its_only_one() {
+fn and_in_its_only_one_it_passes_or_is_listed_as_contested() {
     for start in (5000..25_000).step_by(1000) {
         let mut cohort = Cohort::new(&[30_000], &[(start - 1, "AGT"), (start + 198, "AG")]);
         for edits in [&[][..], &[(start, 200, "")]] {
             cohort.shear("a", &cohort.chromosome(0..30_000, edits), 15);
             cohort.shear("a", &cohort.chromosome(start - 2000..start + 2000, edits), 9);
         }
-        let expected = [(start - 1, "0/1".to_owned())];
-        assert_eq!(cohort.passing(), expected, "a true deletion is taken for an intron");
+        let records = cohort.call(Builtin, "--gvcf");
+        let record = record_at(&records, start - 1);
+        assert_eq!((records.len(), value(record, 0, "GT")), (1, "0/1"), "at {start}");
+        if record[6] != "PASS" {
+            assert_contested(&cohort, record);
+        }
     }
 }
 
@@ -163,7 +182,27 @@ fn a_spliced_copy_makes_no_variant_in_an_exon_of_over_a_kilobase() {
     cohort.shear("a", &copy.concat(), 30);
     assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
     // Nothing tells whose SNP it is, so it is listed.
-    assert!(record_at(&cohort.call(Builtin, ""), 9900)[6].starts_with("LowMQ"));
+    assert_contested(&cohort, record_at(&cohort.call(Builtin, "--gvcf"), 9900));
+}
+
+#[test]
+fn one_persons_copy_costs_the_others_no_variant() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(12));
+    let snps = [cohort.snp(9700), cohort.snp(9900)];
+    let exons = [cohort.chromosome(5000..5150, &[]), cohort.chromosome(9000..10_800, &snps)];
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)];
+    cohort.shear("a", &cohort.chromosome(0..20_000, &snps[..1]), 30);
+    cohort.shear("a", &copy.concat(), 15);
+    for edits in [&[][..], &[cohort.snp(9900)]] {
+        cohort.shear("b", &cohort.chromosome(0..20_000, edits), 15);
+    }
+    let records = cohort.call(Builtin, "");
+    let brief = |at| {
+        let record = record_at(&records, at);
+        [&*record[6], value(record, 0, "GT"), value(record, 1, "GT")]
+    };
+    assert_eq!([9700, 9900].map(brief), [["PASS", "1/1", "0/0"], ["PASS", "./.", "0/1"]]);
+    assert_eq!(fs::read_to_string(cohort.path("out/unreliable.bed")).unwrap(), "");
 }
 
 #[test]
@@ -205,9 +244,7 @@ fn no_exon_of_a_gene_of_either_strand_passes_its_copys_snps_at_15x() {
     }
 }
 
-/// An open bug: see `journal/reads-that-mislead.md`.
 #[test]
-#[should_panic(expected = "a spliced copy's SNP passes")]
 fn an_exon_is_known_in_a_region_where_no_read_shows_its_end() {
     let sites = [(66_800, "GT"), (68_998, "AG")];
     let (mut cohort, mut rng) = (Cohort::new(&[90_000], &sites), Rng::with_seed(11));

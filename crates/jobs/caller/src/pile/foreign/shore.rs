@@ -174,9 +174,9 @@ impl Shore<'_> {
         })
     }
 
-    /// How far beyond it the nearest shore lies at which as many fragments come back, if that is near.
-    pub fn distance_of_return(&self, all: &[Self]) -> Option<i32> {
-        self.facing(all).map(|it| it.1).filter(|&it| it > 0).min()
+    /// Whether as many fragments come back a little beyond it.
+    pub fn has_return(&self, all: &[Self]) -> bool {
+        self.facing(all).any(|it| it.1 > 0)
     }
 
     /// Whether its mates show a long skip. A library has a few long fragments of its own.
@@ -188,7 +188,7 @@ impl Shore<'_> {
     }
 
     /// How far beyond it the mates lie that leap from it, unless that is outside the pile.
-    pub fn distance_of_mates(&self, all: &[Self]) -> Option<i32> {
+    fn distance_of_mates(&self, all: &[Self]) -> Option<i32> {
         let is_shared = |it: &u32| self.fragments.contains(it);
         let others = all.iter().filter(|it| it.side != self.side && it.leaps > 0);
         let others = others.filter(|it| it.fragments.iter().any(is_shared));

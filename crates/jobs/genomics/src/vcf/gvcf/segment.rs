@@ -13,7 +13,7 @@ use super::{
     record::Record,
 };
 use crate::{
-    evidence::{Depth, Evidence, Site, Stray, Thinning},
+    evidence::{Depth, Evidence, Site, Stray, Thinning, are_unanimous},
     grid::{self, WINDOW},
     lanes::{self, LANES},
     study::{Inheritance, Ploidy},
@@ -77,6 +77,7 @@ impl<'a> Records<'a> {
         if evidence.is_in_array {
             self.confidences.against = [[0; WINDOW]; 2];
         }
+        evidence.contested.iter().for_each(|span| self.confidences.disown(span));
         for sites in evidence.sites.chunk_by(|a, b| a.offset == b.offset) {
             self.add_sites(origin, sites, evidence)?;
         }
@@ -135,14 +136,18 @@ impl<'a> Records<'a> {
         let inheritance = study.karyotype.at(position);
         let ploidy = inheritance.ploidy(sample.sex);
         let is_mitochondrial = inheritance == Inheritance::Mitochondrial;
+        let is_contested = evidence.is_contested(sites[0].offset);
         let present = sites.iter().filter(|_| ploidy != Ploidy::Absent);
+        let present = present.filter(|site| !is_contested || are_unanimous(&site.alleles));
         let records = present.filter_map(|site| Record::of(site, ploidy, is_mitochondrial));
         let is_targeted = |record: &Record| {
             study.targeted(position..position + 1) > 0
                 || study.targeted(record.locus(genome, position).extent()) > 0
         };
         let Some(record) = records.reduce(Record::merge).filter(is_targeted) else {
-            self.weigh_anew(origin, sites[0].offset, evidence);
+            if !is_contested {
+                self.weigh_anew(origin, sites[0].offset, evidence);
+            }
             return Ok(());
         };
         self.add_blocks(origin, position)?;

@@ -116,7 +116,7 @@ These are passing calls of `bench/copies --small --biased`, one run a seed. The 
 
 The seven true calls that no longer pass are five losses between repeats and two of a kilobase.
 
-**What cannot be told.** A dip to half the depth whose two ends are those of a run of homozygosity has just the reads of a deletion between repeats. So has a rise to twice the depth those of two further copies.
+**What cannot be told.** A dip to half the depth whose two ends are those of a run of homozygosity, [and of a repeat](#dips-that-end-with-a-run-of-homozygosity), has just the reads of a deletion between repeats. So has a rise to twice the depth those of two further copies.
 
 ### True deletions in and between dips
 
@@ -129,8 +129,24 @@ Two deletions with both breakpoints had no record, for two reasons.
 
 Both are now found in the four simulated samples that showed them. On one fresh seed of `bench/copies --small --biased`, 77123, all 66 records are as before, and no call is false.
 
-**Still open.** A deletion of 3 kb that just fills the gap between two dips to half has no record. The depth is level across all three, so only its breakpoints speak for it, and they never make an event without a change in depth.
-The test `a_short_deletion_is_called_between_two_dips_of_its_own_depth` is expected to fail. Nor does the new state cover a deletion that crosses a dip's end, which was not tried.
+### Deletions that adjoin a dip of their own depth
+
+The depth is level across both, so Viterbi had no reason to change its state, and the deletion had no record. A later step now looks for one (`junctions.rs`).
+
+| Option | Outcome |
+| --- | --- |
+| Every pair of facing breakpoints with one copy's depth and no heterozygote between them is a loss | On three seeds of `bench/copies --small --biased` it cut three long true deletions into six false passing calls. One pair in a hundred is a chimera there, and at 16x to 24x three of them meet every few tens of kilobases. We had taken such breakpoints for rare |
+| The same, but an end with no step in depth is believed only if the sample has few stray breakpoints | Kept. Otherwise the end is imprecise, and an event around the pair stays whole |
+| A gap of four mean gaps between a dip's heterozygotes is a loss too, which does not pass by itself | Kept. Deletions of 9 and 10 kb at 30x had no breakpoint at all |
+| Ask more fragments of a breakpoint, or save their number | Not tried. It changes the evidence, and does nothing for what is stored |
+
+A deletion that is too short for such a gap, and lacks a breakpoint, leaves no sign in the reads that a dip does not.
+
+### Dips that end with a run of homozygosity
+
+A dip passed if both of its ends lay within a few kilobases of a run's. True deletions have such flanks too, so no threshold on them can help. We had written above that this cannot be told, which overlooked the reference:
+a deletion shows no breakpoint only if a repeat hides its junction. Missing heterozygotes now count only between copies of a repeat (`repeats.rs`), or beside a breakpoint that is unlikely to be a stray.
+So no loss of one copy in 0.1.0's evidence, which has no breakpoints, passes unless it lies between repeats.
 
 ## Figures
 

@@ -147,6 +147,21 @@ A deletion that is too short for such a gap, and lacks a breakpoint, leaves no s
 A dip passed if both of its ends lay within a few kilobases of a run's. True deletions have such flanks too, so no threshold on them can help. We had written above that this cannot be told, which overlooked the reference:
 a deletion shows no breakpoint only if a repeat hides its junction. Missing heterozygotes now count only between copies of a repeat (`repeats.rs`), or beside a breakpoint that is unlikely to be a stray.
 So no loss of one copy in 0.1.0's evidence, which has no breakpoints, passes unless it lies between repeats.
+A lone breakpoint at first sufficed. Then 2.6 kb of deletion passed with 6.4 kb of homozygous dip, so the missing breakpoint now costs what a present one gives.
+
+These seeds were run after the last change, once each. The first four rows are three samples of 4 Mb at 20x, 30x and 40x, with `bench/copies`' reads and chimeras. Their deletions have 2 to 12 kb, and adjoin, cross or lie in dips, a third of them in long runs of homozygosity.
+
+| | Before | After |
+| --- | --- | --- |
+| Dips that pass, of 18 that end within 4 kb of a run's ends | 7 | 0 |
+| Deletions between repeats that pass, of 9 | 9 | 9 |
+| Deletions at dips, of 45: passing, and without any record | 18, 8 | 16, 0 |
+| Passing records with a wrong end | 3 | 0 |
+| `bench/copies --small --biased`, seeds 52261 and 52262: found of 204, and false | 183, 0 | 182, 0 |
+
+The true calls that are now filtered have one breakpoint, in a sample with many strays. One had 168 kb.
+The seeds that were seen meanwhile were worse. Five of `bench/copies` had 692 of 783 events both before and after, and one false call before and two after.
+Those two have 0.8 and 1.3 kb, and a breakpoint at each end. We take those for strays, and did not establish why the second is new. And of 90 deletions at dips, two had no record, at 15x and 20x.
 
 ## Figures
 

@@ -55,15 +55,11 @@ impl Segmentation {
             let count = Count::of(mean, weight, background, for_change);
             if bins > 0 && count.copies != background {
                 let has_snps = (self.ploidy, background) == (2, 2);
-                let has_junction = || match event.sharp_ends {
-                    2 => true,
-                    1 if self.believes_a_lone_breakpoint() => true,
-                    _ => is_between_repeats(event),
-                };
                 let by_snps = match (has_snps, count.copies) {
                     (false, _) => 0.0,
-                    (true, 1) if has_junction() => {
-                        run.for_bias(1) + self.for_bias_by_homozygosity(run)
+                    (true, 1) => {
+                        let doubt = self.against_its_junction(run, || is_between_repeats(event));
+                        run.for_bias(1) + (self.for_bias_by_homozygosity(run) + doubt).min(0.0)
                     }
                     (true, copies) => run.for_bias(copies),
                 };
@@ -77,17 +73,29 @@ impl Segmentation {
         events
     }
 
-    /// What the library has of it along a `run`, if that lies between breakpoints and beside a dip.
+    /// The log odds against a loss of a `run` showing no more breakpoints than that has.
+    fn against_its_junction(&self, run: &Segment, is_between_repeats: impl Fn() -> bool) -> f64 {
+        // Beside a dip, only the heterozygotes have placed the other end, so they cannot confirm it.
+        let is_placed =
+            || self.believes_a_lone_breakpoint() && !self.beside(run).any(Segment::is_a_dip);
+        match run.ends.map(|it| it.is_sharp) {
+            [true, true] => 0.0,
+            _ if is_between_repeats() => 0.0,
+            [true, false] | [false, true] if is_placed() => FOR_A_BORDER,
+            _ => f64::INFINITY,
+        }
+    }
+
+    /// What the library has of its usual depth along a `run`, if that lies between breakpoints and beside a dip.
     fn share_of_usual_depth(&self, run: &Segment) -> Option<f64> {
-        let [first, next] =
-            run.ends.map(|cut| self.segments.partition_point(|it| it.span().start < cut.position));
-        let sides = [self.segments[..first].last(), self.segments.get(next)].into_iter().flatten();
         // Where no SNP refutes it, a dip is a loss that lacks the breakpoint.
         let is_parted = run.ends.iter().all(|it| self.is_parted_at(it));
-        let dips = sides.filter(|it| it.is_a_dip() || is_parted && it.state == 1 && it.bins() > 0);
+        let dips = self
+            .beside(run)
+            .filter(|it| it.is_a_dip() || is_parted && it.state == 1 && it.bins() > 0);
         let mean = |it: &Segment| it.copies() / f64::from(it.bins());
         let shares = Vec::from_iter(dips.map(|it| (mean(it) / 2.0).clamp(NO_COPY, 1.0)));
-        let has_one_copy = self.segments[first..next].iter().all(|it| it.state == 1);
+        let has_one_copy = self.segments[self.places_of(run)].iter().all(|it| it.state == 1);
         match shares[..] {
             _ if !run.ends.iter().all(|it| it.is_sharp) => None,
             // A dip may go on over all of it, some of it, or none.
@@ -95,6 +103,19 @@ impl Segmentation {
             [before, after] => Some(before.midpoint(after)),
             _ => None,
         }
+    }
+
+    /// Those of the segments that a `run` consists of.
+    fn places_of(&self, run: &Segment) -> Range<usize> {
+        let [first, next] =
+            run.ends.map(|cut| self.segments.partition_point(|it| it.span().start < cut.position));
+        first..next
+    }
+
+    /// The segments before and after a `run`.
+    fn beside(&self, run: &Segment) -> impl Iterator<Item = &Segment> {
+        let Range { start, end } = self.places_of(run);
+        self.segments[..start].last().into_iter().chain(self.segments.get(end))
     }
 
     fn is_parted_at(&self, cut: &Cut) -> bool {
@@ -195,7 +216,7 @@ impl Segmentation {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::copies::{Border, bias, calibration::Noise, segments::Segmenter};
+    use crate::copies::{Border, Hets, bias, calibration::Noise, segments::Segmenter};
 
     /// The events of 1,000 bins, each with its span, its copies and its sharp ends.
     fn events(
@@ -308,6 +329,25 @@ mod tests {
         assert_eq!(events(&[(200, false), start, end, (600, true)]), [(200..600, 2)]);
         let strays = [(700, true), (800, false), (900, true)];
         assert_eq!(events(&[&[(200, false), end][..], &strays].concat()), [(200..600, 1)]);
+    }
+
+    #[test]
+    fn a_lone_breakpoint_does_not_confirm_a_loss_whose_other_end_is_lost_in_a_dip() {
+        let is_confirmed = |dip: Range<u64>| {
+            let noise = Noise { weight: 4.0, drift: 0.04, heterozygosity: 1.0 / 16.0 };
+            let mut segmenter = Segmenter::new(0, 2, noise);
+            for bin in 0..2000 {
+                let is_lost = (900..1100).contains(&bin);
+                let copies = if is_lost || dip.contains(&bin) { 1.0 } else { 2.0 };
+                let hets = (!is_lost && bin % 16 == 0).then_some(Hets::BALANCED);
+                let border = (bin == 1100).then_some(Border { position: bin * BIN, rises: true });
+                segmenter.add(bin * BIN..(bin + 1) * BIN, copies, hets, border.as_slice());
+            }
+            let events = segmenter.finish().events(|_| false);
+            assert_eq!(events.len(), 1);
+            bias::is_ruled_out(events.iter().map(|it| it.for_bias))
+        };
+        assert_eq!([0..0, 600..900].map(is_confirmed), [true, false]);
     }
 
     #[test]

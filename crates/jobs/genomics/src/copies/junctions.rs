@@ -13,7 +13,7 @@ use super::{
     Event,
     events::{SHORTEST, WIDEST_GAP},
     log_likelihood,
-    segments::{CHANGE_AT_A_BORDER, Cut, Segment, Segmentation, Totals},
+    segments::{CHANGE, Cut, Segment, Segmentation, Totals},
 };
 
 /// A breakpoint is believed if a stray is less likely than this to lie where it could.
@@ -120,7 +120,8 @@ impl Segmentation {
         }
     }
 
-    /// Whether the depth and the SNPs of a `stretch` are those of one copy, all along it.
+    /// Whether the depth and the SNPs of a `stretch` are those of one copy, all along it. In ordinary depth, Viterbi's
+    /// verdict stands.
     fn has_one_copy(&self, stretch: &Segment) -> bool {
         let Range { start, end } = stretch.bin_numbers();
         if end < start + 2 || stretch.span().start + SHORTEST > stretch.span().end {
@@ -135,8 +136,9 @@ impl Segmentation {
         // The bins at its ends reach beyond it.
         self.hets_within(start + 1..end - 1).is_empty()
             && covered.iter().all(|it| matches!(it.state, 1 | 2))
+            && covered.iter().any(Segment::is_low)
             && f64::from(ordinary_bins) * self.noise.weight <= WIDEST_GAP
-            && f64::from(stretch.bins()) * self.noise.weight * by_depth > 2.0 * CHANGE_AT_A_BORDER
+            && f64::from(stretch.bins()) * self.noise.weight * by_depth > CHANGE
     }
 
     /// The places of the segments that have some of a `stretch`.

@@ -26,7 +26,7 @@ const LOSS_IN_A_DIP: usize = STATES + REFUTABLE.len();
 pub const CHANGE: f64 = 9.5;
 
 /// What it costs at a breakpoint that faces the right way.
-pub const CHANGE_AT_A_BORDER: f64 = 1.0;
+const CHANGE_AT_A_BORDER: f64 = 1.0;
 
 /// Follows one stretch of one ploidy.
 pub struct Segmenter {

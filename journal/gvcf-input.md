@@ -96,7 +96,18 @@ A person who came in through our own gVCF had no [unreliable regions](unreliable
 
 The file lacked two things. Its `DP` is thinned to about 250, so a genome of 300x looked flat: records now have `FULL_DP` where that differs. And a mixed SNP had no record if its genotype was the reference's, as in half of a paralogue's sites on a man's X, or where one copy of eight differs.
 A homozygote's `PL` hides that its reads are mixed, so the judge weighs those again from `AD`. The depth along the genome is each block's `DP`, and not its `MIN_DP`, which would make everybody who lacks a variant look shallow.
-An older logstep's gVCF is a witness too, but for those two things. Other callers' are not: their users have validated those calls, and their `DP` follows other rules.
+Two first tries failed those scenarios: one quality for all recounted reads missed a homozygote with 6% of strays, so each site's own is taken from its `PL`. And a block's mean hid the edge of a paralogue, so a sample without a record counts as deep if it is so nearby.
+
+These are passing genotypes, in one run each of data that was not used in the mend. The first two are of `bench/accuracy --small --seed 90417`.
+
+| | From reads | Extra and lost by the gVCF, before | Now |
+| --- | ---: | --- | --- |
+| Real duplications whose second copies the reference lacks | 934 | 1,680, 0 | 0, 0 |
+| The same with the reference whole | 1,041 | 0, 19 | 0, 0 |
+| `bench/mix` | 86,655 | 0, 54 | 0, 0 |
+| The real trio | 1,192 | 0, 0 | 0, 0 |
+
+The lost ones probably failed `LowMQ`, which is milder at a depth that is known to be usual. An older logstep's gVCF is a witness too, but lacks those two things. Other callers' are not: their users have validated those calls, and their `DP` follows other rules.
 
 ## What went wrong
 

@@ -253,8 +253,8 @@ pub struct Parcel {
     pub files: BTreeMap<String, Sum>,
     /// Their notes.
     pub notes: Vec<Vec<u8>>,
-    /// If a node has put it in place before, and was lost with its answer: the CRC of its list of checksums.
-    pub arrived: Option<u64>,
+    /// If a folder has left for this group before, and no record says so: the label on its stub.
+    pub departed: Option<u64>,
 }
 
 /// Some of one group's saved files. Its delivered folder may have a twin of each, with the same bytes.

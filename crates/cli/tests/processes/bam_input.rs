@@ -421,6 +421,9 @@ fn mates_meet_across_the_chunks_of_a_slice_in_any_memory() {
             .assert_success();
         job.sh("cmp serial/samples/s.cram out/samples/s.cram");
         assert_eq!(reads("out"), reads("old"), "{format} in slices of {task_size}");
+        if (format, task_size) == ("cram", "1GiB") {
+            assert!(job.reported("storage_written_bytes") > 50e6, "the sorter's runs do not count");
+        }
     }
     assert!(!reads("old").trim().ends_with(" 0"));
 }

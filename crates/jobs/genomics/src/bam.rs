@@ -335,7 +335,7 @@ impl Task<'_> {
         for index in 0..self.slice.count {
             ensure!(!self.cx.is_cancelled(), "the task was cancelled");
             let mut progress = 0;
-            let mut copy = || files.copy(index, share, &mut progress, &mut sorter, self.cx);
+            let mut copy = || files.copy(index, share, &mut progress, &mut sorter);
             if copy()?.is_ok() {
                 continue;
             }

@@ -495,6 +495,10 @@ impl Job for Campaign {
         self.project().check_are_there(&postcard::from_bytes(&source.data)?)
     }
 
+    fn has_lost_just(&self, old: &Listed) -> Result<bool> {
+        self.project().has_lost_just(old)
+    }
+
     fn check_none_is_lost(&self, new: &[Source], old: &[Listed], state: &Path) -> Result<()> {
         self.project().check_none_is_lost(new, old, state)
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::Unwritable;
+use logstep_api::{ScratchTraffic, Unwritable};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Each value is followed by a checksum of it and its number, which is checked if it comes from the file.
@@ -59,6 +59,7 @@ impl<'a> Spool<'a> {
                 let unreadable =
                     || format!("cannot read back a spill in {}", self.folder.display());
                 reader.read_exact(&mut value).with_context(unreadable)?;
+                ScratchTraffic::count_read(value.len());
                 let (value, stored) = value.split_at(value.len() - CHECKSUM_BYTES);
                 ensure!(stored == checksum(number, value), "{}: it is damaged", unreadable());
                 take(number, value)?;
@@ -88,6 +89,7 @@ impl<'a> Spool<'a> {
         let file = self.file.insert(file);
         file.seek(SeekFrom::End(0))?;
         file.write_all(&self.memory)?;
+        ScratchTraffic::count_written(self.memory.len());
         self.memory.clear();
         self.values_in_file = self.borders.len() - 1;
         Ok(())

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, SequenceId, Unwritable};
+use logstep_api::{SequenceId, Unwritable};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -66,7 +66,6 @@ impl StrayFiles {
         share: u64,
         copied: &mut u64,
         sorter: &mut Sorter,
-        cx: &Context,
     ) -> Result<Result<()>> {
         let (path, mut pushed) = (self.path(slice), Ok(()));
         let mut read = || {
@@ -82,7 +81,6 @@ impl StrayFiles {
                     (*copied, pushed) = (seen, sorter.push(entry));
                 }
             }
-            cx.count_read(reader.offset() - place.offset);
             anyhow::Ok(())
         };
         let read = read().with_context(|| format!("cannot read {}", path.display()));

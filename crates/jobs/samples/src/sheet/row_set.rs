@@ -143,6 +143,19 @@ impl RowSet {
         Ok(true)
     }
 
+    /// The paths that some `sets` stand for, unless any of those files is there.
+    pub fn names_if_all_are_gone(sets: &[Self], folders: &Folders) -> Result<Option<Vec<PathBuf>>> {
+        let mut names = Vec::new();
+        for set in sets {
+            let matches = set.matches(folders, DeadLinks::Skip)?;
+            if !stamps::of_those_left(&set.with_places(&matches), folders.root())?.is_empty() {
+                return Ok(None);
+            }
+            names.extend(matches.into_iter().flatten());
+        }
+        Ok(Some(names))
+    }
+
     /// A cell of some `sets` that fits none of these `names` of files, or else a name that fits no cell. Folders do not
     /// count, since they may have been moved.
     pub fn first_misfit<'a>(sets: &'a [Self], names: &[&'a str]) -> Option<&'a str> {

@@ -13,9 +13,10 @@ So it does once 20 more sources have failed than have been listed, as when no ho
 An independent test of that fix found two faults in it. Of two samples that named one file, only the one with the pattern failed, so the other was delivered with its reads. Now both fail.
 And a delivered sample's lanes could not be archived, since all names were held to the last launch's while any source lacked a listing. Now only those of such sources are.
 
-**Open.** Where a finished output would be replaced, planning still refuses the launch. Its listing errors include files that are lost for good, which should not cost the finished job its seal, and they are not told apart.
+Where a finished output would be replaced, planning still refused the launch, since files that are lost for good should not cost the finished job its seal. The log tells the two apart: the job may do without a source that it has never listed
+(`planning/survey`). A sample that has only got a new name is followed by its rows, and is refused.
 A late sample counts as new once it comes, so the saved samples that were archived meanwhile must then be [pinned](../../pinned-sheets.md).
 
-**Test.** `bad_samples::samples_whose_files_cannot_be_listed_hold_back_nobody` and the next two. The one after them is expected to fail.
+**Test.** `bad_samples::samples_whose_files_cannot_be_listed_hold_back_nobody` and the next three.
 
-**Cost.** Each epoch lists such a source again. Up to 255 others of its batch are listed twice.
+**Cost.** Each epoch lists such a source again. Up to 255 others of its batch are listed twice. Under `--overwrite --keep-going --deliver`, a misspelt new row starts a launch that fails at its end. The old output stays meanwhile.

@@ -147,6 +147,8 @@ const ODD_RECORDS: &str = r#"set -ef
       record "half 165 chr1 7001 0 * = 7001 0" ACGTNNRYAC
       record "nowhere 77 * 0 0 * * 0 0" AACCGGTTAA BC:Z:ACGT
       record "nowhere 141 * 0 0 * * 0 0" TTCCGGTTAA
+      record "tied 99 chr1 10001 60 60M = 10001 60" $(part 10001-10060)
+      record "tied 147 chr1 10001 60 50M = 10001 -60" $(part 10001-10050)
       record "stale 99 chr1 8001 60 50M = 8090 7" $(part 8001-8050)
       record "stale 147 chr1 8101 60 50M = 8001 -150" $(part 8101-8150)
       echo "failed 256 chr2 901 0 5S20M1I9N24M * 0 0 * * AS:i:9" | tr ' ' '\t'

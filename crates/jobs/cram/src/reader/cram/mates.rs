@@ -30,12 +30,11 @@ pub fn link(records: &[Outline]) -> Vec<Option<Link>> {
         if chain.len() < 2 {
             continue;
         }
-        let length = first_length(records, &chain);
+        let length_of = lengths(records, &chain);
         for (&place, &next) in chain.iter().zip(chain.iter().cycle().skip(1)) {
             let (own, mate) = (&records[place], &records[next]);
             let template_length = match (own.flags | mate.flags) & flags::UNMAPPED {
-                0 if place == first => length,
-                0 => length.wrapping_neg(),
+                0 => length_of(own),
                 _ => 0,
             };
             let flags = (mate.flags & (flags::UNMAPPED | flags::REVERSE)) << 1;
@@ -47,16 +46,15 @@ pub fn link(records: &[Outline]) -> Vec<Option<Link>> {
     links
 }
 
-/// The template's length, as the first record of its `chain` states it.
-fn first_length(records: &[Outline], chain: &[usize]) -> i32 {
-    let (first, others) = (&records[chain[0]], || chain[1..].iter().map(|&it| &records[it]));
-    if others().any(|it| it.contig != first.contig) {
-        return 0;
+/// The length of the template of a `chain` of records, as each of them states it.
+fn lengths(records: &[Outline], chain: &[usize]) -> impl Fn(&Outline) -> i32 + use<> {
+    let (first, all) = (&records[chain[0]], || chain.iter().map(|&it| &records[it]));
+    let start = all().map(|it| it.start).fold(first.start, i64::min);
+    let end = all().map(|it| it.end).fold(first.end, i64::max);
+    let length = if all().all(|it| it.contig == first.contig) { end - start } else { 0 };
+    let is_tied = all().filter(|it| it.start == start).count() > 1;
+    move |record| {
+        let wins_tie = record.flags & flags::FIRST_OF_PAIR != 0;
+        (if record.start == start && (!is_tied || wins_tie) { length } else { -length }) as i32
     }
-    let start = others().map(|it| it.start).fold(first.start, i64::min);
-    let end = others().map(|it| it.end).fold(first.end, i64::max);
-    let wins_tie = others().any(|it| it.end == end) && first.flags & flags::FIRST_OF_PAIR != 0;
-    let is_leftmost = first.start == start
-        && (first.end < end || others().all(|it| it.start != start) || wins_tie);
-    (if is_leftmost { end - start } else { start - end }) as i32
 }

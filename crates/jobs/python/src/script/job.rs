@@ -323,6 +323,22 @@ impl Job {
         self.add_stretch_after(latest, stretch, imports)
     }
 
+    /// As a step ends, and before the script can point a link elsewhere. A follower leaves it to the next stretch.
+    pub fn end_step(&self, leads: bool) -> Result<()> {
+        self.held.renew(&self.state)?;
+        if leads && self.followed.lock().is_empty() {
+            let (step, (versions, last)) = (self.progress().step, &mut *self.first_versions.lock());
+            self.add_step(versions, step)?;
+            *last = step;
+        }
+        Ok(())
+    }
+
+    fn add_step(&self, versions: &mut FirstVersions, step: u64) -> Result<()> {
+        let working = self.working_of(step)?;
+        versions.add_step(finished::uses(&self.state_of(step), &working)?, &working)
+    }
+
     /// As the script starts again from its first line.
     pub fn restart(&self) {
         *self.progress() = Progress::default();
@@ -345,10 +361,7 @@ impl Job {
             imports: imports.clone(),
             trusts_dates: self.trust.dates,
         });
-        for step in *last + 1..=latest {
-            let working = self.working_of(step)?;
-            versions.add_step(finished::uses(&self.state_of(step), &working)?, &working)?;
-        }
+        (*last + 1..=latest).try_for_each(|step| self.add_step(versions, step))?;
         versions.add_stretch(stretch)?;
         *last = latest;
         Ok(versions.store(&self.held.join(first_versions::FILE))?)

@@ -135,6 +135,8 @@ enum Action {
     BeginStep {
         step: u64,
     },
+    /// See [`Job::end_step`].
+    EndStep,
     NoteWorking {
         step: u64,
         working: PathBuf,
@@ -287,6 +289,7 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             job.progress().step = step;
             json!(script.enter_step())
         }
+        Action::EndStep => json!(job.end_step(script.is_watched() && script.term().is_some())?),
         Action::NoteWorking { step, working } => json!(job.note_working(step, &working)?),
         Action::Compare { step, working, places } => {
             json!(job.changed_since(step, &working, &places)?)

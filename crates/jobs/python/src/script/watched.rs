@@ -325,6 +325,10 @@ impl Script {
         self.state.lock().jobs.iter().rev().take(JOBS_TOLD).cloned().collect()
     }
 
+    pub fn is_watched(&self) -> bool {
+        self.watcher.get().is_some()
+    }
+
     pub fn is_paused(&self) -> bool {
         !self.state.lock().paused.is_empty()
     }

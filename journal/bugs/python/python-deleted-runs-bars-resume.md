@@ -6,9 +6,8 @@
 
 **Cause.** A script's state folder has a `runs` of its own, with the job's id and its first environment. The engine's are in each `step-N.state`.
 
-**Open.** Those records cannot be made again, so a resume could mix two environments. The folder needs another name, which is a change of format, and has not been tried.
-The refusal now names what is missing, and says to restore it or to remove the state folder. The guide says which `runs` it means.
+**Fix.** Those records cannot be made again, so they now lie in `STATE/script`, and every folder called `runs` may go. A state folder that an earlier release has begun keeps the old name, since a paused script may still use it.
 
-**Test.** `python/tests/test_deleted_runs.py`. Its second is expected to fail.
+**Test.** `python/tests/test_deleted_runs.py`.
 
-**Cost.** None.
+**Cost.** One more look at storage for each step.

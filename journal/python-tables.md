@@ -86,6 +86,9 @@ That rule served one format, and narrowed a promise: a copy of an array took `tr
 | The task's own, a moment later on the same host | The host's page cache serves it. The modelled server has no such cache, and counts it |
 | The leader's as the step ends, for mounts whose stamps hide an edit | Only if a second attempt has read the file too, or it has at most 1 MiB. A node lists such a file a second time. One attempt alone cannot disagree with another |
 
+On a FUSE mount with the kernel's cache, 16 tasks that each read a file of 8 MiB asked the server for 128 MiB, in one run. NFS and Lustre were not tried.
+The modelled server counts the input twice again, so `bench/python` will miss its target for the traffic, and take longer at 250 MB/s.
+
 ## The output's links
 
 A large file of the output is a hard link of the last step's, so to edit it in place changed `result.files`.

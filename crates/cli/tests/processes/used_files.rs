@@ -246,6 +246,17 @@ fn so_they_do_while_other_programs_and_accounts_make_names_there() {
 }
 
 #[test]
+fn nor_do_they_count_each_others_names_even_in_a_serial_run() {
+    for options in ["--serial", "--threads 4"] {
+        let start = format!("/tmp/own{}-", fastrand::u64(..));
+        let map = format!("touch {start}$$; sleep 0.2; set -- {start}*; echo $#; rm {start}$$");
+        let job = four_tasks(&map, ":");
+        job.run(options).assert_success();
+        assert_all_print(&job, "1");
+    }
+}
+
+#[test]
 fn nor_does_python_import_a_package_that_is_new_there() {
     let name = format!("package{}", fastrand::u64(..));
     let map = format!("cd /tmp; python3 -B -c 'import {name}' 2>&- && echo found || echo none");

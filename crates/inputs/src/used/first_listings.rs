@@ -20,7 +20,7 @@ use logstep_store::anchor::Anchor;
 
 use super::{Comparer, Entry, journal};
 
-const FILE: &str = "listings";
+pub const FILE: &str = "listings";
 
 /// Each node that lists a folder reads them. One with more names is compared as any other folder is.
 const MOST_NAMES: usize = 1 << 16;
@@ -74,7 +74,11 @@ impl FirstListings {
     /// If they are lost, tasks' listings are still compared.
     pub fn read(launch_folder: &Path) -> Result<Self> {
         let mut listings = Self::default();
-        for frame in journal::read(&launch_folder.join(FILE))?.unwrap_or_default() {
+        let frames = match journal::read(&launch_folder.join(FILE)) {
+            Err(error) if error.is::<journal::Damaged>() => None,
+            read => read?,
+        };
+        for frame in frames.unwrap_or_default() {
             stored::decode::<Vec<Entry>>(&frame)?.iter().for_each(|it| listings.add(&it.used));
         }
         Ok(listings)

@@ -69,7 +69,9 @@ impl Table {
     /// That of a job that is watching.
     pub fn of(spec: &JobSpec, launch: Option<(Anchor, u64)>) -> Option<Arc<Self>> {
         spec.job.watching()?;
-        let (opened, listings) = Default::default();
+        // The serial run has no planner, and its tasks are yet to make names of their own.
+        let listings = launch.is_none().then(|| FirstListings::default().completed(&*spec.job));
+        let (opened, listings) = (Mutex::default(), Mutex::new(listings));
         Some(Arc::new(Self { spec: spec.clone(), launch, opened, listings }))
     }
 
@@ -246,14 +248,10 @@ impl UseTable for Table {
     fn first_listing(&self, folder: &Path) -> Result<Option<Names>> {
         self.open().map_err(|error| self.blame_mount(error))?;
         let slot = &mut *self.listings.lock();
-        let listings = match (slot.take(), &self.launch) {
-            (Some(known), _) => known,
-            (_, Some((_, launch))) => {
-                FirstListings::read(&launch_folder(&self.spec.state, *launch))?
-            }
-            _ => FirstListings::default().completed(&*self.spec.job),
-        };
-        Ok(slot.insert(listings).get(folder).cloned())
+        if let (None, Some((_, launch))) = (&slot, &self.launch) {
+            *slot = Some(FirstListings::read(&launch_folder(&self.spec.state, *launch))?);
+        }
+        Ok(slot.as_ref().and_then(|it| it.get(folder)).cloned())
     }
 
     fn environment(&self) -> Result<Option<Arc<Environment>>> {

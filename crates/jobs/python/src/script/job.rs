@@ -326,6 +326,7 @@ impl Job {
     /// As a step ends, and before the script can point a link elsewhere. A follower leaves it to the next stretch.
     pub fn end_step(&self, leads: bool) -> Result<()> {
         self.held.renew(&self.state)?;
+        self.lead.iter().try_for_each(Lead::renew_folder)?;
         if leads && self.followed.lock().is_empty() {
             let (step, (versions, last)) = (self.progress().step, &mut *self.first_versions.lock());
             self.add_step(versions, step)?;

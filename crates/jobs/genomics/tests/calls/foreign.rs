@@ -5,7 +5,7 @@ use std::{fs, ops::Range};
 use fastrand::Rng;
 use logstep_genomics::Caller::Builtin;
 
-use crate::cohort::{Cohort, Edit, random_bases, record_at, value};
+use crate::cohort::{Cohort, Edit, fragments, random_bases, record_at, value};
 
 const GENOME: usize = 40_000;
 
@@ -240,6 +240,40 @@ fn no_exon_of_a_gene_of_either_strand_passes_its_copys_snps_at_15x() {
             if is_reverse { "T".repeat(25) + &spliced } else { spliced + &"A".repeat(25) };
         let copy = [random_bases(600, &mut rng), transcript, random_bases(600, &mut rng)];
         cohort.shear("a", &copy.concat(), 7);
+        assert_eq!(cohort.passing(), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_in_an_exome_whose_baits_each_have_their_own_yield() {
+    for seed in 0..6 {
+        let mut rng = Rng::with_seed(seed);
+        let (mut exons, mut start) = (Vec::new(), 4000);
+        for longest in [3000, 300, 3000, 300, 3000] {
+            exons.push(start..start + rng.usize(longest / 2..longest));
+            start = exons[exons.len() - 1].end + (100 << rng.u8(..6));
+        }
+        let sites = exons.array_windows().map(|[a, b]| [(a.end, "GT"), (b.start - 2, "AG")]);
+        let mut cohort = Cohort::new(&[GENOME], Vec::from_iter(sites).as_flattened());
+        let with_snps = |exon: &Range<usize>| {
+            let snps = exon.clone().skip(40).step_by(250).map(|it| cohort.snp(it));
+            cohort.chromosome(exon.clone(), &Vec::from_iter(snps))
+        };
+        let spliced = exons.iter().map(with_snps).collect();
+        let copy = [random_bases(600, &mut rng), spliced, random_bases(600, &mut rng)].concat();
+        let (mut captured, mut in_copy) = (Vec::new(), 600);
+        for exon in exons {
+            for offset in (60..exon.len()).step_by(120) {
+                let depth = rng.usize(2..20);
+                let mut capture = |bases: &str, at: usize| {
+                    captured.extend(fragments(&bases[at - 280..at + 280], depth, rng.u64(..)));
+                };
+                (0..2).for_each(|_| capture(&cohort.genome, exon.start + offset));
+                capture(&copy, in_copy + offset);
+            }
+            in_copy += exon.len();
+        }
+        cohort.sequence("a", &Vec::from_iter(captured.iter().map(String::as_str)));
         assert_eq!(cohort.passing(), [], "seed {seed}");
     }
 }

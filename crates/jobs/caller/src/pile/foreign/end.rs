@@ -1,14 +1,17 @@
 //! What the fragments do that leave at a shore, and which stories that suits.
 
+use std::ops::Range;
+
 use logstep_align::Genome;
 
 use super::{
     ISLANDS,
+    depth::TELLING_DEPTH,
     edge::Edge,
     sequel::{Sequel, WORD},
     shore::{STRONG, Shore},
 };
-use crate::pile::{Pile, Side};
+use crate::pile::{Pile, Read, Side};
 
 /// A place at which a copy, a deletion or a gain may end.
 pub struct End {
@@ -18,6 +21,8 @@ pub struct End {
     pub way: Way,
     /// The decibels for its being more than an artefact.
     pub weight: f64,
+    /// At a short skip, the reads that take it and those that go straight on, as far as their numbers are left to chance.
+    pub split: [f64; 2],
     /// All at which its reads leave, with the far end of a short skip.
     pub edges: Vec<(Side, i32)>,
     /// Those that leave, by a clip or by a mate.
@@ -48,6 +53,9 @@ pub enum Way {
     Unseen,
 }
 
+/// The share of the reads across a skip that have enough bases beyond it to show that.
+const SEEN_TO_SKIP: f32 = 0.93;
+
 /// A shore with fewer decibels says no more than a place without one.
 const FAINT: f64 = -6.0;
 
@@ -62,7 +70,7 @@ impl Way {
             Self::LongSkip => [12.0, 5.0, 12.0],
             Self::Leap => [6.0, 7.0, 10.0],
             Self::Tail => [6.0, 25.0, 25.0],
-            Self::Elsewhere => [14.0, 10.0, 0.0],
+            Self::Elsewhere => [12.0, 10.0, 7.0],
             Self::Detour => [16.0, 5.0, 10.0],
             Self::Back => [35.0, 25.0, 0.0],
             Self::Unclear => [8.0, 8.0, 8.0],
@@ -113,14 +121,34 @@ impl Pile {
         let least = if is_intron { 2.0 * STRONG } else { FAINT };
         let own = shore.is_exact.then_some((side, position));
         let followed = shore.edge.filter(|_| is_followed).into_iter();
+        let edges = Vec::from_iter(followed.flat_map(|it| self.both_ends(it)).chain(own));
+        let split = match (way, &edges[..]) {
+            (Way::ShortIntron | Way::ShortSkip, [(_, a), (_, b), ..]) => {
+                self.split(*a.min(b)..*a.max(b))
+            }
+            _ => [0.0; 2],
+        };
         End {
+            split,
             side,
             position,
             way,
             weight: weight.clamp(least, way.most_weight()),
-            edges: followed.flat_map(|it| self.both_ends(it)).chain(own).collect(),
+            edges,
             fragments: shore.fragments.clone(),
         }
+    }
+
+    /// See [`End::split`].
+    fn split(&self, skip: Range<i32>) -> [f64; 2] {
+        let skips = |read: &&Read| {
+            self.leaves(read, Side::Right, skip.start) || self.leaves(read, Side::Left, skip.end)
+        };
+        let reads = self.over(skip.start - 1..skip.end + 1).map(|(_, read)| read);
+        let skipping = reads.filter(skips).map(|it| it.stands_for).sum::<f32>() / SEEN_TO_SKIP;
+        let straight = self.ordinary_depth([skip.start, skip.end]).mean;
+        let scale = (TELLING_DEPTH / (skipping + straight)).min(1.0);
+        [skipping, straight].map(|it| f64::from(scale * it))
     }
 
     fn way_of(&self, shore: &Shore, all: &[Shore], (genome, origin): (&Genome, u64)) -> Way {

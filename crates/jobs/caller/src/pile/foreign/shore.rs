@@ -53,11 +53,14 @@ const MATE_REACH: i32 = 400;
 /// The last of such reads ends about so far short of the place, at worst.
 const MARGIN: i32 = 120;
 
-/// The signs at the end of one copy for each unit of the usual depth, at least on average.
+/// The signs at the end of one copy for each unit of depth, at least on average.
 const SIGNS_PER_DEPTH: f32 = 0.25;
 
 /// The signs that chance puts at a place, in the cleanest of libraries.
 const FEWEST_BY_CHANCE: f32 = 0.03;
+
+/// No place counts with more towards a batch's rate, or a gene's own ends would hide each other.
+const MOST_BY_CHANCE: f32 = 2.0;
 
 /// A shore of so many decibels is no accident.
 pub const STRONG: f64 = 15.0;
@@ -92,9 +95,14 @@ impl Pile {
             let covered =
                 self.reads.iter().step_by(64).map(|it| it.stands_for * it.span.len() as f32);
             let covered = 64.0 * covered.sum::<f32>() / usual;
-            let by_chance = (count(&signs) * MATE_REACH as f32 / covered).max(FEWEST_BY_CHANCE);
-            let expected = SIGNS_PER_DEPTH * usual * scale;
-            for (anchor, signs) in clusters(&signs) {
+            let clusters = clusters(&signs);
+            let scattered: f32 = clusters.iter().map(|it| count(&it.1).min(MOST_BY_CHANCE)).sum();
+            let by_chance = (scattered * MATE_REACH as f32 / covered).max(FEWEST_BY_CHANCE);
+            for (anchor, signs) in clusters {
+                // An exome's baits fade out towards an exon's ends.
+                let inside = side.outwards() * (anchor.outwards - OVERHANG);
+                let depth = usual.min(anchor.read.stands_for * self.depth(inside) as f32);
+                let expected = SIGNS_PER_DEPTH * depth * scale;
                 let odds = count(&signs) * libm::log1pf(expected / by_chance) - expected;
                 shores.push(self.shore(side, anchor, &signs, &followed, edges, nats(odds.into())));
             }

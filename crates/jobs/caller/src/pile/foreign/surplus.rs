@@ -38,6 +38,8 @@ struct Library {
     bump: f64,
     /// The mean length over which a level lasts.
     length: f64,
+    /// The same for a copy that leaves the depth hardly above the usual, although it adds reads.
+    shallow: f64,
 }
 
 /// A number for each state at each level of the library's own depth.
@@ -63,12 +65,12 @@ const STEPS: [usize; STATES] = [5, 5, 0, 8, 8, 9, 10];
 
 /// Each region is taken to be of one of these, whichever suits it.
 const LIBRARIES: [Library; 4] = [
-    Library { spread: 0.06, bump: 33.0, length: 2000.0 },
-    Library { spread: 0.12, bump: 20.0, length: 2000.0 },
-    Library { spread: 0.25, bump: 5.0, length: 2000.0 },
+    Library { spread: 0.06, bump: 33.0, length: 2000.0, shallow: 300.0 },
+    Library { spread: 0.12, bump: 20.0, length: 2000.0, shallow: 300.0 },
+    Library { spread: 0.25, bump: 5.0, length: 2000.0, shallow: 600.0 },
     BAITED,
 ];
-const BAITED: Library = Library { spread: 0.5, bump: -5.0, length: 200.0 };
+const BAITED: Library = Library { spread: 0.5, bump: -5.0, length: 200.0, shallow: 1e6 };
 
 /// From this level on a place is on a bump, whose slopes may have any level, however even the library is elsewhere.
 const BUMP: usize = USUAL + 3;
@@ -99,11 +101,8 @@ const TWICE_UNSEEN: f64 = 7.0;
 /// The decibels that a copy gains where it runs out of sight, since the end that would prove it cannot be seen.
 const OUT_OF_SIGHT: f64 = 5.0;
 
-/// A copy adds reads. So where it would leave the depth hardly above the usual, it lasts only for about so long.
-const SHALLOW_LENGTH: f64 = 300.0;
-
 /// Unless some stretch has so many decibels for a copy, from its depth and its ends, the chances are all small.
-const HINT: f64 = 20.0;
+const HINT: f64 = 15.0;
 
 /// The share of the usual depth at each step, from one chromosome at the lowest level on.
 static SHARES: LazyLock<[f64; DEPTHS]> =
@@ -117,13 +116,14 @@ pub fn chances(legs: &[Leg], is_cut: [bool; 2], fragments: impl Fn(&Leg) -> [f64
         return chances;
     }
     let mut unseen = [[0.0; STATES]; STATES];
-    add_changes(&mut unseen, Side::Left, Way::Unseen, 1.0);
-    add_changes(&mut unseen, Side::Right, Way::Unseen, 1.0);
+    add_changes(&mut unseen, Side::Left, Way::Unseen, 1.0, [0.0; 2]);
+    add_changes(&mut unseen, Side::Right, Way::Unseen, 1.0, [0.0; 2]);
     let lengths = [0].into_iter().chain(legs.iter().map(|it| it.span.len()));
     let steps = legs.iter().zip(lengths).map(|(leg, last)| Step {
         moves: moves(leg.end.as_ref(), last as f64, &unseen),
         last: last as f64,
-        fits: fits(fragments(leg), leg.span.len() as f64),
+        fits: fits(fragments(leg)),
+        length: leg.span.len() as f64,
     });
     let steps = Vec::from_iter(steps);
     let [before, after] =
@@ -160,7 +160,8 @@ fn has_hint(legs: &[Leg], fragments: impl Fn(&Leg) -> [f64; 2]) -> bool {
 /// All that happens from the start of one leg to its end.
 struct Step {
     moves: Moves,
-    /// The length of the leg before.
+    length: f64,
+    /// That of the leg before.
     last: f64,
     /// The likelihood of its reads.
     fits: Table,
@@ -199,7 +200,7 @@ impl Pass {
                     stays * row[it] + drawn[0] * levels[0][it] + drawn[1] * levels[1][it]
                 });
             }
-            likelihood += libm::log(step.observe(&mut table));
+            likelihood += libm::log(step.observe(&mut table, &library));
             tables.push(table);
         }
         let ended = table.iter().zip(last).map(|(row, odds)| odds * row.iter().sum::<f64>());
@@ -213,7 +214,7 @@ impl Pass {
             let states: [f64; STATES] = array::from_fn(|it| dot(&before[it], &table[it]));
             let copied: f64 = COPIES.iter().map(|&it| states[it as usize]).sum();
             take(number, copied / states.iter().sum::<f64>());
-            step.observe(&mut table);
+            step.observe(&mut table, &self.library);
             let stays = lasts(self.library.length, step.last);
             for row in &mut table {
                 let drawn = self.levels.each_ref().map(|it| (1.0 - stays) * dot(row, it));
@@ -241,7 +242,11 @@ impl Library {
 
 impl Step {
     /// Weighs a `table` by the reads, and makes it sum to 1. Gives what it was divided by.
-    fn observe(&self, table: &mut Table) -> f64 {
+    fn observe(&self, table: &mut Table, library: &Library) -> f64 {
+        let stays = lasts(library.shallow, self.length);
+        for copy in COPIES.map(|it| it as usize) {
+            table[copy][..=PLAIN + 1 - STEPS[copy]].iter_mut().for_each(|it| *it *= stays);
+        }
         let sum: f64 = table.iter().zip(&self.fits).map(|(row, fits)| dot(row, fits)).sum();
         let (scale, fits) = (sum.recip(), self.fits.as_flattened());
         table.as_flattened_mut().iter_mut().zip(fits).for_each(|(it, fit)| *it *= fit * scale);
@@ -260,21 +265,26 @@ fn moves(end: Option<&End>, length: f64, unseen: &Moves) -> Moves {
     add(State::Gain, State::Gain, 1.0);
     COPIES.into_iter().for_each(|it| add(it, it, lasts(EXON_LENGTH, length)));
     if let Some(end) = end {
-        add_changes(&mut moves, end.side, end.way, chance(-end.weight));
+        add_changes(&mut moves, end.side, end.way, chance(-end.weight), end.split);
     }
     moves
 }
 
 /// Adds those that fragments make by leaving on this `side` and in this `way`, with these `odds` against an artefact.
-fn add_changes(moves: &mut Moves, side: Side, way: Way, odds: f64) {
-    use State::{DeepExon, DoubleExon, Exon, Gain, Intron, Missing, Plain};
+fn add_changes(moves: &mut Moves, side: Side, way: Way, odds: f64, split: [f64; 2]) {
+    use State::{DoubleExon, Exon, Gain, Intron, Missing, Plain};
     let mut add = |old: State, new: State, decibels| {
         moves[old as usize][new as usize] += odds * chance(decibels);
     };
     let [copy, deletion, gain] = way.decibels();
-    let double = copy + if way == Way::Unseen { TWICE_UNSEEN } else { 0.0 };
+    let copies = COPIES.map(|exon| {
+        let unseen =
+            if way == Way::Unseen && matches!(exon, DoubleExon) { TWICE_UNSEEN } else { 0.0 };
+        (exon, copy + unseen + against_split(exon, split))
+    });
     if side == Side::Left {
-        for (exon, copy) in [(Exon, copy), (DeepExon, copy + MORE), (DoubleExon, double + MORE)] {
+        for (exon, copy) in copies {
+            let copy = copy + if matches!(exon, Exon) { 0.0 } else { MORE };
             add(Plain, exon, copy + FIRST_EXON);
             add(Intron, exon, copy + if way.may_splice() { NEXT_EXON } else { FIRST_EXON });
         }
@@ -282,7 +292,7 @@ fn add_changes(moves: &mut Moves, side: Side, way: Way, odds: f64) {
         add(Missing, Plain, deletion + DELETION_END);
     } else {
         let next = if way.may_splice() && way != Way::Unseen { Intron } else { Plain };
-        for (exon, copy) in [(Exon, copy), (DeepExon, copy), (DoubleExon, double)] {
+        for (exon, copy) in copies {
             add(exon, next, copy + EXON_END);
         }
         add(Gain, Plain, gain + GAIN_END);
@@ -290,13 +300,19 @@ fn add_changes(moves: &mut Moves, side: Side, way: Way, odds: f64) {
     }
 }
 
+/// One end's half of the decibels against the [split](End::split) of a `copy`. A deletion's is even.
+fn against_split(copy: State, [skipping, straight]: [f64; 2]) -> f64 {
+    let own = SHARES[PLAIN + DOUBLING - STEPS[copy as usize]];
+    -nats(skipping * libm::log(2.0 * (1.0 - own)) + straight * libm::log(2.0 * own)) / 2.0
+}
+
 /// The chance that what has this `mean` length lasts over a short one.
 fn lasts(mean: f64, length: f64) -> f64 {
     mean / (mean + length)
 }
 
-/// Poisson's likelihoods of the fragments that are `seen` on a leg of this `length`, if so many are `usual`.
-fn fits([seen, usual]: [f64; 2], length: f64) -> Table {
+/// Poisson's likelihoods of the fragments that are `seen`, if so many are `usual`.
+fn fits([seen, usual]: [f64; 2]) -> Table {
     /// One leg can rule nothing out by more than this logarithm.
     const WORST: f64 = -40.0;
     // A depth that no level reaches is no reason for a further copy.
@@ -306,12 +322,7 @@ fn fits([seen, usual]: [f64; 2], length: f64) -> Table {
         let ratio = base + logarithm(step as f64 - PLAIN as f64);
         libm::exp((seen * ratio + seen - usual * SHARES[step]).max(WORST))
     });
-    let mut table: Table = STEPS.map(|first| array::from_fn(|level| fits[first + level]));
-    for copy in COPIES.map(|it| it as usize) {
-        let shallow = &mut table[copy][..=PLAIN + 1 - STEPS[copy]];
-        shallow.iter_mut().for_each(|it| *it *= lasts(SHALLOW_LENGTH, length));
-    }
-    table
+    STEPS.map(|first| array::from_fn(|level| fits[first + level]))
 }
 
 /// That of the ratio of two levels which are so many `steps` apart.

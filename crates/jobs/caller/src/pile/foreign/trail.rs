@@ -39,8 +39,16 @@ const DOUBT: f64 = 0.01;
 const SURE: f64 = 0.999;
 const CERTAIN: f64 = 0.999_99;
 
+/// Within so many positions of a sure copy, a much smaller chance will do. Few places are so near one, and its gene
+/// has other exons.
+const GENE: i32 = 10_000;
+const DOUBT_IN_GENE: f64 = 0.0002;
+
 /// So far from a copy's end, enough of the sample's own fragments reach past it to call from.
 const REACH: i32 = 300;
+
+/// The outermost reads reach less than so far beyond the trail.
+const UNSEEN: i32 = 400;
 
 impl Trail {
     /// Adds a pile's reads and `ends`. What the last batch saw of its `own` span and beyond is replaced.
@@ -84,11 +92,17 @@ impl Trail {
         let chances = surplus::chances(&self.legs, is_cut, |it| {
             fragments(it).map(|it| scale * f64::from(it))
         });
+        let sure = self.legs.iter().zip(&chances).filter(|it| *it.1 >= SURE);
+        let genes = joined(sure.map(|(it, _)| it.span.start - GENE..it.span.end + GENE).collect());
         self.copied.clear();
         let mut foreign = Vec::new();
         for (index, Leg { span, end, .. }) in self.legs.iter().enumerate() {
-            if chances[index] > DOUBT {
-                self.copied.push(span.start - OVERHANG..span.end + OVERHANG);
+            let is_in_gene = genes.iter().any(|it| it.contains(&span.start));
+            let doubt = if is_in_gene { DOUBT_IN_GENE } else { DOUBT };
+            if chances[index] > doubt {
+                let [before, after] =
+                    [0, self.legs.len() - 1].map(|it| if it == index { UNSEEN } else { OVERHANG });
+                self.copied.push(span.start - before..span.end + after);
             }
             let Some(end) = end.as_ref().filter(|_| index > 0) else { continue };
             let (inside, outside) = match end.side {
@@ -108,7 +122,7 @@ impl Trail {
                         is_certain: inside >= CERTAIN,
                     });
                 }
-            } else if inside > DOUBT {
+            } else if inside > doubt {
                 // What its reads skip may be an intron or a deletion.
                 let skips =
                     end.edges.iter().map(|it| it.1.min(end.position)..it.1.max(end.position));

@@ -80,7 +80,7 @@ impl Pile {
         let shared = Vec::from_iter(shared.cloned());
         foreign.extend(islands);
         if !foreign.is_empty() {
-            trail.note_sorted(&foreign);
+            trail.note_sorted(&foreign, own);
             self.sort_fragments(&foreign, &shared, recount);
         }
         foreign.iter().filter(|it| !it.is_certain).map(Foreign::extent).collect()

@@ -45,7 +45,7 @@ pub enum Way {
     Elsewhere,
     /// The same, but others come back nearby, as from a block that has been replaced.
     Detour,
-    /// They go on sooner in the genome, as a gain's do.
+    /// They go on sooner in the genome, as a gain's do, or with something like the reference nearby.
     Back,
     /// They may be misread.
     Unclear,
@@ -161,6 +161,7 @@ impl Pile {
             Some(skip) if skip.length < ISLANDS.end => Way::ShortSkip,
             Some(skip) if skip.is_intron => Way::LongIntron,
             Some(_) => Way::LongSkip,
+            None if edge.is_some_and(|it| self.goes_on_nearby(it)) && shore.leaps == 0 => Way::Back,
             None if shore.is_leap(all) => Way::Leap,
             None if edge.is_some_and(|it| self.is_tail(it) && (is_early(it) || strays > 0)) => {
                 Way::Tail

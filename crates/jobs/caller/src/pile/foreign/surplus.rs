@@ -40,6 +40,9 @@ struct Library {
     length: f64,
     /// The same for a copy that leaves the depth hardly above the usual, although it adds reads.
     shallow: f64,
+    /// The decibels that a copy gains where it runs out of sight, since the end that would prove it cannot be seen.
+    /// The less the depth can tell, the more this must.
+    cut: f64,
 }
 
 /// A number for each state at each level of the library's own depth.
@@ -65,12 +68,12 @@ const STEPS: [usize; STATES] = [5, 5, 0, 8, 8, 9, 10];
 
 /// Each region is taken to be of one of these, whichever suits it.
 const LIBRARIES: [Library; 4] = [
-    Library { spread: 0.06, bump: 33.0, length: 2000.0, shallow: 300.0 },
-    Library { spread: 0.12, bump: 20.0, length: 2000.0, shallow: 300.0 },
-    Library { spread: 0.25, bump: 5.0, length: 2000.0, shallow: 600.0 },
+    Library { spread: 0.06, bump: 33.0, length: 2000.0, shallow: 300.0, cut: 5.0 },
+    Library { spread: 0.12, bump: 20.0, length: 2000.0, shallow: 300.0, cut: 5.0 },
+    Library { spread: 0.25, bump: 5.0, length: 2000.0, shallow: 600.0, cut: 5.0 },
     BAITED,
 ];
-const BAITED: Library = Library { spread: 0.5, bump: -5.0, length: 200.0, shallow: 1e6 };
+const BAITED: Library = Library { spread: 0.5, bump: -5.0, length: 200.0, shallow: 1e6, cut: 14.0 };
 
 /// From this level on a place is on a bump, whose slopes may have any level, however even the library is elsewhere.
 const BUMP: usize = USUAL + 3;
@@ -78,7 +81,8 @@ const BUMP: usize = USUAL + 3;
 /// The decibels against a place's being shallower than any library's spread allows, as in a repeat.
 const DIP: f64 = 17.0;
 
-/// The mean lengths of these states.
+/// The mean lengths of a stretch without reads, and of these states.
+const BARE_LENGTH: f64 = 2000.0;
 const EXON_LENGTH: f64 = 2000.0;
 const GENE_LENGTH: f64 = 10_000.0;
 const MISSING_LENGTH: f64 = 2000.0;
@@ -97,9 +101,6 @@ const GAIN_END: f64 = 8.0;
 /// if it is on both.
 const MORE: f64 = 6.0;
 const TWICE_UNSEEN: f64 = 7.0;
-
-/// The decibels that a copy gains where it runs out of sight, since the end that would prove it cannot be seen.
-const OUT_OF_SIGHT: f64 = 5.0;
 
 /// Unless some stretch has so many decibels for a copy, from its depth and its ends, the chances are all small.
 const HINT: f64 = 15.0;
@@ -122,18 +123,12 @@ pub fn chances(legs: &[Leg], is_cut: [bool; 2], fragments: impl Fn(&Leg) -> [f64
     let steps = legs.iter().zip(lengths).map(|(leg, last)| Step {
         moves: moves(leg.end.as_ref(), last as f64, &unseen),
         last: last as f64,
+        is_at_border: leg.is_at_border,
         fits: fits(fragments(leg)),
         length: leg.span.len() as f64,
     });
     let steps = Vec::from_iter(steps);
-    let [before, after] =
-        is_cut.map(|it| if it { -OUT_OF_SIGHT } else { Way::Unseen.decibels()[0] });
-    let (exon, intron) = (before + FIRST_EXON - EXON_END, before + FIRST_EXON - NEXT_EXON);
-    let first =
-        [0.0, intron, DELETION - DELETION_END, GAIN - GAIN_END, exon, exon + MORE, exon + MORE];
-    let last = [0.0, 0.0, 0.0, 0.0, after, after, after];
-    let [first, last] = [first, last].map(|it| it.map(chance));
-    let passes = LIBRARIES.map(|it| Pass::forward(it, first, last, &steps));
+    let passes = LIBRARIES.map(|it| Pass::forward(it, is_cut, &steps));
     let best = passes.iter().map(|it| it.likelihood).fold(f64::NEG_INFINITY, f64::max);
     let weights = passes.each_ref().map(|it| libm::exp(it.likelihood - best));
     let sum: f64 = weights.iter().sum();
@@ -163,6 +158,7 @@ struct Step {
     length: f64,
     /// That of the leg before.
     last: f64,
+    is_at_border: bool,
     /// The likelihood of its reads.
     fits: Table,
 }
@@ -170,8 +166,8 @@ struct Step {
 /// What one library makes of the reads up to each step.
 struct Pass {
     library: Library,
-    /// The chance of each level that is drawn off a bump, and on one.
-    levels: [[f64; LEVELS]; 2],
+    /// The chance of each level that is drawn off a bump, on one, and at a contig's border.
+    levels: [[f64; LEVELS]; 3],
     /// The odds of each state after the last step.
     last: [f64; STATES],
     tables: Vec<Table>,
@@ -180,24 +176,26 @@ struct Pass {
 }
 
 impl Pass {
-    fn forward(
-        library: Library,
-        first: [f64; STATES],
-        last: [f64; STATES],
-        steps: &[Step],
-    ) -> Self {
+    fn forward(library: Library, is_cut: [bool; 2], steps: &[Step]) -> Self {
+        let [before, after] =
+            is_cut.map(|it| if it { -library.cut } else { Way::Unseen.decibels()[0] });
+        // What is met first has begun sooner.
+        let (exon, intron) = (before + FIRST_EXON - EXON_END, before + FIRST_EXON - NEXT_EXON);
+        let (missing, gain) = (DELETION - DELETION_END, GAIN - GAIN_END);
+        let first = [0.0, intron, missing, gain, exon, exon + MORE, exon + MORE].map(chance);
+        let last = [0.0, 0.0, 0.0, 0.0, after, after, after].map(chance);
         let (own, any) = (library.levels(), BAITED.levels());
-        let levels = [own, array::from_fn(|it| 0.8 * own[it] + 0.2 * any[it])];
+        let levels = [own, array::from_fn(|it| 0.8 * own[it] + 0.2 * any[it]), any];
         let mut table: Table = first.map(|it| own.map(|level| level * it));
         let (mut tables, mut likelihood) = (Vec::with_capacity(steps.len()), 0.0);
         for step in steps {
-            let stays = lasts(library.length, step.last);
+            let (stays, [low, high]) = step.redrawing(&library, &levels);
             table = mix(&table, |old, new| step.moves[old][new]);
             for row in &mut table {
-                let drawn =
-                    [&row[..BUMP], &row[BUMP..]].map(|it| (1.0 - stays) * it.iter().sum::<f64>());
+                let left: [f64; LEVELS] = array::from_fn(|it| (1.0 - stays[it]) * row[it]);
+                let drawn = [&left[..BUMP], &left[BUMP..]].map(|it| it.iter().sum::<f64>());
                 *row = array::from_fn(|it| {
-                    stays * row[it] + drawn[0] * levels[0][it] + drawn[1] * levels[1][it]
+                    stays[it] * row[it] + drawn[0] * low[it] + drawn[1] * high[it]
                 });
             }
             likelihood += libm::log(step.observe(&mut table, &library));
@@ -215,10 +213,12 @@ impl Pass {
             let copied: f64 = COPIES.iter().map(|&it| states[it as usize]).sum();
             take(number, copied / states.iter().sum::<f64>());
             step.observe(&mut table, &self.library);
-            let stays = lasts(self.library.length, step.last);
+            let (stays, levels) = step.redrawing(&self.library, &self.levels);
             for row in &mut table {
-                let drawn = self.levels.each_ref().map(|it| (1.0 - stays) * dot(row, it));
-                *row = array::from_fn(|it| stays * row[it] + drawn[usize::from(it >= BUMP)]);
+                let drawn = levels.map(|it| dot(row, it));
+                *row = array::from_fn(|it| {
+                    stays[it] * row[it] + (1.0 - stays[it]) * drawn[usize::from(it >= BUMP)]
+                });
             }
             table = mix(&table, |new, old| step.moves[old][new]);
         }
@@ -241,6 +241,20 @@ impl Library {
 }
 
 impl Step {
+    /// The chance that each level lasts into it, and which of a [`Pass`]'s `levels` follow otherwise, off a bump and on one.
+    fn redrawing<'a>(
+        &self,
+        library: &Library,
+        levels: &'a [[f64; LEVELS]; 3],
+    ) -> ([f64; LEVELS], [&'a [f64; LEVELS]; 2]) {
+        if self.is_at_border {
+            return ([0.0; LEVELS], [&levels[2]; 2]);
+        }
+        let mut stays = [lasts(library.length, self.last); LEVELS];
+        stays[0] = lasts(BARE_LENGTH, self.last);
+        (stays, [&levels[0], &levels[1]])
+    }
+
     /// Weighs a `table` by the reads, and makes it sum to 1. Gives what it was divided by.
     fn observe(&self, table: &mut Table, library: &Library) -> f64 {
         let stays = lasts(library.shallow, self.length);

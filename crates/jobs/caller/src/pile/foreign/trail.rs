@@ -26,6 +26,8 @@ pub struct Leg {
     pub span: Range<i32>,
     /// The one at its start.
     pub end: Option<End>,
+    /// Whether a contig ends nearby. Its depth fades there, and the next one's may be any.
+    pub is_at_border: bool,
     /// Those of the reads that have their middles on it, before thinning.
     bases: f32,
 }
@@ -47,8 +49,8 @@ const DOUBT_IN_GENE: f64 = 0.0002;
 /// So far from a copy's end, enough of the sample's own fragments reach past it to call from.
 const REACH: i32 = 300;
 
-/// The outermost reads reach less than so far beyond the trail.
-const UNSEEN: i32 = 400;
+/// Few fragments are longer.
+const FRAGMENT: i32 = 400;
 
 impl Trail {
     /// Adds a pile's reads and `ends`. What the last batch saw of its `own` span and beyond is replaced.
@@ -63,7 +65,8 @@ impl Trail {
             let next = ends.peek().map_or(in_sight.end, |it| it.position.max(start + 1));
             let last = (start + LEG).min(next).min(in_sight.end);
             let last = if start < own.end { last.min(own.end) } else { last };
-            self.legs.push(Leg { span: start..last, end, bases: 0.0 });
+            let is_at_border = !pile.reference.is_contiguous(start - FRAGMENT..start + FRAGMENT);
+            self.legs.push(Leg { span: start..last, end, is_at_border, bases: 0.0 });
             start = last;
         }
         let (legs, mut index) = (&mut self.legs[first..], 0);
@@ -100,8 +103,8 @@ impl Trail {
             let is_in_gene = genes.iter().any(|it| it.contains(&span.start));
             let doubt = if is_in_gene { DOUBT_IN_GENE } else { DOUBT };
             if chances[index] > doubt {
-                let [before, after] =
-                    [0, self.legs.len() - 1].map(|it| if it == index { UNSEEN } else { OVERHANG });
+                let [before, after] = [0, self.legs.len() - 1]
+                    .map(|it| if it == index { FRAGMENT } else { OVERHANG });
                 self.copied.push(span.start - before..span.end + after);
             }
             let Some(end) = end.as_ref().filter(|_| index > 0) else { continue };
@@ -109,10 +112,11 @@ impl Trail {
                 Side::Left => (chances[index], chances[index - 1]),
                 Side::Right => (chances[index - 1], chances[index]),
             };
-            if inside >= SURE && outside < 0.5 && end.position < own.end {
+            if inside >= SURE && outside < 0.5 && end.position < own.end - FRAGMENT {
                 let [a, b] =
                     [-REACH, 2 * OVERHANG].map(|it| end.position + end.side.outwards() * it);
-                let sorted = a.min(b).max(own.start)..a.max(b).min(own.end);
+                // The next batch must find the signs of its own ends as they were.
+                let sorted = a.min(b).max(own.start)..a.max(b).min(own.end - FRAGMENT);
                 let (edges, fragments) = (end.edges.clone(), end.fragments.clone());
                 if !sorted.is_empty() {
                     foreign.push(Foreign {
@@ -150,8 +154,10 @@ impl Trail {
         &self.copied
     }
 
-    pub(super) fn note_sorted(&mut self, foreign: &[Foreign]) {
-        self.sorted.extend(foreign.iter().map(|it| it.sorted.clone()));
+    /// What lies before a batch's `own` span has been called already.
+    pub(super) fn note_sorted(&mut self, foreign: &[Foreign], own: &Range<i32>) {
+        let spans = foreign.iter().map(|it| it.sorted.start.max(own.start)..it.sorted.end);
+        self.sorted.extend(spans.filter(|it| !it.is_empty()));
     }
 
     /// The contested stretches, in order and apart.

@@ -30,6 +30,8 @@ tags, secondary records, hard clips, padding, QC flags and a third supplementary
 | **Each record travels alone, apart from the caller's values** (`cram/verbatim.rs`) | Chosen. The supplementary records that were made from `SA` went with it |
 
 Mates meet again in the writer, by name, and are linked only where their fields are what a reader would work out. A CRAM input leaves those fields unsaid for a mate that comes later, so its slices are decoded twice.
+Our first rule for the sign of `TLEN`, where mates start together, was not htslib's. The test had no such pair, and a comparison of 400,000 records found it.
+Copies cost bytes: those records take 43 MB in the shuffle from a CRAM and 48 MB from a BAM, where they took 25.
 The input's `@PG` lines are kept, since `PG` tags name them, and since they tell a later run that the soft clips are primers.
 
 ## Errors

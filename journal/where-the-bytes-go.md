@@ -50,3 +50,9 @@ A CRAM's largest extra cost is decoding rANS, at 8% of the job.
 ## In little memory
 
 With 512 MiB a thread, the CRAM input passed **27 times.** A chunk of 48 MiB did not fit its sorter, so every read went to storage and back as text.
+By the sorter's share, that starts below about 0.9 GiB a thread. A sliced BAM is one chunk, so it would start below about 1.3 GiB. Neither limit was measured. **This is the worst gap, and it is open.** The mend would be:
+
+- Chunks of 8 MiB. The size must not follow the memory, since the CRAM's bytes depend on it.
+- Pair a slice's strays among themselves before they are written, so that smaller chunks make no more. A third stray of one mark must then fail its sample.
+- Hold a BAM's chunks while its start is only a guess, and skim whatever does not fit.
+- Judge misfits and primers at the slice's end, and not after each chunk.

@@ -5,7 +5,13 @@
 
 use std::ops::Range;
 
-use super::{Foreign, depth::TELLING_DEPTH, edge::OVERHANG, end::End, surplus};
+use super::{
+    Foreign,
+    depth::TELLING_DEPTH,
+    edge::OVERHANG,
+    end::{End, Way},
+    surplus,
+};
 use crate::{
     pile::{Pile, Read, Side},
     read::Mate,
@@ -41,8 +47,8 @@ const DOUBT: f64 = 0.01;
 const SURE: f64 = 0.999;
 const CERTAIN: f64 = 0.999_99;
 
-/// Within so many positions of a sure copy, a much smaller chance will do. Few places are so near one, and its gene
-/// has other exons.
+/// Within so many positions of a sure copy, or of a long skip with an intron's ends, a much smaller chance will do.
+/// Few places are so near either, and a gene has other exons.
 const GENE: i32 = 10_000;
 const DOUBT_IN_GENE: f64 = 0.0002;
 
@@ -95,7 +101,8 @@ impl Trail {
         let chances = surplus::chances(&self.legs, is_cut, |it| {
             fragments(it).map(|it| scale * f64::from(it))
         });
-        let sure = self.legs.iter().zip(&chances).filter(|it| *it.1 >= SURE);
+        let has_intron = |leg: &Leg| leg.end.as_ref().is_some_and(|it| it.way == Way::LongIntron);
+        let sure = self.legs.iter().zip(&chances).filter(|it| *it.1 >= SURE || has_intron(it.0));
         let genes = joined(sure.map(|(it, _)| it.span.start - GENE..it.span.end + GENE).collect());
         self.copied.clear();
         let mut foreign = Vec::new();

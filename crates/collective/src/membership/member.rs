@@ -398,6 +398,8 @@ impl Member {
             });
             let patience = match is_accused {
                 true => haste.least_patience(timing, *now),
+                // The first packet between two machines can take seconds.
+                false if neighbour.heard.is_none() => timing.suspect_after,
                 false => haste.patience(roll, timing, *now),
             };
             if *now > neighbour.last_heard(host_state) + patience {

@@ -89,7 +89,7 @@ impl<'a> ViewPlanner<'a> {
         }
         let size = self.view.hosts.len();
         let mut stay: BTreeSet<usize> = (0..size).filter(|&index| self.is_here(index)).collect();
-        let Absence { mut wait, doubtful } = self.absence(&stay);
+        let Absence { wait, doubtful } = self.absence(&stay);
         // A view is of no use if its leader is in doubt.
         if doubtful.first().is_some_and(|&first| !self.is_overdue || first < me) {
             return None;
@@ -115,9 +115,10 @@ impl<'a> ViewPlanner<'a> {
         if stay.len() < before {
             // Wait before evicting a host that has answered. One that has just woken stays accused
             // until its neighbours hear from it, and the first accusations may show only part of a
-            // cut, and point at the wrong host.
-            wait = wait.max(timing.quiet);
-            if *now < roll.last.first_sign + timing.inquiry {
+            // cut, and point at the wrong host. But other losses may never let the roll call fall quiet.
+            let news = roll.last_conflict().filter(|_| self.is_overdue);
+            let is_quiet = *now >= news.unwrap_or(roll.last.of_members) + timing.quiet;
+            if !is_quiet || *now < roll.last.first_sign + timing.inquiry {
                 return None;
             }
         }

@@ -335,6 +335,8 @@ impl Leading {
         }
         if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
             self.coordinator.handle_storage_delay(delay, now);
+            let (window, outstanding) = (self.coordinator.window(), report.claims.outstanding);
+            tracing::debug!(target: "throttle", delay_ms = delay.as_millis(), window, outstanding);
         }
 
         self.coordinator.handle_report(report, now);

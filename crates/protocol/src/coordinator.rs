@@ -251,6 +251,11 @@ impl Coordinator {
         }
     }
 
+    /// How many tasks may be running or queued at once, for storage's sake.
+    pub fn window(&self) -> u64 {
+        self.map.throttle.limit(u64::MAX)
+    }
+
     /// Takes the status of the leader's host.
     pub fn handle_host_status(&mut self, status: HostStatus) {
         self.health.host_status = status;

@@ -107,9 +107,11 @@ Anybody else's write moves the file's date. `result.files` and a rerun look at t
 - **The sample** is a step of its own, with new workers, and takes 0.3 to 0.8 s of a sort or a join.
 - **On the server,** a worker computes or waits, and never both. So the rechunk takes about the sum of 4.1 s of transfer and its 2.4 s on a local disk.
 - **The output is read once for its sums, and then read back twice.**
+- **The libraries' own work** is most of the join. Run alone in one process, its steps took 5.8 s of processor time, of which Polars' reading, joining and writing had 3.8, and cutting and packing the rest. That is one run, on a shared machine.
 
 ## Wrong guesses
 
+- That Arrow's allocator costs the workers their fresh pages. With the C library's in its place, the join took 4.7 to 6.3 s against 4.1 to 6.1, and the sort 3.0 to 3.7 against 3.2 to 4.4. Those are four alternating runs each, of a development build on two cores, under a load of 90. It was not kept.
 - Arrow's `to_numpy` and `take` import pandas in each worker, if that is installed. Numbers now go by their buffers.
 - Polars 2 reads `POLARS_MAX_THREADS` as it is imported, and not on first use, so each worker had a thread for every core. It now reads that again.
 - The copy of a reducer's files was 20% of the sort's samples, so the link was to save most of a second. On a busy disk, the wait for the sync took its place.

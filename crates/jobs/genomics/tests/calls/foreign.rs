@@ -289,6 +289,23 @@ fn an_exon_is_known_in_a_region_where_no_read_shows_its_end() {
     assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
 }
 
+/// An open bug: see `journal/further-copies.md`.
+#[test]
+#[should_panic(expected = "a spliced copy's SNP passes")]
+fn and_where_it_reaches_into_a_region_that_is_mostly_deeper() {
+    for end in [66_300, 66_550, 66_800] {
+        let sites = [(61_150, "GT"), (63_598, "AG")];
+        let (mut cohort, mut rng) = (Cohort::new(&[100_000], &sites), Rng::with_seed(13));
+        cohort.shear("a", &cohort.chromosome(58_000..100_000, &[]), 30);
+        cohort.shear("a", &cohort.chromosome(70_000..100_000, &[]), 18);
+        let last = cohort.chromosome(63_600..end, &[cohort.snp(65_800)]);
+        let spliced = cohort.chromosome(61_000..61_150, &[]) + &last;
+        let copy = [random_bases(600, &mut rng), spliced, random_bases(600, &mut rng)];
+        cohort.shear("a", &copy.concat(), 15);
+        assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
+    }
+}
+
 #[test]
 fn a_long_exon_is_known_on_both_sides_of_a_regions_border() {
     let exons = [60_000..60_150, 64_400..66_800, 69_000..69_200];

@@ -50,9 +50,16 @@ A CRAM's largest extra cost is decoding rANS, at 8% of the job.
 ## In little memory
 
 With 512 MiB a thread, the CRAM input passed **27 times.** A chunk of 48 MiB did not fit its sorter, so every read went to storage and back as text.
-By the sorter's share, that starts below about 0.9 GiB a thread. A sliced BAM is one chunk, so it would start below about 1.3 GiB. Neither limit was measured. **This is the worst gap, and it is open.** The mend would be:
+By the sorter's share, that started below about 0.9 GiB a thread. A sliced BAM was one chunk, so it would have started below about 1.3 GiB. That was the worst gap, and no benchmark showed it.
 
-- Chunks of 8 MiB. The size must not follow the memory, since the CRAM's bytes depend on it.
-- Pair a slice's strays among themselves before they are written, so that smaller chunks make no more. A third stray of one mark must then fail its sample.
-- Hold a BAM's chunks while its start is only a guess, and skim whatever does not fit.
-- Judge misfits and primers at the slice's end, and not after each chunk.
+| Option | What came of it |
+| --- | --- |
+| Chunks as large as the memory allows | Not built. The output CRAM's bytes depend on where batches are cut |
+| Pairing in file order, with a table of waiting reads | Not built. It would spare the sort, but a shuffled file needs the sorter anyway |
+| **Chunks of 8 MiB** (`bam/chunks.rs`) | Chosen. At 512 MiB a thread, the CRAM passes **1.17** times and the BAM **1.07**, in one run each |
+
+- Smaller chunks part more mates, so a slice now pairs its strays among themselves before it writes them. They fell from 16.4 MB to 15.9. A third stray of one mark then fails its sample, since no task need see all three.
+- A BAM's chunks are held while its start is only a guess. What does not fit is skimmed, and inflated again later.
+- Misfits and primers are judged at a slice's end, so that a small chunk does not decide.
+
+Below about 200 MiB a thread the chunks still spill. And by estimate, the 64 tasks that pair a whole genome's strays spill them once at 2 GiB a thread, which would add 0.13.

@@ -2,11 +2,12 @@
 //!
 //! The file is cut into slices, like a large FASTQ file. Each slice's task sorts its reads by name, a *chunk*
 //! at a time, and aligns the pairs that a chunk holds whole: in a file sorted by name or by position, nearly all.
-//! The *strays*, whose mates are in other chunks, go to a scratch file, divided by a hash of the
+//! It pairs the rest at its end. The *strays*, whose mates are in other slices, go to a scratch file, divided by a hash of the
 //! name. A few more tasks each pair one share of all slices' strays. A read whose mate is nowhere is
 //! aligned alone. Each pair also sends a short [mark](marks), which shows if it comes twice.
 
 mod blocks;
+mod chunks;
 mod kept;
 pub mod marks;
 mod read_groups;
@@ -20,25 +21,25 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Cursor, Emit, Handover, InputFile, Receipt, SequenceId};
-use logstep_cram::{Bookmark, Limits, Reader, StoredContig, flags};
+use logstep_cram::{Bookmark, Limits, Reader, StoredContig};
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::{
+    chunks::{Chunk, Chunks},
+    kept::Contigs,
+    read_groups::ReadGroups,
+    samples::OneSample,
+    sorter::{Sorted, Sorter},
+    strays::StrayFiles,
+    templates::{Kind, Rest, Templates},
+};
 pub use self::{
     kept::Kept,
     read_groups::{check_libraries, number as number_read_groups},
     reference::{InputReference, Reference},
 };
-use self::{
-    kept::{Contigs, Misfits},
-    read_groups::ReadGroups,
-    samples::OneSample,
-    sorter::{Sorted, Sorter},
-    strays::StrayFiles,
-    templates::{Entry, Kind, Rest, Templates},
-};
 use crate::{
-    cram::{self, Whereabouts},
-    digests,
+    cram, digests,
     fastq::{Batch, Reads, source},
     sheet::Lane,
     slice::{Slice, stray_tasks},
@@ -49,25 +50,10 @@ const USUAL_DECODER_BYTES: usize = 8 << 20;
 /// What one decoder at a time may hold, beyond a large pair's quarter of the memory.
 const LARGE_DECODER_BYTES: usize = 32 << 20;
 
-/// A chunk ends once its sorted reads take this much. A CRAM file's take 30 times its own size, and
-/// whatever does not fit in memory goes through storage.
-const CHUNK_BYTES: usize = 48 << 20;
-
-/// Fewer soft clips than this may be a third of a slice's reads without being primers.
-const FEW_CLIPS: u64 = 100;
-
 /// Aligns some reads, which may be paired.
 type Align<'f> = dyn FnMut(&mut dyn Reads, bool, &mut dyn Emit) -> Result<()> + 'f;
 
 type TakeChunk<'f> = dyn FnMut(&Chunk) -> Result<()> + 'f;
-
-/// Some of a slice's records.
-struct Chunk {
-    /// The [`Entry`] of each primary one.
-    reads: Sorted,
-    /// What a [`cram::Copier`] has made of them all, if there is one.
-    copies: Sorted,
-}
 
 /// One task of a BAM or CRAM lane.
 pub struct Task<'a> {
@@ -178,8 +164,11 @@ impl Task<'_> {
             emitter.name_programs(&programs, out)?;
         }
 
-        let Some((_, written)) = &mut handovers else { return Ok((Some(rest.finish()?), receipt)) };
-        self.stray_files()?.write(slice.index, &rest.finish()?)?;
+        let rest = rest.finish()?;
+        let Some((_, written)) = &mut handovers else { return Ok((Some(rest), receipt)) };
+        align(&mut Templates::new(&rest, Kind::Pair, None, file.path())?, true, out)?;
+        let strays = Templates::new(&rest, Kind::Stray, None, file.path())?;
+        self.stray_files()?.write(slice.index, strays)?;
         written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
         Ok((None, receipt))
     }
@@ -232,101 +221,50 @@ impl Task<'_> {
             programs.extend(reader.programs().iter().filter(|_| slice.index == 0).cloned());
         }
         let header = &Header { sample: OneSample::of(&mut reader)?, contigs };
-        let (last, groups, _) = match starts {
-            None => self.sort_reads(reader.first(), &mut reader, header, slice, Some(take))?,
+        let (held, mut chunks) = match starts {
+            None => (Vec::new(), Chunks::new((self, header), &reader, reader.first(), slice)),
             Some(starts) => {
                 file.fetch(bytes.clone())?;
                 file.expect(bytes);
-                self.sort_from_cursor(starts, &mut reader, header, slice, take)?
+                self.begin_at_cursor(starts, &mut reader, header, slice)?
             }
         };
-        take(&last).map(|()| Learned { groups, programs })
+        held.into_iter().try_for_each(|chunk| take(&chunk))?;
+        let mut spare = Chunk::default();
+        while let Some(chunk) = chunks.next(&mut reader, spare)? {
+            take(&chunk)?;
+            spare = chunk;
+        }
+        Ok(Learned { groups: chunks.finish()?, programs })
     }
 
-    /// [Sorts](Self::sort_reads) the reads of one of several slices, and publishes where the next starts.
-    fn sort_from_cursor(
-        &self,
+    /// Finds where one of several slices starts, and publishes where the next does. Gives the chunks that it has
+    /// read meanwhile, and the rest.
+    fn begin_at_cursor<'c>(
+        &'c self,
         starts: &mut dyn Handover,
         reader: &mut Reader,
-        header: &Header,
+        header: &'c Header,
         slice: Slice,
-        take: &mut TakeChunk,
-    ) -> Result<(Chunk, ReadGroups, Bookmark)> {
+    ) -> Result<(Vec<Chunk>, Chunks<'c>)> {
         // A skim of a BAM file inflates all of it, while later tasks wait. A right guess spares that.
-        // Nothing may be aligned on a guess, so such a slice is one chunk.
+        // Nothing may be aligned on a guess, so whatever cannot be held is skimmed, and inflated again later.
         let guess = reader.guess(slice.range().start);
-        let guessed =
-            guess.and_then(|guess| self.sort_reads(guess, reader, header, slice, None).ok());
+        let guessed = guess.and_then(|guess| {
+            let mut chunks = Chunks::new((self, header), reader, guess, slice);
+            let held = chunks.read_ahead(reader, self.cx.scratch_bytes() / 2).ok()?;
+            let end = reader.skim(chunks.place, slice.range().end).ok()?;
+            Some((held, chunks, end))
+        });
         let start = find_start(reader, slice, starts, self.cx)?;
-        if let Some(sorted @ (_, _, end)) = guessed.filter(|_| guess == Some(start)) {
-            return publish_end(slice, end, starts).map(|()| sorted);
-        }
-        publish_end(slice, reader.skim(start, slice.range().end)?, starts)?;
-        let take = reader.is_cram().then_some(take);
-        self.sort_reads(start, reader, header, slice, take)
-    }
-
-    /// Sorts the reads from `start` to the end of `slice`, and gives the last chunk. There are others only
-    /// if something will `take` them.
-    fn sort_reads(
-        &self,
-        start: Bookmark,
-        reader: &mut Reader,
-        header: &Header,
-        slice: Slice,
-        mut take: Option<&mut TakeChunk>,
-    ) -> Result<(Chunk, ReadGroups, Bookmark)> {
-        let Header { sample, contigs } = header;
-        let mut groups = ReadGroups::new(reader, sample, self.lane);
-        let is_own = reader.history().is_aligned_by_logstep;
-        let (mut sorter, mut entry, mut serial) = (self.sorter(4), Vec::new(), slice.index << 32);
-        let (mut start, mut chunk_bytes, mut in_doubt) = (start, 0, 0);
-        let (mut misfits, mut copier, mut copies) =
-            (Misfits::default(), self.copier(), self.sorter(2));
-        loop {
-            start = reader.read(start, slice.range().end, |mut read| {
-                ensure!(!self.cx.is_cancelled(), "the task was cancelled");
-                if let Some((copier, contigs)) = copier.as_mut().zip(contigs.as_ref()) {
-                    sample.check(read.read_group)?;
-                    let extra_group = groups.origin_of(read.read_group).extra_group;
-                    let at = Whereabouts { contigs: contigs.of_record(&read)?, extra_group };
-                    copier.encode(&read.whole(), at, &mut entry).with_context(|| {
-                        format!("--cram cannot keep the record of `{}`", read.name.escape_ascii())
-                    })?;
-                    copies.push(&entry)?;
-                }
-                if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) == 0 {
-                    serial += 1;
-                    in_doubt += u64::from(read.may_have_primer);
-                    sample.check(read.read_group)?;
-                    let origin = groups.origin_of(read.read_group);
-                    let verdict = contigs.as_ref().map(|it| it.verdict_on(&mut read, &mut misfits));
-                    Entry::encode(
-                        (read, verdict.transpose()?),
-                        origin,
-                        serial,
-                        is_own,
-                        &mut entry,
-                    )?;
-                    sorter.push(&entry)?;
-                    chunk_bytes += entry.len();
-                }
-                Ok(take.is_none() || chunk_bytes < CHUNK_BYTES)
-            })?;
-            ensure!(
-                in_doubt < FEW_CLIPS || 3 * in_doubt < serial - (slice.index << 32),
-                "many of its reads start with a soft clip, and only the reference of their alignments \
-                 can tell whether those are primers. Name that as --input-reference"
-            );
-            contigs.iter().try_for_each(|it| it.check_fit(&misfits))?;
-            let chunk = Chunk { reads: sorter.finish()?, copies: copies.finish()? };
-            match &mut take {
-                Some(take) if chunk_bytes >= CHUNK_BYTES => take(&chunk)?,
-                _ => return Ok((chunk, groups, start)),
+        let (held, chunks, end) = match guessed.filter(|_| guess == Some(start)) {
+            Some(guessed) => guessed,
+            None => {
+                let chunks = Chunks::new((self, header), reader, start, slice);
+                (Vec::new(), chunks, reader.skim(start, slice.range().end)?)
             }
-            (sorter, chunk_bytes) = (self.sorter(4).in_memory_of(chunk.reads), 0);
-            copies = self.sorter(2).in_memory_of(chunk.copies);
-        }
+        };
+        publish_end(slice, end, starts).map(|()| (held, chunks))
     }
 
     /// Sorts one share of the strays of all slices.

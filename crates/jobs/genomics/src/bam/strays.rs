@@ -16,7 +16,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     blocks::{self, Place},
     marks::Mark,
-    sorter::{Sorted, Sorter},
+    sorter::Sorter,
+    templates::Templates,
 };
 
 /// The files of one lane.
@@ -32,22 +33,21 @@ impl StrayFiles {
     }
 
     /// Writes a slice's file, all at once.
-    pub fn write(&self, slice: u64, strays: &Sorted) -> Result<()> {
+    pub fn write(&self, slice: u64, mut strays: Templates) -> Result<()> {
         let unwritable = || Unwritable(self.folder.clone());
         fs::create_dir_all(&self.folder).with_context(unwritable)?;
         let draft = crate::scratch::file_in(&self.folder).with_context(unwritable)?;
         let (file, mut offsets) = (draft.as_file(), vec![8 * self.shares]);
-        let (mut strays, mut entry) = (strays.merge()?, Vec::new());
-        let mut has_entry = strays.next(&mut entry)?;
+        let mut next = strays.next()?;
         for share in 0..self.shares {
             let mut writer =
                 blocks::Writer::new(self.place(file, slice, share, offsets[share as usize]), true);
-            while has_entry
+            while let Some([entry]) = next
                 && let Some(mark) = entry.first_chunk()
                 && self.share_of(mark) == share
             {
-                writer.push(&entry).with_context(unwritable)?;
-                has_entry = strays.next(&mut entry)?;
+                writer.push(entry).with_context(unwritable)?;
+                next = strays.next()?;
             }
             offsets.push(writer.finish().with_context(unwritable)?);
         }

@@ -97,6 +97,12 @@ impl Throttle {
         Demand { now, ahead }
     }
 
+    /// Takes how many tasks there are for the demand that it has just `allowed`. A window that they do not fill has not been
+    /// tried, and must not grow: a server that is quick while sources are being listed may still be swamped by their tasks.
+    pub fn handle_supply(&mut self, tasks: u64, allowed: Demand) {
+        self.binding &= tasks > allowed.now + allowed.ahead;
+    }
+
     /// How many of these threads the window can keep busy.
     pub fn limit(&self, threads: u64) -> u64 {
         threads.min(self.window as u64)
@@ -151,6 +157,21 @@ mod tests {
         };
         assert_eq!(window_after(&[3, 5, 7, 8]), 900);
         assert!(window_after(&[5; 10]) < 400);
+    }
+
+    #[test]
+    fn the_window_grows_only_while_there_are_tasks_to_fill_it() {
+        let window_after = |tasks| {
+            let mut throttle = Throttle::new(1 << 20, None);
+            for tick in 0..10 {
+                let allowed = throttle.allow(Demand { now: 8000, ahead: 0 }, 0, 0);
+                throttle.handle_supply(tasks, allowed);
+                throttle.handle_delay(CONGESTED / 20, false, tick * CONGESTED);
+            }
+            throttle.limit(8000)
+        };
+        assert_eq!(window_after(20), 64);
+        assert!(window_after(10_000) > 1000);
     }
 
     #[test]

@@ -65,6 +65,25 @@ With two nodes of 32 MiB, a merge cannot open all 192 runs, and 720 MB were spil
 The dense VCF is still written as parts, read, joined and read back. A reducer does not know its offset until all before it have ended, and the last stage commits its parts every few seconds so that a loss costs little.
 To hold a wave's text until the sizes are known, as CRAM's fragments are held, would give that up.
 
+| Other ways, none of them built | Why not |
+| --- | --- |
+| One reducer has a whole shard, and writes it as its own file | A thread would hold the shard's evidence: 100 GB with 1,000 shards of 100,000 genomes. With few shards, few threads would work. Nor is the header known until all records are |
+| Genotype once for the sizes, and again to write in place | The evidence is read twice, so a genome takes 4.3 GB and twice the CPU time |
+| Have the file server copy | Only some servers can, and the stretches of parts have no checksums of their own to compare with |
+
+### 100,000 samples
+
+`logstep simulate --patients 100000 --genome-size 3k --depth 10 --rare-variants --seed 7351`, released from evidence with `--pgen --no-vcf` at f27e194a. Each is one run on one node, with storage in memory and three cores that a compiler shared.
+
+| Samples | CPU seconds, by `perf` | Wall seconds | Requests | MB read, written | The node's memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 25,000 | 19 | 10 | 327,000 | 123, 131 | 291 |
+| 100,000 | 84 | 65 | 1,305,000 | 491, 525 | 848 |
+
+The larger equalled the run from reads. Its PGEN has 134,413 bytes against plink2's 135,035, and passes `--validate`. `report.html` has 0.9 MB.
+Bytes and requests grow in proportion. About 35 s of the larger run came after the last stage, on one thread or two, and 25 of them after the time that the report gives. We did not find out how much of that was the crowding.
+The last stage took 11 s for three windows, each on its own thread: **about 100 µs for a sample's window,** against 8.9 among 4,000 at 30x. At 10x among so many, errors make a candidate of most positions. Scaled to a genome that is 300 core-seconds, so the goal of 25 does not hold for such a cohort.
+
 ## Traps
 
 - A run that proves damaged is made again, which here would link the same file for ever. So the first damage leaves a mark, after which nothing is left unread, and the job names the file.

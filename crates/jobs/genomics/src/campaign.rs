@@ -44,6 +44,7 @@ use self::{
     finisher::Finisher,
     gone::Project,
     joint::Joint,
+    outline::Outline,
     weigher::Weigher,
     work::{Rows, Work},
 };
@@ -325,26 +326,27 @@ impl Campaign {
         drop(files);
         contents.finish()?.for_each_part(|it| relay::emit_contents(slot, &it, out))?;
         let (maker, study) = (candidates.maker_of(archived)?, self.study(cx)?);
-        // Damage to the job's own output must be found here, where that costs only an alignment.
-        let is_own = self.options.replaces.as_ref() == Some(&archived.output);
+        // Under `--targets`, only an outline shows that none of its windows is to be dropped.
+        let is_whole = || {
+            let outline = || Outline::open(archived, study, &self.options, cx);
+            anyhow::Ok(study.extent.is_none() || outline()?.is_some())
+        };
         if as_stored
-            && !is_own
-            && let Some(outline) = in_place::outline_for(
+            && in_place::is_possible(
                 (study.in_slot(slot, cx)?, maker),
                 archived,
                 study,
                 &self.options,
-                cx,
-            )?
+            )
+            && is_whole()?
             && in_place::hold(archived, cx)
         {
-            return relay::leave_in_place(
-                slot,
-                archived,
-                maker,
-                (&outline.summary.tally, &inventory),
-                out,
-            );
+            // Damage to the job's own output must be found here, where that costs only an alignment.
+            if self.options.replaces.as_ref() == Some(&archived.output) {
+                let checked = in_place::check(&archived.path(), &archived.receipt, cx);
+                replaced::Suspects::mark_unless(checked, &sample, cx)?;
+            }
+            return relay::leave_in_place(slot, archived, maker, &inventory, out);
         }
         let taken = relay::reload(
             slot,

@@ -53,11 +53,16 @@ impl<'a> Windows<'a> {
         Self { column, blocks, profile: Profile::default(), depths, track, gvcf, are_genotyped }
     }
 
-    pub fn take(&mut self, decoded: Decoded, out: &mut dyn Emit) -> Result<()> {
-        let Decoded { windows, profile, depths, records } = decoded;
+    /// Emits the windows themselves.
+    pub fn send(&self, decoded: &Decoded, out: &mut dyn Emit) -> Result<()> {
         if self.are_genotyped {
-            in_place::send_windows(windows.bytes(), self.blocks, self.column, out)?;
+            in_place::send_windows(decoded.windows.bytes(), self.blocks, self.column, out)?;
         }
+        Ok(())
+    }
+
+    pub fn take(&mut self, decoded: Decoded, out: &mut dyn Emit) -> Result<()> {
+        let Decoded { profile, depths, records, .. } = decoded;
         if let Some((gvcf, records)) = self.gvcf.as_mut().zip(records) {
             gvcf.append(records)?;
         }

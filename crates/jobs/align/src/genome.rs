@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::on_storage::StoredBases;
-use crate::{files, mapping::Mapping, simd::prefetch, with_suffix};
+use crate::{Simd, files, mapping::Mapping, simd::prefetch, with_suffix};
 
 pub(crate) const MAGIC: [u8; 8] = *b"L2B\x01\0\0\0\0";
 const HEADER_BYTES: usize = 64;
@@ -115,15 +115,11 @@ impl Genome {
     /// Replaces `bases` with the letters of `span`, which must lie in the genome: `ACGT` or `N`.
     pub fn fetch(&self, span: Range<u64>, bases: &mut Vec<u8>) {
         let (start, end) = (span.start as usize, span.end as usize);
-        let bytes = start / 4..end.div_ceil(4);
+        let (first, wanted) = (start / 4, start % 4..start % 4 + end - start);
         match &self.stored {
-            None => unpack(&self.packed()[bytes], bases),
-            Some(stored) => stored.read(bytes, |packed| unpack(packed, bases)),
+            None => unpack(&self.packed()[first..], wanted, bases),
+            Some(stored) => stored.read(first..end.div_ceil(4), |it| unpack(it, wanted, bases)),
         }
-        if start % 4 > 0 {
-            bases.drain(..start % 4);
-        }
-        bases.truncate(end - start);
 
         let first = self.unknown_runs.partition_point(|&[_, end]| end <= span.start);
         for &[from, to] in self.unknown_runs[first..].iter().take_while(|run| run[0] < span.end) {
@@ -198,12 +194,24 @@ impl Sections {
     }
 }
 
-#[inline]
-fn unpack(packed: &[u8], bases: &mut Vec<u8>) {
-    bases.resize(packed.len() * 4, 0);
-    for (four, &byte) in bases.as_chunks_mut().0.iter_mut().zip(packed) {
-        *four = UNPACKED[usize::from(byte)];
-    }
+/// Replaces `bases` with the letters of the `wanted` ones among some that are `packed`.
+fn unpack(packed: &[u8], wanted: Range<usize>, bases: &mut Vec<u8>) {
+    bases.clear();
+    bases.reserve(wanted.len().next_multiple_of(32));
+    Simd::detect().specialize(
+        #[inline(always)]
+        |simd| {
+            for first in wanted.clone().step_by(32) {
+                let rest = &packed[first / 4..];
+                let codes = match rest.first_chunk() {
+                    Some(&bytes) => u128::from_le_bytes(bytes),
+                    None => rest.iter().rev().fold(0, |codes, &byte| codes << 8 | u128::from(byte)),
+                };
+                bases.extend_from_slice(&simd.letters((codes >> (first % 4 * 2)) as u64));
+            }
+        },
+    );
+    bases.truncate(wanted.len());
 }
 
 /// An unknown base is stored as a random one, so that runs of them match nothing.
@@ -215,14 +223,3 @@ fn read_run(run: &[u8; 16]) -> [u64; 2] {
     let both = u128::from_le_bytes(*run);
     [both as u64, (both >> 64) as u64]
 }
-
-/// The four letters that each byte stands for.
-const UNPACKED: [[u8; 4]; 256] = {
-    let mut table = [[0; 4]; 256];
-    let mut i = 0;
-    while i < 1024 {
-        table[i / 4][i % 4] = b"ACGT"[(i / 4) >> (i % 4 * 2) & 3];
-        i += 1;
-    }
-    table
-};

@@ -3,7 +3,7 @@
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use logstep_collective::{
-    membership::{self, Admission},
+    membership,
     view::{Epoch, Exclusion, NodeId, ViewId},
 };
 use logstep_inputs::shared::Loaded;
@@ -173,8 +173,6 @@ pub enum ToHost {
         progress: Progress,
         /// The number of records in the log.
         log_len: u64,
-        /// Whether hosts may join now.
-        admission: Admission,
         /// Whether the output waits for a host to check the inputs.
         is_output_held: bool,
     },

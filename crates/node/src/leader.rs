@@ -17,7 +17,7 @@ use bad_task_note::BadTaskNote;
 use committer::Committer;
 use epoch_writer::EpochWriter;
 use latency_probe::LatencyProbe;
-use logstep_collective::{membership::Admission, view::Epoch};
+use logstep_collective::view::Epoch;
 use logstep_host::messages::ToHost;
 use logstep_io::{sync::mpsc, time::Instant};
 use logstep_protocol::{
@@ -77,8 +77,8 @@ struct Leading {
     /// Present only if tasks read from storage.
     latency_probe: Option<LatencyProbe>,
     log_len: u64,
-    /// When the host last heard of the progress, and what it heard of admission.
-    told_host: Option<(Instant, Admission)>,
+    /// When the host last heard of the progress.
+    told_host: Option<Instant>,
     /// Whether the host has last been told to revise the view, rather than open an epoch.
     wants_revisions: bool,
     /// The latest revision and its position, unless the committer knows of it.
@@ -101,11 +101,8 @@ impl Leader {
     ) -> Self {
         let startup = Startup::new(&opening.view, &mut node_state.memory.lock(), opening.gaps());
         let (epoch, since_crash) = (opening.view.epoch, opening.losses.since_crash);
-        // To read the log may take longer than the time between two losses. Only a job with teams has had revisions.
-        let starts_revisable = opening.view.revisions > 0;
-        if starts_revisable {
-            node_state.uplink.tell_host(ToHost::MayRevise(Some(epoch)));
-        }
+        // To read the log may take longer than the time between two losses.
+        node_state.uplink.tell_host(ToHost::MayRevise(Some(epoch)));
         let bad_task_note = BadTaskNote::new(opening.launch.id, epoch);
         let state =
             State::Loading(startup, EpochWriter::new(node_state.clone(), opening, position + 1));
@@ -121,7 +118,7 @@ impl Leader {
             started,
             presence,
             told_of_silence,
-            starts_revisable,
+            starts_revisable: true,
             early_revision: None,
         }
     }
@@ -345,17 +342,13 @@ impl Leading {
             node_state.uplink.tell_host(ToHost::Failed(failure));
         }
         self.start_effect(usage, node_state);
-        let wants_revisions = self.coordinator.wants_revisions();
+        let wants_revisions = self.coordinator.can_be_revised();
         if mem::replace(&mut self.wants_revisions, wants_revisions) != wants_revisions {
             node_state
                 .uplink
                 .tell_host(ToHost::MayRevise(wants_revisions.then(|| node_state.files.epoch())));
         }
-        let admission = self.coordinator.admission(now);
-        if self
-            .told_host
-            .is_none_or(|(when, was)| was != admission || when.elapsed() >= LONGEST_TICK)
-        {
+        if self.told_host.is_none_or(|when| when.elapsed() >= LONGEST_TICK) {
             self.tell_host(node_state, now);
         }
         (orders, self.coordinator.poll_renewal(now))
@@ -402,12 +395,10 @@ impl Leading {
     }
 
     fn tell_host(&mut self, node_state: &NodeState, now: Duration) {
-        let (progress, admission) = (self.coordinator.progress(), self.coordinator.admission(now));
-        self.told_host = Some((Instant::now(), admission));
+        self.told_host = Some(Instant::now());
         node_state.uplink.tell_host(ToHost::Progress {
-            progress,
+            progress: self.coordinator.progress(),
             log_len: self.log_len,
-            admission,
             is_output_held: self.coordinator.is_output_held(),
         });
         if self.coordinator.awaits_only_the_silent(now) {

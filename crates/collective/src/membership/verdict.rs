@@ -8,7 +8,7 @@ use std::{
 use logstep_timing::OVERDUE;
 
 use super::{
-    Admission, HostState,
+    HostState,
     message::{Statement, Suspicion},
     roll::Author,
 };
@@ -81,7 +81,7 @@ impl<'a> ViewPlanner<'a> {
     ///
     /// That is the most senior member that stays. With each `turn` one more may go ahead, and then
     /// leaves out the seniors that have failed to propose.
-    pub fn verdict(&self, me: usize, turn: usize, admission: Admission) -> Option<View> {
+    pub fn verdict(&self, me: usize, turn: usize) -> Option<View> {
         let HostState { roll, timing, now, probe, woke_at, .. } = self.host_state;
         let mut seniors = (0..me).filter(|&senior| self.is_sure_to_stay(senior));
         if !roll.is_open(*now, timing) || seniors.nth(turn).is_some() {
@@ -132,15 +132,8 @@ impl<'a> ViewPlanner<'a> {
 
         let hosts = stay.iter().map(|&index| self.entry(index));
         let hosts: Vec<&Host> = hosts.chain(roll.joiners(*now, timing)).collect();
-        let grows = || match admission {
-            _ if me > 0 || !doubtful.is_empty() => false,
-            Admission::Open => !hosts.iter().copied().eq(&self.view.hosts),
-            Admission::OnlyMany => {
-                4 * hosts.len() >= 5 * size
-                    || !hosts.iter().copied().take(size).eq(&self.view.hosts)
-            }
-            Admission::Closed => false,
-        };
+        let grows =
+            || me == 0 && doubtful.is_empty() && !hosts.iter().copied().eq(&self.view.hosts);
         // Hosts tend to come back together, and one view can take them all. But a long series of
         // them is not waited out.
         let gathered = hosts.len() == self.host_state.config.roster.size()

@@ -11,7 +11,7 @@ use logstep_store::ranges::RangeSet;
 use super::{
     Coordinator, activity::Activity, map::Room, pacing::CROWDED, placement::Vacancies, wave::Wave,
 };
-use crate::saved::manifest::Manifest;
+use crate::{message::team::Company, saved::manifest::Manifest};
 
 /// A leader that has led no view before knows nothing of earlier teams. While hosts keep being lost, it has teams only if
 /// some have saved their work within so many epochs, or the job has had hardly more.
@@ -180,7 +180,7 @@ impl Coordinator {
         let is_in_trouble = || {
             self.health.is_judging(now) || self.must_save_first(now) || self.health.awaits_a_wave()
         };
-        !(is_ending || has_cut_group() || is_in_trouble())
+        !(is_ending || self.teams.wave_of_all().is_some() || has_cut_group() || is_in_trouble())
     }
 
     fn start_team(&mut self, stage: Stage, groups: RangeSet, ranks: RangeSet, now: Duration) {
@@ -191,10 +191,10 @@ impl Coordinator {
             Wave::start(stage, groups, &self.ledger, pairs, &members.among_others(), now);
         // These keep it from taking too many groups. One that is too large has been given a larger team.
         if wave.groups().len() > 1 {
-            wave = wave.sized_by(self.pacing.team_limit(members.threads(), now), None);
+            wave.limit = self.pacing.team_limit(members.threads(), now);
             wave.limit_for_saving = Some(self.pacing.team_limit_for_saving(members.threads()));
         }
-        self.teams.start((ranks, members), (wave, step), now);
+        self.teams.start((ranks, members, Company::AmongOthers), (wave, step), now);
         self.activity = Activity::Teams;
     }
 }

@@ -6,9 +6,6 @@
 //!
 //! Before the last stage, what reducers have done is saved only as their wave ends, so `--save-every` limits those
 //! waves too. One that outlasts it is given up for smaller ones.
-//!
-//! While there is mapping to do, a small wave is left to as few nodes as can reduce it in good time. So
-//! the files grow with the work, and not with hosts times waves.
 
 #[cfg(test)]
 mod tests;
@@ -87,8 +84,6 @@ pub struct Timings {
     slow: BTreeSet<Stage>,
     /// Of the last wave that ended.
     planning: Duration,
-    /// The bytes that a thread reduced in a second, in the last wave of each stage.
-    rates: BTreeMap<Stage, f64>,
     /// By the bytes of the node that wrote most.
     slices: Timing,
     /// Of teams, through all their stages: the bytes of their first for each thread, and the seconds that they took.
@@ -164,25 +159,23 @@ impl Pacing {
         }
     }
 
-    /// Ends the epoch, and with it any slice, and any wave that is `under_way`.
-    pub fn retire(mut self, under_way: Option<Load>, now: Duration) -> Timings {
-        self.cut_off(under_way, now);
+    /// Ends the epoch, and with it any slice.
+    pub fn retire(mut self, now: Duration) -> Timings {
         if let Some((start, bytes)) = self.slice.filter(|it| now - it.0 > self.slice_time(now)) {
             self.times.slices.add_unfinished(bytes, now - start);
         }
         self.times
     }
 
-    /// The same for a view, which is revised into one with these `gaps`. A slice goes on.
-    pub fn handle_revision(&mut self, under_way: Option<Load>, gaps: Option<Gaps>, now: Duration) {
-        self.cut_off(under_way, now);
+    /// Takes the `gaps` of a revised view.
+    pub fn handle_revision(&mut self, gaps: Option<Gaps>, now: Duration) {
         (self.gaps, self.view_start) = (gaps, now);
     }
 
-    fn cut_off(&mut self, under_way: Option<Load>, now: Duration) {
+    /// Takes a wave of the team of all that will never end.
+    pub fn handle_wave_cut_off(&mut self, Load { stage, bytes, .. }: Load, now: Duration) {
         let lasted = now.saturating_sub(self.wave_start);
-        let is_telling = lasted > self.wave_time(now).unwrap_or(EPOCH_COST);
-        if let Some(Load { stage, bytes, .. }) = under_way.filter(|_| is_telling) {
+        if lasted > self.wave_time(now).unwrap_or(EPOCH_COST) {
             self.times.waves.entry(stage).or_default().add_unfinished(bytes, lasted);
         }
     }
@@ -212,10 +205,6 @@ impl Pacing {
         timing.add(load.bytes, took, load.is_limited);
         let fixed = self.times.fixed.entry(load.stage).or_insert(took);
         *fixed = if was_cut_in_vain { took } else { took.min(*fixed) };
-        let thread_seconds = took.saturating_sub(planning).as_secs_f64() * load.threads as f64;
-        if load.bytes > 0 && thread_seconds > 0.0 {
-            self.times.rates.insert(load.stage, load.bytes as f64 / thread_seconds);
-        }
         (self.times.planning, self.is_behind) = (planning, load.is_limited);
     }
 
@@ -336,11 +325,6 @@ impl Pacing {
         [half_life, after_a_crash, to_be_cut].into_iter().flatten().fold(tasks, Duration::min)
     }
 
-    /// Whether waves are kept short, and tasks have `waited` for one much longer than they otherwise would.
-    pub fn is_overdue(&self, waited: Option<Duration>, now: Duration) -> bool {
-        self.are_losses_frequent(now) && waited > Some(self.save_every.groups / 3)
-    }
-
     /// Gives how much each node is to write in a slice that starts now, among nodes that can each hold
     /// `pair_bytes`. One that `is_hurried` is for hosts that may be killed at any moment.
     pub fn start_slice(&mut self, is_hurried: bool, pair_bytes: u64, now: Duration) -> u64 {
@@ -416,14 +400,6 @@ impl Pacing {
         let fixed = self.times.fixed.get(&stage).copied().unwrap_or_default();
         let worthwhile = (PLANNINGS_A_WAVE * self.times.planning).max(2 * fixed);
         (self.save_every.tasks / WAVES_A_SAVE).max(worthwhile).clamp(ROUND, FOR_EVER)
-    }
-
-    /// How much one thread can reduce long before the next wave is due, and before the map ends. That
-    /// is unknown at first, and of no use where losses keep waves short.
-    pub fn bytes_a_thread(&self, stage: Stage, map_left: Duration, now: Duration) -> Option<u64> {
-        let is_calm = self.wave_time(now).is_none_or(|time| time > self.period(now));
-        let rate = self.times.rates.get(&stage).filter(|_| is_calm)?;
-        Some((rate * self.period(now).min(map_left).as_secs_f64() / 2.0) as u64)
     }
 
     fn period(&self, now: Duration) -> Duration {

@@ -41,6 +41,7 @@ impl Coordinator {
             self.map.scheduler.held().meets(&self.ledger.shape().units_of(it.stage, &it.groups))
         };
         matches!(self.activity, Activity::Idle | Activity::Teams)
+            && self.teams.wave_of_all().is_none()
             && self.strays(Stage::FIRST, now).iter().any(is_unsaved)
     }
 

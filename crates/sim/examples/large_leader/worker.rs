@@ -17,6 +17,7 @@ use logstep_protocol::{
         evidence::{Direction, Links},
         orders::{AssemblyOp, Command, Orders, Scope, Step},
         report::Report,
+        team::{TeamId, TeamOrder, TeamStep},
     },
     saved::{
         files::{Body, Content, InPack, SavedPart, SavedPiece, SavedRuns},
@@ -56,8 +57,8 @@ pub struct Worker {
     scope: Option<Scope>,
     /// The groups whose keys it has received.
     received: RangeSet,
-    /// The answer to the step under way, and when it is ready.
-    step: Option<(Duration, Answer)>,
+    /// The answer to the step under way, when it is ready, and the step's team and serial number.
+    step: Option<(Duration, Answer, (TeamId, u32))>,
     next: Report,
 }
 
@@ -96,8 +97,9 @@ impl Worker {
         self.next.seen = report.seen;
         report.evidence.tasks.extend(self.queue.poll_sample(now).map(|timed| (self.me, timed)));
         report.claims = self.queue.poll_claims(true, now);
-        report.step = self.step.take_if(|(end, _)| *end <= now).map(|(_, it)| Answers::one(it));
-        if let Some((_, Answer::Shuffled(_))) = self.step {
+        let ready = self.step.take_if(|(end, ..)| *end <= now);
+        report.teams.answers.extend(ready.map(|(_, answer, step)| (step, Answers::one(answer))));
+        if let Some((_, Answer::Shuffled(_), _)) = self.step {
             let (best_rate, total_rate) = (1e9, 1e10);
             let peers = (0..4).map(Rank).collect();
             let links =
@@ -129,12 +131,18 @@ impl Worker {
                     let saved = Ok((held.clone().into(), self.save(held, id)));
                     self.next.save = Some(SaveAnswers { id, nodes: 1, has_more: false, saved });
                 }
-                Command::Step(step) => {
+                Command::Teams(mut orders) => {
+                    let Some(TeamOrder { team, step: Some(TeamStep { serial, step }), .. }) =
+                        orders.pop()
+                    else {
+                        continue;
+                    };
                     let is_slow = matches!(
                         step,
                         Step::Shuffle { .. } | Step::Reduce { .. } | Step::Write { .. }
                     );
-                    self.step = Some((now + STEP_TIME * is_slow.into(), self.take(step)));
+                    self.step =
+                        Some((now + STEP_TIME * is_slow.into(), self.take(step), (team, serial)));
                 }
                 Command::Errands(orders) => {
                     for (_, dealt) in orders.dealt {

@@ -5,10 +5,7 @@ use logstep_timing::FALTERING;
 
 use super::*;
 use crate::{
-    message::{
-        errand::{ErrandReport, Pairs, RangeErrand},
-        orders::Step,
-    },
+    message::errand::{ErrandReport, Pairs, RangeErrand},
     saved::{files::SavedPart, ledger::fixtures},
 };
 
@@ -35,8 +32,7 @@ fn shuffled() -> (Bench, Vec<Attempt>) {
     let survey = Survey { pieces: 1, sketch: sketch(1), room: 1000, ..Survey::default() };
     let sample = Answer::Sampled(sketch(1), Resolution { stride: 1, max_bytes: 1000 });
     let answers = [Answer::Surveyed(survey), sample, Answer::Shuffled(<_>::default())];
-    let [.., orders] = answers
-        .map(|sum| bench.tick(Report { step: Some(Answers { nodes: 3, sum }), ..<_>::default() }));
+    let [.., orders] = answers.map(|sum| bench.answer_step(sum));
     (bench, ranges_in(orders))
 }
 
@@ -177,7 +173,7 @@ fn a_stage_without_pairs_has_its_reducer_called_once() {
 fn surveyed_from_storage(bench: &mut Bench, bytes_a_key: u64, reduced: KeySet) -> Vec<Attempt> {
     bench.coordinator.ranges.has_lost_a_shuffle = true;
     let orders = bench.tick(Report::default());
-    assert!(!orders.commands.iter().any(|it| matches!(it, Command::Step(Step::Survey { .. }))));
+    assert!(!orders.commands.iter().any(|it| matches!(it, Command::Teams(_))));
     let (mut sketch, mut reduced) = (sketch(bytes_a_key), reduced);
     let survey = |(_, Dealt { ticket, errand, .. })| {
         let Errand::Survey { scans, .. } = errand else { panic!("{errand:?}") };

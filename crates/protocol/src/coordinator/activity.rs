@@ -23,7 +23,7 @@ use crate::{
     message::{
         answer::{Answer, Answers, Damage},
         orders::{Command, Step},
-        team::{Company, TeamId},
+        team::TeamId,
     },
     saved::files::{Change, Reduced},
 };
@@ -157,28 +157,11 @@ impl Coordinator {
     fn start_wave(&mut self, now: Duration) {
         if let Some((stage, group)) = self.bad_group_in_the_way() {
             self.commits.push(Change::Abandoned { stage, group });
-        } else if let Some((stage, mut groups)) = self.ripe_groups(self.is_wave_due(now)) {
+        } else if let Some((stage, groups)) = self.ripe_groups(self.is_wave_due(now)) {
             if self.ledger.shape().is_last(stage) && self.is_delivering() {
                 return;
             }
-            // A loss costs ranges nothing once they have been shuffled, and they can do without that.
-            let limit = self.pacing.limit(stage, &self.ledger, self.futile_epochs(), now);
-            let limit = limit.filter(|_| !self.ledger.shape().is_last(stage));
-            if let Some(limit) = limit {
-                groups = limit.groups_to_survey(stage, groups, &self.ledger);
-            }
-            self.commits.handle_wave_start(stage, &groups);
-            let pairs = (self.map.scheduler.held(), self.ledger.manifests(stage));
-            let (mut wave, step) =
-                Wave::start(stage, groups, &self.ledger, pairs, &self.members, now);
-            wave.limit = limit;
-            wave.limit_for_saving =
-                self.pacing.limit_for_saving(stage, self.members.threads(), &self.ledger);
-            wave.group_overhead = self.group_overhead;
-            self.pacing.handle_wave_start(stage, now);
-            let all = (self.members.rank_set(), self.members.clone(), Company::Alone);
-            self.teams.start(all, (wave, step), now);
-            self.activity = Activity::Teams;
+            self.start_team_of_all(stage, groups, now);
         } else if self.is_map_over()
             && !self.is_delivering()
             && let Some(failure) = self.deliveries.failure(self.failure_of_the_map())

@@ -183,6 +183,38 @@ impl Coordinator {
         !(is_ending || self.teams.wave_of_all().is_some() || has_cut_group() || is_in_trouble())
     }
 
+    /// Starts a wave of some `groups`, beside which no other team works.
+    pub(super) fn start_team_of_all(&mut self, stage: Stage, mut groups: RangeSet, now: Duration) {
+        let Self { ledger, pacing, health, .. } = &*self;
+        // A loss costs ranges nothing once they have been shuffled, and they can do without that.
+        let is_last = ledger.shape().is_last(stage);
+        let limit = pacing.limit(stage, ledger, self.futile_epochs(), now).filter(|_| !is_last);
+        if let Some(limit) = limit {
+            groups = limit.groups_to_survey(stage, groups, ledger);
+        }
+        // Only all nodes can show whether a key or a host is at fault.
+        let needs_all = is_last || health.awaits_a_wave() || health.suspicion.is_recurring;
+        let nodes = self.members.nodes() / if needs_all { 1 } else { pacing.team_divisor() };
+        let ranks = RangeSet::from(0..nodes.max(1).into());
+        let is_whole = ranks == self.members.rank_set();
+        let members = match is_whole {
+            true => self.members.clone(),
+            false => self.members.team(&ranks).among_others(),
+        };
+        let pairs = (self.map.scheduler.held(), ledger.manifests(stage));
+        let (mut wave, step) = Wave::start(stage, groups, ledger, pairs, &members, now);
+        if !is_whole && wave.frees_memory() {
+            self.activity = Activity::AwaitingSave(None, wave.unsaved().clone());
+            return;
+        }
+        (wave.limit, wave.group_overhead) = (limit, self.group_overhead);
+        wave.limit_for_saving = pacing.limit_for_saving(stage, members.threads(), ledger);
+        self.commits.handle_wave_start(stage, wave.groups());
+        self.pacing.handle_wave_start(stage, now);
+        self.teams.start((ranks, members, Company::Alone), (wave, step), now);
+        self.activity = Activity::Teams;
+    }
+
     fn start_team(&mut self, stage: Stage, groups: RangeSet, ranks: RangeSet, now: Duration) {
         self.commits.handle_wave_start(stage, &groups);
         let (members, held) = (self.members.team(&ranks), self.map.scheduler.held());

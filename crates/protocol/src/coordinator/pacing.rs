@@ -44,6 +44,9 @@ const FIRST_SLICE_BYTES: u64 = 4 << 20;
 /// are left.
 const FIRST_SHARE: u64 = 8;
 
+/// So many more waves of the team of all may be lost than end, before it is halved.
+const LOST_BY_CHANCE: u32 = 2;
+
 /// A new leader's guess is halved each time that so many more epochs have saved nothing.
 const EPOCHS_A_GUESS: u32 = 4;
 
@@ -109,6 +112,8 @@ pub struct Pacing {
     gaps: Option<Gaps>,
     /// When the view began that they are of.
     view_start: Duration,
+    /// How many more waves of the team of all have lately lost a member than have ended.
+    lost_waves: u32,
     /// When this epoch's last wave of the first stage started.
     last_wave: Option<Duration>,
     /// The same for any stage.
@@ -151,6 +156,7 @@ impl Pacing {
             save_every,
             gaps,
             view_start: Duration::ZERO,
+            lost_waves: 0,
             last_wave: None,
             wave_start: Duration::ZERO,
             is_behind: false,
@@ -180,6 +186,16 @@ impl Pacing {
         }
     }
 
+    /// Takes that it has lost a member, of so many `nodes` in all.
+    pub fn handle_lost_member(&mut self, nodes: u32) {
+        self.lost_waves = (self.lost_waves + 1).min(LOST_BY_CHANCE + nodes.max(1).ilog2());
+    }
+
+    /// By what to divide the team of all. Most losses then spare it, though one key may outlast the time between two.
+    pub fn team_divisor(&self) -> u32 {
+        1 << self.lost_waves.saturating_sub(LOST_BY_CHANCE)
+    }
+
     pub fn handle_wave_start(&mut self, stage: Stage, now: Duration) {
         self.wave_start = now;
         if stage == Stage::FIRST {
@@ -199,6 +215,7 @@ impl Pacing {
     /// Takes a wave that has ended, and how long its planning took.
     pub fn handle_wave_end(&mut self, load: Load, planning: Duration, now: Duration) {
         let took = now - self.wave_start;
+        self.lost_waves = self.lost_waves.saturating_sub(1);
         let timing = self.times.waves.entry(load.stage).or_default();
         let was_cut_in_vain =
             load.is_limited && load.bytes < timing.bytes / 4 * 3 && took > timing.took / 8 * 7;
@@ -351,10 +368,11 @@ impl Pacing {
         futile_epochs: u32,
         now: Duration,
     ) -> Option<Limit> {
-        let (planning, half_a_gap) = (self.times.planning, self.share_of_a_gap(2, now)?);
+        let (planning, lives) = (self.times.planning, self.team_divisor());
+        let half_a_gap = self.share_of_a_gap(2, now)?.saturating_mul(lives).min(FOR_EVER);
         // However slow the planning, the rest must be short enough to end before the next loss.
         let worthwhile = (PLANNINGS_A_WAVE * planning).min(planning + half_a_gap);
-        let time = self.wave_time(now)?.max(worthwhile);
+        let time = self.wave_time(now)?.saturating_mul(lives).max(worthwhile);
         // A wave may take as long as its slowest key, however small it is. If that fits, to cut it would only idle threads.
         let fits = |took: &Duration| *took < half_a_gap * 3 / 2;
         let or_longer = |took: Option<Duration>| time.max(took.filter(fits).unwrap_or_default());

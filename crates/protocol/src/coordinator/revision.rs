@@ -93,6 +93,9 @@ impl Coordinator {
         let members = Members::of(view);
         let ranks = self.members.renumbering(&members);
         self.end_view(memory);
+        if self.teams.of_all().is_some_and(|(team, _)| team.lost_to(&members).next().is_some()) {
+            self.pacing.handle_lost_member(members.nodes());
+        }
         let in_use = self.tasks_in_use();
         self.in_doubt = if self.are_saved_as_read(&in_use) { RangeSet::default() } else { in_use };
         if self.members.lost_to(&members).next().is_some() {
@@ -128,10 +131,12 @@ impl Coordinator {
     pub(super) fn end_view(&mut self, memory: &mut Memory) {
         self.health.retire(memory);
         memory.orphans.handle_epoch_end(self.map.scheduler.dealt());
-        let of_wave = self.teams.wave_of_all().and_then(|wave| wave.reducers());
-        let of_wave = of_wave.map(|(scope, splitters)| Reducers::Wave(scope, splitters));
-        if let Some(reducers) = of_wave.or_else(|| self.ranges.reducers()) {
-            memory.lost_reducers.handle_epoch_end(self.members.clone(), reducers);
+        let of_wave = self.teams.of_all().and_then(|(members, wave)| {
+            wave.reducers().map(|(scope, splitters)| (members, Reducers::Wave(scope, splitters)))
+        });
+        let of_ranges = || Some((&self.members, self.ranges.reducers()?));
+        if let Some((members, reducers)) = of_wave.or_else(of_ranges) {
+            memory.lost_reducers.handle_epoch_end(members.clone(), reducers);
         }
     }
 

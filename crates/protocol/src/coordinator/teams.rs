@@ -11,7 +11,8 @@
 //! their tasks, and a new team is [formed](super::forming).
 //!
 //! What needs most nodes goes to the *team of all*, as does a job without groups. No other is at work beside that. So
-//! only it may cut a group, and only its errors lead to repairs and to blame.
+//! only it may cut a group, and only its errors lead to repairs and to blame. If it keeps losing members, its pairs are
+//! saved, and ever fewer nodes take them from storage.
 
 #[cfg(test)]
 mod tests;
@@ -154,10 +155,14 @@ impl Teams {
         teams.map(|team| &team.ranks).collect()
     }
 
-    /// That of the team of all, if it is at work.
-    pub fn wave_of_all(&self) -> Option<&Wave> {
+    /// The members of the team of all and its wave, if it is at work.
+    pub fn of_all(&self) -> Option<(&Members, &Wave)> {
         let (_, team) = self.at_work.first_key_value()?;
-        (team.company == Company::Alone).then_some(&team.wave)
+        (team.company == Company::Alone).then_some((&team.members, &team.wave))
+    }
+
+    pub fn wave_of_all(&self) -> Option<&Wave> {
+        Some(self.of_all()?.1)
     }
 
     /// The nodes whose memory a team's result will soon free.
@@ -186,8 +191,8 @@ impl Teams {
 
     /// In a few words, unless none is at work.
     pub fn describe(&self, nodes: u32) -> Option<String> {
-        if let Some(wave) = self.wave_of_all() {
-            return Some(wave.describe(self.at_work.values().next()?.members.nodes()));
+        if let Some((members, wave)) = self.of_all() {
+            return Some(wave.describe(members.nodes()));
         }
         let (teams, count) = (self.at_work.len() as u64, self.ranks_at_work().len());
         let how = match teams {
@@ -216,7 +221,7 @@ impl Teams {
         (wave, step): (Wave, Step),
         now: Duration,
     ) {
-        let resting = self.resting.take_if(|_| company == Company::Alone);
+        let resting = self.resting.take_if(|it| (it.company, &it.ranks) == (company, &ranks));
         let (id, taken) = match resting {
             Some(TeamOrder { team, step: Some(last), .. }) => (team, last.serial),
             _ => (self.next_id(), 0),
@@ -241,11 +246,6 @@ impl Teams {
         self.end_rest();
         self.last_id.0 += 1;
         self.last_id
-    }
-
-    /// Keeps the team of all for its next wave, unless `all` nodes are more by now.
-    fn rest(&mut self, id: TeamId, team: &Team, all: &Members) {
-        self.resting = (team.members.nodes() == all.nodes()).then(|| team.order(id));
     }
 
     fn end_rest(&mut self) {
@@ -363,12 +363,12 @@ impl Coordinator {
             Next::Commit(result) if !is_alone => self.go_on(id, team, *result, now),
             Next::Commit(result) => {
                 self.commit_alone(&team.wave, result, now);
-                self.teams.rest(id, &team, &self.members);
+                self.teams.resting = Some(team.order(id));
             }
             Next::Ranges(plan, starts) => {
                 let holder = |(key, place)| (key, team.members.node_at(place));
                 self.start_held_ranges(*plan, starts.into_iter().map(holder).collect(), now);
-                self.teams.rest(id, &team, &self.members);
+                self.teams.resting = Some(team.order(id));
             }
         }
     }

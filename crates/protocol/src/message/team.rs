@@ -15,7 +15,7 @@ pub struct TeamId(pub u32);
 /// Whether a team has the cluster to itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Company {
-    /// It has all nodes that there were as it began, and no other team is at work. Its result has a manifest of its own.
+    /// No other team is at work, and it mostly has all nodes. Its result has a manifest of its own.
     Alone,
     /// Other teams work beside it, and their results share a manifest.
     AmongOthers,
@@ -28,7 +28,7 @@ pub struct TeamOrder {
     pub team: TeamId,
     /// The ranks of its members in the view. Their *places* in the team count from 0, in the same order.
     pub ranks: RangeSet,
-    /// Whether it has all nodes.
+    /// Whether others work beside it.
     pub company: Company,
     /// Its next step. Without one it is disbanded.
     pub step: Option<TeamStep>,

@@ -176,7 +176,7 @@ pub enum ToHost {
         /// Whether the output waits for a host to check the inputs.
         is_output_held: bool,
     },
-    /// From the leader, as often: the job does nothing but wait for silent hosts, whose loss would cost little.
+    /// From the leader, or from a node that it has not answered: the job does nothing but wait for silent hosts, whose loss would cost little.
     Hurry,
     /// The launch is over, and every host is to exit. Normally the leader says so, after it has
     /// written the record.

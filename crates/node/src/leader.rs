@@ -342,6 +342,7 @@ impl Leading {
             node_state.uplink.tell_host(ToHost::Failed(failure));
         }
         self.start_effect(usage, node_state);
+        let renewal = self.coordinator.poll_renewal(now);
         let wants_revisions = self.coordinator.can_be_revised();
         if mem::replace(&mut self.wants_revisions, wants_revisions) != wants_revisions {
             node_state
@@ -351,7 +352,7 @@ impl Leading {
         if self.told_host.is_none_or(|when| when.elapsed() >= LONGEST_TICK) {
             self.tell_host(node_state, now);
         }
-        (orders, self.coordinator.poll_renewal(now))
+        (orders, renewal)
     }
 
     fn start_effect(&mut self, usage: &mut Usage, node_state: &Arc<NodeState>) {

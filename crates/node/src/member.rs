@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, convert::Infallible, future::pending, sync::Arc
 
 use anyhow::anyhow;
 use logstep_api::Stage;
-use logstep_collective::view::{Rank, View, ViewId};
+use logstep_collective::{
+    tree::Place,
+    view::{Rank, View, ViewId},
+};
 use logstep_host::messages::ToHost;
 use logstep_io::{
     process, task,
@@ -23,7 +26,7 @@ use logstep_protocol::{
     },
 };
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{IDLE_TICK, ROUND};
+use logstep_timing::{FALTERING, IDLE_TICK, ROUND};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::{
@@ -77,6 +80,8 @@ pub async fn take_part(site: &Site, opening: &EpochRecord, duties: &mut Duties) 
         seen: 0,
         not_before: Duration::ZERO,
         has_said_it_leaves: false,
+        is_under_leader: Place::of(me, view.node_count() as u32).parent == Some(Rank::LEADER),
+        hurry_at: None,
         saves: &mut duties.saves,
         test_writes: TestWrites::new(view, me),
     };
@@ -125,6 +130,9 @@ struct Member<'a> {
     not_before: Duration,
     /// Whether its last report said that it is leaving.
     has_said_it_leaves: bool,
+    is_under_leader: bool,
+    /// When to have a silent leader dropped in haste, if its last orders allow that and the next have not come.
+    hurry_at: Option<Instant>,
     saves: &'a mut Saves,
     test_writes: TestWrites,
 }
@@ -163,10 +171,17 @@ impl Member<'_> {
                             let orders = leader.decide(sum);
                             self.pass_down(ToChild::Orders(orders), tree);
                         }
-                        None => self.note_message(tree.send_up(&sum)),
+                        None => {
+                            self.note_message(tree.send_up(&sum));
+                            self.hurry_at = self.hurry_at.map(|_| Instant::now() + FALTERING);
+                        }
                     }
                     let slowest_tick = thread_time().saturating_sub(start);
                     self.node_state.uplink.usage().add(Usage { slowest_tick, ..Usage::default() });
+                }
+                () = wait_until(self.hurry_at), if deadline.is_none() => {
+                    self.node_state.uplink.tell_host(ToHost::Hurry);
+                    self.hurry_at = Some(Instant::now() + ROUND);
                 }
                 () = self.node_state.uplink.news.notified(), if deadline.is_some() => {}
             }
@@ -195,6 +210,8 @@ impl Member<'_> {
                     self.node_state.uplink.tell_host(ToHost::MayLeave);
                 }
                 mapper.note_assignment();
+                let may_hurry = self.is_under_leader && assignment.pace.is_loss_cheap;
+                self.hurry_at = may_hurry.then(Instant::now);
                 (sequence, commands)
             }
             Some(ToChild::Commands(sequence, commands)) => (sequence, commands),

@@ -221,6 +221,9 @@ impl Coordinator {
             && map::has_room_for_teams(coordinator.ledger.shape(), &coordinator.members);
         coordinator.map.scheduler.homes.spread(startup.teams.given_up());
         coordinator.teams.history = startup.teams;
+        if forming::have_teams_ended_lately(&coordinator.ledger, coordinator.members.epoch()) {
+            coordinator.pacing.last_team_end = Some(Duration::ZERO);
+        }
         // The tree of a revised view does not wait for first reports.
         if coordinator.members.is_revision() {
             coordinator.map.scheduler.spoken_for = coordinator.ledger.shape().tasks();
@@ -404,6 +407,8 @@ impl Coordinator {
         let mut assignment = self.poll_assignment(now);
         assignment.pace.relief_due = self.is_relief_due() || self.is_catching_up();
         assignment.relieved = self.teams.relieved();
+        // Commands may have run for hours, and would all be lost with the leader.
+        assignment.pace.is_loss_cheap = self.is_loss_cheap(now) && !self.teams.expects_commands;
         assignment.pace.may_leave = self.may_leave(now);
         let sequence = self.next.sequence;
         self.next.sequence += 1;

@@ -73,7 +73,7 @@ pub enum Local<E> {
     },
     /// Answers the latest [`Action::Approach`].
     Loaded,
-    /// The leader says that the job does nothing but wait for silent hosts, whose loss would cost little.
+    /// A node says that the job does nothing but wait for silent hosts, whose loss would cost little.
     Hurry,
     /// A node's link failed, so its view cannot go on.
     LinkBroken {

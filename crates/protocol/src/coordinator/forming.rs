@@ -6,12 +6,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use logstep_api::Stage;
+use logstep_collective::view::Epoch;
 use logstep_store::ranges::RangeSet;
 
 use super::{
     Coordinator, activity::Activity, map::Room, pacing::CROWDED, placement::Vacancies, wave::Wave,
 };
-use crate::{message::team::Company, saved::manifest::Manifest};
+use crate::{
+    message::team::Company,
+    saved::{ledger::Ledger, manifest::Manifest},
+};
 
 /// A leader that has led no view before knows nothing of earlier teams. While hosts keep being lost, it has teams only if
 /// some have saved their work within so many epochs, or the job has had hardly more.
@@ -31,19 +35,22 @@ pub struct Candidate {
     pub size: u64,
 }
 
+/// Whether teams have saved their work in the last few epochs, or the job has had hardly more.
+pub fn have_teams_ended_lately(ledger: &Ledger, epoch: Epoch) -> bool {
+    let is_recent = |it: &Manifest| {
+        !it.team_writes.is_empty() && it.id.epoch.0.saturating_add(RECENT_EPOCHS) >= epoch.0
+    };
+    epoch.0 <= 1 + RECENT_EPOCHS || ledger.all_manifests().any(is_recent)
+}
+
 impl Coordinator {
     /// How much of a group's input a node of its home can take, unless no group is to get a home.
     pub(super) fn room_at_home(&self, now: Duration) -> Option<Room> {
-        let Self { members, pacing, teams, ledger, .. } = self;
-        let is_recent = |it: &Manifest| {
-            !it.team_writes.is_empty()
-                && it.id.epoch.0.saturating_add(RECENT_EPOCHS) >= members.epoch().0
-        };
+        let Self { members, pacing, teams, .. } = self;
         let is_promising = || {
             teams.history.has_led
-                || members.epoch().0 <= 1 + RECENT_EPOCHS
+                || pacing.last_team_end.is_some()
                 || !pacing.are_teams_short_lived(now)
-                || ledger.manifests(Stage::FIRST.next()).iter().rev().any(is_recent)
         };
         let input = |memory| pacing.most_for_one_node(members.threads_a_node(), memory, now);
         (teams.are_possible && is_promising()).then(|| Room {

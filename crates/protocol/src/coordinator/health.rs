@@ -558,7 +558,11 @@ impl Health {
             }
             _ => None,
         };
-        Renewal { without: self.judge.verdict(members, done), hopeless }
+        let without = self.judge.verdict(members, done);
+        // A first stuck write excludes nobody, and is only to be made again.
+        let is_verdict = matches!(ended, EpochState::Ending { cause: Cause::Verdict, .. });
+        self.needs_an_epoch |= is_verdict && without.is_empty();
+        Renewal { without, hopeless }
     }
 }
 

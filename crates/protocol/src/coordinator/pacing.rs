@@ -114,6 +114,8 @@ pub struct Pacing {
     view_start: Duration,
     /// How many more waves of the team of all have lately lost a member than have ended.
     lost_waves: u32,
+    /// When a team last ended its stages. That is the epoch's start, if any has in the last few.
+    pub last_team_end: Option<Duration>,
     /// When this epoch's last wave of the first stage started.
     last_wave: Option<Duration>,
     /// The same for any stage.
@@ -157,6 +159,7 @@ impl Pacing {
             gaps,
             view_start: Duration::ZERO,
             lost_waves: 0,
+            last_team_end: None,
             last_wave: None,
             wave_start: Duration::ZERO,
             is_behind: false,
@@ -320,22 +323,34 @@ impl Pacing {
     /// often, most would be lost before `--save-every` is over, so it is due after half their mean life.
     /// After a crash of all, the time since then stands for that life.
     pub fn is_save_due(&self, waited: Option<Duration>, hosts: usize, now: Duration) -> bool {
-        waited >= Some(self.longest_unsaved(self.share_of_a_gap(1, now), hosts, now))
+        waited >= Some(self.longest_unsaved(self.share_of_a_gap(1, now), Some(hosts), now))
     }
 
-    /// The same for tasks that a team will reduce.
+    /// The same for tasks that a team will reduce. Their pairs are several times as large as its result. So as long
+    /// as some team has ended within a host's life, they are left to run again if their host is lost.
     pub fn is_save_due_at_home(
         &self,
         waited: Option<Duration>,
         hosts: usize,
         now: Duration,
     ) -> bool {
+        let life = self.mean_gap(now).map(|gap| gap.saturating_mul(hosts as u32));
+        let teams_get_on = self.last_team_end.is_some_and(|end| Some(now - end) < life);
+        let hosts = (!teams_get_on).then_some(hosts);
         waited >= Some(self.longest_unsaved(self.share_of_a_teams_life(1, now), hosts, now))
     }
 
     /// For tasks whose wave must fit in this `gap` between losses.
-    fn longest_unsaved(&self, gap: Option<Duration>, hosts: usize, now: Duration) -> Duration {
-        let half_life = self.share_of_a_gap(2, now).map(|it| it.saturating_mul(hosts as u32));
+    fn longest_unsaved(
+        &self,
+        gap: Option<Duration>,
+        hosts: Option<usize>,
+        now: Duration,
+    ) -> Duration {
+        let half_life = self
+            .share_of_a_gap(2, now)
+            .zip(hosts)
+            .map(|(it, hosts)| it.saturating_mul(hosts as u32));
         let SaveLimits { groups, tasks, since_crash, .. } = self.save_every;
         let after_a_crash = since_crash.map(|before| groups.max(before.saturating_add(now) / 2));
         let to_be_cut = gap.map(|gap| groups.max(GAPS_A_GROUP * gap));

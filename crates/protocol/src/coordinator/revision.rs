@@ -67,19 +67,22 @@ impl Coordinator {
             || matches!(self.activity, Activity::Ranges | Activity::AwaitingSave(..))
     }
 
-    /// Whether silent nodes had better be dropped soon. The others have no task left, and what the silent hold would take
-    /// no longer to do again than to wait for.
+    /// Whether silent nodes had better be dropped soon, since the others have no task left.
     pub fn awaits_only_the_silent(&self, now: Duration) -> bool {
-        let (levels, scheduler) = (self.levels, &self.map.scheduler);
-        let is_recent = || scheduler.longest_wait(scheduler.held(), now) <= Some(2 * SILENCE);
-        levels.silent > 0
-            && levels.outstanding + levels.loading == 0
+        self.levels.silent > 0
+            && self.levels.outstanding + self.levels.loading == 0
             && self.map.is_nearly_done()
+            && self.is_loss_cheap(now)
+    }
+
+    /// Whether what any node holds would take no longer to do again than to wait for.
+    pub(super) fn is_loss_cheap(&self, now: Duration) -> bool {
+        let scheduler = &self.map.scheduler;
+        self.teams.are_possible
             && matches!(self.activity, Activity::Idle | Activity::Teams)
-            && self.teams.are_possible
-            && self.teams.wave_of_all().is_none()
+            && !self.is_reducing_alone()
             && self.can_be_revised()
-            && is_recent()
+            && scheduler.longest_wait(scheduler.held(), now) <= Some(2 * SILENCE)
     }
 
     /// Goes on in a revised `view`, with these `gaps` between losses. The node has lived for its `age`.

@@ -408,6 +408,7 @@ impl Coordinator {
             (team.wave, step) = Wave::start(stage, groups, &self.ledger, pairs, &team.members, now);
             self.teams.order(id, team, step);
         } else {
+            self.pacing.last_team_end = Some(now);
             if let Some(load) = team.load.filter(|load| load.stage == Stage::FIRST) {
                 let alone = (team.members.nodes() == 1).then_some(load);
                 self.pacing.handle_team_end(alone, now - team.since);

@@ -52,20 +52,7 @@ impl Bench {
     }
 
     fn of(shape: Shape, hosts: u8) -> Self {
-        let host = |number: u8| {
-            let (id, address) = (HostId(number.into()), ([127, 0, 0, number], 1).into());
-            let nodes = vec![Node { serial: 0, port: 2 }];
-            Host {
-                id,
-                address,
-                build: Default::default(),
-                mounts: Default::default(),
-                threads: 1,
-                memory_bytes: 1 << 20,
-                nodes,
-            }
-        };
-        let view = View::new(Epoch(1), (1..=hosts).map(host).collect());
+        let view = view_of(hosts);
         let settings = Settings {
             save_every: SAVE_EVERY.into(),
             keep_going: false,
@@ -191,6 +178,20 @@ impl Bench {
             other => panic!("{other:?}"),
         }
     }
+}
+
+/// So many hosts, of one small node each.
+fn view_of(hosts: u8) -> View {
+    let host = |number: u8| Host {
+        id: HostId(number.into()),
+        address: ([127, 0, 0, number], 1).into(),
+        build: Default::default(),
+        mounts: Default::default(),
+        threads: 1,
+        memory_bytes: 1 << 20,
+        nodes: vec![Node { serial: 0, port: 2 }],
+    };
+    View::new(Epoch(1), (1..=hosts).map(host).collect())
 }
 
 fn errands_in(orders: Orders) -> Vec<(Rank, Dealt)> {

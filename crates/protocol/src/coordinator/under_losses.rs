@@ -80,7 +80,7 @@ fn keys_that_take_half_of_the_gap_still_keep_all_threads_busy() {
     assert_gets_on(50_000, GAP / 2);
 }
 
-/// One of the README's known issues.
+/// One of the README's known issues. The team of all outlives other losses, as the simulator's `SlowChain` shows.
 #[test]
 #[should_panic(expected = "0 of")]
 fn keys_that_outlast_the_gap_are_reduced_on_the_hosts_that_stay() {

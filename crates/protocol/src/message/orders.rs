@@ -96,6 +96,8 @@ pub struct Pace {
     pub throttled: bool,
     /// Whether a node that is leaving may go, once it has nothing to save.
     pub may_leave: bool,
+    /// Whether it would cost less to replace a silent leader than to wait for it.
+    pub is_loss_cheap: bool,
 }
 
 /// How much of their unsaved work nodes are to write in one save.

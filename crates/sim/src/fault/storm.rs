@@ -32,7 +32,7 @@ pub enum Storm {
     Bystanders,
     /// Any host but the leader's is killed, in a job whose samples each need several.
     LargeSamples,
-    /// The same while one long call runs, in a job that has only the team of all.
+    /// As [`Self::Bystanders`], in a job that has only the team of all.
     SlowChain,
     /// One kill in three is the leader's, in a job of many small samples on a few hosts.
     Leaders,
@@ -84,10 +84,10 @@ impl Storm {
                     &Vec::from_iter(others.filter(|&it| Some(it) != leader())),
                 )
             }
-            Self::LargeSamples | Self::SlowChain | Self::Leaders => {
+            Self::LargeSamples | Self::Leaders => {
                 stream::strike(Fault::KillHost, leader().as_slice())
             }
-            Self::Bystanders => {
+            Self::Bystanders | Self::SlowChain => {
                 let spared =
                     INVOLVED.with_borrow(|it| it.leader.zip(it.caller).filter(|_| !it.is_over));
                 if let Some((leader, caller)) = spared {

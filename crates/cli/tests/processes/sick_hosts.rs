@@ -391,7 +391,7 @@ fn a_leader_whose_plans_are_hidden_hands_over() {
         "nsenter --target {} --mount --wd mount -t tmpfs none out.state/plans",
         sick.pid()
     ));
-    sound.nodes()[0].signal(Signal::KILL);
+    sick.nodes()[0].signal(Signal::KILL);
     wait_until("the leader is gone", || !job.excluded().is_empty());
     job.write("go", "");
     job.finish([sound]);

@@ -509,7 +509,10 @@ impl Coordinator {
         self.litter.files.extend(team.wave.files());
         if team.company == Company::Alone {
             self.litter.packs.extend(team.wave.write_id());
-            self.ranges.has_lost_a_shuffle |= self.ledger.shape().is_last(team.wave.stage());
+            // If the only stage's shuffle has failed or stalled, only another can show which host is at fault.
+            let stage = team.wave.stage();
+            self.ranges.has_lost_a_shuffle |= self.ledger.shape().is_last(stage)
+                && !(stage == Stage::FIRST && self.health.is_renewing());
             team.wave.load().into_iter().for_each(|it| self.pacing.handle_wave_cut_off(it, now));
             return;
         }

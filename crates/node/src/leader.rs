@@ -8,6 +8,7 @@ mod latency_probe;
 mod outages;
 
 use std::{
+    collections::HashSet,
     mem,
     sync::{Arc, mpsc::TryRecvError},
     time::Duration,
@@ -15,7 +16,7 @@ use std::{
 
 use bad_task_note::BadTaskNote;
 use committer::Committer;
-use epoch_writer::EpochWriter;
+use epoch_writer::{EpochWriter, log_of};
 use latency_probe::LatencyProbe;
 use logstep_collective::view::Epoch;
 use logstep_host::messages::ToHost;
@@ -31,7 +32,7 @@ use logstep_protocol::{
     },
     saved::ledger::Ledger,
 };
-use logstep_state::timeline;
+use logstep_state::{cleanup, timeline};
 use logstep_timing::{LONGEST_TICK, ROUND, SILENCE};
 
 use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
@@ -41,6 +42,8 @@ pub struct Leader {
     node_state: Arc<NodeState>,
     runtime: RuntimeSlot,
     epoch: Epoch,
+    /// The record of its latest view.
+    latest: Arc<EpochRecord>,
     /// How long before this epoch all nodes were last lost.
     since_crash: Option<Duration>,
     state: State,
@@ -104,13 +107,16 @@ impl Leader {
         // To read the log may take longer than the time between two losses.
         node_state.uplink.tell_host(ToHost::MayRevise(Some(epoch)));
         let bad_task_note = BadTaskNote::new(opening.launch.id, epoch);
-        let state =
-            State::Loading(startup, EpochWriter::new(node_state.clone(), opening, position + 1));
+        let state = State::Loading(
+            startup,
+            EpochWriter::new(node_state.clone(), opening.clone(), position + 1),
+        );
         let ((usage, presence, told_of_silence), started) = (Default::default(), Instant::now());
         Self {
             node_state,
             runtime,
             epoch,
+            latest: opening,
             since_crash,
             state,
             bad_task_note,
@@ -127,6 +133,7 @@ impl Leader {
     pub fn handle_revision(&mut self, opening: Arc<EpochRecord>, position: u64) {
         self.advance();
         self.bad_task_note.handle_revision();
+        self.sweep_after_losses(opening.clone());
         let (node_state, view) = (self.node_state.clone(), &opening.view);
         let (memory, age) = (&mut *node_state.memory.lock(), node_state.mapper.started.elapsed());
         match &mut self.state {
@@ -153,6 +160,17 @@ impl Leader {
                     (State::Resigned(Startup::new(view, memory, opening.gaps())), Instant::now());
                 ask_for_an_epoch(&node_state, self.epoch);
             }
+        }
+    }
+
+    /// Starts to delete the attempts of the nodes that the `next` view lacks. Their other files wait for a record.
+    fn sweep_after_losses(&mut self, next: Arc<EpochRecord>) {
+        let members: HashSet<_> = next.view.node_ids().collect();
+        let before = mem::replace(&mut self.latest, next);
+        let lost = Vec::from_iter(before.view.node_ids().filter(|it| !members.contains(it)));
+        if let Some(runtime) = self.runtime.get().filter(|_| !lost.is_empty()).cloned() {
+            let log = log_of(&self.node_state, &before);
+            drop(blocking(move || cleanup::sweep_attempts(&lost, &runtime.folders, &log)));
         }
     }
 

@@ -20,7 +20,7 @@ use epoch_writer::{EpochWriter, log_of};
 use latency_probe::LatencyProbe;
 use logstep_collective::view::Epoch;
 use logstep_host::messages::ToHost;
-use logstep_io::{sync::mpsc, time::Instant};
+use logstep_io::{sync::mpsc, thread, time::Instant};
 use logstep_protocol::{
     coordinator::{Coordinator, Memory, Outcome, Renewal, SaveLimits, Settings, Startup},
     message::{
@@ -170,7 +170,9 @@ impl Leader {
         let lost = Vec::from_iter(before.view.node_ids().filter(|it| !members.contains(it)));
         if let Some(runtime) = self.runtime.get().filter(|_| !lost.is_empty()).cloned() {
             let log = log_of(&self.node_state, &before);
-            drop(blocking(move || cleanup::sweep_attempts(&lost, &runtime.folders, &log)));
+            _ = thread::spawn("sweep", move || {
+                cleanup::sweep_attempts(&lost, &runtime.folders, &log)
+            });
         }
     }
 

@@ -91,7 +91,7 @@ impl Coordinator {
             && (is_due_for_all && !homeless.is_empty()
                 || self.ledger.shape().stages().skip(1).any(has_later_stage)
                 || self.assembly.has_damage());
-        // A wave of all takes the teams' groups too. If it has most of the work anyway, and two waves in a row might
+        // The team of all takes the teams' groups too. If it has most of the work anyway, and two waves in a row might
         // keep the job waiting or be cut off, they give way to it.
         let gives_way = || {
             2 * homeless.len() >= complete.len()

@@ -272,7 +272,7 @@ impl Pacing {
         (pairs as f64 / self.times.pairs.value().unwrap_or(1.0)) as u64
     }
 
-    /// How often teams start. They hold up no other node, so it is sooner than a wave of all. A loss then finds
+    /// How often teams start. They hold up no other node, so it is sooner than the team of all. A loss then finds
     /// fewer at work, and their files reach storage evenly.
     pub fn team_period(&self, now: Duration) -> Duration {
         self.calm_or_team_period(now).min(FALTERING)

@@ -39,7 +39,8 @@ Nobody had tried an uneven library or an exome with copies either. `bench/splice
 **The price is in the last rows.** There every deep stretch has such a deletion in its middle, which is just what copies look like, and a row of them looks like a gene. One true deletion in seventy has those ends.
 
 In `bench/accuracy --seed 561204`, false SNPs among missing paralogues fell, and with them the errors, from 495 to 476. Three sets are worse, each by true variants that are now filtered: `structural` from 14 to 17, in a stretch
-of 3 kb that is half as deep again, HLA from 398 to 399, and *H. pylori* from 2,727 to 2,728. The real reads' errors are as before.
+of 3 kb that is half as deep again, HLA from 398 to 399, and *H. pylori* from 2,727 to 2,728. Of the real reads, the child's eighths have 302 errors in place of 301, and all others are as before.
+`bench/results/accuracy-beside-f27e194a.json` has both builds. The model takes about 1.6% of a serial run of the trio, by one profile of a dev build.
 
 ## What each step gained
 
@@ -59,6 +60,7 @@ Exons with a false call. The seeds differ from row to row, and each was used to 
 - **That a copy could sit on any level.** Two hundred deletions in a row became one gene in a library of two thirds the depth. A copy that leaves the depth as usual now cannot last long, except under baits.
 - **That reads which go elsewhere at both ends are a gain's.** It saved nothing in `structural`, and let whole exons pass. A copy's differences are false wherever it lies. Only reads that go back, or on nearby, now show a gain.
 - **More doubt at every border,** 10 dB in place of 5, lost 4 true variants in the parts of the real child's reads. Across a genome that is far more than it could save. Only baited libraries have it.
+- **That one person's doubt is a cohort's.** Sixty people who share a missing paralogue lost 82 of 938 true sites, since all their carriers were contested. A variant now passes if others who have the copy lack it. They still lose 15, and their false sites fell from 29 to 24.
 - **That batches do not matter.** Reads that one batch had doubted showed the next no end, and an island that a later batch found vouched for sites that were called already.
 
 ## Left open

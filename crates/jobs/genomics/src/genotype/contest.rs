@@ -1,7 +1,7 @@
 //! The genotypes that may owe an allele to a copy which lies elsewhere in their sample's genome.
 //!
 //! One person's copy must not cost everybody else a variant. So a record is filtered only if most of its carriers
-//! are contested. Otherwise those samples get no genotype.
+//! are contested. Otherwise those samples get no genotype. A variant that others with the copy lack is left alone.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -14,6 +14,9 @@ pub struct Contests {
     /// By sample, and then in order.
     stretches: BTreeMap<usize, Vec<Range<u64>>>,
 }
+
+/// If so many percent of the contested samples lack a variant, it is not their copy that has it.
+const CLEARING: usize = 15;
 
 impl Contests {
     /// Takes those of `sample` in its next window, which starts at `origin`.
@@ -31,13 +34,21 @@ impl Contests {
     /// Gives a `variant` its [stretch](Variant::contested), or takes the contested genotypes out of it.
     pub fn settle(&self, variant: &mut Variant) {
         let position = variant.locus.position;
-        let here = self.stretches.iter().filter_map(|(&sample, own)| {
+        let (mut here, mut all, mut without) = (Vec::new(), 0, 0);
+        for (&sample, own) in &self.stretches {
+            let Some(span) = own.iter().find(|it| it.contains(&position)) else { continue };
             let (class, call) = variant.of_sample(sample);
-            let span = own.iter().find(|it| it.contains(&position))?;
+            all += 1;
             // If the reads show just one allele, the sample has that with or without a copy.
-            (!are_unanimous(&class.reads.alleles)).then_some((sample, call.is_carrier(), span))
-        });
-        let here = Vec::from_iter(here);
+            if are_unanimous(&class.reads.alleles) {
+                without += usize::from(!call.is_carrier());
+            } else {
+                here.push((sample, call.is_carrier(), span));
+            }
+        }
+        if without >= 2 && 100 * without >= CLEARING * all {
+            return;
+        }
         let Some(&(.., span)) = here.first() else { return };
         let carriers = variant.classes.iter().filter(|(_, call)| call.is_carrier());
         let carriers: u32 = carriers.map(|(class, _)| class.samples).sum();

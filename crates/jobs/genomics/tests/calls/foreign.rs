@@ -206,6 +206,20 @@ fn one_persons_copy_costs_the_others_no_variant() {
 }
 
 #[test]
+fn a_variant_passes_if_others_who_have_the_copy_lack_it() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(14));
+    let exons = [5000..5150, 9000..10_800].map(|exon| differing(&cohort, exon));
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)].concat();
+    for (sample, own) in [("a", &[cohort.snp(9700)][..]), ("b", &[]), ("c", &[])] {
+        for edits in [own, &[]] {
+            cohort.shear(sample, &cohort.chromosome(0..20_000, edits), 15);
+        }
+        cohort.shear(sample, &copy, 15);
+    }
+    assert_eq!(cohort.passing(), [(9700, "0/1".to_owned())]);
+}
+
+#[test]
 fn nor_at_half_that_depth() {
     for seed in 0..20 {
         let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(seed));

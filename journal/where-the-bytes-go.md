@@ -63,3 +63,15 @@ By the sorter's share, that started below about 0.9 GiB a thread. A sliced BAM w
 - Misfits and primers are judged at a slice's end, so that a small chunk does not decide.
 
 Below about 200 MiB a thread the chunks still spill. And by estimate, the 64 tasks that pair a whole genome's strays spill them once at 2 GiB a thread, which would add 0.13.
+
+These are the CPU seconds of release builds before and after, on three cores of a very crowded machine. The cohort's records were the same in every run.
+
+| | Before | After |
+| --- | --- | --- |
+| CRAM, in turn | 94.7, 70.9, 75.1 | 84.8, 79.0, 88.0 |
+| CRAM, both at once on the same cores | 87.7 | 83.6 |
+| BAM, in turn | 73.3, 67.4, 86.1 | 63.7, 66.8, 62.0 |
+
+A CRAM's user time was higher in all three turns, so we ran the two at once, and their profiles were alike. We take the CRAM's time for unchanged, and the BAM's for a little less.
+
+The later build also reserved a container's longest columns at once, since a count of allocations had shown them growing. The trio's job took 15.8, 23.7 and 21.0 s with that, and 14.7, 20.1 and 16.2 without, so it was left out.

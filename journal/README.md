@@ -92,6 +92,7 @@ a MooseFS file server on one machine.
 - [When the caller should doubt](doubt.md): lost reads, tandem duplications, and libraries without proper pairs.
 - [Phase](phasing.md): fragments' votes, and sets that cross a border which neither side can see over.
 - [A real genome's cost](real-genome.md): a benchmark that does not flatter, arrays of satellite, the gVCF's bands, and passes over a CRAM input.
+- [Why real reads got slower](why-real-reads-got-slower.md): a contig's end, a search for exons, and what the build's settings gain.
 - [Where the bytes go](where-the-bytes-go.md): each file's share of the traffic, and BAM and CRAM inputs in little memory.
 - [The whole job, beside 0.1.0](speed.md): what the stages' gains add up to.
 - [Copy number](copy-number.md): from the depths and breakpoints in the evidence.

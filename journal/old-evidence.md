@@ -103,6 +103,9 @@ The larger equalled the run from reads. Its PGEN has 134,413 bytes against plink
 Bytes and requests grow in proportion. About 35 s of the larger run came after the last stage, on one thread or two, and 25 of them after the time that the report gives. We did not find out how much of that was the crowding.
 The last stage took 11 s for three windows, each on its own thread: **about 100 µs for a sample's window,** against 8.9 among 4,000 at 30x. At 10x among so many, errors make a candidate of most positions. Scaled to a genome that is 300 core-seconds, so the goal of 25 does not hold for such a cohort.
 
+Most of the profile was at indels' loci, which had no quick way through the census. With one, that stage took 11.2 and 11.6 s against 13.3 and 13.6, in turn and in the tests' profile, for the same genotypes.
+Next would be the decoding of depths, which is repeated for each batch of a window's loci that fits the memory.
+
 ## Traps
 
 - A run that proves damaged is made again, which here would link the same file for ever. So the first damage leaves a mark, after which nothing is left unread, and the job names the file.

@@ -304,12 +304,14 @@ It is now a team, with the same orders, answers and handling of a revision as an
 | `AwaitingEpoch` | `health`, which already knew that the epoch was ending |
 | A wave's early parts, stints and `least_keys`, and the sizing of the last stage by losses | The last stage is always [ranges](errands.md#the-last-stage), even if it is the only one |
 | `splitters::fewest` and `bytes_a_thread` | Small groups have homes |
-| `are_waves_behind` | Nothing. Seeds with streams of faults stored no more without it |
+| `are_waves_behind` | Nothing. The first 40 seeds with streams of faults stored 190 MB without it and the other parts of this table, and 209 MB before |
 | The epoch that ended a wave which outlasted `--save-every` | That team is dissolved |
 | Strays of any size after two futile epochs | Halving, below |
 
 **What stays, and why.** `Pacing::limit` and `caution` still size the waves of the team of all by the time between losses. A lost leader ends every team, so that is all that lets a stage of hours get on while leaders keep being lost.
 The team of all also stays the only one that cuts a group or leads to blame. For others to do so, `StageLedger::open` must become a map by group, which is a stored format, and a `Failure` must carry its groups in place of `Milestone::waves`.
+
+The engine's source shrank by only about 90 lines, since halving and the check of attempts are new.
 
 ### Halving
 A key that outlasted the time between two losses stopped a job for good, unless a small team could take its group. Seed 440000000001 stalled like that, on a group whose teams had been lost six times by chance.
@@ -338,6 +340,7 @@ Seeds from 460,000,000,000 kill the leader every 3 s, where a team needs about t
 Before that rule, the first of those had sent 2.1 times, and the second had ended at 2.4. So it trades time for bytes, and is no bound: a team that dies with its leader has written its files in vain.
 
 A paused leader was waited for until `--suspect-after`, while nodes had work for a second or two. Its children in the tree now ask for haste after 3 s, if its last orders said that no unsaved work was over 20 s old.
+In one run on four hosts with `--suspect-after 120s`, a paused leader was replaced after 15 s, which is the eighth that haste allows. The benchmark of pauses was not run again, and nor was any other.
 
 ## What remains
 - A lost leader ends every team's wave.

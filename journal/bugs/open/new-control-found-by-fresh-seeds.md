@@ -1,5 +1,18 @@
 # Rare false failures, exclusions and long waits in fresh seeds of the simulator
 
+## The latest sweep
+With [the team of all](../../teams.md#the-team-of-all), 3,550 seeds beyond those of `make test` were run, and all passed, with no new excuse. Half ran on 3b6f95ff, and half on the same changes before their last rebase.
+That is 2% of `make simulate`, and too few to show a failure that comes in one seed of 10,000, as the earlier ones did.
+
+| First seed of the range | 0 | 200,000,000,000 | 220,… | 240,… | 260,… | 400,… | 500,… |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seeds run | 1,300 | 800 | 150 | 100 | 500 | 100 | 600 |
+
+The range from 460,000,000,000, in which the leader is killed every 3 s, is no part of `make simulate`, and [fails](../../teams.md#lost-and-silent-leaders).
+
+## Earlier sweeps
+Every seed below has taken another course since.
+
 **Showed.** At 64b51d3, 33 of 68,000 fresh seeds failed. With all the fixes below but the last, 2 of 28,000 did, and the last mends one of those two. With it, none of 9,700 more failed. None gave a wrong answer.
 
 **Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.

@@ -148,6 +148,7 @@ a MooseFS file server on one machine.
 - [Scale on one machine, at 0.2.0](scale-on-one-machine.md): 1,000 hosts, ten million lanes and 100,000 samples, and the two bugs that they showed.
 - [Memory along each axis](memory-axes.md): lanes, tasks, samples, depth and contigs at ten times their usual size.
 - [Results of builds before 0.1.0](earlier-results.md): the figures that were published then, and the benchmarks that are gone.
+- [8,000 nodes on 499 machines](499-machines.md): calm, cut, and with a loss a second; four faults; and both real campaigns in hours.
 - [Where the time goes](where-the-time-goes.md): 8,000 nodes on 250 machines against the limit, phase by phase, and what stands in the way.
 - [Many machines](many-machines.md): the same questions across a network, and a model of the real campaign. [The build before 0.1.0](scale.md) and [earlier ones](scale-earlier.md) have pages of their own.
 - [What grows with the cluster](log-n.md): a node's peers and control state up to 64,000 nodes.

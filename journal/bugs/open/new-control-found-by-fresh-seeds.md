@@ -126,6 +126,8 @@ The first cause had shown in 2 of the first 4,000 seeds, and did not in 20,000 a
 Since then, one of 2,000 seeds from 61,000,000 failed. The rerun of a finished job hung on the note of a share of its inputs, whose write never returned (61001355). Such a write is now given up after 10 s.
 Seed 200000001440, in which a lone host's reads hang, once hung. It now takes another course, and 1,000 seeds with such reads did not show that again, so its cause is not known.
 
+Seed 585 once gave up a sound manifest. One host's read of it had hung once, and the second witness was a host whose reads all hung, and which had just been excluded for that. A host that has left the job is no longer a witness.
+
 **Open.** No whole sweep has been run since, so `make simulate` is not known to pass. These seeds of d638dbd3 now take another course, and their causes are not mended:
 
 | Seeds | What showed | What is known |

@@ -316,6 +316,8 @@ The engine's source shrank by only about 90 lines, since halving and the check o
 ### Halving
 A key that outlasted the time between two losses stopped a job for good, unless a small team could take its group. Seed 440000000001 stalled like that, on a group whose teams had been lost six times by chance.
 The team of all now counts its lost waves against those that end. Beyond two, its pairs are saved, and it is halved for each further one. That settles where half of its waves end. It keeps the leader's host, whose loss ends it anyway.
+Seeds from 450,000,000,000 have one call of 20 s in such a job, and a kill a second that spares only the leader. All of the first eight ended, but two sent storage 2.1 and 2.2 times the calm run's bytes, which fails them.
+One of the first two had failed so on an earlier build, and the storm was then made to spare the calling host too. That was a weakening, and is undone. The milder storm has the seeds from 470,000,000,000.
 We first thought of giving such a group its small teams back. That helps no job without groups, and lets a key that kills hosts take three times as many.
 
 ### The same attempts

@@ -141,6 +141,7 @@ fn one_long_call_outlasts_the_loss_of_bystanders() {
 #[test]
 fn so_it_does_in_a_job_that_has_only_the_team_of_all() {
     assert!(simulate("seeds 2 --first 450000000000").contains("faults in streams"));
+    assert!(simulate("seeds 2 --first 470000000000").contains("faults in streams"));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 # Open
 
 - [Three steps still start from zero at each loss of the leader](leaders-last-steps-need-one-epoch.md)
-- [The loss of the leader discards every wave](loss-discards-a-whole-wave.md)
+- [A key that outlasts the leader, or its own node, is never reduced](loss-discards-a-whole-wave.md)
 - [Rare false failures, exclusions and long waits in fresh seeds of the simulator](new-control-found-by-fresh-seeds.md)
 - [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md)
 - [Work was saved in a folder that another account had put in the job's place](new-state-folder-swapped.md)

@@ -8,7 +8,7 @@ That is 2% of `make simulate`, and too few to show a failure that comes in one s
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Seeds run | 1,300 | 800 | 150 | 100 | 500 | 100 | 600 |
 
-The range from 460,000,000,000, in which the leader is killed every 3 s, is no part of `make simulate`, and [fails](../../teams.md#lost-and-silent-leaders).
+The range from 460,000,000,000, in which the leader is killed every 3 s, is no part of `make simulate`, and [fails](../../teams.md#lost-and-silent-leaders). So do [two of the first eight](../../teams.md#halving) from 450,000,000,000, for what they store.
 
 ## Earlier sweeps
 Every seed below has taken another course since.

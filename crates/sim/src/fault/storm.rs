@@ -32,8 +32,10 @@ pub enum Storm {
     Bystanders,
     /// Any host but the leader's is killed, in a job whose samples each need several.
     LargeSamples,
-    /// As [`Self::Bystanders`], in a job that has only the team of all.
+    /// The same while one long call runs, in a job that has only the team of all.
     SlowChain,
+    /// As [`Self::Bystanders`], in that job.
+    SlowChainsBystanders,
     /// One kill in three is the leader's, in a job of many small samples on a few hosts.
     Leaders,
 }
@@ -58,7 +60,7 @@ impl Storm {
             Self::Kills | Self::Silences => Spec::draw_many_samples(),
             Self::Bystanders => Spec::draw_one_long_call(),
             Self::LargeSamples => Spec::draw_large_samples(),
-            Self::SlowChain => Spec::draw_slow_chain(),
+            Self::SlowChain | Self::SlowChainsBystanders => Spec::draw_slow_chain(),
             Self::Leaders => Spec::draw_many_samples_on_few_hosts(),
         }
     }
@@ -84,10 +86,10 @@ impl Storm {
                     &Vec::from_iter(others.filter(|&it| Some(it) != leader())),
                 )
             }
-            Self::LargeSamples | Self::Leaders => {
+            Self::LargeSamples | Self::SlowChain | Self::Leaders => {
                 stream::strike(Fault::KillHost, leader().as_slice())
             }
-            Self::Bystanders | Self::SlowChain => {
+            Self::Bystanders | Self::SlowChainsBystanders => {
                 let spared =
                     INVOLVED.with_borrow(|it| it.leader.zip(it.caller).filter(|_| !it.is_over));
                 if let Some((leader, caller)) = spared {

@@ -25,7 +25,7 @@ The last stage's key for each thread came of that, and has not been run to an en
 A sample that needs at most half of the nodes now [has a team of its own](../../teams.md). Any other work goes to [the team of all](../../teams.md#the-team-of-all), which is halved while it keeps losing members.
 
 **Open.** A lost leader still costs the calls that are running, and every wave before the last stage. So nothing ends if leaders are lost faster than an epoch opens and one key is reduced and saved.
-Nor does the last stage end if every other node lives for less time than one key takes. With `stream` on four hosts, eight keys of 8 s, and the three other nodes killed in turn every 2 s, 3b6f95ff had no output after 130 s.
+The last stage stands still if every other node lives for less time than one key takes. With `stream` on four hosts, eight keys of 8 s, and the three other nodes killed in turn every 2 s, 3b6f95ff took 352 s for 32, and ended only once those hosts were excluded. Hosts that are replaced by fresh ones would never be, and that was not run.
 The leader's node was idle, since it gets an errand last. To give it the ranges that keep being lost has not been tried: a key that takes its host down would then take the leader's, which alone can name that key.
 [Reduces that outlive their epoch](../../cells.md) were built and removed. The team of all starts only while no node is silent, so it is not halved if one always is. A survey of the last stage still reads one index for each saved run.
 

@@ -1,12 +1,12 @@
 # Rare false failures, exclusions and long waits in fresh seeds of the simulator
 
 ## The latest sweep
-With [the team of all](../../teams.md#the-team-of-all), 3,550 seeds beyond those of `make test` were run, and all passed, with no new excuse. Half ran on 3b6f95ff, and half on the same changes before their last rebase.
-That is 2% of `make simulate`, and too few to show a failure that comes in one seed of 10,000, as the earlier ones did.
+With [the team of all](../../teams.md#the-team-of-all), 6,050 seeds beyond those of `make test` were run, and all passed, with no new excuse. They ran on three builds around 3b6f95ff.
+That is 4% of `make simulate`, and too few to show a failure that comes in one seed of 10,000, as the earlier ones did.
 
 | First seed of the range | 0 | 200,000,000,000 | 220,… | 240,… | 260,… | 400,… | 500,… |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Seeds run | 1,300 | 800 | 150 | 100 | 500 | 100 | 600 |
+| Seeds run | 1,300 | 2,300 | 150 | 100 | 1,500 | 100 | 600 |
 
 The range from 460,000,000,000, in which the leader is killed every 3 s, is no part of `make simulate`, and [fails](../../teams.md#lost-and-silent-leaders). So do [two of the first eight](../../teams.md#halving) from 450,000,000,000, for what they store.
 

@@ -68,6 +68,8 @@ fn a_release_neither_writes_old_evidence_nor_reads_it_before_the_last_stage() {
         ["storage_read_bytes", "storage_written_bytes"].map(|it| job.reported(it) / evidence)
     };
     let [read, written] = traffic("--nodes 2");
+    // The output and its parts come to about as much as the evidence, which would double this.
+    assert!(written < 1.5, "{written}");
     // An outline is only a cache.
     job.sh("set -- old/evidence/*/*.outline; cp $1 one; cp $2 other; rm $1; printf x | dd of=$2 bs=1 seek=99 conv=notrunc");
     let [read_without, written_without] = traffic("--nodes 2");

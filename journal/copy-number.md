@@ -161,7 +161,20 @@ These seeds were run after the last change, once each. The first four rows are t
 
 The true calls that are now filtered have one breakpoint, in a sample with many strays. One had 168 kb.
 The seeds that were seen meanwhile were worse. Five of `bench/copies` had 692 of 783 events both before and after, and one false call before and two after.
-Those two have 0.8 and 1.3 kb, and a breakpoint at each end. We take those for strays, and did not establish why the second is new. And of 90 deletions at dips, two had no record, at 15x and 20x.
+
+### Left open
+
+Each has a test in `tests/calls/copies.rs` that is expected to fail.
+
+**Two strays that face each other can pass for a short deletion.** The two false calls above have 0.8 and 1.3 kb, and a breakpoint at each end. We traced only the second, which is the new one: sample S08 of seed 40951, at X:407508.
+The stray pairs at its ends are chimeras, whose mates all lie in different places. It has no heterozygote, and by chance the depth of 1.0 copies, in a dip to 1.4.
+Viterbi leaves it in the dip, where a loss should have about half of that. The later step compares it with two copies, and believes the breakpoints since that contig has few strays.
+
+We did not mend it. To compare with the dip would lose the true deletions that adjoin a dip of their own depth, for which the step exists. What tells the two apart is whether the breakpoints lead to each other, and the evidence does not store that.
+
+**A deletion at a dip can have no record.** Of 90, two had none: one of 8 kb within a dip at 15x, and one of 9 kb beside a dip at 20x. None of the 45 in the table was lost.
+We infer that a breakpoint was missed. At such depths few of a dip's heterozygotes are sure, so a gap of that length between them is not suspect.
+The test takes away the reads across the junction of a deletion of 4 kb. At 8 kb, that sample still had a record.
 
 ## Figures
 

@@ -226,6 +226,52 @@ fn a_deletion_is_called_where_a_dip_begins_or_ends_at_it_or_within_it() {
     }
 }
 
+/// An open bug: see `journal/copy-number.md`.
+#[test]
+#[should_panic(expected = "a false deletion passes")]
+fn stray_breakpoints_that_face_each_other_in_a_dip_are_no_deletion() {
+    const SIZE: usize = 500_000;
+    let mut cohort = Cohort::new(&[SIZE], &[]);
+    let snps = Vec::from_iter((700..SIZE).step_by(1600).map(|it| cohort.snp(it)));
+    let depth = |at| if (70_000..140_000).contains(&at) { 10.0 } else { 20.0 };
+    for (seed, bases) in (0..).zip([&snps[..], &[]].map(|it| cohort.chromosome(0..SIZE, it))) {
+        shear_unevenly(&mut cohort, "a", &bases, seed, depth);
+    }
+    // No two chimeras lead to the same place.
+    let (mut chimeras, part) = (Vec::new(), |from, to| cohort.chromosome(from..to, &[]));
+    for (far, length) in (200_000..).step_by(40_000).zip([90, 110, 130, 150, 170]) {
+        chimeras.push(part(100_000 - length, 100_000) + &part(far, far + 250));
+        chimeras.push(part(far + 20_000, far + 20_250) + &part(101_300, 101_300 + length));
+    }
+    cohort.sequence("a", &Vec::from_iter(chimeras.iter().map(String::as_str)));
+    let loci = loci(&cohort);
+    assert!(!loci.iter().any(|it| it.contains("PASS")), "a false deletion passes: {loci:?}");
+}
+
+/// An open bug: see `journal/copy-number.md`.
+#[test]
+#[should_panic(expected = "a deletion has no record")]
+fn a_deletion_within_a_dip_has_a_record_at_15x_though_no_read_shows_its_junction() {
+    const SIZE: usize = 500_000;
+    let mut cohort = Cohort::new(&[SIZE], &[]);
+    let snps = Vec::from_iter((700..SIZE).step_by(1300).map(|it| cohort.snp(it)));
+    // The second lies in ordinary depth.
+    let deletions = [(100_000, 4000, ""), (300_000, 8000, "")];
+    let [whole, short] = [&snps[..], &deletions].map(|it| cohort.chromosome(0..SIZE, it));
+    let depth = |at| if (85_000..125_000).contains(&at) { 4.0 } else { 7.5 };
+    shear_unevenly(&mut cohort, "a", &whole, 0, depth);
+    shear_unevenly(&mut cohort, "a", &short, 1, |at| match at {
+        ..99_600 => depth(at),
+        99_600..100_000 => 0.0,
+        _ => depth(at + 4000),
+    });
+    cohort.call(Builtin, "--cnv");
+    let spans = Vec::from_iter(cohort.records("out/cnv.vcf.gz").iter().map(|it| kilobases(it)));
+    assert!(spans.contains(&[300, 308]), "the sample is not called");
+    let has_a_record = spans.iter().any(|&[start, end]| start < 104 && end > 100);
+    assert!(has_a_record, "a deletion has no record: {spans:?}");
+}
+
 #[test]
 fn a_loss_beside_a_dip_has_a_filtered_record_if_no_read_shows_its_junction() {
     assert_filters(Cohort::new(&[400_000], &[]), &[("a", 100..150, 0.5, 120..135, "DepthOnly")]);

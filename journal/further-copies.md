@@ -63,9 +63,32 @@ Exons with a false call. The seeds differ from row to row, and each was used to 
 - **That one person's doubt is a cohort's.** Sixty people who share a missing paralogue lost 82 of 938 true sites, since all their carriers were contested. A variant now passes if others who have the copy lack it. They still lose 15, and their false sites fell from 29 to 24.
 - **That batches do not matter.** Reads that one batch had doubted showed the next no end, and an island that a later batch found vouched for sites that were called already.
 
+## A copy that samples share
+
+At first a record passed unless most of its carriers were contested. But of those who share a copy, some are contested, and others keep a few of its reads at a low weight, with a `PL` such as 24,1,0.
+The contested sample was given `./.` only after its reads had made the allele common, so the others became carriers, outvoted it, and passed with its `QUAL`. No bench had a cohort with spliced copies.
+
+Now a carrier has a vote only if its reads are placed, and outweigh the prior by 20 dB alone. A record that passes is genotyped again without the contested samples' reads.
+The exception stays: a variant that several contested samples lack is left alone.
+
+These are the reads of `bench/spliced` at 60x with seed 41873, dealt out among the samples, and run once. Each set has 600 exons and about 6,800 true SNPs.
+The rule that reads be placed came from three false calls, of which two were on this seed, so it is not quite fresh.
+
+| Library | Samples | False records that pass | Of those, with a `./.` | True SNPs that pass |
+| --- | --- | --- | --- | --- |
+| Even | Four at 15x | 24 → 4 | 20 → 0 | 6,010 → 6,002 |
+| Uneven | Four at 15x | 26 → 9 | 17 → 0 | 5,311 → 5,301 |
+| Even | Two at 30x | 0 → 0 | 0 → 0 | 6,001 → 6,000 |
+| Uneven | Two at 30x | 2 → 1 | 1 → 0 | 5,349 → 5,349 |
+
+`bench/accuracy` has not been run since, so the figures for the sixty people above are from before this change.
+
 ## Left open
 
-About one exon in 2,000 still passes a false call in uneven and baited libraries: 2 of 4,800 on the last seed, and 2 of 7,200 on the one before, which led to the last change. None did in 6,000 of even ones.
+In a cohort, a copy's SNP still passes where no carrier is contested. With four samples at 15x, the false records above lie in 1 of 600 exons of the even library and 4 of 600 of the uneven one, and a few lie outside the exons.
+A cohort that is joined from gVCFs knows of no contested stretches, since those are only blocks of `GQ` 0.
+
+In one sample, about one exon in 2,000 still passes a false call in uneven and baited libraries: 2 of 4,800 on the last seed, and 2 of 7,200 on the one before, which led to the last change. None did in 6,000 of even ones.
 One cause is known. Where most of a region is 1.6 times as deep as the rest, an exon with a copy in the rest has just the usual depth, and only its ends speak for it.
 If it is a gene's outermost exon, and the end with the intron lies across the region's border, that is too little. A wider padding would show that end.
 The test is `foreign::and_where_it_reaches_into_a_region_that_is_mostly_deeper`, which is expected to fail.

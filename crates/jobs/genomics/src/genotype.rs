@@ -19,6 +19,7 @@ use std::{
     mem,
     ops::Range,
     path::Path,
+    slice,
 };
 
 use anyhow::Result;
@@ -306,7 +307,6 @@ impl<'a> Genotyper<'a> {
     fn call_batch(&mut self, take: &mut impl FnMut(Variant) -> Result<()>) -> Result<()> {
         self.batch_bytes = 0;
         let settled = (self.model)(&self.batch, self.study)?;
-        let mitochondrion = self.study.karyotype.mitochondrion();
         // The allele that reached a target may have been dropped.
         let mut take = |variant: Variant| match self.study.targeted(variant.locus.extent()) {
             0 => Ok(()),
@@ -314,13 +314,11 @@ impl<'a> Genotyper<'a> {
         };
         for (candidate, genotypes) in self.batch.drain(..).zip(settled) {
             let requests = self.requests.pop_front();
-            let genotypes = stated::overrule(&candidate, genotypes);
-            let mut variant = match (mitochondrion.contains(&candidate.locus.position), genotypes) {
-                (true, genotypes) => heteroplasmy::variant(candidate, genotypes),
-                (false, Some(genotypes)) => Variant::new(candidate, genotypes, Vec::new()),
-                (false, None) => continue,
-            };
-            self.contests.settle(&mut variant);
+            let Some(mut variant) = variant_of(candidate, genotypes, self.study) else { continue };
+            self.contests.settle(&mut variant, |others| {
+                let genotypes = (self.model)(slice::from_ref(&others), self.study)?.pop().flatten();
+                Ok(variant_of(others, genotypes, self.study))
+            })?;
             match requests {
                 Some(all) => all.iter().try_for_each(|it| take(variant.as_requested(it, &all)))?,
                 None => variant.in_use().map_or(Ok(()), &mut take)?,
@@ -328,6 +326,19 @@ impl<'a> Genotyper<'a> {
         }
         Ok(())
     }
+}
+
+/// The variant of a `candidate`, if it is one, given the `genotypes` that the model has found.
+fn variant_of(
+    candidate: Candidate,
+    genotypes: Option<Genotypes>,
+    study: &Study,
+) -> Option<Variant> {
+    let genotypes = stated::overrule(&candidate, genotypes);
+    if study.karyotype.mitochondrion().contains(&candidate.locus.position) {
+        return Some(heteroplasmy::variant(candidate, genotypes));
+    }
+    genotypes.map(|genotypes| Variant::new(candidate, genotypes, Vec::new()))
 }
 
 /// The reference's allele and then those of `all` that are worth genotyping, strongest first, with their decibels.

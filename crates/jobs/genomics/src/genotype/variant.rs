@@ -24,7 +24,7 @@ pub struct Variant {
     pub minor: Vec<u32>,
     /// It is empty unless `--sites` has given one.
     pub id: Vec<u8>,
-    /// A stretch around it, if most of its carriers may have it from a [copy](super::contest) of that.
+    /// A stretch around it, if its carriers may well have it from a [copy](super::contest) of that.
     pub contested: Option<Range<u64>>,
 }
 
@@ -82,7 +82,13 @@ impl Variant {
         variant
     }
 
-    /// Gives these `samples` no genotype.
+    /// Takes the quality and the genotypes of an `other` verdict on the same classes.
+    pub(super) fn take_genotypes(&mut self, other: Self) {
+        self.classes.iter_mut().zip(other.classes).for_each(|(own, other)| own.1 = other.1);
+        (self.quality, self.copies) = (other.quality, other.copies);
+    }
+
+    /// Gives each of these `samples` a class of its own, with no genotype.
     pub(super) fn withhold(&mut self, samples: impl Iterator<Item = usize>) {
         for sample in samples {
             let (number, new) = (self.class_of[sample] as usize, self.classes.len() as u32);
@@ -172,7 +178,7 @@ fn is_out_of_reach(locus: &Locus) -> bool {
 
 /// Whether a class's reads fit other places as well, so that they may be those of any copy. The caller does not
 /// weigh such reads, even if many show another allele, and each counts for little.
-fn is_unplaced(Class { reads, .. }: &Class, locus: &Locus) -> bool {
+pub(super) fn is_unplaced(Class { reads, .. }: &Class, locus: &Locus) -> bool {
     /// A read that is surely placed has at least 10 decibels against the other homozygote, and any other has 2.
     const DECIBELS: u32 = 4;
     let is_passed_over =

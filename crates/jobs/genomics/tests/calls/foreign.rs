@@ -206,6 +206,47 @@ fn one_persons_copy_costs_the_others_no_variant() {
 }
 
 #[test]
+fn a_contested_sample_lends_the_others_neither_a_genotype_nor_quality() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(12));
+    let snps = [cohort.snp(9700), cohort.snp(9900)];
+    for edits in [&[][..], &snps[1..]] {
+        cohort.shear("a", &cohort.chromosome(0..20_000, edits), 8);
+    }
+    // These are too few to make a variant.
+    let strays = [9620..9920, 9650..9850].map(|span| cohort.chromosome(span, &snps[..1]));
+    cohort.sequence("a", &[&strays[0][..260], &strays[1]]);
+    assert_eq!(cohort.passing(), [(9900, "0/1".to_owned())]);
+    let quality = |records: &[Vec<String>]| record_at(records, 9900)[5].parse::<f64>().unwrap();
+    let alone = quality(&cohort.call(Builtin, ""));
+
+    let exons = [cohort.chromosome(5000..5150, &[]), cohort.chromosome(9000..10_800, &snps)];
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)];
+    cohort.shear("b", &cohort.chromosome(0..20_000, &[]), 30);
+    cohort.shear("b", &copy.concat(), 15);
+    let records = cohort.call(Builtin, "");
+    assert_eq!(record_at(&records, 9700)[6], "PossibleCopy");
+    assert_eq!(record_at(&records, 9900)[6], "PASS");
+    assert_eq!(quality(&records), alone);
+}
+
+#[test]
+fn a_copy_that_all_share_passes_no_variant_that_none_has_alone() {
+    for seed in 0..12 {
+        let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(seed));
+        let exons = (1..10).map(|it| differing(&cohort, 4000 * it..4000 * it + 100 + 60 * it));
+        let exons = String::from_iter(exons);
+        let copy = [random_bases(600, &mut rng), exons, random_bases(600, &mut rng)].concat();
+        for sample in ["a", "b", "c", "d"] {
+            for (bases, depth) in [(&cohort.chromosome(0..GENOME, &[]), 16), (&copy, 8)] {
+                let own = fragments(bases, depth, rng.u64(..));
+                cohort.sequence(sample, &Vec::from_iter(own.iter().map(String::as_str)));
+            }
+        }
+        assert_eq!(cohort.passing(), [], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_variant_passes_if_others_who_have_the_copy_lack_it() {
     let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(14));
     let exons = [5000..5150, 9000..10_800].map(|exon| differing(&cohort, exon));

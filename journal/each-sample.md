@@ -35,7 +35,7 @@ At first both were only reserved, so a tool that took more had the kernel kill a
 
 | Limit | Chosen | And not |
 | --- | --- | --- |
-| Memory | The node weighs the command's processes four times a second, and fails the sample | A cgroup, which few sites let users make. `RLIMIT_AS`, which is for each process, and counts the addresses that Java and CUDA only reserve |
+| Memory | The node weighs the command's processes four times a second, and fails the sample if two looks in a row find too much. At first one did, and a child of `vfork` counted with all its parent's memory | A cgroup, which few sites let users make. `RLIMIT_AS`, which is for each process, and counts the addresses that Java and CUDA only reserve |
 | Cores | The variables by which libraries count their threads | Pinning. The nodes of a host share its cores and do not talk, so all would pick the same ones |
 
 So a quick spike of memory passes, and a tool that is told to use more threads does.

@@ -349,6 +349,11 @@ impl Tracer<'_> {
         if access == Access::List && self.show_view(tracee, &named.absolute)? {
             return Ok(());
         }
+        if let (Access::LookAtLink, Some(address)) = (access, target.name)
+            && self.show_listed_folder(tracee, &named.absolute, address)?
+        {
+            return Ok(());
+        }
         let mut paths = self.tree.paths();
         paths.note(&named, access)?;
         paths.note_code(&named.absolute, target.is_run);

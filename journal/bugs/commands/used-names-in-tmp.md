@@ -19,6 +19,10 @@ Files are still opened by name, and are compared as before. A listed name that h
 A resume keeps the listing if saved work has used it. A new file is then dealt with as a changed variable is. If tasks have read a listed file with the same ending, the resume is refused.
 Any other of this account's gets a warning, and `--overwrite` begins again with it. That check can only refuse: one version is seen either way.
 
+Independent tests then found two faults. A launch that listed anew took in what the job's own killed attempts had left, so names with one of its notes are now left out.
+And `find /tmp -maxdepth 1` failed on any listed folder that had gone, since it looks at each. The thread that has listed such a folder now finds one there, in which nothing can be opened.
+Nothing is known of the listings of tasks that d638dbd3 has saved, so a resume of those can still mix two.
+
 **Cost.** The planner lists three to five folders in each launch, and writes one file. A task cannot wait for a name there by a pattern, without `--host-path`. Hosts must stage their files under the same names, as they had to before.
 
 **Tests.** In `used_files`, from `a_resume_notices_a_new_file_in_tmp_like_one_that_tasks_have_listed_and_read` to `other_names_in_tmp_bar_no_resume`.

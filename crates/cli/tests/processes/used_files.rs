@@ -257,6 +257,16 @@ fn nor_do_they_count_each_others_names_even_in_a_serial_run() {
 }
 
 #[test]
+fn find_passes_over_a_folder_there_that_has_gone() {
+    let other = tempfile::tempdir_in("/tmp").unwrap();
+    let name = other.path().file_name().unwrap().display();
+    let map = format!("find /tmp -maxdepth 1 -type d -name {name} | wc -l");
+    let (job, exit) = edited_as_it_runs(&map, ":", &format!("rmdir /tmp/{name}"));
+    exit.assert_success();
+    assert_all_print(&job, "1");
+}
+
+#[test]
 fn nor_does_python_import_a_package_that_is_new_there() {
     let name = format!("package{}", fastrand::u64(..));
     let map = format!("cd /tmp; python3 -B -c 'import {name}' 2>&- && echo found || echo none");

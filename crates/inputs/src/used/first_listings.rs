@@ -11,11 +11,12 @@ use std::{
 
 use anyhow::Result;
 use logstep_api::{
-    EntryKind, Job, Place, Use, Version, portable, shell_word,
+    EntryKind, Place, Use, Version, portable, shell_word,
     temporary_folders::{self, Names},
 };
 use logstep_io::fs;
 use logstep_protocol::stored;
+use logstep_state::{JobSpec, files};
 use logstep_store::anchor::Anchor;
 
 use super::{Comparer, Entry, journal};
@@ -48,11 +49,10 @@ pub struct News {
 
 impl FirstListings {
     /// These, and the other folders as they are now.
-    pub fn completed(mut self, job: &dyn Job) -> Self {
+    pub fn completed(mut self, JobSpec { job, state, .. }: &JobSpec) -> Self {
         for (folder, name) in &*temporary_folders::ALL {
             if job.place_of(folder) == Place::Local && !self.0.contains_key(name) {
-                let names =
-                    temporary_folders::list(folder).ok().filter(|it| it.len() <= MOST_NAMES);
+                let names = list(folder, state).ok().filter(|it| it.len() <= MOST_NAMES);
                 self.0.extend(names.map(|it| (name.clone(), it)));
             }
         }
@@ -103,7 +103,7 @@ impl Saved {
         }
     }
 
-    pub fn news(&self, comparer: &Comparer) -> Result<News> {
+    pub fn news(&self, state: &Path, comparer: &Comparer) -> Result<News> {
         let mut news = News::default();
         for (folder, first) in &self.listings.0 {
             let folder = portable::path_of(folder);
@@ -112,7 +112,7 @@ impl Saved {
                 HashSet::<_>::from_iter(used.iter().filter_map(|it| Path::new(it.0).extension()));
             // Each login and each launcher makes folders and sockets there.
             let kinds = Vec::from_iter(used.iter().map(|it| *it.1).chain([EntryKind::File]));
-            for (name, kind) in temporary_folders::list(&folder)? {
+            for (name, kind) in list(&folder, state)? {
                 let path = folder.join(&name);
                 if !kinds.contains(&kind) || first.contains_key(&name) || comparer.may_differ(&path)
                 {
@@ -133,4 +133,9 @@ impl Saved {
         }
         Ok(news)
     }
+}
+
+/// Without what the killed attempts of the job with this `state` folder have left there.
+fn list(folder: &Path, state: &Path) -> Result<Names> {
+    temporary_folders::list(folder, Some(&files::folder_of_all_attempts(state)))
 }

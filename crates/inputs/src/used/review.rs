@@ -147,7 +147,7 @@ impl Review {
         };
         journal::create_twice(anchor, &folder.join(HEAD), &journal::frame(&head)?)?;
         if watching.is_watched {
-            self.temporary_folders.listings.completed(&*spec.job).write(anchor, &folder)?;
+            self.temporary_folders.listings.completed(spec).write(anchor, &folder)?;
         }
         if let Some(environment) = environment.filter(|_| earlier.is_none() || has_moved) {
             let file = head.environment_file(state);
@@ -283,7 +283,7 @@ impl Review {
             Err(error) if error.is::<Damaged>() => self.differences.push(error.to_string()),
             compared => self.differences.extend(compared?.map(|(_, how)| how)),
         }
-        let news = self.temporary_folders.news(&comparer)?;
+        let news = self.temporary_folders.news(&spec.state, &comparer)?;
         self.differences.extend(news.wanted.into_iter().take(MOST_DIFFERENCES));
         self.unlisted = news.others;
         if !is_finished {

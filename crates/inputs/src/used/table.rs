@@ -70,7 +70,7 @@ impl Table {
     pub fn of(spec: &JobSpec, launch: Option<(Anchor, u64)>) -> Option<Arc<Self>> {
         spec.job.watching()?;
         // The serial run has no planner, and its tasks are yet to make names of their own.
-        let listings = launch.is_none().then(|| FirstListings::default().completed(&*spec.job));
+        let listings = launch.is_none().then(|| FirstListings::default().completed(spec));
         let (opened, listings) = (Mutex::default(), Mutex::new(listings));
         Some(Arc::new(Self { spec: spec.clone(), launch, opened, listings }))
     }

@@ -39,11 +39,12 @@ fn peak_of_tree(pid: u32) -> u64 {
 /// can drop those, and what forks share counts once.
 pub fn held_beyond(limit: u64, pid: u32) -> Option<u64> {
     let (mut tree, mut next) = (vec![pid], 0);
-    while let Some(pid) = tree.get(next) {
+    while let Some(&pid) = tree.get(next) {
         let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
         let children: String =
             threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
-        tree.extend(children.split_whitespace().flat_map(str::parse::<u32>));
+        let children = children.split_whitespace().flat_map(str::parse::<u32>);
+        tree.extend(children.filter(|&it| !logstep_watch::share_memory(pid, it)));
         next += 1;
     }
     let resident = |pid: &u32| bytes_in(*pid, "status", &["RssAnon:", "RssShmem:"]);

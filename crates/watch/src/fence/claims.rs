@@ -13,9 +13,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{shell_word, temporary_folders::NOTE};
+use logstep_api::{shell_word, temporary_folders};
 use logstep_io::fs::{TempFolder, remove_tree, unreadable};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::paths::entry_at;
 
@@ -115,9 +114,7 @@ impl Claims {
     }
 
     fn note_of(&self, name: &Path) -> PathBuf {
-        let [own, job] = [name.file_name().unwrap_or_default(), self.job.as_os_str()]
-            .map(|it| xxh3_64(it.as_encoded_bytes()));
-        name.with_file_name(format!("{NOTE}{own:016x}-{job:016x}"))
+        temporary_folders::note_of(name, &self.job)
     }
 }
 

@@ -26,9 +26,12 @@ impl Fence {
             return Ok(None);
         };
         let present = match self.folders.kind_of(folder) {
-            Kind::Local => temporary_folders::list(folder)?,
+            Kind::Local => temporary_folders::list(folder, None)?,
             Kind::Shared => {
-                return Ok(Some(View { names: temporary_folders::list(folder)?, used: None }));
+                return Ok(Some(View {
+                    names: temporary_folders::list(folder, None)?,
+                    used: None,
+                }));
             }
             _ => return Ok(None),
         };

@@ -16,6 +16,7 @@ use super::{
     Tracer,
     tracee::{Tracee, number_in},
 };
+use crate::paths::entry_at;
 
 /// The view of a folder that a thread has begun to list. It stays the same until the thread begins anew.
 pub struct Listing {
@@ -56,6 +57,28 @@ impl Tracer<'_> {
             self.answers.insert(tracee.0, answer);
         }
         Ok(listing.is_compared)
+    }
+
+    /// For a thread that is about to ask what is at a `path`, by the name at an `address`. If it has just listed that as a
+    /// folder, and this host has none, it finds some other folder, and this says so. `find` looks at each, wanted or not.
+    /// Nothing in it can be opened.
+    pub(super) fn show_listed_folder(
+        &mut self,
+        tracee: Tracee,
+        path: &Path,
+        address: u64,
+    ) -> Result<bool> {
+        let listing = self.threads.get(&tracee.0).and_then(|it| it.listing.as_ref());
+        let is_listed = listing.zip(path.file_name()).is_some_and(|(it, name)| {
+            it.is_compared
+                && path.parent() == Some(&it.folder)
+                && it.entries.iter().any(|it| it.0 == name && it.1 == EntryKind::Folder)
+        });
+        if !is_listed || entry_at(path)?.is_some() {
+            return Ok(false);
+        }
+        self.answers.extend(tracee.look_instead(address, c"/etc").map(|it| (tracee.0, it)));
+        Ok(true)
     }
 
     fn listing_of(

@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::{
+    ffi::CStr,
     fs, io,
     mem::{self, MaybeUninit},
     os::unix::process::ExitStatusExt,
@@ -65,7 +66,11 @@ pub enum Stop {
 }
 
 /// The registers that a thread is to have as a call ends that has taken the place of its own.
-pub struct Answer(user_regs_struct);
+pub struct Answer {
+    registers: user_regs_struct,
+    /// Without this, the other call's stands.
+    result: Option<u64>,
+}
 
 /// What a thread has to report.
 pub enum Pending {
@@ -270,7 +275,17 @@ impl Tracee {
         let own = self.registers()?;
         let (orig_rax, rdx) = (libc::SYS_lseek.cast_unsigned(), libc::SEEK_SET as u64);
         self.set_registers(&user_regs_struct { orig_rax, rsi: position, rdx, ..own })?;
-        Ok(Answer(user_regs_struct { rax: result, ..own }))
+        Ok(Answer { registers: own, result: Some(result) })
+    }
+
+    /// The same for one that is about to look at the name with some `address`. Has it look at an absolute `path`.
+    pub fn look_instead(self, address: u64, path: &CStr) -> io::Result<Answer> {
+        let (own, path) = (self.registers()?, path.to_bytes_with_nul());
+        let other = own.rsp - RED_ZONE_BYTES - path.len() as u64;
+        self.write_bytes(other, path)?;
+        let [rdi, rsi] = [own.rdi, own.rsi].map(|it| if it == address { other } else { it });
+        self.set_registers(&user_regs_struct { rdi, rsi, ..own })?;
+        Ok(Answer { registers: own, result: None })
     }
 
     pub fn resume_to_edge(self) {
@@ -278,10 +293,10 @@ impl Tracee {
     }
 
     /// At the end of that call. An error of it stands.
-    pub fn give(self, Answer(answer): Answer) {
+    pub fn give(self, Answer { registers, result }: Answer) {
         let Ok(user_regs_struct { rax, .. }) = self.registers() else { return };
-        let rax = if rax.cast_signed() < 0 { rax } else { answer.rax };
-        _ = self.set_registers(&user_regs_struct { rax, ..answer });
+        let rax = result.filter(|_| rax.cast_signed() >= 0).unwrap_or(rax);
+        _ = self.set_registers(&user_regs_struct { rax, ..registers });
     }
 
     /// How the signal that it is about to get was sent, and by which process if by one.

@@ -24,19 +24,21 @@ impl Shell<'_> {
         let mut running = self.start(sink)?;
         running.uses = Some(Vec::new());
         let (mut cpu, mut idle) = (CpuWatch::new(running.pid), Duration::ZERO);
-        let mut weighed = Instant::now();
+        let (mut weighed, mut was_over) = (Instant::now(), false);
         running.finish_with(|running| {
             if let Some(most) =
                 most_bytes.filter(|_| !running.exited && weighed.elapsed() > MEMORY_PERIOD)
             {
-                if let Some(held) = held_beyond(most, running.pid) {
+                // Its processes are not all weighed at one moment, so what one passes to another may count twice.
+                let held = held_beyond(most, running.pid);
+                if let Some(held) = held.filter(|_| was_over) {
                     let (held, option) = (held.div_ceil(1 << 20), self.option);
                     let how = format!(
                         "it holds {held} MiB: raise its {option}-memory, or have it use less"
                     );
                     return running.fail(&how, None);
                 }
-                weighed = Instant::now();
+                (weighed, was_over) = (Instant::now(), held.is_some());
             }
             match cpu.are_at_work(|| vec![running.pid]) {
                 Some(true) => idle = Duration::ZERO,

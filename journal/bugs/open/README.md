@@ -6,6 +6,7 @@
 - [Between steps, a Python script fails on faults that a step survives](new-python-gives-up-between-steps.md)
 - [Work was saved in a folder that another account had put in the job's place](new-state-folder-swapped.md)
 - [A `chmod` of a large file that a task has read takes `--trust-dates`](new-stream-large-file-in-doubt.md)
+- [A rerun fails the hosts that wait for their driver's last lines](python-rerun-fails-the-finishing-launch.md)
 - [A resume misses an edit of a file that the first launch has made](python-resume-misses-edit-of-its-own-file.md)
 - [Finished reducers were not saved, whatever `--save-every` said](save-every-ignores-reducers.md)
 - [Two needless refusals of a campaign that 0.1.0 began](upgrade-two-refusals-of-old-campaigns.md)

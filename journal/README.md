@@ -168,6 +168,9 @@ a MooseFS file server on one machine.
 - [A check of errands and revisions](check-of-errands.md): 642 runs under aimed faults, and the fault tests that were changed.
 - [A check of teams of several](check-of-teams-of-several.md): 390 runs under faults, with releases, `--each` and kept alignments.
 - [A review of the changed tests](review-of-changed-tests.md): those that came with teams of several, and one that hid a wrong answer.
+- [The check of 0.3.0](check-of-0.3.0.md): recorded histories against each promise, before and after the last fix.
+- [A review of the tests that changed for 0.3.0](review-of-tests-for-0.3.0.md).
+- [0.3.0 against d638dbd3](timing-of-0.3.0.md): five whole jobs, of which three got slower.
 - [What the fixes since 0.2.0 cost in time](cost-of-the-fixes.md).
 - [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.
 - [Tests that were replaced](replaced-tests.md): the scenarios of 0.1.0 that have no successor, or a weaker one.

@@ -34,12 +34,8 @@ pub(crate) const JOINT: &[&str] = &[
 ];
 
 /// What runs only under `--cram`.
-pub(crate) const CRAM: &[&str] = &[
-    "logstep-cram/src/encoder",
-    "logstep-cram/src/layout",
-    "logstep-genomics/src/cram",
-    "logstep-samples/src/archive/cram_files",
-];
+pub(crate) const CRAM: &[&str] =
+    &["logstep-cram/src/encoder", "logstep-cram/src/layout", "logstep-genomics/src/cram"];
 
 /// What runs only in `logstep index`. Saved work names the index by its checksums instead.
 pub(crate) const INDEXER: &[&str] =

@@ -42,7 +42,6 @@ use logstep_state::{
     JobSpec, cleanup,
     date::unix_ms,
     files::{self, Folders},
-    machine::Machine,
     plans::{self, NodePlan},
     warn,
 };
@@ -212,7 +211,7 @@ pub fn prepare(
         id,
         log: <_>::default(),
         unix_ms,
-        machine: Machine::own().description(),
+        machine: logstep_io::process::machine_name(),
         settings: settings(spec),
         input_options: spec.job.input_options(),
         sight,

@@ -5,7 +5,6 @@
 
 mod claims;
 mod resolve;
-mod view;
 
 use std::{
     collections::HashSet,

@@ -12,7 +12,7 @@ use logstep_api::Emit;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    evidence::{Evidence, PROBES},
+    evidence::Evidence,
     grid::{self, Blocks, WINDOW},
     study::{Inheritance, Study},
 };
@@ -25,6 +25,9 @@ const REACH: u32 = 16;
 
 /// The most witnesses of a block.
 const WITNESSES: usize = 16;
+
+/// A window's depth is the mean of so many positions.
+const PROBES: u32 = 16;
 
 /// The depth along a block is given in steps of so many positions.
 pub const STEP: u64 = WINDOW as u64 / STEPS as u64;
@@ -87,7 +90,7 @@ impl Histogram {
             let within = left / f64::from(windows);
             left -= f64::from(windows);
             let doublings = (f64::from(bin) + within) / BINS_PER_DOUBLING;
-            (within <= 1.0).then(|| libm::exp2(doublings) / PROBES as f64)
+            (within <= 1.0).then(|| libm::exp2(doublings) / f64::from(PROBES))
         })
     }
 
@@ -98,23 +101,19 @@ impl Histogram {
 }
 
 impl Level {
-    /// Another caller's gVCF has none.
-    pub fn of(evidence: &Evidence) -> Option<Self> {
+    pub fn of(evidence: &Evidence) -> Self {
         let (mut steps, mut bare) = ([0.0; STEPS], 0);
         for probe in 0..PROBES {
-            let depth = match &evidence.statement {
-                Some(statement) => statement.probed_depths?[probe].into(),
-                None => evidence.full_depth_at((probe * WINDOW / PROBES) as u32),
-            };
-            steps[probe * STEPS / PROBES] += depth;
-            bare += usize::from(depth == 0.0);
+            let depth = evidence.full_depth_at(probe * WINDOW as u32 / PROBES);
+            steps[probe as usize * STEPS / PROBES as usize] += depth;
+            bare += u32::from(depth == 0.0);
         }
-        Some(Self { steps: steps.map(|sum| sum.round() as u32), is_covered: bare <= PROBES / 8 })
+        Self { steps: steps.map(|sum| sum.round() as u32), is_covered: bare <= PROBES / 8 }
     }
 
     /// The mean depth of each [`STEP`].
     pub fn depths(self) -> [f64; STEPS] {
-        self.steps.map(|sum| f64::from(sum) * STEPS as f64 / PROBES as f64)
+        self.steps.map(|sum| f64::from(sum) * STEPS as f64 / f64::from(PROBES))
     }
 
     fn bin(self) -> u8 {

@@ -10,10 +10,7 @@ use logstep_collective::{
 };
 use logstep_protocol::{
     aggregator::Aggregator,
-    message::{
-        orders::{Command, Orders, Step, ToChild},
-        team::TeamStep,
-    },
+    message::orders::{Command, Orders, Step, ToChild},
 };
 
 use crate::{Options, SUSPECT_AFTER, worker::Worker};
@@ -44,26 +41,17 @@ impl Load {
     fn count(&mut self, orders: &Orders) -> Result<()> {
         let mut task_bytes = postcard::to_stdvec(&orders.assignment)?.len();
         for command in &orders.commands {
-            let teams = match command {
-                Command::Teams(teams) => &teams[..],
-                Command::Settle { .. } => {
-                    task_bytes += postcard::to_stdvec(command)?.len();
-                    continue;
+            match command {
+                Command::Settle { .. } => task_bytes += postcard::to_stdvec(command)?.len(),
+                Command::Step(Step::Survey { stage, unsaved, .. }) => {
+                    self.is_in_first_stage = *stage == Stage::FIRST;
+                    task_bytes += postcard::to_stdvec(unsaved)?.len();
                 }
-                _ => continue,
-            };
-            for TeamStep { step, .. } in teams.iter().flat_map(|it| &it.step) {
-                match step {
-                    Step::Survey { stage, unsaved, .. } => {
-                        self.is_in_first_stage = *stage == Stage::FIRST;
-                        task_bytes += postcard::to_stdvec(unsaved)?.len();
-                    }
-                    Step::Shuffle { splitters, .. } if self.is_in_first_stage => {
-                        self.splitter_bytes =
-                            self.splitter_bytes.max(postcard::to_stdvec(splitters)?.len());
-                    }
-                    _ => {}
+                Command::Step(Step::Shuffle { splitters, .. }) if self.is_in_first_stage => {
+                    self.splitter_bytes =
+                        self.splitter_bytes.max(postcard::to_stdvec(splitters)?.len());
                 }
+                _ => {}
             }
         }
         self.task_bytes = self.task_bytes.max(task_bytes);

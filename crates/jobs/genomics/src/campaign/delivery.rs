@@ -15,12 +15,12 @@ use anyhow::{Context as _, anyhow, bail, ensure};
 use logstep_api::{Context, Delivered, Delivery, Result, checksums::List, parallel};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Campaign, finished, joint::SampleNote, plan};
+use super::{Campaign, finished, joint::SampleNote, plan, reuse::unless_trouble};
 use crate::{
     Options,
-    archive::{self, Candidate, Catalogue, Chunk, Manifest, Section, TASK_SIZE, unless_trouble},
-    cram, digests, maker,
-    options::GVCF_BANDS,
+    archive::{self, Candidate, Catalogue, Chunk, Manifest, Section},
+    cram, digests,
+    options::{GVCF_BANDS, TASK_SIZE},
     qc,
     sheet::RowSet,
     study::{self, Provenance, Sample, Study},
@@ -58,11 +58,7 @@ impl Delivery for Campaign {
         Ok(vec![
             (SETTINGS.into(), settings),
             ("qc.tsv".into(), qc::own_tsv(sample, &profile.made_by(&maker), study).into_bytes()),
-            Manifest::write(
-                &study.provenance,
-                study.extent.as_ref(),
-                [(sample, (receipt, maker))],
-            )?,
+            Manifest::write(study, [(sample, (receipt, maker))])?,
         ])
     }
 
@@ -110,7 +106,7 @@ impl Delivery for Campaign {
         let sample = study.in_slot(slot, cx)?;
         let compare = || {
             let old = evidence_that_fits(old, sample, study, self)?;
-            maker::check(&old.maker, "it", options)?;
+            old.maker.check("it", options)?;
             let new = evidence_in(new, sample, options)?;
             ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
             Ok(())
@@ -140,7 +136,7 @@ impl Campaign {
         };
         if is_from_saved_work {
             return Ok(None);
-        } else if let Some(difference) = in_words(maker::check(&evidence.maker, "it", options))? {
+        } else if let Some(difference) = in_words(evidence.maker.check("it", options))? {
             return Ok(Some(difference));
         }
         // Saved work is compared with the folder once it is ready.
@@ -260,8 +256,7 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
         anyhow::Ok((tally.reads, tally.pairs, windows.digest128()))
     };
     // Another caller version weighs the same reads otherwise.
-    Ok(maker::other_version(&old.maker) != maker::other_version(&new.maker)
-        || read(old)? == read(new)?)
+    Ok(old.maker.other_version() != new.maker.other_version() || read(old)? == read(new)?)
 }
 
 fn evidence_in(folder: &Path, sample: &Sample, options: &Options) -> Result<Candidate> {

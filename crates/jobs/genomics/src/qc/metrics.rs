@@ -1,8 +1,6 @@
 //! One sample's row of `qc.tsv`.
 
-use logstep_samples::PairCounts;
-
-use super::{Profile, depth::InferredSex, genotypes::GenotypeCounts};
+use super::{Profile, depth::InferredSex, genotypes::GenotypeCounts, pairs::PairCounts};
 use crate::{
     evidence::Changes,
     study::{Chromosomes, Study},

@@ -11,6 +11,8 @@
    unless a file shows it to be right.
 4. Whatever is kept of a replaced folder is named, and nothing stays hidden.
 5. A command is not refused if nothing is in doubt, nor is any step of docs/consortium.md.
+   Whatever a refusal cites, no row is said to have lost lanes unless a call has found more there,
+   or its sample has had some of these very lanes together with others.
 
 Needs samtools. A seed that fails keeps its folder, with all that was done and said in `record`.
 """
@@ -96,6 +98,8 @@ class Consortium:
         self.remembered: dict[str, list[Held]] = {}  # What each job has read for its last output.
         self.frozen: dict[str, dict[str, Lanes]] = {}  # What each job has last found in a folder.
         self.forerunners: dict[str, set[str]] = {}  # The outputs that each job's has come of.
+        self.found: dict[Path, set[str]] = {}  # The names of all lanes that calls have had there.
+        self.given: dict[str, set[Lanes]] = {}  # The lanes that calls have had under each name.
         self.killed: set[str] = set()  # The state of these may have files that no record names.
         self.taken: set[str] = set()  # The samples whose delivered folders have been taken away.
         self.usual_seconds = 0.5
@@ -208,7 +212,9 @@ class Consortium:
         """The command's outputs, and all that those have come of."""
         outputs = [command.output, *command.reuse]
         for output in outputs:
-            outputs.extend(sorted(self.forerunners.get(output, set()) - set(outputs)))
+            # A kept folder still says where it was made.
+            earlier = self.forerunners.get(output, set()) | {output.split(".replaced-")[0]}
+            outputs.extend(sorted(earlier - set(outputs)))
         return outputs
 
     def note_launch(self, command: Command, sheet: Sheet, is_sure: bool) -> None:
@@ -371,6 +377,7 @@ class Consortium:
             self.usual_seconds = time.monotonic() - start
 
         inputs = self.inputs_of(sheet)
+        self.judge_claims_of_loss(sheet, said)
         is_due &= not ("two patients" in said and self.has_lane_twice(inputs))
         require(status == 0 or not is_due, "a needless refusal")
         if status == 0:
@@ -485,6 +492,21 @@ class Consortium:
                     not is_same or names_of(it.lanes) <= names_of(left),
                     f"a lost lane: {name} had been {it}",
                 )
+
+    def judge_claims_of_loss(self, sheet: Sheet, said: str) -> None:
+        """Goes by what has been in the folders, and not by what logstep may know of that."""
+        for name in re.findall(r"files of sample (\w+) are gone: its rows once found", said):
+            folder = sheet[name].folder
+            lanes = self.site.lanes_in(folder)
+            left = names_of(lanes)
+            here, there = (self.found.get(it.root / folder, set()) - left for it in self.sites)
+            is_part = any(it & lanes and it - lanes for it in self.given.get(name, ()))
+            require(here or there or is_part, f"a needless refusal: {name} has lost no lane")
+            self.tally[f"losses claimed {'truly' if here or is_part else 'by the other site'}"] += 1
+        for name, (folder, _, _) in sheet.items():
+            lanes = self.site.lanes_in(folder)
+            self.found.setdefault(self.site.root / folder, set()).update(names_of(lanes))
+            self.given.setdefault(name, set()).add(lanes)
 
     def judge_summary(self, command: Command, sheet: Sheet, said: str) -> None:
         # An output that only awaited its rename has a line of its own, before that.

@@ -92,6 +92,8 @@ a MooseFS file server on one machine.
 - [When the caller should doubt](doubt.md): lost reads, tandem duplications, and libraries without proper pairs.
 - [Phase](phasing.md): fragments' votes, and sets that cross a border which neither side can see over.
 - [A real genome's cost](real-genome.md): a benchmark that does not flatter, arrays of satellite, the gVCF's bands, and passes over a CRAM input.
+- [Why real reads got slower](why-real-reads-got-slower.md): a contig's end, a search for exons, and what the build's settings gain.
+- [Where the bytes go](where-the-bytes-go.md): each file's share of the traffic, and BAM and CRAM inputs in little memory.
 - [The whole job, beside 0.1.0](speed.md): what the stages' gains add up to.
 - [Copy number](copy-number.md): from the depths and breakpoints in the evidence.
 - [The caller's cost](callers-cost.md): one decoding of the evidence, and a joint stage for 100,000 samples.
@@ -106,6 +108,7 @@ a MooseFS file server on one machine.
 - [Divergent haplotypes](divergent-haplotypes.md): guessed seeds, assembly and breakpoints, and what minibwa's index earns.
 - [Leading on real reads](real-reads.md): errors by their context, the lengths of repeats, and what a real trio showed.
 - [Reads that mislead](reads-that-mislead.md): noise that looked like a paralogue, fading strands, microbes and spliced copies.
+- [Further copies](further-copies.md): one model of depth and ends in place of three rounds of rules, and a filter for what it cannot tell.
 - [Unreliable regions](unreliable-regions.md): masking a missing paralogue's calls, and not a true haplotype's.
 - [Thinning](thinning.md): what must not notice it, and the accuracy at 300x.
 - [Split reads](split-reads.md): supplementary records, so that delly can use our CRAM.
@@ -145,6 +148,7 @@ a MooseFS file server on one machine.
 - [Scale on one machine, at 0.2.0](scale-on-one-machine.md): 1,000 hosts, ten million lanes and 100,000 samples, and the two bugs that they showed.
 - [Memory along each axis](memory-axes.md): lanes, tasks, samples, depth and contigs at ten times their usual size.
 - [Results of builds before 0.1.0](earlier-results.md): the figures that were published then, and the benchmarks that are gone.
+- [8,000 nodes on 499 machines](499-machines.md): calm, cut, and with a loss a second; four faults; and both real campaigns in hours.
 - [Where the time goes](where-the-time-goes.md): 8,000 nodes on 250 machines against the limit, phase by phase, and what stands in the way.
 - [Many machines](many-machines.md): the same questions across a network, and a model of the real campaign. [The build before 0.1.0](scale.md) and [earlier ones](scale-earlier.md) have pages of their own.
 - [What grows with the cluster](log-n.md): a node's peers and control state up to 64,000 nodes.
@@ -164,6 +168,9 @@ a MooseFS file server on one machine.
 - [A check of errands and revisions](check-of-errands.md): 642 runs under aimed faults, and the fault tests that were changed.
 - [A check of teams of several](check-of-teams-of-several.md): 390 runs under faults, with releases, `--each` and kept alignments.
 - [A review of the changed tests](review-of-changed-tests.md): those that came with teams of several, and one that hid a wrong answer.
+- [The check of 0.3.0](check-of-0.3.0.md): recorded histories against each promise, before and after the last fix.
+- [A review of the tests that changed for 0.3.0](review-of-tests-for-0.3.0.md).
+- [0.3.0 against d638dbd3](timing-of-0.3.0.md): five whole jobs, of which three got slower.
 - [What the fixes since 0.2.0 cost in time](cost-of-the-fixes.md).
 - [An independent reading](independent-reading.md): where a newcomer got lost in the code, and what was changed.
 - [Tests that were replaced](replaced-tests.md): the scenarios of 0.1.0 that have no successor, or a weaker one.

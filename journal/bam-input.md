@@ -22,7 +22,7 @@ position, the first pairs to be complete would be the shortest, from one spot of
 ### Chunks
 
 A CRAM's reads take 30 times its size once they are sorted, so a real file's slices never fitted, and every read went through storage. Our tests had had small slices or ample memory.
-Now a slice is sorted in chunks of 48 MiB. A sliced BAM has one chunk a slice, since it is read from a guess.
+So a slice was sorted in chunks of 48 MiB, and a sliced BAM had one chunk a slice, since it is read from a guess. [Both now have chunks of 8 MiB.](where-the-bytes-go.md#in-little-memory)
 
 Pairing in file order would spare the sort, and a gather that costs 0.3 µs a pair. We did not build it, because an amplicon's first pairs would all have one insert size.
 
@@ -83,7 +83,7 @@ The collated CRAM is slow because each of its containers needs letters from all 
 ## In detail
 
 A chunk's reads are sorted by name in a 16th of `--memory`, divided by the node's threads,
-and spill to the state folder beyond that. Reads whose mates lie in another chunk go through the state folder
+and spill to the state folder beyond that. Reads whose mates lie in another slice go through the state folder
 too. In a file sorted by name or by position those are few. In a shuffled file they are nearly all, and take
 about 2.5 bytes a base there until the job is complete. Each thread's decoder holds one BAM record or CRAM
 slice, of up to 8 MiB or an eighth of the thread's share of `--memory`. Larger ones, as in samtools' `archive` profile, are decoded

@@ -46,7 +46,7 @@ At 584fbfbb, a folder came twice though one host survived. 179bae9a probably men
 **Not checked:** network or power cuts (P19), storage errors, a file server, real sizes, `--overwrite`, `--gvcf-from`, whether saved tasks are dealt again (P21), and later commits.
 
 ## Repeated after the fixes
-dc438603 mends the first find, and 46926854 probably the second. The third is open. The same driver then ran on d6d1bc72, whose engine is the latest, with new seeds: 246 runs with 1,879 faults, and no wrong byte or hang. It flagged two runs:
+dc438603 mends the first find, and 46926854 probably the second. The third was mended later, by `api::ScratchTraffic`. The same driver then ran on d6d1bc72, whose engine is the latest, with new seeds: 246 runs with 1,879 faults, and no wrong byte or hang. It flagged two runs:
 
 - A host exited with 1 after two SIGINTs within 15 ms. A second Ctrl-C quits at once by design, and the judge did not know that.
 - A folder came twice, with the same bytes. The leader was paused for 5 s as it appeared, and all hosts were killed 0.3 s after it woke. The guide had said "the second or so", and now names the pause.
@@ -54,5 +54,5 @@ dc438603 mends the first find, and 46926854 probably the second. The third is op
 Storage got over twice the calm bytes in 14 runs, and 2.8 times at worst. Twelve of 95 jobs under a fault a second ended only after the faults did.
 
 The simulator ran at ae950e03. The 20,000 seeds from 0 passed, and so did 5,000 from 240,000,000,000. Of 5,000 from 220,000,000,000, two failed: 220000001732 and 220000003879.
-In both, the rerun of the finished job says that it "has not delivered" a folder. In the first, the user took that folder away between its rename and the reading of its mark, and put it back. So the log probably has no mark for it. That is not mended.
+In both, the rerun of the finished job says that it "has not delivered" a folder. In the first, the user took that folder away between its rename and the reading of its mark, and put it back. So the log probably has no mark for it. That and the second delivery have [since been mended](bugs/samples/deliver-folder-taken-before-its-record.md).
 The other ranges of `make simulate` were not run to their ends.

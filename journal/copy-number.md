@@ -116,7 +116,7 @@ These are passing calls of `bench/copies --small --biased`, one run a seed. The 
 
 The seven true calls that no longer pass are five losses between repeats and two of a kilobase.
 
-**What cannot be told.** A dip to half the depth whose two ends are those of a run of homozygosity has just the reads of a deletion between repeats. So has a rise to twice the depth those of two further copies.
+**What cannot be told.** A dip to half the depth whose two ends are those of a run of homozygosity, [and of a repeat](#dips-that-end-with-a-run-of-homozygosity), has just the reads of a deletion between repeats. So has a rise to twice the depth those of two further copies.
 
 ### True deletions in and between dips
 
@@ -129,8 +129,52 @@ Two deletions with both breakpoints had no record, for two reasons.
 
 Both are now found in the four simulated samples that showed them. On one fresh seed of `bench/copies --small --biased`, 77123, all 66 records are as before, and no call is false.
 
-**Still open.** A deletion of 3 kb that just fills the gap between two dips to half has no record. The depth is level across all three, so only its breakpoints speak for it, and they never make an event without a change in depth.
-The test `a_short_deletion_is_called_between_two_dips_of_its_own_depth` is expected to fail. Nor does the new state cover a deletion that crosses a dip's end, which was not tried.
+### Deletions that adjoin a dip of their own depth
+
+The depth is level across both, so Viterbi had no reason to change its state, and the deletion had no record. A later step now looks for one (`junctions.rs`).
+
+| Option | Outcome |
+| --- | --- |
+| Every pair of facing breakpoints with one copy's depth and no heterozygote between them is a loss | On three seeds of `bench/copies --small --biased` it cut three long true deletions into six false passing calls. One pair in a hundred is a chimera there, and at 16x to 24x three of them meet every few tens of kilobases. We had taken such breakpoints for rare |
+| The same, but an end with no step in depth is believed only if the sample has few stray breakpoints | Kept. Otherwise the end is imprecise, and an event around the pair stays whole |
+| A gap of four mean gaps between a dip's heterozygotes is a loss too, which does not pass by itself | Kept. Deletions of 9 and 10 kb at 30x had no breakpoint at all |
+| Ask more fragments of a breakpoint, or save their number | Not tried. It changes the evidence, and does nothing for what is stored |
+
+A deletion that is too short for such a gap, and lacks a breakpoint, leaves no sign in the reads that a dip does not.
+
+### Dips that end with a run of homozygosity
+
+A dip passed if both of its ends lay within a few kilobases of a run's. True deletions have such flanks too, so no threshold on them can help. We had written above that this cannot be told, which overlooked the reference:
+a deletion shows no breakpoint only if a repeat hides its junction. Missing heterozygotes now count only between copies of a repeat (`repeats.rs`), or beside a breakpoint that is unlikely to be a stray.
+So no loss of one copy in 0.1.0's evidence, which has no breakpoints, passes unless it lies between repeats.
+A lone breakpoint at first sufficed. Then 2.6 kb of deletion passed with 6.4 kb of homozygous dip, so the missing breakpoint now costs what a present one gives.
+
+These seeds were run after the last change, once each. The first four rows are three samples of 4 Mb at 20x, 30x and 40x, with `bench/copies`' reads and chimeras. Their deletions have 2 to 12 kb, and adjoin, cross or lie in dips, a third of them in long runs of homozygosity.
+
+| | Before | After |
+| --- | --- | --- |
+| Dips that pass, of 18 that end within 4 kb of a run's ends | 7 | 0 |
+| Deletions between repeats that pass, of 9 | 9 | 9 |
+| Deletions at dips, of 45: passing, and without any record | 18, 8 | 16, 0 |
+| Passing records with a wrong end | 3 | 0 |
+| `bench/copies --small --biased`, seeds 52261 and 52262: found of 204, and false | 183, 0 | 182, 0 |
+
+The true calls that are now filtered have one breakpoint, in a sample with many strays. One had 168 kb.
+The seeds that were seen meanwhile were worse. Five of `bench/copies` had 692 of 783 events both before and after, and one false call before and two after.
+
+### Left open
+
+Each has a test in `tests/calls/copies.rs` that is expected to fail.
+
+**Two strays that face each other can pass for a short deletion.** The two false calls above have 0.8 and 1.3 kb, and a breakpoint at each end. We traced only the second, which is the new one: sample S08 of seed 40951, at X:407508.
+The stray pairs at its ends are chimeras, whose mates all lie in different places. It has no heterozygote, and by chance the depth of 1.0 copies, in a dip to 1.4.
+Viterbi leaves it in the dip, where a loss should have about half of that. The later step compares it with two copies, and believes the breakpoints since that contig has few strays.
+
+We did not mend it. To compare with the dip would lose the true deletions that adjoin a dip of their own depth, for which the step exists. What tells the two apart is whether the breakpoints lead to each other, and the evidence does not store that.
+
+**A deletion at a dip can have no record.** Of 90, two had none: one of 8 kb within a dip at 15x, and one of 9 kb beside a dip at 20x. None of the 45 in the table was lost.
+We infer that a breakpoint was missed. At such depths few of a dip's heterozygotes are sure, so a gap of that length between them is not suspect.
+The test takes away the reads across the junction of a deletion of 4 kb. At 8 kb, that sample still had a record.
 
 ## Figures
 

@@ -25,7 +25,7 @@ A reused CRAM was linked in the last stage, which one bad sample holds up. Under
 A node may be paused before its rename, and wake after `--overwrite` has changed the sample. Each rename has one end in the epoch's outbox, and a later leader renames that before it delivers anything.
 I first meant to leave parcels in the staging folder, for the usual sweep. But that deletes file by file, so a slow node could have published half a parcel, or the sweep could have followed one into the destination.
 
-The record comes after the rename. A folder that is found in place and alike counts as delivered, so a failure between the two is harmless, unless the user has taken the folder in that moment. It then comes twice.
+The record comes after the rename. A folder that is found in place and alike counts as delivered, and if the user has taken it meanwhile, [its stub tells](bugs/samples/deliver-folder-taken-before-its-record.md) that it has left.
 Recording first would need a successor to finish or withdraw another launch's parcels, under settings that it may no longer have.
 
 ## What is the same folder

@@ -29,6 +29,17 @@ The engine ends a whole wave if a reducer is silent for 20 s, and the job if one
 
 A sample's index is made under another key than its evidence, and so perhaps on another node. The command's copy is read from the containers' heads instead, and a test holds the two equal.
 
+## Cores and memory
+
+At first both were only reserved, so a tool that took more had the kernel kill a node, and not itself. Of these, only the chosen ones were built.
+
+| Limit | Chosen | And not |
+| --- | --- | --- |
+| Memory | The node weighs the command's processes four times a second, and fails the sample if two looks in a row find too much. At first one did, and a child of `vfork` counted with all its parent's memory | A cgroup, which few sites let users make. `RLIMIT_AS`, which is for each process, and counts the addresses that Java and CUDA only reserve |
+| Cores | The variables by which libraries count their threads | Pinning. The nodes of a host share its cores and do not talk, so all would pick the same ones |
+
+So a quick spike of memory passes, and a tool that is told to use more threads does.
+
 ## The shelf
 
 The second stage starts again after each loss and each edit of the sheet, which would have run every command again. So results go into the state folder as soon as a command ends, by one rename, laid out as an output of their own.

@@ -63,7 +63,7 @@ But in the 18 unchanged ones where the folder or its link lay outside `/tmp`, th
 That was not enough, since a resume knew only its own allocation's folder. So each launch notes the planner's, and a file that has gone together with one of those is no change. The same refusal had hit any `$TMPDIR` outside `/tmp`.
 
 That alone would have brought a wrong answer, and so showed one that was there: the listing of the host's `$TMPDIR` itself was never compared, so `cat $SLURM_TMPDIR/*.fq` missed a new file wherever the two variables are equal.
-That rule dated from when tasks kept their own files there. The listing is now compared, less the names that programs give their temporary files. [`/tmp` itself](bugs/commands/used-names-in-tmp.md) has a rule of its own.
+That rule dated from when tasks kept their own files there. Tasks now get [the listing that the job began with](bugs/commands/used-names-in-tmp.md), as for `/tmp`.
 
 ## What it has replaced
 

@@ -27,6 +27,10 @@ A test makes 500 values of each stored type from the schema, with random variant
 Format 11 is d638dbd3's. Its schema was traced by `serde-reflection` from a throw-away test in each module that has a `stored!` type. Each enum has to be traced by itself before the types that hold it, and `OsString`
 is copied from the schema before, since its Windows variant cannot be made here. `scripts/record-release.sh` then made the folders with that commit's program. Format 12's first change is that a record has a list of entries.
 
+Format 12 is 0.3.0's, and its schema comes from `scripts/freeze-format.sh`. The throw-away tests were needed because `serde-reflection` does not explore an enum within another's variant. So the tests now make 20,000 values of each type at random,
+and trace those as they are written. Wherever a type had not changed, that gave format 11's shape again. The same tests hold today's types against the schema of today's format, once that is released.
+So a change to a stored type fails until the format is raised. Before, that took somebody's memory.
+
 ## Makers
 A digest of logstep's own code is now a *maker*. It is recorded, and the hosts of one launch must agree on it, but it refuses no resume. For `stream` and Python that is sound for as long as tasks are cut
 and keys are coded alike, which the released folders test. A table of versions would not do there: each commit has a new digest, so CI could never have resumed them.

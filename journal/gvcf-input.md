@@ -85,6 +85,30 @@ A filter alone would have made all weak calls `./.`, which at 6x is most true on
 
 bcftools' gVCFs of two of that trio have 805 such genotypes. The cohort has just those, as `bcftools norm` spells them.
 
+## Unreliable regions
+
+A person who came in through our own gVCF had no [unreliable regions](unreliable-regions.md), so every difference of a missing paralogue passed. We checked by joining the gVCFs of each scenario of `tests/calls/unreliable.rs`: nine of them passed other calls than their reads did.
+
+| Option | Verdict |
+| --- | --- |
+| The writer filters such records | It sees one segment of one sample. The usual depth takes a megabase, and the verdict depends on the cohort: a site at which people differ passes |
+| **The file is a witness, as its reads are** | Chosen. The same judge runs, on the depths and counts that the file has |
+
+The file lacked two things. Its `DP` is thinned to about 250, so a genome of 300x looked flat: records now have `FULL_DP` where that differs. And a mixed SNP had no record if its genotype was the reference's, as in half of a paralogue's sites on a man's X, or where one copy of eight differs.
+A homozygote's `PL` hides that its reads are mixed, so the judge weighs those again from `AD`. The depth along the genome is each block's `DP`, and not its `MIN_DP`, which would make everybody who lacks a variant look shallow.
+Two first tries failed those scenarios: one quality for all recounted reads missed a homozygote with 6% of strays, so each site's own is taken from its `PL`. And a block's mean hid the edge of a paralogue, so a sample without a record counts as deep if it is so nearby.
+
+These are passing genotypes, in one run each of data that was not used in the mend. The first two are of `bench/accuracy --small --seed 90417`.
+
+| | From reads | Extra and lost by the gVCF, before | Now |
+| --- | ---: | --- | --- |
+| Real duplications whose second copies the reference lacks | 934 | 1,680, 0 | 0, 0 |
+| The same with the reference whole | 1,041 | 0, 19 | 0, 0 |
+| `bench/mix` | 86,655 | 0, 54 | 0, 0 |
+| The real trio | 1,192 | 0, 0 | 0, 0 |
+
+The lost ones probably failed `LowMQ`, which is milder at a depth that is known to be usual. An older logstep's gVCF is a witness too, but lacks those two things. Other callers' are not: their users have validated those calls, and their `DP` follows other rules.
+
 ## What went wrong
 
 - The first test asked that our own gVCF give exactly the genotypes of its reads. It has a heterozygote for one read in ten, with `PL=11,0,319`, which the prior removes from the cohort's VCF. To filter such records on import would hide DeepVariant's weak calls too, so at first they passed. The mend belonged in the writer.
@@ -93,5 +117,6 @@ bcftools' gVCFs of two of that trio have 805 such genotypes. The cohort has just
 - A plain VCF that is cut down to one sample has sites without an ALT, which passed for blocks. A gVCF must now have `<NON_REF>`, `<*>` or a block of some length.
 - Plain text that was cut between lines passed, and the rest of the genome was `./.`. No rule tells a cut exome from a whole one without its targets, nor a genome that is cut after its first chromosome from a file of that, so both are refused with the remedy.
   To compare the ends of a cohort's files would tell, but a sample's fate would then depend on its batch.
+  At first a file of one later chromosome was exempt, and so was one that lacked only small contigs. But a file in reverse order that is cut after its first contig has the same bytes as the former, and one that is cut before the mitochondrion as the latter. Now only the header's own commands exempt a file.
 - Under `--targets`, windows were kept as for reads, whose deletions have at most 700 bases. To keep only the window of a longer deletion would leave everybody else `./.` there, so the margin goes by the longest line.
 - No file of GATK, DeepVariant or DRAGEN has been run, since none of them was at hand. Their dialects are from their published examples, as handwritten records in the tests. Those of bcftools, freebayes and logstep are the tools' own.

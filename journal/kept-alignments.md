@@ -12,12 +12,27 @@
 | A flagged pair is counted in the map, and sends nothing to the caller | It costs no shuffle, and the sieve then looks for no duplicates |
 | Fragments with the same ends are told apart by their bases, as amplicons are | Otherwise two molecules of different UMIs would be phased as one |
 | Proper pairs are judged anew | Aligners differ, and the caller trusts an improper read less |
-| A spliced read keeps its longest part | As a clip or a deletion, the rest would spell the intron's loss |
+| The caller gets a spliced read's longest part | As a clip or a deletion, the rest would spell the intron's loss |
 | A contig that the reference lacks is refused only once a read lies on it | Headers often list decoys whose reads were filtered out |
 | Each read's bases are compared with the reference | bwa writes no MD5. With another reference of the same names and lengths, 40,941 false calls passed in 60 kb. `NM` and `MD` may be missing or stale |
-| Supplementary records are made from `SA` | The primary record has all the bases, and the CRAM's writer takes a read's alignments together |
 | A sample of FASTQ files is aligned as usual, but none may have both kinds | Duplicates between its flagged reads and its new ones would go unseen |
 | Each sample's maker is marked, and not the job's settings | A release can then join both kinds, and say which is which |
+
+## The CRAM is a copy
+
+At first the CRAM was written from what the caller had been given. A reading of the guide showed that a spliced read so lost the bases of its shorter parts, and a reading of the code showed more:
+tags, secondary records, hard clips, padding, QC flags and a third supplementary record were dropped, and reads that failed QC or covered over 32 kb became unmapped. Whoever then deleted the input lost those.
+
+| Option | What came of it |
+| --- | --- |
+| Give the aligner's hits a skip, and reads their tags | Not built. Each odd kind of record would need its own rule on the busiest path, and secondary records have no place in a pair |
+| Refuse spliced reads under `--cram` | Not built. It leaves the other losses |
+| **Each record travels alone, apart from the caller's values** (`cram/verbatim.rs`) | Chosen. The supplementary records that were made from `SA` went with it |
+
+Mates meet again in the writer, by name, and are linked only where their fields are what a reader would work out. A CRAM input leaves those fields unsaid for a mate that comes later, so its slices are decoded twice.
+Our first rule for the sign of `TLEN`, where mates start together, was not htslib's. The test had no such pair, and a comparison of 400,000 records found it.
+Copies cost bytes: those records take 43 MB in the shuffle from a CRAM and 48 MB from a BAM, where they took 25.
+The input's `@PG` lines are kept, since `PG` tags name them, and since they tell a later run that the soft clips are primers.
 
 ## Errors
 

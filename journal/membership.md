@@ -128,6 +128,13 @@ The second pause was waited for for 5 s in place of 10. What is left is the thir
 We tried 18 seeds of 24 or 96 hosts with 12 to 60 pairs cut. Where the hosts lose each other too, all settled within five views, since a host rejoins only once it hears those that it was in conflict with.
 Where only their nodes do, one seed of two had a view every 10 s for good. This simulator has no probation, which would lengthen those turns. That is not mended.
 
+## A loss a second
+`logstep-membership-sim losses 1000 60` kills or pauses a host each second, while two sound neighbours cannot reach each other. Before one of those was dropped, the roll call had to bring no news for 3.6 s, which it never did.
+So no view opened for 50 s, and no loss was mended. An overdue view now waits only for news of the conflict itself, and the longest wait is 9 s.
+
+Each loss also gives two hosts a new neighbour. Where a first packet took up to 7 s, haste dropped a sound one among 200, as it probably had on 499 real machines. A neighbour that has never been heard now gets the whole of `--suspect-after`, unless another accuses it.
+Each figure is of one seed. [Real machines](499-machines.md) then lost 1,022 hosts in three runs, and no sound one was dropped.
+
 ## Measured on real processes
 8 hosts of 8 nodes in the rig, on MooseFS, `--suspect-after 10s`, with tasks of 1 s and
 `--save-every 500ms`. Other work kept the machine's load at 40 to 350 on 32 cores. Three runs each.

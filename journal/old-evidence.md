@@ -60,18 +60,59 @@ Four hosts of two nodes made that release while one was killed or paused every f
 Two more such runs of the 100 Mb samples with `--cnv` equalled theirs too. So did one that added three samples from reads and withdrew three, against `--serial`.
 With two nodes of 32 MiB, a merge cannot open all 192 runs, and 720 MB were spilled.
 
+### Without an outline
+
+At first, evidence stayed in place only if its outline fitted. So the old price came back after every upgrade, and under `--gvcf`, `--deliver` and `--overwrite`.
+Now the map task leaves any file in place that could be linked. If the second stage needs the windows, it reads the file, makes the outline and the gVCF, and links the stretches that it has just surveyed.
+
+That is the option which we had turned down above, for fear of waves that are sized by their bytes. But such a wave emits next to nothing, and only takes long. We have not seen how long on a large cluster.
+The windows are now decoded before the file's checksum is known. So after any error the file is checked, and if it is damaged, that is what the job says. It did in all of 25 trials with random damage.
+
+These are multiples of the evidence, for 48 samples of 10 Mb that are copies of two people, with `--pgen --no-vcf` on three hosts. Each is one run. "Before" is f27e194a, and its outlines were deleted to stand for another build's.
+
+| | Before: read, written | Now |
+| --- | --- | --- |
+| The outlines fit | 1.22, 0.14 | 1.18, 0.14 |
+| They are another build's | 2.11, 2.15 | 2.16, 0.14 |
+| `--gvcf`, whose files are 0.75 of each figure | 2.86, 2.90 | 2.87, 0.89 |
+| `--deliver`, which reads all of such small folders once more | 3.24, 2.15 | 3.32, 0.15 |
+
+One reading after an upgrade would need each sample's usual depth before its first window is genotyped, which only the outline has. Under `--gvcf` it would need the old gVCF to be linked.
+
 ### Not built: shards in place
 
 The dense VCF is still written as parts, read, joined and read back. A reducer does not know its offset until all before it have ended, and the last stage commits its parts every few seconds so that a loss costs little.
 To hold a wave's text until the sizes are known, as CRAM's fragments are held, would give that up.
+
+| Other ways, none of them built | Why not |
+| --- | --- |
+| One reducer has a whole shard, and writes it as its own file | A thread would hold the shard's evidence: 100 GB with 1,000 shards of 100,000 genomes. With few shards, few threads would work. Nor is the header known until all records are |
+| Genotype once for the sizes, and again to write in place | The evidence is read twice, so a genome takes 4.3 GB and twice the CPU time |
+| Have the file server copy | Only some servers can, and the stretches of parts have no checksums of their own to compare with |
+
+### 100,000 samples
+
+`logstep simulate --patients 100000 --genome-size 3k --depth 10 --rare-variants --seed 7351`, released from evidence with `--pgen --no-vcf` at f27e194a. Each is one run on one node, with storage in memory and three cores that a compiler shared.
+
+| Samples | CPU seconds, by `perf` | Wall seconds | Requests | MB read, written | The node's memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 25,000 | 19 | 10 | 327,000 | 123, 131 | 291 |
+| 100,000 | 84 | 65 | 1,305,000 | 491, 525 | 848 |
+
+The larger equalled the run from reads. Its PGEN has 134,413 bytes against plink2's 135,035, and passes `--validate`. `report.html` has 0.9 MB.
+Bytes and requests grow in proportion. About 35 s of the larger run came after the last stage, on one thread or two, and 25 of them after the time that the report gives. We did not find out how much of that was the crowding.
+The last stage took 11 s for three windows, each on its own thread: **about 100 µs for a sample's window,** against 8.9 among 4,000 at 30x. At 10x among so many, errors make a candidate of most positions. Scaled to a genome that is 300 core-seconds, so the goal of 25 does not hold for such a cohort.
+
+Most of the profile was at indels' loci, which had no quick way through the census. With one, that stage took 11.2 and 11.6 s against 13.3 and 13.6, in turn and in the tests' profile, for the same genotypes.
+Next would be the decoding of depths, which is repeated for each batch of a window's loci that fits the memory.
 
 ## Traps
 
 - A run that proves damaged is made again, which here would link the same file for ever. So the first damage leaves a mark, after which nothing is left unread, and the job names the file.
 - To read from the old output's path would let a restored copy vouch for the damaged inode that the new output has.
 - Saved work has always outlived the output that it reused. The map task keeps that true by a link in the state folder.
-- A delivery would publish a link before the last stage has read it, so a job that delivers takes the old path.
-- The outline goes by a digest of all the job's code. So the first release after an upgrade pays the old price. A narrower digest would need the decoding of evidence apart from the caller.
+- A delivery would publish a link before the last stage has read it, so a job that delivers checks the file as it links it.
+- The outline goes by a digest of all the job's code. So the first release after an upgrade reads the evidence twice. A narrower digest would need the decoding of evidence apart from the caller.
 
 ## Keeping the cohort's sums
 

@@ -113,4 +113,10 @@ follows the `pin` command of a refusal, and writes ids by hand.
 
 Since kept folders refuse and `pin` tells sites apart, the model holds them to both. Of seeds 10000 to 10023, 20000 to 20299 and 21000 to 21499, all but two held. In 21350 a command names a folder of `--reuse` that has been moved away. It is refused for that, and the model expects a `pin` command. In 21431 a state folder refuses a pattern that has lost lanes, which the model takes for needless. Neither is mended.
 
+Then 1,821 fresh seeds ran on a shared machine: 300000 to 300599 and 301000 to 301699 at f27e194a, and 310000 to 310520 with the fixes of f4009751. Three failed, all by the model, and hold with today's.
+In 300382 and 301645 a kept folder led to its job's state, which knew of a lane more, and the model had not followed it there.
+
+The model excuses a refusal by what any earlier job may know, which could hide a needless one. So each claim of lost lanes is now also held to what the folders have really had. That ran in the last 521 seeds, and flagged only 310221,
+where the sample did have one of its old lanes without the others. A few claims, 2 of 24 in a run of 50 seeds, rest only on the other site's lanes under the same relative pattern. They stay, since a copy of the project that has lost a lane looks the same.
+
 None had a wrong sample or lost a last copy. The aim was some thousands of seeds, at about 40 a minute on three cores.

@@ -35,9 +35,19 @@ If the name has another file by then, somebody else has put that there. The watc
 
 The price is that a change to the tasks' SQLite database counts even if it only adds rows. Nothing in the file tells that from a `DELETE`.
 
+## A purge
+
+At first only the job's own deeds counted, for the reason in that table. But scratch space is purged by age, and a resume then returned the step, and added up what was left, with status 0.
+Nothing tells a log that was removed on purpose from a result, so both are now refused, and `assume_unchanged` is the user's word. To refuse only if something later looks there would miss the files that are the job's product.
+
+As each call ends, its node notes which of the paths that it has changed are there, and which it has taken away. The lead looks at those that some call has left and none has taken away: a lock or a draft is not missed.
+That is one more line for each file, and one look at it in a resume. Only absence and emptiness count, since several tasks may write one file, and nothing says which came last.
+A host's own disk counts only if the launch has one host. With more, no script could have found all the files there in the first place.
+
 ## What is not promised
 
-- What others do there between launches, such as a purge.
+- Others' edits there, short of emptying a file.
+- A file that a killed attempt has made, and that its retry has only found.
 - What the tasks of d638dbd3 have written, since they left no list.
 - The script's clearing is not stopped, so the refusal can come after the work is lost. To stop it would take the history of the script's files again.
 

@@ -56,7 +56,7 @@ A profile of that version had the rechunk read its input three times, and a redu
 
 At first only pandas' files were held to one schema, and files without a common one were left as they were. A trial found that pandas then reads the folder by its first file's schema, and drops other columns, fields and time zones without a word. So all libraries' files are compared, and those are refused.
 
-Other files of 1 to 64 MiB whose paths a function builds are still read twice, for the checksum and by the task. A host's page cache should serve the second, but that was not measured on a file server.
+The rule for Zarr [has since been replaced](#no-rule-for-zarr), so the rechunk's figures on the modelled server below are of a version that is gone.
 
 These are three alternating runs each, with a new seed and release builds, on two cores of a shared machine whose load was 60 to 75 and whose disk was busy. The answers agreed with the rivals'.
 "Before" is the version above. For both, the times now leave out the import of `pyarrow`, about 0.3 s, as they do the rivals' imports. Ray was not run, nor Spark on the tables, since the trial found both slower than Dask there.
@@ -76,15 +76,42 @@ So the gain is in storage's traffic, and the tables' times on a local disk have 
 - **Starting the writeback** as each file is written: 3.2 s against 3.3 for the sort, and 3.5 against 3.6 for the join, by the middles of three. That is within the noise. It stays since the copy had done the same.
 - **Placing strings by their first eight bytes** took the search from about 5% of the sort's samples to under 3%.
 
+## No rule for Zarr
+
+That rule served one format, and narrowed a promise: a copy of an array took `trust_dates`. The input had been read three times, and each reading has a general answer.
+
+| Reading | Now |
+| --- | --- |
+| The watcher's, for the checksum, as a task opens the file | It stays, for any file of up to 64 MiB. It is the one that reaches storage |
+| The task's own, a moment later on the same host | The host's page cache serves it. The modelled server has no such cache, and counts it |
+| The leader's as the step ends, for mounts whose stamps hide an edit | Only if a second attempt has read the file too, or it has at most 1 MiB. A node lists such a file a second time. One attempt alone cannot disagree with another |
+
+On a FUSE mount with the kernel's cache, 16 tasks that each read a file of 8 MiB asked the server for 128 MiB, in one run. NFS and Lustre were not tried.
+The modelled server counts the input twice again, so `bench/python` will miss its target for the traffic, and take longer at 250 MB/s.
+
+## The output's links
+
+A large file of the output is a hard link of the last step's, so to edit it in place changed `result.files`.
+
+| Option | Verdict |
+| --- | --- |
+| Copy them all | Right, but it writes the output twice, from one host. It is what an unwatched script or a notebook now does |
+| Make them read-only | Root and `chmod` get through, and other jobs' outputs may be edited |
+| **Part the two before the script writes** | Chosen. The watcher stops that call anyway, and finds the step's file by its inode, so a renamed output counts too |
+
+Anybody else's write moves the file's date. `result.files` and a rerun look at those dates, and then the checksum decides. A path that the script has taken earlier, and reads after such an edit, is not checked again.
+
 ## Where the time still goes
 
 - **Fresh pages** are still 42% of the sort's samples: the node's for the pairs, and the page cache's for the output. On this virtual machine the same 500 MB cost the node from 0.2 to 1.3 s, from run to run. Only a node that gave its pairs' pages back as it reduces could spare some.
 - **The sample** is a step of its own, with new workers, and takes 0.3 to 0.8 s of a sort or a join.
 - **On the server,** a worker computes or waits, and never both. So the rechunk takes about the sum of 4.1 s of transfer and its 2.4 s on a local disk.
 - **The output is read once for its sums, and then read back twice.**
+- **The libraries' own work** is most of the join. Run alone in one process, its steps took 5.8 s of processor time, of which Polars' reading, joining and writing had 3.8, and cutting and packing the rest. That is one run, on a shared machine.
 
 ## Wrong guesses
 
+- That Arrow's allocator costs the workers their fresh pages. With the C library's in its place, the join took 4.7 to 6.3 s against 4.1 to 6.1, and the sort 3.0 to 3.7 against 3.2 to 4.4. Those are four alternating runs each, of a development build on two cores, under a load of 90. It was not kept.
 - Arrow's `to_numpy` and `take` import pandas in each worker, if that is installed. Numbers now go by their buffers.
 - Polars 2 reads `POLARS_MAX_THREADS` as it is imported, and not on first use, so each worker had a thread for every core. It now reads that again.
 - The copy of a reducer's files was 20% of the sort's samples, so the link was to save most of a second. On a busy disk, the wait for the sync took its place.

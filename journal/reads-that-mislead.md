@@ -1,5 +1,7 @@
 # Reads that mislead: noise, fading and foreign sequence
 
+The rules for exons and lone introns below have since given way to [one model](further-copies.md).
+
 **The problem.** On clean NovaSeq reads at 45x, d638dbd3 made no error in 360 variants. Other tools' bug reports, replayed on made-up reads, showed three ways
 in which it fell behind both rivals. All figures here are from `bench/accuracy --seed 561204`, or from simulations that the text describes.
 

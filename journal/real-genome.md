@@ -169,9 +169,10 @@ The bytes and the recall were the same in each round. Traffic was counted once, 
 | The mix's recall: SNPs, indels | 98.84%, 98.84% | **98.76%**, 98.84% |
 | Idle cores in the mix's job, which lasts seconds | 23% to 24% | 26% to 27% |
 
-- **The mix takes 0.67 to 0.78 of the time, but the trio 1.10 to 1.39, and ordinary pairs 1.01 to 1.20.** The trio's aligning is back near d638dbd3's, so most of the rise lies outside the aligner. We did not profile it.
-- **A CRAM input passed 2.44 times, where [a68bdbaf's passed 1.19](#passes-over-a-cram-input).** That count had another seed, a smaller genome and another machine. We have not found why they differ.
+- **The mix takes 0.67 to 0.78 of the time, but the trio 1.10 to 1.39, and ordinary pairs 1.01 to 1.20.** The trio's aligning is back near d638dbd3's, so most of the rise lies outside the aligner. [It has since been profiled.](why-real-reads-got-slower.md)
+- **A CRAM input passed 2.44 times, where [a68bdbaf's passed 1.19](#passes-over-a-cram-input).** That count had another seed, a smaller genome and another machine. [They count different things.](where-the-bytes-go.md)
 - The recall of SNPs fell about as much as [on seed 41](#the-snps-that-were-lost), where most of it was Y. This seed's were not traced.
+  Seed 41 was traced again at 3.1 Gb, where f27e194a has 98.94% and d638dbd3 99.01%. Of the 54 SNPs between them, 49 are heterozygotes on Y. Of the 75,070 others, 7 are lost and 2 gained, five of them by a `QUAL` of 2 to 10 that crossed the filter.
 - The ordinary pairs are still like the trio: within 3% in the share that is proved, and in each output's bytes.
 - CRAM 3.1, and a job of a minute, were not run.
 
@@ -180,4 +181,4 @@ The bytes and the recall were the same in each round. Traffic was counted once, 
 [One value for each pair](one-value-a-pair.md) and [smaller CRAMs](whole-containers.md) came later.
 
 - **Cutting noisy tails before the search.** The prototype saved 0.55 µs on other real reads, and changed 80 of 3,068 genotypes. The trio's pairs align in 2.6 µs, so there is less to gain.
-- **Profile-guided builds.**
+- **Profile-guided builds.** [A later page](why-real-reads-got-slower.md) says why.

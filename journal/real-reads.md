@@ -55,6 +55,15 @@ The changes were not timed one by one. They left the evidence of both sets as it
 - A column is dismissed by its counts where 20 reads match for each mismatch.
 - The belief in a read without errors comes from a table.
 
+## What the Mendelian errors are
+
+Those of seed 561204 were listed at 13x, 25x and 45x, and nothing was changed for them.
+
+- **Two are in every part of the reads, and look true.** At 27,397 and 63,146 the child has 18 and 26 reads of a one-base deletion, and the parents have 3 and 1 of about 80. These are cell lines, which gather such changes.
+  They make 2 of the 4 errors at 45x, 4 of 10 at 25x, and 8 of 33 at 13x. So at 25x, half of the better rival's 7 cannot be reached without hiding them.
+- **Most others are lengths of long repeats,** where a parent's second allele has too few spanning reads, or is written as two records.
+- **The rest are a parent's allele that no read shows,** at a depth of 3 to 10. Only a prior from the pedigree would mend those. `--ped` only checks kinship, and calling with it would make that check, and this count, circular.
+
 ## What failed
 
 | Tried | Result |

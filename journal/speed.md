@@ -66,3 +66,18 @@ CPU seconds for 100 Mb at 30x of simulated reads, with AVX2, on four cores of a 
 - The stages were first tuned on a crowded machine with AVX-512. There the aligner's first step seemed to halve its time. On the quiet cores it saved a fifth: the two builds had been timed under different loads, and AVX2 gained less.
   Only builds that run side by side, or in turn, can be compared.
 - A first count of idle cores from `/proc/stat` gave about 45% during the map. It had left out the column of niced time, in which map threads run.
+
+## The summary of 0.2.0
+
+Builds from just before 0.2.0 (68276d99, or 3a20d35c at 3.1 Gb) against 0.1.0 (74314151), on 32 quiet cores with AVX2.
+
+| | 0.1.0 | 0.2.0 | Times as fast, at worst: wall, CPU | Goal |
+| --- | --- | --- | --- | --- |
+| 600 Mb at 30x, `--cram --gvcf` | 50.2 to 56.4 s | 13.4 to 15.0 s | 3.51, 3.45 | 3 |
+| The same without them | 20.3 to 23.3 s | 9.9 to 11.1 s | 2.05, 2.05 | 2 |
+| 3.1 Gb at 8x, `--cram --gvcf` | 98.8 to 102.5 s | 26.4 to 32.3 s | 3.05, 2.93 | **3: missed for CPU** |
+| The same without them | 32.9 to 41.1 s | 17.6 to 22.5 s | 1.65, 1.71 | **2: missed** |
+| 1,000 patients of 100 kb, `--cram --gvcf` | 8.2 to 9.1 s | 2.8 to 3.2 s | 2.88, 3.02 | **3: missed for wall** |
+
+In the first row, 12% of the cores' time is idle, against a goal of 5%. Beside the index, 13.1 GB pass through storage by the job's own count, which is level with the goal of 1.05 times
+the input plus twice the output. Slightly more SNPs are found. A haplotype 10% from the reference had [588 errors where 0.1.0 had 645](bugs/calls/call-accuracy-fell.md), but reads of 50 bases or fewer miss about 1% more variants.

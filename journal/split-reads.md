@@ -12,7 +12,7 @@ own (`align/splits.rs`). That reuses the whole aligner, and a test holds the VCF
 - A part is never surer than its primary alignment.
 
 `bench/accuracy --workloads breakpoints` plants deletions, inversions and tandem duplications of 60 to 4,000 bases, at 30x, and
-runs [the guide's recipe](../docs/calling.md#structural-variants). Seeds 561204, 830917 and 294466 were not used in tuning.
+runs [the guide's recipe](../docs/copy-number.md#structural-variants). Seeds 561204, 830917 and 294466 were not used in tuning.
 
 | Of 747 | Found by delly | With exact breakpoints | False calls that pass |
 | --- | --- | --- | --- |

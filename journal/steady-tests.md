@@ -137,3 +137,9 @@ The first whole run in the new layout failed two of 3,462 tests. Neither could b
 
 `a_delivery_outlasts_a_full_disk` failed the first six attempts, and the job must outlast 30 s. Each pause is as long as the outage so far, up to 10 s, so the sixth attempt comes after 26 s if one takes a second, and after 32 s if it takes 1.4.
 The job then gave up, as the guide says that it does. The disk is now full for 28 s, however many attempts that takes. An independent review rejected 25 s, which would miss the attempt at 26. The tests of a listing and of a sliced BAM beside it had not failed, but had the same flaw. Their disks are now full for 25 s and 28 s. A listing is tried three times a second, so its 60 attempts had taken about 20 s.
+
+## A GlusterFS client that had lost a brick
+
+`file_systems::gluster` once waited until its time limit. Its input could not be written, before logstep had started: the client had greeted both bricks within 3 µs, refused the second for a "changed" volume id
+that equalled its own, and logged "Needs remount". We infer a race within the client. The rig now mounts again until both bricks are connected. The scenario and its limits are as they were.
+The race was seen once, so the second mount has not been seen to happen.

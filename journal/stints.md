@@ -50,6 +50,7 @@ and later ones what takes half a stint at the last one's pace.
 | --- | --- |
 | The one key takes long too | That may be the start, so all the rest is tried again, with six times that patience |
 | The slow keys come last | No call gets over an eighth of what has overrun, so each overrun closes in on them |
+| A start takes longer than the quickest call did | Rations shrink until a call has one key, and later calls may take three times as long as that one. At first only the quickest call counted, so `cat; sleep $((RANDOM % 4))` went on with ten keys at a time, as a fault test found |
 | One key is slow | Patience grows by the time that was given up, which bounds the waste |
 | It runs a `grep` that must find something | It is never given up |
 | It fails on few keys | It gets all the rest, and is not given up again |

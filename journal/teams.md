@@ -13,12 +13,12 @@ The plan has eight steps. The first made the stalls into tests. This page has th
 | 2 | One record takes all that is ready | Done |
 | 3 | A sample is dealt to one node | Done |
 | 4 | Teams of one, side by side | Done |
-| 5 | A loss opens no epoch | [Done](#revisions), in jobs with teams |
-| 6 | Teams of several | [Done](#teams-of-several), but the wave of all nodes [remains](#what-remains) |
+| 5 | A loss opens no epoch | [Done](#revisions), and now [in every job](#the-team-of-all) |
+| 6 | Teams of several | [Done](#teams-of-several). The wave of all nodes is now [a team too](#the-team-of-all) |
 | 7 | The last stage and the output by teams | Done, [as errands](errands.md) |
 | 8 | Repair within a team | Only if wanted |
 
-**A sample that needs over half of the nodes still takes a wave of all, which any loss ends.** The sections on homes, teams of one and revisions tell how those steps were built. [Teams of several](#teams-of-several) says what has changed since.
+The sections on homes, teams of one and revisions tell how those steps were built. [Teams of several](#teams-of-several) and [the team of all](#the-team-of-all) say what has changed since.
 
 ## Group commit
 A record has a list of entries. A discard is alone in its record, since what it costs is worked out from the ledger, which lacks the entries before it.
@@ -291,11 +291,63 @@ These are the seconds from the first epoch, with the MB sent to storage in brack
 The model checker has two teams of two among four hosts, whose second members answer a tick late, and replaces a member at each tick. Seeds from 260,000,000,000 have a few groups that each need several nodes,
 and those from 440,000,000,000 a kill a second among 16 samples of four hosts each. `old-bugs.toml` plants five new risks: the checker finds three, and unit tests the two of saves. The checker has no save during a revision.
 
+## The team of all
+The wave of all nodes had its own command, answers, links and loop on each node, and its own way to commit parts early. Any change of members ended it. So hosts had to be kept out while one ran, and no wave could start while they waited.
+
+It is now a team, with the same orders, answers and handling of a revision as any other. `Company::Alone` says what is left of the difference: no team works beside it.
+
+| Deleted | What does its job |
+| --- | --- |
+| `Command::Step`, `Report::step`, `Activity::Wave`, and each view's mesh | A team's. The tree now splits every team's steps, by places. The team of all keeps its links from one wave to the next |
+| `Admission`, `is_epoch_due`, `is_epoch_near` | Nothing. A team outlives a newcomer |
+| `wants_revisions`, which gave most jobs an epoch for each loss | Every job takes revisions |
+| `AwaitingEpoch` | `health`, which already knew that the epoch was ending |
+| A wave's early parts, stints and `least_keys`, and the sizing of the last stage by losses | The last stage is always [ranges](errands.md#the-last-stage), even if it is the only one |
+| `splitters::fewest` and `bytes_a_thread` | Small groups have homes |
+| `are_waves_behind` | Nothing. The first 40 seeds with streams of faults stored 190 MB without it and the other parts of this table, and 209 MB before |
+| The epoch that ended a wave which outlasted `--save-every` | That team is dissolved |
+| Strays of any size after two futile epochs | Halving, below |
+
+**What stays, and why.** `Pacing::limit` and `caution` still size the waves of the team of all by the time between losses. A lost leader ends every team, so that is all that lets a stage of hours get on while leaders keep being lost.
+The team of all also stays the only one that cuts a group or leads to blame. For others to do so, `StageLedger::open` must become a map by group, which is a stored format, and a `Failure` must carry its groups in place of `Milestone::waves`.
+
+The engine's source shrank by only about 90 lines, since halving and the check of attempts are new.
+
+### Halving
+A key that outlasted the time between two losses stopped a job for good, unless a small team could take its group. Seed 440000000001 stalled like that, on a group whose teams had been lost six times by chance.
+The team of all now counts its lost waves against those that end. Beyond two, its pairs are saved, and it is halved for each further one. That settles where half of its waves end. It keeps the leader's host, whose loss ends it anyway.
+Seeds from 450,000,000,000 have one call of 20 s in such a job, and a kill a second that spares only the leader. All of the first eight ended, but two sent storage 2.1 and 2.2 times the calm run's bytes, which fails them.
+One of the first two had failed so on an earlier build, and the storm was then made to spare the calling host too. That was a weakening, and is undone. The milder storm has the seeds from 470,000,000,000.
+We first thought of giving such a group its small teams back. That helps no job without groups, and lets a key that kills hosts take three times as many.
+
+### The same attempts
+Keys that are committed apart must come from the same attempts at their tasks. An epoch used to ensure that by ending the wave. But a revised view accepts all tasks anew, and may take another node's attempt.
+
+| Option | Outcome |
+| --- | --- |
+| End such work at each revision | Not built. A late host would start every reducer of a `stream` job again |
+| Keep hosts out meanwhile | That is `Admission` |
+| Nodes keep their accepted tasks through a revision | Not built. Two nodes may each have had one task accepted, in different views |
+| **Look for a second attempt until every node has claimed** | Chosen. Reports name the tasks that two nodes claim. One of those, or any lost node, ends the work unless its tasks were saved |
+
+### What the tests found
+- A first stuck write excludes no host, and only ends the view so as to be made again. A revision resumed it instead, and the save took 20 s for 10. Such a verdict now asks for an epoch, in campaigns too.
+- A lost host's attempts were swept only after the next record, which may be an hour away. They now go at once.
+- After one stalled shuffle the job read its ranges from storage, and so never found the host whose writes hung. The only stage now shuffles again.
+- `a_loss_inside_costs_its_wave_and_that_members_tasks` had been given frequent losses in 116501a1, after it failed. That hid no lost work. After a lone loss, idle nodes help the home until the team of all takes its group. The test now has both cases.
+
+### Lost and silent leaders
+The pairs of samples were saved after half a host's mean life, which is 4 s among eight hosts that lose one a second. They are now left to run again, as long as some team has ended within such a life.
+Seeds from 460,000,000,000 kill the leader every 3 s, where a team needs about two. They still fail: of three, one passed, and two did not end in three times their calm time, at 1.8 and 2.1 times its bytes.
+Before that rule, the first of those had sent 2.1 times, and the second had ended at 2.4. So it trades time for bytes, and is no bound: a team that dies with its leader has written its files in vain.
+
+A paused leader was waited for until `--suspect-after`, while nodes had work for a second or two. Its children in the tree now ask for haste after 3 s, if its last orders said that no unsaved work was over 20 s old.
+In one run on four hosts with `--suspect-after 120s`, a paused leader was replaced after 15 s, which is the eighth that haste allows. The benchmark of pauses was not run again, and nor was any other.
+
 ## What remains
-- **The wave of all nodes is still a second path,** with `Admission`, `is_epoch_near`, `splitters::fewest`, `AwaitingEpoch` and the pacing by the cluster's losses. Jobs without groups or with slow chains take it, and only it cuts a group, repairs damage and blames a host.
-  For teams to do those, `StageLedger::open` must become a map by group, and a `Failure` must carry its stage and groups in place of `Milestone::waves`. The tree must also split a team's steps, as it does those of all.
 - A lost leader ends every team's wave.
-- A team's links are not measured, so a slow one is found only in a wave of all.
+- A lone sample that was spread before the first loss has its pairs saved, so storage gets up to three times its calm bytes.
+- A team's links are not measured, so a slow one is found only by the team of all.
 - A sample with a narrow sequence gets no home on nodes of over eight threads.
 - A silent node still holds up the teams below it in the tree until it is dropped. On average that is about four nodes among 8,000.
 - Each revision has the whole view in the log: 360 kB at 8,000 hosts. Gossip carries [only the change](membership.md).

@@ -41,3 +41,25 @@ time since the last cut, as in CUBIC.
 
 When tasks are scarce, rounding gave them to the same few hosts in every tick. Orders now round by a
 hash of the first task.
+
+## One late answer
+
+On 250 machines, the calm map left a quarter of the server's link idle, and its rate swung between 40 and 120 MB/s. We suspected the leader's host.
+But in those records 2.6% of the leader's look-ups took over 200 ms, and 3.8% of the other hosts'. So late answers were everybody's, most likely from lost packets.
+Each cut the window by up to 40%, and again every half second until it came, so the window fell at random.
+
+We tried other cuts on a throwaway model of that server, with those delays, 20 seeds each. It gave 3.8% of late probes for the old rule without being fitted to that.
+
+| For a delay that has not lasted a second | The link is busy | Probes that are late |
+| --- | --- | --- |
+| Up to 40%, as before | 83% | 3.8% |
+| **A tenth, once** | 93% | 6.3% |
+| A twentieth, once | 94% | 7.0% |
+
+Not to cut at all was not tried, since healthy hosts were once dropped at 10% loss. Nor was a probe on several hosts. [On 499 machines](499-machines.md) the window stayed about 110, and the map took 110 s for a floor of 105.
+The price is a longer queue: commits there took up to 13 s.
+
+## A window that nothing fills
+
+The window grew whenever nodes asked for more than it allowed, even if there was no task to deal. While sources were being listed, a quick server so got a window of thousands, and then all those tasks at once.
+It now grows only while more tasks are pending than it has room for.

@@ -1,5 +1,7 @@
 # Where the time goes
 
+[Later runs on 499 machines](499-machines.md) have a page of their own, and correct two of this one's guesses.
+
 **At ae950e03, 8,000 nodes on 250 machines took 279 and 292 s, which is 1.5 to 1.6 times the floor.** The goal of 1.15 is missed. d4768b8f took 308 s, and d638dbd3 376 s.
 **With a host lost every 5 s they took 238 and 265 s, and storage received hardly more.** So both goals for losses are met there. Four large patients took 1.24 times their calm run, against a goal of 1.2.
 The time now goes to the index, and to a map that leaves a quarter of the server's link idle. The runs of [d4768b8f](#with-teams-revisions-and-errands) and [d638dbd3](#the-question-at-d638dbd3) are further down.

@@ -3,7 +3,7 @@
 #   rattler-build build --recipe packaging/recipe.yaml --output-dir target/conda
 package:
   name: logstep
-  version: 0.2.0
+  version: 0.3.0
 
 source:
   path: ..

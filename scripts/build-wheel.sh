@@ -17,6 +17,9 @@ echo "INPUT($zlib/libz.a)" >"$zlib/libz.so"
 # The system's libclang, which bindgen uses, may not find zig's C headers. The system's will do for it.
 export BINDGEN_EXTRA_CLANG_ARGS="-idirafter $(cc -print-file-name=include) \
   -idirafter /usr/include/$machine-linux-gnu -idirafter /usr/include"
+# These save a campaign up to 6% of its CPU time, and make the build three times as long. So only the wheel has them.
+# See journal/why-real-reads-got-slower.md.
+export CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1
 rm -rf target/wheels
 PATH=$work/tools/bin:$PATH CFLAGS=-I$zlib RUSTFLAGS="-L native=$zlib" \
   maturin build --release --zig --compatibility manylinux2014 --target "$target" \

@@ -55,6 +55,18 @@ cp reads/P0001/00000_R1.fq.gz fourth_R1.fq.gz
 (cat samples.csv && echo P0004,P0004,0,fourth_R1.fq.gz,fourth_R2.fq.gz) >four.csv
 fails "${call[@]/samples.csv/four.csv}" --reuse done --output reusing --keep-going
 
+# `joined` is made of gVCFs, and `tools` has a command's results.
+printf '%s\n' patient,sample,gvcf P0001,P0001,done/samples/P0001.g.vcf.gz P0002,P0002,done/samples/P0002.g.vcf.gz >gvcfs.csv
+run logstep call --reference ref.fa --samples gvcfs.csv --output joined --pgen "${few[@]}"
+run "${call[@]}" --output tools --reuse done --each 'when=date +%N >{out}/nanoseconds'
+
+# A sample whose evidence is large enough to have an outline. Its reads and the index would only fill the archive.
+mkdir ../large && cd ../large
+run logstep simulate --output . --patients 1 --genome-size 3M
+run logstep index ref.fa
+run logstep call --reference ref.fa --samples samples.csv --output done "${few[@]}"
+find . -mindepth 1 -maxdepth 1 ! -name ref.fa ! -name done -exec rm -r {} +
+
 # An unfinished campaign whose reference has an ALT contig, as Ensembl names them.
 mkdir ../alt && cd ../alt
 run logstep simulate --output . --patients 2 --genome-size 10000 --depth 2

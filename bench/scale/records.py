@@ -83,15 +83,18 @@ class Stretch:
 
 
 class Machine:
-    def __init__(self, record: dict[str, Any], run: "Run") -> None:
+    def __init__(self, record: dict[str, Any], log: str, run: "Run") -> None:
         profile = record["profile"]
+        lines = (line.partition(" ") for line in log.splitlines())
+        self.log = [(float(at) - run.started, text) for at, _, text in lines]
         self.index, self.speed, self.requests = (
             record["index"],
             profile["speed"],
             profile["requests"],
         )
         self.status = record["status"]
-        self.is_lost = any(kind != "timed out" for kind, *_ in record["faults"])
+        planned = [at for kind, _, at in record["faults"] if kind != "timed out"]
+        self.is_lost, self.lost_at = bool(planned), min(planned, default=math.inf) - run.started
         self.cores, self.nodes = record["cores"], record["nodes"]
         self.started, self.ended = profile["started"] - run.started, record["ended"] - run.started
         self.marks = [(self.started + at / 1000, name) for at, name in profile["marks"]]
@@ -105,6 +108,9 @@ class Machine:
             end = start + sample.milliseconds / 1000
             self.stretches.append(Stretch(start, end, sample, self._split(sample, start, end, run)))
             start = end
+
+    def said(self, words: str) -> list[float]:
+        return [at for at, text in self.log if words in text]
 
     def marked(self, name: str) -> list[float]:
         return [at for at, mark in self.marks if mark == name]
@@ -138,17 +144,20 @@ class Run:
     """`name` is the run's folder and the part's name, such as calm/1-campaign_cohort."""
 
     def __init__(self, source: Path, name: str, server_mbit: float) -> None:
-        records, counters = [], ""
+        by_folder, logs, counters = {}, {}, ""
         # A job that was given up has none.
         self.report: dict[str, Any] = {}
         for path, content in files_in(source):
             if path.name == "links.tsv":
                 counters += content.decode()
             elif path.match(f"{name}.json"):
-                records.append(json.loads(content))
+                by_folder[path.parent] = json.loads(content)
+            elif path.match(f"{name}.log"):
+                logs[path.parent] = content.decode()
             elif path.match(f"{name}.job"):
                 self.report = json.loads(content)
-        records = [record for record in records if "profile" in record]
+        by_folder = {folder: it for folder, it in by_folder.items() if "profile" in it}
+        records = list(by_folder.values())
         if not (records and counters):
             raise SystemExit(f"{source} lacks {name}.json or links.tsv")
         self.started = min(record["started"] for record in records)
@@ -159,7 +168,9 @@ class Run:
         # When each was committed.
         self.waves = [(at, event) for at, event in events if event["event"] == "wave"]
         self.sealed = events[-1][0] if events else math.inf
-        self.machines = [Machine(record, self) for record in records]
+        self.machines = [
+            Machine(it, logs.get(folder, ""), self) for folder, it in by_folder.items()
+        ]
         self.survivors = [machine for machine in self.machines if not machine.is_lost]
         self.ended = max(machine.ended for machine in self.survivors)
 

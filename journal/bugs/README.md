@@ -7,12 +7,12 @@ Many pages are of mechanisms that [pinned sheets](../pinned-sheets.md), [the fen
 
 | Area | Pages |
 | --- | --- |
-| [Open](open/README.md) | 18 |
-| [The state folder and the output](storage/README.md) | 100 |
+| [Open](open/README.md) | 14 |
+| [The state folder and the output](storage/README.md) | 101 |
 | [Hosts, waves and failures](control/README.md) | 104 |
-| [Launching, planning, mounts and inputs](launch/README.md) | 81 |
+| [Launching, planning, mounts and inputs](launch/README.md) | 82 |
 | [Reads, references and calls](calls/README.md) | 81 |
-| [Sheets, reuse and deliveries](samples/README.md) | 53 |
+| [Sheets, reuse and deliveries](samples/README.md) | 56 |
 | [`stream`, and what tasks use](commands/README.md) | 70 |
 | [Python jobs](python/README.md) | 109 |
 | [Memory and other resources](memory/README.md) | 13 |

@@ -34,6 +34,9 @@ _FOREIGN_ORDER = b"\x8c\x01>" if sys.byteorder == "little" else b"\x8c\x01<"
 
 Frames = Iterator["tuple[bytes, bytes]"]
 Function = Callable[..., Any]
+_READ_ONLY = "A global array is read-only in a worker: use its `.copy()` there"
+# For code that may only ask for an array as if to write it.
+WANTS_WRITABLE = f"{_READ_ONLY}, even if only to read it"
 
 
 class Failure(Exception):
@@ -44,8 +47,9 @@ class Failure(Exception):
         frames = traceback.extract_tb(error.__traceback__)
         own = [it for it in frames if os.path.dirname(it.filename) != os.path.dirname(__file__)]
         lines = traceback.format_list(own) + traceback.format_exception_only(type(error), error)
-        if not isinstance(error, OSError) and re.search("read-?only", lines[-1]):
-            lines.append("A global array is read-only in a worker: use its `.copy()` there")
+        if not isinstance(error, OSError) and re.search("read-?only|not writ", lines[-1]):
+            is_a_write = re.search("(destination|output array) is read-only", lines[-1])
+            lines.append(_READ_ONLY if is_a_write else WANTS_WRITABLE)
         heading = "Traceback (most recent call last):\n"
         super().__init__(f"{call} {argument!r:.200} raised\n{heading}{''.join(lines).rstrip()}")
 

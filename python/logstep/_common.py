@@ -13,6 +13,7 @@ import pickle
 import random
 import re
 import sys
+import zlib
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -242,7 +243,7 @@ class Watch:
         self._seeded: list[_Seeded] = []
         self._files = {id(it): (name, it) for name, it in doubtful if Sought.is_possible(it)}
         self._sought: list[Sought] = []
-        self._writable: list[tuple[str, Any, bytes]] = []
+        self._writable: list[tuple[str, Any, object]] = []
         self._renewed = {**_globals(), **of_packages}
         self.calls_seed = calls_seed
         self._calls = 0
@@ -251,10 +252,11 @@ class Watch:
         # A byte for each doubt. All workers share them, so that one warning does for the host.
         self._has_warned = mmap.mmap(-1, len(self._renewed) + len(variables))
 
-    def protect_arrays(self) -> None:
+    def protect_arrays(self, *, lends_all: bool) -> None:
         """Before workers are forked. Makes those in variables and in small containers read-only.
 
         The smallest are compared instead, since compiled code often asks for one as if to write it.
+        So are the rest if it `lends_all`.
         """
         stack, seen, arrays = [(name, read()) for name, read in self._variables], set(), []
         while stack and "numpy" in sys.modules:
@@ -267,8 +269,8 @@ class Watch:
         room = _WRITABLE_BYTES
         for name, array in sorted(arrays, key=lambda pair: pair[1].nbytes):
             room -= array.nbytes
-            if room >= 0 and array.flags.forc and not _is_mapped(array):
-                self._writable.append((name, array, array.tobytes("A")))
+            if (lends_all or room >= 0 and array.flags.forc) and not _is_mapped(array):
+                self._writable.append((name, array, _content_of(array)))
             else:
                 array.flags.writeable = False
 
@@ -303,7 +305,7 @@ class Watch:
             if file.has_gone_on():
                 raise JobFailed(_SHARED_FILE.format(file.variable))
         for variable, array, content in self._writable:
-            if array.tobytes("A") != content:
+            if _content_of(array) != content:
                 raise JobFailed(
                     f"a function changes `{variable}`. A global array is read-only in a worker: use "
                     "its `.copy()` there"
@@ -320,6 +322,14 @@ class Watch:
             if not self._has_warned[number] and look() != first:
                 self._has_warned[number] = 1
                 warn(warning)
+
+
+def _content_of(array: Any) -> object:
+    """Of a large one, only checksums."""
+    if array.nbytes <= _WRITABLE_BYTES:
+        return array.tobytes("A")
+    flat, items = array.ravel("K"), max(1, _WRITABLE_BYTES // array.itemsize)
+    return [zlib.crc32(flat[at : at + items].tobytes()) for at in range(0, flat.size, items)]
 
 
 def _is_mapped(array: Any) -> bool:

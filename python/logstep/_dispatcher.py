@@ -48,6 +48,7 @@ def workers(
     limiters = _inherited.thread_limiters()
     _inherited.end_idle_threads()
     ours, theirs = socket.socketpair()
+    working = os.getcwd()
 
     def dispatch() -> None:
         ours.close()
@@ -66,7 +67,7 @@ def workers(
             sys.__stdin__.close()
         _inherited.limit_threads(limiters)
         prepare()
-        _Dispatcher(listener, theirs, inherited, serve, are_watched).run()
+        _Dispatcher(listener, theirs, inherited, serve, are_watched, working).run()
 
     with ours:
         with theirs, socket.socket(socket.AF_UNIX) as listener:
@@ -82,6 +83,16 @@ def workers(
             ours.shutdown(socket.SHUT_RDWR)
             with suppress(ChildProcessError):
                 os.waitpid(dispatcher, 0)
+            _enter_again(working)
+
+
+def _enter_again(working: str) -> None:
+    """The working folder of that name, if this process is left in a mount that has been detached."""
+    try:
+        os.getcwd()
+    except OSError:
+        with suppress(OSError):
+            os.chdir(working)
 
 
 class _Dispatcher:
@@ -92,9 +103,10 @@ class _Dispatcher:
         inherited: set[int],
         serve: Serve,
         are_watched: bool,
+        working: str,
     ) -> None:
         self._listener, self._script, self._are_watched = listener, script, are_watched
-        self._inherited, self._serve = inherited, serve
+        self._inherited, self._serve, self._working = inherited, serve, working
         self._nodes: dict[int, socket.socket] = {}
         self._trails: dict[int, Trail] = {}
         self._dead: dict[int, Death] = {}
@@ -167,6 +179,7 @@ class _Dispatcher:
             *self._nodes.values(),
         ):
             other.close()
+        _enter_again(self._working)
         if self._are_watched:
             _watcher.hand_over(node_process)
         with suppress(ConnectionError):

@@ -1,7 +1,7 @@
 """The environment that a run of the job began with, which every script and worker gets.
 
-The lead keeps it in `runs/N.environment`, which only its owner can read. That loses its values once
-the output is there, since they may be secrets.
+The lead keeps it in `script/N.environment`, which only its owner can read. That loses its values
+once the output is there, since they may be secrets.
 """
 
 from __future__ import annotations
@@ -14,6 +14,7 @@ from typing import Callable, Iterable, Mapping
 
 from . import _descriptors, _lead, _outline, _restart, _salt
 from ._errors import JobFailed, warn
+from ._runs import folder_in
 from ._storage import digest, exists, is_recorded, keep, names_in, recall, refresh_name, revise
 from ._watcher import ask
 
@@ -33,7 +34,7 @@ class Frozen:
     """Of one run. `salt` is a secret of the state folder, and `host_vars` are the user's."""
 
     def __init__(self, state: str, run: int, salt: str, host_vars: list[str]) -> None:
-        self._file, self._salt = Path(state, "runs", f"{run}{_SUFFIX}"), salt
+        self._file, self._salt = folder_in(state) / f"{run}{_SUFFIX}", salt
         self._host_vars, self._folder = host_vars, os.path.dirname(os.path.abspath(state))
         self._launched = _salt.first_environment()
 

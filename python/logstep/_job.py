@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import os
+import re
 from contextlib import suppress
 from functools import cached_property, partial
 from pathlib import Path
 from typing import Any, Callable, Iterable
 
 from . import _engine, _exits, _frozen, _lead, _salt, _stops, _table_files, _watcher
-from ._calls import PairStep, Step, Tasks
+from ._calls import WANTS_WRITABLE, PairStep, Step, Tasks
 from ._causes import Causes
 from ._dispatcher import workers
 from ._errors import JobFailed, reporting_storage, say, warn
@@ -21,7 +22,7 @@ from ._outline import Outline
 from ._output import Output
 from ._own_code import read_sources, source_of
 from ._result import LIST, NO_FILES, REPAIR, Result
-from ._runs import Runs
+from ._runs import Runs, folder_in
 from ._saved import CACHE_SECONDS, UNHEARD, SavedStep, Verdict, has_work, refuse_if_unheard
 from ._script_inputs import ScriptInputs
 from ._storage import (
@@ -47,6 +48,8 @@ _NOTHING: Any = object()
 _PUBLISHED: dict[str, str | None] = {}
 # In `assume_unchanged`: the user's word that what unwatched tasks have read and written is as it was.
 _UNWATCHED_FILES = "unwatched files"
+# How the engine says that a function is to blame, and not the state of the saved work.
+_TASKS_FAILURE = re.compile(r"^(\d+ tasks have|task \d.*|.*reduce.*) failed")
 
 
 class Job:
@@ -93,8 +96,8 @@ class Job:
         self._step_of_other_salt: int | None = None
         # The latest step, if it has failed for this one of several hosts.
         self._failed: SavedStep | None = None
-        # The number of the latest step whose tasks have failed in this launch.
-        self._last_to_fail = 0
+        # The number and the settings of the latest step whose tasks have failed in this launch.
+        self._last_to_fail: tuple[int, dict[str, str]] = 0, {}
 
     @property
     def is_first_host(self) -> bool:
@@ -140,7 +143,7 @@ class Job:
         # Launch scripts number their hosts so. Any other number may be a taxon's.
         if os.environ.get("HOST") == str(self._options.get("host_index")):
             host_vars = [*host_vars, "HOST"]
-        self._frozen = _frozen.Frozen(self._state, self._run, salt, host_vars)
+        self._frozen = patiently(lambda: _frozen.Frozen(self._state, self._run, salt, host_vars))
         self._is_open, self._script = True, os.getpid()
         return self
 
@@ -165,7 +168,7 @@ class Job:
         revise(self._restarts_record(), self._restarts() + 1)
 
     def _restarts_record(self) -> Path:
-        return Path(self._state, "runs", f"{self._run}.restarts")
+        return folder_in(self._state) / f"{self._run}.restarts"
 
     def _restarts(self) -> int:
         refresh_name(record := self._restarts_record())
@@ -232,6 +235,7 @@ class Job:
         # Another command's steps may have written over this one's files.
         leads = self._lead.leads()
         self._destination.publish(self._last, self._run, self._place)
+        self._last._publisher = os.getpid()
         _PUBLISHED[self._output] = _watcher.running_cell()
         self._frozen.forget()
         if leads:
@@ -343,6 +347,18 @@ class Job:
                 _stops.stop()
 
     def _run_step(self, step: Step, parts: dict[str, Any], chunksize: int | None) -> Result:
+        """Large arrays are compared after each call only if the step cannot do with read-only ones."""
+        try:
+            return self._try_step(step, parts, chunksize, lends_arrays=False)
+        except JobFailed as error:
+            if WANTS_WRITABLE not in str(error):
+                raise
+        self._catch_up()
+        return self._try_step(step, parts, chunksize, lends_arrays=True)
+
+    def _try_step(
+        self, step: Step, parts: dict[str, Any], chunksize: int | None, *, lends_arrays: bool
+    ) -> Result:
         items, number = parts["tasks"], len(self._results) + 1
         folder = self._folder_of(number)
         patiently(self._runs.check_folder)
@@ -357,9 +373,11 @@ class Job:
         places = input_places(listed, ignored)
         seen = _watcher.WATCHER.seen[self._seen_counted :]
         self._spare_old_output(identity, seen)
-        saved = SavedStep(
-            folder, number, identity, self._lead.number, places, self._runs.state, self._overwrites
-        )
+        # The script has gone on without the step that has failed, so its work is of no more use.
+        failed_step, settings = self._last_to_fail
+        overwrites = self._overwrites or failed_step == number and settings != identity.settings
+        job, state = self._lead.number, self._runs.state
+        saved = patiently(lambda: SavedStep(folder, number, identity, job, places, state, overwrites))
         verdict = self._lead.meet(number, lambda: patiently(lambda: self._judge(saved, seen)))
         if number == 1:
             patiently(lambda: self._frozen.enter(identity.words))
@@ -379,7 +397,7 @@ class Job:
             self._series.wait_no_longer()
         _watcher.ask_of(self._lead.number, "begin_step", step=number)
         if self._series.must_run(is_saved):
-            self._launch(step, saved, verdict, is_saved, named_inputs(listed))
+            self._launch(step, saved, verdict, is_saved, named_inputs(listed), lends_arrays)
             # A client may remember the folder that has just been replaced.
             patiently(lambda: wait_for(lambda: exists(os.path.join(folder, LIST)), CACHE_SECONDS))
         try:
@@ -412,6 +430,7 @@ class Job:
             # The state folder of a finished job may be read-only.
             with suppress(OSError):
                 result.files.mkdir()
+        patiently(lambda: _watcher.ask_of(job, "end_step"))
         result._notes_reading = saved.is_judged_here
         self._results.append(result)
         return result
@@ -475,7 +494,13 @@ class Job:
         return saved.judge(settings, has_others=bool(self._place.launch))
 
     def _launch(
-        self, step: Step, saved: SavedStep, verdict: Verdict, is_saved: bool, inputs: list[str]
+        self,
+        step: Step,
+        saved: SavedStep,
+        verdict: Verdict,
+        is_saved: bool,
+        inputs: list[str],
+        lends_arrays: bool,
     ) -> None:
         identity, ask = saved.identity, partial(_watcher.ask_of, self._lead.number)
         if self._step_of_other_salt and identity.uses_sets():
@@ -488,7 +513,7 @@ class Job:
         environment = patiently(lambda: self._frozen.for_workers(identity.words))
 
         def prepare() -> None:
-            watch.protect_arrays()
+            watch.protect_arrays(lends_all=lends_arrays)
             _frozen.apply(environment)
 
         if not is_saved:
@@ -512,9 +537,8 @@ class Job:
             files = partial(OpenFiles, ask("open_changed"), unfenced)
             work = partial(serve, step, watch, identity.draws, causes, self._state, files)
             with workers(prepare, work, identity.locks, not self._options.get("unwatched")) as at:
-                self._series.run_step(
-                    [*arguments, f"--workers={at}"], lists, overwrites=verdict.is_damaged
-                )
+                overwrites = verdict.is_damaged or saved.overwrites
+                self._series.run_step([*arguments, f"--workers={at}"], lists, overwrites=overwrites)
             causes.forget()
         except JobFailed as error:
             if f"{folder} exists and is not this job's output" in str(error):
@@ -526,15 +550,8 @@ class Job:
             # This host's engine may have woken from a pause to find that the others have finished.
             if verdict.is_damaged or not (self._place.launch and saved.holds()):
                 self._failed = saved if self._place.launch and not verdict.is_damaged else None
-                if "the job has changed" not in str(error):
-                    self._last_to_fail = saved.number
-                elif self._last_to_fail == saved.number:
-                    # The script would catch `JobFailed` again, and blame a step that has not run.
-                    raise SystemExit(
-                        f"logstep: step {saved.number} has failed with some of its tasks saved, so "
-                        "no other step can take its place. Catch the error inside your function, "
-                        f"or pass overwrite=True to discard those tasks.\n{error}"
-                    ) from None
+                if _TASKS_FAILURE.search(str(error)):
+                    self._last_to_fail = saved.number, saved.own_settings
                 raise error from causes.find(str(error))
         if saved.is_judged_here:
             with suppress(OSError):

@@ -16,7 +16,7 @@ from typing import Callable, Iterator
 
 from . import _engine
 from ._errors import JobFailed, warn
-from ._result import FILES, LIST, Result, read_list
+from ._result import FILES, LINKED_BYTES, LIST, Result, read_list
 from ._runs import Runs
 from ._storage import (
     exists,
@@ -29,6 +29,7 @@ from ._storage import (
     wait_for,
 )
 from ._views import View
+from ._watcher import WATCHER
 
 # As long as the engine waits for hosts to start.
 _VOTE_SECONDS = 30
@@ -38,8 +39,6 @@ _TURN_BYTES_A_SECOND = 20e6
 _PATHS_KEPT = 1000
 # Each file is synced, and storage takes many such calls at once.
 _COPYING_THREADS = 16
-# A smaller file costs little to copy.
-_LINKED_BYTES = 256 << 10
 _ACCESS = "system.", "security."
 # Snakemake leaves this in a folder that is a rule's output.
 _TIMESTAMP = ".snakemake_timestamp"
@@ -325,8 +324,9 @@ class Output:
 def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
     """With the list. Tasks' large files are linked instead, where a copy would get the same access.
 
-    A write to such a file in the output damages the step too, which a rerun then does again. So
-    one that others may write is copied, and so is one that an earlier output still has.
+    The watcher parts the two before the script writes to such a file. Anybody else's write damages
+    the step, which a rerun then does again. So one that others may write is copied, and so is one
+    that an earlier output still has.
     """
     shutil.copyfile(source / LIST, target / LIST)
     sync(target / LIST)
@@ -334,7 +334,7 @@ def _copy_files(source: Path, target: Path, sizes: dict[str, int]) -> None:
     is_owners_alone = not (target / LIST).stat().st_mode & (stat.S_IWGRP | stat.S_IWOTH)
 
     def copy(name: str) -> None:
-        if name.startswith(f"{FILES}/") and sizes[name] >= _LINKED_BYTES:
+        if name.startswith(f"{FILES}/") and sizes[name] >= LINKED_BYTES and WATCHER.is_watching:
             # It may be on another file system, or on one without links.
             with suppress(OSError):
                 is_shared = (source / name).stat().st_nlink > 1

@@ -12,6 +12,7 @@ import json
 import os
 import pickle
 import struct
+import time
 import zlib
 from bisect import bisect_right
 from contextlib import suppress
@@ -20,7 +21,7 @@ from itertools import accumulate
 from pathlib import Path
 from typing import Any, Iterable, Iterator
 
-from . import _engine, _keys
+from . import _engine, _keys, _watcher
 from ._errors import JobFailed, reporting_storage
 from ._keys import Key
 from ._storage import (
@@ -37,10 +38,14 @@ from ._storage import (
 
 LIST = "checksums.tsv"
 FILES = "files"
+# A smaller one of those costs little to copy into the output.
+LINKED_BYTES = 256 << 10
 # An empty folder in the state folder.
 NO_FILES = "no-files"
 # A setting that has the engine do a damaged step again. It is no part of what the step is.
 REPAIR = "the repair"
+# Looks at the dates of linked files are never put off until they have taken a tenth of this.
+_CREDIT_SECONDS = 60
 _HEAD = struct.Struct("<II")
 _CRC64_POLYNOMIAL = 0x9A6C9329AC4BC9B5
 
@@ -60,6 +65,11 @@ class Result:
         self._folder, self._state = folder, state
         # In the lead. A resume then checks the step before its script can come upon any damage.
         self._notes_reading = False
+        # In a script that has published it: that process, the dates at which the files that the
+        # output may share were last found sound, and until when it pays for its looks at them.
+        self._publisher: int | None = None
+        self._dates: list[int] | None = None
+        self._paid_until = 0.0
         refresh_name(folder)
         self._list, text = self._read_list_and_index()
         self._damage_sign = Path(f"{folder}.damaged-{digest(self._list)}") if state else None
@@ -141,6 +151,8 @@ class Result:
         The script and later steps may read these files, but must not change them. For a step that
         has left none, it is empty. An output without files has no such folder.
         """
+        if self._publisher == os.getpid() and self._paid_until < time.monotonic() + _CREDIT_SECONDS:
+            self._check_linked_files()
         if self._file_names() or not self._state:
             return Path(self._folder, FILES)
         return Path(self._folder).with_name(NO_FILES)
@@ -150,6 +162,27 @@ class Result:
 
     def _file_names(self) -> list[str]:
         return [it for it in self._sizes if it.startswith(f"{FILES}/")]
+
+    def _new_dates(self) -> list[int]:
+        """Those that show a write to a file which an output may share."""
+        names = (it for it in self._file_names() if self._sizes[it] >= LINKED_BYTES)
+        made, *dates = (os.stat(Path(self._folder, it)).st_mtime_ns for it in (LIST, *names))
+        return [it for it in dates if it >= made]
+
+    def _check_linked_files(self) -> None:
+        """A loop over very many files spends only a tenth of its time on this."""
+        began = time.monotonic()
+        with reporting_storage(), suppress(FileNotFoundError):
+            dates = self._new_dates()
+            self._paid_until = max(self._paid_until, began) + 10 * (time.monotonic() - began)
+            if dates and dates != self._dates:
+                try:
+                    with _watcher.paused():
+                        _engine.verify(Path(self._folder))
+                except JobFailed as error:
+                    self._paid_until = 0
+                    raise self._damage(f"{error}\nIt has been edited through the output") from None
+            self._dates = dates
 
     def _read(self, name: str) -> bytes:
         with open(os.path.join(self._folder, name), "rb") as file:
@@ -203,7 +236,7 @@ class Result:
         """Leaves a sign of any. Whoever reads one checks nothing."""
         if self._file_names() and self._incomplete_file():
             self._damage("")
-        elif self._file_names() and reads_them:
+        elif self._file_names() and (reads_them or self._new_dates()):
             try:
                 _engine.verify(Path(self._folder))
             except JobFailed as error:

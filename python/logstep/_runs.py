@@ -4,12 +4,12 @@ A *run* lasts from the first step to the output, over any number of launches. A 
 on more than logstep can compare, so `overwrite=True` on a finished job begins a new one. Its number is
 a setting of every step, and so the engine does each again.
 
-    runs/id             Tells this state folder from a later one of the same name.
-    runs/N.environment  See `_frozen`.
-    runs/N.begun        A script has set out to run the job again.
-    runs/N.output-LIST  An output that run N is about to publish, by the digest of its checksums.
-    runs/N.finished     The launch that has published it.
-    runs/N.left/RANK    This script of that launch is at its end, so whoever has its rank is a new one.
+    script/id             Tells this state folder from a later one of the same name.
+    script/N.environment  See `_frozen`.
+    script/N.begun        A script has set out to run the job again.
+    script/N.output-LIST  An output that run N is about to publish, by the digest of its checksums.
+    script/N.finished     The launch that has published it.
+    script/N.left/RANK    This script of that launch is at its end, so whoever has its rank is a new one.
 """
 
 from __future__ import annotations
@@ -35,18 +35,23 @@ from ._storage import (
 )
 
 
+def folder_in(state: str | Path) -> Path:
+    """Of those records. Up to 0.2.0 it had the name of the engine's `runs`, which may be deleted."""
+    return old if exists(old := Path(state, "runs")) else Path(state, "script")
+
+
 class Runs:
     """Claims the state folder, before anything in it is read."""
 
     def __init__(self, state: str, output: str) -> None:
-        self._folder = Path(state, "runs")
         _engine.claim(Path(state), output)
+        self._folder = folder_in(state)
         self.state = OwnFolder(state)
         # The state folder may be moved, alone or with the output.
         self._whole_output = os.path.realpath(output)
         self._output = os.path.relpath(self._whole_output, os.path.realpath(state))
         names = names_in(state)
-        if {"runs", "witnesses"} & {*names} and ("step-1.state" in names or "step-1" in names):
+        if {self._folder.name, "witnesses"} & {*names} and {"step-1.state", "step-1"} & {*names}:
             # No record is older than the id, so a purge by age takes that first.
             require(self._folder / "id")
             require(Path(state, "inputs"))
@@ -58,7 +63,7 @@ class Runs:
     def _is_unused(self, names: list[str]) -> bool:
         """Of the state folder, with these names. Another host may be making the id."""
         others = [it for it in names if not it.startswith(".logstep-draft-")]
-        if others != ["runs"] or not self._folder.is_dir():
+        if others != [self._folder.name] or not self._folder.is_dir():
             return not others
         return all(it.startswith("draft-") for it in names_in(self._folder))
 

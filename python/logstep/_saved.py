@@ -84,7 +84,9 @@ class SavedStep:
     ) -> None:
         self.folder, self.number = folder, number
         self.identity, self._job, self.places = identity, job, places
-        self._state, self._overwrites = state, overwrites
+        self._state, self.overwrites = state, overwrites
+        # Without those that the lead adds.
+        self.own_settings = dict(identity.settings)
         self._digest = digest(sorted(identity.settings.items()))
         self._inputs_record = identity.script_files.name
         self._clearings = identity.script_files.with_suffix(".undone")
@@ -131,17 +133,17 @@ class SavedStep:
         return [names[it] for it in others]
 
     def discard_if_cleared(self) -> str | None:
-        """In the lead, if the job has cleared what the step's tasks have written in a host path.
+        """In the lead, if what the step's tasks have written in a host path has been cleared.
 
         Without `overwrite`, it returns a refusal instead.
         """
         if not (path := ask_of(self._job, "cleared_since", step=self.number)):
             return None
         if self.has_work():
-            if not self._overwrites:
+            if not self.overwrites:
                 return (
                     f"step {self.number} has saved work, but its tasks wrote {path} in a host "
-                    "path, and the script or a later step has since removed or rewritten that. "
+                    "path, and that has since been removed or rewritten. "
                     "Pass overwrite=True to do the step again, or name the file or its folder in "
                     "assume_unchanged= if nothing needs it. Files in logstep.out() are kept with "
                     "their step"
@@ -172,7 +174,7 @@ class SavedStep:
         names = names | {it + IF_ITS_OWN for it in names}
         vouched = {it: accepted[it] for it in accepted if it.partition(": ")[2] in names}
         now = {**vouched, **self.identity.differences, **settings}
-        if now != accepted and (self._overwrites or not self.has_work()):
+        if now != accepted and (self.overwrites or not self.has_work()):
             revise(record, now)
         return vouched
 
@@ -190,7 +192,7 @@ class SavedStep:
                 settings[FILES] = digest(saved._list)
             elif not self.identity.changes_from(saved):
                 repair, is_damaged = self._repair_of(saved)
-            if self._overwrites and (changed or self.identity.changes_from(saved)):
+            if self.overwrites and (changed or self.identity.changes_from(saved)):
                 refuse_if_unheard(os.path.dirname(self.folder))
                 # Only `undo` needs it.
                 with suppress(OSError):
@@ -211,7 +213,7 @@ class SavedStep:
                 f"{self.number} is another than this script's: wait for it, or stop it first"
             )
         settings, saved = dict(verdict.settings), self._result()
-        is_discarded = self._overwrites and saved and settings.get(FILES) == digest(saved._list)
+        is_discarded = self.overwrites and saved and settings.get(FILES) == digest(saved._list)
         if saved and is_discarded and not self._changed_files(0):
             # The lead may have a wrong mount.
             del settings[FILES]
@@ -222,7 +224,7 @@ class SavedStep:
 
     def is_reusable(self) -> bool:
         """Without `overwrite`, one that has changed is refused later."""
-        return self.holds(explains=True) if self._overwrites else bool(exists(self.folder))
+        return self.holds(explains=True) if self.overwrites else bool(exists(self.folder))
 
     def holds(self, *, explains: bool = False) -> bool:
         """If not, the engine decides what to discard, together with the other hosts."""
@@ -270,7 +272,7 @@ class SavedStep:
         if saved._has_been_read() or is_due and is_small:
             saved._look_for_damage()
         saved._look_for_damaged_files(reads_them=is_small)
-        if not (saved._confirm_damage() or self._overwrites and saved._incomplete_file()):
+        if not (saved._confirm_damage() or self.overwrites and saved._incomplete_file()):
             return saved._repair, False
         warn(f"{self.folder} is damaged, so that step is done again")
         return f"{saved._content} {digest([saved._list, saved._repair])}", True

@@ -15,6 +15,7 @@ from itertools import count, takewhile
 from pathlib import Path
 
 from ._result import LIST
+from ._runs import folder_in
 from ._storage import exists, recall, revise, sync
 
 _FOLDER = "superseded"
@@ -25,7 +26,7 @@ class Superseded:
 
     def __init__(self, state: str) -> None:
         self._state, self._kept = Path(state), Path(state, _FOLDER)
-        self._draft, self._undone = self._kept.with_suffix(".draft"), Path(state, "runs", "undone")
+        self._draft, self._undone = self._kept.with_suffix(".draft"), folder_in(state) / "undone"
 
     def has(self, step: int) -> bool:
         """Whether the saved result is the kept one."""

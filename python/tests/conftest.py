@@ -18,7 +18,7 @@ SWITCHES = "FAIL PAUSE SCRIPT LD_PRELOAD TRIP_FILE TRIP_SIGN TRIP_AT TRIP_SIGNAL
 FIRST_LINES = (
     "import functools, logstep, os, sys, time\n"
     "logstep.Job.__init__ = functools.partialmethod("
-    f"logstep.Job.__init__, host_path={SIGNS}, host_var={SWITCHES})\n"
+    f"logstep.Job.__init__, host_path={SIGNS}, host_var={SWITCHES}, assume_unchanged={SIGNS})\n"
 )
 
 

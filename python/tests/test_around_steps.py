@@ -5,6 +5,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import logstep
 import pytest
 from test_faults import await_true
 from test_resumes import Refused
@@ -49,17 +50,37 @@ SWEEPS = """
 """
 
 
-def test_a_step_that_has_not_run_is_not_taken_for_one_more_that_failed(run):
-    said = run(SWEEPS, status=1)
-    assert "3 diverged" in said and "5 diverged" not in said and not os.path.exists("out")
-    assert "no other step can take its place" in said
-    assert "5 is sound" in run(SWEEPS, "--overwrite")
+@pytest.mark.parametrize("option", ["", "--overwrite"])
+def test_a_step_that_has_not_run_is_not_taken_for_one_more_that_failed(run, option):
+    said = run(SWEEPS, option)
+    assert "3 diverged" in said and "5 is sound" in said
+    assert list(logstep.read("out")) == [(n, 1 // (n - 5)) for n in range(4)]
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="it takes the failed step's number")
-def test_that_step_runs_without_overwrite(start):
-    if status_of(start(SWEEPS)):
-        raise Refused
+def test_but_the_same_step_keeps_its_saved_tasks_if_it_is_tried_again(run):
+    run("""
+        def task(n):
+            with open("ran", "a") as ran: ran.write(str(n))
+            yield n, n < 2 or os.stat("go")
+        with logstep.Job("out", threads=1, keep_going=True) as job:
+            try: job.run(range(3), map=task)
+            except logstep.JobFailed: os.mkdir("go"), job.run(range(3), map=task)
+    """)
+    assert Path("ran").read_text().rstrip("2") == "01"
+
+
+def test_an_edit_is_noticed_after_a_step_that_has_taken_a_failed_ones_place(start):
+    Path("table").write_text("a")
+    script = start("""
+        with logstep.Job("out", threads=1) as job:
+            try: job.run([0], map=lambda n: 1 / n)
+            except logstep.JobFailed: job.run([0], map=lambda n: [(n, open("table").read())])
+            open("paused", "w").close()
+            while not os.path.exists("go"): time.sleep(0.01)
+            job.run([0], map=lambda n: [(n, open("table").read())])
+    """)
+    await_true(Path("paused").exists), os.system("printf bb >table; touch go")
+    assert "has read two versions" in script.communicate(timeout=120)[1]
 
 
 DEFAULTS = """
@@ -212,13 +233,10 @@ LINKS = """
 
 
 @pytest.mark.parametrize("arguments", ["link a/table b/table a/table", "link/table a b a"])
-@pytest.mark.xfail(strict=True, raises=Refused, reason="its new target is taken for edited")
 def test_a_script_may_point_a_link_elsewhere_between_steps(start, arguments):
     os.system("mkdir a b; printf a >a/table; printf bb >b/table")
     printed, said = start(LINKS, *arguments.split()).communicate(timeout=120)
-    if "two versions" in said:
-        raise Refused
-    assert printed.startswith("(0, 'a')\n(0, 'bb')\n(0, 'a')\n")
+    assert printed.startswith("(0, 'a')\n(0, 'bb')\n(0, 'a')\n"), said
 
 
 @pytest.mark.parametrize(
@@ -249,7 +267,6 @@ def test_a_script_that_writes_a_makefile_and_runs_make_can_be_run_again(run):
     assert "step 1 is reused" in run(script)
 
 
-@pytest.mark.xfail(strict=True, raises=Refused, reason="the script holds the old mount")
 def test_a_job_outlasts_a_new_mount_of_its_working_folder(run):
     if os.system("unshare --mount true"):
         pytest.skip("it takes root")
@@ -270,5 +287,4 @@ def test_a_job_outlasts_a_new_mount_of_its_working_folder(run):
         umount -l place; mount --bind disk place; touch disk/go; wait
     """
     subprocess.run(["unshare", "--mount", "sh", "-ec", remount], check=True, timeout=200)
-    if not os.path.exists("disk/out"):
-        raise Refused
+    assert os.path.exists("disk/out")

@@ -624,28 +624,23 @@ def test_but_an_empty_dict_is_no_pairs(run):
     run("with logstep.Job('out') as job: assert not list(job.run([0], map=lambda _: {}))")
 
 
-class ReadOnly(Exception):
-    pass
+ASKS_TO_WRITE = """
+    import ctypes, numpy
+    table = numpy.ones({size})
+    def read(_):
+        first = ctypes.c_double.from_buffer(table)
+        {then}
+        yield 0, first.value
+    with logstep.Job("out") as job: print(list(job.run([0], map=read)))
+"""
 
 
-@pytest.mark.parametrize(
-    "size",
-    [
-        1,
-        pytest.param(
-            1 << 20,
-            marks=pytest.mark.xfail(strict=True, raises=ReadOnly, reason="too large to compare"),
-        ),
-    ],
-)
-def test_compiled_code_may_ask_for_a_global_array_as_if_to_write_it(start, size):
-    script = f"""
-        import ctypes, numpy
-        table = numpy.ones({size})
-        read = lambda _: [(0, ctypes.c_double.from_buffer(table).value)]
-        with logstep.Job("out") as job: print(list(job.run([0], map=read)))
-    """
-    said = "".join(start(script).communicate(timeout=120))
-    if "not writable" in said:
-        raise ReadOnly
-    assert "[(0, 1.0)]" in said
+@pytest.mark.parametrize("size", [1, 1 << 20])
+def test_compiled_code_may_ask_for_a_global_array_as_if_to_write_it(run, size):
+    assert "[(0, 1.0)]" in run(ASKS_TO_WRITE.format(size=size, then=""))
+
+
+@pytest.mark.parametrize("size", [1, 1 << 20])
+def test_but_may_not_write_it(run, size):
+    script = ASKS_TO_WRITE.format(size=size, then="first.value += 1")
+    assert "a function changes `table`" in run(script, status=1)

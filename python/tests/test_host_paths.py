@@ -1,4 +1,4 @@
-"""A step that changes a host path is not returned once the job itself has cleared those files."""
+"""A step that changes a host path is not returned once those files have been cleared."""
 
 import os
 import shutil
@@ -124,13 +124,13 @@ def test_nor_over_one_that_it_has_kept_open_through_the_step(run):
     assert "step 1 has saved work, but its tasks wrote rows" in run(script, status=1)
 
 
-def test_a_log_may_be_added_to_and_be_emptied_or_removed_by_hand(run):
+def test_a_log_may_be_added_to_but_takes_the_users_word_to_be_emptied_or_removed(run):
     run(script := HELD.format(then="os.write(rows, b'done')"))
     assert "is reused" in run(script)
-    Path("rows").write_text("")
-    assert "is reused" in run(script)
-    os.remove("rows")
-    assert "is reused" in run(script)
+    for clear in Path("rows").write_bytes, lambda _: os.remove("rows"):
+        clear(b"")
+        assert "its tasks wrote rows" in run(script, status=1)
+        assert "is reused" in run(script.replace("threads=1", "threads=1, assume_unchanged='rows'"))
 
 
 RENAMED = """
@@ -223,10 +223,37 @@ def test_nor_does_a_marker_that_all_write_again(run):
     assert run(script).count("is reused") == 2
 
 
-def test_nor_does_it_count_if_a_host_lacks_those_files(run):
+@pytest.mark.parametrize("end, status", [("halfway", 1), ("at the end", 3)])
+@pytest.mark.parametrize("purge", ["rm -r {}", "rm {}/0", ": >{}/0"])
+def test_a_resume_does_not_pass_over_a_purge(run, monkeypatch, anywhere, end, status, purge):
+    monkeypatch.setenv("FAIL", end)
+    run(script := chunks(), status=status)
+    monkeypatch.delenv("FAIL")
+    os.system(purge.format(os.environ.get("SCRIPT", "chunks"))), chunks()
+    assert_is_refused_or_done_again(run, script)
+
+
+def test_but_goes_on_once_the_files_are_back_or_on_the_users_word(run):
     run(script := chunks())
-    shutil.rmtree("chunks")
+    os.rename("chunks", "kept")
+    assert "its tasks wrote chunks/0" in run(script, status=1)
+    vouched = script.replace("**options", "assume_unchanged=FOLDER, **options")
+    assert run(vouched).count("is reused") == 2
+    shutil.copytree("kept", "chunks")
     assert run(script).count("is reused") == 2
+
+
+def test_what_its_own_tasks_have_taken_away_is_not_missed(run):
+    script = """
+        def make(n):
+            os.mkdir("parts/lock"), open(f"parts/{n}", "w").close(), os.rmdir("parts/lock")
+            yield n, n
+        def join(n, _): os.remove(f"parts/{n}")
+        with logstep.Job("out", threads=1, host_path="parts") as job:
+            job.run(range(3), map=make, reduce=join)
+    """
+    os.mkdir("parts"), run(script)
+    assert "is reused" in run(script)
 
 
 def test_only_the_first_host_may_clear_them(launch):  # noqa: F811

@@ -255,7 +255,7 @@ def test_steps_are_kept_that_were_saved_after_a_kill_at_the_very_end_of_a_run(st
         and os.kill(os.getpid(), 9)
     )"""
     launch(kill + SCRIPT, 2)
-    assert output() == 23 and not os.path.exists("out.state/runs/1.finished")
+    assert output() == 23 and not os.path.exists("out.state/script/1.finished")
     monkeypatch.setenv("FAIL", "1")
     assert set(launch(EDITED, 2)) == {"first", "second", "third"}
     assert launch(EDITED, 3) == []

@@ -494,7 +494,7 @@ def test_a_resume_does_not_mix_versions_of_what_only_other_code_reads(run):
         "find out.state -name '*.uses*' -delete",
         "rm -r out.state/inputs",
         # As a purge by age does.
-        "rm -r out.state/runs/* out.state/inputs/*",
+        "rm -r out.state/script/* out.state/inputs/*",
         "rm -r out.state/step-1.state/used/launch-*",
         "rm -r out.state/inputs/step-1-*",
         # As in a copy that was made while the job ran.

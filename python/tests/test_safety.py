@@ -61,8 +61,8 @@ def elsewhere():
         pytest.param(f"chown {STRANGER} state", "belongs to another account", marks=needs_root),
         ("chmod g+w state", "can write in"),
         ("mv state theirs && ln -s theirs state", "is a link"),
-        ("rm -r state/runs", "runs/id is missing"),
-        ("rm -r state/runs state/witnesses", "neither empty nor"),
+        ("rm -r state/script", "script/id is missing"),
+        ("rm -r state/script state/witnesses", "neither empty nor"),
     ],
 )
 def test_no_step_is_taken_from_a_state_folder_that_is_not_the_users_own(run, spoil, refusal):

@@ -1,7 +1,9 @@
 """A launch that meets another, which is running or may be."""
 
 import os
+from contextlib import suppress
 from pathlib import Path
+from subprocess import TimeoutExpired
 
 import logstep
 import pytest
@@ -159,3 +161,29 @@ def test_but_the_job_is_stopped_if_that_was_a_file_of_its_driver(launch):  # noq
     assert statuses == [1] and "so both stop" in said, said
     Path("go").touch()
     assert ends_of(scripts)[0] == [1, 1] and not os.path.exists("out")
+
+
+class TakenOver(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=TakenOver, reason="the second takes the finished job's lead")
+def test_a_rerun_spares_the_hosts_that_wait_for_their_drivers_last_lines(launch, monkeypatch):  # noqa: F811
+    script = """
+    options["hosts"] = sys.argv[1] + os.environ["PAUSE"]
+    with logstep.Job("out", **options) as job:
+        job.is_first_host and open("model", "w").close()
+        job.run([(0, 0)])
+    logstep.is_first_host() and (open("paused", "w").close(), until("go", 600))
+    """
+    monkeypatch.setenv("PAUSE", ".[1-2]")
+    first = launch("", hosts=2, script=script)
+    await_true(Path("paused").exists), monkeypatch.setenv("PAUSE", ".[3-4]")
+    second = launch("", hosts=2, script=script)
+    with suppress(TimeoutExpired):
+        first[1].wait(timeout=100)
+    Path("go").touch()
+    statuses, said = ends_of(first + second)
+    if "another script has taken over" in said:
+        raise TakenOver
+    assert statuses == [0] * 4, said

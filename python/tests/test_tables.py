@@ -329,8 +329,57 @@ def test_a_large_step_is_read_again_for_the_output_only_where_dates_have_moved(r
     assert ("files/1 has changed" in said) == is_damaged != os.path.exists("out")
 
 
-@pytest.mark.parametrize("name, status", [("zarr.json", 1), ("other", 0)])
-def test_large_chunks_of_a_zarr_array_count_by_their_stamps(run, name, status):
+LINKED = """
+    os.umask(0o22)
+    def make(n): yield n, (logstep.out() / "large").write_bytes(bytes(1 << 20))
+    with logstep.Job("out", threads=1) as job: result = job.run([0], map=make)
+    files = result.files
+"""
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        "open('out/files/large', 'r+').write('x')",
+        "os.system('mv out final; echo x >>final/files/large')",
+        "os.system('ln out/files/large other; : >other')",
+    ],
+)
+def test_the_script_may_edit_the_output_without_changing_the_steps_files(run, edit):
+    run(f"""{LINKED}
+    assert os.path.samefile("out/files/large", files / "large")
+    {edit}
+    assert (files / "large").read_bytes() == (result.files / "large").read_bytes() == bytes(1 << 20)
+    """)
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_anybody_elses_edit_of_the_output_is_noticed_as_it_asks_for_them(start, is_edited):
+    os.mkfifo("go")
+    script = start(f"""{LINKED}
+    print(flush=True), open("go").read(), result.files
+    """)
+    script.stdout.readline()
+    with open("out/files/large", "r+b") as file:
+        file.write(bytes([is_edited]))
+    Path("go").write_text("")
+    said = script.communicate(timeout=120)[1]
+    assert ("edited through the output" in said) == is_edited == script.returncode
+
+
+def test_and_by_a_rerun_however_large_the_step(run):
+    script = f"""
+    logstep._saved._CHECKED_BYTES = 0{LINKED}
+    assert (files / "large").read_bytes() == bytes(1 << 20)
+    """
+    run(script), os.rename("out", "final")
+    with open("final/files/large", "r+") as file:
+        file.write("x")
+    assert "is damaged" in run(script)
+
+
+@pytest.mark.parametrize("name", ["zarr.json", "other"])
+def test_a_large_chunk_of_a_zarr_array_counts_by_its_content_as_any_file_does(run, name):
     os.makedirs("days/c/0"), Path("days", name).touch()
     Path("days/c/0/0").write_bytes(bytes(2 << 20))
     script = """
@@ -340,7 +389,7 @@ def test_large_chunks_of_a_zarr_array_count_by_their_stamps(run, name, status):
     run(script)
     assert "is reused" in run(script)
     Path("days/c/0/0").touch()
-    assert ("days/c/0/0" if status else "is reused") in run(script, status=status)
+    assert "is reused" in run(script)
 
 
 def test_a_result_has_a_length_and_a_lookup(run):

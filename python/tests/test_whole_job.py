@@ -167,7 +167,7 @@ def test_but_the_script_may_change_its_own_and_others_may_do_chores(start, parts
 
 def test_a_damaged_record_of_the_scripts_bars_no_step(run):
     run(script := "with logstep.Job('out') as job: job.run([(0, 0)]), sys.exit(3)", status=3)
-    os.truncate("out.state/runs/id", 3)
+    os.truncate("out.state/script/id", 3)
     run(script, status=3)
 
 
@@ -179,7 +179,7 @@ def test_nor_does_one_that_is_gone_or_is_still_json(run, damage):
             sys.exit(3)
     """
     Path("table").write_text("old"), run(script, "word", status=3)
-    assert not os.system(f"{damage} out.state/runs/* out.state/inputs/*/*")
+    assert not os.system(f"{damage} out.state/script/* out.state/inputs/*/*")
     for text, status, words in ("old", 3, "step 1 is reused"), ("new", 1, "(table)"):
         Path("table").write_text(text)
         assert words in run(script, "word", status=status)

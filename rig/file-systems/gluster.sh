@@ -21,7 +21,11 @@ be_host() {
   source "$here/${SCENARIO:-scenario}.sh"
   until ip link set eth0 up 2>/dev/null; do sleep 0.1; done
   ip link set lo up; ip addr add "10.9.0.$(($1 + 2))/24" dev eth0
-  glusterfs --volfile-server=10.9.0.1 --volfile-id=shared ${mount_options-} "$shared"
+  # A client's greetings of the two bricks may race. It then gives one up, and its log says "Needs remount".
+  until glusterfs --volfile-server=10.9.0.1 --volfile-id=shared ${mount_options-} "$shared" &&
+    (($(cat "$shared"/.meta/graphs/active/shared-client-?/private | grep -c '^connected = 1') == 2)); do
+    say "mounting again"; umount --lazy "$shared"; sleep 0.2
+  done
   if (($1 == 0)); then make_input >"$shared/in.txt"; touch "$signals/input"; fi
   await input
   scenario "$1" gluster && touch "$signals/passed.$1"

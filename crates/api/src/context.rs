@@ -449,6 +449,16 @@ impl Context {
         self.await_storage(|| table.note_first_looks(uses))
     }
 
+    /// What the job began with in one of the [folders for temporary files](crate::temporary_folders), if that is known.
+    #[doc(hidden)]
+    pub fn first_listing(
+        &self,
+        folder: &std::path::Path,
+    ) -> anyhow::Result<Option<crate::temporary_folders::Names>> {
+        let Some(table) = self.node.uses.get() else { return Ok(None) };
+        self.await_storage(|| table.first_listing(folder))
+    }
+
     /// Makes this call a test of its host, by a task that has succeeded elsewhere. It must have no effect outside its own folders.
     #[doc(hidden)]
     pub fn begin_trial(&self) {

@@ -31,6 +31,7 @@ mod pairs;
 pub mod parallel;
 mod plan;
 mod receipt;
+mod scratch_traffic;
 pub mod size;
 mod stamp;
 mod stint;
@@ -74,6 +75,7 @@ pub use pairs::chained_sequence;
 pub use pairs::{Emit, Pair, PairSource, Pairs, Values};
 pub use plan::{Input, Novelty, Plan, Proportions, Setting};
 pub use receipt::{Progress, Receipt, Settled, Trust, Verdict};
+pub use scratch_traffic::ScratchTraffic;
 use serde::{Deserialize, Serialize};
 pub use stamp::FileStamp;
 #[doc(hidden)]
@@ -81,11 +83,9 @@ pub use stint::{Overrun, Ration, Stint};
 pub use task_files::{Attempt, FILES, TaskFolders};
 #[doc(hidden)]
 pub use task_files::{chain_past_files, reduce_past_files, remove_abandoned_folders};
-#[doc(hidden)]
-pub use used::portable;
 pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watching};
 #[doc(hidden)]
-pub use used::{CommonFolder, UseTable};
+pub use used::{UseTable, portable, temporary_folders};
 
 /// The file that marks an output with evidence, which may be all that is left of its inputs.
 pub const EVIDENCE_MANIFEST: &str = "evidence/manifest.json";
@@ -197,6 +197,12 @@ pub trait Job: Send + Sync + 'static {
     /// stop at the first file that it finds.
     fn check_inputs_are_there(&self, _source: &Source) -> Result<()> {
         Ok(())
+    }
+
+    /// Whether a source stands for just the files of its `old` items, by the names that this launch has frozen, and all
+    /// of those have gone since. Its saved work then outlives them, as if they had gone before the launch.
+    fn has_lost_just(&self, _old: &Listed) -> Result<bool> {
+        Ok(false)
     }
 
     /// For a job with named groups, whose `old` work in a `state` folder is to be done again. Fails if the `new` sources

@@ -6,9 +6,9 @@
 
 #![allow(clippy::disallowed_methods, reason = "it looks at the files of real processes")]
 
-mod common_folder;
 pub mod portable;
 mod question;
+pub mod temporary_folders;
 
 use std::{
     collections::BTreeMap,
@@ -22,7 +22,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use serde::{Deserialize, Serialize};
 
-pub use self::{common_folder::CommonFolder, question::Question};
+pub use self::question::Question;
 use crate::{Environment, FileStamp, Receipt, Trust, VariableNames, Verdict};
 
 /// What the engine must know of a job that runs a user's own code.
@@ -153,6 +153,7 @@ pub enum Change {
 pub trait UseTable: Send + Sync {
     fn note_uses(&self, uses: Vec<Use>, is_of_reducer: bool) -> Result<()>;
     fn note_first_looks(&self, uses: Vec<Use>) -> Result<()>;
+    fn first_listing(&self, folder: &Path) -> Result<Option<temporary_folders::Names>>;
     fn environment(&self) -> Result<Option<Arc<Environment>>>;
 }
 

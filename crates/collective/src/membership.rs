@@ -43,9 +43,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use logstep_timing::{ENDLESS, FORGIVEN, OVERDUE};
 
 pub use config::{Config, Roster, Seat};
-pub use interface::{
-    Action, Admission, Ending, LinkEvent, Local, LogStatus, Opening, Reply, Waiting,
-};
+pub use interface::{Action, Ending, LinkEvent, Local, LogStatus, Opening, Reply, Waiting};
 pub use message::Message;
 
 use self::{
@@ -245,9 +243,6 @@ impl<O: Opening, E: Ending> Membership<O, E> {
                 self.host_state.settling = settling;
             }
             (Local::Loaded, Role::Outsider(outsider)) => outsider.handle_loaded(),
-            (Local::Admission(admission), Role::Member(member)) => {
-                member.handle_admission(admission)
-            }
             (Local::Hurry, Role::Member(_)) => {
                 let HostState { roll, timing, now, .. } = &mut self.host_state;
                 if !roll.is_hurried(*now, timing.haste) {
@@ -414,12 +409,6 @@ impl<O: Opening, E: Ending> Membership<O, E> {
         let HostState { roll, config, .. } = &self.host_state;
         let is_another_able = roll.able_applicants().any(|(seat, _)| seat != config.seat);
         !self.is_member() && (is_another_able || roll.has_able_member())
-    }
-
-    /// Whether this host leads, and will propose a new view as soon as its leader's [`Admission`]
-    /// allows. Waves may follow each other with no gap, so the leader has to be asked to leave one.
-    pub fn is_epoch_due(&self) -> bool {
-        matches!(&self.role, Role::Member(member) if member.is_epoch_due())
     }
 
     /// The hosts that have lately asked to join, whether or not they are ready to.

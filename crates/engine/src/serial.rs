@@ -312,7 +312,6 @@ impl<'a> Serial<'a> {
                 .with_context(|| format!("cannot create {}", place.display()))?;
             list.lock().0.insert(name.clone(), *sum);
         }
-        finish.files.iter().try_for_each(|(name, bytes)| write(name, bytes))?;
         let mut joined = fs::File::open(staging.join(name))?;
         if !finish.shards.is_empty() {
             list.lock().0.remove(name);
@@ -334,6 +333,8 @@ impl<'a> Serial<'a> {
             file.finish()?;
         }
         drop(joined);
+        // These may be the shards' indexes, and tools distrust one that is older than its data.
+        finish.files.iter().try_for_each(|(name, bytes)| write(name, bytes))?;
         list.lock().0.append(&mut shards.lock().0);
         let list = list.lock().encode();
         write(LIST, &list)?;

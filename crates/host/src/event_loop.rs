@@ -352,7 +352,6 @@ impl EventLoop {
             late_looks.poll(self.conduct.membership.applicants(), self.started.elapsed());
         }
         HostStatus {
-            is_epoch_due: self.conduct.membership.is_epoch_due(),
             is_storage_stalled: self.conduct.membership.is_storage_stalled(),
             doubts_the_inputs: late_looks.as_ref().is_some_and(|it| it.holds_deliveries()),
             awaits_a_look: late_looks.as_ref().is_some_and(|it| it.is_incomplete()),
@@ -451,14 +450,13 @@ impl EventLoop {
             ToHost::Terminated => self.conduct().heed(Stop::Host),
             ToHost::Hurry => self.tell(Local::Hurry),
             ToHost::Fenced => self.tell(Local::Fenced),
-            ToHost::Progress { progress, log_len, admission, is_output_held } => {
+            ToHost::Progress { progress, log_len, is_output_held } => {
                 if let Some(late_looks) = &mut self.late_looks {
                     late_looks.handle_leader(is_output_held, self.started.elapsed());
                     self.tell_status();
                 }
                 self.recorder.report(false);
                 self.progress_reporter.handle_progress(progress, log_len);
-                self.tell(Local::Admission(admission));
             }
             ToHost::Ended(ending) => self.tell(Local::Ended(ending)),
             _ => {}

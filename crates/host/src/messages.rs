@@ -3,7 +3,7 @@
 use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use logstep_collective::{
-    membership::{self, Admission},
+    membership,
     view::{Epoch, Exclusion, NodeId, ViewId},
 };
 use logstep_inputs::shared::Loaded;
@@ -173,12 +173,10 @@ pub enum ToHost {
         progress: Progress,
         /// The number of records in the log.
         log_len: u64,
-        /// Whether hosts may join now.
-        admission: Admission,
         /// Whether the output waits for a host to check the inputs.
         is_output_held: bool,
     },
-    /// From the leader, as often: the job does nothing but wait for silent hosts, whose loss would cost little.
+    /// From the leader, or from a node that it has not answered: the job does nothing but wait for silent hosts, whose loss would cost little.
     Hurry,
     /// The launch is over, and every host is to exit. Normally the leader says so, after it has
     /// written the record.

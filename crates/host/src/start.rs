@@ -19,7 +19,10 @@ use logstep_net::{Endpoint, MAX_UNPROVEN, Secret};
 use logstep_planning::again;
 use logstep_protocol::message::record::Halt;
 use logstep_state::{
-    errors::{is_trouble, may_be_an_outage, system_errors, telling_of_full_disk, wrong_mount_in},
+    errors::{
+        is_read_only, is_trouble, may_be_an_outage, outlast_at_launch, system_errors,
+        wrong_mount_in,
+    },
     last_check, ownership, secret,
 };
 use logstep_store::{
@@ -283,17 +286,15 @@ fn stand_by<T>(
 /// Makes something that any one host may make for all. If storage fails this host, it tries again for
 /// a while, and so finds what another has made.
 fn await_others<T>(has_company: bool, make: impl Fn() -> Result<T>) -> Result<T> {
-    Outlast::Outage.errors(
+    outlast_at_launch(
         |error| may_be_an_outage(error) || has_company && may_be_this_hosts(error),
-        telling_of_full_disk(make),
+        make,
     )
 }
 
 /// Whether it is an error that one host's mount may give while the others' work.
 fn may_be_this_hosts(error: &Error) -> bool {
-    is_trouble(error)
-        || wrong_mount_in(error).is_some()
-        || system_errors(error).any(|it| it.kind() == ErrorKind::ReadOnlyFilesystem)
+    is_trouble(error) || wrong_mount_in(error).is_some() || is_read_only(error)
 }
 
 /// Whether access was refused, as it is to all files on a host that lacks a ticket or maps accounts wrongly.

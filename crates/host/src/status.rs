@@ -38,7 +38,7 @@ pub use logstep_state::groups::{Group, GroupState};
 pub struct Status {
     /// In a word.
     pub state: State,
-    /// The latest epoch, or 0 before the first.
+    /// Counts the views so far, so that it rises whenever the members change.
     pub epoch: u32,
     /// The nodes of that epoch, if it is running.
     pub live_nodes: usize,
@@ -181,7 +181,7 @@ impl fmt::Display for Status {
             _ => format!("{saved_tasks} of {total_tasks} tasks, as of phase {}", self.saved_phases),
         };
         let unsaved = self.done_tasks.saturating_sub(*saved_tasks);
-        let members = || format!("{live_nodes}, on {live_hosts} of the hosts, in epoch {epoch}");
+        let members = || format!("{live_nodes}, on {live_hosts} of the hosts, in view {epoch}");
         let rows = [
             ("state", Some(state.to_owned())),
             ("output", self.output.as_ref().map(|output| output.display().to_string())),
@@ -243,7 +243,7 @@ impl LogTail {
     fn saved(&self) -> Status {
         let Some(opening) = &self.opening else { return Status::default() };
         Status {
-            epoch: opening.view.epoch.0,
+            epoch: opening.view.id().0,
             lost_hosts: opening.missing.clone(),
             excluded_hosts: opening.excluded.clone(),
             saved_phases: self.saved.saved_phases,

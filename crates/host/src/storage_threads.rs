@@ -31,7 +31,7 @@ use logstep_state::{
     commit_log::CommitLog,
     date::unix_ms,
     errors::{
-        is_trouble, may_be_an_outage, may_come_of_a_mount, system_errors, telling_of_full_disk,
+        is_trouble, may_be_an_outage, may_come_of_a_mount, outlast_at_launch, system_errors,
         wrong_mount_in,
     },
     heartbeat::{Heartbeat, HeartbeatReader},
@@ -500,7 +500,7 @@ impl LogClient {
     fn prepare_patiently(&self, view: &mut View) -> Result<Launch> {
         let view_id = view.id();
         let may_pass = |error: &Error| may_be_an_outage(error) && *self.entered.lock() < view_id;
-        Outlast::Outage.errors(may_pass, telling_of_full_disk(|| self.prepare(view)))
+        outlast_at_launch(may_pass, || self.prepare(view))
     }
 
     /// Plans a launch. The hosts that lack something for it are left out of the view.

@@ -17,6 +17,7 @@
 //! ```text
 //! used/launch-ID/head             what the launch has gone on from
 //! used/launch-ID/first-map.uses   what all nodes compare with, and the same for the reducer
+//! used/launch-ID/listings         what /tmp and its like hold for its tasks, until the output is in place
 //! used/launch-ID/*.uses           each node's other entries, and the rest of earlier launches'
 //! used/launch-ID/*.accepted       the edits that later launches have accepted
 //! used/launch-ID/shared/          copies of the small shared files, until the output is in place
@@ -35,6 +36,7 @@ mod comparer;
 mod dissent;
 mod examiner;
 pub mod finished;
+mod first_listings;
 mod guesses;
 mod journal;
 mod large_files;
@@ -130,7 +132,7 @@ impl Head {
 logstep_protocol::stored!("used::": Entry, Head);
 
 #[test]
-fn what_releases_have_stored_is_read() {
+fn every_shape_of_a_released_type_is_read() {
     logstep_protocol::stored::examples::read::<Entry>();
     logstep_protocol::stored::examples::read::<Head>();
 }
@@ -178,14 +180,15 @@ fn disagreement(
     Ok(found)
 }
 
-/// Once the output of a `launch` is in place, deletes its environment and its copies, and all of earlier launches.
+/// Once the output of a `launch` is in place, deletes its environment, its copies and its listings, and all of earlier launches.
 pub fn sweep(JobSpec { job, state, .. }: &JobSpec, commit_log: &CommitLog, launch: u64) {
     let head = job.watching().and_then(|_| find_head(state, launch).ok()?);
     let Some(Head { work, .. }) = head else { return };
     files::delete_all(&files::leftovers(&work_folder(state, work), |it| {
         it.starts_with(ENVIRONMENT)
     }));
-    files::delete_all(&[folder_of_copies(state, launch)]);
+    let listings = launch_folder(state, launch).join(first_listings::FILE);
+    files::delete_all(&[folder_of_copies(state, launch), listings]);
     // A node that hung or was killed may have left a draft.
     files::delete_all(&files::leftovers(&launch_folder(state, launch), |it| it.contains(".uses.")));
     // A launch that was planned after the seal is one of `--overwrite`.

@@ -34,8 +34,12 @@ pub(crate) const JOINT: &[&str] = &[
 ];
 
 /// What runs only under `--cram`.
-pub(crate) const CRAM: &[&str] =
-    &["logstep-cram/src/encoder", "logstep-cram/src/layout", "logstep-genomics/src/cram"];
+pub(crate) const CRAM: &[&str] = &[
+    "logstep-cram/src/encoder",
+    "logstep-cram/src/layout",
+    "logstep-genomics/src/cram",
+    "logstep-samples/src/archive/cram_files",
+];
 
 /// What runs only in `logstep index`. Saved work names the index by its checksums instead.
 pub(crate) const INDEXER: &[&str] =

@@ -2,11 +2,12 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
-use std::process::ExitCode;
+use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
 use logstep_membership_sim::{
+    Setup,
     scale::{self, Stretch},
     trial::{self, Summary},
 };
@@ -36,6 +37,16 @@ enum Cli {
         #[arg(long)]
         trace: bool,
     },
+    /// The same with a loss a second
+    Losses {
+        hosts: u32,
+        losses: u32,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+        /// The longest that the first packet between two machines takes, in seconds
+        #[arg(long, default_value_t = 3)]
+        first_contact: u64,
+    },
 }
 
 fn main() -> ExitCode {
@@ -46,6 +57,12 @@ fn main() -> ExitCode {
             println!("{}", Stretch::HEADING);
             stretches.iter().for_each(|stretch| println!("{stretch}"));
         }),
+        Cli::Losses { hosts, losses, seed, first_contact } => {
+            let first_contact = Duration::from_secs(first_contact);
+            let setup = Setup { seed, first_contact, ..Setup::default() };
+            scale::lose_one_a_second(hosts, losses, setup)
+                .map(|stretch| println!("{}\n{stretch}", Stretch::HEADING))
+        }
     };
     outcome.map_or_else(
         |error| {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use logstep_collective::{
-    membership::{Admission, Local},
+    membership::Local,
     view::{Host, NodeId},
 };
 
@@ -46,11 +46,6 @@ impl Shift {
         }
         self.ticks += 1;
         world.last_work = Some((world.now(), self.view.hosts.len()));
-        let is_busy = self.ticks % TICKS_PER_PHASE > 5;
-        world.tell(
-            self.pid,
-            Local::Admission(if is_busy { Admission::Closed } else { Admission::Open }),
-        );
         if world.hosts[self.pid].stopping {
             self.commit(world, Record::End(Ending::Stopped));
         } else if world.is_work_done {

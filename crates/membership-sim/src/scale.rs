@@ -1,10 +1,10 @@
 //! A large cluster starts, idles, and meets ten kills, ten pauses and a cut of fifty hosts at once.
 
-use std::{fmt, time::Duration};
+use std::{collections::BTreeSet, fmt, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{Command, Fault, Machine, Setup, World};
+use crate::{Command, Fault, Machine, Network, Setup, World};
 
 const LIMIT: Duration = Duration::from_secs(300);
 const AFTERMATH: Duration = Duration::from_secs(5);
@@ -71,6 +71,40 @@ pub fn run(hosts: u32, seed: u64, trace: bool) -> Result<Vec<Stretch>> {
     ensure!(smallest == Some(all - 70), "a healthy host was dropped");
     world.check_safety()?;
     Ok(stretches)
+}
+
+/// Kills and pauses a host in turn, one a second, while the last two hosts cannot reach each other. The stretch's time is the
+/// longest wait for a view.
+pub fn lose_one_a_second(hosts: u32, losses: u32, setup: Setup) -> Result<Stretch> {
+    ensure!(2 * losses < hosts, "most hosts must be left");
+    let mut world = World::new(setup);
+    world.launch(&Command::new(0..hosts), Duration::from_secs(10));
+    world.time_until_working(hosts as usize, LIMIT).context("the job did not start")?;
+    let mut healthy = Vec::from_iter(0..hosts - 2);
+    world.rng.shuffle(&mut healthy);
+    let victims = healthy.split_off(healthy.len() - losses as usize);
+
+    let stretch = measure(&mut world, "a loss a second: the longest wait", |world| {
+        world.inject(Fault::Cut(vec![hosts - 2], vec![hosts - 1]));
+        let (mut last_view, mut longest) = (world.now(), Duration::ZERO);
+        let faults = [Fault::Kill, Fault::Pause].into_iter().cycle();
+        for (victim, fault) in victims.into_iter().zip(faults) {
+            let views = world.views().count();
+            world.inject(fault(victim));
+            world.run_for(Duration::from_secs(1));
+            longest = longest.max(world.now() - last_view);
+            if world.views().count() > views {
+                last_view = world.now();
+            }
+        }
+        world.time_until_working(healthy.len() + 1, LIMIT).map(|_| longest)
+    })?;
+    for view in world.views() {
+        let members = BTreeSet::from_iter(view.hosts.iter().map(|it| Network::machine(it.address)));
+        ensure!(healthy.iter().all(|it| members.contains(it)), "a healthy host was dropped");
+    }
+    world.check_safety()?;
+    Ok(stretch)
 }
 
 fn measure(

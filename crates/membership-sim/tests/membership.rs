@@ -443,6 +443,18 @@ fn a_large_cluster_loses_seventy_hosts_at_once_and_no_healthy_one() {
     assert!(stretches[3].time <= SUSPECT_AFTER + Duration::from_secs(15), "{stretches:#?}");
 }
 
+#[test]
+fn a_loss_a_second_does_not_put_off_the_verdict_on_two_that_cannot_reach_each_other() {
+    let stretch = scale::lose_one_a_second(300, 40, Setup::default()).unwrap();
+    assert!(stretch.time <= SUSPECT_AFTER + SOON, "{stretch:?}");
+}
+
+#[test]
+fn a_new_neighbour_is_not_dropped_in_haste_while_its_first_packet_is_on_the_way() {
+    let setup = Setup { first_contact: SUSPECT_AFTER - SOON, ..Setup::default() };
+    scale::lose_one_a_second(200, 60, setup).unwrap();
+}
+
 /// Runs a script on a fresh cluster, once for each of up to eight hosts.
 fn each_victim(hosts: u32, script: impl Fn(&mut World, Machine)) {
     for victim in 0..hosts.min(8) {

@@ -1,15 +1,15 @@
 //! The nodes that take a wave's steps together.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use logstep_collective::{
     topology::Radix,
     view::{NodeId, Rank, View},
 };
-use logstep_net::{BrokenLink, Endpoint, Mesh};
-use logstep_protocol::budget::Budget;
+use logstep_net::{BrokenLink, Mesh};
+use logstep_protocol::{budget::Budget, message::team::Company};
 
-use super::uplink::Uplink;
+use super::epoch::Site;
 
 /// One node's place among them, and its links for their shuffles.
 pub struct Communicator {
@@ -26,15 +26,12 @@ pub struct Break {
 }
 
 impl Communicator {
-    /// Sets up the links among the nodes of `view`. If memory is too small for the shuffle's
+    /// Works out the links among the nodes of `view`, which the first shuffle opens. If memory is too small for its
     /// buffers, it fails the job.
-    pub fn open(
-        uplink: &Uplink,
-        radix: Radix,
-        endpoint: &Endpoint,
-        view: &View,
-        patience: Duration,
-    ) -> Option<Self> {
+    pub fn new(site: &Site, view: &View, company: Company) -> Option<Self> {
+        let (Site { node_state, endpoint, .. }, patience) = (site, site.patience());
+        let (uplink, options) = (&node_state.uplink, &node_state.spec.options);
+        let radix = if company == Company::Alone { options.radix.clone() } else { Radix::Auto };
         let me = view.rank_of(uplink.id)?;
         let buffers =
             view.hosts.iter().map(|host| Budget::new(host.memory_bytes, host.threads).router);
@@ -44,25 +41,14 @@ impl Communicator {
         Some(Self { nodes: view.node_ids().collect(), me, mesh })
     }
 
-    /// The same for the team of this `number`, whose own view is given.
-    pub fn of_team(
-        uplink: &Uplink,
-        number: u64,
-        endpoint: &Endpoint,
-        team: &View,
-        patience: Duration,
-    ) -> Option<Self> {
-        let all = Self::open(uplink, Radix::Auto, endpoint, team, patience)?;
-        Some(Self { mesh: all.mesh.for_team(number), ..all })
+    /// The same links, for the team of this `number`.
+    pub fn for_team(self, number: u64) -> Self {
+        Self { mesh: self.mesh.for_team(number), ..self }
     }
 
     /// The nodes that it has links to.
     pub fn peers(&self) -> impl Iterator<Item = NodeId> {
         self.mesh.topology().neighbours(self.me).into_iter().map(|rank| self.nodes[rank.index()])
-    }
-
-    pub async fn connect(&mut self) -> Result<(), Break> {
-        self.mesh.connect().await.map_err(|link| self.blame(link))
     }
 
     /// Waits for a link to break between shuffles.

@@ -84,8 +84,6 @@ impl Errands {
     pub fn handle_revision(&mut self, opening: Arc<EpochRecord>) -> bool {
         self.opening = opening;
         self.answers.append(&mut self.reported);
-        // The errand for it may have been lost too, and would then be dealt from storage.
-        self.node_state.held_range.lock().iter_mut().for_each(|held| held.delivery = None);
         !self.attempts.is_empty()
     }
 

@@ -8,6 +8,7 @@ mod latency_probe;
 mod outages;
 
 use std::{
+    collections::HashSet,
     mem,
     sync::{Arc, mpsc::TryRecvError},
     time::Duration,
@@ -15,11 +16,11 @@ use std::{
 
 use bad_task_note::BadTaskNote;
 use committer::Committer;
-use epoch_writer::EpochWriter;
+use epoch_writer::{EpochWriter, log_of};
 use latency_probe::LatencyProbe;
-use logstep_collective::{membership::Admission, view::Epoch};
+use logstep_collective::view::Epoch;
 use logstep_host::messages::ToHost;
-use logstep_io::{sync::mpsc, time::Instant};
+use logstep_io::{sync::mpsc, thread, time::Instant};
 use logstep_protocol::{
     coordinator::{Coordinator, Memory, Outcome, Renewal, SaveLimits, Settings, Startup},
     message::{
@@ -31,7 +32,7 @@ use logstep_protocol::{
     },
     saved::ledger::Ledger,
 };
-use logstep_state::timeline;
+use logstep_state::{cleanup, timeline};
 use logstep_timing::{LONGEST_TICK, ROUND, SILENCE};
 
 use super::{blocking::blocking, node_state::NodeState, runtime::RuntimeSlot};
@@ -41,6 +42,8 @@ pub struct Leader {
     node_state: Arc<NodeState>,
     runtime: RuntimeSlot,
     epoch: Epoch,
+    /// The record of its latest view.
+    latest: Arc<EpochRecord>,
     /// How long before this epoch all nodes were last lost.
     since_crash: Option<Duration>,
     state: State,
@@ -77,8 +80,8 @@ struct Leading {
     /// Present only if tasks read from storage.
     latency_probe: Option<LatencyProbe>,
     log_len: u64,
-    /// When the host last heard of the progress, and what it heard of admission.
-    told_host: Option<(Instant, Admission)>,
+    /// When the host last heard of the progress.
+    told_host: Option<Instant>,
     /// Whether the host has last been told to revise the view, rather than open an epoch.
     wants_revisions: bool,
     /// The latest revision and its position, unless the committer knows of it.
@@ -101,19 +104,19 @@ impl Leader {
     ) -> Self {
         let startup = Startup::new(&opening.view, &mut node_state.memory.lock(), opening.gaps());
         let (epoch, since_crash) = (opening.view.epoch, opening.losses.since_crash);
-        // To read the log may take longer than the time between two losses. Only a job with teams has had revisions.
-        let starts_revisable = opening.view.revisions > 0;
-        if starts_revisable {
-            node_state.uplink.tell_host(ToHost::MayRevise(Some(epoch)));
-        }
+        // To read the log may take longer than the time between two losses.
+        node_state.uplink.tell_host(ToHost::MayRevise(Some(epoch)));
         let bad_task_note = BadTaskNote::new(opening.launch.id, epoch);
-        let state =
-            State::Loading(startup, EpochWriter::new(node_state.clone(), opening, position + 1));
+        let state = State::Loading(
+            startup,
+            EpochWriter::new(node_state.clone(), opening.clone(), position + 1),
+        );
         let ((usage, presence, told_of_silence), started) = (Default::default(), Instant::now());
         Self {
             node_state,
             runtime,
             epoch,
+            latest: opening,
             since_crash,
             state,
             bad_task_note,
@@ -121,7 +124,7 @@ impl Leader {
             started,
             presence,
             told_of_silence,
-            starts_revisable,
+            starts_revisable: true,
             early_revision: None,
         }
     }
@@ -130,6 +133,7 @@ impl Leader {
     pub fn handle_revision(&mut self, opening: Arc<EpochRecord>, position: u64) {
         self.advance();
         self.bad_task_note.handle_revision();
+        self.sweep_after_losses(opening.clone());
         let (node_state, view) = (self.node_state.clone(), &opening.view);
         let (memory, age) = (&mut *node_state.memory.lock(), node_state.mapper.started.elapsed());
         match &mut self.state {
@@ -156,6 +160,19 @@ impl Leader {
                     (State::Resigned(Startup::new(view, memory, opening.gaps())), Instant::now());
                 ask_for_an_epoch(&node_state, self.epoch);
             }
+        }
+    }
+
+    /// Starts to delete the attempts of the nodes that the `next` view lacks. Their other files wait for a record.
+    fn sweep_after_losses(&mut self, next: Arc<EpochRecord>) {
+        let members: HashSet<_> = next.view.node_ids().collect();
+        let before = mem::replace(&mut self.latest, next);
+        let lost = Vec::from_iter(before.view.node_ids().filter(|it| !members.contains(it)));
+        if let Some(runtime) = self.runtime.get().filter(|_| !lost.is_empty()).cloned() {
+            let log = log_of(&self.node_state, &before);
+            _ = thread::spawn("sweep", move || {
+                cleanup::sweep_attempts(&lost, &runtime.folders, &log)
+            });
         }
     }
 
@@ -335,6 +352,8 @@ impl Leading {
         }
         if let Some(delay) = self.latency_probe.as_ref().and_then(LatencyProbe::read) {
             self.coordinator.handle_storage_delay(delay, now);
+            let (window, outstanding) = (self.coordinator.window(), report.claims.outstanding);
+            tracing::debug!(target: "throttle", delay_ms = delay.as_millis(), window, outstanding);
         }
 
         self.coordinator.handle_report(report, now);
@@ -343,20 +362,17 @@ impl Leading {
             node_state.uplink.tell_host(ToHost::Failed(failure));
         }
         self.start_effect(usage, node_state);
-        let wants_revisions = self.coordinator.wants_revisions();
+        let renewal = self.coordinator.poll_renewal(now);
+        let wants_revisions = self.coordinator.can_be_revised();
         if mem::replace(&mut self.wants_revisions, wants_revisions) != wants_revisions {
             node_state
                 .uplink
                 .tell_host(ToHost::MayRevise(wants_revisions.then(|| node_state.files.epoch())));
         }
-        let admission = self.coordinator.admission(now);
-        if self
-            .told_host
-            .is_none_or(|(when, was)| was != admission || when.elapsed() >= LONGEST_TICK)
-        {
+        if self.told_host.is_none_or(|when| when.elapsed() >= LONGEST_TICK) {
             self.tell_host(node_state, now);
         }
-        (orders, self.coordinator.poll_renewal(now))
+        (orders, renewal)
     }
 
     fn start_effect(&mut self, usage: &mut Usage, node_state: &Arc<NodeState>) {
@@ -400,12 +416,10 @@ impl Leading {
     }
 
     fn tell_host(&mut self, node_state: &NodeState, now: Duration) {
-        let (progress, admission) = (self.coordinator.progress(), self.coordinator.admission(now));
-        self.told_host = Some((Instant::now(), admission));
+        self.told_host = Some(Instant::now());
         node_state.uplink.tell_host(ToHost::Progress {
-            progress,
+            progress: self.coordinator.progress(),
             log_len: self.log_len,
-            admission,
             is_output_held: self.coordinator.is_output_held(),
         });
         if self.coordinator.awaits_only_the_silent(now) {

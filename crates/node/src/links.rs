@@ -54,7 +54,9 @@ impl Links {
         }
         let (folder, file) = (&folders.out, &node_state.files.new_name(Own::Linked));
         let (_, owner) = folder.create(file.clone())?;
-        let check = if pairs.is_some() { Check::Later } else { Check::Now };
+        // A delivery publishes the file before the last stage has read it.
+        let may_wait = pairs.is_some() && node_state.spec.job.delivery().is_none();
+        let check = if may_wait { Check::Later } else { Check::Now };
         let Some(Linked { sum, date }) = linker.link((earlier, name), (folder, file), check, cx)
         else {
             return Ok(None);
@@ -73,14 +75,10 @@ impl Links {
         Ok(Some((sum, owner)))
     }
 
-    /// A delivery would publish the file before it is checked. And after damage, the same file would be linked again
-    /// for ever, unless the job reads it.
+    /// After damage, the same file would be linked again for ever, unless the job reads it.
     fn may_link(&self, pairs: &LinkedPairs) -> Result<bool> {
         let spec = &self.runtime.node_state.spec;
-        Ok(self.runs.is_some()
-            && pairs.fit_blocks()
-            && spec.job.delivery().is_none()
-            && !fs::try_exists(damage_mark(spec))?)
+        Ok(self.runs.is_some() && pairs.fit_blocks() && !fs::try_exists(damage_mark(spec))?)
     }
 
     /// Gives the `linked` file a name among the runs too, if it can, and writes the index of its `pairs`.

@@ -1,12 +1,13 @@
 //! A node's part in one view: tick after tick, a report up the tree and orders down.
 
-use std::{
-    collections::BTreeSet, convert::Infallible, future::pending, iter, sync::Arc, time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, future::pending, sync::Arc, time::Duration};
 
 use anyhow::anyhow;
 use logstep_api::Stage;
-use logstep_collective::view::{Rank, View, ViewId};
+use logstep_collective::{
+    tree::Place,
+    view::{Rank, View, ViewId},
+};
 use logstep_host::messages::ToHost;
 use logstep_io::{
     process, task,
@@ -16,18 +17,17 @@ use logstep_net::{LinkError, Received, Tree};
 use logstep_protocol::{
     aggregator::Aggregator,
     message::{
-        answer::Answers,
         health::{HealthOrders, Work},
         orders::{Command, Orders, Step, ToChild},
         record::EpochRecord,
         report::{Claims, Report},
-        team::{Askers, Holders},
+        team::{Askers, Company, Holders},
         usage::Usage,
     },
 };
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{IDLE_TICK, ROUND};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use logstep_timing::{FALTERING, IDLE_TICK, ROUND};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::{
     communicator::{Break, Communicator},
@@ -39,7 +39,7 @@ use super::{
     node_state::NodeState,
     runtime::RuntimeSlot,
     saves::Saves,
-    steps::{Company, Order, Steps},
+    steps::Order,
     team::Teams,
     test_writes::TestWrites,
     uplink::Uplink,
@@ -53,24 +53,16 @@ pub async fn take_part(site: &Site, opening: &EpochRecord, duties: &mut Duties) 
     let (Site { node_state, runtime, endpoint }, view, patience) =
         (site, &opening.view, site.patience());
     let Some(me) = view.rank_of(node_state.uplink.id) else { return pending().await };
-    let (orders, ordered) = unbounded_channel();
-    let (answers, answered) = unbounded_channel();
     let mut tree = Tree::open(endpoint, view, me, patience);
-    let mut communicator = Communicator::open(
-        &node_state.uplink,
-        node_state.spec.options.radix.clone(),
-        endpoint,
-        view,
-        patience,
-    );
+    // It shows early if memory is too small for the team of all, and how many links that has.
+    let communicator = Communicator::new(site, view, Company::Alone);
     let neighbours = communicator.iter().flat_map(Communicator::peers);
     let peers: BTreeSet<_> =
         neighbours.chain(tree.peers().filter_map(|rank| Some(view.node_at(rank)?.0))).collect();
     node_state.uplink.usage().add(Usage { max_peers: peers.len() as u32, ..Usage::default() });
 
-    // A broken link ends waves for this view, but mapping goes on over the rest of the tree. Keep
-    // the other links open until the next view, since closing them would look like a failure to
-    // every neighbour.
+    // After a broken link, mapping goes on over the rest of the tree. Keep the other links open until the next view,
+    // since closing them would look like a failure to every neighbour.
     let (breaks, mut broken) = unbounded_channel();
     let aggregator = Aggregator::new(me, tree.children(), node_state.spec.options.suspect_after);
     let member = Member {
@@ -88,28 +80,18 @@ pub async fn take_part(site: &Site, opening: &EpochRecord, duties: &mut Duties) 
         seen: 0,
         not_before: Duration::ZERO,
         has_said_it_leaves: false,
-        orders,
-        steps: Awaited { answers: answered, under_way: false },
+        is_under_leader: Place::of(me, view.node_count() as u32).parent == Some(Rank::LEADER),
+        hurry_at: None,
         saves: &mut duties.saves,
         test_writes: TestWrites::new(view, me),
     };
-    let stepping = async {
-        let Some(communicator) = &mut communicator else { return Ok(()) };
-        // Teams may go through many revisions without a wave of all, so there the first shuffle opens the links.
-        if !view.is_revision {
-            communicator.connect().await?;
-        }
-        let steps = Steps::new(runtime.wait().await.clone(), opening, Company::All);
-        steps.serve(communicator, ordered, answers).await
-    };
-    let stepping = async { stepping.await.map_err(|link| breaks.send(link)) };
     let reporting = async {
         // Report only the first break. Later ones are mostly its consequences.
         if let Some(first) = broken.recv().await {
             report_break(&node_state.uplink, view.id(), first).await;
         }
     };
-    let _ = tokio::join!(member.tick(&mut tree, &breaks), stepping, reporting);
+    tokio::join!(member.tick(&mut tree, &breaks), reporting);
     pending().await
 }
 
@@ -148,16 +130,11 @@ struct Member<'a> {
     not_before: Duration,
     /// Whether its last report said that it is leaving.
     has_said_it_leaves: bool,
-    orders: UnboundedSender<Order>,
-    steps: Awaited,
+    is_under_leader: bool,
+    /// When to have a silent leader dropped in haste, if its last orders allow that and the next have not come.
+    hurry_at: Option<Instant>,
     saves: &'a mut Saves,
     test_writes: TestWrites,
-}
-
-/// The answers to the steps of all nodes, of which one at a time is under way.
-struct Awaited {
-    answers: UnboundedReceiver<Answers>,
-    under_way: bool,
 }
 
 impl Member<'_> {
@@ -194,10 +171,17 @@ impl Member<'_> {
                             let orders = leader.decide(sum);
                             self.pass_down(ToChild::Orders(orders), tree);
                         }
-                        None => self.note_message(tree.send_up(&sum)),
+                        None => {
+                            self.note_message(tree.send_up(&sum));
+                            self.hurry_at = self.hurry_at.map(|_| Instant::now() + FALTERING);
+                        }
                     }
                     let slowest_tick = thread_time().saturating_sub(start);
                     self.node_state.uplink.usage().add(Usage { slowest_tick, ..Usage::default() });
+                }
+                () = wait_until(self.hurry_at), if deadline.is_none() => {
+                    self.node_state.uplink.tell_host(ToHost::Hurry);
+                    self.hurry_at = Some(Instant::now() + ROUND);
                 }
                 () = self.node_state.uplink.news.notified(), if deadline.is_some() => {}
             }
@@ -226,6 +210,8 @@ impl Member<'_> {
                     self.node_state.uplink.tell_host(ToHost::MayLeave);
                 }
                 mapper.note_assignment();
+                let may_hurry = self.is_under_leader && assignment.pace.is_loss_cheap;
+                self.hurry_at = may_hurry.then(Instant::now);
                 (sequence, commands)
             }
             Some(ToChild::Commands(sequence, commands)) => (sequence, commands),
@@ -248,12 +234,9 @@ impl Member<'_> {
 
     /// Whether nothing more can happen here before the next orders.
     fn has_nothing_to_wait_for(&mut self) -> bool {
-        let answered = self.steps.is_answered()
-            || self.teams.is_answered()
-            || self.saves.is_answered()
-            || self.errands.has_news();
-        let at_work = self.steps.is_at_work()
-            || self.teams.is_at_work()
+        let answered =
+            self.teams.is_answered() || self.saves.is_answered() || self.errands.has_news();
+        let at_work = self.teams.is_at_work()
             || self.saves.is_awaited() && !self.saves.is_answered()
             || self.errands.is_awaited();
         let committing = self.leader.as_deref_mut().is_some_and(Leader::is_waiting);
@@ -296,11 +279,10 @@ impl Member<'_> {
             node_state.uplink.measure_memory();
         }
         // The answers come first. The last may lead to the seal, after which no usage is recorded.
-        let (save, step) = (self.saves.poll_answer(), self.steps.take_sum());
-        let (teams, timed_out) = self.teams.report();
-        if let Some(peer) = timed_out {
+        let (save, (teams, broken)) = (self.saves.poll_answer(), self.teams.report());
+        if let Some((peer, timed_out)) = broken {
             let view_id = self.view.id();
-            node_state.uplink.tell_host(ToHost::LinkBroken { view_id, peer, timed_out: true });
+            node_state.uplink.tell_host(ToHost::LinkBroken { view_id, peer, timed_out });
         }
         let errands = self.errands.report();
         let usage = node_state.take_usage(self.runtime.get().map(|it| &*it.node_context));
@@ -311,7 +293,6 @@ impl Member<'_> {
             unheard: RangeSet::default(),
             save,
             saving: self.saves.is_awaited().into(),
-            step,
             teams,
             errands,
             listed: self.lister.take_results(),
@@ -389,15 +370,11 @@ impl Member<'_> {
                     }
                 }
                 Command::Errands(orders) => self.errands.obey(orders, self.runtime),
-                Command::Step(step) => {
-                    let order = order_for(step, self.site);
-                    self.teams.leave();
-                    self.steps.under_way = self.orders.send(order).is_ok();
-                }
                 Command::Teams(orders) => {
                     for order in orders {
-                        let order_for = |step| order_for(step, self.site);
-                        self.teams.handle_order(order, (self.view, self.me), order_for);
+                        let has_all = order.ranks.len() == self.view.node_count() as u64;
+                        let order_for = |step| order_for(step, has_all, self.site);
+                        self.teams.handle_order(order, self.view, order_for);
                     }
                 }
             }
@@ -417,7 +394,7 @@ impl Member<'_> {
 }
 
 /// A step, with what the node holds for it just now.
-fn order_for(step: Step, site: &Site) -> Order {
+fn order_for(step: Step, has_all_ranks: bool, site: &Site) -> Order {
     let NodeState { mapper, map_output, .. } = &*site.node_state;
     let tasks = match &step {
         Step::Survey { unsaved, .. } => mapper.held().within(unsaved),
@@ -425,7 +402,7 @@ fn order_for(step: Step, site: &Site) -> Order {
     };
     let unsaved = if tasks.is_empty() { LocalRuns::default() } else { map_output.select(&tasks) };
     let counted = site.counted_in(&tasks);
-    Order { step, tasks, unsaved, counted }
+    Order { step, tasks, unsaved, counted, has_all_ranks }
 }
 
 /// Sleeps until the deadline, or for ever if there is none. A deadline that has passed only yields,
@@ -435,21 +412,5 @@ async fn wait_until(deadline: Option<Instant>) {
         Some(deadline) if deadline <= Instant::now() => task::yield_now().await,
         Some(deadline) => sleep_until(deadline).await,
         None => pending().await,
-    }
-}
-
-impl Awaited {
-    /// A step is still under way after an [early](Answers::early) answer.
-    fn take_sum(&mut self) -> Option<Answers> {
-        let all = iter::from_fn(|| self.answers.try_recv().ok()).collect();
-        Answers::sum(all, 0).inspect(|sum| self.under_way &= sum.nodes == 0)
-    }
-
-    fn is_answered(&self) -> bool {
-        !self.answers.is_empty()
-    }
-
-    fn is_at_work(&self) -> bool {
-        self.under_way && !self.is_answered()
     }
 }

@@ -99,9 +99,10 @@ impl NodeState {
         if read + written > 0 {
             self.monitor.note_traffic();
         }
-        usage.storage_read_bytes += by_job + read;
+        let [scratch_read, scratch_written] = logstep_api::ScratchTraffic::take();
+        usage.storage_read_bytes += by_job + scratch_read + read;
         usage.peak_command_memory_bytes = job.map_or(0, NodeContext::peak_command_bytes);
-        usage.storage_written_bytes += written;
+        usage.storage_written_bytes += scratch_written + written;
         usage.storage_requests += logstep_io::fs::take_request_count();
         usage
     }

@@ -44,7 +44,6 @@ use super::{
     pair_memory::{Claim, Purpose},
     pair_reader::PairReader,
     runtime::JobRuntime,
-    steps::Company,
     subranges::{self, Calls, Subrange},
 };
 use crate::attempt;
@@ -87,7 +86,8 @@ pub struct Reduction<'a> {
     pub launch: u64,
     pub epoch: Epoch,
     pub write_id: WriteId,
-    pub company: Company,
+    /// Whether the result has a manifest of its own, so that the nodes of a host can share a file.
+    pub shares_a_pack: bool,
     pub even_if_empty: bool,
     pub has_whole_groups: bool,
     /// How long a call of the last reducer may go on.
@@ -185,9 +185,9 @@ impl Reduction<'_> {
                     Ok(runs)
                 })
             };
-            let mut saver = match self.company {
-                Company::All => Saver::new(stage.next(), self.epoch, self.write_id, runtime),
-                Company::Team => Saver::alone(stage.next(), self.epoch, self.write_id, runtime)?,
+            let mut saver = match self.shares_a_pack {
+                true => Saver::new(stage.next(), self.epoch, self.write_id, runtime),
+                false => Saver::alone(stage.next(), self.epoch, self.write_id, runtime)?,
             };
             let (reduced, written) = thread::join(reduce, || saver.write_ahead(made));
             let mut chained = LocalRuns::default();

@@ -8,11 +8,12 @@ use logstep_collective::view::{Epoch, HostId, NodeId, Rank};
 use logstep_net::BrokenLink;
 use logstep_protocol::{
     message::{
-        answer::{Answer, Answers, Damage, Shuffled, Survey},
+        answer::{Answer, Damage, Shuffled, Survey},
         health::{Origin, Work},
         orders::{Step, WriteId},
         record::EpochRecord,
         splitters::Splitters,
+        team::Company,
         usage::GroupCounters,
     },
     saved::manifest::{Manifest, ManifestId, Scan},
@@ -27,6 +28,7 @@ use logstep_store::{
     run::{self, KeyRange, Resolution, Sketch},
     storage::is_full,
 };
+use logstep_timing::FOR_EVER;
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use super::{
@@ -49,24 +51,17 @@ pub struct Order {
     pub unsaved: LocalRuns,
     /// What the job has counted in those tasks.
     pub counted: GroupCounters,
+    /// Whether the places in its team are the ranks of the view.
+    pub has_all_ranks: bool,
 }
 
-/// With whom a node takes some steps.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Company {
-    /// All nodes of the epoch.
-    All,
-    /// Its team.
-    Team,
-}
-
-/// Takes the steps of one epoch, or of one team in it.
+/// Takes the steps of one team.
 pub struct Steps {
     company: Company,
     runtime: Arc<JobRuntime>,
     launch: u64,
     epoch: Epoch,
-    /// The context of all calls into the job. It is cancelled when the epoch ends.
+    /// The context of all calls into the job. It is cancelled when the team ends.
     cx: Context,
     wave: WaveState,
     /// Its share of the last wave's giant keys, which other nodes read as they reduce.
@@ -109,7 +104,7 @@ impl Steps {
         mut self,
         peers: &mut Communicator,
         mut orders: UnboundedReceiver<Order>,
-        answers: UnboundedSender<Answers>,
+        answers: UnboundedSender<Answer>,
     ) -> Result<(), Break> {
         let node_state = self.runtime.node_state.clone();
         loop {
@@ -122,7 +117,7 @@ impl Steps {
             node_state.meter.end_shuffle();
             let work = work_of(&order.step);
             let watched = node_state.monitor.watch(work.clone());
-            let answer = match self.take(order, peers, &answers).await {
+            let answer = match self.take(order, peers).await {
                 Ok(answer) => {
                     drop(watched);
                     answer
@@ -140,7 +135,8 @@ impl Steps {
                             // Other teams' successes would seem to show that its host is at fault. The
                             // leader has all nodes try the same keys instead.
                             Work::Store
-                                if !is_storage_error(&error) && self.company == Company::Team => {}
+                                if !is_storage_error(&error)
+                                    && self.company == Company::AmongOthers => {}
                             Work::Store if !is_storage_error(&error) => {
                                 watched.fail_reducer(origin_of(&error), message.clone())
                             }
@@ -150,18 +146,13 @@ impl Steps {
                     }
                 },
             };
-            let _ = answers.send(Answers::one(answer));
+            let _ = answers.send(answer);
             node_state.uplink.news.notify_one();
         }
     }
 
-    async fn take(
-        &mut self,
-        order: Order,
-        peers: &mut Communicator,
-        answers: &UnboundedSender<Answers>,
-    ) -> Result<Answer, Trouble> {
-        let Order { step, tasks, unsaved, counted } = order;
+    async fn take(&mut self, order: Order, peers: &mut Communicator) -> Result<Answer, Trouble> {
+        let Order { step, tasks, unsaved, counted, has_all_ranks } = order;
         let (runtime, cx, epoch) = (self.runtime.clone(), self.cx.clone(), self.epoch);
         let (answer, next) = match (step, mem::take(&mut self.wave)) {
             (Step::Survey { stage, keys, manifests, scans, parts_ahead, .. }, abandoned) => {
@@ -192,6 +183,10 @@ impl Steps {
                 Step::Shuffle { splitters, bytes_per_pair, giants, held_for },
                 WaveState::Sampled(outbox),
             ) => {
+                if has_all_ranks {
+                    let (deliveries, nodes) = (peers.mesh.deliveries(), peers.nodes.clone());
+                    runtime.node_state.meter.start_shuffle(deliveries, nodes);
+                }
                 let (shuffled, delivery) =
                     self.shuffle(outbox, peers, splitters, giants, bytes_per_pair).await?;
                 let next = match held_for {
@@ -200,11 +195,8 @@ impl Steps {
                 };
                 (Answer::Shuffled(shuffled), next)
             }
-            (
-                Step::Reduce { write_id, even_if_empty, has_whole_groups, stint },
-                WaveState::Shuffled(delivery),
-            ) => {
-                let (launch, company, answers) = (self.launch, self.company, answers.clone());
+            (Step::Reduce { write_id, has_whole_groups }, WaveState::Shuffled(delivery)) => {
+                let (launch, shares_a_pack) = (self.launch, self.company == Company::Alone);
                 let reduce = move || {
                     Reduction {
                         runtime: &runtime,
@@ -212,11 +204,11 @@ impl Steps {
                         launch,
                         epoch,
                         write_id,
-                        company,
-                        even_if_empty,
+                        shares_a_pack,
+                        even_if_empty: false,
                         has_whole_groups,
-                        stint,
-                        early: &|parts| _ = answers.send(Answers::early(parts)),
+                        stint: FOR_EVER,
+                        early: &drop,
                     }
                     .run(delivery)
                     .and_then(|reduced| runtime.sync_uses().map(|()| reduced))
@@ -271,10 +263,6 @@ impl Steps {
         let expected =
             range.as_ref().map_or(0, |_| bytes_per_pair.saturating_mul(node_count as u64));
         let claim = outbox.claim(expected, node_count, &runtime);
-        // The meter goes by the view's ranks, and not by places in a team.
-        if self.company == Company::All {
-            runtime.node_state.meter.start_shuffle(mesh.deliveries(), nodes.clone());
-        }
         let sending = runtime.node_state.monitor.watch(Work::Send);
         let inbox = Arc::new(Inbox::new(runtime.clone()));
         let for_sender = inbox.clone();
@@ -331,6 +319,8 @@ impl Steps {
 impl Drop for Steps {
     fn drop(&mut self) {
         self.cx.cancel();
+        // The errand for it may have been lost with the tree, and is then dealt from storage.
+        self.runtime.node_state.held_range.lock().iter_mut().for_each(|it| it.delivery = None);
     }
 }
 

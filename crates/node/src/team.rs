@@ -5,21 +5,23 @@
 
 use std::future::pending;
 
-use logstep_collective::view::{Epoch, Host, NodeId, Rank, View};
+use logstep_collective::view::{Epoch, Host, NodeId, View};
+use logstep_io::time::Instant;
 use logstep_protocol::message::{
-    answer::Answers,
+    answer::{Answer, Answers},
     orders::Step,
     record::EpochRecord,
-    team::{TeamId, TeamOrder, TeamReport, TeamStep},
+    team::{Company, TeamId, TeamOrder, TeamReport, TeamStep},
 };
 use logstep_store::ranges::RangeSet;
+use logstep_timing::ROUND;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::{
     communicator::{Break, Communicator},
     epoch::Site,
     standing::Standing,
-    steps::{Company, Order, Steps},
+    steps::{Order, Steps},
 };
 
 pub struct Teams {
@@ -31,13 +33,16 @@ pub struct Teams {
 /// Dropping it cancels the step under way, closes the team's links, and lets go of what its last step has left.
 struct Team {
     id: TeamId,
+    company: Company,
     orders: UnboundedSender<Order>,
-    answers: UnboundedReceiver<Answers>,
+    answers: UnboundedReceiver<Answer>,
     breaks: UnboundedReceiver<Break>,
     /// That of its latest step.
     serial: u32,
     /// The answer to that.
-    answer: Option<Answers>,
+    answer: Option<Answer>,
+    /// A link that has broken and when, until that is reported.
+    broken: Option<(Break, Instant)>,
     is_broken: bool,
     standing: Standing,
 }
@@ -45,10 +50,11 @@ struct Team {
 /// What the loop that takes a team's steps needs.
 struct Duty {
     id: TeamId,
+    company: Company,
     /// It has only the team's nodes.
     view: View,
     orders: UnboundedReceiver<Order>,
-    answers: UnboundedSender<Answers>,
+    answers: UnboundedSender<Answer>,
     breaks: UnboundedSender<Break>,
 }
 
@@ -73,27 +79,25 @@ impl Teams {
         (Self { current: None, new }, serving)
     }
 
-    /// Starts a step, unless the leader only repeats it. The node has rank `me` in the `view`, and `order_for` adds
-    /// what it holds.
+    /// Starts a step, unless the leader only repeats it. `order_for` adds what the node holds.
     pub fn handle_order(
         &mut self,
-        order: TeamOrder,
-        (view, me): (&View, Rank),
+        TeamOrder { team: id, ranks, company, step }: TeamOrder,
+        view: &View,
         order_for: impl FnOnce(Step) -> Order,
     ) {
-        let (id, place) = (order.team, order.place_of(me));
-        let Some((TeamStep { serial, step }, place)) = order.step.zip(place) else {
+        let Some(TeamStep { serial, step }) = step else {
             return drop(self.current.take_if(|team| team.id == id));
         };
         self.current.take_if(|team| team.id != id);
         let team = self.current.get_or_insert_with(|| {
-            let (team, duty) = Team::new(id, view_of(&order.ranks, view));
+            let (team, duty) = Team::new(id, company, view_of(&ranks, view));
             let _ = self.new.send(duty);
             team
         });
         if team.serial != serial {
             (team.serial, team.answer) = (serial, None);
-            let _ = team.orders.send(order_for(step.for_one(place)));
+            let _ = team.orders.send(order_for(step));
         }
         team.standing = Standing::Awaited;
     }
@@ -108,27 +112,21 @@ impl Teams {
         self.current.take_if(|team| team.standing == Standing::InDoubt);
     }
 
-    /// All nodes are to take a step together.
-    pub fn leave(&mut self) {
-        self.current = None;
-    }
-
-    /// What the leader lacks, for the next report. Also gives a peer whose link has just timed out, for the host to
-    /// look into. One that is closed says little, since its node may have left the team a moment sooner.
-    pub fn report(&mut self) -> (TeamReport, Option<NodeId>) {
+    /// What the leader lacks, for the next report. Also gives a peer for the host to look into, and whether its link has
+    /// timed out or was closed.
+    pub fn report(&mut self) -> (TeamReport, Option<(NodeId, bool)>) {
         let mut report = TeamReport::default();
         let Some(team) = self.current.as_mut().filter(|it| it.standing != Standing::InDoubt) else {
             return (report, None);
         };
-        let broken = team.breaks.try_recv().ok();
-        team.is_broken |= broken.is_some();
+        let suspect = team.poll_break();
         report.broken.extend(team.is_broken.then_some(team.id));
         team.answer = team.answer.take().or_else(|| team.answers.try_recv().ok());
         if let Some(answer) = team.answer.as_ref().filter(|_| team.standing == Standing::Awaited) {
-            report.answers.insert((team.id, team.serial), answer.clone());
+            report.answers.insert((team.id, team.serial), Answers::one(answer.clone()));
             team.standing = Standing::Answered;
         }
-        (report, broken.filter(|it| it.link.error.timed_out()).and_then(|it| it.peer))
+        (report, suspect)
     }
 
     /// Whether it has an answer that the leader lacks.
@@ -147,33 +145,47 @@ impl Teams {
 }
 
 impl Team {
-    fn new(id: TeamId, view: View) -> (Self, Duty) {
+    fn new(id: TeamId, company: Company, view: View) -> (Self, Duty) {
         let ((orders, ordered), (answer, answers)) = (unbounded_channel(), unbounded_channel());
         let (broken, breaks) = unbounded_channel();
         let standing = Standing::Awaited;
         (
             Self {
                 id,
+                company,
                 orders,
                 answers,
                 breaks,
                 serial: 0,
                 answer: None,
+                broken: None,
                 is_broken: false,
                 standing,
             },
-            Duty { id, view, orders: ordered, answers: answer, breaks: broken },
+            Duty { id, company, view, orders: ordered, answers: answer, breaks: broken },
         )
+    }
+
+    /// A closed link says little, since its node may have left the team a moment sooner. Another team may do without it.
+    /// One of all nodes cannot, so there the host is told too, if the team is still at work a moment later.
+    fn poll_break(&mut self) -> Option<(NodeId, bool)> {
+        let news = || Some((self.breaks.try_recv().ok()?, Instant::now()));
+        self.broken = self.broken.take().or_else(news);
+        let timed_out = self.broken.as_ref()?.0.link.error.timed_out();
+        let is_needed = self.company == Company::Alone && self.standing == Standing::Awaited;
+        let (broken, _) = self
+            .broken
+            .take_if(|(_, since)| timed_out || !is_needed || since.elapsed() >= ROUND)?;
+        self.is_broken = true;
+        Some((broken.peer.filter(|_| timed_out || is_needed)?, timed_out))
     }
 }
 
 impl Duty {
     /// Takes the steps of the team whose links have this `number`.
     async fn serve(self, number: u64, site: &Site, opening: &EpochRecord) -> Option<()> {
-        let uplink = &site.node_state.uplink;
-        let mut peers =
-            Communicator::of_team(uplink, number, &site.endpoint, &self.view, site.patience())?;
-        let steps = Steps::new(site.runtime.wait().await.clone(), opening, Company::Team);
+        let mut peers = Communicator::new(site, &self.view, self.company)?.for_team(number);
+        let steps = Steps::new(site.runtime.wait().await.clone(), opening, self.company);
         let broken = steps.serve(&mut peers, self.orders, self.answers).await.err()?;
         tracing::debug!(error = %broken.link, "a team's link broke");
         self.breaks.send(broken).ok()?;

@@ -36,7 +36,7 @@ pub fn admit(
     ensure!(
         shape.stages().all(|stage| shape.has_groups(stage) || shape.is_last(stage)),
         "--deliver cannot tell whose files are whose in a job that release 0.1.0 has begun. Finish it without \
-         that option, and then give it with --reuse and another --output"
+         that option, and then give it with --overwrite"
     );
     let (slots, destination) = (&dependencies.slots, absolute(delivery)?);
     let delivered = &saved.map(|it| it.delivered().clone()).unwrap_or_default();

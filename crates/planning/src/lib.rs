@@ -42,6 +42,7 @@ use logstep_state::{
     JobSpec, cleanup,
     date::unix_ms,
     files::{self, Folders},
+    machine::Machine,
     plans::{self, NodePlan},
     warn,
 };
@@ -211,7 +212,7 @@ pub fn prepare(
         id,
         log: <_>::default(),
         unix_ms,
-        machine: logstep_io::process::machine_name(),
+        machine: Machine::own().description(),
         settings: settings(spec),
         input_options: spec.job.input_options(),
         sight,

@@ -185,8 +185,7 @@ pub fn plan_of_job(JobSpec { job, state, .. }: &JobSpec) -> Result<Plan> {
 pub fn note_own_deliveries(spec: &JobSpec) -> Result<()> {
     let Some(delivery) = spec.job.delivery() else { return Ok(()) };
     let log = CommitLog::open(&spec.state, "planner");
-    let starts_afresh = spec.options.overwrite && log.last_seal()?.is_some();
-    let earlier = if starts_afresh { None } else { saved_by(&spec.state)? };
+    let earlier = if starts_afresh(spec)? { None } else { saved_by(&spec.state)? };
     let saved = log.ledger(log.count()?)?.map(|it| it.saved_tasks()).unwrap_or_default();
     let names = earlier.iter().flat_map(|earlier| {
         // Once a group's work is lost, its folder is as good as any other job's.
@@ -198,6 +197,11 @@ pub fn note_own_deliveries(spec: &JobSpec) -> Result<()> {
     });
     delivery.note_own(names.collect());
     Ok(())
+}
+
+/// Whether a launch would be that of `--overwrite` after a finished job.
+fn starts_afresh(spec: &JobSpec) -> Result<bool> {
+    Ok(spec.options.overwrite && CommitLog::open(&spec.state, "planner").last_seal()?.is_some())
 }
 
 /// Numbers a plan's sources, and stamps its shared files.
@@ -225,7 +229,14 @@ pub fn complete(spec: &JobSpec, mut plan: Plan) -> Result<Planned> {
         }
         shared.push(SharedFile { name: name.to_owned(), path, stamp, checksum, copy_crc32: None });
     }
-    let shape = earlier.iter().fold(Shape::of(&plan)?, |shape, it| shape.following(&it.shape));
+    let mut shape = Shape::of(&plan)?;
+    if let Some(earlier) = &earlier {
+        // Deliveries need all groups of the plan, and an overwrite of a finished job keeps no pair that lacks them.
+        let following = shape.clone().following(&earlier.shape);
+        if following == shape || spec.job.delivery().is_none() || !starts_afresh(spec)? {
+            shape = following;
+        }
+    }
     let (repaired, earlier_makers) = Default::default();
     let dependencies = Dependencies {
         shape,

@@ -12,6 +12,7 @@ use logstep_output::{self as output, Whereabouts};
 use logstep_protocol::{
     message::record::{EpochRecord, FolderMark, OldOutput, Sealed, Sight},
     saved::ledger::Ledger,
+    shape::reserved_for,
 };
 use logstep_state::{
     JobSpec, cleanup,
@@ -137,6 +138,18 @@ fn launch_with_saved_files(
     Ok(logged.filter(|it| has_appended(it) && it.shape().has_named_groups()).map(|it| it.launch()))
 }
 
+/// The tasks whose work a launch would replace, so that a slip in their inputs must refuse it. An old output has nothing
+/// of a source that has never been listed.
+fn tasks_at_stake(history: &History, discard: Option<&Discard>) -> Result<RangeSet> {
+    if history.old_output.is_none() {
+        return Ok(discard.map(|it| it.tasks.clone()).unwrap_or_default());
+    }
+    Ok(match history.commit_log.ledger(history.records)? {
+        Some(ledger) => ledger.listings().map(|it| reserved_for(it.source)).collect(),
+        None => (0..u64::MAX).into(),
+    })
+}
+
 /// Plans the job, and checks the plan against the work that the first `records` have saved.
 pub(super) fn survey(
     spec: &JobSpec,
@@ -176,12 +189,13 @@ pub(super) fn survey(
     let undoes =
         earlier_run::at_stake(spec, &history, &planned, drops_work || withdraws.is_some())?;
     let Planned { plan, dependencies, shared, .. } = &planned;
-    // A slip in the inputs must not cost saved work, or an output.
+    let keeps_going = spec.options.keep_going && spec.job.delivery().is_some();
+    let at_stake = match keeps_going {
+        true => tasks_at_stake(&history, discard.as_ref())?,
+        false => (0..u64::MAX).into(),
+    };
     let may_do_without = |source: &logstep_api::Source| {
-        let tasks = dependencies.shape.tasks_of(source.group..source.group + 1).into();
-        let is_harmless =
-            history.old_output.is_none() && !discard.iter().any(|it| it.tasks.meets(&tasks));
-        spec.options.keep_going && spec.job.delivery().is_some() && is_harmless
+        !at_stake.meets(&dependencies.shape.tasks_of(source.group..source.group + 1).into())
     };
     let preview = match &plan.sources[..] {
         [] => Preview::All(Size { tasks: plan.tasks, bytes: dependencies.input_bytes(shared) }),

@@ -14,7 +14,7 @@ mod failures;
 #[cfg(test)]
 mod tests;
 
-use std::{iter, mem, ops::Range, time::Duration};
+use std::{collections::BTreeMap, iter, mem, ops::Range, time::Duration};
 
 use branch::{Branch, Turn};
 use logstep_collective::{tree::FAN_OUT, view::Rank};
@@ -96,16 +96,21 @@ impl Aggregator {
     pub fn combine(&mut self, own: Report, now: Duration) -> Report {
         self.due = None;
         self.branches[0].turn = Turn::Reported(Box::new(own));
-        let mut sum = self.branches[0].take_report(now, self.patience);
-        let mut answers = Vec::from_iter(sum.step.take());
-        for branch in &mut self.branches[1..] {
-            let mut report = branch.take_report(now, self.patience);
-            answers.extend(report.step.take());
-            sum.add(report, branch.ranks.start.into());
-        }
+        let (patience, mut answers) = (self.patience, BTreeMap::<_, Vec<_>>::new());
+        let mut reports = self.branches.iter_mut().map(|branch| {
+            let mut report = branch.take_report(now, patience);
+            for (step, more) in mem::take(&mut report.teams.answers) {
+                answers.entry(step).or_default().push(more);
+            }
+            (report, u64::from(branch.ranks.start))
+        });
+        let (mut sum, seed) = reports.next().expect("the node itself is a branch");
+        reports.for_each(|(report, seed)| sum.add(report, seed));
+        let add_up = |(step, all)| Some((step, Answers::sum(all, seed)?));
+        sum.teams.answers = answers.into_iter().filter_map(add_up).collect();
         failures::thin_out(&mut sum.health.failures);
         sum.health.limit_text();
-        Report { step: Answers::sum(answers, self.branches[0].ranks.start.into()), ..sum }
+        sum
     }
 
     /// Splits a message from the parent into the node's own share, followed by each child's, if

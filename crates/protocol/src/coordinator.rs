@@ -6,8 +6,8 @@
 //! ([`handle_outcome`]). It lives for one epoch, through each `revision` of its view. All that decides the answer comes from the commit
 //! log and the reports, so any node can take over.
 //!
-//! Four things go on side by side. The `map` deals tasks. The `activity` is the waves of some `teams`, or a wave of
-//! all nodes, one step after another. The `assembly` makes a delivery or the output, and deals that as `errands`. And
+//! Four things go on side by side. The `map` deals tasks. The `activity` is the waves of some `teams`, one
+//! step after another. The `assembly` makes a delivery or the output, and deals that as `errands`. And
 //! `saves` write map output that has waited too long for a wave. Whatever they make durable goes through `commits`.
 //!
 //! [`handle_report`]: Coordinator::handle_report
@@ -63,9 +63,8 @@ pub use health::Renewal;
 use homes::Nodes;
 pub use host_status::HostStatus;
 use logstep_api::Stage;
-use logstep_collective::membership::Admission;
 use logstep_store::ranges::RangeSet;
-use logstep_timing::{CANCELLATION, CONGESTED, OVERDUE, SILENCE};
+use logstep_timing::{CANCELLATION, CONGESTED, OVERDUE};
 
 use map::Map;
 pub use memory::Memory;
@@ -77,6 +76,7 @@ use saves::{Saved, Saves};
 pub use startup::Startup;
 use teams::Teams;
 use throttle::Throttle;
+use wave::Wave;
 
 use crate::{
     judge::Holdup,
@@ -119,6 +119,8 @@ pub struct Coordinator {
     /// What revisions of the view have left, and the committer has yet to hear of.
     litter: Litter,
     informed: Informed,
+    /// The [tasks in use](Self::tasks_in_use) that are claimed anew in a revised view, which might accept other attempts.
+    in_doubt: RangeSet,
     health: Health,
     course: Course,
     /// Since when nodes have waited to leave.
@@ -205,6 +207,7 @@ impl Coordinator {
             commits: Commits::default(),
             litter: Litter::default(),
             informed: Informed::default(),
+            in_doubt: RangeSet::default(),
             health,
             course: Course::ToTheOutput,
             leaving_since: None,
@@ -213,11 +216,14 @@ impl Coordinator {
             presence: Presence::default(),
             next: NextOrders { sequence: 1, commands: Vec::new(), write_id: WriteId::default() },
         };
-        // Only a wave of all nodes can be cut short to keep slow reducers within `--save-every`.
+        // Only a wave of the team of all can be cut short to keep slow reducers within `--save-every`.
         coordinator.teams.are_possible = settings.save_every.is_chain_quick
             && map::has_room_for_teams(coordinator.ledger.shape(), &coordinator.members);
         coordinator.map.scheduler.homes.spread(startup.teams.given_up());
         coordinator.teams.history = startup.teams;
+        if forming::have_teams_ended_lately(&coordinator.ledger, coordinator.members.epoch()) {
+            coordinator.pacing.last_team_end = Some(Duration::ZERO);
+        }
         // The tree of a revised view does not wait for first reports.
         if coordinator.members.is_revision() {
             coordinator.map.scheduler.spoken_for = coordinator.ledger.shape().tasks();
@@ -229,9 +235,9 @@ impl Coordinator {
 
     /// Ends the epoch, and leaves what the next leader on this node is to know.
     pub fn retire(mut self, memory: &mut Memory, now: Duration) {
+        self.end_view(memory);
         memory.teams = self.retire_teams(now);
-        let load = self.end_view(memory);
-        memory.timings = self.pacing.retire(load, now);
+        memory.timings = self.pacing.retire(now);
         memory.has_lost_a_shuffle = self.ranges.has_lost_a_shuffle;
         memory.bad_groups = self.deliveries.bad_groups;
         memory.window = self.map.throttle.retire(now);
@@ -251,6 +257,11 @@ impl Coordinator {
         }
     }
 
+    /// How many tasks may be running or queued at once, for storage's sake.
+    pub fn window(&self) -> u64 {
+        self.map.throttle.limit(u64::MAX)
+    }
+
     /// Takes the status of the leader's host.
     pub fn handle_host_status(&mut self, status: HostStatus) {
         self.health.host_status = status;
@@ -258,9 +269,6 @@ impl Coordinator {
 
     /// Takes the sum of the reports that have come in time.
     pub fn handle_report(&mut self, mut report: Report, now: Duration) {
-        if let Activity::Wave(wave) = &self.activity {
-            report.evidence.tasks.retain(|&(rank, _)| !wave.burdens(rank));
-        }
         self.teams.silent = report.silent.plus(&report.unheard).plus(&report.evidence.loading);
         let reducing = self.teams.ranks_at_work();
         report.evidence.tasks.retain(|(rank, _)| !reducing.contains(rank.0.into()));
@@ -272,7 +280,6 @@ impl Coordinator {
             silent,
             save,
             saving,
-            step,
             teams,
             mut errands,
             listed,
@@ -300,15 +307,14 @@ impl Coordinator {
             loading: report.evidence.loading.clone(),
         };
         self.informed.handle_report(seen, &self.teams.silent, &self.members);
+        self.settle_doubts(&claims, now);
         self.release_unclaimed_tasks();
         self.repairs.handle_levels(self.levels);
         self.repairs.handle_loss(Stage::FIRST, &claims.lost);
 
         // Deal nothing until a discard is committed. The tasks that nodes lost may be part of a save
         // that is being committed ahead of it.
-        let may_deal = !self.commits.has_discard()
-            && !self.health.is_swamped(&self.members)
-            && !self.are_waves_behind(now);
+        let may_deal = !self.commits.has_discard() && !self.health.is_swamped(&self.members);
         self.map.room_at_home = self.room_at_home(now);
         let nodes = (&self.members, self.pacing.are_losses_frequent(now));
         self.map.handle_holders(&mut claims, &self.ledger, nodes);
@@ -319,7 +325,7 @@ impl Coordinator {
             .map(|faults| self.health.convict(faults));
 
         let holdup = Holdup {
-            needs_everyone: self.activity.needs_everyone(),
+            needs_everyone: self.teams.wave_of_all().is_some_and(Wave::needs_everyone),
             needs_leader: self.map.throttle.is_below(self.members.threads()),
             late: report.health.delays.ranks.clone(),
             silent,
@@ -351,9 +357,6 @@ impl Coordinator {
         {
             self.handle_saved(saved, now);
         }
-        if let Some(answers) = step {
-            self.handle_answers(answers, now);
-        }
         self.handle_team_report(teams, now);
         self.handle_range_errands(&mut errands, now);
         self.handle_early_readings(&mut errands, now);
@@ -366,15 +369,17 @@ impl Coordinator {
             self.health.withdraw_needless_renewal();
         } else {
             // Teams may never all be between waves.
-            let is_busy = self.is_busy() && !matches!(self.activity, Activity::Teams);
+            let is_busy = self.is_busy()
+                && (self.is_reducing_alone() || !matches!(self.activity, Activity::Teams));
             self.health.consult_judge(is_busy, &self.members, now);
-            if self.has_failed_work() {
+            if self.assembly.has_failed() {
                 self.health.renew_for_failed_work(now);
             }
         }
         self.next.commands.extend(self.health.poll_orders().map(Command::Health));
         self.next.commands.extend(self.health.poll_copies(&self.members));
         self.discard_hung_files();
+        self.end_a_late_wave(now);
         self.commit_teams(now);
         let is_worthwhile = self.is_stopping() || !self.health.is_renewing();
         if self.commits.is_settled_but_for_teams() && !self.repairs.is_under_way() && is_worthwhile
@@ -382,7 +387,6 @@ impl Coordinator {
             self.start_delivery(now);
             match self.activity {
                 Activity::Teams => _ = self.start_teams(now),
-
                 _ if self.commits.is_settled() => self.start_activity(now),
                 _ => {}
             }
@@ -403,6 +407,8 @@ impl Coordinator {
         let mut assignment = self.poll_assignment(now);
         assignment.pace.relief_due = self.is_relief_due() || self.is_catching_up();
         assignment.relieved = self.teams.relieved();
+        // Commands may have run for hours, and would all be lost with the leader.
+        assignment.pace.is_loss_cheap = self.is_loss_cheap(now) && !self.teams.expects_commands;
         assignment.pace.may_leave = self.may_leave(now);
         let sequence = self.next.sequence;
         self.next.sequence += 1;
@@ -498,16 +504,18 @@ impl Coordinator {
     /// Where the job stands. Only what is durable counts as saved.
     pub fn progress(&self) -> Progress {
         let Levels { silent, loading, .. } = self.levels;
-        let assembly = self.describe_assembly().map(str::to_owned);
-        let activity = self.activity.describe(&self.members);
-        let activity = activity.or_else(|| self.ranges.describe(self.members.nodes())).or(assembly);
-        let activity = match activity.or_else(|| self.teams.describe(self.members.nodes())) {
+        let nodes = self.members.nodes();
+        let (teams, assembly) = (self.teams.describe(nodes), self.describe_assembly());
+        let activity = self.activity.describe().map(str::to_owned);
+        let activity = activity.or_else(|| self.ranges.describe(nodes));
+        let activity = match activity.or(teams).or(assembly.map(str::to_owned)) {
             _ if self.is_stopping() => "saving before it stops".to_owned(),
             _ if silent == 1 => "going on while 1 node does not answer".to_owned(),
             _ if silent > 0 => format!("going on while {silent} nodes do not answer"),
             _ if loading == 1 => "1 node waits for the shared files".to_owned(),
             _ if loading > 0 => format!("{loading} nodes wait for the shared files"),
             Some(activity) => activity,
+            None if self.health.needs_an_epoch() => "recovering from a failure".to_owned(),
             None if self.saves.is_under_way() || !self.commits.is_settled() => "saving".to_owned(),
             None if self.is_output_held() => "waiting for a host to check the plan".to_owned(),
             None => self.map.describe(&self.members),
@@ -521,16 +529,6 @@ impl Coordinator {
             groups.failed = of(self.health.bad_tasks()).plus(self.deliveries.set_aside());
         }
         Progress { done_tasks, activity, longest_running, groups, ..self.announced.clone() }
-    }
-
-    /// Whether the view is worth ending for hosts that wait to join.
-    pub fn admission(&self, now: Duration) -> Admission {
-        let is_worthwhile = now >= SILENCE && !self.map.is_nearly_done();
-        match is_worthwhile {
-            _ if self.has_work_of_all() => Admission::Closed,
-            true => Admission::Open,
-            false => Admission::OnlyMany,
-        }
     }
 
     /// Whether the output, or the last delivery, waits only for a host that may yet find inputs which the job has missed.
@@ -547,20 +545,12 @@ impl Coordinator {
             || !self.commits.is_settled()
     }
 
-    /// Whether a new view would, though it kept the leader.
-    fn has_work_of_all(&self) -> bool {
-        (self.is_busy() || self.saves.is_under_way()) && !self.wants_revisions()
-    }
-
-    /// Whether hosts are about to join or leave, which would destroy work that all nodes started now.
-    fn is_epoch_near(&self) -> bool {
-        self.health.host_status.is_epoch_due || self.leaving_since.is_some()
-    }
-
     /// Whether nodes that are leaving may go. They wait a little for the work that they would destroy.
     fn may_leave(&self, now: Duration) -> bool {
         let has_waited = self.leaving_since.is_some_and(|since| now > since + OVERDUE);
-        let is_harmless = !(self.has_work_of_all()
+        let is_harmless = !(self.teams.wave_of_all().is_some()
+            || !self.tasks_in_use().is_empty()
+            || !self.can_be_revised()
             || self.assembly.has_parcels_out()
             || self.levels.leavers.include_leader && self.is_busy());
         self.levels.has_one_that_stays && !self.is_stopping() && (is_harmless || has_waited)
@@ -572,14 +562,14 @@ impl Coordinator {
 
     /// Whether a wave will soon free memory. One that has a silent member will not.
     fn is_relief_due(&self) -> bool {
-        self.levels.silent == 0 && matches!(&self.activity, Activity::Wave(it) if it.frees_memory())
+        self.levels.silent == 0 && self.teams.wave_of_all().is_some_and(Wave::frees_memory)
     }
 
     /// Whether a wave is reducing whole groups that had to be saved, because the map ran ahead. Later
     /// waves will free memory. If full nodes mapped on instead, all that follows would be spilled.
     fn is_catching_up(&self) -> bool {
         self.levels.silent == 0
-            && matches!(&self.activity, Activity::Wave(it) if it.takes_whole_groups_of_tasks())
+            && self.teams.wave_of_all().is_some_and(Wave::takes_whole_groups_of_tasks)
     }
 
     /// Passes the current ledger on to the coordinator's parts, and tells the nodes what is
@@ -619,11 +609,10 @@ impl Coordinator {
         let is_due = (self.saves.has_more() || self.do_strays_need_a_save(now))
             && !others.is_empty()
             || self.pacing.is_save_due(scheduler.longest_wait(&others, now), hosts, now);
-        let is_needed = self.activity.needs_saved(held, now) || self.health.expects_crash(now);
-        // A wave that waits for its save keeps hosts from joining, so the save must not wait for those.
-        let is_wanted = (is_due || is_needed) && (self.is_busy() || !self.is_epoch_near());
+        let is_needed =
+            self.needs_a_save(now) || self.health.expects_crash(now) || self.must_save_first(now);
         let is_for_leavers = self.levels.leavers.hold_tasks && !self.is_stopping();
-        if !held.is_empty() && (is_wanted || is_for_leavers || self.is_stopping()) {
+        if !held.is_empty() && (is_due || is_needed || is_for_leavers || self.is_stopping()) {
             let write_id = self.next.write_id.advance();
             let is_hurried = is_for_leavers || self.is_stopping();
             let bytes = self.pacing.start_slice(is_hurried, self.members.pair_bytes(), now);
@@ -640,10 +629,8 @@ impl Coordinator {
 
     /// Whether reducers or parcels are under way, and a moment's wait should save all that they have done.
     fn may_work_end(&self) -> bool {
-        let are_at_work = match &self.activity {
-            Activity::Wave(wave) => wave.has_reducers_work(),
-            other => matches!(other, Activity::Teams | Activity::Ranges),
-        };
+        let are_at_work = matches!(self.activity, Activity::Teams | Activity::Ranges)
+            && self.teams.wave_of_all().is_none_or(Wave::has_reducers_work);
         are_at_work && self.levels.silent == 0 || self.assembly.has_parcels_out()
     }
 
@@ -651,9 +638,9 @@ impl Coordinator {
     fn tasks_left_to_the_wave(&self, now: Duration) -> RangeSet {
         let shape = self.ledger.shape();
         let is_soon = !shape.is_last(Stage::FIRST) && self.pacing.has_just_started_a_wave(now);
-        match &self.activity {
-            Activity::Wave(wave) if is_soon && self.is_catching_up() => wave.unsaved().clone(),
-            Activity::Teams => {
+        match (&self.activity, self.teams.wave_of_all()) {
+            (_, Some(wave)) if is_soon && self.is_catching_up() => wave.unsaved().clone(),
+            (Activity::Teams, None) => {
                 let groups = self.teams.groups_begun_since(self.pacing.a_while_ago(now));
                 self.map.scheduler.held().within(&shape.units_of(Stage::FIRST, &groups))
             }
@@ -666,7 +653,7 @@ impl Coordinator {
         match (saved, &self.course) {
             (Saved::Durable(change), _) => self.commits.push(change),
             (Saved::Nothing, _) => {}
-            (Saved::Lost(write_id), _) => self.litter.saves.push(write_id),
+            (Saved::Lost(write_id), _) => self.litter.packs.push(write_id),
             // The next epoch will save again.
             (Saved::Failed(_), Course::ToTheOutput) if self.health.is_renewing() => {}
             (Saved::Failed(_), Course::Stopping { halt, .. }) if halt.cause().is_some() => {

@@ -116,11 +116,6 @@ impl Shape {
         stage == Stage::FIRST || stage.0 < self.own_stages
     }
 
-    /// Whether a stage is the last of several. Its pairs are all on storage, so any node can reduce any range of its keys.
-    pub fn has_ranges(&self, stage: Stage) -> bool {
-        stage != Stage::FIRST && self.is_last(stage)
-    }
-
     /// Whether it has groups that teams may each take by themselves: samples, or many of any kind.
     pub fn may_have_teams(&self) -> bool {
         self.has_named_groups() || self.group_starts.len() as u64 >= FEWEST_GROUPS_FOR_TEAMS

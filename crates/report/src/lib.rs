@@ -273,7 +273,7 @@ impl JobReport {
             total_tasks,
             is_complete: sealed.is_some(),
             phases: progress.saved_phases,
-            epochs: view.epoch.0,
+            epochs: view.id().0,
             hosts: view.hosts.len(),
             excluded_hosts: excluded,
             nodes: view.node_count(),

@@ -63,11 +63,14 @@ const KILLERS: Range<u64> = 300_000_000_000..400_000_000_000;
 const STREAMS: Range<u64> = 400_000_000_000..410_000_000_000;
 
 /// These have many hosts, and lose one every second.
-const STORMS: [(Range<u64>, Storm); 4] = [
+const STORMS: [(Range<u64>, Storm); 7] = [
     (410_000_000_000..420_000_000_000, Storm::Kills),
     (420_000_000_000..430_000_000_000, Storm::Bystanders),
     (430_000_000_000..440_000_000_000, Storm::Silences),
     (440_000_000_000..450_000_000_000, Storm::LargeSamples),
+    (450_000_000_000..460_000_000_000, Storm::SlowChain),
+    (460_000_000_000..470_000_000_000, Storm::Leaders),
+    (470_000_000_000..480_000_000_000, Storm::SlowChainsBystanders),
 ];
 
 /// These seeds, of those with named groups, deliver each group.

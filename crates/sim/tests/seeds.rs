@@ -139,6 +139,12 @@ fn one_long_call_outlasts_the_loss_of_bystanders() {
 }
 
 #[test]
+fn so_it_does_in_a_job_that_has_only_the_team_of_all() {
+    assert!(simulate("seeds 2 --first 450000000000").contains("faults in streams"));
+    assert!(simulate("seeds 2 --first 470000000000").contains("faults in streams"));
+}
+
+#[test]
 fn work_that_always_gets_its_node_killed_fails_the_job_after_half_an_hour_and_no_sooner() {
     assert!(simulate("seeds 8 --first 300000000000").contains("nodes killed for their work"));
 }

@@ -132,6 +132,15 @@ pub fn sweep(
     });
 }
 
+/// Deletes the folders of the attempts that were under way on some `lost` nodes. No record names those.
+pub fn sweep_attempts(lost: &[NodeId], folders: &Folders, commit_log: &CommitLog) {
+    let Some(pinned) = Pinned::new(folders, commit_log) else { return };
+    let lost = HashSet::<_>::from_iter(lost.iter().map(NodeId::to_string));
+    let is_of_lost_node = |name: &str| writer_of(name).is_some_and(|it| lost.contains(it));
+    let attempts = leftovers(&pinned.scratch.join(ATTEMPTS), is_of_lost_node);
+    parallel::map(&attempts, |folder| remove_abandoned_folders(folder));
+}
+
 /// Deletes what an `epoch` that goes on has no use for: the packs of `saves` that were given up, some `files`, and those that `lost`
 /// nodes have begun after the last that a record names. Each node comes with the serial number of that, if there is any.
 pub fn sweep_within(
@@ -144,10 +153,6 @@ pub fn sweep_within(
     let Some(pinned @ Pinned { folders, .. }) = &Pinned::new(folders, commit_log) else { return };
     let hosts = BTreeSet::from_iter(lost.iter().map(|(node, _)| node.host.to_string()));
     let lost: HashMap<_, _> = lost.iter().map(|&(node, last)| (node.to_string(), last)).collect();
-    let is_of_lost_node = |name: &str| writer_of(name).is_some_and(|it| lost.contains_key(it));
-    let attempts = leftovers(&pinned.scratch.join(ATTEMPTS), is_of_lost_node);
-    parallel::map(&attempts, |folder| remove_abandoned_folders(folder));
-
     let is_unnamed = |name: &str| {
         writer_and_serial(name)
             .is_some_and(|(node, serial)| lost.get(node).is_some_and(|&last| Some(serial) > last))

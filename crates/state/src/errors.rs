@@ -75,6 +75,21 @@ pub fn outlast_trouble<T>(look: impl FnMut() -> Result<T>) -> Result<T> {
     Outlast::Outage.errors(is_trouble, look)
 }
 
+/// Whether a file system has refused to be written in.
+pub fn is_read_only(error: &Error) -> bool {
+    system_errors(error).any(|it| it.kind() == ReadOnlyFilesystem)
+}
+
+/// Repeats an `attempt` at what a launch must write, for as long as storage fails in a way that `may_pass`. Storage that is
+/// read-only gets only a moment, since that is more often a wrong path than a file server that is being switched over.
+pub fn outlast_at_launch<T>(
+    may_pass: impl Fn(&Error) -> bool,
+    attempt: impl FnMut() -> Result<T>,
+) -> Result<T> {
+    let mut attempt = telling_of_full_disk(attempt);
+    Outlast::Outage.errors(may_pass, || Outlast::Moment.errors(is_read_only, &mut attempt))
+}
+
 /// Whether one host's mount may give it, while the same call works on another.
 pub fn may_come_of_a_mount(error: &Error) -> bool {
     use io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};

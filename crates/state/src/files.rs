@@ -355,7 +355,12 @@ pub fn pack_name(epoch: Epoch, write_id: WriteId, host: HostId) -> String {
 
 /// The folder that holds those of the attempts which a node begins in an epoch.
 pub fn attempts_folder(state: &Path, epoch: Epoch, node: NodeId) -> PathBuf {
-    state.join(SCRATCH).join(ATTEMPTS).join(format!("{epoch}-{node}"))
+    folder_of_all_attempts(state).join(format!("{epoch}-{node}"))
+}
+
+/// The one that holds those of all nodes and epochs.
+pub fn folder_of_all_attempts(state: &Path) -> PathBuf {
+    state.join(SCRATCH).join(ATTEMPTS)
 }
 
 /// A file that a host writes to check its health, and then deletes.

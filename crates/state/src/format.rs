@@ -7,6 +7,7 @@ use logstep_protocol::{
     message::record::{BadTasks, Record},
     saved::{
         files::{AppendedFile, SavedPart, SavedPiece},
+        intake::Intake,
         manifest::Directory,
     },
     stored::examples,
@@ -36,6 +37,8 @@ fn every_shape_of_a_released_type_is_read() {
     examples::read::<(Range<u64>, Item)>();
     examples::read::<NodePlan>();
     examples::read::<Dependencies>();
+    // That of format 9 is read as a type of its own.
+    examples::hold::<Intake>();
 }
 
 /// Runs have no mark of their format, so every release must write them alike.

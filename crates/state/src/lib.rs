@@ -20,6 +20,7 @@ pub mod heartbeat;
 mod job_spec;
 pub mod last_check;
 pub mod life;
+pub mod machine;
 pub mod makers;
 pub mod manifests;
 pub mod milestones;

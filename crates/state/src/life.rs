@@ -15,18 +15,18 @@ use anyhow::Result;
 use logstep_collective::view::{Host, View, ViewId};
 use logstep_io::{
     net,
-    process::{machine_name, random_bytes},
+    process::random_bytes,
     sync::mpsc,
     task::{self, JoinSet},
     thread,
     time::{Instant, timeout},
 };
 use logstep_net::{Channel, Endpoint, Label, LinkError, Secret};
-use logstep_protocol::message::record::{EpochRecord, Record};
+use logstep_protocol::message::record::{EpochRecord, Launch, Record};
 use logstep_timing::{GRACE, LOOK_OFTEN};
 use serde::{Deserialize, Serialize};
 
-use crate::{commit_log::CommitLog, secret};
+use crate::{commit_log::CommitLog, machine::Machine, secret};
 
 /// So many doors of a run are tried, evenly spread.
 const DOORS_TRIED: usize = 64;
@@ -143,9 +143,11 @@ pub fn knock(doors: &[Door]) -> io::Result<Life> {
 /// Whether no knock from here gets to any machine of an `opening`, whose `doors` these are. A pause then
 /// looks just like death.
 pub fn is_out_of_reach(opening: &EpochRecord, doors: &[Door]) -> io::Result<bool> {
-    let machine = &opening.launch.machine;
+    let Launch { machine, unix_ms, .. } = &opening.launch;
     let is_on_loopback = doors.iter().all(|door| door.address.ip().is_loopback());
-    let is_elsewhere = is_on_loopback && !machine.is_empty() && *machine != machine_name();
+    let own = Machine::own();
+    let is_namesake = doors.len() == 1 && own.is_namesake_of(machine, *unix_ms);
+    let is_elsewhere = is_on_loopback && (own.has_other_name_than(machine) || is_namesake);
     Ok(is_elsewhere || answers(doors)? == [Life::Unreachable].into())
 }
 

@@ -5,6 +5,7 @@
 
 mod claims;
 mod resolve;
+mod view;
 
 use std::{
     collections::HashSet,

@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use logstep_api::{CommonFolder, Place};
+use logstep_api::{Place, temporary_folders::COMMON};
 use logstep_io::fs::TempFolder;
 
 /// The system's programs, settings and state.
@@ -22,8 +22,6 @@ const SYSTEM: &[&str] = &[
 ];
 /// What of that any program may write in.
 const SYSTEM_FOR_ALL: &[&str] = &["/proc", "/sys", "/run/user", "/var/cache/fontconfig"];
-/// Where all programs make names.
-const COMMON: &[&str] = &["/tmp", "/var/tmp", "/dev/shm"];
 /// Where users keep their own files on one host.
 const LOCAL: &[&str] = &["/tmp", "/var", "/dev/shm", "/usr/local"];
 
@@ -44,6 +42,13 @@ const FOLDERS_OF_CACHES: &[&str] = &[".cache", ".config", ".config/matplotlib", 
 
 /// How the names start of Python's cache, of credentials in their usual places, and of Java's counters.
 const HOUSEKEEPING: &[&str] = &["__pycache__", "krb5cc_", "x509up_u", "hsperfdata_"];
+
+/// The same for the files that [a script](Folders::for_script) keeps in `$TMPDIR`, unless they have `tmp` in them.
+#[rustfmt::skip]
+const TEMPORARY: &[&str] = &[
+    ".", "dask-", "joblib_", "logstep-shared-", "matplotlib-", "ompi.", "openmpi-", "pmix", "pymp-", "sh-thd",
+    "torchinductor_",
+];
 
 /// Sorts paths by the innermost of some folders that holds them. A host path covers all of the user's below it.
 #[derive(Clone, Debug)]
@@ -224,12 +229,6 @@ impl Folders {
         }
     }
 
-    /// Whether a name in a `folder` is that of some program's own file in the host's `$TMPDIR`, or the like.
-    pub(crate) fn has_as_temporary(&self, folder: &Path, name: impl AsRef<Path>) -> bool {
-        self.known.iter().any(|(known, kind)| *kind == Kind::Local && known == folder)
-            && is_temporary(&folder.join(name), folder)
-    }
-
     /// The name directly in the likes of `/tmp` that an absolute path starts with, if that is the host's own.
     pub(crate) fn name_in_common_folder<'a>(&self, path: &'a Path) -> Option<&'a Path> {
         let is_common = |folder: &Path| COMMON.iter().any(|it| folder == Path::new(it));
@@ -290,14 +289,14 @@ impl Folders {
     }
 }
 
-/// Whether a real folder of the host's own is one that all its programs fill, as `/tmp` is.
-pub(crate) fn is_common(folder: &Path) -> bool {
-    COMMON.iter().chain(LOCAL).any(|it| fs::canonicalize(it).is_ok_and(|real| real == folder))
-}
-
-/// By its first name within a `folder`.
+/// Whether its first name within a `folder` is such as programs give their own files in `$TMPDIR`.
 fn is_temporary(path: &Path, folder: &Path) -> bool {
-    CommonFolder::is_temporary(path.iter().nth(folder.iter().count()).unwrap_or_default())
+    let name = path.iter().nth(folder.iter().count()).unwrap_or_default().to_string_lossy();
+    // `sort` and compilers add six letters.
+    let stem = name.split('.').next().unwrap_or_default();
+    let is_a_tools =
+        ["sort", "cc"].iter().any(|it| stem.strip_prefix(it).is_some_and(|it| it.len() == 6));
+    is_a_tools || name.contains("tmp") || TEMPORARY.iter().any(|it| name.starts_with(it))
 }
 
 /// Whether a file is one that whoever comes first makes, that others make again with other bytes, and that holds

@@ -343,6 +343,14 @@ pub fn out_dir(cx: &Context, is_watched: bool) -> Result<PathBuf> {
     if is_watched { Ok(cx.folders()?.name_of_out().to_owned()) } else { cx.out_dir() }
 }
 
+/// Whether two processes are known to have one memory, as a parent has with its child from `vfork` to `exec`.
+#[allow(unsafe_code)]
+pub fn share_memory(one: u32, other: u32) -> bool {
+    const KCMP_VM: libc::c_int = 1;
+    // SAFETY: it takes and gives only numbers.
+    unsafe { libc::syscall(libc::SYS_kcmp, one, other, KCMP_VM, 0usize, 0usize) == 0 }
+}
+
 /// Fails if processes cannot be watched on this host.
 pub fn check() -> Result<()> {
     // A trial's process may be killed like any other, whereas a ban refuses every one.

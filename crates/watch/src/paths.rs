@@ -4,7 +4,6 @@
 //! the processes have seen that version.
 
 mod changes;
-mod common_folders;
 pub mod observer;
 mod record;
 mod sums;
@@ -20,11 +19,10 @@ use logstep_api::{Change, FileStamp, Place, Question, Use, Version};
 use logstep_io::fs::unreadable;
 use rustix::io::Errno;
 
-use self::common_folders::Search;
-pub use self::{common_folders::Purpose, record::files_held_by};
+pub use self::record::files_held_by;
 use crate::{
     Gate, Rules,
-    folders::{Folders, Kind, is_common, with_real_folder},
+    folders::{Folders, Kind, with_real_folder},
 };
 
 /// What a system call does with a path.
@@ -99,8 +97,6 @@ pub struct Paths {
     seen: HashMap<PathBuf, Version>,
     /// Each with the folder's stamp at the time.
     listed: HashMap<PathBuf, Option<FileStamp>>,
-    /// The likes of `/tmp` among those.
-    searches: HashMap<PathBuf, Search>,
     /// Each with whether a process has asked if it is one.
     links: HashSet<(PathBuf, bool)>,
     asked: HashMap<(PathBuf, Question), Heed>,
@@ -131,7 +127,6 @@ impl Paths {
             has_full_listing: false,
             seen: HashMap::new(),
             listed: HashMap::new(),
-            searches: HashMap::new(),
             links: HashSet::new(),
             uses: Vec::new(),
             changed: HashMap::new(),
@@ -166,7 +161,6 @@ impl Paths {
     /// Notes what a call is about to do.
     pub fn note(&mut self, named: &Named, access: Access) -> Result<(), Trouble> {
         let path = match (self.classify(named, access), access) {
-            ((Kind::Local, path), Access::List) if is_common(&path) => return Ok(()),
             ((Kind::Shared | Kind::Local, path), _) => path,
             (
                 (Kind::Sealed, _),
@@ -203,6 +197,13 @@ impl Paths {
             self.look(&PathBuf::from_iter(path.components()), true)?;
         }
         Ok(())
+    }
+
+    /// Notes a version that needs no second look.
+    pub fn add_use(&mut self, used: Use) {
+        if !self.uses.contains(&used) {
+            self.uses.push(used);
+        }
     }
 
     /// Notes an answer that a call is about to get.
@@ -359,7 +360,6 @@ impl Paths {
                 let real = (!self.logs.is_empty()).then(|| self.real_path(&folder, true));
                 names.retain(|name, _| {
                     self.folders.place_of(&folder.join(name)) == place
-                        && !self.folders.has_as_temporary(&folder, name)
                         || real.as_ref().is_some_and(|it| self.logs.contains(&it.join(name)))
                 });
                 self.uses.push(Use { path, version: Version::Listing(names) });

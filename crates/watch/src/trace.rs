@@ -1,12 +1,12 @@
 //! The thread that traces a tree of processes.
 
 mod calls;
-mod expansions;
 mod fencing;
 mod habits;
 mod interpreters;
 mod last_status;
 mod limits;
+mod listing;
 mod mounts;
 mod pipelines;
 mod signals;
@@ -30,14 +30,14 @@ use logstep_io::process::Exit;
 use self::{
     calls::{Call, Target},
     habits::Habits,
+    listing::Listing,
     mounts::Container,
     pipelines::Pipelines,
     signals::Signals,
-    tracee::{Pending, Stop, Tracee},
+    tracee::{Answer, Pending, Stop, Tracee},
 };
 use crate::{
     EVALUATED, Fault, RELEASE, Role, SHELL, STATUSES, Touch,
-    folders::is_common,
     mark::{Border, Nesting},
     paths::{Access, Heed, Named, Trouble},
     tree::Tree,
@@ -58,6 +58,7 @@ pub fn run(first: i32, tree: &Tree, report: &mpsc::Sender<Result<(), Fault>>) {
         tree,
         threads: HashMap::new(),
         early: HashSet::new(),
+        answers: HashMap::new(),
         has_begun: false,
         oom_kills: logstep_io::process::oom_kills(),
         kernels_reason: None,
@@ -83,6 +84,8 @@ struct Tracer<'a> {
     threads: HashMap<i32, Thread>,
     /// Threads that have been met before their parents have told of them.
     early: HashSet<i32>,
+    /// For the threads that are in a call which has taken the place of their own.
+    answers: HashMap<i32, Answer>,
     /// Whether a shell has [begun](SHELL) the command's own text.
     has_begun: bool,
     /// As of when the watching began.
@@ -105,6 +108,7 @@ struct Thread {
     habits: Habits,
     /// Its last calls are those with which an import comes to list this folder.
     importing_from: Option<PathBuf>,
+    listing: Option<Rc<Listing>>,
     nesting: Nesting,
     /// The marked text of the file that it has sourced last.
     _sourced: Option<Rc<fs::File>>,
@@ -142,6 +146,7 @@ impl Tracer<'_> {
                 if process == tracee.0 { self.starter_of(tracee, parent) } else { process };
             self.add_child(tracee.0, parent, process);
         }
+        let answer = self.answers.remove(&tracee.0);
         match stop {
             Stop::Ended(status) => return self.handle_end(tracee, status),
             Stop::JobControl => return tracee.stay_stopped(),
@@ -149,14 +154,20 @@ impl Tracer<'_> {
                 self.handle_signal(tracee, signal);
                 return tracee.resume(signal);
             }
-            Stop::Call => self.handle_call(tracee),
+            Stop::Call => {
+                self.handle_call(tracee);
+                if self.answers.contains_key(&tracee.0) {
+                    return tracee.resume_to_edge();
+                }
+            }
+            Stop::Edge => answer.into_iter().for_each(|it| tracee.give(it)),
             Stop::Started { child, may_be_thread } if !self.early.remove(&child) => {
                 let process =
                     if may_be_thread { Tracee(child).process_and_parent().0 } else { child };
                 self.add_child(child, tracee.0, process);
             }
             Stop::Executed { by } => self.handle_exec(tracee, by),
-            Stop::Started { .. } | Stop::Edge | Stop::Other => {}
+            Stop::Started { .. } | Stop::Other => {}
         }
         tracee.resume(0);
     }
@@ -317,10 +328,6 @@ impl Tracer<'_> {
             self.threads.entry(tracee.0).and_modify(|thread| thread._sourced = text);
             return Ok(());
         }
-        // The fence passes over a look at the system's modules.
-        self.threads
-            .entry(tracee.0)
-            .and_modify(|it| it.habits = it.habits.after_naming(tracee, &name));
         let Some((named, access)) =
             self.admit(tracee, &target, OsStr::from_bytes(&name).as_ref())?
         else {
@@ -339,6 +346,14 @@ impl Tracer<'_> {
             let why = format!("{program} is setuid, and would run without its rights");
             self.tree.note_fault(Fault::Unwatchable(why));
         }
+        if access == Access::List && self.show_view(tracee, &named.absolute)? {
+            return Ok(());
+        }
+        if let (Access::LookAtLink, Some(address)) = (access, target.name)
+            && self.show_listed_folder(tracee, &named.absolute, address)?
+        {
+            return Ok(());
+        }
         let mut paths = self.tree.paths();
         paths.note(&named, access)?;
         paths.note_code(&named.absolute, target.is_run);
@@ -356,17 +371,12 @@ impl Tracer<'_> {
         let path = &named.absolute;
         let is_importing = thread.importing_from.as_ref() == Some(path);
         if access == Access::List {
-            thread.habits = thread.habits.after_listing(tracee, path);
-            let purpose = || thread.habits.purpose_of_listing(tracee, path, is_importing);
-            paths.note_search(&named, purpose)?;
             if !is_importing && paths.is_working_folder(&named) {
                 paths.note_full_listing(thread.is_shell);
             }
         } else if thread.habits.is_python {
-            // The depth spares most calls the look at storage.
-            let is_common = |it: &Path| it.iter().count() <= 3 && is_common(it);
             let may_import = !named.was_relative
-                && (paths.is_working_folder(&named) || is_common(path))
+                && paths.is_working_folder(&named)
                 && (access == Access::Look || is_importing);
             thread.importing_from = may_import.then(|| path.clone());
         } else {

@@ -1,7 +1,7 @@
 # A CRAM file forgets the libraries of the BAM file that it was made from
 
 **Showed.** A BAM file had two libraries with the same fragments. `call --cram` rightly found no duplicates, and a depth of 19.7. But its CRAM file had one read group, with the sample's name as `LB`.
-Called from that file, as [the guide advises](../../../docs/calling.md#mixing-caller-versions) when the reads are gone, the sample had 50% of duplicates and a depth of 9.9, with status 0.
+Called from that file, as [the guide advises](../../../docs/evidence.md#mixing-caller-versions) when the reads are gone, the sample had 50% of duplicates and a depth of 9.9, with status 0.
 Real libraries share far fewer fragments, and so lose less. 0.1.0 drops half of the reads both times.
 
 **Found by** an independent trial with fresh inputs.

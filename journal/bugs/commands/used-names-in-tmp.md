@@ -1,22 +1,28 @@
-# A new name directly in `/tmp` mixed a resume
+# Tasks that listed `/tmp` saw two versions of it
 
-**Shows.** A batch script stages `/tmp/a.fq`, and the mapper runs `cat /tmp/*.fq`. The next allocation stages `/tmp/b.fq` too. The resume exited with 0, and only its own tasks had read both.
-The same held for `/var/tmp` and `/dev/shm`.
+**Showed.** A batch script stages `/tmp/a.fq`, and the mapper runs `cat /tmp/*.fq`. The next allocation stages `/tmp/b.fq` too. The resume exited with 0, and only its own tasks had read both.
+So could `ls /tmp | wc -l` give each task another number. The same held for `/var/tmp`, `/dev/shm` and the host's `$TMPDIR`.
 
-**Cause.** Every program of the host makes names there, so that listing was not recorded. Tasks list it harmlessly too, as by `rm /tmp/mine$$.*`.
+**Cause.** Every program of the host makes names there, so that listing was not compared. Tasks list it harmlessly too, as by `rm /tmp/mine$$.*`, and no call shows the pattern.
 
-**Options.** To compare the whole listing would stop nearly every resume of such tasks. To compare only what they then read would miss `ls /tmp | wc -l`, and a staged file that has gone.
+| Option | Result |
+| --- | --- |
+| Compare the whole listing, as for any folder | Right, but two hosts never agree. Any tool that clears up by a pattern would fail on a cluster. Not built. |
+| Guess the pattern, and compare the names that fit it | Built, and deleted. It took 500 lines: a parser of the shell's text, a search of its memory, a search of Python's modules for `glob`, and two lists of temporary names. Three independent tests each found a way round it. A task that counted names on those lists still saw two versions, and Python's `glob` was refused if the account added any file. |
+| A `/tmp` of the task's own, in a mount namespace | Without root that takes a user namespace, which many sites forbid, and in which other accounts' files have no owner. Staged files would each need a mount. Not built. |
+| **Give every task the listing that the job began with** | Chosen. |
 
-**Fix.** A listing there is a question: which names fit this pattern? A shell's patterns are all those in its text, if one names the folder, with a wildcard for each expansion. Any other program's is `*`, and so is that of a shell
-which uses a name that none of its patterns fits. The fence's notes tell the names that attempts have made, which is what made this possible. Those, other accounts' names and programs' temporary ones count only if the attempt uses them.
+**Fix.** The contract says that a task sees one version, and the job's variables already work so. The planner lists those folders. The tracer answers a task's `getdents` from that listing, with the task's own names and host paths as they are now.
+The call becomes an `lseek`, so the descriptor still holds the position. Each attempt reports what it was shown, and that is compared like any listing, so a host that lacks the record cannot mix two.
+Files are still opened by name, and are compared as before. A listed name that has gone fails whoever needs it.
 
-At first only words that named the folder counted, and an independent test hid `$P*$E` behind `/tmp/zz*`.
-Then a trial found sound jobs stopped by another program's file: `rm $f*`, `grep "[0-9]*"` and `$((2*3))` each stood for `*`. Those no longer count, and a sourced file's patterns now do.
-Python lists its script's folder for each `import`. That counts for modules alone, if it has just looked at the folder and none of its code outside the standard library has a word such as `glob` or `listdir`. The first version read only the script, and missed a library's count.
-`rm /tmp/mine$$.*; set -- $(cat pattern); echo $#` still mixed a resume, since that pattern is in no text and no call shows it. To refuse every such text with a `$(...)` or a `read` would stop many sound jobs.
-But the expanded word is in the shell's memory while it lists, so the patterns found there count too.
+A resume keeps the listing if saved work has used it. A new file is then dealt with as a changed variable is. If tasks have read a listed file with the same ending, the resume is refused.
+Any other of this account's gets a warning, and `--overwrite` begins again with it. That check can only refuse: one version is seen either way.
 
-**What is left.** A task that only counts such names depends on its host, as one that reads the clock does.
-Python's glob of the task's own files counts in full. Its calls are those of any other glob, so to excuse it would bring the mix back.
+Independent tests then found two faults. A launch that listed anew took in what the job's own killed attempts had left, so names with one of its notes are now left out.
+And `find /tmp -maxdepth 1` failed on any listed folder that had gone, since it looks at each. The thread that has listed such a folder now finds one there, in which nothing can be opened.
+Nothing is known of the listings of tasks that d638dbd3 has saved, so a resume of those can still mix two.
 
-**Tests.** `used_files::a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits` and `other_names_in_tmp_bar_no_resume`.
+**Cost.** The planner lists three to five folders in each launch, and writes one file. A task cannot wait for a name there by a pattern, without `--host-path`. Hosts must stage their files under the same names, as they had to before.
+
+**Tests.** In `used_files`, from `a_resume_notices_a_new_file_in_tmp_like_one_that_tasks_have_listed_and_read` to `other_names_in_tmp_bar_no_resume`.

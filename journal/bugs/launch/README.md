@@ -66,6 +66,7 @@
 - [`--overwrite` gave the earlier output, if a launcher's hosts had one name and one had been lost](new-launcher-hosts-of-one-name-seem-absent.md)
 - [A late host's call wiped out the list of the hosts that had met](new-launcher-late-host-replaces-list.md)
 - [A task that waited for its host's first could not be stopped](new-launcher-waiting-task-ignores-stop.md)
+- [A short outage at a launch, or a new mount, ended the job](outage-at-launch-fails-the-job.md)
 - [Each planning host went through the receipts from the start](planning-reviews-receipts-from-zero.md)
 - [A finished release got different verdicts after a partial purge](rerun-after-partial-purge.md)
 - [A host without the reads' mount exited 0 over a stale output](rerun-blind-host-passes-stale-output.md)

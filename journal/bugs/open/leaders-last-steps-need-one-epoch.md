@@ -1,6 +1,6 @@
-# Three steps still start from zero at each loss
+# Three steps still start from zero at each loss of the leader
 
-**Showed.** The leader's merging of the parts' notes, and `Job::finish`, must fit in one epoch. The files of one delivery, of at most 4,096 samples, are linked anew in each.
+**Showed.** The leader's merging of the parts' notes, and `Job::finish`, must fit in one epoch, which now outlives the loss of any other host in every kind of job. The files of one delivery, of at most 4,096 samples, are linked anew in each.
 
 **Found by.** A review of [another fix](../storage/output-is-linked-again-in-each-epoch.md). No run has failed to end for this.
 

@@ -1,5 +1,18 @@
 # Rare false failures, exclusions and long waits in fresh seeds of the simulator
 
+## The latest sweep
+With [the team of all](../../teams.md#the-team-of-all), 6,050 seeds beyond those of `make test` were run, and all passed, with no new excuse. They ran on three builds around 3b6f95ff.
+That is 4% of `make simulate`, and too few to show a failure that comes in one seed of 10,000, as the earlier ones did.
+
+| First seed of the range | 0 | 200,000,000,000 | 220,… | 240,… | 260,… | 400,… | 500,… |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Seeds run | 1,300 | 2,300 | 150 | 100 | 1,500 | 100 | 600 |
+
+The range from 460,000,000,000, in which the leader is killed every 3 s, is no part of `make simulate`, and [fails](../../teams.md#lost-and-silent-leaders). So do [two of the first eight](../../teams.md#halving) from 450,000,000,000, for what they store.
+
+## Earlier sweeps
+Every seed below has taken another course since.
+
 **Showed.** At 64b51d3, 33 of 68,000 fresh seeds failed. With all the fixes below but the last, 2 of 28,000 did, and the last mends one of those two. With it, none of 9,700 more failed. None gave a wrong answer.
 
 **Found by.** A check of the fixes, by their author or by an independent reviewer. Which was not recorded.
@@ -112,6 +125,8 @@ The first cause had shown in 2 of the first 4,000 seeds, and did not in 20,000 a
 
 Since then, one of 2,000 seeds from 61,000,000 failed. The rerun of a finished job hung on the note of a share of its inputs, whose write never returned (61001355). Such a write is now given up after 10 s.
 Seed 200000001440, in which a lone host's reads hang, once hung. It now takes another course, and 1,000 seeds with such reads did not show that again, so its cause is not known.
+
+Seed 585 once gave up a sound manifest. One host's read of it had hung once, and the second witness was a host whose reads all hung, and which had just been excluded for that. A host that has left the job is no longer a witness.
 
 **Open.** No whole sweep has been run since, so `make simulate` is not known to pass. These seeds of d638dbd3 now take another course, and their causes are not mended:
 

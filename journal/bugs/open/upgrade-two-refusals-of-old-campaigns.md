@@ -6,6 +6,8 @@
 
 **Cause.** That release gave its groups no names, and both features go by those.
 
-**Open.** No fix has been tried. Deliver from a new `--output` with `--reuse`, and restore the lanes.
+**Fix.** An `--overwrite` of the finished job keeps none of its pairs, so with `--deliver` it takes today's groups (`planning/planned`).
 
-**Test.** `upgrades::an_old_campaign_delivers_once_it_is_finished` and the one after it are expected to fail.
+**Open.** Nothing has been built for the archived sample. Saved work may outlive its reads only if its rows and its patient are known to be the same, and this build cannot decode either from that release's plan. Restore the lanes.
+
+**Test.** `upgrades::an_old_campaign_delivers_once_it_is_finished`. The one after it is expected to fail.

@@ -42,6 +42,7 @@
 - [A Python script failed if a node's port was taken between two steps](new-python-port-taken-between-steps.md)
 - [A script published on its own host's view](new-python-publishes-on-one-view.md)
 - [Hosts that all write one file in each round may refuse an unchanged resume](new-python-quicker-host-refuses-a-resume.md)
+- [Compiled code refuses a global array, which is read-only](new-python-read-only-array-refused.md)
 - [The README's k-mer example failed on an empty file](new-python-readme-example-on-empty-file.md)
 - [A damaged step was done again with other files, and gave a wrong answer](new-python-repair-gives-another-answer.md)
 - [Hosts could not read a step that had just been done again](new-python-replaced-step-not-found.md)
@@ -75,6 +76,7 @@
 - [Workers repeated the draws of a quasi-random generator, or of one that they made themselves](new-python-workers-repeat-draws.md)
 - [A resume missed a constant that only a query named](python-constant-in-a-query.md)
 - [A rerun is refused once a later step has folded SQLite's log into its database](python-database-log-bars-rerun.md)
+- [A Python job cannot resume once `STATE/runs` is deleted](python-deleted-runs-bars-resume.md)
 - [Files are lost in the folder of an earlier call](python-earlier-calls-folder.md)
 - [An input that was edited between two steps got into the output in both versions](python-edit-between-steps.md)
 - [`overwrite=True` is refused for a launch that has exited](python-ended-launch-bars-overwrite.md)
@@ -88,10 +90,12 @@
 - [With a host lost, each later job of a script waited 95 s](python-later-job-waits-thrice.md)
 - [A step failed if a task listed the folder of the script's log](python-listing-misses-the-log.md)
 - [A script that writes a Makefile and runs `make` cannot be resumed](python-make-bars-resume.md)
+- [A script that points a link elsewhere between steps fails](python-moved-link-fails-job.md)
 - [Under MPICH, a `print` in one rank failed the next rank of that host](python-mpich-leaks-pipes.md)
 - [Other hosts' scripts deleted, doubled or lost a job's files](python-other-hosts-spoil-files.md)
 - [What a script read while logstep was at work did not count](python-reads-during-a-step.md)
 - [A reducer that was done again found its own earlier change](python-reducer-adds-twice.md)
+- [A Python job fails if its working folder's file system is mounted again](python-remount-fails-job.md)
 - [A resume erases what saved tasks have printed to the script's file](python-resume-erases-what-tasks-printed.md)
 - [A Python resume or rerun emptied results, or read a later round's files](python-resume-spoils-files.md)
 - [A script that asked for its own file decided otherwise in a resume](python-script-asks-for-its-own-file.md)
@@ -102,6 +106,7 @@
 - [A pause of 2 s let a second script wreck a running Python job](python-short-pause-is-overwritten.md)
 - [The guard on a script's files refused three everyday scripts](python-sound-scripts-never-resumed.md)
 - [A script that was started twice was refused, and one out of reach lost its steps](python-started-twice.md)
+- [After a caught failure, every later step seems to fail](python-steps-after-a-caught-failure.md)
 - [After the loss of its first host, a Python job read two versions of a file](python-successor-forgets-first-reads.md)
 - [A Python job stood still while one host's script was suspended](python-suspended-script-holds-up-all.md)
 - [A step that used SymPy failed for a shared random generator](python-sympy-fails-step.md)

@@ -1,15 +1,18 @@
 # Sheets, reuse and deliveries
 
+- [A resume failed if saved samples' reads are archived as it starts](archiving-at-a-launch-fails-a-resume.md)
 - [`--reuse` ignored new and changed reads](calls-01-reuse-ignores-new-reads.md)
 - [With two `--reuse`, stale evidence beat newer evidence](calls-07-reuse-first-output-wins.md)
 - [`--reuse --cram` kept the old read groups when lanes swapped names](calls-08-reuse-swapped-lanes.md)
 - [A finished job's command failed once the reused output was deleted](calls-09-rerun-after-old-output-deleted.md)
 - [One truncated lane kept the whole cluster idle under `--keep-going`](cut-lane-holds-back-everybody.md)
 - [A file that was written to just before its delivery is delivered](deliver-date-that-moves-late.md)
+- [A folder that was taken away before its record came twice, or passed for a stranger's](deliver-folder-taken-before-its-record.md)
 - [A disk that was full for seconds failed a delivery](deliver-short-full-disk.md)
 - [A delivered folder outlives swapped mates, or its own repair](delivery-keeps-a-stale-folder.md)
 - [A planner that failed removed the hidden folder of another's launch](delivery-planner-removes-the-depot.md)
 - [The guide's withdrawal kept the patient, or dropped others](guide-withdrawal-picks-wrong-people.md)
+- [A sample with a missing file held back everybody under `--keep-going`](keep-going-stops-at-missing-files.md)
 - [A bad sample of several waves held back all later ones under `--keep-going`](large-bad-sample-blocks-all.md)
 - [Without `STATE/manifests`, an archived sample's only CRAM is deleted](lost-manifests-cost-the-only-cram.md)
 - [An edit of one sample in the sheet cost the saved work of all](new-call-one-sample-costs-the-campaign.md)

@@ -68,12 +68,14 @@
 - [A late host with the earlier command replaced the newer job](overwrite-late-host-replaces-newer-job.md)
 - [Without its state folder, a cohort could not be overwritten](overwrite-refused-without-state.md)
 - [`--overwrite` replaces another kind of job's output](overwrite-takes-another-kind-of-output.md)
+- [`--overwrite` discarded a suspended job's work](overwrite-takes-paused-job-for-dead.md)
 - [A withdrawn patient's CRAM stayed in the hidden folder, unmentioned](purged-jobs-epochs-unmentioned.md)
 - [With its reads archived, a campaign could not go on from the copy that was left](recovery-from-a-copy-refused.md)
 - [After a restore, `--overwrite` renamed its VCF over that of a kept release](restore-spoils-kept-folder.md)
 - [Between the seal and the rename, an edit took `--overwrite`, and `undo` was refused](seal-unpublished-takes-overwrite.md)
 - [A sealed output was deleted once its state folder was lost](sealed-output-lost-with-its-state.md)
 - [`--serial` called a sample from the lanes that an unfinished job had let go](serial-ignores-an-unfinished-job.md)
+- [`--serial` wrote the cohort's index before its VCF](serial-index-older-than-its-vcf.md)
 - [A damaged record or plan barred all saved work](state-damaged-log-bars-saved-work.md)
 - [Finished samples were given up when their folder was out of sight](state-saved-files-in-another-folder.md)
 - [`status` said "stopped" if it could not read the heartbeat](status-stopped-while-a-launch-starts.md)

@@ -24,6 +24,8 @@ pub struct Ration {
     bytes: Option<u64>,
     /// That of the quickest call since an overrun.
     start: Option<Duration>,
+    /// That of the slowest later call with a single key. No ration can make a call like that one shorter.
+    slowest_single: Duration,
     /// The input of the last call that has overrun, and how much of it is still to be reduced.
     overrun_bytes: u64,
     suspect_bytes: u64,
@@ -52,17 +54,20 @@ impl Ration {
 
     /// For one that has succeeded.
     pub fn handle_success(&mut self, bytes: u64, took: Duration, stint: Duration) {
-        if self.bytes.is_none() {
-            return;
-        }
+        let Some(ration) = self.bytes else { return };
         // That alone may have made the first call overrun.
         let is_slow_to_start = self.start.is_none() && took > stint / 2;
+        if self.start.is_some() && ration == 1 {
+            self.slowest_single = self.slowest_single.max(took);
+        }
         self.start = Some(self.start.map_or(took, |it| it.min(took)));
         self.debt = self.debt.saturating_sub(took / 2);
         self.suspect_bytes = self.suspect_bytes.saturating_sub(bytes);
         let most =
             if self.suspect_bytes > 0 { self.overrun_bytes / LEAST_SHARES } else { u64::MAX };
-        let fitting = bytes as f64 * self.aim(stint).div_duration_f64(took);
+        let share = self.aim(stint).div_duration_f64(took);
+        // A call ends with a whole key, so a share of what it has had might be as many keys again, for ever.
+        let fitting = share * if share < 1.0 { bytes.min(ration) } else { bytes } as f64;
         self.bytes = (!is_slow_to_start).then_some((fitting as u64).min(most).max(1));
     }
 
@@ -72,7 +77,7 @@ impl Ration {
     }
 
     fn aim(&self, stint: Duration) -> Duration {
-        (stint / 2).max(STARTS_A_CALL * self.start.unwrap_or_default())
+        (stint / 2).max(STARTS_A_CALL * self.start.unwrap_or_default().max(self.slowest_single))
     }
 }
 
@@ -83,12 +88,17 @@ mod tests {
     const STINT: Duration = Duration::from_secs(20);
 
     /// Reduces keys of one byte that take these seconds. Gives the time in all, and the longest call's.
-    fn reduce(start: f64, mut keys: &[f64]) -> (f64, f64) {
+    fn reduce(start: f64, keys: &[f64]) -> (f64, f64) {
+        reduce_with(|| start, keys)
+    }
+
+    /// The same, where each call may have another `start`.
+    fn reduce_with(mut start: impl FnMut() -> f64, mut keys: &[f64]) -> (f64, f64) {
         let (mut ration, mut all, mut longest) = (Ration::default(), 0.0, 0f64);
         while !keys.is_empty() {
             let count = ration.bytes().unwrap_or(u64::MAX).min(keys.len() as u64);
             let (some, rest) = keys.split_at(count as usize);
-            let mut took = Duration::from_secs_f64(start + some.iter().sum::<f64>());
+            let mut took = Duration::from_secs_f64(start() + some.iter().sum::<f64>());
             if count > 1 && took > ration.patience(STINT) {
                 took = ration.patience(STINT);
                 ration.handle_overrun(count, took);
@@ -117,6 +127,30 @@ mod tests {
     fn a_slow_start_is_paid_twice() {
         let (all, _) = reduce(100.0, &vec![0.0; 100_000]);
         assert!(all <= 220.0, "{all}");
+    }
+
+    #[test]
+    fn a_start_that_varies_is_not_taken_for_slow_keys() {
+        for seed in 0..100 {
+            let mut dice = fastrand::Rng::with_seed(seed);
+            let start = || 1.0 + 200.0 * f64::from(dice.u8(..4));
+            let (all, _) = reduce_with(start, &vec![0.0; 10_000]);
+            assert!(all < 30.0 * 600.0, "{seed} {all}");
+        }
+    }
+
+    #[test]
+    fn nor_is_one_that_was_quick_once_and_then_stays_a_little_too_long() {
+        let mut ration = Ration::default();
+        ration.handle_overrun(1000, STINT);
+        ration.handle_success(100, Duration::from_secs(1), STINT);
+        let (mut keys, mut calls) = (100_000u64, 0);
+        while keys > 0 {
+            let count = ration.bytes().unwrap().div_ceil(100);
+            ration.handle_success(100 * count, Duration::from_secs(12), STINT);
+            (keys, calls) = (keys.saturating_sub(count), calls + 1);
+        }
+        assert!(calls < 60, "{calls}");
     }
 
     #[test]

@@ -16,7 +16,6 @@ use rustix::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::CommonFolder;
 use crate::FileStamp;
 
 /// Linux allows no longer value of an extended attribute, nor list of their names.
@@ -41,8 +40,6 @@ pub enum Question {
     ModeAndOwner,
     /// Whether anything is there. That is all that counts of a look in a host's own folder.
     Presence,
-    /// Which names fit this pattern in a folder that all programs fill, as `/tmp`. See [`CommonFolder`].
-    Names(String),
 }
 
 impl Question {
@@ -97,7 +94,6 @@ impl Question {
                 _ => "no file".into(),
             }),
             Self::Presence => std::fs::exists(path).map(Self::presence),
-            Self::Names(pattern) => Ok(CommonFolder::list(path)?.answer(pattern, &|_| false)),
             Self::AttributeNames => {
                 let list = attribute_bytes(|buffer| listxattr(path, buffer))?.unwrap_or_default();
                 let list = String::from_utf8_lossy(&list);

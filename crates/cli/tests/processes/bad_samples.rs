@@ -70,9 +70,7 @@ fn samples_may_be_dropped_and_archived_while_anothers_files_are_late() {
     assert_eq!(job.sh("ls dir"), "A\nB\nC\n");
 }
 
-/// See `journal/bugs/open/keep-going-stops-at-missing-files.md`.
 #[test]
-#[should_panic(expected = "a sound sample is held back")]
 fn a_late_sample_holds_back_no_other_that_is_added_to_a_finished_output() {
     let job = project().args(DELIVERING);
     job.sh("sh sheet A");
@@ -80,6 +78,13 @@ fn a_late_sample_holds_back_no_other_that_is_added_to_a_finished_output() {
     job.sh("sh sheet A B D");
     job.run("--overwrite").assert_refused(&["no file matches"]);
     assert!(job.path("dir/B").exists(), "a sound sample is held back");
+    job.sh("logstep verify out; sh sheet A B");
+    job.run("--overwrite").assert_success();
+    // A sample of the output whose files are gone is still refused before anything is given up.
+    job.sh("sh sheet A B C; mv reads/A away");
+    job.run("--overwrite").assert_refused(&GONE);
+    job.sh("test ! -e dir/C; sh sheet A B; mv away reads/A");
+    job.run("").assert_success();
 }
 
 #[test]

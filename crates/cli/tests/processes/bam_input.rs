@@ -405,14 +405,16 @@ fn chimeras_are_doubted_as_they_are_in_fastq() {
 fn mates_meet_across_the_chunks_of_a_slice_in_any_memory() {
     let job = Job::new().args("logstep call --reference ref.fa --samples sheet.csv".split(' '));
     job.write("sheet.csv", "patient,sample,lane,bam\np,s,1,in\n");
-    // With a long read group, few reads fill two chunks.
+    // With a long read group, few reads fill a chunk.
     job.sh("logstep simulate --output . --patients 1 --genome-size 30k --depth 20 && logstep index ref.fa &&
             logstep call --reference ref.fa --samples samples.csv --serial --cram --output old &&
             samtools view -T ref.fa -u old/samples/*.cram |
                 samtools addreplacerg -r ID:$(printf %029000d 0) -o all.bam -");
     let reads =
         |output| job.sh(&format!("REF=ref.fa; cat {output}/samples/*.cram | {READS} | cksum"));
-    for (format, task_size) in [("bam", "1GiB"), ("cram", "1GiB"), ("cram", "50KiB")] {
+    for (format, task_size) in
+        [("bam", "1GiB"), ("bam", "300KiB"), ("cram", "1GiB"), ("cram", "50KiB")]
+    {
         job.reset();
         job.sh(&format!("samtools view -T ref.fa -O {format},seqs_per_slice=300 all.bam >in"));
         job.run(&format!("--cram --task-size {task_size} --serial")).assert_success();
@@ -421,6 +423,20 @@ fn mates_meet_across_the_chunks_of_a_slice_in_any_memory() {
             .assert_success();
         job.sh("cmp serial/samples/s.cram out/samples/s.cram");
         assert_eq!(reads("out"), reads("old"), "{format} in slices of {task_size}");
+        if (format, task_size) == ("cram", "1GiB") {
+            assert!(job.reported("storage_written_bytes") > 50e6, "the sorter's runs do not count");
+        }
+
+        // The reads take over 100 MB as they are sorted.
+        job.reset();
+        job.run(&format!("--task-size {task_size} --threads 1 --memory 512MiB")).assert_success();
+        assert!(job.reported("storage_written_bytes") < 5e6, "{format} in slices of {task_size}");
     }
     assert!(!reads("old").trim().ends_with(" 0"));
+
+    // Two chunks of a slice have a mate each, and another slice has one of those again.
+    job.reset();
+    job.sh("samtools sort -n -O sam all.bam | awk '/^@/ { print; next } ++n == 1 { first = $0 } n == 2 { second = $0; next }
+                n == 600 { print second } { print } END { print first }' | samtools view -b >in");
+    job.run("--task-size 300KiB --serial").assert_refused(&["in", "two primary records"]);
 }

@@ -3,7 +3,7 @@
 use rustix::io::Errno;
 
 use crate::harness::{
-    Job, Signal,
+    Host, Job, Signal,
     file_faults::{Calls, Fault},
     machine, wait_until,
 };
@@ -94,6 +94,45 @@ fn a_folder_that_is_taken_away_does_not_come_again_though_its_host_is_lost_befor
     hosts.iter().for_each(|host| host.signal(Signal::CONT));
     hosts.into_iter().for_each(|host| host.wait().assert_success());
     assert_eq!(job.sh("(ls -A taken; ls -A dir) | sort"), "P0001\nP0002\nP0003\n");
+}
+
+/// Starts a host, and moves the first folders to `taken` just after their rename.
+fn take_folders_as_they_appear(job: &Job) -> Host {
+    job.write("hold", "");
+    let after_rename = Calls::all("open64", "*dir/P*/checksums.tsv");
+    let host = job.start_faulty(after_rename, Fault::Hold, "--nodes 1 --threads 1");
+    wait_until("a folder appears", || job.matching_calls() > 0);
+    job.sh("mkdir taken; mv dir/P* taken");
+    host
+}
+
+#[test]
+fn nor_does_it_come_again_after_the_loss_of_all_hosts_unless_it_is_asked_for() {
+    for (options, folder, comes_again) in
+        [("", "dir", false), ("--overwrite", "dir", true), ("", "other", true)]
+    {
+        let mut job = campaign();
+        take_folders_as_they_appear(&job).kill();
+        job.sh("rm hold");
+        job.set("--deliver", folder);
+        let exit = job.run(options);
+        exit.assert_success();
+        assert_eq!(exit.stderr.contains("Only --overwrite delivers it again"), !comes_again);
+        let folders =
+            if comes_again { format!("ls -A {folder}") } else { "ls -A taken; ls -A dir".into() };
+        assert_eq!(job.sh(&format!("({folders}) | sort")), "P0001\nP0002\nP0003\n");
+        assert_eq!(job.sh("find . -name '*.stub'"), "");
+    }
+}
+
+#[test]
+fn a_folder_that_is_taken_away_as_it_appears_is_still_the_jobs_once_it_is_put_back() {
+    let job = campaign();
+    let host = take_folders_as_they_appear(&job);
+    job.sh("rm hold");
+    host.wait().assert_success();
+    job.sh("mv taken/* dir");
+    job.run("").assert_success();
 }
 
 #[test]

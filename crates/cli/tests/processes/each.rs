@@ -258,6 +258,23 @@ fn commands_take_turns_by_the_cores_and_the_memory_that_they_need() {
     job.run("--each n=false").assert_refused(&["two commands named n"]);
 }
 
+#[test]
+fn a_command_is_held_to_its_memory_and_its_libraries_to_its_cores() {
+    let job = with_command("n=nproc >{out}/cores; python3 -B hold.py").args(["--host-path", "go"]);
+    // Its forks share all that it holds, and so does each program until it starts.
+    let hold = "import os, time
+held = b'x' * (100 << 20)
+os.fork(), os.fork(), [os.system(':') for _ in range(200)], time.sleep(1)
+while not os.path.exists('go'): time.sleep(0.1)";
+    job.write("hold.py", hold);
+    job.sh("sh sheet A");
+    let refusal = ["--each n on sample A", "it holds", "--each-memory"];
+    job.run("--memory 1GiB --each-memory n=50MiB").assert_refused(&refusal);
+    job.write("go", "");
+    job.run("--memory 1GiB --each-memory n=200MiB").assert_success();
+    assert_eq!(job.sh("cat out/samples/A/n/cores"), "1\n");
+}
+
 const FREEBAYES: &str = "fb=freebayes -f {reference} --gvcf {cram} | bgzip >{out}/{sample}.g.vcf.gz; echo {sample} >>ran";
 
 #[test]

@@ -209,6 +209,10 @@ fn plain_text_is_refused_unless_it_ends_where_a_whole_file_does() {
     let [deep, tapering] = [30, 1].map(|it| [block("chrX", 5, 2990, it)]);
     let joined = "##bcftools_viewCommand=view -r chr1 all.gz\n##bcftools_concatCommand=concat a b";
     let bcftools = "##bcftools_callVersion=1.16";
+    let [of_x, of_both] = ["", " --intervals chr1"]
+        .map(|more| format!("##GATKCommandLine=<CommandLine=\"--intervals chrX{more}\">"));
+    let reversed = [halves("chrX"), halves("chr1")].concat();
+    let [deep, tapering] = [deep, tapering].map(|it| [&whole[..2], &it].concat());
     for (records, line, options, refusal) in [
         (&whole[..], "##", "", None),
         (&whole[..3], "##", "", Some("stops at chrX:900")),
@@ -216,7 +220,10 @@ fn plain_text_is_refused_unless_it_ends_where_a_whole_file_does() {
         (&whole[..1], "##", "", Some("stops at chr1:900")),
         (&whole[..1], "##", "--targets exons.bed", None),
         (&whole[..1], "##", "--targets exons.bed --padding 9", Some("stops at chr1:900")),
-        (&whole[2..], "##", "", None),
+        (&reversed, "##", "", None),
+        (&reversed[..2], "##", "", Some("stops before chr1")),
+        (&reversed[..2], &of_x, "", None),
+        (&reversed[..2], &of_both, "", Some("stops before chr1")),
         (&whole[..2], "##bcftools_viewCommand=view -r chr1 all.g.vcf.gz; Date=today", "", None),
         (&whole[..2], joined, "", Some("stops before chrX")),
         (&tapering, bcftools, "", None),
@@ -231,6 +238,34 @@ fn plain_text_is_refused_unless_it_ends_where_a_whole_file_does() {
             job.reset();
         }
         job.run(&format!("--serial {options}")).assert_success();
+    }
+}
+
+#[test]
+fn plain_text_is_refused_if_a_contig_that_it_lacks_may_have_come_next() {
+    let (job, letters) = (project(), "GTCATGACACACTGGATCCTAGCAT".repeat(120));
+    let names = ["chr1", "chr2", "chrX", "chrY", "chrM", "chrUn_1"];
+    job.write("ref.fa", names.map(|name| format!(">{name}\n{letters}\n")).concat());
+    for (contigs, sex, next) in [
+        ("1 2 X Y M Un_1", "XY", None),
+        ("X Y M Un_1", "XY", Some("chr1")),
+        ("1 2 X Y M", "XY", Some("chrUn_1")),
+        ("1 2 X", "NA", Some("chrY")),
+        ("1 2 X", "XX", Some("chrM")),
+        ("1 2 X Un_1", "NA", None),
+        ("1 2 X M Un_1", "XY", Some("chrY")),
+        ("Un_1 M X 2 1", "XX", None),
+        ("Un_1 X 2 1", "XX", Some("chrM")),
+    ] {
+        let block = |name| format!("chr{name} 1 . G <*> . . END=3000 GT:DP 0/0:30");
+        let records = Vec::from_iter(contigs.split(' ').map(block));
+        write_gvcf(&job, "S", "##", &Vec::from_iter(records.iter().map(|it| &**it)));
+        job.write("sheet.csv", format!("patient,sex,sample,gvcf\nS,{sex},S,S.g.vcf\n"));
+        job.reset();
+        match next {
+            Some(next) => job.run("").assert_refused(&["S.g.vcf", "stops before", next]),
+            None => job.run("--serial").assert_success(),
+        }
     }
 }
 

@@ -98,6 +98,14 @@ fn one_in_tmp_is_refused_if_its_watcher_was_killed_too_and_the_message_says_how_
 }
 
 #[test]
+fn a_later_launchs_patterns_do_not_find_it() {
+    let name = free_name();
+    let map =
+        format!("f=$(mktemp {name}.XXXXXX); @ >$f; set -- {name}.*; cat $f; [ $# = 1 ] && rm $f");
+    assert_whole(&ended(&map, Signal::KILL));
+}
+
+#[test]
 fn and_is_thrown_away_if_only_its_attempt_was_ended() {
     let reduce = format!(
         "cat >/dev/null; c={}; [ -e $c ] || {{ echo a; mkdir once && sleep 600; echo b; }} >$c; cat $c; rm $c",

@@ -109,7 +109,7 @@ fn an_intron_is_no_deletion_and_an_overhang_is_clipped() {
     assert_eq!(job.sh("bcftools view -H odd/cohort.vcf.gz"), "");
     let cigars =
         job.sh("samtools view -T ref.fa odd/samples/s.cram | grep -E '^r(1|end1)\t' | cut -f 6");
-    assert_eq!(cigars, "79M\n2S80M10S\n");
+    assert_eq!(cigars, "79M100N21M\n2I90M\n");
 }
 
 #[test]
@@ -126,6 +126,71 @@ fn the_cram_has_the_files_alignments_and_flags() {
         job.sh(&format!("samtools view -T ref.fa -f 2048 {file} | cut -f 1,3,4 | sort"))
     };
     assert_eq!(places("whole/samples/s.cram"), places("all.bam"));
+}
+
+/// Adds records of every odd kind to those of `all.bam`, as `odd.bam`.
+const ODD_RECORDS: &str = r#"set -ef
+    part() { samtools faidx ref.fa chr1:$1 | tail -n +2 | tr -d '\n'; }
+    end=$(awk '$1 == "chr1" { print $2 }' ref.fa.fai)
+    record() { fields=$1 bases=$2; shift 2; echo $fields $bases $(echo $bases | tr ACGTNRY F:F,#55) $@ | tr ' ' '\t'; }
+    { samtools view -h all.bam
+      record "spliced 99 chr1 1001 255 5S20M100N50M40000N25M = 41301 40400" \
+          ACGTA$(part 1001-1020)$(part 1121-1170)$(part 41171-41195) XS:A:+ NH:i:1
+      record "spliced 147 chr1 41301 255 100M = 1001 -40400" $(part 41301-41400) jI:B:i,-1,70000 jM:B:c
+      record "padded 0 chr1 2001 7 3H2S30M1P2I1P30M2D8M4H * 0 0" GG$(part 2001-2030)RY$(part 2031-2060)$(part 2063-2070)
+      record "gaps 16 chr1 3001 60 2D40M40000D40M3I * 0 0" $(part 3003-3042)$(part 43043-43082)ACG
+      record "failed 512 chr1 4001 60 50M * 0 0" $(part 4001-4050) RX:Z:ACG-TTA OQ:Z:ABC XF:f:0.5 XH:H:1AE3 XE:Z: XI:i:-70000
+      record "overhang 0 chr1 $((end - 79)) 60 90M * 0 0" $(part $((end - 79))-$end)ACGTNCGTAC
+      record "orphan 2048 chr1 5001 60 60H40M * 0 0" $(part 5001-5040)
+      record "lone 65 chr1 6001 60 50M chr2 77 0" $(part 6001-6050)
+      record "half 73 chr1 7001 60 50M = 7001 0" $(part 7001-7050)
+      record "half 165 chr1 7001 0 * = 7001 0" ACGTNNRYAC
+      record "nowhere 77 * 0 0 * * 0 0" AACCGGTTAA BC:Z:ACGT
+      record "nowhere 141 * 0 0 * * 0 0" TTCCGGTTAA
+      record "tied 99 chr1 10001 60 60M = 10001 60" $(part 10001-10060)
+      record "tied 147 chr1 10001 60 50M = 10001 -60" $(part 10001-10050)
+      record "stale 99 chr1 8001 60 50M = 8090 7" $(part 8001-8050)
+      record "stale 147 chr1 8101 60 50M = 8001 -150" $(part 8101-8150)
+      echo "failed 256 chr2 901 0 5S20M1I9N24M * 0 0 * * AS:i:9" | tr ' ' '\t'
+      echo "failed 272 chr1 9001 0 50M * 0 0 $(part 9001-9050) *" | tr ' ' '\t'
+    } | samtools sort -o odd.bam"#;
+
+#[test]
+fn the_cram_has_every_record_whole_as_it_came() {
+    let job = campaign();
+    job.sh(ODD_RECORDS);
+    // samtools works out `MD` and `NM` where a CRAM file lacks them, and moves `RG`.
+    let records = |file: &str| {
+        let view = "samtools view -T ref.fa --input-fmt-option decode_md=0 -x RG";
+        job.sh(&format!("{view} {file} 2>/dev/null | sort"))
+    };
+    for (make, options) in [
+        ("cp odd.bam in", ""),
+        (
+            "samtools view -C -T ref.fa --output-fmt-option seqs_per_slice=1000 odd.bam >in",
+            "--cram-version 3.1",
+        ),
+        ("cp before.cram in", "--keep-duplicates"),
+    ] {
+        job.sh(make);
+        let call = format!("{CALL} --cram --task-size 200KiB {options}");
+        job.sh(&format!("{call} --serial --output serial && {call} --nodes 2 --threads 1 --memory 32MiB --output many"));
+        job.sh(
+            "cmp serial/samples/s.cram many/samples/s.cram && cp many/samples/s.cram before.cram",
+        );
+        let (ours, theirs) = (records("before.cram"), records("in"));
+        assert_eq!(ours.lines().zip(theirs.lines()).find(|(a, b)| a != b), None, "{make}");
+        assert_eq!(ours.len(), theirs.len());
+        let at = "samtools view -T ref.fa many/samples/s.cram chr1:41180-41180 | grep -c ^spliced";
+        assert_eq!(job.sh(at), "1\n");
+        job.sh("samtools view -H before.cram | grep -q '^@PG.ID:bwa' && rm -r serial* many*");
+    }
+
+    edit(
+        &job,
+        r#"$3 == "chr2" && !done++ { print "far", 256, $3, 900000, 0, "9M", "*", 0, 0, "*", "*" }"#,
+    );
+    job.run("--serial --cram").assert_refused(&["in", "`far`", "past its contig's end"]);
 }
 
 #[test]
@@ -171,7 +236,7 @@ fn another_reference_is_known_by_the_reads_bases_where_the_header_has_no_md5() {
               printf 'odd%s\t0\tchr1\t%s\t60\t100M\t*\t0\t0\t%s\t%s\n' $n $((5000 + n)) $bases $(echo $bases | tr ACGTN FFFFF)
           done; } | samtools view -b >in"#);
     job.sh(&format!("{CALL} --serial --cram --output few"));
-    assert_eq!(job.sh("samtools view -T ref.fa -f 4 few/samples/s.cram | grep -c ^odd"), "9\n");
+    assert_eq!(job.sh("samtools view -T ref.fa -F 4 few/samples/s.cram | grep -c ^odd"), "9\n");
     let records = |output: &str| job.sh(&format!("bcftools view -H {output}/cohort.vcf.gz"));
     assert!(records("few") == records("first"));
 }

@@ -96,9 +96,8 @@ fn a_touch_of_the_plan_as_it_loads_does_no_harm() {
     host.wait().assert_success();
 }
 
-/// See `journal/bugs/open/outage-at-launch-fails-the-job.md`. To a map, a cut is the same as an error.
+/// To a map of the file, a cut would be the same as an error.
 #[test]
-#[should_panic(expected = "it has died of a signal")]
 fn an_index_that_fails_to_be_read_in_planning_kills_no_host() {
     let job = project();
     job.write("hold", "");
@@ -109,12 +108,30 @@ fn an_index_that_fails_to_be_read_in_planning_kills_no_host() {
     assert!(host.wait().status.code().is_some(), "it has died of a signal");
 }
 
-/// See the same page.
 #[test]
-#[should_panic(expected = "it has not waited")]
-fn a_launch_outlasts_a_moment_in_which_storage_is_read_only() {
+fn planning_outlasts_errors_in_reading_the_references_bases() {
     let job = project();
-    let host =
-        job.start_faulty(Calls::first("mkdir", "*/out.state"), Fault::Error(Errno::ROFS), "");
-    assert!(host.wait().status.success(), "it has not waited");
+    job.sh(
+        r###"awk 'NR == 1 { name = substr($1, 2) } NR == 2 { base = substr($0, 1, 1); exit } END {
+        print "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT"
+        print name "\t1\t.\t" base "\t" (base == "A" ? "C" : "A") }' ref.fa >sites.vcf"###,
+    );
+    call(&job, "--output serial --serial --sites sites.vcf");
+    // The layout takes three reads, and is read twice.
+    for number in 1..=7 {
+        let read = Calls { numbers: number..=number, ..Calls::all("pread64", "*/ref.fa.l2b") };
+        job.start_faulty(read, Fault::Error(Errno::IO), "--sites sites.vcf")
+            .wait()
+            .assert_success();
+        job.sh("cmp serial/cohort.vcf.gz out/cohort.vcf.gz && rm -r out out.state");
+    }
+}
+
+#[test]
+fn a_launch_outlasts_a_moment_in_which_storage_is_read_only() {
+    for (call, path) in [("mkdir", "*/out.state"), ("open64", "*/plans/*.basis*")] {
+        let job = project();
+        let host = job.start_faulty(Calls::first(call, path), Fault::Error(Errno::ROFS), "");
+        assert!(host.wait().status.success() && job.matching_calls() > 1, "it has not waited");
+    }
 }

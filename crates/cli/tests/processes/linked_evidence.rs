@@ -44,7 +44,7 @@ fn release() -> Job {
         .args("logstep call --reference ref.fa --samples pinned.csv --cnv --reuse old".split(' '));
     job.sh(&format!(
         r#"set -e; logstep simulate --output . --patients 2 --genome-size 6m --depth 11; logstep index ref.fa
-        {CALL} --serial --cnv --output old
+        {CALL} --serial --cnv --gvcf --output old
         turned() {{ head -1 $1; sed 1d $1 | sort -r; }}
         turned old/samples.csv >pinned.csv; turned samples.csv >turned.csv; mv turned.csv samples.csv
         {CALL} --serial --cnv --output scratch; rm -r reads"#
@@ -68,11 +68,13 @@ fn a_release_neither_writes_old_evidence_nor_reads_it_before_the_last_stage() {
         ["storage_read_bytes", "storage_written_bytes"].map(|it| job.reported(it) / evidence)
     };
     let [read, written] = traffic("--nodes 2");
+    // The output and its parts come to about as much as the evidence, which would double this.
+    assert!(written < 1.5, "{written}");
     // An outline is only a cache.
     job.sh("set -- old/evidence/*/*.outline; cp $1 one; cp $2 other; rm $1; printf x | dd of=$2 bs=1 seek=99 conv=notrunc");
     let [read_without, written_without] = traffic("--nodes 2");
     assert!(
-        read + 1.0 < read_without && written + 1.0 < written_without,
+        (read + 0.5..read + 1.5).contains(&read_without) && written_without < written + 0.5,
         "{read} {written} {read_without} {written_without}"
     );
 
@@ -85,8 +87,49 @@ fn a_release_neither_writes_old_evidence_nor_reads_it_before_the_last_stage() {
 }
 
 #[test]
-fn damage_to_evidence_that_is_read_in_place_is_refused_and_never_linked() {
+fn old_evidence_is_not_written_for_gvcfs_for_deliveries_or_over_its_own_output() {
     let job = release();
+    let bytes_of =
+        |files: &str| -> f64 { job.sh(&format!("cat {files} | wc -c")).trim().parse().unwrap() };
+    let evidence = bytes_of("old/evidence/*/*.evidence");
+    let written_by = |options: &str| {
+        job.run(options).assert_success();
+        job.sh("logstep verify out && diff -r -x '*.json' -x checksums.tsv -x samples scratch out");
+        job.reported("storage_written_bytes")
+    };
+    let usual = written_by("--nodes 2");
+    job.sh("rm -r out.state; logstep call --reference ref.fa --samples pinned.csv --cnv --gvcf --output out --overwrite --nodes 2");
+    job.sh("diff -r old/samples out/samples");
+    let gvcfs = bytes_of("old/samples/*");
+    assert!(job.reported("storage_written_bytes") < usual + gvcfs + evidence / 2.0);
+
+    job.reset();
+    assert!(written_by("--nodes 2 --gvcf --deliver dir") < usual + gvcfs + evidence / 2.0);
+    job.sh("logstep verify dir && diff -r old/samples out/samples && cmp old/samples/P0001.g.vcf.gz dir/P0001/P0001.g.vcf.gz");
+}
+
+#[test]
+fn damage_to_evidence_that_is_read_in_place_is_refused_and_never_linked() {
+    assert_damage_is_refused(&release());
+}
+
+#[test]
+fn so_is_damage_to_evidence_that_is_delivered() {
+    let job = release();
+    let file = job.sh("ls old/evidence/*/*.evidence | head -1").trim().to_owned();
+    job.sh(&format!("cp -p {file} sound; printf damage | dd of={file} bs=1 seek=500000 conv=notrunc; touch -r sound {file}"));
+    job.run("--nodes 2 --deliver dir --keep-going").assert_refused(&[&file, "is damaged"]);
+    job.sh(&format!("test -z \"$(find . -path './dir/*' -samefile {file})\""));
+}
+
+#[test]
+fn so_is_damage_to_evidence_that_has_no_outline() {
+    let job = release();
+    job.sh("rm old/evidence/*/*.outline");
+    assert_damage_is_refused(&job);
+}
+
+fn assert_damage_is_refused(job: &Job) {
     let file = job.sh("ls old/evidence/*/*.evidence | head -1").trim().to_owned();
     for place in [3, 500_000] {
         job.reset();
@@ -101,7 +144,7 @@ fn damage_to_evidence_that_is_read_in_place_is_refused_and_never_linked() {
         }
         job.sh(&format!("mv sound {file}"));
         job.run("--nodes 2").assert_success();
-        assert_is_as_from_scratch(&job);
+        assert_is_as_from_scratch(job);
     }
 }
 

@@ -241,7 +241,13 @@ fn a_run_that_is_paused_at_any_step_harms_no_later_one() {
         change(job, "new");
         job.write("fail-5", "");
         let options = "--threads 1 --overwrite --keep-going --suspect-after 200ms";
-        job.start_under(&ON_ANOTHER_MACHINE, options).wait().assert_refused(&["task 5"]);
+        let mut exit = job.start_under(&ON_ANOTHER_MACHINE, options).wait();
+        if exit.stderr.contains("may be only paused") {
+            // The user takes it for dead, and does as that refusal says.
+            job.sh("rm out.state/heartbeat");
+            exit = job.start_under(&ON_ANOTHER_MACHINE, options).wait();
+        }
+        exit.assert_refused(&["task 5"]);
         let is_woken_early = step % 2 == 0;
         let mut paused = Some(paused);
         let mut wake = || {

@@ -374,6 +374,16 @@ fn a_host_that_cannot_see_the_input_stays_out_until_it_can() {
 
 #[test]
 fn a_leader_whose_plans_are_hidden_hands_over() {
+    hide_the_leaders_plans(true);
+}
+
+/// That opens no epoch, so the leader has no more need of them.
+#[test]
+fn but_not_for_the_loss_of_another_hosts_node() {
+    hide_the_leaders_plans(false);
+}
+
+fn hide_the_leaders_plans(is_its_node_killed: bool) {
     if !machine::have_root() {
         return;
     }
@@ -391,10 +401,19 @@ fn a_leader_whose_plans_are_hidden_hands_over() {
         "nsenter --target {} --mount --wd mount -t tmpfs none out.state/plans",
         sick.pid()
     ));
-    sound.nodes()[0].signal(Signal::KILL);
-    wait_until("the leader is gone", || !job.excluded().is_empty());
-    job.write("go", "");
-    job.finish([sound]);
+    if is_its_node_killed {
+        sick.nodes()[0].signal(Signal::KILL);
+        wait_until("the leader is gone", || !job.excluded().is_empty());
+        job.write("go", "");
+        job.finish([sound]);
+    } else {
+        let epoch = job.count("epoch");
+        sound.nodes()[0].signal(Signal::KILL);
+        wait_until("the node is replaced", || job.count("epoch") > epoch);
+        job.write("go", "");
+        job.finish([sick, sound]);
+        assert_eq!(job.excluded(), []);
+    }
 }
 
 #[test]

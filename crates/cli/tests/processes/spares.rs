@@ -101,7 +101,8 @@ with logstep.Job('out', threads=1) as job:
 ",
     );
     let script = format!("{} job.py", PYTHON.join(" "));
-    let cut = "find out.state/runs out.state/inputs -type f ! -name '.*' -exec truncate -s -1 {} +";
+    let cut =
+        "find out.state/script out.state/inputs -type f ! -name '.*' -exec truncate -s -1 {} +";
     assert!(
         job.sh(&format!("! {script} && {cut} && touch go && {script} 2>&1"))
             .contains("step 1 is reused")

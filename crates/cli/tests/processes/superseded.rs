@@ -297,9 +297,7 @@ fn a_corrected_patient_reaches_the_delivered_folder() {
     call(&job, "--output release --reuse dir");
 }
 
-/// See `journal/bugs/open/archiving-at-a-launch-fails-a-resume.md`.
 #[test]
-#[should_panic(expected = "the resume has failed")]
 fn the_reads_of_a_saved_sample_may_be_archived_as_a_resume_starts() {
     let job = project().args(["--keep-going", "--deliver", "dir"]);
     job.sh(SPOIL_C);
@@ -308,6 +306,24 @@ fn the_reads_of_a_saved_sample_may_be_archived_as_a_resume_starts() {
     let host = job.start_faulty(Calls::first("linkat", "*/log/*"), Fault::Hold, "");
     wait_until("it has planned", || job.matching_calls() > 0);
     job.sh("mv reads/A away; rm hold");
-    let said = host.wait().stderr;
-    assert!(job.path("out").exists() || !said.contains("cannot read"), "the resume has failed");
+    host.wait().assert_success();
+    job.sh("mv away reads/A");
+    call(&job, "--output serial --serial");
+    job.sh("cmp serial/cohort.vcf.gz out/cohort.vcf.gz");
+}
+
+#[test]
+fn a_lane_that_has_come_since_is_not_passed_over_with_them() {
+    let job = project().args(["--keep-going", "--deliver", "dir"]);
+    job.write("ref.fa.alt", "");
+    job.sh(SPOIL_C);
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("test -d dir/A && {MEND_C} && touch hold"));
+    job.sh("for mate in 1 2; do cp reads/B/00000_R$mate.fq.gz reads/A/late_R$mate.fq.gz; done");
+    // Its names have been found by then, and it has yet to look at a file.
+    let host = job.start_faulty(Calls::first("open64", "*ref.fa.alt"), Fault::Hold, "");
+    wait_until("it plans", || job.matching_calls() > 0);
+    job.sh("mv reads/A away; rm hold");
+    host.wait().assert_refused(&["reads/A"]);
+    assert!(!job.path("out").exists());
 }

@@ -115,6 +115,19 @@ fn so_does_one_behind_a_firewall_that_rejects_the_knock() {
     assert!(job.count("saved_tasks") > 5);
 }
 
+#[test]
+fn a_paused_job_of_one_host_is_left_alone_by_another_machine_of_its_name() {
+    if !machine::have_root() {
+        return;
+    }
+    let (mut job, paused) = half_done(1);
+    paused.iter().for_each(|host| host.signal_all(Signal::STOP));
+    job.set("--map", "cat");
+    let ended = job.start_under(&ON_ANOTHER_MACHINE, &format!("--overwrite {SMALL}")).wait();
+    ended.assert_refused(&["may be only paused"]);
+    assert!(job.count("saved_tasks") > 5);
+}
+
 /// A heartbeat that is gone is the user's word that the job is dead.
 #[test]
 fn a_wrong_mount_that_hides_its_heartbeat_does_not_stand_for_that_word() {

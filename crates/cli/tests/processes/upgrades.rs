@@ -1,7 +1,7 @@
 //! What earlier releases have stored opens in this one. `scripts/record-release.sh` made the archives.
 
 mod from_0_2_0;
-mod from_d638dbd3;
+mod recent;
 mod steps;
 mod unfenced;
 
@@ -327,18 +327,18 @@ fn a_correction_with_other_rows_is_a_second_version_of_a_finished_campaigns_evid
     assert!(said.contains("sample P0001 has two versions"), "{said}");
 }
 
-/// See `journal/bugs/open/upgrade-two-refusals-of-old-campaigns.md`.
 #[test]
-#[should_panic(expected = "it is refused")]
 fn an_old_campaign_delivers_once_it_is_finished() {
-    let project = Project::restore("call").expect("it is refused, but it takes root to show");
+    let Some(project) = Project::restore("call") else { return };
     let call = format!("{CALL} --cram --gvcf --mix-callers --output half");
     project.sh(&call);
-    let status = project.sh(&format!("{call} --deliver each --overwrite >&2 || echo failed"));
-    assert!(status.is_empty(), "it is refused");
+    project.sh(&format!(
+        "set -e; zgrep -v '^##' half/cohort.vcf.gz >before; {call} --deliver each --overwrite; logstep verify each
+         zgrep -v '^##' half/cohort.vcf.gz | cmp - before; test -s each/P0001/P0001.cram; {call} --deliver each"
+    ));
 }
 
-/// See the same page.
+/// See `journal/bugs/open/upgrade-two-refusals-of-old-campaigns.md`.
 #[test]
 #[should_panic(expected = "it is refused")]
 fn an_old_campaign_resumes_without_the_lanes_of_a_saved_sample() {

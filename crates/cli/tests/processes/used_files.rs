@@ -167,40 +167,17 @@ fn a_change_to_anything_else_neither_stops_a_job_nor_keeps_it_from_resuming() {
 }
 
 #[test]
-fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
-    let python = "python3 -c 'import glob; print(len(glob.glob(\"FOLDER/*END\")))'";
-    for (folder, start, uses) in [
-        ("/tmp", "staged", "cat FOLDER/*END"),
-        ("/tmp", "tmp", "cat FOLDER/*END"),
-        ("/var/tmp", "staged", "cd FOLDER; echo *END | wc -w"),
-        ("/tmp", "staged", "P=FOLDER/ E=END; set -- FOLDER/zz* $P*$E; echo $#"),
-        ("/tmp", "staged", "rm -f FOLDER/zz$$*; . ./count.sh"),
-        ("/tmp", "staged", "export PYTHONPATH=$PWD; cd /tmp; python3 -B -c 'import count'"),
-        ("/tmp", "staged", "rm -f FOLDER/mine$$.*; echo $(cat pattern)"),
-        ("/tmp", "staged", "sh -c 'rm -f FOLDER/mine$$.*; read it <pattern; echo $it'"),
-        ("/dev/shm", "staged", "ls FOLDER | wc -l"),
-        ("/tmp", "staged", python),
-        (
-            "/tmp",
-            "staged",
-            "cd /tmp; python3 -c 'import os; os.stat(\"/tmp\"); os.listdir(\"/tmp\")'",
-        ),
-    ] {
+fn a_resume_notices_a_new_file_in_tmp_like_one_that_tasks_have_listed_and_read() {
+    for start in ["staged", "tmp"] {
         let ending = format!(".{}", fastrand::u64(..));
-        let stage = || tempfile::Builder::new().prefix(start).suffix(&ending).tempfile_in(folder);
-        let uses = uses.replace("FOLDER", folder).replace("END", &ending);
+        let stage = || tempfile::Builder::new().prefix(start).suffix(&ending).tempfile_in("/tmp");
         let _first = stage().unwrap();
-        let set_up = format!(
-            "echo 'echo {folder}/*{ending} | wc -w' >count.sh; echo '{folder}/*{ending}' >pattern
-             echo 'import os; os.stat(\"/tmp\"); os.listdir(\"/tmp\")' >count.py"
-        );
-        let job = partly_saved(&format!("({uses}) >&2; cat"), &set_up, &[]);
+        let job = partly_saved(&format!("cat /tmp/*{ending} >&2; cat"), ":", &[]);
         let second = stage().unwrap();
-        job.run("").assert_refused(&[folder, second.path().file_name().unwrap().to_str().unwrap()]);
+        job.run("").assert_refused(&["/tmp", second.path().file_name().unwrap().to_str().unwrap()]);
         job.assert_no_output();
         if start == "staged" {
             drop(second);
-            job.sh("rm -f ran");
             assert_resumes(&job, &[], "");
         } else {
             job.finish([job.start("--overwrite")]);
@@ -208,12 +185,96 @@ fn a_resume_notices_a_new_name_in_tmp_that_a_pattern_fits() {
     }
 }
 
+/// Checks that all four tasks of a job have printed this line.
+#[track_caller]
+fn assert_all_print(job: &Job, line: &str) {
+    assert_eq!(job.sh("cat out/part-*"), format!("{line}\n").repeat(4));
+}
+
 #[test]
-fn so_it_does_a_new_package_that_python_could_import_from_there() {
-    let job = partly_saved("(cd /tmp; python3 -c 'import json'); cat", ":", &[]);
-    let package = tempfile::Builder::new().prefix("package").tempdir_in("/tmp").unwrap();
+fn tasks_that_only_count_names_in_tmp_find_those_that_the_job_began_with() {
+    let cases = [
+        ("/var/tmp", "cd FOLDER; echo *END | wc -w"),
+        ("/tmp", "P=FOLDER/ E=END; set -- FOLDER/zz$$*END $P*$E; echo $(($# - 1))"),
+        ("/tmp", "rm -f FOLDER/zz$$*; . ./count.sh"),
+        ("/tmp", "export PYTHONPATH=$PWD; cd /tmp; python3 -B -c 'import count'"),
+        ("/tmp", "rm -f FOLDER/mine$$.*; echo $(cat pattern) | wc -w"),
+        ("/tmp", "sh -c 'rm -f FOLDER/mine$$.*; read it <pattern; echo $it' | wc -w"),
+        ("/dev/shm", "ls FOLDER | grep -cF END"),
+        ("/tmp", "python3 -c 'import glob; print(len(glob.glob(\"FOLDER/*END\")))'"),
+        ("/tmp", "cd /tmp; python3 -c 'import os; print(str(os.listdir()).count(\"END\"))'"),
+    ];
+    for (number, (folder, uses)) in cases.into_iter().enumerate() {
+        let (start, ending) = (["staged", "tmp"][number % 2], format!(".{}", fastrand::u64(..)));
+        let stage = || tempfile::Builder::new().prefix(start).suffix(&ending).tempfile_in(folder);
+        let uses = uses.replace("FOLDER", folder).replace("END", &ending);
+        let _first = stage().unwrap();
+        let set_up = format!(
+            "echo 'echo {folder}/*{ending} | wc -w' >count.sh; echo '{folder}/*{ending}' >pattern
+             echo 'import os; print(str(os.listdir(\"/tmp\")).count(\"{ending}\"))' >count.py"
+        );
+        let job = partly_saved(&format!("({uses})"), &set_up, &[]);
+        let _second = stage().unwrap();
+        if number == 0 {
+            job.run("--overwrite").assert_success();
+            assert_all_print(&job, "2");
+        } else {
+            let exit = job.run("--threads 1");
+            exit.assert_success();
+            let said = &exit.stderr;
+            assert_eq!(job.attempts(), [3], "{uses}: {said}");
+            assert!(said.contains("and not these"), "{uses}: {said}");
+            assert_all_print(&job, "1");
+        }
+    }
+}
+
+#[test]
+fn so_they_do_while_other_programs_and_accounts_make_names_there() {
+    let name = fastrand::u64(..);
+    // More than one call gives, with one of the task's own among them.
+    let names = format!("/tmp/tmp{name}-{{1..2000}}");
+    let map = format!(
+        "touch /tmp/tmp{name}-own$$; set -- /tmp/tmp{name}-*; echo $# $(ls -A /tmp | wc -l); rm /tmp/*{name}-own*"
+    );
+    let edit =
+        format!("touch /tmp/tmp{name}-new; chown nobody /tmp/tmp{name}-new; rm /tmp/tmp{name}-7");
+    let (job, exit) = edited_as_it_runs(&map, &format!("bash -c 'touch {names}'"), &edit);
+    job.sh(&format!("rm /tmp/tmp{name}-*"));
+    exit.assert_success();
+    assert_eq!(job.sh("uniq -c out/part-* | awk '{ print $1, $2 }'"), "4 2001\n");
+}
+
+#[test]
+fn nor_do_they_count_each_others_names_even_in_a_serial_run() {
+    for options in ["--serial", "--threads 4"] {
+        let start = format!("/tmp/own{}-", fastrand::u64(..));
+        let map = format!("touch {start}$$; sleep 0.2; set -- {start}*; echo $#; rm {start}$$");
+        let job = four_tasks(&map, ":");
+        job.run(options).assert_success();
+        assert_all_print(&job, "1");
+    }
+}
+
+#[test]
+fn find_passes_over_a_folder_there_that_has_gone() {
+    let other = tempfile::tempdir_in("/tmp").unwrap();
+    let name = other.path().file_name().unwrap().display();
+    let map = format!("find /tmp -maxdepth 1 -type d -name {name} | wc -l");
+    let (job, exit) = edited_as_it_runs(&map, ":", &format!("rmdir /tmp/{name}"));
+    exit.assert_success();
+    assert_all_print(&job, "1");
+}
+
+#[test]
+fn nor_does_python_import_a_package_that_is_new_there() {
+    let name = format!("package{}", fastrand::u64(..));
+    let map = format!("cd /tmp; python3 -B -c 'import {name}' 2>&- && echo found || echo none");
+    let job = partly_saved(&map, ":", &[]);
+    let package = tempfile::Builder::new().prefix(&name).rand_bytes(0).tempdir_in("/tmp").unwrap();
     std::fs::write(package.path().join("__init__.py"), "").unwrap();
-    job.run("").assert_refused(&[package.path().file_name().unwrap().to_str().unwrap()]);
+    job.run("--threads 1").assert_success();
+    assert_all_print(&job, "none");
 }
 
 #[test]
@@ -227,6 +288,7 @@ fn other_names_in_tmp_bar_no_resume() {
         ("cd /tmp; python3 -c 'import json'", "notes"),
         ("echo $(date) >/tmp/p$$.1; for it in /tmp/p$$.* /tmp/*.fq; do rm -f $it; done", "notes"),
         ("ls /tmp", "ssh-"),
+        ("python3 -c 'import glob; glob.glob(\"/tmp/mine*\")'", "notes"),
     ] {
         let job = partly_saved(&format!("({uses}) >&2; cat"), &format!("echo '{own}' >m.sh"), &[]);
         let _new = tempfile::Builder::new().prefix(new).tempfile_in("/tmp").unwrap();

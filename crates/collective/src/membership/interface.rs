@@ -2,8 +2,6 @@
 
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
-
 use super::{Message, Seat};
 use crate::view::{Exclusion, Host, Node, NodeId, View, ViewId};
 
@@ -75,9 +73,7 @@ pub enum Local<E> {
     },
     /// Answers the latest [`Action::Approach`].
     Loaded,
-    /// The leader says whether hosts may join now.
-    Admission(Admission),
-    /// The leader says that the job does nothing but wait for silent hosts, whose loss would cost little.
+    /// A node says that the job does nothing but wait for silent hosts, whose loss would cost little.
     Hurry,
     /// A node's link failed, so its view cannot go on.
     LinkBroken {
@@ -113,20 +109,6 @@ pub enum Local<E> {
     /// This member has met an error of storage, and nothing shows whose fault that is. It leaves the
     /// view without blame, so that another can try. If enough have tried, the launch ends so.
     StepDown(E),
-}
-
-/// Whether a new view is worth opening only to let hosts in. One that opens for any other reason
-/// lets in all that are ready.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Admission {
-    /// It is.
-    #[default]
-    Open,
-    /// Only if they add a quarter to the members or more, since the last view has just opened, or
-    /// the job is nearly done.
-    OnlyMany,
-    /// It would throw work away.
-    Closed,
 }
 
 /// The outcome of a request.

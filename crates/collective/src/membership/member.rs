@@ -10,7 +10,7 @@ use std::{
 use logstep_timing::{FALTERING, OUTAGE, REDIAL};
 
 use super::{
-    Admission, HostState, Intent, Seat,
+    HostState, Intent, Seat,
     config::overlay,
     message::{Statement, Suspicion},
     outsider::Past,
@@ -35,12 +35,6 @@ pub(super) struct Member {
     /// The place of the most senior member that has never been accused while it was first in line.
     first_in_line: usize,
     last_step: Duration,
-    /// Whether the leader, if it is here, lets hosts join.
-    admission: Admission,
-    /// What it said last, other than [`Admission::Closed`].
-    between_waves: Admission,
-    /// Whether a new view would be proposed if no work were under way.
-    is_epoch_due: bool,
     /// Whether it is still at a proposal that it began as an outsider.
     is_overtaken: bool,
     index: usize,
@@ -100,9 +94,6 @@ impl Member {
             called_for: Duration::ZERO,
             first_in_line: 0,
             last_step: host_state.now,
-            admission: Default::default(),
-            between_waves: Admission::OnlyMany,
-            is_epoch_due: false,
             is_overtaken: false,
             index,
             joined: host_state.now,
@@ -137,8 +128,6 @@ impl Member {
                 *neighbour = Watched { index: neighbour.index, ..known };
             }
         }
-        // The leader has yet to say more, and until then one latecomer must not end the new view.
-        next.admission = Admission::OnlyMany;
         for (id, doubt) in take(&mut self.doubted) {
             next.doubted.extend(place(view, id).map(|index| (id, Watched { index, ..doubt })));
         }
@@ -240,27 +229,12 @@ impl Member {
         self.count_the_wait(host_state);
         let turn = self.turn(host_state);
         let is_overdue = self.called_for > host_state.timing.inquiry;
-        let verdict = |admission| {
-            ViewPlanner::new(host_state, view, is_overdue).verdict(self.index, turn, admission)
-        };
-        self.is_epoch_due = self.index == 0 && verdict(self.between_waves).is_some();
-        let proposal = may_propose.then(|| verdict(self.admission)).flatten();
+        let verdict = || ViewPlanner::new(host_state, view, is_overdue).verdict(self.index, turn);
+        let proposal = may_propose.then(verdict).flatten();
         if proposal.is_some() && self.tenure == Tenure::StepsDown {
             self.tenure = Tenure::HasNoSuccessor;
         }
         proposal.map(Intent::Propose)
-    }
-
-    pub fn is_epoch_due(&self) -> bool {
-        self.is_epoch_due
-    }
-
-    pub fn handle_admission(&mut self, admission: Admission) {
-        (self.admission, self.between_waves) = match admission {
-            Admission::Closed => (admission, self.between_waves),
-
-            Admission::OnlyMany | Admission::Open => (admission, admission),
-        };
     }
 
     /// Whether a ping awaits its answer.
@@ -398,6 +372,8 @@ impl Member {
             });
             let patience = match is_accused {
                 true => haste.least_patience(timing, *now),
+                // The first packet between two machines can take seconds.
+                false if neighbour.heard.is_none() => timing.suspect_after,
                 false => haste.patience(roll, timing, *now),
             };
             if *now > neighbour.last_heard(host_state) + patience {

@@ -27,6 +27,8 @@ pub(super) struct RollCall {
     /// How often the leader has asked for [haste](super::haste), and when this host last heard of that.
     hurries: (u32, Option<Duration>),
     member_notices: BTreeMap<usize, Arc<Notice>>,
+    /// When each of those came.
+    noticed: BTreeMap<usize, Duration>,
     /// The applicants' notices, by seat. It is a vector since at start-up every seat has one, and
     /// is empty until the first arrives.
     applications: Vec<Option<Arc<Notice>>>,
@@ -75,6 +77,7 @@ impl RollCall {
             stop: false,
             hurries: (0, None),
             member_notices: BTreeMap::new(),
+            noticed: BTreeMap::new(),
             applications: Vec::new(),
             fresh: Vec::new(),
             changed: false,
@@ -242,6 +245,13 @@ impl RollCall {
         })
     }
 
+    /// When a member that has answered was last heard to accuse another that has.
+    pub fn last_conflict(&self) -> Option<Duration> {
+        let has_answered = |index| self.members.contains(index);
+        let conflicts = self.accusations().filter(|it| has_answered(it.0) && has_answered(it.1));
+        conflicts.map(|(by, ..)| self.noticed[&by]).max()
+    }
+
     /// The applicants that have answered this call and could do work, in the order of their seats.
     pub fn able_applicants(&self) -> impl Iterator<Item = (Seat, &Statement)> {
         self.able_applicants_since(self.call)
@@ -327,6 +337,7 @@ impl RollCall {
                 if notice.says.stalled && before.is_none_or(|before| !before.says.stalled) {
                     self.last.stall = now;
                 }
+                self.noticed.insert(index, now);
                 self.last.of_members = now;
             }
             Author::Applicant(seat) => {

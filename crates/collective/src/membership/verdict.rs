@@ -8,7 +8,7 @@ use std::{
 use logstep_timing::OVERDUE;
 
 use super::{
-    Admission, HostState,
+    HostState,
     message::{Statement, Suspicion},
     roll::Author,
 };
@@ -81,7 +81,7 @@ impl<'a> ViewPlanner<'a> {
     ///
     /// That is the most senior member that stays. With each `turn` one more may go ahead, and then
     /// leaves out the seniors that have failed to propose.
-    pub fn verdict(&self, me: usize, turn: usize, admission: Admission) -> Option<View> {
+    pub fn verdict(&self, me: usize, turn: usize) -> Option<View> {
         let HostState { roll, timing, now, probe, woke_at, .. } = self.host_state;
         let mut seniors = (0..me).filter(|&senior| self.is_sure_to_stay(senior));
         if !roll.is_open(*now, timing) || seniors.nth(turn).is_some() {
@@ -89,7 +89,7 @@ impl<'a> ViewPlanner<'a> {
         }
         let size = self.view.hosts.len();
         let mut stay: BTreeSet<usize> = (0..size).filter(|&index| self.is_here(index)).collect();
-        let Absence { mut wait, doubtful } = self.absence(&stay);
+        let Absence { wait, doubtful } = self.absence(&stay);
         // A view is of no use if its leader is in doubt.
         if doubtful.first().is_some_and(|&first| !self.is_overdue || first < me) {
             return None;
@@ -115,9 +115,10 @@ impl<'a> ViewPlanner<'a> {
         if stay.len() < before {
             // Wait before evicting a host that has answered. One that has just woken stays accused
             // until its neighbours hear from it, and the first accusations may show only part of a
-            // cut, and point at the wrong host.
-            wait = wait.max(timing.quiet);
-            if *now < roll.last.first_sign + timing.inquiry {
+            // cut, and point at the wrong host. But other losses may never let the roll call fall quiet.
+            let news = roll.last_conflict().filter(|_| self.is_overdue);
+            let is_quiet = *now >= news.unwrap_or(roll.last.of_members) + timing.quiet;
+            if !is_quiet || *now < roll.last.first_sign + timing.inquiry {
                 return None;
             }
         }
@@ -131,15 +132,8 @@ impl<'a> ViewPlanner<'a> {
 
         let hosts = stay.iter().map(|&index| self.entry(index));
         let hosts: Vec<&Host> = hosts.chain(roll.joiners(*now, timing)).collect();
-        let grows = || match admission {
-            _ if me > 0 || !doubtful.is_empty() => false,
-            Admission::Open => !hosts.iter().copied().eq(&self.view.hosts),
-            Admission::OnlyMany => {
-                4 * hosts.len() >= 5 * size
-                    || !hosts.iter().copied().take(size).eq(&self.view.hosts)
-            }
-            Admission::Closed => false,
-        };
+        let grows =
+            || me == 0 && doubtful.is_empty() && !hosts.iter().copied().eq(&self.view.hosts);
         // Hosts tend to come back together, and one view can take them all. But a long series of
         // them is not waited out.
         let gathered = hosts.len() == self.host_state.config.roster.size()

@@ -3,7 +3,6 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use logstep_api::Stage;
 use logstep_collective::view::{Epoch, HostId, NodeId, Rank, View};
 use logstep_engine::{
     JobSpec,
@@ -20,7 +19,7 @@ use logstep_protocol::{
         errand::{Dealt, Errand},
         orders::{AssemblyOp, Command, Orders, Step, Supply},
         report::{Demand, Report},
-        team::{Askers, Holders, TeamId, TeamOrder, TeamReport, TeamStep},
+        team::{Askers, Company, Holders, TeamId, TeamOrder, TeamReport, TeamStep},
     },
     saved::{
         files::{Body, Content, SavedPart, SavedRuns},
@@ -63,7 +62,6 @@ pub struct Members {
     hosts: Vec<HostId>,
     folders: Folders,
     save_every: Duration,
-    last_stage: Stage,
     team_size: u64,
     trouble: Trouble,
     timing: Timing,
@@ -79,8 +77,6 @@ pub struct Members {
     answered: BTreeMap<(TeamId, HostId), (u32, Answer)>,
     /// The answers of each team's later members, which come a tick after its first's.
     stragglers: TeamReport,
-    /// That of the latest wave.
-    stage: Stage,
     /// The tasks of the latest wave of each team, or of all nodes.
     surveyed: BTreeMap<Option<TeamId>, RangeSet>,
     next: Report,
@@ -107,7 +103,7 @@ pub fn folders() -> Folders {
 
 impl Members {
     pub fn new(view: &View, launch: u64, spec: &JobSpec, scenario: Scenario) -> Self {
-        let Scenario { stages, team_size, trouble, timing, .. } = scenario;
+        let Scenario { team_size, trouble, timing, .. } = scenario;
         Self {
             epoch: view.epoch,
             launch,
@@ -118,14 +114,12 @@ impl Members {
             answered: BTreeMap::new(),
             folders: folders(),
             save_every: spec.options.save_every.limits(false)[1],
-            last_stage: Stage(stages - 1),
             team_size,
             trouble,
             timing,
             late_save: None,
             asleep: None,
             held: RangeSet::default(),
-            stage: Stage::FIRST,
             surveyed: BTreeMap::new(),
             next: Report::default(),
         }
@@ -195,13 +189,6 @@ impl Members {
                         Timing::Prompt | Timing::SlowCommits => self.next.save = answers,
                     }
                 }
-                Command::Step(step) => {
-                    if matches!(step, Step::Reduce { .. }) && self.late_save.is_some() {
-                        self.next.save = self.late_save.take();
-                    }
-                    self.next.step =
-                        Some(Answers { nodes: self.nodes, sum: self.take(step, None)? });
-                }
                 Command::Teams(orders) => {
                     orders.into_iter().try_for_each(|it| self.obey_in_team(it))?
                 }
@@ -215,8 +202,19 @@ impl Members {
     }
 
     /// Only the first member's pairs have a byte, by which a manifest shows how often it has those.
-    fn obey_in_team(&mut self, TeamOrder { team, ranks, step }: TeamOrder) -> Result<(), Error> {
+    fn obey_in_team(
+        &mut self,
+        TeamOrder { team, ranks, company, step }: TeamOrder,
+    ) -> Result<(), Error> {
         let Some(TeamStep { serial, step }) = step else { return Ok(()) };
+        if company == Company::Alone {
+            if matches!(step, Step::Reduce { .. }) && self.late_save.is_some() {
+                self.next.save = self.late_save.take();
+            }
+            let answers = Answers { nodes: self.nodes, sum: self.take(step, None)? };
+            self.next.teams.answers.insert((team, serial), answers);
+            return Ok(());
+        }
         for rank in ranks.iter() {
             let host = self.hosts[rank as usize];
             let is_first = Some(rank) == ranks.first();
@@ -284,8 +282,7 @@ impl Members {
     fn take(&mut self, step: Step, team: Option<(TeamId, HostId)>) -> Result<Answer, Error> {
         let (team, host) = team.unzip();
         Ok(match step {
-            Step::Survey { stage, unsaved, manifests, .. } => {
-                self.stage = stage;
+            Step::Survey { unsaved, manifests, .. } => {
                 let pieces = manifests.iter().map(|manifest| manifest.pieces).sum();
                 let own = host.map_or(Some(&self.held), |host| self.run_by.get(&host));
                 let tasks =
@@ -295,9 +292,6 @@ impl Members {
             }
             Step::Sample(_, resolution) => Answer::Sampled(Sketch::default(), resolution),
             Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
-            Step::Reduce { write_id, .. } if self.stage == self.last_stage => {
-                self.write_part(write_id)?
-            }
             Step::Reduce { write_id, .. } => {
                 let name = match host {
                     Some(host) => team_pairs_name(self.epoch, write_id, host),

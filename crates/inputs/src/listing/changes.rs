@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result};
-use logstep_api::{FileStamp, Item, Job, NoFiles, Source};
+use logstep_api::{FileStamp, Item, Job, Listed, NoFiles, Source};
 use logstep_io::fs;
 use logstep_protocol::saved::listing::{Expected, Listing, Totals};
 use logstep_state::{
@@ -73,11 +73,16 @@ pub fn list_checked(
     if let Some(change) = change.or_else(|| totals.as_ref().ok().and_then(|_| compare(None))) {
         return Err(refusal(state, vec![change]));
     }
+    let items = || Box::new(pages::items(listing, state).map(|it| Ok(it?.1))) as _;
+    let has_lost_all = |error: &Error| {
+        let old = Listed { source: source.1, items: Box::new(items) };
+        anyhow::Ok(error.is::<NoFiles>() || is_not_found(error) && job.has_lost_just(&old)?)
+    };
     let totals = match totals {
         Err(error)
-            if error.is::<NoFiles>()
-                && settled.covers(&listing.task_range().into())
-                && digest_of(job, source.1)? == listing.source_digest =>
+            if settled.covers(&listing.task_range().into())
+                && digest_of(job, source.1)? == listing.source_digest
+                && has_lost_all(&error)? =>
         {
             return list_as_before(listing, state, add).with_context(|| format!("{error:#}"));
         }

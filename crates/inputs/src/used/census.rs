@@ -36,7 +36,7 @@ struct Sizes(BTreeMap<String, u64>);
 logstep_protocol::stored!("used::": Sizes);
 
 #[test]
-fn what_releases_have_stored_is_read() {
+fn every_shape_of_a_released_type_is_read() {
     logstep_protocol::stored::examples::read::<Sizes>();
 }
 

@@ -44,7 +44,7 @@ struct Dissent {
 logstep_protocol::stored!(Dissent);
 
 #[test]
-fn what_releases_have_stored_is_read() {
+fn every_shape_of_a_released_type_is_read() {
     logstep_protocol::stored::examples::read::<Dissent>();
 }
 

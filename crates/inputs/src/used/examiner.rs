@@ -22,6 +22,11 @@ const REREAD_BYTES: u64 = 1 << 30;
 /// Opening a file takes time too.
 const LEAST_BYTES_A_FILE: u64 = 256 << 10;
 
+/// Whether a use is of a file that would cost too much to [read again](REREAD_BYTES) for one task's sake.
+pub fn is_of_bulk(used: &Use) -> bool {
+    matches!(used.version, Version::File { receipt: Receipt { sum: Some(sum), .. }, is_read: true } if sum.bytes > 1 << 20)
+}
+
 pub struct Examiner<'a> {
     comparer: &'a Comparer,
     /// The folder that the job ran in.
@@ -32,6 +37,7 @@ pub struct Examiner<'a> {
     patterns: Vec<Pattern>,
     is_excused: &'a (dyn Fn(&Path) -> bool + Sync),
     reread_bytes: AtomicU64,
+    rereads_bulk: bool,
 }
 
 /// What is made of one entry.
@@ -58,7 +64,13 @@ impl<'a> Examiner<'a> {
             patterns,
             is_excused,
             reread_bytes: 0.into(),
+            rereads_bulk: true,
         }
+    }
+
+    /// The same, but it reads [bulk](is_of_bulk) only where a stamp leaves doubt.
+    pub fn sparing_bulk(self) -> Self {
+        Self { rereads_bulk: false, ..self }
     }
 
     pub fn examine(&self, used: &Use) -> Result<Finding> {
@@ -111,6 +123,7 @@ impl<'a> Examiner<'a> {
         let now = used.now(&self.comparer.trust)?;
         if let Version::File { receipt: Receipt { sum: Some(sum), .. }, is_read: true } = now
             && now == used.version
+            && (self.rereads_bulk || !is_of_bulk(used))
             && portable::path_of(&used.path) == used.path
             && !self.comparer.trust.dates
             && self.reread_bytes.fetch_add(sum.bytes.max(LEAST_BYTES_A_FILE), Relaxed)

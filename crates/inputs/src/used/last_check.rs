@@ -1,6 +1,6 @@
 //! The leader's check of the whole table, before it stages the output.
 
-use std::{collections::HashSet, path::Path};
+use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, Result, bail};
 use logstep_api::{Place, Use, Version, parallel};
@@ -10,7 +10,7 @@ use logstep_store::{anchor::Anchor, retry::Outlast};
 
 use super::{
     Comparer, Entry, Head, census, disagreement, dissent, each_entry,
-    examiner::{Examiner, Finding},
+    examiner::{Examiner, Finding, is_of_bulk},
     hash_of, launch_folder, read_head, second_look, work_folder,
 };
 
@@ -86,16 +86,19 @@ fn disagreement_with_storage(
     patterns: &[String],
     tick: &(dyn Fn() + Sync),
 ) -> Result<Option<(Use, String)>> {
-    let examiner = Examiner::new(comparer, head, patterns, &|_| false);
-    let examine = |batch: &[Use]| {
+    // A file that one attempt alone has read cannot have shown two attempts two versions.
+    let examiner = || Examiner::new(comparer, head, patterns, &|_| false);
+    let examiners = [examiner().sparing_bulk(), examiner()];
+    let examine = |batch: &[(Use, bool)]| {
         let sign = folder.join(format!("{:016x}.checked", hash_of(&postcard::to_stdvec(batch)?)));
         let is_full = batch.len() == BATCH;
         if is_full && matches!(fs::try_exists(&sign), Ok(true)) {
             return Ok(None);
         }
-        let findings =
-            parallel::map_on(THREADS, batch, |it| examiner.examine(it).inspect(|_| tick()));
-        for (used, finding) in batch.iter().zip(findings) {
+        let findings = parallel::map_on(THREADS, batch, |(used, is_repeated)| {
+            examiners[usize::from(*is_repeated)].examine(used).inspect(|_| tick())
+        });
+        for ((used, _), finding) in batch.iter().zip(findings) {
             if let Finding::Differs(how) = finding? {
                 return Ok(Some((used.clone(), how)));
             }
@@ -104,16 +107,19 @@ fn disagreement_with_storage(
         let _ = is_full.then(|| fs::write(&sign, []));
         anyhow::Ok(None)
     };
-    let (mut seen, mut batch, mut found) = (HashSet::new(), Vec::new(), None);
+    let (mut seen, mut batch, mut found) = (HashMap::<_, u8>::new(), Vec::new(), None);
     each_entry(folder, &comparer.unfenced, |entries| {
         tick();
         for Entry { used, .. } in entries {
             if found.is_none()
                 && !matches!(used.version, Version::Former(_))
                 && comparer.place_of(&used.path) == Place::Shared
-                && seen.insert(hash_of(&postcard::to_stdvec(&used)?))
             {
-                batch.push(used);
+                let times = seen.entry(hash_of(&postcard::to_stdvec(&used)?)).or_default();
+                *times = times.saturating_add(1);
+                if *times == 1 || *times == 2 && is_of_bulk(&used) {
+                    batch.push((used, *times == 2));
+                }
             }
             if batch.len() == BATCH {
                 found = examine(&std::mem::take(&mut batch))?;

@@ -16,7 +16,7 @@ use super::{
     Comparer, Entry, FOLDER, HEAD, Head, MOST_COMMON_ENTRIES, SearchPaths, USES, Unfenced,
     accepted, census, disagreement, dissent, each_entry,
     examiner::{Examiner, Finding},
-    find_head, first_path, guesses, hash_of,
+    find_head, first_listings, first_path, guesses, hash_of,
     journal::{self, Damaged},
     large_files, launch_folder, read_head,
     search_paths::Sought,
@@ -42,6 +42,9 @@ pub struct Review {
     /// That of the launch before, in the same case.
     head: Option<Head>,
     sought: Sought,
+    temporary_folders: first_listings::Saved,
+    /// The files that have come into those, and that tasks will not find by a listing.
+    unlisted: Vec<String>,
     /// The launch before, and its entries that the user has vouched for, as they are now.
     accepted: (u64, Vec<Entry>),
     mappers: Carried,
@@ -102,11 +105,14 @@ impl Review {
         Ok(Some(Self { tasks: saved.settled_tasks(), ..review }))
     }
 
-    /// Why `--overwrite` has all the work done again, if it does. It takes the new variables.
+    /// Why `--overwrite` has all the work done again, if it does. It takes the new variables, and new files in `/tmp`.
     pub fn reasons_to_overwrite(self) -> Vec<String> {
         let variables =
             self.variables.iter().flat_map(|it| &it.others).map(|name| has_another_value(name));
-        Vec::from_iter(BTreeSet::from_iter(self.differences.into_iter().chain(variables)))
+        let unlisted =
+            self.unlisted.iter().map(|it| format!("{it} is new in a folder that tasks list"));
+        let all = self.differences.into_iter().chain(variables).chain(unlisted);
+        Vec::from_iter(BTreeSet::from_iter(all))
     }
 
     /// Makes the table of a new `launch`, which was planned after so many `records`.
@@ -140,6 +146,9 @@ impl Review {
                 .collect(),
         };
         journal::create_twice(anchor, &folder.join(HEAD), &journal::frame(&head)?)?;
+        if watching.is_watched {
+            self.temporary_folders.listings.completed(spec).write(anchor, &folder)?;
+        }
         if let Some(environment) = environment.filter(|_| earlier.is_none() || has_moved) {
             let file = head.environment_file(state);
             environment.save(&file)?;
@@ -168,6 +177,13 @@ impl Review {
                 "the job goes on with the variables that it began with, though these now differ: {}. \
                  Give --overwrite to do its work again with the new ones, or --host-var for one that may differ",
                 listed(other_variables).join(", ")
+            ));
+        }
+        if !self.unlisted.is_empty() {
+            warnings.push(format!(
+                "tasks' patterns and listings go on finding the temporary files that the job began with, \
+                 and not these: {}. Give --overwrite to do its work again with them",
+                listed(self.unlisted).join(", ")
             ));
         }
         warn(&warnings);
@@ -219,6 +235,7 @@ impl Review {
                     .map_or_else(|| examiner.examine(&used), |it| Ok(Finding::Differs(it)))
             });
             entries.iter().filter(|_| is_finished).for_each(|it| self.sought.add(&it.used));
+            entries.iter().for_each(|it| self.temporary_folders.add(&it.used));
             for (Entry { used, is_of_reducer }, finding) in entries.into_iter().zip(findings) {
                 let carried =
                     if is_of_reducer { self.reducers.as_mut() } else { Some(&mut self.mappers) };
@@ -266,6 +283,9 @@ impl Review {
             Err(error) if error.is::<Damaged>() => self.differences.push(error.to_string()),
             compared => self.differences.extend(compared?.map(|(_, how)| how)),
         }
+        let news = self.temporary_folders.news(&spec.state, &comparer)?;
+        self.differences.extend(news.wanted.into_iter().take(MOST_DIFFERENCES));
+        self.unlisted = news.others;
         if !is_finished {
             let (anchor, host) =
                 (Anchor::new(&spec.state), logstep_launcher::host_number(&spec.options));

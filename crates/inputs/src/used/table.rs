@@ -1,9 +1,14 @@
 //! One node's part of the table.
 
-use std::{collections::HashMap, io, path::PathBuf, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Error, Result, bail, ensure};
-use logstep_api::{Aspect, Environment, Use, UseTable, Version};
+use logstep_api::{Aspect, Environment, Use, UseTable, Version, temporary_folders::Names};
 use logstep_io::{fs, sync::Mutex};
 use logstep_protocol::stored;
 use logstep_state::{JobSpec, errors::is_not_found};
@@ -14,7 +19,10 @@ use logstep_store::{
 };
 
 use super::{
-    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, dissent, first_path, is_closer_look,
+    Comparer, Entry, Listed, MOST_COMMON_ENTRIES, USES, dissent,
+    examiner::is_of_bulk,
+    first_listings::FirstListings,
+    first_path, is_closer_look,
     journal::{self, Journal},
     large_files, launch_folder, read_head, work_folder,
 };
@@ -28,6 +36,7 @@ pub struct Table {
     /// The serial run has no state folder, and keeps its table in memory.
     launch: Option<(Anchor, u64)>,
     opened: Mutex<Option<Arc<Opened>>>,
+    listings: Mutex<Option<FirstListings>>,
 }
 
 struct Opened {
@@ -44,6 +53,8 @@ struct Opened {
 #[derive(Default)]
 struct Entries {
     known: HashMap<Key, Entry>,
+    /// The [bulk](is_of_bulk) among those that has a second entry, since a second attempt has read it.
+    repeated: HashSet<Key>,
     listed: Listed,
     unsynced: Vec<Entry>,
     /// How many have left that list.
@@ -58,7 +69,10 @@ impl Table {
     /// That of a job that is watching.
     pub fn of(spec: &JobSpec, launch: Option<(Anchor, u64)>) -> Option<Arc<Self>> {
         spec.job.watching()?;
-        Some(Arc::new(Self { spec: spec.clone(), launch, opened: Mutex::default() }))
+        // The serial run has no planner, and its tasks are yet to make names of their own.
+        let listings = launch.is_none().then(|| FirstListings::default().completed(spec));
+        let (opened, listings) = (Mutex::default(), Mutex::new(listings));
+        Some(Arc::new(Self { spec: spec.clone(), launch, opened, listings }))
     }
 
     /// Whether there is anything to [sync](Self::sync).
@@ -206,11 +220,15 @@ impl Table {
         new.iter().for_each(|it| entries.listed.add(&opened.comparer, &it.used));
         // What is forgotten is on storage, where the leader will compare it.
         if entries.known.len() > 2 * MOST_COMMON_ENTRIES && self.launch.is_some() {
-            (entries.known, entries.has_first) = <_>::default();
+            (entries.known, entries.repeated, entries.has_first) = <_>::default();
         }
-        entries
-            .known
-            .extend(new.iter().map(|entry| (opened.comparer.key_of(&entry.used), entry.clone())));
+        for entry in &new {
+            let key = opened.comparer.key_of(&entry.used);
+            if entries.known.insert(key.clone(), entry.clone()).is_some() && is_of_bulk(&entry.used)
+            {
+                entries.repeated.insert(key);
+            }
+        }
         if self.launch.is_some() {
             entries.unsynced.extend(new);
         }
@@ -227,6 +245,15 @@ impl UseTable for Table {
         self.compare_with_first(&uses).map_err(|error| self.blame_mount(error))
     }
 
+    fn first_listing(&self, folder: &Path) -> Result<Option<Names>> {
+        self.open().map_err(|error| self.blame_mount(error))?;
+        let slot = &mut *self.listings.lock();
+        if let (None, Some((_, launch))) = (&slot, &self.launch) {
+            *slot = Some(FirstListings::read(&launch_folder(&self.spec.state, *launch))?);
+        }
+        Ok(slot.as_ref().and_then(|it| it.get(folder)).cloned())
+    }
+
     fn environment(&self) -> Result<Option<Arc<Environment>>> {
         self.open().map(|it| it.environment.clone()).map_err(|error| self.blame_mount(error))
     }
@@ -236,7 +263,7 @@ impl Opened {
     /// The entries that one attempt's uses add to the known ones, unless they contradict those or each other.
     fn select_new(
         &self,
-        Entries { known, listed, .. }: &Entries,
+        Entries { known, repeated, listed, .. }: &Entries,
         uses: Vec<Use>,
         is_of_reducer: bool,
     ) -> Result<Vec<Entry>> {
@@ -252,6 +279,7 @@ impl Opened {
                     is_closer_look(used, &earlier.used)
                         || listed.is_narrowed_by(&self.comparer, used)
                         || earlier.is_of_reducer && !is_of_reducer
+                        || is_of_bulk(used) && !repeated.contains(&key)
                 }
             };
             if says_more && self.is_to_be_compared(used)? {

@@ -39,7 +39,7 @@ enum Event {
 logstep_protocol::stored!("used::": Mark);
 
 #[test]
-fn what_releases_have_stored_is_read() {
+fn every_shape_of_a_released_type_is_read() {
     logstep_protocol::stored::examples::read::<Mark>();
 }
 

@@ -37,6 +37,7 @@ pub mod table;
 
 pub use self::{
     arrays::Arrays,
+    penalty::{MATCH, MISMATCH},
     planes::LONGEST_READ,
     reference::{Ordinary, Reference},
     table::SeedFile,

@@ -3,6 +3,8 @@
 //! The file is little-endian words: a header, the contigs' lengths, the runs of unknown bases, the
 //! soft-masked runs, then two bits a base. The contigs' names and comments follow.
 
+mod on_storage;
+
 use std::{
     ops::Range,
     path::{Path, PathBuf},
@@ -12,9 +14,11 @@ use std::{
 use anyhow::{Context, Result};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{files, mapping::Mapping, simd::prefetch, with_suffix};
+use self::on_storage::StoredBases;
+use crate::{Simd, files, mapping::Mapping, simd::prefetch, with_suffix};
 
 pub(crate) const MAGIC: [u8; 8] = *b"L2B\x01\0\0\0\0";
+const HEADER_BYTES: usize = 64;
 
 /// A reference genome. Positions count from 0 through all its contigs, laid end to end.
 #[derive(Clone)]
@@ -24,6 +28,16 @@ pub struct Genome {
     /// The start and the end of each run of unknown bases, ascending.
     unknown_runs: Vec<[u64; 2]>,
     bases: Range<usize>,
+    /// The bases, if `file` lacks them.
+    stored: Option<Arc<StoredBases>>,
+}
+
+/// Where the parts of the file lie.
+struct Sections {
+    lengths: Range<usize>,
+    unknown_runs: Range<usize>,
+    bases: Range<usize>,
+    names: Range<usize>,
 }
 
 /// One sequence of a genome.
@@ -101,15 +115,11 @@ impl Genome {
     /// Replaces `bases` with the letters of `span`, which must lie in the genome: `ACGT` or `N`.
     pub fn fetch(&self, span: Range<u64>, bases: &mut Vec<u8>) {
         let (start, end) = (span.start as usize, span.end as usize);
-        let packed = &self.packed()[start / 4..end.div_ceil(4)];
-        bases.resize(packed.len() * 4, 0);
-        for (four, &byte) in bases.as_chunks_mut().0.iter_mut().zip(packed) {
-            *four = UNPACKED[usize::from(byte)];
+        let (first, wanted) = (start / 4, start % 4..start % 4 + end - start);
+        match &self.stored {
+            None => unpack(&self.packed()[first..], wanted, bases),
+            Some(stored) => stored.read(first..end.div_ceil(4), |it| unpack(it, wanted, bases)),
         }
-        if start % 4 > 0 {
-            bases.drain(..start % 4);
-        }
-        bases.truncate(end - start);
 
         let first = self.unknown_runs.partition_point(|&[_, end]| end <= span.start);
         for &[from, to] in self.unknown_runs[first..].iter().take_while(|run| run[0] < span.end) {
@@ -147,7 +157,27 @@ impl Genome {
     }
 
     fn parse(file: Mapping) -> Option<Self> {
-        let header = file.get(..64).filter(|header| header.starts_with(&MAGIC))?;
+        let Sections { lengths, unknown_runs, bases, names } = Sections::of(&file)?;
+        let (mut position, mut name_at) = (0u64, names.start);
+        let mut contigs = Vec::with_capacity(lengths.len() / 8);
+        for length in file[lengths].as_chunks().0 {
+            let span = position..position.checked_add(u64::from_le_bytes(*length))?;
+            let name_bytes = file.get(name_at..names.end)?.iter().position(|&byte| byte == 0)?;
+            position = span.end;
+            contigs.push((span, name_at..name_at + name_bytes));
+            name_at += name_bytes + 1;
+        }
+        let unknown_runs: Vec<_> = file[unknown_runs].as_chunks().0.iter().map(read_run).collect();
+        let edges = unknown_runs.iter().flatten().chain([&position]);
+        let is_sound = edges.is_sorted() && position <= bases.len() as u64 * 4;
+        is_sound.then(|| Self { file: Arc::new(file), contigs, unknown_runs, bases, stored: None })
+    }
+}
+
+impl Sections {
+    /// Those that the header of a `file` gives, if it has room for them.
+    fn of(file: &[u8]) -> Option<Self> {
+        let header = file.get(..HEADER_BYTES).filter(|header| header.starts_with(&MAGIC))?;
         let field = |index: usize| u64::from_le_bytes(header.as_chunks().0[index]) as usize;
         let mut end = header.len();
         let mut section = |count: usize, item_bytes: usize| {
@@ -160,21 +190,28 @@ impl Genome {
         let _masked_runs = section(field(4), 16)?;
         let bases = section(field(7), 8)?;
         let names = section(field(5), 1)?;
-
-        let (mut position, mut name_at) = (0u64, names.start);
-        let mut contigs = Vec::with_capacity(field(1));
-        for length in file[lengths].as_chunks().0 {
-            let span = position..position.checked_add(u64::from_le_bytes(*length))?;
-            let name_bytes = file.get(name_at..names.end)?.iter().position(|&byte| byte == 0)?;
-            position = span.end;
-            contigs.push((span, name_at..name_at + name_bytes));
-            name_at += name_bytes + 1;
-        }
-        let unknown_runs: Vec<_> = file[unknown_runs].as_chunks().0.iter().map(read_run).collect();
-        let edges = unknown_runs.iter().flatten().chain([&position]);
-        let is_sound = edges.is_sorted() && position <= bases.len() as u64 * 4;
-        is_sound.then(|| Self { file: Arc::new(file), contigs, unknown_runs, bases })
+        Some(Self { lengths, unknown_runs, bases, names })
     }
+}
+
+/// Replaces `bases` with the letters of the `wanted` ones among some that are `packed`.
+fn unpack(packed: &[u8], wanted: Range<usize>, bases: &mut Vec<u8>) {
+    bases.clear();
+    bases.reserve(wanted.len().next_multiple_of(32));
+    Simd::detect().specialize(
+        #[inline(always)]
+        |simd| {
+            for first in wanted.clone().step_by(32) {
+                let rest = &packed[first / 4..];
+                let codes = match rest.first_chunk() {
+                    Some(&bytes) => u128::from_le_bytes(bytes),
+                    None => rest.iter().rev().fold(0, |codes, &byte| codes << 8 | u128::from(byte)),
+                };
+                bases.extend_from_slice(&simd.letters((codes >> (first % 4 * 2)) as u64));
+            }
+        },
+    );
+    bases.truncate(wanted.len());
 }
 
 /// An unknown base is stored as a random one, so that runs of them match nothing.
@@ -186,14 +223,3 @@ fn read_run(run: &[u8; 16]) -> [u64; 2] {
     let both = u128::from_le_bytes(*run);
     [both as u64, (both >> 64) as u64]
 }
-
-/// The four letters that each byte stands for.
-const UNPACKED: [[u8; 4]; 256] = {
-    let mut table = [[0; 4]; 256];
-    let mut i = 0;
-    while i < 1024 {
-        table[i / 4][i % 4] = b"ACGT"[(i / 4) >> (i % 4 * 2) & 3];
-        i += 1;
-    }
-    table
-};

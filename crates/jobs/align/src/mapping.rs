@@ -18,7 +18,7 @@ pub struct Mapping {
     bytes: usize,
 }
 
-// SAFETY: The memory is only ever read.
+// SAFETY: Once it is made, the memory is only ever read.
 unsafe impl Send for Mapping {}
 // SAFETY: As for `Send`.
 unsafe impl Sync for Mapping {}
@@ -26,6 +26,21 @@ unsafe impl Sync for Mapping {}
 impl Mapping {
     pub fn open(path: &Path) -> Result<Self> {
         Self::map(path).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// So many `bytes` of zeros, which take no memory until `fill` writes them.
+    pub fn filled(
+        bytes: usize,
+        fill: impl FnOnce(&mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let (access, flags) =
+            (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE);
+        // SAFETY: The kernel chooses the address.
+        let reserved =
+            unsafe { mmap_anonymous(ptr::null_mut(), bytes + HUGE_PAGE_BYTES, access, flags) }?;
+        let mapping = Self { reserved, start: reserved.cast(), bytes };
+        // SAFETY: These bytes have just been mapped, and nothing else refers to them.
+        fill(unsafe { slice::from_raw_parts_mut(reserved.cast(), bytes) }).map(|()| mapping)
     }
 
     fn map(path: &Path) -> io::Result<Self> {

@@ -123,6 +123,18 @@ impl Simd {
         [low ^ high, high, known]
     }
 
+    /// The letters of 32 `codes` of two bits, the lowest first.
+    #[inline(always)]
+    pub(crate) fn letters(self, codes: u64) -> [u8; 32] {
+        #[cfg(target_arch = "x86_64")]
+        if self.has_avx2() {
+            // SAFETY: As in `specialize`.
+            return unsafe { x86::letters_with_avx2(codes) };
+        }
+        let fours = codes.to_le_bytes().map(|byte| UNPACKED[usize::from(byte)]);
+        fours.as_flattened().as_chunks().0[0]
+    }
+
     /// Whether it includes AVX2, BMI and `popcnt`.
     #[inline(always)]
     pub fn has_avx2(self) -> bool {
@@ -171,6 +183,17 @@ pub fn prefetch(bytes: &[u8], at: usize) {
     }
 }
 
+/// The four letters that each byte stands for.
+static UNPACKED: [[u8; 4]; 256] = {
+    let mut table = [[0; 4]; 256];
+    let mut i = 0;
+    while i < 1024 {
+        table[i / 4][i % 4] = b"ACGT"[(i / 4) >> (i % 4 * 2) & 3];
+        i += 1;
+    }
+    table
+};
+
 /// Bit number `bit` of each byte. A multiplication gathers eight at a time.
 #[inline(always)]
 fn gather(bytes: [u8; 64], bit: u32) -> u64 {
@@ -178,4 +201,18 @@ fn gather(bytes: [u8; 64], bit: u32) -> u64 {
         let spread = u64::from_le_bytes(eight) >> bit & u64::from_le_bytes([1; 8]);
         bits << 8 | spread.wrapping_mul(0x0102_0408_1020_4080) >> 56
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_level_spells_the_same_letters() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for codes in (0..100).map(|_| rng.u64(..)) {
+            let expected = array::from_fn(|at| b"ACGT"[(codes >> (2 * at) & 3) as usize]);
+            Simd::available().iter().for_each(|simd| assert_eq!(simd.letters(codes), expected));
+        }
+    }
 }

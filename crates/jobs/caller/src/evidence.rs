@@ -17,13 +17,15 @@ mod thinning;
 mod unknown_bases;
 pub mod weight;
 
+use std::ops::Range;
+
 pub use self::{
     coverage::{Coverage, accumulate},
     depths::{Depth, Depths},
     findings::Findings,
     observation::{Locus, NOT_PLAIN, Observation, Plain},
-    site::{Phase, Sighting, Site, Support, genotype_index, genotypes},
-    stated::{Band, Changes, DECIBELS_A_READ, Stated, Statement},
+    site::{Phase, Sighting, Site, Support, are_unanimous, genotype_index, genotypes},
+    stated::{Band, Changes, DECIBELS_A_READ, PROBES, Stated, Statement},
     thinning::Thinning,
     weight::{Weight, in_16_bits},
 };
@@ -43,6 +45,9 @@ pub struct Evidence {
     /// The offsets at which stretches start and end, in turn, where one chromosome may be unseen.
     /// The last may run on to the window's end. The sites' likelihoods allow for this already.
     pub doubt_borders: Vec<u32>,
+    /// Where a copy that lies elsewhere in the sample's genome may have given reads, which cannot be told from
+    /// the others. Its differences would look like heterozygotes.
+    pub contested: Vec<Range<u32>>,
     pub breakpoints: Vec<Breakpoint>,
     /// Whether it lies in an array of satellite. Its reads then give a depth, and show no allele.
     pub is_in_array: bool,
@@ -123,6 +128,10 @@ impl Evidence {
     /// Whether one of the sample's chromosomes may be unseen at `offset`.
     pub fn is_doubtful(&self, offset: u32) -> bool {
         self.doubt_borders.partition_point(|&border| border <= offset) % 2 == 1
+    }
+
+    pub fn is_contested(&self, offset: u32) -> bool {
+        self.contested.iter().any(|it| it.contains(&offset))
     }
 
     /// The reads that were over `offset` before thinning.

@@ -11,7 +11,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use logstep_align::Genome;
 
-pub use self::{reference::Reference, spelling::Spelling};
+pub use self::{foreign::Trail, reference::Reference, spelling::Spelling};
 use crate::evidence::accumulate;
 use crate::read::{
     Envelope, Mate,
@@ -61,8 +61,6 @@ pub struct Pile {
     usual_strays: Option<usize>,
     /// The width of the widest batch of reads so far, and its median depth before thinning.
     widest: (usize, f32),
-    /// An exon with a spliced copy that ran on past the last batch's end.
-    open_exon: Option<foreign::OpenExon>,
 }
 
 /// One read, or two mates merged.
@@ -198,7 +196,7 @@ impl Pile {
 
     pub fn clear(&mut self) {
         self.reads.clear();
-        (self.usual_strays, self.widest, self.open_exon) = Default::default();
+        (self.usual_strays, self.widest) = Default::default();
         self.drop_before(i32::MAX);
     }
 

@@ -36,7 +36,7 @@ use crate::{
     evidence::{Findings, Sighting, Site, Stray, StrayGap, Thinning},
     grid::{Regions, counted_from},
     haplotype::{Event, Verdict},
-    pile::{Kept, Pile},
+    pile::{Kept, Pile, Trail},
 };
 
 /// Large enough to learn error rates from, and small enough that many reducers share a sample. The
@@ -50,6 +50,7 @@ pub struct Pileup<'a> {
     origin: u64,
     /// The reads that have not been weighed, and those before them that may still matter.
     pile: Pile,
+    trail: Trail,
     /// Everything before this position has been weighed.
     done: i32,
     training: Training,
@@ -71,6 +72,7 @@ impl<'a> Pileup<'a> {
             genome,
             origin,
             pile,
+            trail: Trail::default(),
             done,
             training,
             columns,
@@ -105,7 +107,7 @@ impl<'a> Pileup<'a> {
         }
         let thinning = sift(&mut |read| self.add(read, findings))?;
         self.weigh_until(REGIONS.size as i32, findings);
-        self.pile.clear();
+        self.clear_pile(findings);
         self.phasing.finish(&mut findings.sites);
         if let Some(junctions) = self.junctions.take() {
             junctions.finish(&mut findings.sites).into_iter().for_each(|it| self.shadows.cover(it));
@@ -152,10 +154,15 @@ impl<'a> Pileup<'a> {
                 self.weigh_until(border, findings);
             }
             if self.pile.reads.first().is_some_and(|first| first.span.start < border) {
-                self.pile.clear();
+                self.clear_pile(findings);
             }
         }
         true
+    }
+
+    fn clear_pile(&mut self, findings: &mut Findings) {
+        self.pile.clear();
+        findings.contested.extend(std::mem::take(&mut self.trail).contested());
     }
 
     fn weigh_until(&mut self, end: i32, findings: &mut Findings) {
@@ -171,8 +178,9 @@ impl<'a> Pileup<'a> {
             self.pile.reference.wrap(self.genome, self.origin, mitochondrion.clone());
             sites = sites.start.max(mitochondrion.start)..sites.end.min(mitochondrion.end);
         } else {
+            let place = (self.genome, self.origin);
             let doubts =
-                self.pile.drop_foreign_reads(self.genome, self.origin, |pile, read, reads| {
+                self.pile.drop_foreign_reads(place, &span, &mut self.trail, |pile, read, reads| {
                     findings.coverage.add(read.span.clone(), read.sure, reads);
                     for (start, gap) in pile.gaps(read) {
                         findings.coverage.add(

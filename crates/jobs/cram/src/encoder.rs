@@ -4,6 +4,7 @@
 mod codecs;
 mod columns;
 mod container;
+mod given_tags;
 mod gzip;
 mod htscodecs;
 mod queue;
@@ -50,6 +51,7 @@ pub struct Containers {
 #[derive(Default)]
 struct OpenRead {
     is_mapped: bool,
+    is_copy: bool,
     tags: u8,
     features: u32,
     /// The place in the read of its last feature, from 1.
@@ -118,7 +120,7 @@ impl Encoder {
         columns[Series::CramFlags].push(HAS_QUALITIES | mate_bits | has_no_bases);
 
         self.last_start = span.start;
-        read.is_mapped = flags & flags::UNMAPPED == 0;
+        (read.is_mapped, read.is_copy) = (flags & flags::UNMAPPED == 0, false);
         read.diagonal = (span.start - slice.start.map_or(0, |start| start.offset)) as usize;
         (read.tags, read.features, read.last_feature, read.edits) = (0, 0, 0, 0);
         if read.is_mapped {
@@ -133,6 +135,18 @@ impl Encoder {
             read.tags |= tags::SPLITS;
             columns.text_tag(Series::Splits, record.splits);
         }
+    }
+
+    /// Says that the read that has been begun is from another file. It has these `tags`, as BAM lays them out, and no
+    /// others. It may reach past its contig's end. All reads of a container must be copies, or none.
+    pub fn mark_as_copy(&mut self, tags: &[u8], lacks_bases: bool) -> Result<()> {
+        self.read.is_copy = true;
+        let set = self.columns.given.add(tags)?;
+        self.columns.number(Series::TagSet, set);
+        if let Some(bits) = self.columns[Series::CramFlags].last_mut().filter(|_| lacks_bases) {
+            *bits |= HAS_NO_BASES;
+        }
+        Ok(())
     }
 
     /// Adds the feature that starts at the read's base of this `index`. Indexes must not descend.
@@ -161,9 +175,23 @@ impl Encoder {
                 read.edits += length;
                 b'D'
             }
+            Feature::Skip(length) => {
+                columns.number(Series::Skipped, length);
+                read.diagonal = read.diagonal.wrapping_add(length as usize);
+                b'N'
+            }
+            Feature::HardClip(length) => {
+                columns.number(Series::HardClipped, length);
+                b'H'
+            }
+            Feature::Padding(length) => {
+                columns.number(Series::Padding, length);
+                b'P'
+            }
             Feature::Base(base) => {
                 let under = reference.get(read.diagonal.wrapping_add(index as usize));
-                let under = *under.context("a read reaches past its reference")?;
+                let under = under.copied().or(read.is_copy.then_some(0));
+                let under = under.context("a read reaches past its reference")?;
                 if base == under {
                     return Ok(());
                 }
@@ -199,6 +227,11 @@ impl Encoder {
 
         if read.is_mapped {
             columns.number(Series::FeatureCount, read.features);
+        }
+        if read.is_copy {
+            return Ok(());
+        }
+        if read.is_mapped {
             if let Ok(few) = u8::try_from(read.edits) {
                 read.tags |= tags::FEW_EDITS;
                 columns[Series::FewEdits].push(few);

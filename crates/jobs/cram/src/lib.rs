@@ -11,15 +11,17 @@ mod encoder;
 mod layout;
 mod reader;
 mod record;
+mod tags;
 
 pub use encoder::{Containers, Encoder};
 pub use layout::{END_MARKER, IndexEntry, Version, write_start};
 pub use reader::index::read_index;
 pub use reader::{
     Bookmark, History, Limits, Reader, Reference, StoredAlignment, StoredContig, StoredGroup,
-    StoredRead,
+    StoredMate, StoredRead,
 };
 pub use record::{Feature, Mate, Position, Record, flags};
+pub use tags::Tag;
 
 /// How the name starts that a [`Reader`] makes up for a read that was stored without one.
 pub const MADE_UP_NAME: &str = "logstep:";

@@ -56,7 +56,7 @@ pub struct StoredRead<'a> {
     pub name: &'a [u8],
     /// The name of its read group, if it has one.
     pub read_group: &'a [u8],
-    /// See [`flags`]. Those that describe its mate may be missing.
+    /// See [`flags`]. Those that describe its mate may be missing, as its `mate` may be.
     pub flags: u16,
     /// Tells its pair from most others of the same name: mates have the same, if they agree on where both lie.
     pub pair: [u64; 2],
@@ -64,11 +64,13 @@ pub struct StoredRead<'a> {
     pub may_have_primer: bool,
     /// Where it lies, unless its flags say that it is unmapped.
     pub alignment: StoredAlignment<'a>,
-    /// The bases that its CIGAR has before these, and after them.
+    /// In a CRAM file, this takes [`Reader::give_whole_records`].
+    pub mate: StoredMate,
+    /// Each [`Tag`](crate::Tag). In a CRAM file, these do too.
+    pub tags: &'a [u8],
+    /// The bases that are left out at its start and at its end, as the genome runs.
     pub trimmed: [usize; 2],
-    /// As the genome runs. Any that BAM has no code for stand for `N`.
     letters: &'a [u8],
-    /// Phred scores, as the genome runs. All are 255 if it has none.
     qualities: &'a [u8],
 }
 
@@ -81,10 +83,19 @@ pub struct StoredAlignment<'a> {
     pub start: u32,
     /// Its mapping quality.
     pub mapping_quality: u8,
-    /// The text of its `SA` tag, if it is clipped.
-    pub splits: &'a [u8],
     /// As BAM has it.
     cigar: &'a [u8],
+}
+
+/// What a record says of its mate.
+#[derive(Clone, Copy, Default)]
+pub struct StoredMate {
+    /// Its contig's place in the header.
+    pub contig: i32,
+    /// From 0.
+    pub start: u32,
+    /// `TLEN`.
+    pub template_length: i32,
 }
 
 /// The letter of each of BAM's codes for an operation of a CIGAR.
@@ -157,6 +168,18 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Has it give each read's mate and tags, which take time in a CRAM file.
+    pub fn give_whole_records(&mut self) {
+        if let Format::Cram(cram) = &mut self.format {
+            cram.gives_whole_records = true;
+        }
+    }
+
+    /// The `@PG` lines of its header.
+    pub fn programs(&self) -> &[Box<[u8]>] {
+        &self.origins.programs
+    }
+
     /// The place of the file's first read.
     pub fn first(&self) -> Bookmark {
         self.first
@@ -222,38 +245,57 @@ impl StoredRead<'_> {
     /// The same with only some of its `bases`, as the genome runs.
     pub fn part(self, bases: Range<usize>) -> Self {
         let trimmed = [self.trimmed[0] + bases.start, self.trimmed[1] + self.bases() - bases.end];
-        let (letters, qualities) = (&self.letters[bases.clone()], &self.qualities[bases]);
-        Self { letters, qualities, trimmed, ..self }
+        Self { trimmed, ..self }
+    }
+
+    /// The same with all the bases of its record.
+    pub fn whole(self) -> Self {
+        Self { trimmed: [0; 2], ..self }
     }
 
     /// How many bases it has.
+    #[inline]
     pub fn bases(&self) -> usize {
-        self.qualities.len()
+        self.qualities.len() - self.trimmed[0] - self.trimmed[1]
     }
 
-    /// The letter and the Phred score of each base, as the genome runs.
-    pub fn calls(&self) -> impl Iterator<Item = (u8, u8)> {
-        self.letters.iter().copied().zip(self.qualities.iter().copied())
+    /// Those of its bases, as the genome runs. Any that BAM has no code for stand for `N`.
+    #[inline]
+    pub fn letters(&self) -> &[u8] {
+        &self.letters[self.trimmed[0]..][..self.bases()]
+    }
+
+    /// Their Phred scores. All are 255 if it has none.
+    #[inline]
+    pub fn qualities(&self) -> &[u8] {
+        &self.qualities[self.trimmed[0]..][..self.bases()]
+    }
+
+    /// Whether it has an alignment. As in htslib, that takes a place and a CIGAR, whatever its flags say.
+    pub fn is_mapped(&self) -> bool {
+        let StoredAlignment { contig, start, cigar, .. } = self.alignment;
+        self.flags & flags::UNMAPPED == 0 && contig >= 0 && start != u32::MAX && !cigar.is_empty()
     }
 
     /// Appends its bases and then its qualities, as FASTQ has them: in the order of sequencing.
     #[inline(always)]
     pub fn append_as_sequenced(&self, text: &mut Vec<u8>) -> Result<()> {
         let (name, length) = (self.name.escape_ascii(), self.bases());
-        ensure!(self.qualities.first() != Some(&255), "the read `{name}` has no qualities");
+        let (own, scores) = (self.letters(), self.qualities());
+        ensure!(scores.first() != Some(&255), "the read `{name}` has no qualities");
         let start = text.len();
-        text.extend_from_slice(self.letters);
-        text.extend_from_slice(self.qualities);
+        text.extend_from_slice(own);
+        text.extend_from_slice(scores);
         let (bases, qualities) = text[start..].split_at_mut(length);
         let is_reversed = self.flags & flags::REVERSE != 0;
         let complement = |base| base ^ if base & 2 == 0 { b'A' ^ b'T' } else { b'C' ^ b'G' };
         if is_reversed {
-            convert::<true>(self.letters, complement, bases);
-            convert::<true>(self.qualities, |score| score.saturating_add(b'!'), qualities);
+            convert::<true>(own, complement, bases);
+            convert::<true>(scores, |score| score.saturating_add(b'!'), qualities);
         } else {
-            convert::<false>(self.qualities, |score| score.saturating_add(b'!'), qualities);
+            convert::<false>(scores, |score| score.saturating_add(b'!'), qualities);
         }
-        if !are_usual(self.letters) {
+        if !are_usual(own) {
             let letters = if is_reversed { b"=TGKCYSBAWRDMHVN" } else { LETTERS };
             for base in bases {
                 let stored = if is_reversed { complement(*base) } else { *base };

@@ -68,6 +68,12 @@ pub enum Feature<'a> {
     Deletion(u32),
     /// A soft clip, or all of an unmapped read.
     Clip(&'a [u8]),
+    /// So many of the reference that it passes over, as at an intron.
+    Skip(u32),
+    /// So many that have been cut from the read.
+    HardClip(u32),
+    /// So many that only other reads have.
+    Padding(u32),
 }
 
 /// A place on the reference.

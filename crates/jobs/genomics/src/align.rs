@@ -116,7 +116,7 @@ impl<'a> Task<'a> {
                 ensure!(!self.cx.is_cancelled(), "the task was cancelled");
                 let Worker { aligner, batch, hits, splits } = &*worker;
                 if aligner.is_none() {
-                    return outlet.router.route(batch, &batch.kept.hits, &batch.kept.splits);
+                    return outlet.router.route(batch, &batch.kept.hits, splits);
                 }
                 for read in 0..batch.len() {
                     outlet.reads_by_method[hits.method(read) as usize] += 1;

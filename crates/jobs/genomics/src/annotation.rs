@@ -184,8 +184,9 @@ mod tests {
     #[test]
     fn a_middling_mapping_quality_will_do_only_at_the_usual_depth() {
         let locus = Locus::new(0, Kind::Snp, Vec::new(), Vec::new());
-        let (classes, class_of, copies, minor, id) = Default::default();
-        let variant = Variant { locus, quality: 50.0, classes, class_of, copies, minor, id };
+        let (classes, class_of, copies, minor, id, contested) = Default::default();
+        let variant =
+            Variant { locus, quality: 50.0, classes, class_of, copies, minor, id, contested };
         let fails = |(quality, relative_depth)| {
             let figures =
                 Annotations::of(&variant, &Verdict { relative_depth, ..Verdict::default() });

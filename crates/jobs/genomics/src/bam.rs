@@ -2,11 +2,12 @@
 //!
 //! The file is cut into slices, like a large FASTQ file. Each slice's task sorts its reads by name, a *chunk*
 //! at a time, and aligns the pairs that a chunk holds whole: in a file sorted by name or by position, nearly all.
-//! The *strays*, whose mates are in other chunks, go to a scratch file, divided by a hash of the
+//! It pairs the rest at its end. The *strays*, whose mates are in other slices, go to a scratch file, divided by a hash of the
 //! name. A few more tasks each pair one share of all slices' strays. A read whose mate is nowhere is
 //! aligned alone. Each pair also sends a short [mark](marks), which shows if it comes twice.
 
 mod blocks;
+mod chunks;
 mod kept;
 pub mod marks;
 mod read_groups;
@@ -20,27 +21,28 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use logstep_api::{Context, Cursor, Emit, Handover, InputFile, Receipt, SequenceId};
-use logstep_cram::{Bookmark, Limits, Reader, StoredContig, flags};
+use logstep_cram::{Bookmark, Limits, Reader, StoredContig};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::{
-    kept::Kept,
-    read_groups::{Numbering, check_libraries, number as number_read_groups},
-    reference::{InputReference, Reference},
-};
 use self::{
-    kept::{Contigs, Misfits},
+    chunks::{Chunk, Chunks},
+    kept::Contigs,
     read_groups::ReadGroups,
     samples::OneSample,
     sorter::{Sorted, Sorter},
     strays::StrayFiles,
-    templates::{Entry, Kind, Rest, Templates},
+    templates::{Kind, Rest, Templates},
+};
+pub use self::{
+    kept::Kept,
+    read_groups::{check_libraries, number as number_read_groups},
+    reference::{InputReference, Reference},
 };
 use crate::{
-    digests,
+    cram, digests,
     fastq::{Batch, Reads, source},
     sheet::Lane,
-    slice::Slice,
+    slice::{Slice, stray_tasks},
 };
 
 /// What each thread's decoder may hold unless the memory is tiny: a CRAM slice of the usual size.
@@ -48,17 +50,10 @@ const USUAL_DECODER_BYTES: usize = 8 << 20;
 /// What one decoder at a time may hold, beyond a large pair's quarter of the memory.
 const LARGE_DECODER_BYTES: usize = 32 << 20;
 
-/// A chunk ends once its sorted reads take this much. A CRAM file's take 30 times its own size, and
-/// whatever does not fit in memory goes through storage.
-const CHUNK_BYTES: usize = 48 << 20;
-
-/// Fewer soft clips than this may be a third of a slice's reads without being primers.
-const FEW_CLIPS: u64 = 100;
-
 /// Aligns some reads, which may be paired.
 type Align<'f> = dyn FnMut(&mut dyn Reads, bool, &mut dyn Emit) -> Result<()> + 'f;
 
-type TakeChunk<'f> = dyn FnMut(&Sorted) -> Result<()> + 'f;
+type TakeChunk<'f> = dyn FnMut(&Chunk) -> Result<()> + 'f;
 
 /// One task of a BAM or CRAM lane.
 pub struct Task<'a> {
@@ -73,15 +68,16 @@ pub struct Task<'a> {
     pub keeps_duplicates: bool,
     /// Whether the reads come with the file's alignments.
     pub keeps_alignments: bool,
+    /// There is one under `--cram`.
+    pub emitter: Option<cram::Emitter<'a>>,
     pub cx: &'a Context,
 }
 
-/// What a task has learned of its share of the file. One that pairs strays has none.
-#[derive(Default)]
-pub struct Share {
-    pub receipt: Option<Receipt>,
-    /// See [`ReadGroups::into_described`].
-    pub read_groups: Vec<(u32, String)>,
+/// What a task has learned from its slice for the header of its sample's CRAM file.
+struct Learned {
+    groups: ReadGroups,
+    /// The `@PG` lines, if records are copied and the slice is the first.
+    programs: Vec<Box<[u8]>>,
 }
 
 /// What a file's header says of all its reads.
@@ -100,25 +96,20 @@ enum Sequence {
     Strays,
 }
 
-/// How many tasks pair the strays of a lane of so many slices.
-pub fn stray_tasks(slices: u64) -> u64 {
-    if slices == 1 { 0 } else { slices.div_ceil(8).min(64) }
-}
-
 impl Task<'_> {
-    /// Gives `align` the task's pairs, and then its single reads if there are any.
-    pub fn run(&self, align: &mut Align, out: &mut dyn Emit) -> Result<Share> {
+    /// Gives `align` the task's pairs, and then its single reads if there are any. One that pairs strays has no receipt.
+    pub fn run(&self, align: &mut Align, out: &mut dyn Emit) -> Result<Option<Receipt>> {
         if self.slice.index == 0 {
             self.sender().introduce(out)?;
         }
-        let (strays, share) = match self.slice.index.checked_sub(self.slice.count) {
+        let (strays, receipt) = match self.slice.index.checked_sub(self.slice.count) {
             None => self.align_slice(self.slice, align, out)?,
-            Some(share) => (Some(self.sort_strays(share)?), Share::default()),
+            Some(share) => (Some(self.sort_strays(share)?), None),
         };
         if let Some(strays) = strays {
             self.align_sorted(&strays, Kind::Stray, None, align, out)?;
         }
-        Ok(share)
+        Ok(receipt)
     }
 
     /// Aligns the pairs among some reads, and then any of the `lone` kind. For a chunk, it sends the marks and keeps the `strays`.
@@ -147,7 +138,7 @@ impl Task<'_> {
         slice: Slice,
         align: &mut Align,
         out: &mut dyn Emit,
-    ) -> Result<(Option<Sorted>, Share)> {
+    ) -> Result<(Option<Sorted>, Option<Receipt>)> {
         let join = |sequence| anyhow::Ok(self.cx.handover(self.id(sequence)?, slice.index));
         let mut handovers = match slice.count {
             1 => None,
@@ -157,21 +148,42 @@ impl Task<'_> {
         let file = InputFile::open_even_if_touched(self.folder, path, *stamp, self.cx)?;
         let (mut rest, mut is_aligning) = (self.sorter(1).packing(), false);
         let starts = handovers.as_mut().map(|(starts, _)| &mut **starts);
-        let groups = self.read_slice(&file, slice, starts, &mut |chunk| {
-            let aligned = self.align_sorted(chunk, Kind::Single, Some(&mut rest), align, out);
-            aligned.inspect_err(|_| is_aligning = true)
+        let learned = self.read_slice(&file, slice, starts, &mut |chunk| {
+            let aligned =
+                self.align_sorted(&chunk.reads, Kind::Single, Some(&mut rest), align, out);
+            let sent = aligned.and_then(|()| self.send_copies(&chunk.copies, out));
+            sent.inspect_err(|_| is_aligning = true)
         });
         file.check()?;
-        let groups =
-            if is_aligning { groups } else { groups.context(source::unreadable(file.path())) }?;
+        let Learned { groups, programs } =
+            if is_aligning { learned } else { learned.context(source::unreadable(file.path())) }?;
         let receipt = Some(file.receipt_of(slice.range())?);
         file.close()?;
+        if let Some(emitter) = &self.emitter {
+            emitter.describe(&groups.into_described(slice.index), out)?;
+            emitter.name_programs(&programs, out)?;
+        }
 
-        let share = Share { receipt, read_groups: groups.into_described(slice.index) };
-        let Some((_, written)) = &mut handovers else { return Ok((Some(rest.finish()?), share)) };
-        self.stray_files()?.write(slice.index, &rest.finish()?)?;
+        let rest = rest.finish()?;
+        let Some((_, written)) = &mut handovers else { return Ok((Some(rest), receipt)) };
+        align(&mut Templates::new(&rest, Kind::Pair, None, file.path())?, true, out)?;
+        let strays = Templates::new(&rest, Kind::Stray, None, file.path())?;
+        self.stray_files()?.write(slice.index, strays)?;
         written.publish(&Cursor::new(slice.index + 1, Vec::new())?);
-        Ok((None, share))
+        Ok((None, receipt))
+    }
+
+    fn send_copies(&self, copies: &Sorted, out: &mut dyn Emit) -> Result<()> {
+        let Some(copier) = self.copier() else { return Ok(()) };
+        let (mut copies, mut entry) = (copies.merge()?, Vec::new());
+        while copies.next(&mut entry)? {
+            copier.emit(&entry, out)?;
+        }
+        Ok(())
+    }
+
+    fn copier(&self) -> Option<cram::Copier<'_>> {
+        self.emitter.as_ref()?.copier()
     }
 
     /// Gives `take` each chunk of a slice.
@@ -181,7 +193,7 @@ impl Task<'_> {
         slice: Slice,
         starts: Option<&mut (dyn Handover + 'static)>,
         take: &mut TakeChunk,
-    ) -> Result<ReadGroups> {
+    ) -> Result<Learned> {
         // The scratch space is an eighth of the thread's share of the memory.
         let scratch_bytes = self.cx.scratch_bytes();
         let limits = Limits {
@@ -203,91 +215,56 @@ impl Task<'_> {
         if self.keeps_duplicates {
             reader.expect_amplicons();
         }
+        let mut programs = Vec::new();
+        if self.copier().is_some() {
+            reader.give_whole_records();
+            programs.extend(reader.programs().iter().filter(|_| slice.index == 0).cloned());
+        }
         let header = &Header { sample: OneSample::of(&mut reader)?, contigs };
-        let (last, groups, _) = match starts {
-            None => self.sort_reads(reader.first(), &mut reader, header, slice, Some(take))?,
+        let (held, mut chunks) = match starts {
+            None => (Vec::new(), Chunks::new((self, header), &reader, reader.first(), slice)),
             Some(starts) => {
                 file.fetch(bytes.clone())?;
                 file.expect(bytes);
-                self.sort_from_cursor(starts, &mut reader, header, slice, take)?
+                self.begin_at_cursor(starts, &mut reader, header, slice)?
             }
         };
-        take(&last).map(|()| groups)
+        held.into_iter().try_for_each(|chunk| take(&chunk))?;
+        let mut spare = Chunk::default();
+        while let Some(chunk) = chunks.next(&mut reader, spare)? {
+            take(&chunk)?;
+            spare = chunk;
+        }
+        Ok(Learned { groups: chunks.finish()?, programs })
     }
 
-    /// [Sorts](Self::sort_reads) the reads of one of several slices, and publishes where the next starts.
-    fn sort_from_cursor(
-        &self,
+    /// Finds where one of several slices starts, and publishes where the next does. Gives the chunks that it has
+    /// read meanwhile, and the rest.
+    fn begin_at_cursor<'c>(
+        &'c self,
         starts: &mut dyn Handover,
         reader: &mut Reader,
-        header: &Header,
+        header: &'c Header,
         slice: Slice,
-        take: &mut TakeChunk,
-    ) -> Result<(Sorted, ReadGroups, Bookmark)> {
+    ) -> Result<(Vec<Chunk>, Chunks<'c>)> {
         // A skim of a BAM file inflates all of it, while later tasks wait. A right guess spares that.
-        // Nothing may be aligned on a guess, so such a slice is one chunk.
+        // Nothing may be aligned on a guess, so whatever cannot be held is skimmed, and inflated again later.
         let guess = reader.guess(slice.range().start);
-        let guessed =
-            guess.and_then(|guess| self.sort_reads(guess, reader, header, slice, None).ok());
+        let guessed = guess.and_then(|guess| {
+            let mut chunks = Chunks::new((self, header), reader, guess, slice);
+            let held = chunks.read_ahead(reader, self.cx.scratch_bytes() / 2).ok()?;
+            let end = reader.skim(chunks.place, slice.range().end).ok()?;
+            Some((held, chunks, end))
+        });
         let start = find_start(reader, slice, starts, self.cx)?;
-        if let Some(sorted @ (_, _, end)) = guessed.filter(|_| guess == Some(start)) {
-            return publish_end(slice, end, starts).map(|()| sorted);
-        }
-        publish_end(slice, reader.skim(start, slice.range().end)?, starts)?;
-        let take = reader.is_cram().then_some(take);
-        self.sort_reads(start, reader, header, slice, take)
-    }
-
-    /// Sorts the reads from `start` to the end of `slice`, and gives the last chunk. There are others only
-    /// if something will `take` them.
-    fn sort_reads(
-        &self,
-        start: Bookmark,
-        reader: &mut Reader,
-        header: &Header,
-        slice: Slice,
-        mut take: Option<&mut TakeChunk>,
-    ) -> Result<(Sorted, ReadGroups, Bookmark)> {
-        let Header { sample, contigs } = header;
-        let mut groups = ReadGroups::new(reader, sample, self.lane);
-        let is_own = reader.history().is_aligned_by_logstep;
-        let (mut sorter, mut entry, mut serial) = (self.sorter(4), Vec::new(), slice.index << 32);
-        let (mut start, mut chunk_bytes, mut in_doubt) = (start, 0, 0);
-        let mut misfits = Misfits::default();
-        loop {
-            start = reader.read(start, slice.range().end, |mut read| {
-                ensure!(!self.cx.is_cancelled(), "the task was cancelled");
-                if read.flags & (flags::SECONDARY | flags::SUPPLEMENTARY) == 0 {
-                    serial += 1;
-                    in_doubt += u64::from(read.may_have_primer);
-                    sample.check(read.read_group)?;
-                    let origin = groups.origin_of(read.read_group);
-                    let verdict = contigs.as_ref().map(|it| it.verdict_on(&mut read, &mut misfits));
-                    Entry::encode(
-                        (read, verdict.transpose()?),
-                        origin,
-                        serial,
-                        is_own,
-                        &mut entry,
-                    )?;
-                    sorter.push(&entry)?;
-                    chunk_bytes += entry.len();
-                }
-                Ok(take.is_none() || chunk_bytes < CHUNK_BYTES)
-            })?;
-            ensure!(
-                in_doubt < FEW_CLIPS || 3 * in_doubt < serial - (slice.index << 32),
-                "many of its reads start with a soft clip, and only the reference of their alignments \
-                 can tell whether those are primers. Name that as --input-reference"
-            );
-            contigs.iter().try_for_each(|it| it.check_fit(&misfits))?;
-            let chunk = sorter.finish()?;
-            match &mut take {
-                Some(take) if chunk_bytes >= CHUNK_BYTES => take(&chunk)?,
-                _ => return Ok((chunk, groups, start)),
+        let (held, chunks, end) = match guessed.filter(|_| guess == Some(start)) {
+            Some(guessed) => guessed,
+            None => {
+                let chunks = Chunks::new((self, header), reader, start, slice);
+                (Vec::new(), chunks, reader.skim(start, slice.range().end)?)
             }
-            (sorter, chunk_bytes) = (self.sorter(4).in_memory_of(chunk), 0);
-        }
+        };
+        publish_end(slice, end, starts).map(|()| (held, chunks))
     }
 
     /// Sorts one share of the strays of all slices.
@@ -296,7 +273,7 @@ impl Task<'_> {
         for index in 0..self.slice.count {
             ensure!(!self.cx.is_cancelled(), "the task was cancelled");
             let mut progress = 0;
-            let mut copy = || files.copy(index, share, &mut progress, &mut sorter, self.cx);
+            let mut copy = || files.copy(index, share, &mut progress, &mut sorter);
             if copy()?.is_ok() {
                 continue;
             }
@@ -315,7 +292,7 @@ impl Task<'_> {
         sorter.finish()
     }
 
-    /// One that has so many `eighths` of the scratch space. A task may have four at once.
+    /// One that has so many `eighths` of the scratch space. A task may have five at once.
     fn sorter(&self, eighths: usize) -> Sorter {
         Sorter::new(self.cx.scratch_bytes() / 8 * eighths, self.cx.scratch_dir())
     }

@@ -12,7 +12,7 @@ use logstep_api::Emit;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    evidence::Evidence,
+    evidence::{Evidence, PROBES},
     grid::{self, Blocks, WINDOW},
     study::{Inheritance, Study},
 };
@@ -25,9 +25,6 @@ const REACH: u32 = 16;
 
 /// The most witnesses of a block.
 const WITNESSES: usize = 16;
-
-/// A window's depth is the mean of so many positions.
-const PROBES: u32 = 16;
 
 /// The depth along a block is given in steps of so many positions.
 pub const STEP: u64 = WINDOW as u64 / STEPS as u64;
@@ -90,7 +87,7 @@ impl Histogram {
             let within = left / f64::from(windows);
             left -= f64::from(windows);
             let doublings = (f64::from(bin) + within) / BINS_PER_DOUBLING;
-            (within <= 1.0).then(|| libm::exp2(doublings) / f64::from(PROBES))
+            (within <= 1.0).then(|| libm::exp2(doublings) / PROBES as f64)
         })
     }
 
@@ -101,19 +98,23 @@ impl Histogram {
 }
 
 impl Level {
-    pub fn of(evidence: &Evidence) -> Self {
+    /// Another caller's gVCF has none.
+    pub fn of(evidence: &Evidence) -> Option<Self> {
         let (mut steps, mut bare) = ([0.0; STEPS], 0);
         for probe in 0..PROBES {
-            let depth = evidence.full_depth_at(probe * WINDOW as u32 / PROBES);
-            steps[probe as usize * STEPS / PROBES as usize] += depth;
-            bare += u32::from(depth == 0.0);
+            let depth = match &evidence.statement {
+                Some(statement) => statement.probed_depths?[probe].into(),
+                None => evidence.full_depth_at((probe * WINDOW / PROBES) as u32),
+            };
+            steps[probe * STEPS / PROBES] += depth;
+            bare += usize::from(depth == 0.0);
         }
-        Self { steps: steps.map(|sum| sum.round() as u32), is_covered: bare <= PROBES / 8 }
+        Some(Self { steps: steps.map(|sum| sum.round() as u32), is_covered: bare <= PROBES / 8 })
     }
 
     /// The mean depth of each [`STEP`].
     pub fn depths(self) -> [f64; STEPS] {
-        self.steps.map(|sum| f64::from(sum) * STEPS as f64 / f64::from(PROBES))
+        self.steps.map(|sum| f64::from(sum) * STEPS as f64 / PROBES as f64)
     }
 
     fn bin(self) -> u8 {

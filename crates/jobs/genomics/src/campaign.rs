@@ -18,7 +18,7 @@ mod proportions;
 mod relay;
 mod replaced;
 mod reuse;
-pub(crate) mod reused_folders;
+mod reused_folders;
 mod twins;
 mod weigher;
 mod work;
@@ -40,18 +40,18 @@ use logstep_api::{
 };
 
 pub use self::each::{Outcome, Shell};
-pub(crate) use self::reuse::unless_trouble;
 use self::{
     finisher::Finisher,
     gone::Project,
     joint::Joint,
+    outline::Outline,
     weigher::Weigher,
     work::{Rows, Work},
 };
 use crate::{
     Options,
     align::{self, Router},
-    archive::{Archived, Contents, Maker, Recogniser, Sorter},
+    archive::{Archived, Contents, Maker, Recogniser, Sorter, unless_trouble},
     bam, bcftools,
     cram::{Appender, Bin, Cram},
     crew::Crew,
@@ -59,7 +59,7 @@ use crate::{
     fastq::{LaneReads, Reader, Reads},
     grid::{ReadKey, Regions},
     index::{self, Dictionary, Sharing},
-    pileup,
+    maker, pileup,
     sheet::{self, Folders, Format, Lane, Sheet},
     sieve::RegionReads,
     slice::Slice,
@@ -248,11 +248,11 @@ impl Campaign {
         let index = (!options.keep_alignments).then(|| self.index(cx)).transpose()?;
         let (genome, folder) = (self.genome(index, cx)?, self.folders.root());
         let mut all_hashes = Vec::new();
+        let emitter = || self.options.cram.then(|| self.cram(lane.sample, cx)?.emitter(&lane.name));
         let mut align = |reads: &mut dyn Reads, paired, out: &mut dyn Emit| {
             let circle = self.study(cx)?.karyotype.mitochondrion();
             let router = Router::new(lane.sample, paired, options, genome, circle, out);
-            let emitter = || self.cram(lane.sample, cx)?.emitter(&lane.name);
-            let router = router.with_cram(self.options.cram.then(emitter).transpose()?);
+            let router = router.with_cram(emitter().transpose()?);
             let sample = &self.study(cx)?.in_slot(lane.sample, cx)?.name;
             let reads = &mut LaneReads::new(reads, lane, slice, sample);
             let hashes = align::Task::new(index, reads, router, cx).run(&self.crew)?;
@@ -279,15 +279,10 @@ impl Campaign {
                     reference,
                     keeps_duplicates,
                     keeps_alignments,
+                    emitter: emitter().transpose()?,
                     cx,
                 };
-                let share = task.run(&mut align, out)?;
-                if self.options.cram {
-                    self.cram(lane.sample, cx)?
-                        .emitter(&lane.name)?
-                        .describe(&share.read_groups, out)?;
-                }
-                Vec::from_iter(share.receipt)
+                Vec::from_iter(task.run(&mut align, out)?)
             }
             (_, files) => {
                 let mut reader = Reader::open_slice(folder, files, slice, cx)?
@@ -331,26 +326,27 @@ impl Campaign {
         drop(files);
         contents.finish()?.for_each_part(|it| relay::emit_contents(slot, &it, out))?;
         let (maker, study) = (candidates.maker_of(archived)?, self.study(cx)?);
-        // Damage to the job's own output must be found here, where that costs only an alignment.
-        let is_own = self.options.replaces.as_ref() == Some(&archived.output);
+        // Under `--targets`, only an outline shows that none of its windows is to be dropped.
+        let is_whole = || {
+            let outline = || Outline::open(archived, study, &self.options, cx);
+            anyhow::Ok(study.extent.is_none() || outline()?.is_some())
+        };
         if as_stored
-            && !is_own
-            && let Some(outline) = in_place::outline_for(
+            && in_place::is_possible(
                 (study.in_slot(slot, cx)?, maker),
                 archived,
                 study,
                 &self.options,
-                cx,
-            )?
+            )
+            && is_whole()?
             && in_place::hold(archived, cx)
         {
-            return relay::leave_in_place(
-                slot,
-                archived,
-                maker,
-                (&outline.summary.tally, &inventory),
-                out,
-            );
+            // Damage to the job's own output must be found here, where that costs only an alignment.
+            if self.options.replaces.as_ref() == Some(&archived.output) {
+                let checked = in_place::check(&archived.path(), &archived.receipt, cx);
+                replaced::Suspects::mark_unless(checked, &sample, cx)?;
+            }
+            return relay::leave_in_place(slot, archived, maker, &inventory, out);
         }
         let taken = relay::reload(
             slot,
@@ -447,7 +443,7 @@ impl Job for Campaign {
         let saved = saved();
         if let Some(saved) = &saved
             && plan::has_lost_own_output(saved, &self.options)?
-            && let Ok(plan) = reuse::unless_trouble(self.plan_after(Some(saved), true))?
+            && let Ok(plan) = unless_trouble(self.plan_after(Some(saved), true))?
         {
             return Ok(plan);
         }
@@ -482,11 +478,11 @@ impl Job for Campaign {
     }
 
     fn former_files(&self, old: &Path, new: &Path) -> Result<Vec<[String; 2]>> {
-        Ok(reuse::unless_trouble(crate::archive::former_files(old, new))?.unwrap_or_default())
+        Ok(unless_trouble(crate::archive::former_files(old, new))?.unwrap_or_default())
     }
 
     fn check_maker(&self, makers: &[Setting]) -> Result<()> {
-        Maker::of_settings(makers).check("the saved work of some samples", &self.options)
+        maker::check(&Maker::of_settings(makers), "the saved work of some samples", &self.options)
     }
 
     fn takes_any_task_count(&self) -> bool {
@@ -499,6 +495,10 @@ impl Job for Campaign {
 
     fn check_inputs_are_there(&self, source: &Source) -> Result<()> {
         self.project().check_are_there(&postcard::from_bytes(&source.data)?)
+    }
+
+    fn has_lost_just(&self, old: &Listed) -> Result<bool> {
+        self.project().has_lost_just(old)
     }
 
     fn check_none_is_lost(&self, new: &[Source], old: &[Listed], state: &Path) -> Result<()> {

@@ -1,8 +1,8 @@
 //! `--cnv`: deletions and duplications of a kilobase or more, from the depths and breakpoints in the evidence.
 //!
 //! Each sample is first judged alone ([`Track`]). Its depth is binned, turned into copies by its own
-//! [`calibration`], and cut into [`segments`], in which its [`hets`] have a say. Those that are more than
-//! chance [`steps`] and differ from its ploidy are its [`Event`]s. One that a [`bias`] could explain does not pass.
+//! [`calibration`], and cut into [`segments`], in which its [`hets`] and [`junctions`] have a say. Those that are more
+//! than chance [`steps`] and differ from its ploidy are its [`Event`]s. One that a [`bias`] could explain does not pass.
 //! The last stage takes a *tract* of the genome at a time, and gives events with the same ends one record
 //! (see [`loci`]). No sample has a say in another's copies. See `journal/copy-number.md`.
 
@@ -12,7 +12,9 @@ mod count;
 mod events;
 mod hets;
 mod homozygosity;
+mod junctions;
 mod loci;
+mod repeats;
 mod segments;
 mod steps;
 mod track;

@@ -5,6 +5,7 @@
 //! | Step | What it does | Module |
 //! | --- | --- | --- |
 //! | map | emits every read whole, as its differences from the reference | [`emitter`], [`outlet`], [`value`] |
+//! | | or, under `--keep-alignments`, each record as it came | [`verbatim`] |
 //! | chain | gives the caller its values, and flags duplicates | [`sorter`], [`tee`], [`stand_ins`], [`backlog`], [`duplicates`], [`junctions`] |
 //! | | encodes a [`Bin`] as containers, and appends them to the sample's file | [`appender`], [`writer`], [`section`] |
 //! | next chain | writes the file's index | [`Cram::index`] |
@@ -16,7 +17,6 @@ mod bin;
 mod cigar;
 mod duplicates;
 mod emitter;
-mod files;
 mod header;
 mod junctions;
 mod outlet;
@@ -26,6 +26,7 @@ mod sorter;
 mod stand_ins;
 mod tee;
 mod value;
+mod verbatim;
 mod writer;
 
 use anyhow::{Context as _, Result, ensure};
@@ -39,8 +40,9 @@ pub use self::{
     appender::Appender,
     bin::Bin,
     emitter::Emitter,
-    files::{ArchivedCram, Checksums, check_is_whole, checksums_in, delivered_name, names},
+    verbatim::{Copier, Whereabouts},
 };
+pub use crate::archive::cram_files::{ArchivedCram, delivered_name, names};
 use crate::{
     Options,
     grid::{ArtefactKey, Kind},
@@ -103,7 +105,7 @@ impl<'a> Cram<'a> {
 
     /// Writes the index, from what each section has said of itself.
     pub fn index(&self, summaries: &mut Values) -> Result<()> {
-        let [_, name] = files::names(&self.header.sample.name);
+        let [_, name] = names(&self.header.sample.name);
         let mut text = Vec::new();
         section::write_index(summaries, &mut text)?;
         // A stream through flate2 would do too. But glibc before 2.38 seldom reuses a freed block for

@@ -4,7 +4,10 @@
 use derive_more::Display;
 use logstep_api::Setting;
 
-use crate::Options;
+use crate::{
+    Options,
+    archive::{OF_GVCF, OF_KEPT},
+};
 
 /// Of the code that aligns reads and weighs them.
 pub const EVIDENCE: &str = env!("EVIDENCE_DIGEST");
@@ -14,12 +17,6 @@ pub const JOINT: &str = env!("JOINT_DIGEST");
 
 /// Of the evidence's code, and that which writes CRAM files.
 pub const CRAM: &str = env!("CRAM_DIGEST");
-
-/// Evidence that comes from a gVCF has this and its caller's name in the place of a digest.
-pub(crate) const OF_GVCF: &str = "gvcf:";
-
-/// Evidence that was made under `--keep-alignments` has this before its digest.
-pub(crate) const OF_KEPT: &str = "kept:";
 
 /// A row for each digest that has been released: its caller version, the digest, and more.
 const VERSIONS: &str = include_str!("../caller-versions.tsv");

@@ -6,6 +6,7 @@
 
 mod candidate;
 mod census;
+mod contest;
 mod heteroplasmy;
 mod model;
 mod stated;
@@ -18,6 +19,7 @@ use std::{
     mem,
     ops::Range,
     path::Path,
+    slice,
 };
 
 use anyhow::Result;
@@ -27,11 +29,12 @@ use logstep_api::Values;
 pub use self::{
     candidate::{Call, Candidate, Class, Genotypes},
     model::{call_builtin, call_given},
-    unreliable::{Bed, Reason, Verdict},
+    unreliable::{Bed, Reason, Verdict, surely_mixed_reads},
     variant::Variant,
 };
 use self::{
     census::{Census, Reading},
+    contest::Contests,
     unreliable::Judge,
 };
 use crate::{
@@ -73,6 +76,7 @@ pub struct Genotyper<'a> {
     readings: Vec<Reading>,
     /// By position.
     suggestions: BTreeMap<(u64, Kind), Suggestions>,
+    contests: Contests,
     /// Those that wait for the model.
     batch: Vec<Candidate>,
     /// Under `--sites`, the requests at each of those, and at the loci that will join them.
@@ -115,6 +119,7 @@ impl<'a> Genotyper<'a> {
             evidence,
             readings,
             suggestions,
+            contests: Contests::default(),
             batch,
             requests,
             batch_bytes,
@@ -167,6 +172,7 @@ impl<'a> Genotyper<'a> {
         self.spooled.clear();
         self.requested.clear();
         self.suggestions.clear();
+        self.contests = Contests::default();
         Ok(())
     }
 
@@ -174,6 +180,7 @@ impl<'a> Genotyper<'a> {
         self.evidence.decode_sites(bytes)?;
         self.has_stated |= self.evidence.statement.is_some();
         self.evidence.ignore_deleted_unknown_bases(self.genome, window);
+        self.contests.add(sample, grid::window_start(window), &self.evidence);
         let position = |site: &Site| grid::window_start(window) + u64::from(site.offset);
         let mitochondrion = self.study.karyotype.mitochondrion();
         let sites = self.evidence.sites.iter();
@@ -300,7 +307,6 @@ impl<'a> Genotyper<'a> {
     fn call_batch(&mut self, take: &mut impl FnMut(Variant) -> Result<()>) -> Result<()> {
         self.batch_bytes = 0;
         let settled = (self.model)(&self.batch, self.study)?;
-        let mitochondrion = self.study.karyotype.mitochondrion();
         // The allele that reached a target may have been dropped.
         let mut take = |variant: Variant| match self.study.targeted(variant.locus.extent()) {
             0 => Ok(()),
@@ -308,12 +314,11 @@ impl<'a> Genotyper<'a> {
         };
         for (candidate, genotypes) in self.batch.drain(..).zip(settled) {
             let requests = self.requests.pop_front();
-            let genotypes = stated::overrule(&candidate, genotypes);
-            let variant = match (mitochondrion.contains(&candidate.locus.position), genotypes) {
-                (true, genotypes) => heteroplasmy::variant(candidate, genotypes),
-                (false, Some(genotypes)) => Variant::new(candidate, genotypes, Vec::new()),
-                (false, None) => continue,
-            };
+            let Some(mut variant) = variant_of(candidate, genotypes, self.study) else { continue };
+            self.contests.settle(&mut variant, |others| {
+                let genotypes = (self.model)(slice::from_ref(&others), self.study)?.pop().flatten();
+                Ok(variant_of(others, genotypes, self.study))
+            })?;
             match requests {
                 Some(all) => all.iter().try_for_each(|it| take(variant.as_requested(it, &all)))?,
                 None => variant.in_use().map_or(Ok(()), &mut take)?,
@@ -321,6 +326,19 @@ impl<'a> Genotyper<'a> {
         }
         Ok(())
     }
+}
+
+/// The variant of a `candidate`, if it is one, given the `genotypes` that the model has found.
+fn variant_of(
+    candidate: Candidate,
+    genotypes: Option<Genotypes>,
+    study: &Study,
+) -> Option<Variant> {
+    let genotypes = stated::overrule(&candidate, genotypes);
+    if study.karyotype.mitochondrion().contains(&candidate.locus.position) {
+        return Some(heteroplasmy::variant(candidate, genotypes));
+    }
+    genotypes.map(|genotypes| Variant::new(candidate, genotypes, Vec::new()))
 }
 
 /// The reference's allele and then those of `all` that are worth genotyping, strongest first, with their decibels.

@@ -67,6 +67,7 @@ pub fn read(
 ) -> Result<(Header, Ending)> {
     let mut lines = Lines::new(text);
     let header = Header::read(&mut lines, genome, dictionary)?;
+    let is_own = header.source.starts_with("logstep");
     let mut importer = Importer {
         genome,
         unseen: genome.contigs().map(|it| (it.name, it)).collect(),
@@ -75,7 +76,7 @@ pub fn read(
         windows: Windows::new(take),
         has_blocks: false,
         ending: Ending { rest: 0..0, depth: None, contigs: Vec::new() },
-        is_own: header.source.starts_with("logstep"),
+        is_own,
         last_misnamed: header.source.starts_with("freebayes").then(Vec::new),
     };
     let mut number = lines.number;
@@ -88,7 +89,7 @@ pub fn read(
         })
     };
     let batches = std::iter::from_fn(|| lines.next_batch().transpose());
-    pipeline::run(crew, threads, batches, |text| Ok(Batch::parse(text)), add)?;
+    pipeline::run(crew, threads, batches, |text| Ok(Batch::parse(text, is_own)), add)?;
     ensure!(
         importer.has_blocks,
         "it has no reference blocks, so it does not tell where the sample is 0/0 and where it has no data. Give the \
@@ -118,7 +119,7 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
             self.enter(record.contig)?;
         }
         if record.is_block() {
-            return self.add_block(&Block::of(&record)?);
+            return self.add_block(&Block::of(&record, self.is_own)?);
         }
         self.advance_to(&record.span)?;
         self.ending.depth = None;
@@ -129,8 +130,8 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Importer<'_, F> {
     fn add_block(&mut self, block: &Block) -> Result<()> {
         let span = self.advance_to(&block.span)?;
         self.has_blocks |= block.is_only_in_a_gvcf;
-        self.ending.depth = Some(block.band.depth);
-        self.windows.cover(span, block.band);
+        self.ending.depth = Some(block.cover.band.depth);
+        self.windows.cover(span, block.cover);
         Ok(())
     }
 

@@ -158,7 +158,7 @@ pub fn check(reference: &Path) -> Result<Manifest> {
         let found = found.len();
         ensure!(found == expected, "{name} has {found} bytes, not {expected}: {remedy}");
     }
-    let genome = Genome::open(reference).map_err(|error| match error.is::<std::io::Error>() {
+    let genome = Genome::read(reference).map_err(|error| match error.is::<std::io::Error>() {
         true => error,
         false => anyhow!("{error:#}: {remedy}"),
     })?;

@@ -10,7 +10,7 @@
 //! | reduce | a window of all samples | records of the VCF | `genotype`, `annotation`, `vcf` |
 //!
 //! `read` is in [`logstep_reads`]. `pileup` and `evidence` are in [`logstep_caller`], the built-in caller.
-//! A sample that the sheet gives as a gVCF becomes evidence in its one map task, by `import`.
+//! `sheet` and `archive` are in [`logstep_samples`]. A sample that the sheet gives as a gVCF becomes evidence in its one map task, by `import`.
 //! `baseline` tells the last stage how deep each sample usually is.
 //!
 //! Every step is a function of the input alone, down to the last bit of each number.
@@ -19,7 +19,6 @@
 
 mod align;
 mod annotation;
-mod archive;
 mod bam;
 mod baseline;
 mod bcftools;
@@ -34,22 +33,19 @@ mod given;
 mod grid;
 mod import;
 pub mod index;
+mod maker;
 mod options;
 mod pgen;
-pub mod pin;
 mod pipeline;
 mod qc;
-mod scratch;
-pub mod sheet;
 mod sieve;
-pub mod slice;
-mod spool;
 mod study;
-mod text;
 mod vcf;
 
 use logstep_caller::{evidence, haplotype, pile, pileup};
 use logstep_reads::{allele, lanes, read};
+use logstep_samples::{archive, scratch, spool, text};
 
 pub use campaign::{Caller, Campaign, Outcome, Shell};
+pub use logstep_samples::{pin, sheet, slice};
 pub use options::Options;

@@ -13,6 +13,7 @@ pub use self::{
     each::{Command, Each},
 };
 use crate::Caller;
+use crate::archive::TASK_SIZE;
 
 /// The options of `logstep call` that decide its answer.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -201,9 +202,6 @@ pub struct Options {
     #[arg(skip)]
     pub memory_bytes: Option<u64>,
 }
-
-/// Saved tasks depend on this option, and so does the order of a CRAM file's records, but no evidence.
-pub(crate) const TASK_SIZE: &str = "--task-size";
 
 pub(crate) const GVCF_BANDS: &str = "--gvcf-bands";
 

@@ -12,20 +12,19 @@ mod hot_spots;
 mod kinship;
 mod metrics;
 mod outliers;
-mod pairs;
 mod profile;
 mod report;
 mod sources;
-mod tally;
 mod warnings;
 
 use std::collections::BTreeMap;
 
 use logstep_align::Genome;
+pub use logstep_samples::Tally;
 use serde::{Deserialize, Serialize};
 
 use self::{genotypes::GenotypeCounts, hot_spots::HotSpots, metrics::Metrics};
-pub use self::{kinship::Kinships, profile::Profile, report::Report, tally::Tally};
+pub use self::{kinship::Kinships, profile::Profile, report::Report};
 use crate::{
     archive::Maker,
     evidence::Changes,

@@ -1,32 +1,28 @@
 //! What a campaign knows before it reads a base: its samples, their ploidy, and where to call.
 
 mod bed;
-mod intervals;
+mod fit;
 mod karyotype;
 mod par;
 mod pedigree;
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    ops::Range,
-};
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use logstep_align::{AltContigs, Genome, IndexKind};
 use logstep_api::{Input, Setting};
+pub use logstep_samples::{Intervals, Sample};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-pub use self::{
-    intervals::Intervals,
-    karyotype::{Chromosomes, Inheritance, Karyotype, Ploidy},
-};
+pub use self::karyotype::{Chromosomes, Inheritance, Karyotype, Ploidy};
+pub use crate::archive::{NO_TARGETS, Provenance, TARGETS};
 use crate::{
     Caller, Options,
     archive::Extent,
     given,
     index::{Roles, Sharing, Unlisted},
-    sheet::{EvidenceId, Paths, Row, Sex, Sheet},
+    sheet::{Sex, Sheet},
 };
 
 /// The planner makes it, and every node gets it with the plan.
@@ -54,13 +50,6 @@ pub struct Study {
     pub sharing: Sharing,
 }
 
-/// Everything but the reads that decides a sample's evidence, by the names that users know.
-pub type Provenance = BTreeMap<String, String>;
-
-/// The name under which that has the targets, and their value for a whole genome.
-pub const TARGETS: &str = "--targets";
-pub const NO_TARGETS: &str = "none";
-
 /// The provenance has this unless they are those that release 0.2.0 knew without a list.
 pub const ALT_BY_NAME: &str = "the set of ALT contigs known by name";
 
@@ -70,60 +59,6 @@ pub struct Territory {
     pub all: u64,
     /// Those of each kind of [`Chromosomes`].
     pub of: [u64; 3],
-}
-
-/// One column of the VCF.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Sample {
-    pub name: String,
-    pub patient: String,
-    /// The column of its patient's first sample.
-    pub person: usize,
-    /// The same for those of its parents that `--ped` names and the cohort has.
-    pub parents: Vec<usize>,
-    pub sex: Sex,
-    pub paths: Paths,
-    /// See [`Sheet::digest_of_libraries`].
-    pub libraries: Option<u64>,
-    /// The names of its lanes, ascending. Only `--cram` needs them.
-    pub lanes: Vec<String>,
-    pub cram_version: logstep_cram::Version,
-    /// The evidence that the sheet names in place of its reads. Its paths, libraries and lanes are then those that
-    /// this was made from. A plan stores it after the study, which has the layout that earlier releases gave it.
-    #[serde(skip)]
-    pub pin: Option<EvidenceId>,
-    /// Whether its reads come with no alignments that could be kept. A plan stores it as it does the pin.
-    #[serde(skip)]
-    pub has_fastq: bool,
-}
-
-impl Sample {
-    /// Those of a `sheet`, as far as that alone tells.
-    pub fn all(sheet: &Sheet) -> Result<Vec<Self>> {
-        let mut people = HashMap::new();
-        let sample = |(index, paths): (usize, Paths)| Self {
-            person: *people.entry(&sheet.patients[index]).or_insert(index),
-            parents: Vec::new(),
-            name: sheet.samples[index].clone(),
-            patient: sheet.patients[index].clone(),
-            sex: sheet.sexes[index],
-            paths,
-            libraries: sheet.digest_of_libraries(index as u32),
-            lanes: Vec::new(),
-            cram_version: Default::default(),
-            pin: sheet.pins[index].id,
-            has_fastq: sheet.rows_of(index as u32).iter().any(Row::is_fastq),
-        };
-        Ok(sheet.paths()?.into_iter().enumerate().map(sample).collect())
-    }
-
-    /// Whether the sheet or the pedigree says how it is related to the one in an `earlier` column.
-    pub fn is_declared_kin_of(&self, earlier: usize, samples: &[Self]) -> bool {
-        let other = &samples[earlier];
-        self.person == earlier
-            || self.parents.contains(&other.person)
-            || other.parents.contains(&self.person)
-    }
 }
 
 impl Study {

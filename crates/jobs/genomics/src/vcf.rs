@@ -19,7 +19,7 @@ use logstep_align::Genome;
 
 use self::bgzf::Bgzf;
 pub use self::index::Tiles;
-use crate::{archive::Maker, digests, index::Dictionary, study::Sample};
+use crate::{archive::Maker, digests, index::Dictionary, maker, study::Sample};
 
 /// The empty BGZF block that ends a file.
 pub const END_OF_FILE: [u8; 28] =
@@ -51,10 +51,10 @@ impl<W: Write> Writer<W> {
         writeln!(self.out, "##logstepJointDigest={}", digests::JOINT)?;
         if samples
             .iter()
-            .any(|(_, maker)| maker.other_version().is_some() || maker.has_kept_alignments())
+            .any(|(_, maker)| maker::other_version(maker).is_some() || maker.has_kept_alignments())
         {
             for (Sample { name, .. }, maker) in samples {
-                let version = maker.description();
+                let version = maker::description(maker);
                 writeln!(self.out, "##logstepCallerVersion={version} for {name}")?;
             }
         }

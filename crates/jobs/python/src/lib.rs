@@ -57,7 +57,7 @@ pub fn latest_step(state: &Path) -> PathBuf {
 /// or the steps that it is doing again.
 pub fn has_kept_earlier(step: &Path) -> std::io::Result<bool> {
     let mut has_kept = logstep_io::fs::try_is_dir(step.with_file_name("superseded"))?;
-    for entry in step.with_file_name("runs").read_dir()? {
+    for entry in records_of_runs(step.parent().unwrap_or(step))?.read_dir()? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         if let [run, _, "environment"] = Vec::from_iter(name.split('.'))[..] {
@@ -70,7 +70,13 @@ pub fn has_kept_earlier(step: &Path) -> std::io::Result<bool> {
 
 /// Tells the next launch of a script that it may go back to an environment which has been replaced.
 pub fn note_undo(state: &Path) -> std::io::Result<()> {
-    std::fs::write(state.join("runs/undone"), "")
+    std::fs::write(records_of_runs(state)?.join("undone"), "")
+}
+
+/// As `folder_in` of `_runs.py`.
+fn records_of_runs(state: &Path) -> std::io::Result<PathBuf> {
+    let is_old = logstep_io::fs::try_exists(state.join("runs"))?;
+    Ok(state.join(if is_old { "runs" } else { "script" }))
 }
 
 /// The output of the script whose state folder this is, if that has been put in place.

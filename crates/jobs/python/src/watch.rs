@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use logstep_api::{Context, FILES, Use, Version};
+use logstep_api::{Change, Context, FILES, Use, Version};
 use logstep_io::{
     fs::{if_present, unreadable},
     sync::Mutex,
@@ -55,7 +55,15 @@ pub struct Watch {
     /// By their real paths.
     written: OnceLock<HashMap<PathBuf, Version>>,
     step: u64,
-    host_files: OnceLock<Arc<(HostFiles, Mutex<Doer>)>>,
+    host_files: OnceLock<Arc<Lister>>,
+}
+
+/// Of what a node's workers change in host paths.
+struct Lister {
+    files: HostFiles,
+    doer: Mutex<Doer>,
+    /// Each worker's last change to each path, in its present call.
+    latest: Mutex<HashMap<u32, HashMap<PathBuf, Change>>>,
 }
 
 impl Watch {
@@ -76,17 +84,34 @@ impl Watch {
         }
         let wording = Wording { out: "logstep.out()", host_path: ["host_path=\"", "\""] };
         let rules = Rules::fenced(self.folders()?.clone(), wording);
-        Watcher::attach(worker, Rules { gate: self.lister_of_host_files()?, ..rules }).map(Some)
+        Watcher::attach(worker, Rules { gate: self.lister_of_host_files(worker)?, ..rules })
+            .map(Some)
     }
 
-    fn lister_of_host_files(&self) -> Result<Option<Gate>> {
+    fn lister_of_host_files(&self, worker: u32) -> Result<Option<Gate>> {
         let Some(state) = &self.options.script_state else { return Ok(None) };
-        let fresh = Arc::new((HostFiles::of(state)?, Mutex::default()));
-        let (shared, step) = (Arc::clone(self.host_files.get_or_init(|| fresh)), self.step);
+        let (files, (doer, latest)) = (HostFiles::of(state)?, Default::default());
+        let lister =
+            Arc::clone(self.host_files.get_or_init(|| Arc::new(Lister { files, doer, latest })));
+        let step = self.step;
         Ok(Some(Box::new(move |path, change| {
-            let (files, doer) = &*shared;
+            let Lister { files, doer, latest } = &*lister;
+            latest.lock().entry(worker).or_default().insert(path.to_owned(), change);
             doer.lock().before(path, change, |deed| files.note(step, By::Tasks, path, &deed))
         })))
+    }
+
+    /// After a worker's call.
+    fn list_what_is_left(&self, worker: u32) -> Result<()> {
+        let Some(Lister { files, doer, latest }) = self.host_files.get().map(|it| &**it) else {
+            return Ok(());
+        };
+        let changes = latest.lock().remove(&worker);
+        for (path, last) in changes.into_iter().flatten() {
+            let note = |deed| files.note(self.step, By::Tasks, &path, &deed);
+            doer.lock().after_call(&path, last, note).with_context(|| unreadable(&path))?;
+        }
+        Ok(())
     }
 
     pub fn folders(&self) -> Result<&Folders> {
@@ -114,6 +139,7 @@ impl Watch {
             uses.extend(self.as_the_script_wrote_it(&used)?);
             uses.push(used);
         }
+        self.list_what_is_left(watcher.pid())?;
         cx.note_uses(uses)
     }
 

@@ -74,14 +74,18 @@ impl Commands {
     }
 
     /// Runs the `script` of an `option` in the attempt's folders, with more `variables`, and gives what it has used. The
-    /// paths that the job has `provided` do not count.
+    /// paths that the job has `provided` do not count. It may hold up to `most_bytes` of memory.
     pub fn run(
         &self,
         (option, script): (&'static str, &str),
         variables: &[(&str, OsString)],
         provided: &[PathBuf],
+        most_bytes: Option<u64>,
         cx: &Context,
     ) -> Result<Vec<Use>> {
-        self.stream.shell(option, script, cx)?.with(variables, provided).run(self.timeout)
+        self.stream
+            .shell(option, script, cx)?
+            .with(variables, provided)
+            .run(self.timeout, most_bytes)
     }
 }

@@ -1,4 +1,4 @@
-//! How much memory a running command holds, for the report.
+//! How much memory a running command holds, for the report and for its limit.
 
 use std::{
     fs,
@@ -29,10 +29,34 @@ impl Sampler {
 
 /// The kernel's own figure for a finished child will not do: it includes what its parent held.
 fn peak_of_tree(pid: u32) -> u64 {
-    let read = |file: &str| fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
-    let status = read("status");
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    let own = peak.and_then(|kib| kib.trim().parse::<u64>().ok()).unwrap_or(0) << 10;
-    let children = read(&format!("task/{pid}/children"));
+    let own = bytes_in(pid, "status", &["VmHWM:"]);
+    let children =
+        fs::read_to_string(format!("/proc/{pid}/task/{pid}/children")).unwrap_or_default();
     own + children.split_whitespace().flat_map(str::parse).map(peak_of_tree).sum::<u64>()
+}
+
+/// What a process and its descendants now hold, if that is over a `limit`. Mapped files do not count, since the kernel
+/// can drop those, and what forks share counts once.
+pub fn held_beyond(limit: u64, pid: u32) -> Option<u64> {
+    let (mut tree, mut next) = (vec![pid], 0);
+    while let Some(&pid) = tree.get(next) {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let children: String =
+            threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
+        let children = children.split_whitespace().flat_map(str::parse::<u32>);
+        tree.extend(children.filter(|&it| !logstep_watch::share_memory(pid, it)));
+        next += 1;
+    }
+    let resident = |pid: &u32| bytes_in(*pid, "status", &["RssAnon:", "RssShmem:"]);
+    // This walks each process's pages, so it comes second.
+    let share = |pid: &u32| resident(pid).min(bytes_in(*pid, "smaps_rollup", &["Pss:"]));
+    let is_over = tree.iter().map(resident).sum::<u64>() > limit;
+    is_over.then(|| tree.iter().map(share).sum()).filter(|&it| it > limit)
+}
+
+/// The sum of some `fields` in a process's `file`.
+fn bytes_in(pid: u32, file: &str, fields: &[&str]) -> u64 {
+    let text = fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default();
+    let values = text.lines().filter_map(|line| fields.iter().find_map(|it| line.strip_prefix(it)));
+    values.filter_map(|it| it.strip_suffix("kB")?.trim().parse::<u64>().ok()).sum::<u64>() << 10
 }

@@ -28,7 +28,6 @@ use crate::{
     pair_memory::Claim,
     reducer::{Delivery, Reduction},
     saved_pieces,
-    steps::Company,
     subranges::sum_sketches,
 };
 
@@ -82,8 +81,11 @@ impl Runner<'_> {
             let is_wanted = pairs == Pairs::Held && held.id == ManifestId { epoch, write_id };
             held.delivery.take().filter(|_| is_wanted)
         });
-        // All nodes of a host begin their held ranges together, and so can share a pack.
-        let company = if pairs == Pairs::Held { Company::All } else { Company::Team };
+        // Its pairs may not be on storage yet. The leader deals it again once they are.
+        if pairs == Pairs::Held && held.is_none() {
+            let (saved_runs, fragments, parts) = Default::default();
+            return Ok(Answer::Reduced { saved_runs, fragments, parts, has_more: true });
+        }
         let delivery = held.map_or_else(|| self.load(range), Ok)?;
         let reported = Mutex::new(Vec::new());
         let early = |parts: Vec<SavedPart>| {
@@ -96,7 +98,8 @@ impl Runner<'_> {
             launch: self.opening.launch.id,
             epoch,
             write_id,
-            company,
+            // All nodes of a host begin their held ranges together.
+            shares_a_pack: pairs == Pairs::Held,
             even_if_empty: pairs == Pairs::None,
             has_whole_groups: true,
             stint,

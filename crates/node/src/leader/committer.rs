@@ -279,7 +279,7 @@ impl Committer {
     }
 
     /// Starts to delete the `litter`, now that these `changes` are durable.
-    fn sweep(&mut self, changes: &[Change], Litter { files, nodes, saves }: Litter) {
+    fn sweep(&mut self, changes: &[Change], Litter { files, nodes, packs }: Litter) {
         for (node, serial) in
             changes.iter().flat_map(Change::files).filter_map(|it| writer_and_serial(it))
         {
@@ -289,11 +289,11 @@ impl Committer {
         let lost = Vec::from_iter(
             nodes.into_iter().map(|it| (it, self.last_named.remove(&it.to_string()))),
         );
-        if !lost.is_empty() || !saves.is_empty() || !files.is_empty() {
+        if !lost.is_empty() || !packs.is_empty() || !files.is_empty() {
             let (epoch, folders, log) =
                 (self.writer.opening.view.epoch, self.runtime.folders.clone(), self.writer.log());
             drop(blocking(move || {
-                cleanup::sweep_within(epoch, &lost, (&saves, &files), &folders, &log)
+                cleanup::sweep_within(epoch, &lost, (&packs, &files), &folders, &log)
             }));
         }
     }

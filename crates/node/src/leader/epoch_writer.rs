@@ -56,9 +56,7 @@ impl EpochWriter {
     }
 
     pub fn log(&self) -> CommitLog {
-        let writer = format!("{}-{}", self.node_state.uplink.id, self.opening.view.epoch);
-        CommitLog::anchored(&self.node_state.files.anchor, &writer)
-            .expecting(self.opening.launch.log)
+        log_of(&self.node_state, &self.opening)
     }
 
     /// Succeeds only once the record is durable.
@@ -120,4 +118,10 @@ impl<E: Into<Error>> From<E> for Stop {
     fn from(error: E) -> Self {
         Self::Error(error.into())
     }
+}
+
+/// The log, as the leader of the epoch with this `opening` uses it.
+pub fn log_of(node_state: &NodeState, opening: &EpochRecord) -> CommitLog {
+    let writer = format!("{}-{}", node_state.uplink.id, opening.view.epoch);
+    CommitLog::anchored(&node_state.files.anchor, &writer).expecting(opening.launch.log)
 }

@@ -24,7 +24,7 @@ use logstep_store::{
 };
 
 use super::{Input, Reduction};
-use crate::{pair_reader::PairReader, steps::Company};
+use crate::pair_reader::PairReader;
 
 /// Where a node's calls put their bytes, and wait to be reported.
 struct Shelf {
@@ -61,9 +61,9 @@ impl Reduction<'_> {
     /// Calls `Job::reduce` on each subrange, and makes what they wrote durable. Gives the parts that it has not
     /// reported yet, and whether it has left keys since the job is stopping.
     pub(super) fn reduce_all(&self, place: u32, input: &Input) -> Result<(Vec<SavedPart>, bool)> {
-        let (pack, owner) = match self.company {
-            Company::All => (self.runtime.pack(self.epoch, self.write_id), None),
-            Company::Team => {
+        let (pack, owner) = match self.shares_a_pack {
+            true => (self.runtime.pack(self.epoch, self.write_id), None),
+            false => {
                 let name = self.runtime.node_state.files.new_name(Own::Run);
                 self.runtime.folders.runs.create(name).map(|(file, owner)| (file, Some(owner)))?
             }

@@ -15,7 +15,8 @@
 //! A node may be lost between its rename and the record of that, and the user may take the folder away meanwhile. So it
 //! first puts a *stub* beside the parcel. A stub without its parcel tells whoever closes the outbox that this one has left.
 //! A closed outbox stays as it is until a record has all such parcels, and is renamed once more before it is emptied.
-//! Nobody deletes a parcel before its stub. Stubs count only in their own launch, since a later one may have other inputs.
+//! Nobody deletes a parcel before its stub. A later launch may have other inputs or another destination, so a
+//! stub has a *label*, which is a hash of its parcel's content and place. Only a parcel with that label is held back.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,7 +45,7 @@ const STUB: &str = "stub";
 /// The extension of a folder in which an earlier release had a delivered one for the moment of replacing it.
 const TRASH: &str = "grave";
 
-/// The slots of parcels that have been put in place, each with the CRC of its list of checksums.
+/// The slots of parcels that have been put in place, each with its label.
 pub type Departures = BTreeMap<u32, u64>;
 
 /// The name of an epoch's outbox in the depot. The epoch alone comes again in a copy of the state folder.
@@ -57,9 +58,9 @@ pub fn open(outbox: &Path) -> Result<()> {
     patiently(|| ensure_dir(outbox)).with_context(|| format!("cannot create {}", outbox.display()))
 }
 
-/// Leaves the stub of the `parcel` at some path, whose list of checksums has this `mark`, and gives its path.
-pub(super) fn leave_stub(parcel: &Path, mark: u64) -> Result<PathBuf> {
-    let stub = parcel.with_extension(format!("{mark:016x}.{STUB}"));
+/// Leaves the stub of the `parcel` at some path, which has this `label`, and gives its path.
+pub(super) fn leave_stub(parcel: &Path, label: u64) -> Result<PathBuf> {
+    let stub = parcel.with_extension(format!("{label:016x}.{STUB}"));
     // A crash of the server must not leave the stub alone.
     let leave = || sync_dir(&stub.with_file_name("")).and_then(|()| fs::write(&stub, ""));
     patiently(leave).with_context(|| format!("cannot create {}", stub.display()))?;
@@ -83,10 +84,10 @@ pub fn forget_departures(outbox: &Path, delivered: &RangeSet) {
     files::delete_all(&files::leftovers(outbox, is_recorded));
 }
 
-/// The name of its parcel, the slot and the mark.
+/// The name of its parcel, the slot and the label.
 fn parse_stub(name: &str) -> Option<(&str, u32, u64)> {
-    let (parcel, mark) = name.strip_suffix(STUB)?.strip_suffix('.')?.split_once('.')?;
-    Some((parcel, parcel.split_once('-')?.1.parse().ok()?, u64::from_str_radix(mark, 16).ok()?))
+    let (parcel, label) = name.strip_suffix(STUB)?.strip_suffix('.')?.split_once('.')?;
+    Some((parcel, parcel.split_once('-')?.1.parse().ok()?, u64::from_str_radix(label, 16).ok()?))
 }
 
 /// Those from a closed `outbox`.
@@ -96,23 +97,23 @@ fn departures_from(outbox: &Path, destination: &Path) -> io::Result<Departures> 
     let entries = files::list(outbox, |_| true)?;
     let names = BTreeSet::from_iter(entries.iter().filter_map(|it| it.file_name()?.to_str()));
     let departure = |name: &&str| {
-        let (parcel, slot, mark) = parse_stub(name)?;
+        let (parcel, slot, label) = parse_stub(name)?;
         // A later leader may be deleting both.
         let has_left = !names.contains(parcel) && fs::fresh_metadata(outbox.join(name)).is_ok();
-        has_left.then_some((slot, mark))
+        has_left.then_some((slot, label))
     };
     Ok(parallel::map(&Vec::from_iter(names.clone()), departure).into_iter().flatten().collect())
 }
 
 /// Closes and deletes the outboxes of all epochs before this `epoch`, and any that a job with an earlier log has
-/// left. Gives the parcels that this `launch` has sent from them to the `destination`, and that no record has as
-/// `delivered`. An outbox that tells of any is only closed.
+/// left. Gives the parcels that have left them for the `destination`, of the groups that are still `due`. An outbox that
+/// tells of any is only closed. If there is an `only_launch`, the parcels of others do not count.
 ///
 /// `check_log` is called once they are listed, since those of another log may also be a later job's.
 pub fn close_before(
-    (log, launch, epoch): (LogId, u64, Epoch),
+    (log, only_launch, epoch): (LogId, Option<u64>, Epoch),
     (depot, destination): (&Path, Option<&Path>),
-    delivered: &RangeSet,
+    due: &RangeSet,
     check_log: impl FnOnce() -> Result<()>,
 ) -> Result<Departures> {
     let is_earlier = |name: &str| match name.rsplit_once('.') {
@@ -122,7 +123,10 @@ pub fn close_before(
         _ => false,
     };
     refresh(depot);
-    let earlier = files::list(depot, is_earlier).with_context(|| unreadable(depot))?;
+    let mut earlier = files::list(depot, is_earlier).with_context(|| unreadable(depot))?;
+    let epoch_of = |it: &PathBuf| Some(Tag::parse(it.file_name()?.to_str()?, log)?.0);
+    // A group's latest departure counts.
+    earlier.sort_by_key(epoch_of);
     if !earlier.is_empty() {
         check_log()?;
     }
@@ -131,11 +135,13 @@ pub fn close_before(
         let is_spent = outbox.extension().is_some_and(|it| it == SPENT);
         let mut closed = if is_spent { outbox } else { rename(&outbox, CLOSED)? };
         let name = closed.file_name().unwrap_or_default().to_string_lossy();
-        if !is_spent && name.contains(&format!("-{launch:016x}-")) {
+        let counts = epoch_of(&closed).is_some()
+            && only_launch.is_none_or(|launch| name.contains(&format!("-{launch:016x}-")));
+        if !is_spent && counts {
             // Without them, a folder may only come twice.
             let left = destination.and_then(|it| departures_from(&closed, it).ok());
             let mut left = left.unwrap_or_default();
-            left.retain(|&slot, _| !delivered.contains(slot.into()));
+            left.retain(|&slot, _| due.contains(slot.into()));
             if !left.is_empty() {
                 departures.append(&mut left);
                 continue;
@@ -176,7 +182,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_stub_of_this_launch_without_its_parcel_counts_as_a_departure() {
+    fn only_a_stub_without_its_parcel_counts_as_a_departure() {
         let (dir, log) = (tempfile::tempdir().unwrap(), LogId(5));
         for (launch, slot) in [(8, 0), (9, 10)] {
             let outbox = dir.path().join(name(log, launch, Epoch(1), 0));
@@ -185,15 +191,17 @@ mod tests {
             fs::create_dir(&stays).unwrap();
             [left, stays].iter().for_each(|parcel| drop(leave_stub(parcel, 7).unwrap()));
         }
-        let close = |delivered: RangeSet| {
-            let places = (dir.path(), Some(dir.path()));
-            close_before((log, 9, Epoch(2)), places, &delivered, || Ok(())).unwrap()
+        let close = |only_launch, delivered: RangeSet| {
+            let (places, due) =
+                ((dir.path(), Some(dir.path())), RangeSet::from(0..20).minus(&delivered));
+            close_before((log, only_launch, Epoch(2)), places, &due, || Ok(())).unwrap()
         };
+        assert_eq!(close(None, RangeSet::default()), [(1, 7), (11, 7)].into());
         // The first leader to find it may be lost before it is recorded.
         for _ in 0..2 {
-            assert_eq!(close(RangeSet::default()), [(11, 7)].into());
+            assert_eq!(close(Some(9), RangeSet::default()), [(11, 7)].into());
         }
-        assert!(close(11.into()).is_empty());
+        assert!(close(Some(9), 11.into()).is_empty());
         assert!(files::leftovers(dir.path(), |_| true).is_empty());
     }
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io::ErrorKind,
-    path::{Path, PathBuf},
+    path::{self, Path, PathBuf},
     slice,
     sync::Arc,
 };
@@ -12,12 +12,13 @@ use anyhow::{Context as _, Result, bail};
 use logstep_api::{Context, Delivery};
 use logstep_io::fs::{self, unreadable};
 use logstep_protocol::message::{answer::Arrival, orders::Parcel};
-use logstep_state::{errors::is_trouble, files, panics};
+use logstep_state::{errors::is_trouble, files, panics, warn};
 use logstep_store::{
     run::{Error, Folder},
     storage::{create_dir_durably, patiently, refresh},
     sum::Sum,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Depot, outbox};
 use crate::{
@@ -47,8 +48,8 @@ pub struct Courier<'a> {
 
 /// How far a parcel has come.
 pub enum Packed {
-    /// It lies in the outbox, beside this stub.
-    Ready(PathBuf),
+    /// It lies in the outbox beside a `stub`, and has this [`mark`](mark_of).
+    Ready { stub: PathBuf, mark: u64 },
     /// There is nothing to put in place.
     Settled(Arrival),
 }
@@ -73,12 +74,9 @@ impl Courier<'_> {
 
     /// The first half of that, which leaves the destination alone.
     pub fn pack(&self, parcel: &Parcel) -> Result<Packed> {
-        if let Some(mark) = parcel.arrived {
-            return Ok(Packed::Settled(Arrival::InPlace(mark)));
-        }
         let folder = self.folder_of(parcel);
         match self.fill(parcel, &folder) {
-            Ok(list) => outbox::leave_stub(folder.path(), list.crc).map(Packed::Ready),
+            Ok(list) => self.label(parcel, folder.path(), list.crc),
             Err(error) if matches!(error.downcast_ref(), Some(Error::Damaged { .. })) => {
                 self.forget_joins(parcel);
                 let _ = fs::remove_dir_all(folder.path());
@@ -90,17 +88,35 @@ impl Courier<'_> {
 
     /// The second half.
     pub fn send(&self, parcel: &Parcel, packed: &Packed) -> Result<Arrival> {
-        let stub = match packed {
-            Packed::Ready(stub) => stub,
+        let (stub, mark) = match packed {
+            Packed::Ready { stub, mark } => (stub, *mark),
             Packed::Settled(arrival) => return Ok(arrival.clone()),
         };
         let folder = self.folder_of(parcel);
-        let arrival = self.put_in_place(parcel, folder.path())?;
-        if matches!(arrival, Arrival::Refused(_)) {
+        let arrival = self.put_in_place(parcel, folder.path(), mark)?;
+        // Unless the very same folder is in place, its stub would tell of one that has never left.
+        if !matches!(arrival, Arrival::InPlace(found) if found == mark) {
             outbox::remove_stubs(slice::from_ref(stub))?;
         }
         let _ = fs::remove_dir_all(folder.path());
         Ok(arrival)
+    }
+
+    /// Leaves the stub of a packed `folder`, unless the very same has gone to the same place before.
+    fn label(&self, parcel: &Parcel, folder: &Path, mark: u64) -> Result<Packed> {
+        let place = self.delivery.destination().join(&parcel.name);
+        let label = xxh3_64_with_seed(path::absolute(&place)?.as_os_str().as_encoded_bytes(), mark);
+        if parcel.departed != Some(label) {
+            return outbox::leave_stub(folder, label).map(|stub| Packed::Ready { stub, mark });
+        }
+        if matches!(files::describe(&place), Ok(None)) {
+            warn(&[format!(
+                "{} was delivered, and is gone from there. Only --overwrite delivers it again",
+                place.display()
+            )]);
+        }
+        let _ = fs::remove_dir_all(folder);
+        Ok(Packed::Settled(Arrival::InPlace(mark)))
     }
 
     fn folder_of(&self, parcel: &Parcel) -> Folder {
@@ -139,7 +155,8 @@ impl Courier<'_> {
         files::delete_all(&files::leftovers(self.depot.folder.path(), is_kept));
     }
 
-    fn put_in_place(&self, parcel: &Parcel, new: &Path) -> Result<Arrival> {
+    /// The `new` folder's `mark` is known beforehand, since the user may take the folder away as soon as it appears.
+    fn put_in_place(&self, parcel: &Parcel, new: &Path, mut mark: u64) -> Result<Arrival> {
         let destination = self.delivery.destination();
         let place = destination.join(&parcel.name);
         // The user may have moved it away. If a mount is missing instead, the rename fails.
@@ -160,7 +177,7 @@ impl Courier<'_> {
         match files::rename(new, &place) {
             Err(error) if is_taken(error.kind()) => {
                 match self.check_is_alike(parcel, &place, new) {
-                    Ok(()) => {}
+                    Ok(found) => mark = found,
                     Err(error) if is_trouble(&error) => return Err(error),
                     // The user has taken it away just now.
                     Err(_) if files::rename(new, &place).is_ok() => {}
@@ -171,7 +188,7 @@ impl Courier<'_> {
         }
         // A node that has put it there before may not have got this far.
         sync_rename(&place).with_context(|| format!("cannot sync {}", destination.display()))?;
-        Ok(Arrival::InPlace(mark_of(&place).unwrap_or_default()))
+        Ok(Arrival::InPlace(mark))
     }
 
     /// Readies the `new` folder for its `place`. It is open to nobody who is shut out of the same group's data,
@@ -198,26 +215,32 @@ impl Courier<'_> {
         Ok(())
     }
 
-    /// Fails unless what is in the `place` of the `new` folder will do instead.
-    fn check_is_alike(&self, parcel: &Parcel, place: &Path, new: &Path) -> Result<()> {
+    /// Fails unless what is in the `place` of the `new` folder will do instead. Gives its mark.
+    fn check_is_alike(&self, parcel: &Parcel, place: &Path, new: &Path) -> Result<u64> {
         refresh(self.delivery.destination());
         let problem = match Occupant::of(place, self.delivery, true)? {
             Occupant::None => bail!("{} keeps changing", place.display()),
             Occupant::Foreign(refusal) => bail!(refusal),
-            Occupant::Damaged(flaw) => Some(flaw),
+            Occupant::Damaged(flaw) => flaw,
             Occupant::Whole => {
                 let compare = || self.delivery.compare(parcel.slot, place, new, self.cx);
                 match panics::catch("compare", compare)? {
-                    Some(difference) => Some(describe_misfit(place, &difference)),
-                    None => self.find_damage(place, new)?,
+                    Some(difference) => describe_misfit(place, &difference),
+                    None => {
+                        let (list, sum) = List::read(&Folder::new(place, Arc::default()))?;
+                        let Some(damage) = self.find_damage(list, place, new)? else {
+                            return Ok(sum.crc);
+                        };
+                        damage
+                    }
                 }
             }
         };
-        problem.map_or(Ok(()), |problem| bail!("{problem}. {REMEDY}"))
+        bail!("{problem}. {REMEDY}")
     }
 
-    /// Reads those files of the folder in a `place` that the `new` one has sound copies of, before that is dropped.
-    fn find_damage(&self, place: &Path, new: &Path) -> Result<Option<String>> {
+    /// Reads those files in the `list` of a `place` that the `new` one has sound copies of, before that is dropped.
+    fn find_damage(&self, list: List, place: &Path, new: &Path) -> Result<Option<String>> {
         let folder = Folder::new(place, Arc::default());
         let inode = |path: PathBuf| {
             let found = files::describe(&path).with_context(|| unreadable(&path))?;
@@ -227,7 +250,7 @@ impl Courier<'_> {
             self.cx.note_progress();
             if self.cx.is_cancelled() { Err(Error::Cancelled) } else { Ok(()) }
         };
-        for (name, sum) in List::read(&folder)?.0.0 {
+        for (name, sum) in list.0 {
             if inode(place.join(&name))? != inode(new.join(&name))? {
                 match folder.open(&name).and_then(|it| it.verify(0, sum, progress)) {
                     Err(damage @ Error::Damaged { .. }) => return Ok(Some(damage.to_string())),

@@ -1,17 +1,17 @@
 //! What a node knows of one branch of the tree, from the traffic that passes it.
 
-use std::{mem, ops::Range, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, time::Duration};
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
 
 use crate::message::{
-    answer::{Answer, Answers},
+    answer::Answer,
     errand::ErrandOrders,
     health::HealthOrders,
     orders::{Assignment, Command, Scope, Step},
     report::{Claims, Demand, Report},
-    team::Deal,
+    team::{Deal, TeamId, TeamOrder, TeamStep},
 };
 
 /// A child with its whole subtree, or the node itself.
@@ -25,8 +25,8 @@ pub struct Branch {
     /// The tasks that it has been dealt or has claimed, less those that it was told are saved. They
     /// include every task that it queues, runs or holds.
     tasks: RangeSet,
-    /// The groups that it has pairs of, in the current wave.
-    groups: RangeSet,
+    /// The groups that it has pairs of, in the wave of each team that has been surveyed in this view.
+    groups: BTreeMap<TeamId, RangeSet>,
 }
 
 /// Where a branch is in its round of report and answer.
@@ -130,9 +130,12 @@ impl Branch {
     }
 
     fn note(&mut self, report: Report) -> Report {
-        let Report { claims, step, .. } = &report;
-        if let Some(Answers { sum: Answer::Surveyed(survey), .. }) = step {
-            self.groups.add(&survey.groups);
+        let Report { claims, teams, .. } = &report;
+        for ((team, _), answers) in &teams.answers {
+            if let (Answer::Surveyed(survey), Some(own)) = (&answers.sum, self.groups.get_mut(team))
+            {
+                own.add(&survey.groups);
+            }
         }
         self.turn = Turn::Summed { finished: claims.finished.clone(), demand: claims.demand };
         self.levels = report.levels();
@@ -148,10 +151,10 @@ impl Branch {
                 self.tasks.remove(saved);
                 Command::Settle { saved: own, consumed: consumed.clone() }
             }
-            Command::Step(step) => Command::Step(self.pass_step(step)),
             Command::Teams(orders) => {
                 let own = self.rank_set();
-                Command::Teams(orders.iter().filter(|it| it.ranks.meets(&own)).cloned().collect())
+                let orders = orders.iter().filter(|it| it.ranks.meets(&own));
+                Command::Teams(orders.map(|it| self.pass_order(it)).collect())
             }
             Command::Health(orders) => {
                 let retries = addressed(&self.ranks, &orders.retries);
@@ -177,37 +180,51 @@ impl Branch {
         }
     }
 
-    fn pass_step(&mut self, step: &Step) -> Step {
-        let Self { ranks, groups: own_groups, .. } = self;
-        match step {
-            Step::Survey { stage, keys, unsaved, manifests, scans, parts_ahead } => {
-                *own_groups = RangeSet::default();
+    fn pass_order(&mut self, order: &TeamOrder) -> TeamOrder {
+        let (team, places) = (order.team, order.places_of(&self.ranks));
+        let step = order.step.as_ref().map(|TeamStep { serial, step }| TeamStep {
+            serial: *serial,
+            step: self.pass_step(team, &places, step),
+        });
+        if step.is_none() {
+            self.groups.remove(&team);
+        }
+        TeamOrder { ranks: order.ranks.clone(), step, ..*order }
+    }
+
+    /// The part of a step that concerns those members of a `team` that have these `places`.
+    fn pass_step(&mut self, team: TeamId, places: &Range<u32>, step: &Step) -> Step {
+        match (step, self.groups.get_mut(&team)) {
+            (Step::Survey { stage, keys, unsaved, manifests, scans, parts_ahead }, _) => {
+                self.groups.insert(team, RangeSet::default());
                 Step::Survey {
                     stage: *stage,
                     keys: keys.clone(),
                     unsaved: self.tasks.within(unsaved),
                     manifests: manifests.clone(),
-                    scans: addressed(ranks, scans),
-                    parts_ahead: addressed(ranks, parts_ahead),
+                    scans: addressed(places, scans),
+                    parts_ahead: addressed(places, parts_ahead),
                 }
             }
-            Step::Sample(scope, resolution) => {
-                *own_groups = own_groups.within(&scope.groups);
-                Step::Sample(Scope { groups: own_groups.clone(), ..scope.clone() }, *resolution)
+            (Step::Sample(scope, resolution), Some(groups)) => {
+                *groups = groups.within(&scope.groups);
+                Step::Sample(Scope { groups: groups.clone(), ..scope.clone() }, *resolution)
             }
-            Step::Shuffle { splitters, bytes_per_pair, giants, held_for } => Step::Shuffle {
-                splitters: splitters.needed_by(ranks, own_groups),
+            (Step::Shuffle { splitters, bytes_per_pair, giants, held_for }, Some(groups)) => {
+                Step::Shuffle {
+                    splitters: splitters.needed_by(places, groups),
+                    bytes_per_pair: *bytes_per_pair,
+                    giants: giants.clone(),
+                    held_for: *held_for,
+                }
+            }
+            (Step::Sample(..) | Step::Shuffle { .. } | Step::Reduce { .. }, _) => step.clone(),
+            (Step::Write { placements, bytes_per_pair }, _) => Step::Write {
+                placements: addressed(places, placements),
                 bytes_per_pair: *bytes_per_pair,
-                giants: giants.clone(),
-                held_for: *held_for,
             },
-            Step::Reduce { .. } => step.clone(),
-            Step::Write { placements, bytes_per_pair } => Step::Write {
-                placements: addressed(ranks, placements),
-                bytes_per_pair: *bytes_per_pair,
-            },
-            &Step::Verify { ref reported, is_costly } => {
-                Step::Verify { reported: addressed(ranks, reported), is_costly }
+            (&Step::Verify { ref reported, is_costly }, _) => {
+                Step::Verify { reported: addressed(places, reported), is_costly }
             }
         }
     }

@@ -8,6 +8,7 @@ use crate::message::{
     errand::{Dealt, Errand, ErrandOrders},
     orders::{Command, Scope, Step},
     report::{Claims, Demand},
+    team::{Company, TeamId, TeamOrder, TeamReport, TeamStep},
 };
 
 const SUSPECT_AFTER: Duration = Duration::from_secs(8);
@@ -120,12 +121,14 @@ fn only_those_with_an_attempt_at_a_task_hear_that_it_is_decided() {
 #[test]
 fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered() {
     let (mut aggregator, stage, keys) = (aggregator(2), Stage::FIRST, KeyRange::ALL);
-    let having = |groups: Range<u64>| Report {
-        step: Some(Answers::one(Answer::Surveyed(Survey {
-            groups: groups.into(),
-            ..Survey::default()
-        }))),
-        ..Report::default()
+    let having = |groups: Range<u64>| {
+        let survey = Answer::Surveyed(Survey { groups: groups.into(), ..Survey::default() });
+        let answers = [((TeamId(1), 1), Answers::one(survey))].into();
+        Report { teams: TeamReport { answers, broken: Vec::new() }, ..Report::default() }
+    };
+    let order = |serial, step| {
+        let (ranks, step) = ((0..2).into(), Some(TeamStep { serial, step }));
+        Command::Teams(vec![TeamOrder { team: TeamId(1), ranks, company: Company::Alone, step }])
     };
     combine(&mut aggregator, [having(0..9), having(0..9)], NOW);
     let survey = Step::Survey {
@@ -136,16 +139,18 @@ fn a_branch_hears_of_the_groups_that_it_has_pairs_of_whenever_its_nodes_answered
         manifests: vec![],
         scans: vec![],
     };
-    command(&mut aggregator, Command::Step(survey));
+    command(&mut aggregator, order(1, survey));
     combine(&mut aggregator, [having(0..2), having(3..4)], NOW);
     combine(&mut aggregator, [Report::default(), having(4..7)], NOW);
     let scope = Scope { stage, groups: (1..6).into(), keys, reduced: <_>::default() };
     let sample = Step::Sample(scope, Resolution { stride: 1, max_bytes: 1 });
-    let groups =
-        command(&mut aggregator, Command::Step(sample)).into_iter().map(|share| match share {
-            Command::Step(Step::Sample(scope, _)) => scope.groups,
+    let groups = command(&mut aggregator, order(2, sample)).into_iter().map(|share| {
+        let Command::Teams(mut orders) = share else { panic!("{share:?}") };
+        match orders.remove(0).step {
+            Some(TeamStep { step: Step::Sample(scope, _), .. }) => scope.groups,
             other => panic!("{other:?}"),
-        });
+        }
+    });
     assert!(groups.eq([1..2, 3..6].map(RangeSet::from)));
 }
 

@@ -1,14 +1,13 @@
 //! What the whole cluster does together, besides mapping and saving: waves, repairs and the output.
 //!
 //! ```text
-//!          +--> Wave --(part of a group)--> AwaitingSave --+
-//!   Idle --+      \--------------------> commit <----------+--> Idle
-//!          +--> Teams --> Idle
-//!          +--> (Wave -->) Ranges --> Idle
+//!   Idle --+--> Teams --+--> Idle
+//!          |            +--(part of a group)--> AwaitingSave --> Idle
+//!          +--> (Teams -->) Ranges --> Idle
 //!          +--> Assembling --> Sealing --> Publishing --> Concluding
 //! ```
 //!
-//! A step that finds damage leads to `Verifying`, and one that fails to `AwaitingEpoch`.
+//! A step that finds damage leads to `Verifying`.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
@@ -18,21 +17,19 @@ use logstep_store::ranges::RangeSet;
 use super::{
     Coordinator, audit_failed,
     damage::{self, Findings},
-    pacing::caution,
-    wave::{Next, Wave},
+    wave::Wave,
 };
 use crate::{
-    members::Members,
     message::{
         answer::{Answer, Answers, Damage},
         orders::{Command, Step},
+        team::TeamId,
     },
     saved::files::{Change, Reduced},
 };
 
 pub enum Activity {
     Idle,
-    Wave(Box<Wave>),
     /// Some [teams](super::teams) are at work, or their results are being committed. More may start meanwhile.
     Teams,
     /// The last stage's [ranges](super::ranges) are being dealt.
@@ -40,10 +37,8 @@ pub enum Activity {
     /// A wave has reduced part of a group. Later waves must reduce the rest from the same map
     /// output, even after a failure, so this change is committed only once these tasks are saved.
     AwaitingSave(Option<Change>, RangeSet),
-    /// Other hosts are looking for reported damage.
-    Verifying(Option<Answers>),
-    /// A step has failed, and the next epoch will do it again.
-    AwaitingEpoch,
+    /// Other hosts are looking for reported damage, as this team.
+    Verifying(TeamId, Option<Answers>),
     /// The job's own output is being [made](super::assembly).
     Assembling,
     /// The committer appends the seal, and starts to publish.
@@ -67,39 +62,11 @@ impl Activity {
         self.is_sealed() || matches!(self, Self::Sealing | Self::Halted)
     }
 
-    /// Whether it goes only as fast as the slowest host.
-    pub fn needs_everyone(&self) -> bool {
-        matches!(self, Self::Wave(wave) if wave.needs_everyone())
-    }
-
-    /// Whether it cannot be committed before some of the `held` tasks are saved.
-    pub fn needs_saved(&self, held: &RangeSet, now: Duration) -> bool {
+    /// In a few words, unless another part of the coordinator has better ones.
+    pub fn describe(&self) -> Option<&'static str> {
         match self {
-            Self::Wave(wave) => {
-                (wave.is_partial() || wave.has_parts_due(now)) && held.meets(wave.unsaved())
-            }
-            Self::AwaitingSave(..) => true,
-            _ => false,
-        }
-    }
-
-    /// In a few words, unless it is only mapping and saving.
-    pub fn describe(&self, members: &Members) -> Option<String> {
-        Some(match self {
-            Self::Idle | Self::Teams | Self::AwaitingSave(..) => return None,
-            Self::Ranges | Self::Assembling | Self::Halted => return None,
-            Self::Wave(wave) => wave.describe(members.nodes()),
-            Self::Verifying(_) => "checking files that seem damaged".to_owned(),
-            Self::AwaitingEpoch => "recovering from a failure".to_owned(),
-            _ => "writing the output".to_owned(),
-        })
-    }
-
-    /// The answers so far, if the nodes are at a step.
-    fn answers(&mut self) -> Option<&mut Option<Answers>> {
-        match self {
-            Self::Wave(wave) => Some(&mut wave.answers),
-            Self::Verifying(answers) => Some(answers),
+            Self::Verifying(..) => Some("checking files that seem damaged"),
+            Self::Sealing | Self::Publishing | Self::Concluding => Some("writing the output"),
             _ => None,
         }
     }
@@ -110,18 +77,18 @@ impl Coordinator {
     pub(super) fn start_activity(&mut self, now: Duration) {
         assert!(self.commits.is_settled(), "an activity would start from an old ledger");
         match mem::replace(&mut self.activity, Activity::Idle) {
-            Activity::AwaitingSave(change, tasks) if self.ledger.saved_tasks().covers(&tasks) => {
+            Activity::AwaitingSave(change, tasks) if self.are_saved_as_read(&tasks) => {
                 change.into_iter().for_each(|change| self.commits.push(change));
             }
-            Activity::Wave(wave) => self.keep_wave_saved(wave, now),
             Activity::Idle if self.assembly.has_damage() => self.verify_assembly(),
             Activity::Idle if self.health.is_judging(now) || self.must_save_first(now) => {}
             Activity::Idle if self.is_output_held() => {}
             Activity::Idle if self.health.host_status.objection.is_some() => {}
             Activity::Idle if self.ledger.is_finished() && self.map.is_listed() => self.finish(now),
-            Activity::Idle if self.is_stopping() || self.is_epoch_near() => {}
+            Activity::Idle if self.is_stopping() => {}
             Activity::Idle if self.start_teams(now) => {}
             Activity::Idle if self.start_ranges_from_storage(now) => {}
+            Activity::Idle if self.leaving_since.is_some() => {}
             // A wave that cuts a group must read the very attempts that are saved.
             Activity::Idle if self.saves.is_resumed() => {}
             Activity::Idle if self.levels.silent == 0 && !self.levels.has_unheard => {
@@ -131,53 +98,49 @@ impl Coordinator {
         }
     }
 
-    /// Keeps what the reducers of a wave have finished within `--save-every`.
-    fn keep_wave_saved(&mut self, mut wave: Box<Wave>, now: Duration) {
-        // As in `AwaitingSave`, the other keys must be reduced from the same map output.
-        if wave.has_parts_due(now) && self.ledger.saved_tasks().covers(wave.unsaved()) {
-            let change = wave.take_parts(&mut self.next.write_id, now);
-            change.into_iter().for_each(|change| self.commits.push(change));
-        }
-        if let Some((load, time)) = wave.load().zip(wave.needless_time(now))
-            && !self.ledger.shape().is_last(load.stage)
-            && self.levels.silent == 0
-            && !self.is_stopping()
-            && self.pacing.give_up_if_late(load, time)
-        {
-            self.health.renew_for_a_smaller_wave(now);
-        }
-        self.activity = Activity::Wave(wave);
+    /// The unsaved tasks whose pairs the team of all, or what follows its wave, has read.
+    pub(super) fn tasks_in_use(&self) -> RangeSet {
+        let tasks = match &self.activity {
+            Activity::AwaitingSave(_, tasks) => Some(tasks),
+            _ => self.ranges.unsaved().or(self.teams.wave_of_all().map(Wave::unsaved)),
+        };
+        tasks.cloned().unwrap_or_default()
     }
 
-    /// Takes answers to the step under way, and goes on once every node has answered.
-    pub(super) fn handle_answers(&mut self, more: Answers, now: Duration) {
-        if matches!(more.sum, Answer::Failed(_)) && !self.activity.is_final() {
-            self.activity = Activity::AwaitingEpoch;
-        }
-        let Some(answers) = self.activity.answers() else { return };
-        Answers::add(answers, Some(more), now.as_nanos() as u64);
-        let Some(Answers { sum, .. }) = answers.take_if(|it| it.nodes >= self.members.nodes())
-        else {
-            return;
-        };
-        match (mem::replace(&mut self.activity, Activity::Idle), sum) {
-            (_, Answer::Damaged(damage)) => self.handle_damage(&damage, false),
-            (_, Answer::BadGroups(groups)) => self.handle_bad_groups(groups),
-            (Activity::Wave(wave), answer) => self.advance_wave(wave, answer, now),
-            (Activity::Verifying(_), Answer::Verified(opinions)) => {
+    /// Whether that work cannot be committed before they are saved.
+    pub(super) fn needs_a_save(&self, now: Duration) -> bool {
+        let is_cut = matches!(self.activity, Activity::AwaitingSave(..))
+            || self.teams.wave_of_all().is_some_and(Wave::is_partial)
+            || self.ranges.needs_a_save(self.pacing.stint(now), now);
+        is_cut && self.map.scheduler.held().meets(&self.tasks_in_use())
+    }
+
+    /// Takes the answers of a `team` to [`Step::Verify`], and goes on once every node has answered.
+    pub(super) fn handle_opinions(&mut self, team: TeamId, more: Answers, now: Duration) {
+        let Activity::Verifying(witnesses, answers) = &mut self.activity else { return };
+        Answers::add(answers, (team == *witnesses).then_some(more), 0);
+        let Some(sum) = Answers::take_if_over(answers, self.members.nodes()) else { return };
+        self.activity = Activity::Idle;
+        match sum {
+            Answer::Verified(opinions) => {
                 let Findings { confirmed, faults } = damage::weigh(&opinions, &self.members);
                 self.health.convict(faults);
                 let confirmed = BTreeSet::from_iter(confirmed);
                 self.repair(opinions.damaged.iter().filter(|it| confirmed.contains(&it.file)));
             }
-            _ => self.halt(audit_failed("the nodes' answers")),
+            trouble => self.handle_trouble(trouble, now),
         }
     }
 
-    fn start_step(&mut self, step: Step, activity: Activity) {
-        self.teams.handle_turn_of_all();
-        self.next.commands.push(Command::Step(step));
-        self.activity = activity;
+    /// Takes an answer of all nodes that is not what they were asked for.
+    pub(super) fn handle_trouble(&mut self, trouble: Answer, now: Duration) {
+        self.activity = Activity::Idle;
+        match trouble {
+            Answer::Failed(_) => self.health.renew_for_failed_work(now),
+            Answer::Damaged(damage) => self.handle_damage(&damage, false),
+            Answer::BadGroups(groups) => self.handle_bad_groups(groups),
+            _ => self.halt(audit_failed("the nodes' answers")),
+        }
     }
 
     /// Whether the groups that are complete are to be reduced now, and not wait for more.
@@ -190,35 +153,15 @@ impl Coordinator {
             || self.pacing.is_wave_due(self.longest_wait(now), self.levels.fullest, now)
     }
 
+    /// Has the team of all take the groups that no smaller one will.
     fn start_wave(&mut self, now: Duration) {
-        let (is_due, map_left) = (self.is_wave_due(now), self.map.time_left(&self.members));
         if let Some((stage, group)) = self.bad_group_in_the_way() {
             self.commits.push(Change::Abandoned { stage, group });
-        } else if let Some((stage, mut groups)) = self.ripe_groups(is_due) {
+        } else if let Some((stage, groups)) = self.ripe_groups(self.is_wave_due(now)) {
             if self.ledger.shape().is_last(stage) && self.is_delivering() {
                 return;
             }
-            // A loss costs ranges nothing once they have been shuffled, and they can do without that.
-            let limit = self.pacing.limit(stage, &self.ledger, self.futile_epochs(), now);
-            let limit = limit.filter(|_| !self.ledger.shape().has_ranges(stage));
-            if let Some(limit) = limit {
-                groups = limit.groups_to_survey(stage, groups, &self.ledger);
-            }
-            self.commits.handle_wave_start(stage, &groups);
-            let pairs = (self.map.scheduler.held(), self.ledger.manifests(stage));
-            let (wave, step) = Wave::start(stage, groups, &self.ledger, pairs, &self.members, now);
-            let each = self.pacing.bytes_a_thread(stage, map_left, now);
-            let mut wave = wave.sized_by(limit, each);
-            wave.limit_for_saving =
-                self.pacing.limit_for_saving(stage, self.members.threads(), &self.ledger);
-            wave.stint = self.pacing.stint(now);
-            if self.ledger.shape().is_last(stage) {
-                // Their parts are saved one by one. If nothing is, the keys may be too large to shuffle.
-                wave.least_keys = self.members.threads() / caution(self.futile_epochs());
-            }
-            wave.group_overhead = self.group_overhead;
-            self.pacing.handle_wave_start(stage, now);
-            self.start_step(step, Activity::Wave(Box::new(wave)));
+            self.start_team_of_all(stage, groups, now);
         } else if self.is_map_over()
             && !self.is_delivering()
             && let Some(failure) = self.deliveries.failure(self.failure_of_the_map())
@@ -246,41 +189,6 @@ impl Coordinator {
             .map_or(0, |epoch| self.members.epoch().0.saturating_sub(epoch.0).saturating_sub(1))
     }
 
-    fn advance_wave(&mut self, mut wave: Box<Wave>, answer: Answer, now: Duration) {
-        match wave.advance(answer, &self.ledger, &self.members, &mut self.next.write_id, now) {
-            // It is cut short so as to end between two losses, and the save would outlast those.
-            Next::Step(_)
-                if wave.is_partial()
-                    && wave.load().is_some_and(|it| it.is_limited)
-                    && !wave.unsaved().is_empty() =>
-            {
-                self.activity = Activity::AwaitingSave(None, wave.unsaved().clone());
-            }
-            Next::Step(step) => self.start_step(step, Activity::Wave(wave)),
-            Next::Commit(reduced) => {
-                if reduced.until.is_none() {
-                    self.health.suspicion = Default::default();
-                }
-                if let Some(load) = wave.load() {
-                    self.pacing.handle_wave_end(load, reduced.measures.planning, now);
-                }
-                self.handle_wave_result(&reduced, now);
-                let change = Change::Reduced(reduced);
-                match wave.is_partial() {
-                    true => {
-                        self.activity = Activity::AwaitingSave(Some(change), wave.unsaved().clone())
-                    }
-                    false => self.commits.push(change),
-                }
-            }
-            Next::Ranges(plan, starts) => self.start_held_ranges(*plan, starts, now),
-            Next::Stopped(change) => {
-                self.activity = Activity::AwaitingSave(change, wave.unsaved().clone());
-            }
-            Next::AuditFailed(what) => self.halt(audit_failed(what)),
-        }
-    }
-
     /// Takes what any wave has made, before that is committed.
     pub(super) fn handle_wave_result(&mut self, result: &Reduced, now: Duration) {
         self.unread.add(&result.appended, now);
@@ -293,32 +201,13 @@ impl Coordinator {
         }
     }
 
-    /// Whether the remaining tasks must be saved before the next wave, whose reducer may crash a
-    /// node again.
+    /// Whether the remaining tasks must be saved before the next wave. Its reducer may crash a node again. Or it is of
+    /// the last stage, which outlives a loss only if its pairs do.
     pub(super) fn must_save_first(&self, now: Duration) -> bool {
-        self.health.expects_crash(now)
+        let is_last = self.ledger.shape().is_last(Stage::FIRST);
+        (self.health.expects_crash(now) || is_last && self.pacing.are_losses_frequent(now))
             && self.is_map_over()
             && !self.map.scheduler.held().is_empty()
-    }
-
-    /// Whether short waves have fallen behind the map. That then waits, or it would make more than they
-    /// can reduce before it must be saved, which costs storage several times as much. Tasks whose
-    /// group still lacks a straggler wait for that, and not for a wave.
-    pub(super) fn are_waves_behind(&self, now: Duration) -> bool {
-        let is_overdue = |tasks: &RangeSet| {
-            self.pacing.is_overdue(self.map.scheduler.longest_wait(tasks, now), now)
-        };
-        let held = self.map.scheduler.held();
-        if !is_overdue(held) {
-            return false;
-        }
-        let held = match self.pacing.are_teams_short_lived(now) {
-            true => held.clone(),
-            false => held.minus(&self.map.scheduler.homes.tasks(self.ledger.shape())),
-        };
-        let complete = self.complete_groups(Stage::FIRST);
-        let ripe = held.within(&self.ledger.shape().units_of(Stage::FIRST, &complete));
-        complete.len() > 1 && is_overdue(&ripe)
     }
 
     fn longest_wait(&self, now: Duration) -> Option<Duration> {
@@ -381,7 +270,8 @@ impl Coordinator {
             Ok(()) if is_alone && !may_have_passed => self.repair(reported.iter()),
             Ok(()) => {
                 let reported = damage::witnesses(reported, &self.members);
-                self.start_step(Step::Verify { reported, is_costly }, Activity::Verifying(None));
+                let team = self.teams.ask_all(Step::Verify { reported, is_costly }, &self.members);
+                self.activity = Activity::Verifying(team, None);
             }
         }
     }

@@ -138,17 +138,16 @@ impl Coordinator {
 
     /// Starts a delivery if one is due. The ledger must have all earlier ones.
     pub(super) fn start_delivery(&mut self, now: Duration) {
-        let is_in_trouble =
-            matches!(self.activity, Activity::Verifying(_) | Activity::AwaitingEpoch)
-                || self.activity.is_final()
-                || self.health.is_judging(now)
-                || self.health.host_status.objection.is_some();
+        let is_in_trouble = matches!(self.activity, Activity::Verifying(..))
+            || self.activity.is_final()
+            || self.health.is_judging(now)
+            || self.health.host_status.objection.is_some();
         let is_held = self.is_delivery_held() || self.is_output_held();
         if !self.assembly.is_idle()
             || is_in_trouble
             || is_held
             || self.is_stopping()
-            || self.is_epoch_near()
+            || self.leaving_since.is_some()
         {
             return;
         }

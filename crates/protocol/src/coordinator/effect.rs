@@ -75,8 +75,8 @@ pub struct Litter {
     pub files: Vec<String>,
     /// Nodes that have been lost.
     pub nodes: Vec<NodeId>,
-    /// Saves that have been given up.
-    pub saves: Vec<WriteId>,
+    /// The ids of the packs of saves and waves that have been given up.
+    pub packs: Vec<WriteId>,
 }
 
 /// What came of an [`Effect`] after which the epoch goes on.

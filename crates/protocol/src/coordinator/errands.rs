@@ -57,6 +57,8 @@ pub enum Purpose {
 
 /// The unfinished errands of one purpose.
 pub struct Errands {
+    /// How long an attempt is waited for while its node is silent.
+    pub patience: Duration,
     /// By their places in the queue.
     open: BTreeMap<u64, Open>,
     next_place: u64,
@@ -132,6 +134,7 @@ impl Errands {
     pub fn new(purpose: Purpose, is_probed: bool) -> Self {
         let first = (purpose as u64) << 40;
         Self {
+            patience: FALTERING,
             open: BTreeMap::new(),
             next_place: 0,
             attempts: BTreeMap::new(),
@@ -282,7 +285,8 @@ impl Errands {
         self.attempts.retain(|&ticket, attempt| {
             let is_at_work = report.at_work.contains(ticket);
             attempt.is_stuck = report.stuck.contains(ticket);
-            attempt.update(is_at_work, members.rank_of(attempt.node), presence, now);
+            let rank = members.rank_of(attempt.node);
+            attempt.update(is_at_work, rank, (presence, self.patience), now);
             let is_wanted = self.open.contains_key(&attempt.place);
             wanted.extend(is_wanted.then_some(ticket..ticket + 1));
             is_wanted || !attempt.is_lost
@@ -424,11 +428,17 @@ fn weight_of(errand: &Errand) -> u64 {
 
 impl Attempt {
     /// Its node has this `rank`, unless it is gone. A silence is mostly over in a moment.
-    fn update(&mut self, is_at_work: bool, rank: Option<Rank>, presence: &Presence, now: Duration) {
+    fn update(
+        &mut self,
+        is_at_work: bool,
+        rank: Option<Rank>,
+        (presence, patience): (&Presence, Duration),
+        now: Duration,
+    ) {
         let is_silent = rank.is_some_and(|Rank(it)| presence.silent.contains(it.into()));
         self.missing_since = self.missing_since.or(Some(now)).filter(|_| is_silent && !is_at_work);
         self.is_lost = match self.missing_since {
-            Some(since) => self.is_lost || now >= since + FALTERING,
+            Some(since) => self.is_lost || now >= since + patience,
             None => {
                 !is_at_work && (self.is_lost || rank.is_none() || presence.seen >= self.sequence)
             }

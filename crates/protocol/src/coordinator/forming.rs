@@ -6,12 +6,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use logstep_api::Stage;
+use logstep_collective::view::Epoch;
 use logstep_store::ranges::RangeSet;
 
 use super::{
     Coordinator, activity::Activity, map::Room, pacing::CROWDED, placement::Vacancies, wave::Wave,
 };
-use crate::saved::manifest::Manifest;
+use crate::{
+    message::team::Company,
+    saved::{ledger::Ledger, manifest::Manifest},
+};
 
 /// A leader that has led no view before knows nothing of earlier teams. While hosts keep being lost, it has teams only if
 /// some have saved their work within so many epochs, or the job has had hardly more.
@@ -31,19 +35,22 @@ pub struct Candidate {
     pub size: u64,
 }
 
+/// Whether teams have saved their work in the last few epochs, or the job has had hardly more.
+pub fn have_teams_ended_lately(ledger: &Ledger, epoch: Epoch) -> bool {
+    let is_recent = |it: &Manifest| {
+        !it.team_writes.is_empty() && it.id.epoch.0.saturating_add(RECENT_EPOCHS) >= epoch.0
+    };
+    epoch.0 <= 1 + RECENT_EPOCHS || ledger.all_manifests().any(is_recent)
+}
+
 impl Coordinator {
     /// How much of a group's input a node of its home can take, unless no group is to get a home.
     pub(super) fn room_at_home(&self, now: Duration) -> Option<Room> {
-        let Self { members, pacing, teams, ledger, .. } = self;
-        let is_recent = |it: &Manifest| {
-            !it.team_writes.is_empty()
-                && it.id.epoch.0.saturating_add(RECENT_EPOCHS) >= members.epoch().0
-        };
+        let Self { members, pacing, teams, .. } = self;
         let is_promising = || {
             teams.history.has_led
-                || members.epoch().0 <= 1 + RECENT_EPOCHS
+                || pacing.last_team_end.is_some()
                 || !pacing.are_teams_short_lived(now)
-                || ledger.manifests(Stage::FIRST.next()).iter().rev().any(is_recent)
         };
         let input = |memory| pacing.most_for_one_node(members.threads_a_node(), memory, now);
         (teams.are_possible && is_promising()).then(|| Room {
@@ -84,7 +91,7 @@ impl Coordinator {
             && (is_due_for_all && !homeless.is_empty()
                 || self.ledger.shape().stages().skip(1).any(has_later_stage)
                 || self.assembly.has_damage());
-        // A wave of all takes the teams' groups too. If it has most of the work anyway, and two waves in a row might
+        // The team of all takes the teams' groups too. If it has most of the work anyway, and two waves in a row might
         // keep the job waiting or be cut off, they give way to it.
         let gives_way = || {
             2 * homeless.len() >= complete.len()
@@ -180,7 +187,39 @@ impl Coordinator {
         let is_in_trouble = || {
             self.health.is_judging(now) || self.must_save_first(now) || self.health.awaits_a_wave()
         };
-        !(is_ending || has_cut_group() || is_in_trouble())
+        !(is_ending || self.teams.wave_of_all().is_some() || has_cut_group() || is_in_trouble())
+    }
+
+    /// Starts a wave of some `groups`, beside which no other team works.
+    pub(super) fn start_team_of_all(&mut self, stage: Stage, mut groups: RangeSet, now: Duration) {
+        let Self { ledger, pacing, health, .. } = &*self;
+        // A loss costs ranges nothing once they have been shuffled, and they can do without that.
+        let is_last = ledger.shape().is_last(stage);
+        let limit = pacing.limit(stage, ledger, self.futile_epochs(), now).filter(|_| !is_last);
+        if let Some(limit) = limit {
+            groups = limit.groups_to_survey(stage, groups, ledger);
+        }
+        // Only all nodes can show whether a key or a host is at fault.
+        let needs_all = is_last || health.awaits_a_wave() || health.suspicion.is_recurring;
+        let nodes = self.members.nodes() / if needs_all { 1 } else { pacing.team_divisor() };
+        let ranks = RangeSet::from(0..nodes.max(1).into());
+        let is_whole = ranks == self.members.rank_set();
+        let members = match is_whole {
+            true => self.members.clone(),
+            false => self.members.team(&ranks).among_others(),
+        };
+        let pairs = (self.map.scheduler.held(), ledger.manifests(stage));
+        let (mut wave, step) = Wave::start(stage, groups, ledger, pairs, &members, now);
+        if !is_whole && wave.frees_memory() {
+            self.activity = Activity::AwaitingSave(None, wave.unsaved().clone());
+            return;
+        }
+        (wave.limit, wave.group_overhead) = (limit, self.group_overhead);
+        wave.limit_for_saving = pacing.limit_for_saving(stage, members.threads(), ledger);
+        self.commits.handle_wave_start(stage, wave.groups());
+        self.pacing.handle_wave_start(stage, now);
+        self.teams.start((ranks, members, Company::Alone), (wave, step), now);
+        self.activity = Activity::Teams;
     }
 
     fn start_team(&mut self, stage: Stage, groups: RangeSet, ranks: RangeSet, now: Duration) {
@@ -191,10 +230,10 @@ impl Coordinator {
             Wave::start(stage, groups, &self.ledger, pairs, &members.among_others(), now);
         // These keep it from taking too many groups. One that is too large has been given a larger team.
         if wave.groups().len() > 1 {
-            wave = wave.sized_by(self.pacing.team_limit(members.threads(), now), None);
+            wave.limit = self.pacing.team_limit(members.threads(), now);
             wave.limit_for_saving = Some(self.pacing.team_limit_for_saving(members.threads()));
         }
-        self.teams.start((ranks, members), (wave, step), now);
+        self.teams.start((ranks, members, Company::AmongOthers), (wave, step), now);
         self.activity = Activity::Teams;
     }
 }

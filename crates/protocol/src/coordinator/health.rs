@@ -369,15 +369,10 @@ impl Health {
         self.renew(now + ROUND, Cause::LastSave);
     }
 
-    /// Ends the view for work that has answered with a failure. That may have been recorded in an earlier view, and has
-    /// then ended none.
+    /// Ends the epoch for work that has answered with a failure. The next deletes its files, and does it again.
     pub fn renew_for_failed_work(&mut self, now: Duration) {
         self.renew(now + ROUND, Cause::Failure);
-    }
-
-    /// Ends the epoch, and with it a wave that is too long.
-    pub fn renew_for_a_smaller_wave(&mut self, now: Duration) {
-        self.renew(now, Cause::Verdict);
+        self.needs_an_epoch = true;
     }
 
     /// Whether the epoch is about to end, so that nothing is worth starting.
@@ -563,7 +558,11 @@ impl Health {
             }
             _ => None,
         };
-        Renewal { without: self.judge.verdict(members, done), hopeless }
+        let without = self.judge.verdict(members, done);
+        // A first stuck write excludes nobody, and is only to be made again.
+        let is_verdict = matches!(ended, EpochState::Ending { cause: Cause::Verdict, .. });
+        self.needs_an_epoch |= is_verdict && without.is_empty();
+        Renewal { without, hopeless }
     }
 }
 

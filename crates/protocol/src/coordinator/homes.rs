@@ -1,7 +1,7 @@
 //! Dealing by group: all tasks of a group go to the few nodes that it needs, its *home*.
 //!
 //! Those then reduce it as a [team](super::teams), and no other node's loss costs it anything. A group that would need
-//! most nodes is *spread*: its tasks go to whoever asks, and it waits for a wave of all.
+//! most nodes is *spread*: its tasks go to whoever asks, and it waits for the team of all.
 //!
 //! A home grows. Any node that comes to have one of its tasks is part of it, whether by a second attempt, a retry or
 //! a lost leader's deal. A member that is lost or has to spill is made up for, and nodes that would be idle help out.
@@ -218,7 +218,7 @@ impl Homes {
                 // More of its sources may have been listed, or pairs have turned out larger.
                 home.need =
                     need_of(group).filter(|it| it.size > home.need.size).unwrap_or(home.need);
-                // While hosts keep being lost, even a large team is safer than a wave of all.
+                // While hosts keep being lost, even a large team is safer than the team of all.
                 are_short_lived && !home.is_found
                     || home.ranks.len() + home.vacancies() <= members.largest_team()
             });

@@ -7,9 +7,6 @@ use crate::message::record::Halt;
 /// What a host knows and its nodes do not.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostStatus {
-    /// Whether a new epoch is about to open, as when hosts wait to join. It would end any wave that
-    /// the leader started now.
-    pub is_epoch_due: bool,
     /// Whether storage has stopped answering it. If storage answers no host, then what it holds up
     /// is nobody's fault. And if it answers others, membership goes on without this one.
     pub is_storage_stalled: bool,

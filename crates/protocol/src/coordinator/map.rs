@@ -173,6 +173,7 @@ impl Map {
     pub fn handle_claims(&mut self, mut claims: Claims, may_deal: bool, now: Duration) {
         let asked = if may_deal { claims.demand } else { Demand::default() };
         claims.demand = self.throttle.allow(asked, claims.outstanding, claims.stuck);
+        self.throttle.handle_supply(self.scheduler.pending().len(), claims.demand);
         self.scheduler.handle_claims(claims, now);
     }
 

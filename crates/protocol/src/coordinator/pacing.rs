@@ -6,9 +6,6 @@
 //!
 //! Before the last stage, what reducers have done is saved only as their wave ends, so `--save-every` limits those
 //! waves too. One that outlasts it is given up for smaller ones.
-//!
-//! While there is mapping to do, a small wave is left to as few nodes as can reduce it in good time. So
-//! the files grow with the work, and not with hosts times waves.
 
 #[cfg(test)]
 mod tests;
@@ -46,6 +43,9 @@ const FIRST_SLICE_BYTES: u64 = 4 << 20;
 /// Until a wave of a stage has been timed, a limited wave takes one in this many of the bytes that
 /// are left.
 const FIRST_SHARE: u64 = 8;
+
+/// So many more waves of the team of all may be lost than end, before it is halved.
+const LOST_BY_CHANCE: u32 = 2;
 
 /// A new leader's guess is halved each time that so many more epochs have saved nothing.
 const EPOCHS_A_GUESS: u32 = 4;
@@ -87,8 +87,6 @@ pub struct Timings {
     slow: BTreeSet<Stage>,
     /// Of the last wave that ended.
     planning: Duration,
-    /// The bytes that a thread reduced in a second, in the last wave of each stage.
-    rates: BTreeMap<Stage, f64>,
     /// By the bytes of the node that wrote most.
     slices: Timing,
     /// Of teams, through all their stages: the bytes of their first for each thread, and the seconds that they took.
@@ -114,6 +112,10 @@ pub struct Pacing {
     gaps: Option<Gaps>,
     /// When the view began that they are of.
     view_start: Duration,
+    /// How many more waves of the team of all have lately lost a member than have ended.
+    lost_waves: u32,
+    /// When a team last ended its stages. That is the epoch's start, if any has in the last few.
+    pub last_team_end: Option<Duration>,
     /// When this epoch's last wave of the first stage started.
     last_wave: Option<Duration>,
     /// The same for any stage.
@@ -156,6 +158,8 @@ impl Pacing {
             save_every,
             gaps,
             view_start: Duration::ZERO,
+            lost_waves: 0,
+            last_team_end: None,
             last_wave: None,
             wave_start: Duration::ZERO,
             is_behind: false,
@@ -164,27 +168,35 @@ impl Pacing {
         }
     }
 
-    /// Ends the epoch, and with it any slice, and any wave that is `under_way`.
-    pub fn retire(mut self, under_way: Option<Load>, now: Duration) -> Timings {
-        self.cut_off(under_way, now);
+    /// Ends the epoch, and with it any slice.
+    pub fn retire(mut self, now: Duration) -> Timings {
         if let Some((start, bytes)) = self.slice.filter(|it| now - it.0 > self.slice_time(now)) {
             self.times.slices.add_unfinished(bytes, now - start);
         }
         self.times
     }
 
-    /// The same for a view, which is revised into one with these `gaps`. A slice goes on.
-    pub fn handle_revision(&mut self, under_way: Option<Load>, gaps: Option<Gaps>, now: Duration) {
-        self.cut_off(under_way, now);
+    /// Takes the `gaps` of a revised view.
+    pub fn handle_revision(&mut self, gaps: Option<Gaps>, now: Duration) {
         (self.gaps, self.view_start) = (gaps, now);
     }
 
-    fn cut_off(&mut self, under_way: Option<Load>, now: Duration) {
+    /// Takes a wave of the team of all that will never end.
+    pub fn handle_wave_cut_off(&mut self, Load { stage, bytes, .. }: Load, now: Duration) {
         let lasted = now.saturating_sub(self.wave_start);
-        let is_telling = lasted > self.wave_time(now).unwrap_or(EPOCH_COST);
-        if let Some(Load { stage, bytes, .. }) = under_way.filter(|_| is_telling) {
+        if lasted > self.wave_time(now).unwrap_or(EPOCH_COST) {
             self.times.waves.entry(stage).or_default().add_unfinished(bytes, lasted);
         }
+    }
+
+    /// Takes that it has lost a member, of so many `nodes` in all.
+    pub fn handle_lost_member(&mut self, nodes: u32) {
+        self.lost_waves = (self.lost_waves + 1).min(LOST_BY_CHANCE + nodes.max(1).ilog2());
+    }
+
+    /// By what to divide the team of all. Most losses then spare it, though one key may outlast the time between two.
+    pub fn team_divisor(&self) -> u32 {
+        1 << self.lost_waves.saturating_sub(LOST_BY_CHANCE)
     }
 
     pub fn handle_wave_start(&mut self, stage: Stage, now: Duration) {
@@ -206,16 +218,13 @@ impl Pacing {
     /// Takes a wave that has ended, and how long its planning took.
     pub fn handle_wave_end(&mut self, load: Load, planning: Duration, now: Duration) {
         let took = now - self.wave_start;
+        self.lost_waves = self.lost_waves.saturating_sub(1);
         let timing = self.times.waves.entry(load.stage).or_default();
         let was_cut_in_vain =
             load.is_limited && load.bytes < timing.bytes / 4 * 3 && took > timing.took / 8 * 7;
         timing.add(load.bytes, took, load.is_limited);
         let fixed = self.times.fixed.entry(load.stage).or_insert(took);
         *fixed = if was_cut_in_vain { took } else { took.min(*fixed) };
-        let thread_seconds = took.saturating_sub(planning).as_secs_f64() * load.threads as f64;
-        if load.bytes > 0 && thread_seconds > 0.0 {
-            self.times.rates.insert(load.stage, load.bytes as f64 / thread_seconds);
-        }
         (self.times.planning, self.is_behind) = (planning, load.is_limited);
     }
 
@@ -263,7 +272,7 @@ impl Pacing {
         (pairs as f64 / self.times.pairs.value().unwrap_or(1.0)) as u64
     }
 
-    /// How often teams start. They hold up no other node, so it is sooner than a wave of all. A loss then finds
+    /// How often teams start. They hold up no other node, so it is sooner than the team of all. A loss then finds
     /// fewer at work, and their files reach storage evenly.
     pub fn team_period(&self, now: Duration) -> Duration {
         self.calm_or_team_period(now).min(FALTERING)
@@ -314,31 +323,38 @@ impl Pacing {
     /// often, most would be lost before `--save-every` is over, so it is due after half their mean life.
     /// After a crash of all, the time since then stands for that life.
     pub fn is_save_due(&self, waited: Option<Duration>, hosts: usize, now: Duration) -> bool {
-        waited >= Some(self.longest_unsaved(self.share_of_a_gap(1, now), hosts, now))
+        waited >= Some(self.longest_unsaved(self.share_of_a_gap(1, now), Some(hosts), now))
     }
 
-    /// The same for tasks that a team will reduce.
+    /// The same for tasks that a team will reduce. Their pairs are several times as large as its result. So as long
+    /// as some team has ended within a host's life, they are left to run again if their host is lost.
     pub fn is_save_due_at_home(
         &self,
         waited: Option<Duration>,
         hosts: usize,
         now: Duration,
     ) -> bool {
+        let life = self.mean_gap(now).map(|gap| gap.saturating_mul(hosts as u32));
+        let teams_get_on = self.last_team_end.is_some_and(|end| Some(now - end) < life);
+        let hosts = (!teams_get_on).then_some(hosts);
         waited >= Some(self.longest_unsaved(self.share_of_a_teams_life(1, now), hosts, now))
     }
 
     /// For tasks whose wave must fit in this `gap` between losses.
-    fn longest_unsaved(&self, gap: Option<Duration>, hosts: usize, now: Duration) -> Duration {
-        let half_life = self.share_of_a_gap(2, now).map(|it| it.saturating_mul(hosts as u32));
+    fn longest_unsaved(
+        &self,
+        gap: Option<Duration>,
+        hosts: Option<usize>,
+        now: Duration,
+    ) -> Duration {
+        let half_life = self
+            .share_of_a_gap(2, now)
+            .zip(hosts)
+            .map(|(it, hosts)| it.saturating_mul(hosts as u32));
         let SaveLimits { groups, tasks, since_crash, .. } = self.save_every;
         let after_a_crash = since_crash.map(|before| groups.max(before.saturating_add(now) / 2));
         let to_be_cut = gap.map(|gap| groups.max(GAPS_A_GROUP * gap));
         [half_life, after_a_crash, to_be_cut].into_iter().flatten().fold(tasks, Duration::min)
-    }
-
-    /// Whether waves are kept short, and tasks have `waited` for one much longer than they otherwise would.
-    pub fn is_overdue(&self, waited: Option<Duration>, now: Duration) -> bool {
-        self.are_losses_frequent(now) && waited > Some(self.save_every.groups / 3)
     }
 
     /// Gives how much each node is to write in a slice that starts now, among nodes that can each hold
@@ -367,10 +383,11 @@ impl Pacing {
         futile_epochs: u32,
         now: Duration,
     ) -> Option<Limit> {
-        let (planning, half_a_gap) = (self.times.planning, self.share_of_a_gap(2, now)?);
+        let (planning, lives) = (self.times.planning, self.team_divisor());
+        let half_a_gap = self.share_of_a_gap(2, now)?.saturating_mul(lives).min(FOR_EVER);
         // However slow the planning, the rest must be short enough to end before the next loss.
         let worthwhile = (PLANNINGS_A_WAVE * planning).min(planning + half_a_gap);
-        let time = self.wave_time(now)?.max(worthwhile);
+        let time = self.wave_time(now)?.saturating_mul(lives).max(worthwhile);
         // A wave may take as long as its slowest key, however small it is. If that fits, to cut it would only idle threads.
         let fits = |took: &Duration| *took < half_a_gap * 3 / 2;
         let or_longer = |took: Option<Duration>| time.max(took.filter(fits).unwrap_or_default());
@@ -416,14 +433,6 @@ impl Pacing {
         let fixed = self.times.fixed.get(&stage).copied().unwrap_or_default();
         let worthwhile = (PLANNINGS_A_WAVE * self.times.planning).max(2 * fixed);
         (self.save_every.tasks / WAVES_A_SAVE).max(worthwhile).clamp(ROUND, FOR_EVER)
-    }
-
-    /// How much one thread can reduce long before the next wave is due, and before the map ends. That
-    /// is unknown at first, and of no use where losses keep waves short.
-    pub fn bytes_a_thread(&self, stage: Stage, map_left: Duration, now: Duration) -> Option<u64> {
-        let is_calm = self.wave_time(now).is_none_or(|time| time > self.period(now));
-        let rate = self.times.rates.get(&stage).filter(|_| is_calm)?;
-        Some((rate * self.period(now).min(map_left).as_secs_f64() / 2.0) as u64)
     }
 
     fn period(&self, now: Duration) -> Duration {

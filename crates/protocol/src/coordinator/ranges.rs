@@ -1,26 +1,30 @@
-//! The last stage of a job that has several, as ranges of keys that are dealt as [errands](super::errands).
+//! The last stage, as ranges of keys that are dealt as [errands](super::errands).
 //!
 //! ```text
-//!   a wave of all nodes, up to its shuffle --> each node reduces the range that it holds --+--> the stage's record
+//!   the team of all, up to its shuffle ------> each node reduces the range that it holds --+--> the stage's record
 //!                                                         | lost or silent                 |
 //!   or else a survey, by errands ------------> any node reads a range from storage --------+
 //! ```
 //!
-//! All its pairs are on storage, so any node can reduce any keys, and a loss costs only the lost node's range. But
+//! Once its pairs are on storage, any node can reduce any keys, and a loss costs only the lost node's range. But
 //! each range that is read from there costs a seek in every run. So nodes shuffle first, which reads each run once, unless
 //! that has been tried in vain or one of them is silent.
+//!
+//! If it is the job's only stage, its tasks may not be saved yet. They must be before any range is read from storage,
+//! and before any keys are committed ahead of the others, since all keys must come from the same attempts.
 //!
 //! A range has one attempt at a time whose parts count. What that has not reported is dealt again as new ranges.
 //! One that lags races a second attempt at what it has yet to report. From then on, only the first to end has parts that count.
 
 use std::{iter, mem, time::Duration};
 
-use logstep_collective::view::{NodeId, Rank};
+use logstep_api::Stage;
+use logstep_collective::view::NodeId;
 use logstep_store::{
     ranges::RangeSet,
     run::{KeyRange, KeySet, Resolution, Sketch},
 };
-use logstep_timing::FALTERING;
+use logstep_timing::{FALTERING, FOR_EVER};
 
 use super::{
     Coordinator,
@@ -37,9 +41,11 @@ use crate::{
         errand::{Errand, ErrandOrders, ErrandReport, Pairs, RangeErrand},
         orders::{Scope, WriteId},
         splitters::cut,
+        usage::GroupCounters,
     },
     saved::{
         files::{Change, Reduced, SavedPart, WaveMeasures},
+        intake::Intake,
         manifest::{Manifest, Scan},
     },
 };
@@ -80,6 +86,11 @@ pub struct Plan {
     /// Names the packs, and the first manifest. That keeps them.
     pub write_id: WriteId,
     pub measures: WaveMeasures,
+    /// The tasks that the shuffle has read from memory, until the same attempts are saved.
+    pub unsaved: RangeSet,
+    /// What those have read.
+    pub intake: Intake,
+    pub counted: GroupCounters,
 }
 
 struct Round {
@@ -90,6 +101,8 @@ struct Round {
     surveys: Option<Vec<Survey>>,
     /// Those that no record has yet.
     parts: Vec<SavedPart>,
+    /// The errands that are to be dealt again once the tasks are saved.
+    unfinished: Vec<Errand>,
     /// Whether the reducer has been called, in this round or an earlier one.
     has_called: bool,
     has_committed: bool,
@@ -114,12 +127,32 @@ impl Ranges {
         Some(Reducers::Ranges(stage, self.errands.at_work().filter_map(keys).collect()))
     }
 
+    /// See [`Plan::unsaved`].
+    pub fn unsaved(&self) -> Option<&RangeSet> {
+        self.round.as_ref().map(|round| &round.plan.unsaved).filter(|it| !it.is_empty())
+    }
+
+    /// Whether it cannot go on as it should until those are saved. Parts may wait for a `stint`.
+    pub fn needs_a_save(&self, stint: Duration, now: Duration) -> bool {
+        self.round.as_ref().is_some_and(|round| {
+            let has_parts_due = !round.parts.is_empty() && now >= round.last_commit + stint;
+            has_parts_due || !round.unfinished.is_empty() || round.plan.scope.keys.to.is_some()
+        })
+    }
+
     /// In a few words, unless no round is under way.
     pub fn describe(&self, nodes: u32) -> Option<String> {
         let round = self.round.as_ref()?;
         let doing = if round.surveys.is_some() { "planning" } else { "reducing" };
         let (stage, count) = (round.plan.scope.stage.next().0, self.errands.at_work().count());
         Some(format!("{doing} stage {stage} on {count} of {nodes} nodes"))
+    }
+}
+
+impl Plan {
+    /// Whether two calls may have the same keys at once. The reducer of a job's only stage is the user's own.
+    fn may_run_twice(&self) -> bool {
+        self.scope.stage != Stage::FIRST
     }
 }
 
@@ -185,17 +218,20 @@ impl Coordinator {
         if !(is_silent || self.ranges.has_lost_a_shuffle || self.futile_epochs() > 1) {
             return false;
         }
-        let ripe = self
-            .ripe_groups(true)
-            .filter(|it| self.ledger.shape().has_ranges(it.0) && !self.is_delivering());
+        let is_stored = |stage| stage != Stage::FIRST || self.map.scheduler.held().is_empty();
+        let ripe = self.ripe_groups(true).filter(|&(stage, _)| {
+            self.ledger.shape().is_last(stage) && is_stored(stage) && !self.is_delivering()
+        });
         let Some((stage, groups)) = ripe else { return false };
+        self.commits.handle_wave_start(stage, &groups);
         let from = self.ledger.open(stage).map(|(_, key)| key.to_vec()).unwrap_or_default();
         let keys = KeyRange { from, to: None };
         let scope = Scope { stage, groups, keys: keys.clone(), reduced: KeySet::default() };
         let measures = WaveMeasures { nodes: self.members.nodes(), ..WaveMeasures::default() };
         let write_id = self.next.write_id.advance();
-        let mut round =
-            self.open_round(Plan { scope, sketch: Sketch::default(), write_id, measures }, now);
+        let (sketch, unsaved, intake, counted) = Default::default();
+        let plan = Plan { scope, sketch, write_id, measures, unsaved, intake, counted };
+        let mut round = self.open_round(plan, now);
 
         let resolution = resolution_for(&round.manifests, &self.members);
         let surveys = MOST_SURVEYS.min(self.members.nodes().into());
@@ -212,32 +248,34 @@ impl Coordinator {
         true
     }
 
-    /// Has each node reduce the range that a shuffle has brought it. Those have these `starts`.
+    /// Has each node reduce the range that a shuffle has brought it. Those have these `starts`, each with its node.
     pub(super) fn start_held_ranges(
         &mut self,
         plan: Plan,
-        starts: Vec<(Vec<u8>, Rank)>,
+        starts: Vec<(Vec<u8>, Option<NodeId>)>,
         now: Duration,
     ) {
         let (round, stint) = (self.open_round(plan, now), self.pacing.stint(now));
-        let (starts, ranks): (Vec<_>, Vec<_>) = starts.into_iter().unzip();
-        for (place, (keys, rank)) in
-            (0..).zip(iter::zip(with_ends(starts, &round.plan.scope.keys), ranks))
+        let (starts, holders): (Vec<_>, Vec<_>) = starts.into_iter().unzip();
+        for (place, (keys, holder)) in
+            (0..).zip(iter::zip(with_ends(starts, &round.plan.scope.keys), holders))
         {
             let errand = round.errand(keys, place, Pairs::Held, stint);
-            self.ranges.errands.add_for(errand, self.members.node_at(rank));
+            self.ranges.errands.add_for(errand, holder);
         }
         self.ranges.round = Some(round);
     }
 
     fn open_round(&mut self, plan: Plan, now: Duration) -> Box<Round> {
-        self.teams.handle_turn_of_all();
+        self.teams.has_had_turn = false;
+        self.ranges.errands.patience = if plan.may_run_twice() { FALTERING } else { FOR_EVER };
         self.activity = Activity::Ranges;
         Box::new(Round {
             manifests: self.ledger.manifests(plan.scope.stage).to_vec(),
             plan,
             surveys: None,
             parts: Vec::new(),
+            unfinished: Vec::new(),
             has_called: !self.ledger.parts().is_empty(),
             has_committed: false,
             since: now,
@@ -278,24 +316,31 @@ impl Coordinator {
             return self.halt(audit_failed("the parts of a range"));
         }
         match trouble {
-            Some(trouble) => self.give_up_ranges(trouble),
+            Some(trouble) => {
+                self.ranges.errands.recall();
+                self.handle_trouble(trouble, now);
+            }
             None => self.go_on_with_ranges(round, unfinished, now),
         }
     }
 
-    fn give_up_ranges(&mut self, trouble: Answer) {
+    /// Gives up the round under way, none of whose parts has been committed.
+    pub(super) fn abandon_ranges(&mut self) {
+        let Some(round) = self.ranges.round.take() else { return };
+        self.litter.packs.push(round.plan.write_id);
+        self.litter.files.extend(round.parts.iter().flat_map(SavedPart::files).cloned());
         self.ranges.errands.recall();
         self.activity = Activity::Idle;
-        match trouble {
-            Answer::Failed(_) => self.activity = Activity::AwaitingEpoch,
-            Answer::Damaged(damage) => self.handle_damage(&damage, false),
-            Answer::BadGroups(groups) => self.handle_bad_groups(groups),
-            _ => self.halt(audit_failed("the nodes' answers")),
-        }
     }
 
     fn go_on_with_ranges(&mut self, mut round: Box<Round>, unfinished: Vec<Errand>, now: Duration) {
-        for errand in unfinished {
+        if !round.plan.unsaved.is_empty() && self.are_saved_as_read(&round.plan.unsaved) {
+            round.plan.unsaved = RangeSet::default();
+            round.manifests = self.ledger.manifests(round.plan.scope.stage).to_vec();
+        }
+        let is_stored = round.plan.unsaved.is_empty();
+        round.unfinished.extend(unfinished);
+        for errand in Vec::from_iter(round.unfinished.extract_if(.., |_| is_stored)) {
             match errand {
                 Errand::Reduce(RangeErrand {
                     keys,
@@ -315,19 +360,17 @@ impl Coordinator {
             self.take_surveys(&mut round, surveys, now);
         }
         let is_last_round = round.plan.scope.keys.to.is_none();
-        // A job with no pairs at all still calls its reducer once: `wc -l` must print 0.
-        if self.ranges.errands.is_done()
-            && is_last_round
-            && !mem::replace(&mut round.has_called, true)
-        {
-            let errand = round.errand(KeyRange::ALL, 0, Pairs::None, self.pacing.stint(now));
-            self.ranges.errands.add(errand, None);
-        }
-        if self.ranges.errands.is_done() {
-            return self.end_ranges(*round, now);
+        if self.ranges.errands.is_done() && round.unfinished.is_empty() {
+            // A job with no pairs at all still calls its reducer once: `wc -l` must print 0.
+            if is_last_round && !mem::replace(&mut round.has_called, true) {
+                let errand = round.errand(KeyRange::ALL, 0, Pairs::None, self.pacing.stint(now));
+                self.ranges.errands.add(errand, None);
+            } else if is_last_round || is_stored {
+                return self.end_ranges(*round, now);
+            }
         }
         let is_due = self.is_stopping() || now >= round.last_commit + self.pacing.stint(now);
-        if is_due && !round.parts.is_empty() && self.commits.is_settled() {
+        if is_due && is_stored && !round.parts.is_empty() && self.commits.is_settled() {
             let write_id = round.manifest_id(&mut self.next.write_id);
             self.commits.push(Change::Parts { write_id, parts: mem::take(&mut round.parts) });
             round.last_commit = now;
@@ -377,7 +420,7 @@ impl Coordinator {
 
     fn end_ranges(&mut self, mut round: Round, now: Duration) {
         let write_id = round.manifest_id(&mut self.next.write_id);
-        let Round { plan: Plan { scope, measures, .. }, parts, since, .. } = round;
+        let Round { plan: Plan { scope, measures, intake, counted, .. }, parts, since, .. } = round;
         if scope.keys.to.is_none() {
             (self.health.suspicion, self.ranges.has_lost_a_shuffle) = Default::default();
         }
@@ -391,8 +434,8 @@ impl Coordinator {
             saved_runs: <_>::default(),
             appended: Vec::new(),
             parts,
-            intake: <_>::default(),
-            counted: <_>::default(),
+            intake,
+            counted,
             measures: WaveMeasures { reducing: now.saturating_sub(since), ..measures },
         })));
     }
@@ -403,8 +446,9 @@ impl Coordinator {
             return self.ranges.errands.poll_recalls(orders);
         }
         if let Ranges { errands, round: Some(round), may_race, .. } = &mut self.ranges {
+            let may_race = *may_race && round.plan.may_run_twice();
             let second = |errand: &Errand| match errand {
-                Errand::Reduce(it) if !*may_race || it.pairs == Pairs::None => None,
+                Errand::Reduce(it) if !may_race || it.pairs == Pairs::None => None,
                 Errand::Reduce(it) => {
                     Some(round.errand(it.keys.clone(), it.place, Pairs::Stored, it.stint))
                 }

@@ -11,7 +11,8 @@
 //! | Tasks | Nodes claim all that they have, and the rest are dealt again. Homes stay. |
 //! | Failures | Hosts repeat theirs |
 //! | A save | Goes on, and each node answers again |
-//! | Listings, a wave of all nodes | Are begun again |
+//! | Listings | Are begun again |
+//! | Work that needs its tasks saved | Goes on if no node is lost, and no other attempt at those tasks turns up |
 
 use std::{mem, time::Duration};
 
@@ -20,8 +21,13 @@ use logstep_collective::view::View;
 use logstep_store::ranges::RangeSet;
 use logstep_timing::SILENCE;
 
-use super::{Coordinator, Memory, activity::Activity, lost_reducers::Reducers, pacing::Load};
-use crate::{losses::Gaps, members::Members, message::orders::Command, saved::listing::Listing};
+use super::{Coordinator, Memory, activity::Activity, lost_reducers::Reducers};
+use crate::{
+    losses::Gaps,
+    members::Members,
+    message::{orders::Command, report::Claims},
+    saved::listing::Listing,
+};
 
 /// Who knows the listings. A campaign's are megabytes, which are not sent to all nodes at each loss.
 #[derive(Default)]
@@ -41,54 +47,42 @@ impl Informed {
 }
 
 impl Coordinator {
-    /// Whether the next view had better be a revision, if it has the same leader.
-    ///
-    /// Any loss ends a wave of all nodes, and nothing else is at work beside one. A new epoch then deletes its files.
-    pub fn wants_revisions(&self) -> bool {
-        self.can_be_revised()
-            && match &self.activity {
-                // The last stage's wave is only a shuffle, and has no files.
-                Activity::Wave(wave) if self.ledger.shape().has_ranges(wave.stage()) => {
-                    self.teams.are_possible
-                }
-                Activity::Publishing | Activity::Concluding => self.teams.are_possible,
-                Activity::Idle | Activity::Ranges | Activity::Assembling | Activity::Sealing => {
-                    self.teams.are_possible
-                }
-                Activity::Teams => true,
-                _ => false,
-            }
-    }
-
     /// Whether it can go on in a revised view. If not, its host must open an epoch.
     pub fn can_be_revised(&self) -> bool {
         // A job that all its hosts have left goes on if another joins.
         let awaits_its_end = matches!(self.activity, Activity::Halted)
             || self.is_stopping()
-            || self.has_failed_work()
+            || self.health.is_renewing()
+                && (self.is_reducing_alone() || self.assembly.has_failed())
             || self.health.needs_an_epoch();
-        let is_repairing = matches!(self.activity, Activity::Verifying(_))
+        let is_repairing = matches!(self.activity, Activity::Verifying(..))
             || self.commits.has_discard()
             || self.repairs.is_under_way();
         !awaits_its_end && !is_repairing
     }
 
-    /// Whether silent nodes had better be dropped soon. The others have no task left, and what the silent hold would take
-    /// no longer to do again than to wait for.
-    pub fn awaits_only_the_silent(&self, now: Duration) -> bool {
-        let (levels, scheduler) = (self.levels, &self.map.scheduler);
-        let is_recent = || scheduler.longest_wait(scheduler.held(), now) <= Some(2 * SILENCE);
-        levels.silent > 0
-            && levels.outstanding + levels.loading == 0
-            && self.map.is_nearly_done()
-            && matches!(self.activity, Activity::Idle | Activity::Teams)
-            && self.wants_revisions()
-            && is_recent()
+    /// Whether all nodes reduce together.
+    pub(super) fn is_reducing_alone(&self) -> bool {
+        self.teams.wave_of_all().is_some()
+            || matches!(self.activity, Activity::Ranges | Activity::AwaitingSave(..))
     }
 
-    /// Whether a step or an errand has failed, which the next epoch is to do again.
-    pub(super) fn has_failed_work(&self) -> bool {
-        matches!(self.activity, Activity::AwaitingEpoch) || self.assembly.has_failed()
+    /// Whether silent nodes had better be dropped soon, since the others have no task left.
+    pub fn awaits_only_the_silent(&self, now: Duration) -> bool {
+        self.levels.silent > 0
+            && self.levels.outstanding + self.levels.loading == 0
+            && self.map.is_nearly_done()
+            && self.is_loss_cheap(now)
+    }
+
+    /// Whether what any node holds would take no longer to do again than to wait for.
+    pub(super) fn is_loss_cheap(&self, now: Duration) -> bool {
+        let scheduler = &self.map.scheduler;
+        self.teams.are_possible
+            && matches!(self.activity, Activity::Idle | Activity::Teams)
+            && !self.is_reducing_alone()
+            && self.can_be_revised()
+            && scheduler.longest_wait(scheduler.held(), now) <= Some(2 * SILENCE)
     }
 
     /// Goes on in a revised `view`, with these `gaps` between losses. The node has lived for its `age`.
@@ -101,10 +95,18 @@ impl Coordinator {
         assert!(self.can_be_revised(), "a revision would lose track of work");
         let members = Members::of(view);
         let ranks = self.members.renumbering(&members);
+        self.end_view(memory);
+        if self.teams.of_all().is_some_and(|(team, _)| team.lost_to(&members).next().is_some()) {
+            self.pacing.handle_lost_member(members.nodes());
+        }
+        let in_use = self.tasks_in_use();
+        self.in_doubt = if self.are_saved_as_read(&in_use) { RangeSet::default() } else { in_use };
+        if self.members.lost_to(&members).next().is_some() {
+            self.abandon_work_in_doubt(now);
+        }
         self.revise_teams(&ranks, &members, now);
-        let load = self.end_view(memory);
         memory.handle_view(view, age);
-        self.pacing.handle_revision(load, gaps, now);
+        self.pacing.handle_revision(gaps, now);
         self.litter.nodes.extend(self.members.lost_to(&members));
 
         self.health.start_again(memory, &members, now);
@@ -128,26 +130,42 @@ impl Coordinator {
         self.settle();
     }
 
-    /// Ends what all nodes do together, and leaves in `memory` what the next view's losses are held against. Gives the
-    /// load of any wave that it has cut off.
-    pub(super) fn end_view(&mut self, memory: &mut Memory) -> Option<Load> {
+    /// Leaves in `memory` what the next view's losses are held against.
+    pub(super) fn end_view(&mut self, memory: &mut Memory) {
         self.health.retire(memory);
         memory.orphans.handle_epoch_end(self.map.scheduler.dealt());
-        let (load, reducers) = match mem::replace(&mut self.activity, Activity::Idle) {
-            Activity::Wave(wave) => {
-                self.ranges.has_lost_a_shuffle |= self.ledger.shape().has_ranges(wave.stage());
-                (wave.load(), wave.into_reducers().map(|it| Reducers::Wave(it.0, it.1)))
-            }
-            Activity::AwaitingSave(..) => (None, None),
-            goes_on => {
-                self.activity = goes_on;
-                (None, self.ranges.reducers())
-            }
-        };
-        if let Some(reducers) = reducers {
-            memory.lost_reducers.handle_epoch_end(self.members.clone(), reducers);
+        let of_wave = self.teams.of_all().and_then(|(members, wave)| {
+            wave.reducers().map(|(scope, splitters)| (members, Reducers::Wave(scope, splitters)))
+        });
+        let of_ranges = || Some((&self.members, self.ranges.reducers()?));
+        if let Some((members, reducers)) = of_wave.or_else(of_ranges) {
+            memory.lost_reducers.handle_epoch_end(members.clone(), reducers);
         }
-        load
+    }
+
+    /// Whether some `tasks` are saved, and with the very attempts that the work under way has read.
+    pub(super) fn are_saved_as_read(&self, tasks: &RangeSet) -> bool {
+        !self.in_doubt.meets(tasks) && self.ledger.saved_tasks().covers(tasks)
+    }
+
+    /// Looks for a second attempt at a task that is in doubt, until every node has made its `claims` in this view.
+    pub(super) fn settle_doubts(&mut self, claims: &Claims, now: Duration) {
+        let doubted = claims.finished.within(&self.in_doubt);
+        if doubted.meets(&claims.doubled) || doubted.meets(self.map.scheduler.done()) {
+            self.abandon_work_in_doubt(now);
+        } else if self.levels.silent == 0 && !self.levels.has_unheard {
+            self.in_doubt = RangeSet::default();
+        }
+    }
+
+    fn abandon_work_in_doubt(&mut self, now: Duration) {
+        if mem::take(&mut self.in_doubt).meets(&self.tasks_in_use()) {
+            self.dissolve_team_of_all(now);
+            self.abandon_ranges();
+            if matches!(self.activity, Activity::AwaitingSave(..)) {
+                self.activity = Activity::Idle;
+            }
+        }
     }
 
     /// Once all nodes have reported or count as silent, lets the tasks be dealt that none has claimed. Those of teams
@@ -160,7 +178,7 @@ impl Coordinator {
     }
 
     fn tasks_of_teams(&self) -> RangeSet {
-        self.ledger.shape().units_of(Stage::FIRST, &self.teams.groups())
+        self.ledger.shape().units_of(Stage::FIRST, &self.teams.groups()).plus(&self.in_doubt)
     }
 
     /// Tells some `ranks` of `listings` that are committed.

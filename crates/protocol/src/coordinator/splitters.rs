@@ -77,14 +77,6 @@ fn by_group(sketch: &Sketch, group_of: impl Fn(&[u8]) -> u64) -> BTreeMap<u64, S
     groups
 }
 
-/// About as few neighbours among the `reducers` as have over so many `threads`. Neighbours share hosts,
-/// and so packs. The `turn` says which, so that all get their share of the work over time.
-pub fn fewest(reducers: &[(Rank, u16)], threads: u64, turn: usize) -> &[(Rank, u16)] {
-    let least = reducers.iter().map(|&(_, threads)| threads).min().unwrap_or(1);
-    let count = ((threads / u64::from(least)) as usize).saturating_add(1).min(reducers.len());
-    &reducers[turn % (reducers.len() - count + 1)..][..count]
-}
-
 /// The first key of each range from `from` on, with the rank that reduces it. Each of the `reducers`
 /// is a rank and its number of threads.
 pub fn ranges(sketch: &Sketch, from: &[u8], reducers: &[(Rank, u16)]) -> Vec<(Vec<u8>, Rank)> {
@@ -148,13 +140,6 @@ mod tests {
     fn a_few_keys_are_spread_over_the_cluster() {
         assert_eq!(splitters(&[7, 7], 8), [(vec![], 0), (vec![2], 4)]);
         assert_eq!(splitters(&[], 8), [(vec![], 0)]);
-    }
-
-    #[test]
-    fn a_small_wave_takes_a_few_neighbours_in_turn() {
-        let all = Vec::from_iter((0..10).map(|rank| (Rank(rank), 4)));
-        assert_eq!([fewest(&all, 9, 0), fewest(&all, 9, 15)], [&all[..3], &all[7..]]);
-        assert_eq!(fewest(&all, 40, 15), all);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! *Strays*: complete groups that a team could reduce, and that have no home.
 //!
-//! Their tasks were spread, or they were left between two stages. A wave of all nodes is the quickest way to reduce them,
+//! Their tasks were spread, or they were left between two stages. The team of all is the quickest way to reduce them,
 //! but any loss ends that. So while hosts keep being lost, their tasks are saved, and each is given to a
 //! [team](super::teams) that reads its pairs from storage. So is any group whose own team was lost between its stages.
 
@@ -10,10 +10,6 @@ use logstep_api::Stage;
 use logstep_store::ranges::RangeSet;
 
 use super::{Coordinator, activity::Activity, forming::Candidate};
-
-/// After so many epochs that have saved nothing, a group of a later stage is a stray whatever its size. It may be one
-/// long call, for which no wave can be made short enough.
-const FUTILE_EPOCHS: u32 = 2;
 
 impl Coordinator {
     /// Says that the later stages of named groups run a user's commands, which may take hours and read what the first
@@ -41,6 +37,7 @@ impl Coordinator {
             self.map.scheduler.held().meets(&self.ledger.shape().units_of(it.stage, &it.groups))
         };
         matches!(self.activity, Activity::Idle | Activity::Teams)
+            && self.teams.wave_of_all().is_none()
             && self.strays(Stage::FIRST, now).iter().any(is_unsaved)
     }
 
@@ -62,12 +59,10 @@ impl Coordinator {
             return self.side_by_side(stage, &complete);
         }
         let homeless = complete.minus(&self.map.scheduler.homes.groups());
-        let any_will_do = is_later && self.futile_epochs() >= FUTILE_EPOCHS;
         let size_of = self.map.sizes(ledger, &self.members);
         let candidate = |group| {
             let size = size_of(group).filter(|_| are_safer);
-            let size =
-                size.or((are_safer && any_will_do || has_had_team.contains(group)).then_some(1))?;
+            let size = size.or(has_had_team.contains(group).then_some(1))?;
             // A later stage has far fewer pairs, and may be one call.
             let size = teams.least_size(stage, group).max(if is_later { 1 } else { size });
             Some(Candidate { stage, groups: group.into(), home: RangeSet::default(), size })

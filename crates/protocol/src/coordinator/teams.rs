@@ -1,16 +1,18 @@
-//! Teams, side by side: each takes its own groups through every stage that reduces groups apart.
+//! Teams: the nodes that take some groups through their waves, on links of their own.
 //!
 //! ```text
 //!   at home on some nodes --> wave of stage 1 --> wave of stage 2 --> ready --> in a record
 //!             ^                     |                   |
-//!             +--- a lost member ---+-------------------+--- an error --> left to a wave of all nodes
+//!             +--- a lost member ---+-------------------+--- an error --> left to the team of all
 //!                  or too few
 //! ```
 //!
-//! A team's waves are like any other, but it has links of its own, waits for no other node, and no other waits for it. A
-//! lost member costs it the wave under way. The others keep their tasks, and a new team is [formed](super::forming).
-//! Repairs, the cutting of a group and the blame for a failure are all left to waves of all nodes. No team is at
-//! work during one of those, so they judge hosts and keys as if there were no teams.
+//! A team waits for no other node, and no other waits for it. A lost member costs it the wave under way. The others keep
+//! their tasks, and a new team is [formed](super::forming).
+//!
+//! What needs most nodes goes to the *team of all*, as does a job without groups. No other is at work beside that. So
+//! only it may cut a group, and only its errors lead to repairs and to blame. If it keeps losing members, its pairs are
+//! saved, and ever fewer nodes take them from storage.
 
 #[cfg(test)]
 mod tests;
@@ -33,7 +35,7 @@ use crate::{
     message::{
         answer::{Answer, Answers},
         orders::Step,
-        team::{TeamId, TeamOrder, TeamReport, TeamStep},
+        team::{Company, TeamId, TeamOrder, TeamReport, TeamStep},
     },
     saved::{
         files::{Change, Reduced},
@@ -49,11 +51,13 @@ const CUT_OFFS: u32 = 3;
 /// The teams of one epoch.
 #[derive(Default)]
 pub struct Teams {
-    /// Whether the job and the cluster are such that there may be any.
+    /// Whether the job and the cluster are such that there may be any but that of all.
     pub are_possible: bool,
     /// See [`Coordinator::expect_commands`].
     pub expects_commands: bool,
     at_work: BTreeMap<TeamId, Team>,
+    /// The last order for the team of all, while that is between two waves. It keeps its links until another team starts.
+    resting: Option<TeamOrder>,
     /// Results for the next record.
     ready: Vec<Reduced>,
     /// The nodes of their teams.
@@ -95,9 +99,10 @@ struct Team {
     ranks: RangeSet,
     /// The same nodes, by their places in it.
     members: Members,
+    company: Company,
     wave: Wave,
     /// The latest that it has been ordered to take.
-    step: Option<TeamStep>,
+    step: TeamStep,
     since: Duration,
     /// That of its first wave, once the survey has told.
     load: Option<Load>,
@@ -144,9 +149,20 @@ impl Teams {
         self.groups().minus(&late.map(|team| team.wave.groups()).collect())
     }
 
-    /// The nodes that are reducing.
+    /// The nodes that are reducing while others are not.
     pub fn ranks_at_work(&self) -> RangeSet {
-        self.at_work.values().map(|team| &team.ranks).collect()
+        let teams = self.at_work.values().filter(|team| team.company == Company::AmongOthers);
+        teams.map(|team| &team.ranks).collect()
+    }
+
+    /// The members of the team of all and its wave, if it is at work.
+    pub fn of_all(&self) -> Option<(&Members, &Wave)> {
+        let (_, team) = self.at_work.first_key_value()?;
+        (team.company == Company::Alone).then_some((&team.members, &team.wave))
+    }
+
+    pub fn wave_of_all(&self) -> Option<&Wave> {
+        Some(self.of_all()?.1)
     }
 
     /// The nodes whose memory a team's result will soon free.
@@ -165,11 +181,6 @@ impl Teams {
         self.next_sizes.get(&(stage, group)).copied().unwrap_or(1)
     }
 
-    /// All nodes have begun something together.
-    pub fn handle_turn_of_all(&mut self) {
-        self.has_had_turn = false;
-    }
-
     pub fn handle_commit(&mut self) {
         self.committing = Default::default();
     }
@@ -180,6 +191,9 @@ impl Teams {
 
     /// In a few words, unless none is at work.
     pub fn describe(&self, nodes: u32) -> Option<String> {
+        if let Some((members, wave)) = self.of_all() {
+            return Some(wave.describe(members.nodes()));
+        }
         let (teams, count) = (self.at_work.len() as u64, self.ranks_at_work().len());
         let how = match teams {
             0 => return None,
@@ -200,30 +214,54 @@ impl Teams {
         self.history.given_up().plus(&self.failed)
     }
 
-    /// Orders the first `step` of a new team's `wave`.
+    /// Orders the first `step` of a team's `wave`.
     pub fn start(
         &mut self,
-        (ranks, members): (RangeSet, Members),
+        (ranks, members, company): (RangeSet, Members, Company),
         (wave, step): (Wave, Step),
         now: Duration,
     ) {
+        let resting = self.resting.take_if(|it| (it.company, &it.ranks) == (company, &ranks));
+        let (id, taken) = match resting {
+            Some(TeamOrder { team, step: Some(last), .. }) => (team, last.serial),
+            _ => (self.next_id(), 0),
+        };
+        self.has_had_turn &= company == Company::AmongOthers;
+        let (step, load, results) = (TeamStep { serial: taken + 1, step }, None, Vec::new());
+        let team = Team { ranks, members, company, wave, step, since: now, load, results };
+        self.orders.push(team.order(id));
+        self.at_work.insert(id, team);
+    }
+
+    /// Orders a `step` of all `members` that belongs to no wave, and gives the team that answers it.
+    pub fn ask_all(&mut self, step: Step, members: &Members) -> TeamId {
+        let (team, step) = (self.next_id(), Some(TeamStep { serial: 1, step }));
+        let (ranks, company) = (members.rank_set(), Company::Alone);
+        self.orders.push(TeamOrder { team, ranks, company, step });
+        self.has_had_turn = false;
+        team
+    }
+
+    fn next_id(&mut self) -> TeamId {
+        self.end_rest();
         self.last_id.0 += 1;
-        let team =
-            Team { ranks, members, wave, step: None, since: now, load: None, results: Vec::new() };
-        self.order(self.last_id, team, step);
+        self.last_id
+    }
+
+    fn end_rest(&mut self) {
+        self.orders.extend(self.resting.take().map(|order| TeamOrder { step: None, ..order }));
     }
 
     fn order(&mut self, id: TeamId, mut team: Team, step: Step) {
-        let serial = team.step.as_ref().map_or(0, |it| it.serial) + 1;
-        team.step = Some(TeamStep { serial, step });
+        team.step = TeamStep { serial: team.step.serial + 1, step };
         self.orders.push(team.order(id));
         self.at_work.insert(id, team);
     }
 
     /// Keeps what a team has made, and has its members close their links.
     fn disband(&mut self, id: TeamId, team: Team, now: Duration) {
+        self.orders.push(TeamOrder { step: None, ..team.order(id) });
         self.make_ready(&team.ranks, team.results, now);
-        self.orders.push(TeamOrder { team: id, ranks: team.ranks, step: None });
     }
 
     fn make_ready(&mut self, ranks: &RangeSet, results: Vec<Reduced>, now: Duration) {
@@ -239,7 +277,8 @@ impl Teams {
 
 impl Team {
     fn order(&self, id: TeamId) -> TeamOrder {
-        TeamOrder { team: id, ranks: self.ranks.clone(), step: self.step.clone() }
+        let (ranks, step) = (self.ranks.clone(), Some(self.step.clone()));
+        TeamOrder { team: id, ranks, company: self.company, step }
     }
 }
 
@@ -247,31 +286,62 @@ impl Coordinator {
     /// Takes what nodes say of their teams.
     pub(super) fn handle_team_report(&mut self, report: TeamReport, now: Duration) {
         for id in report.broken {
-            let Some(team) = self.teams.at_work.remove(&id) else { continue };
-            self.cut_off(&team, now);
-            self.teams.disband(id, team, now);
+            self.dissolve(id, now);
         }
         for (step, answers) in report.answers {
-            if matches!(self.activity, Activity::Teams) {
-                self.handle_team_answers(step, answers, now);
+            match self.activity {
+                Activity::Teams => self.handle_team_answers(step, answers, now),
+                _ => self.handle_opinions(step.0, answers, now),
             }
+        }
+    }
+
+    /// Ends a team before its time.
+    fn dissolve(&mut self, id: TeamId, now: Duration) {
+        if let Some(team) = self.teams.at_work.remove(&id) {
+            self.cut_off(&team, now);
+            self.teams.disband(id, team, now);
+        } else if self.teams.resting.as_ref().is_some_and(|it| it.team == id) {
+            self.teams.end_rest();
+        }
+    }
+
+    /// The same for the team of all, if it is at work.
+    pub(super) fn dissolve_team_of_all(&mut self, now: Duration) {
+        if self.teams.wave_of_all().is_some() {
+            self.dissolve(self.teams.last_id, now);
+        }
+    }
+
+    /// Has a wave whose reducers outlast `--save-every` make way for smaller ones.
+    pub(super) fn end_a_late_wave(&mut self, now: Duration) {
+        let wave = self.teams.wave_of_all();
+        if let Some((load, time)) = wave.and_then(|it| it.load().zip(it.needless_time(now)))
+            && self.levels.silent == 0
+            && !self.is_stopping()
+            && self.pacing.give_up_if_late(load, time)
+        {
+            self.dissolve_team_of_all(now);
         }
     }
 
     /// Takes answers to a team's step, and goes on once all its members have answered.
     fn handle_team_answers(&mut self, (id, serial): (TeamId, u32), more: Answers, now: Duration) {
         let Some(mut team) = self.teams.at_work.remove(&id) else { return };
-        let is_awaited = team.step.as_ref().is_some_and(|it| it.serial == serial);
-        Answers::add(&mut team.wave.answers, is_awaited.then_some(more), now.as_nanos() as u64);
-        // The others may wait in vain for one that has failed.
-        let is_over = |it: &mut Answers| {
-            it.nodes >= team.members.nodes() || matches!(it.sum, Answer::Failed(_))
-        };
-        let Some(Answers { sum, .. }) = team.wave.answers.take_if(is_over) else {
+        let more = (team.step.serial == serial).then_some(more);
+        Answers::add(&mut team.wave.answers, more, now.as_nanos() as u64);
+        let Some(sum) = Answers::take_if_over(&mut team.wave.answers, team.members.nodes()) else {
             self.teams.at_work.insert(id, team);
             return;
         };
+        let is_alone = team.company == Company::Alone;
         let next = match sum {
+            // Its members go on for now, since the judge must hear if they fail too.
+            Answer::Failed(_) if is_alone => return self.handle_trouble(sum, now),
+            Answer::Damaged(_) | Answer::BadGroups(_) if is_alone => {
+                self.teams.disband(id, team, now);
+                return self.handle_trouble(sum, now);
+            }
             Answer::BadGroups(groups) => {
                 self.handle_bad_groups(groups);
                 return self.teams.disband(id, team, now);
@@ -283,12 +353,42 @@ impl Coordinator {
         };
         team.load = team.load.or(team.wave.load());
         match next {
-            Next::Step(_) if team.wave.is_partial() => self.widen(id, team, now),
-            Next::Step(step) => self.teams.order(id, team, step),
-            Next::Stopped(_) | Next::Ranges(..) => self.give_up(id, team, now),
-            Next::Commit(result) => self.go_on(id, team, *result, now),
             Next::AuditFailed(what) => self.halt(audit_failed(what)),
+            Next::Step(_) if team.wave.is_partial() && !is_alone => self.widen(id, team, now),
+            Next::Step(step) if !team.wave.must_await_a_save() => self.teams.order(id, team, step),
+            Next::Step(_) => {
+                self.activity = Activity::AwaitingSave(None, team.wave.unsaved().clone());
+                self.teams.disband(id, team, now);
+            }
+            Next::Commit(result) if !is_alone => self.go_on(id, team, *result, now),
+            Next::Commit(result) => {
+                self.commit_alone(&team.wave, result, now);
+                self.teams.resting = Some(team.order(id));
+            }
+            Next::Ranges(plan, starts) => {
+                let holder = |(key, place)| (key, team.members.node_at(place));
+                self.start_held_ranges(*plan, starts.into_iter().map(holder).collect(), now);
+                self.teams.resting = Some(team.order(id));
+            }
         }
+    }
+
+    /// Has the next record take the `result` of the team of all. That of part of a group waits for its tasks.
+    fn commit_alone(&mut self, wave: &Wave, result: Box<Reduced>, now: Duration) {
+        if result.until.is_none() {
+            self.health.suspicion = Default::default();
+        }
+        if let Some(load) = wave.load() {
+            self.pacing.handle_wave_end(load, result.measures.planning, now);
+        }
+        self.handle_wave_result(&result, now);
+        let change = Change::Reduced(result);
+        self.activity = if wave.is_partial() {
+            Activity::AwaitingSave(Some(change), wave.unsaved().clone())
+        } else {
+            self.commits.push(change);
+            Activity::Idle
+        };
     }
 
     /// Takes the `result` of a team's wave, and starts its next unless that was the last.
@@ -308,6 +408,7 @@ impl Coordinator {
             (team.wave, step) = Wave::start(stage, groups, &self.ledger, pairs, &team.members, now);
             self.teams.order(id, team, step);
         } else {
+            self.pacing.last_team_end = Some(now);
             if let Some(load) = team.load.filter(|load| load.stage == Stage::FIRST) {
                 let alone = (team.members.nodes() == 1).then_some(load);
                 self.pacing.handle_team_end(alone, now - team.since);
@@ -382,7 +483,7 @@ impl Coordinator {
         let ready = ranks.of_all(&self.teams.ready_ranks);
         self.teams.has_results_of_the_lost |= ready.len() < self.teams.ready_ranks.len();
         self.teams.ready_ranks = ready;
-        self.teams.orders.clear();
+        (self.teams.orders, self.teams.resting) = Default::default();
         for (id, mut team) in mem::take(&mut self.teams.at_work) {
             let kept = ranks.of_all(&team.ranks);
             let is_whole = next.nodes_at(&kept).eq(team.members.node_ids());
@@ -405,8 +506,17 @@ impl Coordinator {
 
     /// Learns from a team that will never end.
     fn cut_off(&mut self, team: &Team, now: Duration) {
-        self.note_unfinished(team);
         self.litter.files.extend(team.wave.files());
+        if team.company == Company::Alone {
+            self.litter.packs.extend(team.wave.write_id());
+            // If the only stage's shuffle has failed or stalled, only another can show which host is at fault.
+            let stage = team.wave.stage();
+            self.ranges.has_lost_a_shuffle |= self.ledger.shape().is_last(stage)
+                && !(stage == Stage::FIRST && self.health.is_renewing());
+            team.wave.load().into_iter().for_each(|it| self.pacing.handle_wave_cut_off(it, now));
+            return;
+        }
+        self.note_unfinished(team);
         // One that has yet to be surveyed says nothing of its groups, and a silent one nothing of its speed.
         let Some(load) = team.load else { return };
         let is_telling = team.members.nodes() == 1 && !self.teams.silent.meets(&team.ranks);

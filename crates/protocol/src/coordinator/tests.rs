@@ -21,6 +21,7 @@ use crate::{
         health::{Attempt, Cause, HealthReport, Milestone, Origin, Work},
         orders::{AssemblyOp, Parcel, Supply},
         report::{Claims, Demand},
+        team::{TeamId, TeamReport},
     },
     saved::{
         files::{Content, SavedRuns},
@@ -37,6 +38,8 @@ struct Bench {
     coordinator: Coordinator,
     now: Duration,
     last_save: WriteId,
+    /// The team and the serial number of the last step.
+    last_step: (TeamId, u32),
 }
 
 impl Bench {
@@ -49,20 +52,7 @@ impl Bench {
     }
 
     fn of(shape: Shape, hosts: u8) -> Self {
-        let host = |number: u8| {
-            let (id, address) = (HostId(number.into()), ([127, 0, 0, number], 1).into());
-            let nodes = vec![Node { serial: 0, port: 2 }];
-            Host {
-                id,
-                address,
-                build: Default::default(),
-                mounts: Default::default(),
-                threads: 1,
-                memory_bytes: 1 << 20,
-                nodes,
-            }
-        };
-        let view = View::new(Epoch(1), (1..=hosts).map(host).collect());
+        let view = view_of(hosts);
         let settings = Settings {
             save_every: SAVE_EVERY.into(),
             keep_going: false,
@@ -71,7 +61,12 @@ impl Bench {
         };
         let startup = Startup::new(&view, &mut Memory::default(), None);
         let coordinator = Coordinator::new(startup, Ledger::new(1, shape), settings);
-        Self { coordinator, now: Duration::ZERO, last_save: WriteId::default() }
+        Self {
+            coordinator,
+            now: Duration::ZERO,
+            last_save: WriteId::default(),
+            last_step: <_>::default(),
+        }
     }
 
     /// A job of one stage, whose committer is making the output's folder. A save is still under way.
@@ -100,7 +95,13 @@ impl Bench {
 
     fn tick_as_it_is(&mut self, report: Report) -> Orders {
         self.coordinator.handle_report(report, self.now);
-        self.coordinator.poll_orders(self.now)
+        let orders = self.coordinator.poll_orders(self.now);
+        for command in &orders.commands {
+            let Command::Teams(orders) = command else { continue };
+            let steps = orders.iter().filter_map(|it| Some((it.team, it.step.as_ref()?.serial)));
+            self.last_step = steps.last().unwrap_or(self.last_step);
+        }
+        orders
     }
 
     fn claim(&mut self, claims: Claims) -> Orders {
@@ -111,20 +112,29 @@ impl Bench {
         self.claim(Claims { finished: tasks.into(), ..Claims::default() })
     }
 
-    fn answer_step(&mut self, answer: Answer) -> Orders {
-        self.tick(Report { step: Some(Answers::one(answer)), ..Report::default() })
+    /// Has all nodes give this answer between them.
+    fn answer_step(&mut self, sum: Answer) -> Orders {
+        let answers = Answers { nodes: self.coordinator.members.nodes(), sum };
+        let teams = TeamReport { answers: [(self.last_step, answers)].into(), broken: Vec::new() };
+        self.tick(Report { teams, ..Report::default() })
     }
 
-    /// Answers a wave's steps after its survey.
+    /// Answers a wave's steps after its survey, and in the last stage its errands.
     fn finish_wave(&mut self) {
+        let reduced = || {
+            let (saved_runs, fragments, parts, has_more) = Default::default();
+            Answer::Reduced { saved_runs, fragments, parts, has_more }
+        };
         self.answer_step(sampled());
-        self.answer_step(Answer::Shuffled(Shuffled::default()));
-        self.answer_step(Answer::Reduced {
-            has_more: false,
-            saved_runs: SavedRuns::default(),
-            fragments: Vec::new(),
-            parts: Vec::new(),
-        });
+        let mut dealt = errands_in(self.answer_step(Answer::Shuffled(Shuffled::default())));
+        if dealt.is_empty() {
+            self.answer_step(reduced());
+        }
+        while !dealt.is_empty() {
+            let answers = dealt.iter().map(|(_, it)| (it.ticket, reduced())).collect();
+            let errands = ErrandReport { answers, ..ErrandReport::default() };
+            dealt = errands_in(self.tick(Report { errands, ..Report::default() }));
+        }
     }
 
     fn effect(&mut self) -> Option<Effect> {
@@ -168,6 +178,20 @@ impl Bench {
             other => panic!("{other:?}"),
         }
     }
+}
+
+/// So many hosts, of one small node each.
+fn view_of(hosts: u8) -> View {
+    let host = |number: u8| Host {
+        id: HostId(number.into()),
+        address: ([127, 0, 0, number], 1).into(),
+        build: Default::default(),
+        mounts: Default::default(),
+        threads: 1,
+        memory_bytes: 1 << 20,
+        nodes: vec![Node { serial: 0, port: 2 }],
+    };
+    View::new(Epoch(1), (1..=hosts).map(host).collect())
 }
 
 fn errands_in(orders: Orders) -> Vec<(Rank, Dealt)> {
@@ -316,7 +340,7 @@ fn full_nodes_wait_for_a_wave_even_if_all_its_groups_are_saved() {
     bench.commit();
     bench.now += SAVE_EVERY;
     let orders = bench.tick(Report::default());
-    assert!(orders.commands.iter().any(|it| matches!(it, Command::Step(_))));
+    assert!(orders.commands.iter().any(|it| matches!(it, Command::Teams(_))));
     assert!(orders.assignment.pace.relief_due && !bench.coordinator.is_relief_due());
 }
 

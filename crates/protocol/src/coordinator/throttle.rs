@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use logstep_timing::{CONGESTED, LOCAL_REQUEST, LOOK_OFTEN, OVERDUE};
+use logstep_timing::{CONGESTED, LOCAL_REQUEST, LOOK_OFTEN, OVERDUE, ROUND};
 
 use crate::message::report::Demand;
 
@@ -22,6 +22,10 @@ const LEAST_TASKS: f64 = 12.0;
 /// gets through its round trips between two losses.
 const LEAST_TASKS_IN_A_HURRY: f64 = 3.0;
 
+/// What a cut leaves of the window: at most, and at least.
+const GENTLE_CUT: f64 = 0.9;
+const DEEPEST_CUT: f64 = 0.6;
+
 /// Limits how many tasks may be running or queued at once. That limit is the *window*.
 pub struct Throttle {
     window: f64,
@@ -31,6 +35,8 @@ pub struct Throttle {
     binding: bool,
     last_cut: Option<Duration>,
     last_delay: Duration,
+    /// Since when no probe has been answered in time.
+    slow_since: Option<Duration>,
 }
 
 impl Throttle {
@@ -40,7 +46,8 @@ impl Throttle {
         let window =
             left.unwrap_or((FIRST_BURST_BYTES as f64 / task_bytes as f64).max(LEAST_TASKS));
         let last_cut = left.map(|_| Duration::ZERO);
-        Self { window, outstanding: 0, binding: false, last_cut, last_delay: Duration::ZERO }
+        let (outstanding, binding, last_delay, slow_since) = Default::default();
+        Self { window, outstanding, binding, last_cut, last_delay, slow_since }
     }
 
     /// Ends the epoch, and gives the window if storage has been congested lately.
@@ -53,10 +60,17 @@ impl Throttle {
         self.last_delay = delay;
         let strain = delay.div_duration_f64(CONGESTED);
         let calm = self.last_cut.map_or(Duration::MAX, |cut| now.saturating_sub(cut));
-        if strain > 1.0 && calm >= LOOK_OFTEN {
+        let was_slow = self.slow_since.take();
+        self.slow_since = (strain > 1.0).then(|| was_slow.unwrap_or(now.saturating_sub(delay)));
+        // A lost packet makes one request late, and by how much says nothing of the queue.
+        let cut = self.slow_since.and_then(|since| match now >= since + ROUND {
+            true => Some(strain.recip().clamp(DEEPEST_CUT, GENTLE_CUT)),
+            false => was_slow.is_none().then_some(GENTLE_CUT),
+        });
+        if let Some(cut) = cut.filter(|_| calm >= LOOK_OFTEN) {
             let in_use = self.window.min(self.outstanding as f64);
             let least = if is_hurried { LEAST_TASKS_IN_A_HURRY } else { LEAST_TASKS };
-            self.window = (in_use * strain.recip().clamp(0.6, 0.9)).max(least);
+            self.window = (in_use * cut).max(least);
             self.last_cut = Some(now);
         } else if delay < LOCAL_REQUEST {
             // There is no server to protect.
@@ -81,6 +95,12 @@ impl Throttle {
         self.binding |= now < asked.now || ahead < asked.ahead;
         self.outstanding = outstanding.saturating_add(now + ahead);
         Demand { now, ahead }
+    }
+
+    /// Takes how many tasks there are for the demand that it has just `allowed`. A window that they do not fill has not been
+    /// tried, and must not grow: a server that is quick while sources are being listed may still be swamped by their tasks.
+    pub fn handle_supply(&mut self, tasks: u64, allowed: Demand) {
+        self.binding &= tasks > allowed.now + allowed.ahead;
     }
 
     /// How many of these threads the window can keep busy.
@@ -123,6 +143,35 @@ mod tests {
     fn a_slow_server_is_kept_busy_with_a_short_queue() {
         let (rate, worst) = settle(100.0);
         assert!(rate > 90.0 && worst < Duration::from_secs(2), "{rate} {worst:?}");
+    }
+
+    #[test]
+    fn a_late_answer_costs_a_tenth_of_the_window_and_a_lasting_delay_far_more() {
+        let window_after = |delays: &[u32]| {
+            let mut throttle = Throttle::new(0, Some(1000.0));
+            throttle.allow(Demand { now: 1000, ahead: 0 }, 0, 0);
+            for (tick, &delay) in (10..).zip(delays) {
+                throttle.handle_delay(delay * CONGESTED / 2, false, tick * CONGESTED);
+            }
+            throttle.limit(1000)
+        };
+        assert_eq!(window_after(&[3, 5, 7, 8]), 900);
+        assert!(window_after(&[5; 10]) < 400);
+    }
+
+    #[test]
+    fn the_window_grows_only_while_there_are_tasks_to_fill_it() {
+        let window_after = |tasks| {
+            let mut throttle = Throttle::new(1 << 20, None);
+            for tick in 0..10 {
+                let allowed = throttle.allow(Demand { now: 8000, ahead: 0 }, 0, 0);
+                throttle.handle_supply(tasks, allowed);
+                throttle.handle_delay(CONGESTED / 20, false, tick * CONGESTED);
+            }
+            throttle.limit(8000)
+        };
+        assert_eq!(window_after(20), 64);
+        assert!(window_after(10_000) > 1000);
     }
 
     #[test]

@@ -54,7 +54,8 @@ fn keys_reduced(keys: u64, key_time: Duration, is_leader_lost: bool) -> u64 {
             (left, futile) = (left - bytes, 0);
         };
         futile += 1;
-        times = if is_leader_lost { Timings::default() } else { pacing.retire(Some(cut_off), GAP) };
+        pacing.handle_wave_cut_off(cut_off, GAP);
+        times = if is_leader_lost { Timings::default() } else { pacing.retire(GAP) };
     }
     keys - left
 }
@@ -79,7 +80,7 @@ fn keys_that_take_half_of_the_gap_still_keep_all_threads_busy() {
     assert_gets_on(50_000, GAP / 2);
 }
 
-/// One of the README's known issues.
+/// One of the README's known issues. The team of all outlives other losses, as the simulator's `SlowChain` shows.
 #[test]
 #[should_panic(expected = "0 of")]
 fn keys_that_outlast_the_gap_are_reduced_on_the_hosts_that_stay() {
@@ -97,23 +98,13 @@ fn a_survey_covers_only_a_few_more_groups_than_its_wave_can_take() {
     assert_eq!(surveyed(Limit::Bytes(800)), (100..1000).into());
 }
 
+/// Its limit is ten bytes, among a million keys of one byte.
 #[test]
 fn a_wave_may_be_far_smaller_than_one_sample_of_its_survey() {
-    assert_ten_bytes_come_to(10, 0);
-}
-
-#[test]
-fn but_it_may_be_told_to_take_a_key_for_each_thread() {
-    assert_ten_bytes_come_to(THREADS, THREADS);
-}
-
-/// Plans a wave among a million keys of one byte.
-#[track_caller]
-fn assert_ten_bytes_come_to(keys: u64, least_keys: u64) {
     let plan = Plan { stages: 2, ..Plan::new(1) };
     let (ledger, members) =
         (Ledger::new(1, Shape::of(&plan).unwrap()), Members::for_test(1, [(0, 1)]));
-    let (wave, _) = Wave::start(
+    let (mut wave, _) = Wave::start(
         STAGE,
         0.into(),
         &ledger,
@@ -121,8 +112,7 @@ fn assert_ten_bytes_come_to(keys: u64, least_keys: u64) {
         &members,
         Duration::ZERO,
     );
-    let mut wave = wave.sized_by(Some(Limit::Bytes(10)), None);
-    wave.least_keys = least_keys;
+    wave.limit = Some(Limit::Bytes(10));
     let mut answer =
         |answer| match wave.advance(answer, &ledger, &members, &mut <_>::default(), Duration::ZERO)
         {
@@ -134,9 +124,9 @@ fn assert_ten_bytes_come_to(keys: u64, least_keys: u64) {
     };
     let survey = Survey { sketch: every(1000), room: 1 << 30, ..Survey::default() };
     let (end, resolution) = answer(Answer::Surveyed(survey)).unwrap();
-    assert_eq!(end, (1000 * least_keys.max(1)).to_be_bytes());
+    assert_eq!(end, 1000u64.to_be_bytes());
     let (end, _) = answer(Answer::Sampled(every(1), resolution)).expect("it is too large");
-    assert_eq!(end, keys.to_be_bytes());
+    assert_eq!(end, 10u64.to_be_bytes());
     let few = every(1).filter(|key| key < &end[..]);
     assert!(answer(Answer::Sampled(few, resolution)).is_none());
 }

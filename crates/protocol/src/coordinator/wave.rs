@@ -1,16 +1,15 @@
 //! One wave: as many keys as its members' memory holds, taken from survey to reduced.
 //!
-//! Those are all nodes, or a [team](super::teams). Every one answers each step before the next begins:
+//! Those are a [team](super::teams). Every one answers each step before the next begins:
 //!
 //! 1. *Survey*: nodes find their pairs and sketch them coarsely. The leader takes the keys that fit.
 //! 2. *Sample*: they sketch those keys finely. The leader cuts them into ranges. If they are still too many
 //!    to reduce between two losses, it takes fewer and has those sampled.
 //! 3. *Shuffle*: each pair goes to the node of its range.
-//! 4. *Reduce*: the job's reducers run, and their parts or pairs are made durable. In the last stage, a long
-//!    reduce has its parts committed as it goes, and a later wave passes over their keys.
+//! 4. *Reduce*: the job's reducers run, and the next stage's pairs are made durable.
 //! 5. *Write*, only if several nodes have [appended](crate::appended) to one file: that is written.
 //!
-//! The last of several stages ends its waves with the shuffle, and has [its ranges](super::ranges) dealt as errands.
+//! The last stage ends its waves with the shuffle, and has [its ranges](super::ranges) dealt as errands.
 
 use std::{iter, mem, time::Duration};
 
@@ -20,7 +19,6 @@ use logstep_store::{
     ranges::RangeSet,
     run::{KeySet, Resolution, Sketch},
 };
-use logstep_timing::FOR_EVER;
 
 use super::{
     pacing::{Limit, Load},
@@ -37,7 +35,7 @@ use crate::{
         usage::GroupCounters,
     },
     saved::{
-        files::{Change, Reduced, SavedPart, WaveMeasures},
+        files::{Reduced, WaveMeasures},
         intake::Intake,
         ledger::Ledger,
         manifest::{Manifest, Scan},
@@ -61,27 +59,18 @@ pub struct Wave {
     pub answers: Option<Answers>,
     /// What reducing each group of the first stage costs beyond its bytes.
     pub group_overhead: u64,
-    /// What keeps it within `--save-every`, unless it is of the last stage.
+    /// What keeps it within `--save-every`.
     pub limit_for_saving: Option<Limit>,
-    /// If it is: how long a call may go on, and how long finished parts wait for their commit.
-    pub stint: Duration,
-    /// Whatever its limit, it takes so many keys. A smaller one would end no sooner.
-    pub least_keys: u64,
-    /// When it last had some of its parts committed.
-    last_early_commit: Option<Duration>,
+    /// What keeps it within the time that its team is likely to last.
+    pub limit: Option<Limit>,
     /// Whether a far smaller wave would still keep all threads busy.
     is_divisible: bool,
     step: Kind,
     scope: Scope,
     /// Whether it covers only part of a group. That may be the group's last part.
     partial: bool,
-    limit: Option<Limit>,
-    /// What each reducing thread should get, if that spares some nodes.
-    bytes_a_thread: Option<u64>,
     /// Once the survey has told.
     load: Option<Load>,
-    /// The nodes that reduce it, if that is only a few of them.
-    chosen: Option<Vec<(Rank, u16)>>,
     /// The key at which the next wave goes on, if this one ends within a group.
     until: Option<Vec<u8>>,
     unsaved: RangeSet,
@@ -100,8 +89,6 @@ pub enum Next {
     Commit(Box<Reduced>),
     /// The nodes hold the ranges with these starts, and reduce them as errands.
     Ranges(Box<Plan>, Vec<(Vec<u8>, Rank)>),
-    /// The job is stopping, and its reducers have come only so far.
-    Stopped(Option<Change>),
     AuditFailed(&'static str),
 }
 
@@ -166,17 +153,12 @@ impl Wave {
                 answers: None,
                 group_overhead: 0,
                 limit_for_saving: None,
-                stint: FOR_EVER,
-                least_keys: 0,
-                last_early_commit: None,
                 is_divisible: false,
                 step: Kind::Survey,
                 scope,
                 partial: false,
                 limit: None,
-                bytes_a_thread: None,
                 load: None,
-                chosen: None,
                 until: None,
                 unsaved,
                 intake: Intake::default(),
@@ -187,16 +169,6 @@ impl Wave {
             },
             step,
         )
-    }
-
-    /// Limits the wave to less than memory allows, and to as few nodes as it needs.
-    pub fn sized_by(self, limit: Option<Limit>, bytes_a_thread: Option<u64>) -> Self {
-        Self { limit, bytes_a_thread, ..self }
-    }
-
-    /// Whether a node reduces it while others only map, so that its tasks are bound to be slower.
-    pub fn burdens(&self, rank: Rank) -> bool {
-        self.chosen.as_ref().is_some_and(|it| it.binary_search_by_key(&rank, |it| it.0).is_ok())
     }
 
     pub fn load(&self) -> Option<Load> {
@@ -221,6 +193,11 @@ impl Wave {
         &self.unsaved
     }
 
+    /// Whether it is cut short so as to end between two losses, which the save of its tasks would outlast.
+    pub fn must_await_a_save(&self) -> bool {
+        self.partial && self.load.is_some_and(|it| it.is_limited) && !self.unsaved.is_empty()
+    }
+
     pub fn frees_memory(&self) -> bool {
         !self.unsaved.is_empty()
     }
@@ -235,9 +212,9 @@ impl Wave {
     }
 
     /// Who has which of its keys, if its reducers are running.
-    pub fn into_reducers(self) -> Option<(Scope, Splitters)> {
-        let Kind::Reduce(splitters, _) = self.step else { return None };
-        Some((self.scope, splitters))
+    pub fn reducers(&self) -> Option<(Scope, Splitters)> {
+        let Kind::Reduce(splitters, _) = &self.step else { return None };
+        Some((self.scope.clone(), splitters.clone()))
     }
 
     pub fn describe(&self, nodes: u32) -> String {
@@ -289,7 +266,7 @@ impl Wave {
                 self.measures.planning += took;
                 let weigh = |(most, all): (u64, u64), it| (most.max(it), all.saturating_add(it));
                 let (heaviest, bytes) = sketch.weights().fold((0, 0), weigh);
-                let reducers = self.chosen.clone().unwrap_or_else(|| members.reducers());
+                let reducers = members.reducers();
                 let spare = room.saturating_mul(reducers.len() as u64).saturating_sub(bytes);
                 let costs =
                     (reducers.len() > 1).then(|| self.costs(&sketch, spare, ledger)).flatten();
@@ -308,8 +285,7 @@ impl Wave {
                 } else {
                     Vec::new()
                 };
-                let held_for =
-                    ledger.shape().has_ranges(self.scope.stage).then(|| write_id.advance());
+                let held_for = ledger.shape().is_last(self.scope.stage).then(|| write_id.advance());
                 self.step = match held_for {
                     Some(write_id) => Kind::LastShuffle(sketch, write_id, starts),
                     None => Kind::Shuffle(splitters.clone()),
@@ -321,28 +297,18 @@ impl Wave {
                 let mut measures =
                     WaveMeasures { shuffling: took, ..mem::take(&mut self.measures) };
                 measures.set_loads(shuffled.loads);
-                let scope = self.scope.clone();
-                Next::Ranges(Box::new(Plan { scope, sketch, write_id, measures }), starts)
+                let (scope, unsaved) = (self.scope.clone(), self.unsaved.clone());
+                let (intake, counted) = (mem::take(&mut self.intake), mem::take(&mut self.counted));
+                let plan = Plan { scope, sketch, write_id, measures, unsaved, intake, counted };
+                Next::Ranges(Box::new(plan), starts)
             }
             (Kind::Shuffle(splitters), Answer::Shuffled(shuffled)) => {
                 let write_id = write_id.advance();
                 (self.step, self.measures.shuffling) = (Kind::Reduce(splitters, write_id), took);
                 self.measures.set_loads(shuffled.loads);
-                // A job with no pairs at all still calls its reducer once: `wc -l` must print 0.
-                let even_if_empty =
-                    self.measures.bytes == 0 && !self.partial && ledger.parts().is_empty();
-                Next::Step(Step::Reduce {
-                    write_id,
-                    even_if_empty,
-                    has_whole_groups: is_whole,
-                    stint: self.stint,
-                })
+                Next::Step(Step::Reduce { write_id, has_whole_groups: is_whole })
             }
-            (Kind::Reduce(_, own), Answer::Reduced { parts, has_more: true, .. }) => {
-                Next::Stopped(self.early_commit(parts, own, write_id, now))
-            }
-            (Kind::Reduce(_, own), Answer::Reduced { saved_runs, fragments, parts, .. }) => {
-                let write_id = self.manifest_id(own, write_id);
+            (Kind::Reduce(_, write_id), Answer::Reduced { saved_runs, fragments, .. }) => {
                 let writing =
                     Writing { epoch: members.epoch(), write_id, is_whole, stripe: STRIPE_BYTES };
                 let Some(layout) = Layout::of(fragments, writing, |node| members.rank_of(node))
@@ -357,7 +323,7 @@ impl Wave {
                     until: self.until.take(),
                     saved_runs,
                     appended: layout.files,
-                    parts,
+                    parts: Vec::new(),
                     intake: mem::take(&mut self.intake),
                     counted: mem::take(&mut self.counted),
                     measures: WaveMeasures { reducing: took, ..mem::take(&mut self.measures) },
@@ -393,6 +359,15 @@ impl Wave {
         runs.files().map(|(file, _)| file).chain(others).cloned().collect()
     }
 
+    /// The id that names its files, once it has any.
+    pub fn write_id(&self) -> Option<WriteId> {
+        match &self.step {
+            Kind::Reduce(_, write_id) => Some(*write_id),
+            Kind::Write(reduced) => Some(reduced.write_id),
+            _ => None,
+        }
+    }
+
     /// Whether reducers may have finished some of its keys.
     pub fn has_reducers_work(&self) -> bool {
         matches!(self.step, Kind::Reduce(..) | Kind::Write(_))
@@ -401,38 +376,6 @@ impl Wave {
     /// For how long its reducers have been at work, if it could have been far smaller.
     pub fn needless_time(&self, now: Duration) -> Option<Duration> {
         (self.is_divisible && matches!(self.step, Kind::Reduce(..))).then(|| now - self.since)
-    }
-
-    /// Whether finished parts have waited so long that they are to be committed before it ends.
-    pub fn has_parts_due(&self, now: Duration) -> bool {
-        let sum = self.answers.as_ref().map(|it| &it.sum);
-        matches!(sum, Some(Answer::Reduced { parts, .. }) if !parts.is_empty())
-            && now - self.last_early_commit.unwrap_or(self.since) >= self.stint
-    }
-
-    /// Takes those parts out of the answers so far.
-    pub fn take_parts(&mut self, write_id: &mut WriteId, now: Duration) -> Option<Change> {
-        let Answer::Reduced { parts, .. } = &mut self.answers.as_mut()?.sum else { return None };
-        let Kind::Reduce(_, own) = self.step else { return None };
-        let parts = mem::take(parts);
-        self.early_commit(parts, own, write_id, now)
-    }
-
-    fn early_commit(
-        &mut self,
-        parts: Vec<SavedPart>,
-        own: WriteId,
-        last: &mut WriteId,
-        now: Duration,
-    ) -> Option<Change> {
-        let write_id = (!parts.is_empty()).then(|| self.manifest_id(own, last))?;
-        self.last_early_commit = Some(now);
-        Some(Change::Parts { write_id, parts })
-    }
-
-    /// Packs are kept as long as the manifest with their id. So the wave's first takes its `own`.
-    fn manifest_id(&self, own: WriteId, last: &mut WriteId) -> WriteId {
-        if self.last_early_commit.is_none() { own } else { last.advance() }
     }
 
     /// Narrows the wave to the keys that fit in memory: whole groups if at least one fits, and
@@ -451,8 +394,7 @@ impl Wave {
         let limit =
             self.bytes_allowed(self.limit, &survey.sketch, ledger).min(for_saving.max(least));
         // A share is of all that was surveyed, and a group that is kept whole stays so.
-        let kept = if self.least_keys == 0 { limit } else { 0 };
-        self.limit = self.limit.map(|it| Limit::Bytes(it.of(survey.sketch.weight()).max(kept)));
+        self.limit = self.limit.map(|it| Limit::Bytes(it.of(survey.sketch.weight()).max(limit)));
         if let Some(end) = splitters::wave_end(&survey.sketch, limit.min(capacity), heavy) {
             let cut_group = shape.group_of_key(stage, &end);
             let whole = self.scope.groups.within(&(0..cut_group).into());
@@ -468,14 +410,8 @@ impl Wave {
         let bytes = survey.sketch.filter(|key| self.scope.keys.contains(key)).weight();
         self.is_divisible = bytes / 8 > least.max(survey.sketch.weights().next().unwrap_or(0));
         let is_limited = limit < capacity.min(survey.sketch.weight());
-        let each = self.bytes_a_thread.unwrap_or(0).min(survey.room / 2);
-        // Any number will do that changes from wave to wave.
-        let turn = self.since.as_micros() as usize;
-        let chosen = splitters::fewest(&reducers, bytes.checked_div(each).unwrap_or(threads), turn);
-        self.chosen = (chosen.len() < reducers.len()).then(|| chosen.to_vec());
-        let threads = chosen.iter().map(|&(_, threads)| u64::from(threads)).sum();
         self.load = Some(Load { stage, bytes, is_limited, threads });
-        let stride = bytes / SAMPLES.clamp(32 * chosen.len() as u64, 512 * threads);
+        let stride = bytes / SAMPLES.clamp(32 * reducers.len() as u64, 512 * threads);
         Step::Sample(
             self.scope.clone(),
             Resolution { stride, max_bytes: (members.plan_bytes() / 2) as u32 },
@@ -514,7 +450,6 @@ impl Wave {
             || has_outlasted_losses
             || ledger.open(stage).is_some()
             || limit.cuts_a_group_of(first);
-        let least = sketch.weights().take(self.least_keys as usize).fold(0, u64::saturating_add);
-        limit.of(sketch.weight()).max(if may_cut { least } else { first })
+        limit.of(sketch.weight()).max(if may_cut { 0 } else { first })
     }
 }

@@ -167,10 +167,9 @@ impl Answers {
         Self { nodes: 1, sum: answer }
     }
 
-    /// Parts that a node has made durable while it reduces on. It has yet to answer.
-    pub fn early(parts: Vec<SavedPart>) -> Self {
-        let (saved_runs, fragments, has_more) = Default::default();
-        Self { nodes: 0, sum: Answer::Reduced { saved_runs, fragments, parts, has_more } }
+    /// Takes the sum, once `all` has that of so many `nodes`. The others may wait in vain for one that has failed.
+    pub fn take_if_over(all: &mut Option<Self>, nodes: u32) -> Option<Answer> {
+        Some(all.take_if(|it| it.nodes >= nodes || matches!(it.sum, Answer::Failed(_)))?.sum)
     }
 
     /// Adds up several. Fine sketches are large, so they are added in one pass.

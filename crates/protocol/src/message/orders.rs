@@ -96,6 +96,8 @@ pub struct Pace {
     pub throttled: bool,
     /// Whether a node that is leaving may go, once it has nothing to save.
     pub may_leave: bool,
+    /// Whether it would cost less to replace a silent leader than to wait for it.
+    pub is_loss_cheap: bool,
 }
 
 /// How much of their unsaved work nodes are to write in one save.
@@ -147,9 +149,7 @@ pub enum Command {
     Save(WriteId, Slice),
     /// Answer that again, since the view has been revised.
     ResumeSave(WriteId),
-    /// Take the next step, and answer. Steps do not overlap.
-    Step(Step),
-    /// The same for some teams. No [`Self::Step`] is under way meanwhile.
+    /// Take the next step of a team, and answer. A node's steps do not overlap.
     Teams(Vec<TeamOrder>),
     /// Start or stop some errands. They go on beside any step.
     Errands(ErrandOrders),
@@ -202,16 +202,12 @@ pub enum Step {
         /// If no step follows, nodes hold what has come for the [errands](super::errand::Pairs::Held) of this id.
         held_for: Option<WriteId>,
     },
-    /// Reduce what arrived, and make the result durable.
+    /// Reduce what arrived, and make the next stage's pairs durable.
     Reduce {
         /// Names the files.
         write_id: WriteId,
-        /// Whether to call the reducer though there are no pairs.
-        even_if_empty: bool,
         /// Whether no other wave has keys of its groups.
         has_whole_groups: bool,
-        /// How long a call of the last reducer may go on.
-        stint: Duration,
     },
     /// Write what the reducers have appended to files, and make it durable.
     Write {
@@ -253,8 +249,8 @@ pub struct Parcel {
     pub files: BTreeMap<String, Sum>,
     /// Their notes.
     pub notes: Vec<Vec<u8>>,
-    /// If a node has put it in place before, and was lost with its answer: the CRC of its list of checksums.
-    pub arrived: Option<u64>,
+    /// If a folder has left for this group before, and no record says so: the label on its stub.
+    pub departed: Option<u64>,
 }
 
 /// Some of one group's saved files. Its delivered folder may have a twin of each, with the same bytes.
@@ -309,23 +305,6 @@ pub enum AssemblyOp {
         /// The stretch.
         range: Range<u64>,
     },
-}
-
-impl Step {
-    /// Leaves out what is for other nodes than the one of this `rank`.
-    #[must_use]
-    pub fn for_one(mut self, rank: Rank) -> Self {
-        match &mut self {
-            Self::Survey { scans, parts_ahead, .. } => {
-                scans.retain(|it| it.0 == rank);
-                parts_ahead.retain(|it| it.0 == rank);
-            }
-            Self::Write { placements, .. } => placements.retain(|it| it.0 == rank),
-            Self::Verify { reported, .. } => reported.retain(|it| it.0 == rank),
-            Self::Sample(..) | Self::Shuffle { .. } | Self::Reduce { .. } => {}
-        }
-        self
-    }
 }
 
 impl Twins {

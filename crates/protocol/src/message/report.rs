@@ -6,7 +6,7 @@ use logstep_store::ranges::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    answer::{Answers, SaveAnswers},
+    answer::SaveAnswers,
     errand::ErrandReport,
     evidence::Evidence,
     health::HealthReport,
@@ -35,8 +35,6 @@ pub struct Report {
     pub save: Option<SaveAnswers>,
     /// Nodes that are still at work on a save.
     pub saving: u32,
-    /// From nodes that have finished the current step of a wave or of a repair.
-    pub step: Option<Answers>,
     /// About teams.
     pub teams: TeamReport,
     /// About errands.
@@ -64,6 +62,8 @@ pub struct Report {
 pub struct Claims {
     /// Finished tasks, whose pairs count only if the leader accepts them.
     pub finished: RangeSet,
+    /// Those of them that several nodes have finished.
+    pub doubled: RangeSet,
     /// How long ago the oldest of them was finished, which may be several epochs.
     pub waited: Duration,
     /// Tasks that they have though this leader did not deal them: from an earlier epoch, or from
@@ -147,7 +147,6 @@ impl Report {
         self.unheard.add(&other.unheard);
         self.saving = self.saving.saturating_add(other.saving);
         SaveAnswers::add(&mut self.save, other.save);
-        Answers::add(&mut self.step, other.step, seed);
         self.teams.add(other.teams, seed);
         self.errands.add(other.errands);
         self.listed.extend(other.listed);
@@ -183,6 +182,7 @@ impl Demand {
 
 impl Claims {
     fn add(&mut self, other: Self) {
+        self.doubled.add(&other.finished.within(&self.finished).plus(&other.doubled));
         self.finished.add(&other.finished);
         self.waited = self.waited.max(other.waited);
         self.inherited.add(&other.inherited);

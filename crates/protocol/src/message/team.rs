@@ -1,6 +1,6 @@
 //! What reports and orders say of *teams*: sets of nodes that take some groups through their waves by themselves.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use logstep_collective::view::Rank;
 use logstep_store::ranges::RangeSet;
@@ -12,6 +12,15 @@ use super::{answer::Answers, orders::Step, report::Demand};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TeamId(pub u32);
 
+/// Whether a team has the cluster to itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Company {
+    /// No other team is at work, and it mostly has all nodes. Its result has a manifest of its own.
+    Alone,
+    /// Other teams work beside it, and their results share a manifest.
+    AmongOthers,
+}
+
 /// What the members of one team are to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TeamOrder {
@@ -19,6 +28,8 @@ pub struct TeamOrder {
     pub team: TeamId,
     /// The ranks of its members in the view. Their *places* in the team count from 0, in the same order.
     pub ranks: RangeSet,
+    /// Whether others work beside it.
+    pub company: Company,
     /// Its next step. Without one it is disbanded.
     pub step: Option<TeamStep>,
 }
@@ -66,10 +77,10 @@ pub struct Deal {
 }
 
 impl TeamOrder {
-    /// The place in the team of the node of this `rank`, if it is a member.
-    pub fn place_of(&self, rank: Rank) -> Option<Rank> {
-        let before = self.ranks.within(&(0..rank.0.into()).into());
-        self.ranks.contains(rank.0.into()).then(|| Rank(before.len() as u32))
+    /// The places in the team of those members that have some `ranks`.
+    pub fn places_of(&self, ranks: &Range<u32>) -> Range<u32> {
+        let place = |rank: u32| self.ranks.within(&(0..rank.into()).into()).len() as u32;
+        place(ranks.start)..place(ranks.end)
     }
 }
 

@@ -1,12 +1,32 @@
 //! For tests: values of every shape that a release may have stored.
 
+mod today;
+
+use logstep_store::log::FORMAT;
 use serde::Serialize;
 use serde_reflection::{ContainerFormat, Format, Named, Registry, VariantFormat};
 
 use super::{MARK, Stored, UNMARKED_FORMAT, schema::SCHEMAS, take};
 
-/// Panics unless today's type reads whatever the releases that had it could write.
+/// Panics if today's format has been released, and the type has changed since. Prints the type's lines of a
+/// schema, for `scripts/freeze-format.sh`.
+pub fn hold<T: Stored>() {
+    SCHEMAS.with(|schemas| {
+        let released = schemas.iter().find(|it| it.format == FORMAT);
+        for (name, shape) in today::types::<T>() {
+            let line = serde_json::to_string(&shape).expect("it is plain data");
+            println!("schema: \"{name}\": {line}");
+            assert!(
+                released.is_none_or(|it| it.types.get(&name) == Some(&shape)),
+                "{name} has changed since format {FORMAT} was released: raise `log::FORMAT`"
+            );
+        }
+    });
+}
+
+/// As [`hold`], and also panics unless today's type reads whatever the releases that had it could write.
 pub fn read<T: Stored>() {
+    hold::<T>();
     SCHEMAS.with(|schemas| {
         let has_it = Vec::from_iter(schemas.iter().filter(|it| it.types.contains_key(T::NAME)));
         assert!(!has_it.is_empty(), "no release has stored a {}", T::NAME);

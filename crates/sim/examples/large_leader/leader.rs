@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use logstep_api::{Plan, Source};
+use logstep_api::{Plan, Source, Stage};
 use logstep_collective::{
     tree::Place,
     view::{Epoch, Rank, View},
@@ -38,6 +38,9 @@ use crate::{LAUNCH, MEMORY_BYTES, Options, SUSPECT_AFTER, receive, send};
 /// Several leaders take over in the middle of the map, when the nodes have most to tell them.
 const RECORDS_AN_EPOCH: u64 = 12;
 
+/// Teams make a record every second or so.
+const RECORDS_AN_EPOCH_OF_TEAMS: u64 = 120;
+
 /// The report of the leader's own node, and then each child's.
 #[derive(Serialize, Deserialize)]
 pub struct Tick {
@@ -62,6 +65,7 @@ pub struct Cost {
     pub slowest_tick: Duration,
     pub all_ticks: Duration,
     pub largest_orders_bytes: usize,
+    pub samples_by_teams: u64,
     /// Once the output is to be sealed.
     pub saved_tasks: Option<u64>,
 }
@@ -74,6 +78,7 @@ impl Cost {
             slowest_tick: self.slowest_tick.max(later.slowest_tick),
             all_ticks: self.all_ticks + later.all_ticks,
             largest_orders_bytes: self.largest_orders_bytes.max(later.largest_orders_bytes),
+            samples_by_teams: later.samples_by_teams,
             saved_tasks: later.saved_tasks,
         }
     }
@@ -94,8 +99,7 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
     cleanup::sweep(&view, 0, std::slice::from_ref(&ledger), &folders, &log);
     let mut phases = PhaseWriter::new(ledger.clone());
     let settings = Settings {
-        // Its workers model only waves of all nodes.
-        save_every: SaveLimits { is_chain_quick: false, ..Duration::from_secs(60).into() },
+        save_every: SaveLimits { is_chain_quick: options.teams, ..Duration::from_secs(60).into() },
         keep_going: false,
         task_bytes: 0,
         group_overhead: 0,
@@ -107,9 +111,13 @@ pub fn lead(options: &Options, epoch: Epoch) -> Result<()> {
     let mut cost = Cost { takeover: began.elapsed(), ..Cost::default() };
 
     let (mut next, mut outcome) = (opened_at + 1, None);
+    let records = if options.teams { RECORDS_AN_EPOCH_OF_TEAMS } else { RECORDS_AN_EPOCH };
     loop {
         let Tick { now, reports } = receive(&mut io::stdin())?;
-        if next > opened_at + RECORDS_AN_EPOCH || cost.saved_tasks.is_some() {
+        if next > opened_at + records || cost.saved_tasks.is_some() {
+            let manifests = phases.ledger().manifests(Stage::FIRST.next()).iter();
+            let by_teams = manifests.filter(|it| !it.team_writes.is_empty());
+            cost.samples_by_teams = by_teams.map(|it| it.units.len()).sum();
             cost.peak_memory_bytes = peak_memory_bytes()?;
             return send(&mut io::stdout(), &Reply::Leaving(cost));
         }

@@ -54,6 +54,9 @@ struct Options {
     /// How many lanes each sample has
     #[arg(long, default_value_t = 1000)]
     lanes: u64,
+    /// Give each sample a team, as `call` does. Otherwise all nodes take every wave
+    #[arg(long)]
+    teams: bool,
     /// Be the leader of this epoch
     #[arg(long, hide = true)]
     epoch: Option<u32>,
@@ -142,6 +145,8 @@ fn run(options: &Options) -> Result<()> {
     let figures = serde_json::json!({
         "tasks": tasks,
         "epochs": epochs,
+        "samples_by_teams": worst.samples_by_teams,
+        "modelled_seconds": now.as_secs(),
         "largest_message_mib": (largest_message.max(worst.largest_orders_bytes) >> 10) as f64 / 1024.0,
         "most_messages_a_tick": most(|it| it.messages).max(2 * (branches.len() - 1)),
         "median_task_set_bytes": median(|it| it.task_bytes),

@@ -10,7 +10,10 @@ use logstep_collective::{
 };
 use logstep_protocol::{
     aggregator::Aggregator,
-    message::orders::{Command, Orders, Step, ToChild},
+    message::{
+        orders::{Command, Orders, Step, ToChild},
+        team::TeamStep,
+    },
 };
 
 use crate::{Options, SUSPECT_AFTER, worker::Worker};
@@ -41,17 +44,26 @@ impl Load {
     fn count(&mut self, orders: &Orders) -> Result<()> {
         let mut task_bytes = postcard::to_stdvec(&orders.assignment)?.len();
         for command in &orders.commands {
-            match command {
-                Command::Settle { .. } => task_bytes += postcard::to_stdvec(command)?.len(),
-                Command::Step(Step::Survey { stage, unsaved, .. }) => {
-                    self.is_in_first_stage = *stage == Stage::FIRST;
-                    task_bytes += postcard::to_stdvec(unsaved)?.len();
+            let teams = match command {
+                Command::Teams(teams) => &teams[..],
+                Command::Settle { .. } => {
+                    task_bytes += postcard::to_stdvec(command)?.len();
+                    continue;
                 }
-                Command::Step(Step::Shuffle { splitters, .. }) if self.is_in_first_stage => {
-                    self.splitter_bytes =
-                        self.splitter_bytes.max(postcard::to_stdvec(splitters)?.len());
+                _ => continue,
+            };
+            for TeamStep { step, .. } in teams.iter().flat_map(|it| &it.step) {
+                match step {
+                    Step::Survey { stage, unsaved, .. } => {
+                        self.is_in_first_stage = *stage == Stage::FIRST;
+                        task_bytes += postcard::to_stdvec(unsaved)?.len();
+                    }
+                    Step::Shuffle { splitters, .. } if self.is_in_first_stage => {
+                        self.splitter_bytes =
+                            self.splitter_bytes.max(postcard::to_stdvec(splitters)?.len());
+                    }
+                    _ => {}
                 }
-                _ => {}
             }
         }
         self.task_bytes = self.task_bytes.max(task_bytes);

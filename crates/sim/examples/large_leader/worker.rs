@@ -17,6 +17,7 @@ use logstep_protocol::{
         evidence::{Direction, Links},
         orders::{AssemblyOp, Command, Orders, Scope, Step},
         report::Report,
+        team::{Askers, Holders, TeamId, TeamOrder, TeamStep},
     },
     saved::{
         files::{Body, Content, InPack, SavedPart, SavedPiece, SavedRuns},
@@ -56,8 +57,10 @@ pub struct Worker {
     scope: Option<Scope>,
     /// The groups whose keys it has received.
     received: RangeSet,
-    /// The answer to the step under way, and when it is ready.
-    step: Option<(Duration, Answer)>,
+    /// The answer to the step under way, when it is ready, and the step's team and serial number.
+    step: Option<(Duration, Answer, (TeamId, u32))>,
+    /// Its place in that team, and how many nodes the team has.
+    place: (Rank, u64),
     next: Report,
 }
 
@@ -78,6 +81,7 @@ impl Worker {
             scope,
             received,
             step,
+            place: (me, 1),
             next,
         }
     }
@@ -96,8 +100,15 @@ impl Worker {
         self.next.seen = report.seen;
         report.evidence.tasks.extend(self.queue.poll_sample(now).map(|timed| (self.me, timed)));
         report.claims = self.queue.poll_claims(true, now);
-        report.step = self.step.take_if(|(end, _)| *end <= now).map(|(_, it)| Answers::one(it));
-        if let Some((_, Answer::Shuffled(_))) = self.step {
+        if self.options.teams {
+            let tasks = report.claims.finished.plus(&report.claims.inherited);
+            let groups = tasks.iter().map(group_of).map(|it| it..it + 1).collect();
+            report.claims.askers = Askers::one(self.me, report.claims.demand);
+            report.claims.holders = Holders::one(self.me, &groups);
+        }
+        let ready = self.step.take_if(|(end, ..)| *end <= now);
+        report.teams.answers.extend(ready.map(|(_, answer, step)| (step, Answers::one(answer))));
+        if let Some((_, Answer::Shuffled(_), _)) = self.step {
             let (best_rate, total_rate) = (1e9, 1e10);
             let peers = (0..4).map(Rank).collect();
             let links =
@@ -129,13 +140,7 @@ impl Worker {
                     let saved = Ok((held.clone().into(), self.save(held, id)));
                     self.next.save = Some(SaveAnswers { id, nodes: 1, has_more: false, saved });
                 }
-                Command::Step(step) => {
-                    let is_slow = matches!(
-                        step,
-                        Step::Shuffle { .. } | Step::Reduce { .. } | Step::Write { .. }
-                    );
-                    self.step = Some((now + STEP_TIME * is_slow.into(), self.take(step)));
-                }
+                Command::Teams(orders) => orders.into_iter().for_each(|it| self.follow(it, now)),
                 Command::Errands(orders) => {
                     for (_, dealt) in orders.dealt {
                         let answer = self.run(dealt.errand);
@@ -146,6 +151,15 @@ impl Worker {
             }
         }
         self.start_tasks(now);
+    }
+
+    fn follow(&mut self, order: TeamOrder, now: Duration) {
+        let place = Rank(order.places_of(&(self.me.0..self.me.0 + 1)).start);
+        let Some(TeamStep { serial, step }) = order.step else { return };
+        self.place = (place, order.ranks.len());
+        let is_slow =
+            matches!(step, Step::Shuffle { .. } | Step::Reduce { .. } | Step::Write { .. });
+        self.step = Some((now + STEP_TIME * is_slow.into(), self.take(step), (order.team, serial)));
     }
 
     fn start_tasks(&mut self, now: Duration) {
@@ -185,8 +199,8 @@ impl Worker {
     fn take(&mut self, step: Step) -> Answer {
         match step {
             Step::Survey { stage, keys, unsaved, manifests, .. } => {
-                let (all, hosts) = (manifests.iter().map(|it| it.pieces), self.options.hosts);
-                let pieces = (all.sum::<u64>() + u64::from(self.me.0)) / u64::from(hosts);
+                let (all, (Rank(place), size)) = (manifests.iter().map(|it| it.pieces), self.place);
+                let pieces = (all.sum::<u64>() + u64::from(place)) / size;
                 let unsaved = self.queue.held().within(&unsaved);
                 let saved: RangeSet = manifests.iter().map(|it| &it.units).collect();
                 self.in_wave = self.mapped.within(&saved).plus(&unsaved);
@@ -221,7 +235,7 @@ impl Worker {
                     let last = keys.to.filter(|to| to.len() > 4).map_or(first, |to| group(&to));
                     first.into()..u64::from(last) + 1
                 };
-                let ranges = splitters.range_of(self.me, &scope.keys).into_iter();
+                let ranges = splitters.range_of(self.place.0, &scope.keys).into_iter();
                 self.received = ranges.map(groups).collect();
                 Answer::Shuffled(Shuffled { loads: vec![EVIDENCE_BYTES], ..Shuffled::default() })
             }
@@ -296,7 +310,7 @@ impl Worker {
 
     /// Its stretch of a sample's CRAM file.
     fn fragment(&self, group: u64) -> Fragment {
-        let (place, holder) = (self.me.0, NodeId { host: host_id(self.me.0), serial: 0 });
+        let (place, holder) = (self.place.0.0, NodeId { host: host_id(self.me.0), serial: 0 });
         let (name, sum) = (format!("samples/HBG-{group:08}.cram"), Sum::of(&place.to_le_bytes()));
         Fragment {
             note: Vec::new(),

@@ -16,6 +16,7 @@ use crate::{
         machines::{self, MachineId},
     },
     job::Spec,
+    site::site,
 };
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -31,6 +32,12 @@ pub enum Storm {
     Bystanders,
     /// Any host but the leader's is killed, in a job whose samples each need several.
     LargeSamples,
+    /// The same while one long call runs, in a job that has only the team of all.
+    SlowChain,
+    /// As [`Self::Bystanders`], in that job.
+    SlowChainsBystanders,
+    /// One kill in three is the leader's, in a job of many small samples on a few hosts.
+    Leaders,
 }
 
 /// The hosts that are no bystanders.
@@ -53,6 +60,8 @@ impl Storm {
             Self::Kills | Self::Silences => Spec::draw_many_samples(),
             Self::Bystanders => Spec::draw_one_long_call(),
             Self::LargeSamples => Spec::draw_large_samples(),
+            Self::SlowChain | Self::SlowChainsBystanders => Spec::draw_slow_chain(),
+            Self::Leaders => Spec::draw_many_samples_on_few_hosts(),
         }
     }
 
@@ -70,8 +79,17 @@ impl Storm {
         match self {
             Self::Kills => stream::strike(Fault::KillHost, &[]),
             Self::Silences => stream::strike(Fault::MachineOff, &[]),
-            Self::LargeSamples => stream::strike(Fault::KillHost, leader().as_slice()),
-            Self::Bystanders => {
+            Self::Leaders if chance::one_in(3) => {
+                let others = site(|site| site.machines()).into_iter();
+                stream::strike(
+                    Fault::KillHost,
+                    &Vec::from_iter(others.filter(|&it| Some(it) != leader())),
+                )
+            }
+            Self::LargeSamples | Self::SlowChain | Self::Leaders => {
+                stream::strike(Fault::KillHost, leader().as_slice())
+            }
+            Self::Bystanders | Self::SlowChainsBystanders => {
                 let spared =
                     INVOLVED.with_borrow(|it| it.leader.zip(it.caller).filter(|_| !it.is_over));
                 if let Some((leader, caller)) = spared {

@@ -253,6 +253,18 @@ impl Spec {
         }
     }
 
+    /// The same for a job that does not say that its chain is quick.
+    pub fn draw_slow_chain() -> Self {
+        Self { is_chain_quick: false, ..Self::draw_one_long_call() }
+    }
+
+    /// Half as many samples as [`Self::draw_many_samples`], on so few hosts that none lives long in a storm.
+    pub fn draw_many_samples_on_few_hosts() -> Self {
+        let mut many = Self::draw_many_samples();
+        many.groups.truncate(many.groups.len() / 2);
+        Self { tasks: many.tasks / 2, hosts: Some(12), ..many }
+    }
+
     /// Whether [`Self::draw_long`] has drawn it.
     pub fn is_long(&self) -> bool {
         !self.value_time.is_zero()

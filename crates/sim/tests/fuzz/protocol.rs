@@ -15,6 +15,7 @@ use logstep_protocol::{
         orders::{Command, Orders, Step, ToChild},
         record::Record,
         report::Report,
+        team::{TeamOrder, TeamStep},
     },
     saved::ledger::{
         Ledger,
@@ -149,8 +150,13 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
                     saved: Ok((held.into(), saved_runs)),
                 });
             }
-            Command::Step(step) => {
-                report.step = Some(Answers::one(match step {
+            Command::Teams(orders) => {
+                let Some(TeamOrder { team, step: Some(TeamStep { serial, step }), .. }) =
+                    orders.last()
+                else {
+                    continue;
+                };
+                let answer = match step {
                     Step::Survey { unsaved, manifests, .. } => {
                         let pieces = manifests.iter().map(|manifest| manifest.pieces).sum();
                         Answer::Surveyed(Survey {
@@ -165,7 +171,8 @@ fn obey(orders: &Orders, task_queue: &mut TaskQueue, now: Duration) -> Report {
                     Step::Shuffle { .. } => Answer::Shuffled(Shuffled::default()),
                     Step::Reduce { .. } => nothing_reduced(),
                     _ => Answer::Mismatched,
-                }))
+                };
+                report.teams.answers.insert((*team, *serial), Answers::one(answer));
             }
             Command::Errands(orders) => {
                 let answer = |errand: &Errand| match errand {
@@ -239,7 +246,9 @@ fn a_coordinator_outlives_garbled_reports() {
             match rng.u8(..60) {
                 0 => report = garble(&report, rng),
                 1 | 2 => report.claims = garble(&report.claims, rng),
-                3..9 if report.step.is_some() => report.step = garble(&report.step, rng),
+                3..9 if !report.teams.answers.is_empty() => {
+                    report.teams.answers.values_mut().for_each(|it| *it = garble(it, rng))
+                }
                 9..15 if report.save.is_some() => report.save = garble(&report.save, rng),
                 15 | 16 => report.evidence = garble(&report.evidence, rng),
                 _ => {}

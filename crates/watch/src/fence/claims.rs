@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{CommonFolder, shell_word};
+use logstep_api::{shell_word, temporary_folders};
 use logstep_io::fs::{TempFolder, remove_tree, unreadable};
 
 use crate::paths::entry_at;
@@ -114,7 +114,7 @@ impl Claims {
     }
 
     fn note_of(&self, name: &Path) -> PathBuf {
-        CommonFolder::note_of(name, &self.job)
+        temporary_folders::note_of(name, &self.job)
     }
 }
 

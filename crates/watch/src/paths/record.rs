@@ -24,7 +24,8 @@ impl Paths {
         }
         let has_files = !self.open.is_empty() || self.has_updatable();
         let held = if has_files { files_held_by(threads)? } else { HashSet::new() };
-        let searches = self.take_searches()?;
+        let views =
+            Vec::from_iter(self.uses.extract_if(.., |it| matches!(it.version, Version::Former(_))));
         let mut uses = self.take_answers_and_listings();
         for (path, first) in mem::take(&mut self.seen) {
             let versions = self.versions_seen(&path, first)?;
@@ -36,7 +37,7 @@ impl Paths {
         self.asked.clear();
         self.carry_over_open_files(&held, &uses);
         let mut uses = self.without_local_looks(uses);
-        uses.extend(searches);
+        uses.extend(views);
         let version = Version::Answer(Question::MayRun, "executable".into()).into_former();
         uses.extend(
             self.uncompared_code.drain().map(|path| Use { path, version: version.clone() }),
@@ -49,7 +50,8 @@ impl Paths {
         let seen =
             self.seen.iter().map(|(path, it)| Use { path: path.clone(), version: it.clone() });
         let all = seen.chain(self.uses.iter().cloned());
-        all.filter(|it| !self.is_local(&it.path)).collect()
+        all.filter(|it| !self.is_local(&it.path) && !matches!(it.version, Version::Former(_)))
+            .collect()
     }
 
     fn take_answers_and_listings(&mut self) -> Vec<Use> {

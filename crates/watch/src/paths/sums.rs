@@ -12,17 +12,14 @@ use logstep_api::{Aspect, FileStamp, Receipt, Use, Version, portable};
 use super::Paths;
 
 /// A file of up to this size gets a checksum when it is opened, so that a copy or a `touch` is no change.
-/// Each node reads it once for that, though the program may need only a little of it.
+/// Each node reads it once for that, and the program then finds it in the host's cache.
 const SUMMED_IF_READ_BYTES: u64 = 64 << 20;
 /// The same for one that is only looked at, as Python does at the source of a module that it has cached.
 const SUMMED_IF_SEEN_BYTES: u64 = 256 << 10;
-/// The same for one of many inputs, or for a chunk of an array. To sum larger ones would be to read all of a job's data twice.
+/// The same for one of many inputs, of which a program may need only a little.
 const SUMMED_INPUT_BYTES: u64 = 1 << 20;
 /// The same for one in a host's own folder. Each host's copy has its own date, so nothing else compares them.
 const SUMMED_LOCAL_BYTES: u64 = 16 << 30;
-
-/// One of these describes a Zarr array.
-const ARRAY_FILES: [&str; 2] = ["zarr.json", ".zarray"];
 
 /// So many checksums are kept for later attempts.
 const KEPT_SUMS: usize = 1 << 16;
@@ -45,7 +42,6 @@ impl Paths {
             _ if self.is_local(&path) => u64::from(is_read) * SUMMED_LOCAL_BYTES,
             _ if !is_read => SUMMED_IF_SEEN_BYTES,
             Some(inputs) => SUMMED_INPUT_BYTES.max(SUMMED_IF_READ_BYTES / inputs),
-            None if self.is_chunk_of_an_array(&path, stamp) => SUMMED_INPUT_BYTES,
             None => SUMMED_IF_READ_BYTES,
         };
         let summed = (stamp.bytes <= limit)
@@ -56,21 +52,6 @@ impl Paths {
             _ = logstep_io::fs::File::open_input(&path);
         }
         Ok(Version::File { receipt: summed.unwrap_or(Receipt::without_sum(stamp)), is_read })
-    }
-
-    /// A Zarr array is one large file in pieces, whose names are their indices. A script may well make its own anew
-    /// in each launch, and some mounts show an edit only in the content. Those are summed like any other files.
-    fn is_chunk_of_an_array(&self, path: &Path, stamp: FileStamp) -> bool {
-        let is_index = |it: &&Path| {
-            let name = it.file_name().unwrap_or_default().as_encoded_bytes();
-            let digits = name.strip_prefix(b"c").unwrap_or(name);
-            !name.is_empty() && digits.iter().all(|it| it.is_ascii_digit() || *it == b'.')
-        };
-        let is_array = |it: &Path| ARRAY_FILES.iter().any(|name| it.join(name).metadata().is_ok());
-        (SUMMED_INPUT_BYTES..=SUMMED_IF_READ_BYTES).contains(&stamp.bytes)
-            && stamp.shows_edits()
-            && !self.is_script
-            && path.ancestors().take_while(is_index).flat_map(Path::parent).any(is_array)
     }
 }
 

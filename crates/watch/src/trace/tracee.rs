@@ -6,6 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::{
+    ffi::CStr,
     fs, io,
     mem::{self, MaybeUninit},
     os::unix::process::ExitStatusExt,
@@ -62,6 +63,13 @@ pub enum Stop {
     Edge,
     /// It is new, or has been interrupted or woken.
     Other,
+}
+
+/// The registers that a thread is to have as a call ends that has taken the place of its own.
+pub struct Answer {
+    registers: user_regs_struct,
+    /// Without this, the other call's stands.
+    result: Option<u64>,
 }
 
 /// What a thread has to report.
@@ -261,6 +269,36 @@ impl Tracee {
         self.set_registers(&user_regs_struct { orig_rax, rdi, rsi: 0, ..own })
     }
 
+    /// For a thread that is about to read from a descriptor. Has it move that to a `position` instead, and stop at the
+    /// end of the call if it is [told to](Self::resume_to_edge). Its answer is to be this `result`.
+    pub fn seek_instead(self, position: u64, result: u64) -> io::Result<Answer> {
+        let own = self.registers()?;
+        let (orig_rax, rdx) = (libc::SYS_lseek.cast_unsigned(), libc::SEEK_SET as u64);
+        self.set_registers(&user_regs_struct { orig_rax, rsi: position, rdx, ..own })?;
+        Ok(Answer { registers: own, result: Some(result) })
+    }
+
+    /// The same for one that is about to look at the name with some `address`. Has it look at an absolute `path`.
+    pub fn look_instead(self, address: u64, path: &CStr) -> io::Result<Answer> {
+        let (own, path) = (self.registers()?, path.to_bytes_with_nul());
+        let other = own.rsp - RED_ZONE_BYTES - path.len() as u64;
+        self.write_bytes(other, path)?;
+        let [rdi, rsi] = [own.rdi, own.rsi].map(|it| if it == address { other } else { it });
+        self.set_registers(&user_regs_struct { rdi, rsi, ..own })?;
+        Ok(Answer { registers: own, result: None })
+    }
+
+    pub fn resume_to_edge(self) {
+        _ = self.request(libc::PTRACE_SYSCALL, 0, 0);
+    }
+
+    /// At the end of that call. An error of it stands.
+    pub fn give(self, Answer { registers, result }: Answer) {
+        let Ok(user_regs_struct { rax, .. }) = self.registers() else { return };
+        let rax = result.filter(|_| rax.cast_signed() >= 0).unwrap_or(rax);
+        _ = self.set_registers(&user_regs_struct { rax, ..registers });
+    }
+
     /// How the signal that it is about to get was sent, and by which process if by one.
     pub fn signal_source(self) -> Option<(i32, i32)> {
         let mut info = MaybeUninit::<libc::siginfo_t>::zeroed();
@@ -295,10 +333,13 @@ impl Tracee {
     }
 
     fn write(self, address: u64, words: &[u64]) -> io::Result<()> {
-        let iov_len = mem::size_of_val(words);
-        let here = libc::iovec { iov_base: words.as_ptr().cast_mut().cast(), iov_len };
-        let there = libc::iovec { iov_base: address as _, iov_len };
-        // SAFETY: it only reads `words`.
+        self.write_bytes(address, &Vec::from_iter(words.iter().flat_map(|it| it.to_le_bytes())))
+    }
+
+    pub fn write_bytes(self, address: u64, bytes: &[u8]) -> io::Result<()> {
+        let here = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        let there = libc::iovec { iov_base: address as _, iov_len: bytes.len() };
+        // SAFETY: it only reads `bytes`.
         checked(unsafe { libc::process_vm_writev(self.0, &here, 1, &there, 1, 0) } as i64)
     }
 

@@ -41,10 +41,11 @@ impl Shell for StreamShell {
         script: &str,
         variables: &[(&str, OsString)],
         provided: &[PathBuf],
+        most_bytes: Option<u64>,
         cx: &Context,
     ) -> Result<Outcome> {
         let is_its_own = |it: &Failed| !NO_PROGRAM.contains(&it.code);
-        match self.0.run(("--each", script), variables, provided, cx) {
+        match self.0.run(("--each", script), variables, provided, most_bytes, cx) {
             Err(error) if error.downcast_ref().is_some_and(is_its_own) => {
                 Ok(Outcome::Failed(format!("{error:#}")))
             }

@@ -7,11 +7,7 @@ use std::{
     thread,
 };
 
-use crate::{
-    harness::{Job, Signal, machine, wait_until},
-    publishing::ON_ANOTHER_MACHINE,
-    undoing::{SMALL, half_done},
-};
+use crate::harness::{Job, Signal, wait_until};
 
 #[test]
 #[should_panic(expected = "a stranger has stopped the job")]
@@ -47,17 +43,4 @@ fn a_stranger_on_a_missing_hosts_port_does_not_stop_a_minority() {
     });
     job.write("go", "");
     assert!(!host.wait().stderr.contains("sees another folder"), "a stranger has stopped the job");
-}
-
-#[test]
-#[should_panic(expected = "a paused job was overwritten")]
-fn a_paused_job_of_one_host_is_left_alone_by_another_machine_of_its_name() {
-    let is_left_alone = machine::have_root() && {
-        let (mut job, paused) = half_done(1);
-        paused.iter().for_each(|host| host.signal_all(Signal::STOP));
-        job.set("--map", "cat");
-        let ended = job.start_under(&ON_ANOTHER_MACHINE, &format!("--overwrite {SMALL}")).wait();
-        ended.stderr.contains("may be only paused")
-    };
-    assert!(is_left_alone, "a paused job was overwritten");
 }

@@ -10,6 +10,9 @@ use crate::{AltContigs, Genome, Hit, InsertSize, Query};
 /// The length of a seed that we choose ourselves.
 const TILE: usize = 21;
 
+/// A tile with at most so many places is quick to follow.
+const RARE_TILE: u64 = 32;
+
 /// Aligns reads on one thread. Where a read goes does not depend on the rest of its batch.
 pub struct Aligner<'a> {
     index: &'a FmIndex,
@@ -46,13 +49,16 @@ impl<'a> Aligner<'a> {
     ) {
         let mut all = self.map(reads);
         for (read, hits) in reads.iter().zip(&mut all) {
-            // A contig may end in a common repeat, whose tiles take a millisecond.
-            let inside = self.index.contig_ends().most_inside(read.bases);
-            if inside.map(|bases| bases as i32 * self.options.a) > hits.best_score()
-                && let tiled = self.map_by_tiles(read)
-                && tiled.best_score() > hits.best_score()
-            {
-                *hits = tiled;
+            let at_an_end = self.index.contig_ends().highest_score(read.bases, self.index.genome());
+            // A contig may end in a common repeat, whose tiles take milliseconds. Its few rare ones mostly do.
+            for most_places in [RARE_TILE, u64::MAX] {
+                if at_an_end > hits.best_score()
+                    && let tiled = self.map_by_tiles(read, most_places)
+                    && tiled.best_score() > hits.best_score()
+                    && (tiled.best_score() >= at_an_end || most_places == u64::MAX)
+                {
+                    *hits = tiled;
+                }
             }
         }
         let mates = if pairs.is_some() { 2 } else { 1 };
@@ -133,7 +139,7 @@ impl<'a> Aligner<'a> {
         let is_copy = |hit: &sys::mb_hit_t| is_masked(hit) || alt.contains(middle(hit));
         for (read, hits) in reads.iter().zip(&mut *hits) {
             if hits.as_slice().iter().any(is_copy) {
-                *hits = self.map_by_tiles(read);
+                *hits = self.map_by_tiles(read, u64::MAX);
             }
         }
         let has_others = !hits.iter().flat_map(Hits::as_slice).all(is_copy);
@@ -148,7 +154,9 @@ impl<'a> Aligner<'a> {
 
     /// Maps from short seeds at fixed steps. minibwa's own are the longest matches, so a perfect
     /// match on an ALT contig would hide a place on the primary assembly that differs twice.
-    fn map_by_tiles(&mut self, read: &Query) -> Hits {
+    ///
+    /// It passes over those that have more than the `most_places`.
+    fn map_by_tiles(&mut self, read: &Query, most_places: u64) -> Hits {
         const STEP: usize = 4;
         let codes: Vec<u8> = read.bases.iter().map(code).collect();
         let tiles = (0..(codes.len() + 1).saturating_sub(TILE)).step_by(STEP).map(|start| {
@@ -160,7 +168,7 @@ impl<'a> Aligner<'a> {
             };
             seed
         });
-        let tiles: Vec<_> = tiles.filter(|seed| seed.size > 0).collect();
+        let tiles: Vec<_> = tiles.filter(|seed| (1..=most_places).contains(&seed.size)).collect();
 
         let usual = self.options_for(is_short(read));
         let (mut options, mut count) = (usual, 0);

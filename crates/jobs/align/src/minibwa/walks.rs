@@ -58,22 +58,23 @@ impl Transform {
     fn walk(&self, rows: &mut [u64], outcome: impl Fn(u64, u64) -> u64) {
         Simd::detect().run(
             #[inline(always)]
-            || {
-                for rows in rows.chunks_mut(ABREAST) {
-                    self.walk_abreast(rows, &outcome);
-                }
-            },
+            || self.walk_abreast(rows, outcome),
         );
     }
 
     #[inline(always)]
-    fn walk_abreast(&self, rows: &mut [u64], outcome: &impl Fn(u64, u64) -> u64) {
-        let mut walks = [(0, 0); ABREAST];
-        walks.iter_mut().zip(rows.iter().copied().enumerate()).for_each(|(it, start)| *it = start);
-        let (mut going, mut steps) = (rows.len(), 0);
-        while going > 0 {
+    fn walk_abreast(&self, rows: &mut [u64], outcome: impl Fn(u64, u64) -> u64) {
+        // Walks differ widely in length, so a new one takes the place of each that ends.
+        let (mut walks, mut going, mut waiting) = ([(0, 0, 0); ABREAST], 0, 0..rows.len());
+        while going > 0 || !waiting.is_empty() {
+            for number in waiting.by_ref().take(ABREAST - going) {
+                walks[going] = (number, rows[number], 0);
+                going += 1;
+            }
+            // In a loop of their own, the prefetches wait for their pages together.
+            walks[..going].iter().for_each(|&(_, row, _)| self.prefetch(row));
             for walk in 0..std::mem::take(&mut going) {
-                let (number, row) = walks[walk];
+                let (number, row, steps) = walks[walk];
                 if row.trailing_zeros() >= self.raw.sampling_bits {
                     rows[number] = outcome(row, steps);
                     continue;
@@ -84,11 +85,9 @@ impl Transform {
                     rows[number] = self.raw.symbols;
                     continue;
                 }
-                self.prefetch(next);
-                walks[going] = (number, next);
+                walks[going] = (number, next, steps + 1);
                 going += 1;
             }
-            steps += 1;
         }
     }
 

@@ -91,3 +91,19 @@ pub fn pick_with_avx2(bytes: &[u8; 16], places: [u8; 8]) -> [u8; 8] {
     let places = _mm_cvtsi64_si128(i64::from_le_bytes(places));
     _mm_cvtsi128_si64(_mm_shuffle_epi8(bytes, places)).to_le_bytes()
 }
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn letters_with_avx2(codes: u64) -> [u8; 32] {
+    // SAFETY: Both types are 32 bytes of integers.
+    let vector = |bytes: [u8; 32]| unsafe { transmute::<[u8; 32], __m256i>(bytes) };
+    let sources = vector(std::array::from_fn(|lane| lane as u8 / 4));
+    let bytes = _mm256_shuffle_epi8(_mm256_set1_epi64x(codes.cast_signed()), sources);
+    // Each lane keeps its own code, in the lower or the upper half of its four low bits.
+    let near = _mm256_and_si256(bytes, _mm256_set1_epi32(0x0000_0c03));
+    let far = _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), _mm256_set1_epi32(0x0c03_0000));
+    let table = vector(*b"ACGTC   G   T   ACGTC   G   T   ");
+    let letters = _mm256_shuffle_epi8(table, _mm256_or_si256(near, far));
+    // SAFETY: As above.
+    unsafe { transmute::<__m256i, [u8; 32]>(letters) }
+}

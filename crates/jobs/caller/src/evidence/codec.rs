@@ -27,8 +27,17 @@ impl Evidence {
         let mut out = Writer::new(bytes);
         out.number(self.arrivals, 6);
         if let Some(statement) = &self.statement {
-            stated::write(&mut out, &self.sites, statement);
+            stated::write(&mut out, self, statement);
             return out.finish();
+        }
+        if !self.contested.is_empty() {
+            out.number(CONTESTED, 1);
+            write_list(
+                &mut out,
+                &self.contested,
+                |it| it.start,
+                |out, it| out.number(it.len() as u32, 8),
+            );
         }
         write_levels(&mut out, &self.thinning.0);
         write_list(&mut out, &self.sites, |site| site.offset, write_site);
@@ -78,7 +87,8 @@ impl Evidence {
             return self.encode(bytes);
         }
         let (thinning, sites) = (self.thinning.clone(), std::mem::take(&mut self.sites));
-        let brief = Self { arrivals: self.arrivals, thinning, sites, ..Self::default() };
+        let (arrivals, contested) = (self.arrivals, self.contested.clone());
+        let brief = Self { arrivals, thinning, sites, contested, ..Self::default() };
         brief.encode(bytes);
         self.sites = brief.sites;
     }
@@ -144,10 +154,20 @@ impl Evidence {
     fn decode_head<'b>(&mut self, bytes: &'b [u8], layout: Layout) -> Result<Reader<'b>> {
         let mut bits = Reader::new(bytes);
         (self.arrivals, self.is_in_array) = (bits.number(6)?, false);
+        self.contested.clear();
         if layout == Layout::Current {
             let mut ahead = bits.clone();
-            if ahead.number(1)? == stated::MARK {
-                return stated::read_head(&mut ahead, self).map(|()| ahead);
+            match ahead.number(1)? {
+                mark @ (stated::MARK | stated::MARK_WITH_DEPTHS) => {
+                    return stated::read_head(&mut ahead, mark, self).map(|()| ahead);
+                }
+                CONTESTED => {
+                    bits = ahead;
+                    read_list(&mut bits, &mut self.contested, |bits, start| {
+                        Ok(start..start.saturating_add(bits.number(8)?).min(WINDOW as u32))
+                    })?;
+                }
+                _ => {}
             }
             read_levels(&mut bits, &mut self.thinning.0)?;
         }
@@ -156,6 +176,9 @@ impl Evidence {
         Ok(bits)
     }
 }
+
+/// It comes before the number of levels, and is followed by the contested stretches, if there are any.
+const CONTESTED: u32 = stated::MARK_WITH_DEPTHS + 1;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Layout {

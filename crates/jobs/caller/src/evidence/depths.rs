@@ -43,15 +43,19 @@ impl Depths {
 
     /// The reads over `offset` that also cover the next `reach` positions, as far as depths can tell.
     pub(super) fn across(&self, offset: u32, reach: u32) -> Depth {
-        const READ: u32 = 150;
-        let span = offset..(offset + reach + 1).min(WINDOW as u32);
-        let [sure, unsure] = self.within(span).map(|depths| {
-            let ending = depths.array_windows().map(|[a, b]| u32::from(a.saturating_sub(*b)));
-            let all = u32::from(depths[0]);
-            // Depths hide a read that ends where another starts, or beyond the window.
-            let usual = (all * READ.saturating_sub(reach) + READ / 2) / READ;
-            all.saturating_sub(ending.sum()).min(usual)
-        });
+        let [sure, unsure] = [0, 1].map(|track| self.track_across(track, offset, reach));
         Depth { sure, unsure }
+    }
+
+    /// The same for one `track`: 0 for the sure reads.
+    #[inline]
+    pub(super) fn track_across(&self, track: usize, offset: u32, reach: u32) -> u32 {
+        const READ: u32 = 150;
+        let depths = self.within(offset..(offset + reach + 1).min(WINDOW as u32))[track];
+        let ending = depths.array_windows().map(|[a, b]| u32::from(a.saturating_sub(*b)));
+        let all = u32::from(depths[0]);
+        // Depths hide a read that ends where another starts, or beyond the window.
+        let usual = (all * READ.saturating_sub(reach) + READ / 2) / READ;
+        all.saturating_sub(ending.sum()).min(usual)
     }
 }

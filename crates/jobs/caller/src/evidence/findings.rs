@@ -19,6 +19,8 @@ pub struct Findings {
     pub stray_gaps: Vec<StrayGap>,
     /// Where one chromosome may be unseen. In order, and apart.
     pub doubts: Vec<Range<u32>>,
+    /// As [`Evidence::contested`], but they may reach outside the region.
+    pub contested: Vec<Range<i32>>,
     /// By offset.
     pub breakpoints: Vec<Breakpoint>,
     /// The arrays of satellite in and around the region. Each covers whole windows.
@@ -38,6 +40,7 @@ impl Findings {
             strays,
             stray_gaps,
             doubts,
+            contested: Vec::new(),
             breakpoints,
             arrays,
             mitochondrion,
@@ -77,6 +80,9 @@ impl Findings {
             let doubts = self.doubts.iter().filter(|span| span.start < end && start < span.end);
             let borders = doubts.flat_map(|span| [span.start.max(start), span.end]);
             evidence.doubt_borders = borders.filter(|&it| it < end).map(|it| it - start).collect();
+            let within = |it: i32| it.clamp(start as i32, end as i32) as u32 - start;
+            let contested = self.contested.iter().map(|it| within(it.start)..within(it.end));
+            evidence.contested = contested.filter(|it| !it.is_empty()).collect();
             for index in 0..evidence.sites.len() {
                 if evidence.is_doubtful(evidence.sites[index].offset) {
                     let Site { alleles, likelihoods, .. } = &mut evidence.sites[index];
@@ -90,6 +96,7 @@ impl Findings {
         }
         self.coverage.clear();
         self.doubts.clear();
+        self.contested.clear();
         Ok(())
     }
 }

@@ -224,6 +224,14 @@ impl Evidence {
         if self.doubt_borders.is_empty() { all } else { [NOT_PLAIN; WINDOW] }
     }
 
+    /// Where there is a [plain depth](Self::plain_depths), all that [`plain`](Self::plain) would add for an indel: how
+    /// many of those reads cross its `locus`. It gives nothing if there is more to say.
+    #[inline]
+    pub fn plain_crossing(&self, offset: u32, locus: &Locus) -> Option<u32> {
+        let is_plain = !self.is_in_array && self.stray_gaps.iter().all(|gap| gap.offset != offset);
+        is_plain.then(|| self.depths.track_across(0, offset, locus.reach))
+    }
+
     fn depths(&self, offset: u32, locus: &Locus) -> Plain {
         if let Some(statement) = &self.statement {
             return Plain { band: Some(statement.band_at(offset)), ..Plain::of_depth(0) };
@@ -246,9 +254,14 @@ impl Evidence {
 impl Plain {
     /// That of a byte of [`Evidence::plain_depths`].
     pub fn of_depth(depth: u32) -> Self {
+        Self::of_crossing(depth, depth)
+    }
+
+    /// The same, with the [reads that cross](Evidence::plain_crossing) an indel's locus.
+    pub fn of_crossing(depth: u32, crossing: u32) -> Self {
         Self {
             depth,
-            crossing: Depth { sure: depth, unsure: 0 },
+            crossing: Depth { sure: crossing, unsure: 0 },
             is_doubtful: false,
             stray: None,
             band: None,

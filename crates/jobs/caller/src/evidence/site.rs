@@ -69,6 +69,12 @@ pub struct Support {
     pub is_imprecise: bool,
 }
 
+/// Whether nearly all the reads of some `alleles` show one of them, and are too many to be all a copy's.
+pub fn are_unanimous<A>(alleles: &[(A, Support)]) -> bool {
+    let reads = || alleles.iter().map(|(_, support)| u64::from(support.reads));
+    10 * reads().max().unwrap_or(0) >= 9 * reads().sum::<u64>().max(8)
+}
+
 impl Site {
     /// A site whose reads each show one allele. The reference's comes first.
     pub fn from_weights(

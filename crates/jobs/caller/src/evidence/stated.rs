@@ -48,7 +48,13 @@ pub struct Statement {
     /// Each with the offset at which it starts. Those ascend from 0.
     pub bands: Vec<(u32, Band)>,
     pub changes: Changes,
+    /// The reads before thinning at evenly spaced positions, if logstep's own gVCF has given them. The window's
+    /// [`thinning`](Evidence::thinning) is then known too.
+    pub probed_depths: Option<[u32; PROBES]>,
 }
+
+/// The depth along a window is judged by so many of its positions.
+pub const PROBES: usize = 16;
 
 /// More decibels than the prior of any allele is against it.
 const BEYOND_DOUBT: u32 = 10_000;

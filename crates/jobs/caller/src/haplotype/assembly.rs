@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     allele::{self, BASES},
+    lanes::{self, LANES},
     pile::{Pile, Read, Side, Spelling},
 };
 
@@ -234,7 +235,22 @@ pub fn has_inversion(reference: &[u8], bases: &[u8]) -> bool {
 
 /// Every index at which `word`, of eight bases or more, starts in `text`, even where two overlap.
 pub fn places(word: &[u8], text: &[u8]) -> Vec<usize> {
-    let starts = text.array_windows::<8>().enumerate();
-    let likely = starts.filter(|&(_, start)| Some(start) == word.first_chunk());
-    likely.map(|(index, _)| index).filter(|&index| text[index..].starts_with(word)).collect()
+    /// So many bases are compared at all places at once.
+    const FIRST: usize = 4;
+    let (mut found, mut done) = (Vec::new(), 0);
+    let Some(start) = word.first_chunk::<8>() else { return found };
+    let is_there = |&index: &usize| {
+        text[index..].first_chunk() == Some(start) && text[index..].starts_with(word)
+    };
+    while let Some(letters) = text[done..].first_chunk::<{ LANES + FIRST - 1 }>() {
+        let mut likely = lanes::mask(|lane| {
+            (0..FIRST).fold(true, |all, offset| all & (letters[lane + offset] == start[offset]))
+        });
+        while let Some(lane) = lanes::pop_lowest(&mut likely) {
+            found.extend(Some(done + lane).filter(is_there));
+        }
+        done += LANES;
+    }
+    found.extend((done..text.len()).filter(is_there));
+    found
 }

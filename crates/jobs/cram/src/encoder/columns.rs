@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut, Range};
 
-use super::rans::Order;
+use super::{given_tags::GivenTags, rans::Order};
 use crate::layout::write_itf8;
 
 /// One field of all reads.
@@ -20,7 +20,7 @@ pub enum Series {
     MateStart,
     TemplateLength,
     ReadsToMate,
-    /// Some of [`tags`].
+    /// Some of [`tags`], or the place of a set of [`GivenTags`].
     TagSet,
     FeatureCount,
     FeatureCode,
@@ -37,6 +37,9 @@ pub enum Series {
     MateMappingQuality,
     MateCigar,
     Splits,
+    Skipped,
+    HardClipped,
+    Padding,
 }
 
 /// The tags that a read may have.
@@ -49,7 +52,7 @@ pub mod tags {
 
 /// How a column's bytes divide into values.
 #[derive(Clone, Copy)]
-enum Shape {
+pub enum Shape {
     /// In ITF-8.
     Numbers,
     Bytes,
@@ -57,10 +60,12 @@ enum Shape {
     Until(u8),
     /// Each has so many bytes.
     Sized(u8),
+    /// Each follows the number of its bytes.
+    Counted,
 }
 
 /// The name of each in the scheme. That of a tag has its type as a third letter.
-const ALL: [(Series, &str, Shape); 27] = [
+const ALL: [(Series, &str, Shape); 30] = [
     (Series::Flags, "BF", Shape::Numbers),
     (Series::CramFlags, "CF", Shape::Numbers),
     (Series::Length, "RL", Shape::Numbers),
@@ -88,6 +93,9 @@ const ALL: [(Series, &str, Shape); 27] = [
     (Series::MateMappingQuality, "MQC", Shape::Sized(1)),
     (Series::MateCigar, "MCZ", Shape::Until(b'\t')),
     (Series::Splits, "SAZ", Shape::Until(b'\t')),
+    (Series::Skipped, "RS", Shape::Numbers),
+    (Series::HardClipped, "HC", Shape::Numbers),
+    (Series::Padding, "PD", Shape::Numbers),
 ];
 
 /// The specification's numbers for encodings.
@@ -98,7 +106,10 @@ const BYTE_ARRAY_STOP: u8 = 5;
 
 /// The bytes of each series.
 #[derive(Default)]
-pub struct Columns([Vec<u8>; ALL.len()]);
+pub struct Columns {
+    series: [Vec<u8>; ALL.len()],
+    pub given: GivenTags,
+}
 
 /// One of the names in their column, where each ends with a zero.
 #[derive(Clone, Copy)]
@@ -118,8 +129,8 @@ impl Name {
 
 impl Series {
     /// That of its block.
-    pub fn id(self) -> u8 {
-        self as u8 + 1
+    pub fn id(self) -> u32 {
+        self as u32 + 1
     }
 
     pub fn order(self) -> Order {
@@ -131,9 +142,23 @@ impl Series {
     }
 }
 
+impl Shape {
+    /// That of a column in the block of this `id`.
+    fn encoding(self, id: u32) -> Vec<u8> {
+        let external = encoding(EXTERNAL, &itf8(id));
+        match self {
+            Self::Numbers | Self::Bytes => external,
+            Self::Until(stop) => encoding(BYTE_ARRAY_STOP, &[vec![stop], itf8(id)].concat()),
+            Self::Sized(size) => encoding(BYTE_ARRAY_LEN, &[constant(&[size]), external].concat()),
+            Self::Counted => encoding(BYTE_ARRAY_LEN, &external.repeat(2)),
+        }
+    }
+}
+
 impl Columns {
     pub fn clear(&mut self) {
-        self.0.iter_mut().for_each(Vec::clear);
+        self.series.iter_mut().for_each(Vec::clear);
+        self.given = GivenTags::default();
     }
 
     #[inline(always)]
@@ -163,15 +188,8 @@ impl Columns {
             series == Series::Qualities || !self[series].is_empty()
         };
         for (series, name, shape) in ALL.into_iter().filter(is_used) {
-            let external = encoding(EXTERNAL, &[series.id()]);
-            let encoding = match shape {
-                Shape::Numbers => only_number(&self[series]).map_or(external, constant),
-                Shape::Bytes => external,
-                Shape::Until(stop) => encoding(BYTE_ARRAY_STOP, &[stop, series.id()]),
-                Shape::Sized(size) => {
-                    encoding(BYTE_ARRAY_LEN, &[constant(&[size]), external].concat())
-                }
-            };
+            let only = matches!(shape, Shape::Numbers).then(|| only_number(&self[series]));
+            let encoding = only.flatten().map_or_else(|| shape.encoding(series.id()), constant);
             stored.extend((encoding[0] != HUFFMAN).then_some(series));
             match name.as_bytes() {
                 // The three letters are a number in ITF-8.
@@ -179,6 +197,7 @@ impl Columns {
                 field => fields.push([field, &encoding].concat()),
             }
         }
+        tags.extend(self.given.shapes().map(|(id, shape)| [itf8(id), shape.encoding(id)].concat()));
         ([self.preserved(), fields, tags].map(map).concat(), stored)
     }
 
@@ -196,7 +215,11 @@ impl Columns {
             held.flat_map(|(_, names)| names.bytes()).chain([0])
         };
         let last = self[Series::TagSet].iter().copied().max().unwrap_or(0);
-        let lines = [b"TD".to_vec(), sized(&Vec::from_iter((0..=last).flat_map(line)))].concat();
+        let lines = match &self.given.dictionary[..] {
+            [] => sized(&Vec::from_iter((0..=last).flat_map(line))),
+            given => sized(given),
+        };
+        let lines = [b"TD".to_vec(), lines].concat();
         let fixed: [&[u8]; 4] = [b"RN\x01", b"AP\x01", b"RR\x01", b"SM\x1b\x1b\x1b\x1b\x1b"];
         fixed.into_iter().map(Vec::from).chain([lines]).collect()
     }
@@ -218,13 +241,16 @@ fn encoding(kind: u8, parameters: &[u8]) -> Vec<u8> {
 }
 
 fn map(entries: Vec<Vec<u8>>) -> Vec<u8> {
-    sized(&[vec![entries.len() as u8], entries.concat()].concat())
+    sized(&[itf8(entries.len() as u32), entries.concat()].concat())
 }
 
 fn sized(bytes: &[u8]) -> Vec<u8> {
-    let mut out = Vec::with_capacity(5 + bytes.len());
-    write_itf8(bytes.len() as u32, &mut out);
-    out.extend_from_slice(bytes);
+    [&itf8(bytes.len() as u32), bytes].concat()
+}
+
+fn itf8(number: u32) -> Vec<u8> {
+    let mut out = Vec::new();
+    write_itf8(number, &mut out);
     out
 }
 
@@ -233,13 +259,13 @@ impl Index<Series> for Columns {
 
     #[inline(always)]
     fn index(&self, series: Series) -> &Vec<u8> {
-        &self.0[series as usize]
+        &self.series[series as usize]
     }
 }
 
 impl IndexMut<Series> for Columns {
     #[inline(always)]
     fn index_mut(&mut self, series: Series) -> &mut Vec<u8> {
-        &mut self.0[series as usize]
+        &mut self.series[series as usize]
     }
 }

@@ -31,19 +31,25 @@ impl Slice {
     }
 
     /// Appends its container, given the `blocks` of its columns and their `ids`.
-    pub fn write(&self, scheme: &[u8], ids: &[u8], blocks: &[u8], out: &mut Vec<u8>) -> IndexEntry {
+    pub fn write(
+        &self,
+        scheme: &[u8],
+        ids: &[u32],
+        blocks: &[u8],
+        out: &mut Vec<u8>,
+    ) -> IndexEntry {
         let ([contig, start], span) = (coordinates(self.start), self.span());
         // The last is the count of the file's earlier reads, which is not known here.
         let place = numbers([contig, start, span, self.records, 0]);
-        let columns = ids.len() as u32;
+        let (columns, ids) = (ids.len() as u32, numbers(ids.iter().copied()));
 
         let (counts, embedded_reference) = (numbers([1 + columns, columns]), numbers([NONE]));
-        let head = [&place, &counts, ids, &embedded_reference, &self.md5].concat();
+        let head = [&place, &counts, &ids, &embedded_reference, &self.md5[..]].concat();
         let mut first_blocks = Vec::new();
-        write_block([SCHEME, 0], Method::Raw, scheme, scheme.len(), &mut first_blocks);
+        write_block((SCHEME, 0), Method::Raw, scheme, scheme.len(), &mut first_blocks);
         let slice_offset = first_blocks.len();
-        write_block([SLICE_HEAD, 0], Method::Raw, &head, head.len(), &mut first_blocks);
-        write_block([CORE, 0], Method::Raw, &[], 0, &mut first_blocks);
+        write_block((SLICE_HEAD, 0), Method::Raw, &head, head.len(), &mut first_blocks);
+        write_block((CORE, 0), Method::Raw, &[], 0, &mut first_blocks);
 
         let (first, body_bytes) = (out.len(), first_blocks.len() + blocks.len());
         out.extend((body_bytes as u32).to_le_bytes());
@@ -69,13 +75,20 @@ pub fn coordinates(position: Option<Position>) -> [u32; 2] {
 }
 
 /// Appends the block of a column of `size` bytes.
-pub fn write_column(id: u8, method: Method, packed: &[u8], size: usize, out: &mut Vec<u8>) {
-    write_block([EXTERNAL, id], method, packed, size, out);
+pub fn write_column(id: u32, method: Method, packed: &[u8], size: usize, out: &mut Vec<u8>) {
+    write_block((EXTERNAL, id), method, packed, size, out);
 }
 
-fn write_block([kind, id]: [u8; 2], method: Method, packed: &[u8], size: usize, out: &mut Vec<u8>) {
+fn write_block(
+    (kind, id): (u8, u32),
+    method: Method,
+    packed: &[u8],
+    size: usize,
+    out: &mut Vec<u8>,
+) {
     let first = out.len();
-    out.extend([method as u8, kind, id]);
+    out.extend([method as u8, kind]);
+    write_itf8(id, out);
     write_itf8(packed.len() as u32, out);
     write_itf8(size as u32, out);
     out.extend_from_slice(packed);
@@ -87,8 +100,8 @@ fn append_checksum(first: usize, out: &mut Vec<u8>) {
     out.extend(crc32fast::hash(&out[first..]).to_le_bytes());
 }
 
-fn numbers<const N: usize>(numbers: [u32; N]) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(5 * N);
+fn numbers(numbers: impl IntoIterator<Item = u32>) -> Vec<u8> {
+    let mut bytes = Vec::new();
     numbers.into_iter().for_each(|number| write_itf8(number, &mut bytes));
     bytes
 }

@@ -108,7 +108,9 @@ impl Waiting {
             let (method, packed) = if is_raw { (Method::Raw, plain) } else { (*method, packed) };
             container::write_column(series.id(), method, packed, plain.len(), &mut bytes);
         }
-        let ids = Vec::from_iter(self.blocks.iter().map(|it| it.series.id()));
+        self.columns.given.write(&mut bytes);
+        let given = self.columns.given.shapes().map(|(id, _)| id);
+        let ids = Vec::from_iter(self.blocks.iter().map(|it| it.series.id()).chain(given));
         out.index.push(self.slice.write(&self.scheme, &ids, &bytes, &mut out.bytes));
         self.columns.clear();
         self.columns

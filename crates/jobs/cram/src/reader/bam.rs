@@ -1,20 +1,21 @@
 //! BAM's header and records.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use memchr::memchr;
 
 use super::{
-    CORRUPT, LETTERS, Limits, OTHER_FORMAT, Reference, StoredAlignment, StoredRead, Take,
+    CORRUPT, LETTERS, Limits, OTHER_FORMAT, Reference, StoredAlignment, StoredMate, StoredRead,
+    Take,
     allowance::Allowance,
     bgzf::Bgzf,
     cram::genome::{Genome, Letters},
     header::Origins,
-    input::{Input, Source, split, split_until},
+    input::{Input, Source, split},
     pair_at,
     primers::{self, Clips},
     text,
 };
-use crate::flags;
+use crate::{Tag, flags};
 
 /// The two bases of each byte.
 static UNPACKED: [[u8; 2]; 256] = {
@@ -173,17 +174,19 @@ fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8])> {
     let (contig, start) = (record.u32()?.cast_signed(), record.u32()?);
     let [name_bytes, mapping_quality, _bin, _] = record.array()?;
     let (operations, flags, bases) = (record.u16()?, record.u16()?, record.u32()? as usize);
-    let (mate, _template_length) = ((record.u32()?.cast_signed(), record.u32()?), record.u32()?);
+    let mate = StoredMate {
+        contig: record.u32()?.cast_signed(),
+        start: record.u32()?,
+        template_length: record.u32()?.cast_signed(),
+    };
     ensure!(name_bytes > 0, CORRUPT);
     let name = text(split(&mut record, name_bytes.into())?);
     let cigar = split(&mut record, 4 * usize::from(operations))?;
     let packed_bases = split(&mut record, bases.div_ceil(2))?;
     let qualities = split(&mut record, bases)?;
-    let (read_group, pair) = (text_of_tag(*b"RG", record)?, pair_at([(contig, start), mate]));
-    let mut alignment = StoredAlignment { contig, start, mapping_quality, splits: &[], cigar };
-    if operations > 1 && alignment.operations().any(|it| it.1 == b'S') {
-        alignment.splits = text_of_tag(*b"SA", record).unwrap_or_default();
-    }
+    let (read_group, pair) =
+        (read_group_in(record)?, pair_at([(contig, start), (mate.contig, mate.start)]));
+    let alignment = StoredAlignment { contig, start, mapping_quality, cigar };
     let read = StoredRead {
         name,
         read_group,
@@ -191,6 +194,8 @@ fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8])> {
         pair,
         may_have_primer: false,
         alignment,
+        mate,
+        tags: record,
         trimmed: [0; 2],
         letters: &[],
         qualities,
@@ -198,30 +203,11 @@ fn parse(mut record: &[u8]) -> Result<(StoredRead<'_>, &[u8])> {
     Ok((read, packed_bases))
 }
 
-fn text_of_tag(wanted: [u8; 2], mut tags: &[u8]) -> Result<&[u8]> {
-    while let Some((&[name @ .., kind], rest)) = tags.split_first_chunk::<3>() {
-        tags = rest;
-        let value = match kind {
-            b'Z' | b'H' => split_until(&mut tags, 0)?,
-            b'B' => {
-                let bytes = value_bytes(tags.byte()?)? * tags.u32()? as usize;
-                split(&mut tags, bytes)?
-            }
-            _ => split(&mut tags, value_bytes(kind)?)?,
-        };
-        if name == wanted && kind == b'Z' {
-            return Ok(value);
+fn read_group_in(mut tags: &[u8]) -> Result<&[u8]> {
+    while let Some(Tag { key, value }) = Tag::take(&mut tags)? {
+        if key == *b"RGZ" {
+            return Ok(&value[..value.len() - 1]);
         }
     }
     Ok(&[])
-}
-
-fn value_bytes(kind: u8) -> Result<usize> {
-    Ok(match kind {
-        b'A' | b'c' | b'C' => 1,
-        b's' | b'S' => 2,
-        b'i' | b'I' | b'f' => 4,
-        b'd' => 8,
-        _ => bail!(CORRUPT),
-    })
 }

@@ -6,6 +6,7 @@
 pub mod codecs;
 mod encoding;
 pub mod genome;
+mod mates;
 mod records;
 mod scheme;
 
@@ -41,6 +42,7 @@ pub struct Cram<'a> {
     genome: Genome<'a>,
     read_groups: Vec<Box<[u8]>>,
     limits: Limits<'a>,
+    pub gives_whole_records: bool,
 }
 
 /// Reads the heads of containers, and blocks.
@@ -95,7 +97,8 @@ impl<'a> Cram<'a> {
         see_header(&text)?;
         let read_groups = header::read_groups(&text).map(Box::from).collect();
         let genome = Genome::new(&text, reference)?;
-        Ok((Self { file, first, genome, read_groups, limits }, header::Origins::of(&text, limits)?))
+        let cram = Self { file, first, genome, read_groups, limits, gives_whole_records: false };
+        Ok((cram, header::Origins::of(&text, limits)?))
     }
 
     /// The offset of the first container of reads.
@@ -177,10 +180,14 @@ impl<'a> Cram<'a> {
             let span = head.span.start.saturating_sub(1)..head.span.end.saturating_sub(1);
             letters = self.genome.check(letters, head.contig, span, head.md5)?;
         }
-        let streams = Streams::new(&core.bytes, &scheme.blocks, external);
         let (genome, read_groups) = (&self.genome, &*self.read_groups);
-        Records { scheme, head: &head, streams, genome, letters, read_groups, clips }
-            .decode(allowance, take)?;
+        let records = |letters| {
+            let streams = Streams::new(&core.bytes, &scheme.blocks, external.clone());
+            Records { scheme, head: &head, streams, genome, letters, read_groups, clips }
+        };
+        let links =
+            self.gives_whole_records.then(|| records(Letters::None).link(allowance)).transpose()?;
+        records(letters).decode(links.as_deref(), allowance, take)?;
         Ok(head.records)
     }
 

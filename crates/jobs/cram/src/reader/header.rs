@@ -53,6 +53,7 @@ pub fn read_groups(header: &[u8]) -> impl Iterator<Item = &[u8]> {
 pub struct Origins {
     pub history: History,
     pub read_groups: Vec<StoredGroup>,
+    pub programs: Vec<Box<[u8]>>,
 }
 
 /// What the `@PG` lines say.
@@ -86,12 +87,15 @@ impl Origins {
         let tags = [b"ID:", b"SM:", b"LB:", b"PL:", b"PU:"];
         let fields = |line| tags.map(|tag| field(line, tag).unwrap_or_default());
         let groups = || lines(header, b"@RG\t").map(fields);
-        limits.keep(groups().flatten().map(|field| field.len() + 48).sum())?;
+        let programs = || lines(header, b"@PG\t");
+        limits.keep(groups().flatten().chain(programs()).map(|text| text.len() + 48).sum())?;
         let group = |fields: [&[u8]; 5]| {
             let [id, sample, library, platform, unit] = fields.map(Box::from);
             StoredGroup { id, sample, library, platform, unit }
         };
-        Ok(Self { history: History::of(header), read_groups: groups().map(group).collect() })
+        let (read_groups, programs) =
+            (groups().map(group).collect(), programs().map(Box::from).collect());
+        Ok(Self { history: History::of(header), read_groups, programs })
     }
 }
 

@@ -73,18 +73,6 @@ impl Splits {
         aligner.set_sensitivity(usual);
     }
 
-    /// Starts a batch whose parts are given.
-    pub fn clear(&mut self) {
-        self.parts.clear();
-        self.hits.clear();
-    }
-
-    /// Adds a part of read number `read`, and gives the list that its alignment must be pushed to.
-    pub fn add_part_of(&mut self, read: usize) -> &mut Alignments {
-        self.parts.push(Part { read, rest: [0; 2], lot: [0; 8] });
-        &mut self.hits
-    }
-
     /// The supplementary alignments of read number `read`, whose primary one is given.
     pub fn of(&self, read: usize, primary: Hit) -> impl Iterator<Item = Hit<'_>> {
         let first = self.parts.partition_point(|part| part.read < read);

@@ -8,6 +8,7 @@ use std::{fs::File, ops::Range, os::unix::fs::FileExt};
 
 use anyhow::{Context, Result, ensure};
 use libdeflater::{CompressionLvl, Compressor, Decompressor};
+use logstep_api::ScratchTraffic;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A block ends with the entry that takes it past this.
@@ -76,6 +77,7 @@ impl<'a> Writer<'a> {
         head[..8].copy_from_slice(&self.place.checksum(entries, length));
         head[8..].copy_from_slice(&length.to_le_bytes());
         self.place.file.write_all_at(&self.block, self.place.offset)?;
+        ScratchTraffic::count_written(self.block.len());
         self.place.offset += self.block.len() as u64;
         self.block.truncate(HEAD_BYTES);
         Ok(())
@@ -112,11 +114,6 @@ impl<'a> Reader<'a> {
         Ok(Some(entry))
     }
 
-    /// Where its next block starts.
-    pub fn offset(&self) -> u64 {
-        self.place.offset
-    }
-
     fn read_block(&mut self) -> Result<()> {
         let (Place { file, offset, .. }, mut head) = (self.place, [0; HEAD_BYTES]);
         file.read_exact_at(&mut head, offset)?;
@@ -125,6 +122,7 @@ impl<'a> Reader<'a> {
         self.block.resize(MOST_BYTES.min((length & !IS_PACKED) as usize), 0);
         file.read_exact_at(&mut self.block, offset + HEAD_BYTES as u64)?;
         ensure!(self.place.checksum(&self.block, length) == checksum, DAMAGED);
+        ScratchTraffic::count_read(HEAD_BYTES + self.block.len());
         self.place.offset += (HEAD_BYTES + self.block.len()) as u64;
         if length & IS_PACKED != 0 {
             let (&size, packed) = self.block.split_first_chunk().context(DAMAGED)?;

@@ -11,10 +11,7 @@ use logstep_cram::{StoredContig, StoredRead, flags};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{
-    align::{INSERT, Splits},
-    index::Dictionary,
-};
+use crate::{align::INSERT, index::Dictionary};
 
 /// Where the contigs of a file's header lie in the reference.
 pub struct Contigs<'a> {
@@ -41,7 +38,6 @@ pub struct Misfits {
 #[derive(Default)]
 pub struct Kept {
     pub hits: Alignments,
-    pub splits: Splits,
     /// For each read.
     duplicates: Vec<bool>,
 }
@@ -51,7 +47,6 @@ pub struct Kept {
 pub struct Verdict {
     is_duplicate: bool,
     primary: Option<Placed>,
-    supplementary: Vec<Placed>,
 }
 
 /// One alignment of a read.
@@ -69,9 +64,6 @@ struct Placed {
 
 /// That of our aligner and of bwa. DRAGEN's go on to 250.
 const BEST_QUALITY: u8 = 60;
-
-/// A CRAM file of ours has no more for one read.
-const MOST_SUPPLEMENTARY: usize = 2;
 
 /// No aligner leaves so many good bases mismatched, if they are also most of those that it has aligned.
 const MISFITS_MISMATCHES: usize = 12;
@@ -130,28 +122,45 @@ impl<'a> Contigs<'a> {
         )
     }
 
-    /// That of a primary record. A spliced `read` loses all but its longest part, since an intron is no deletion.
+    /// The numbers in the reference of the contigs of a `read` and of its mate, where those have a place there.
+    pub fn of_record(&self, read: &StoredRead) -> Result<[Option<usize>; 2]> {
+        let (at, mate) = (read.alignment, read.mate);
+        let known = |contig: i32, start: u32| {
+            let listed = self.listed.get(usize::try_from(contig).ok()?)?;
+            listed.as_ref().ok().copied().filter(|_| start.cast_signed() >= 0)
+        };
+        let own = read.is_mapped().then(|| self.of_alignment(read)).transpose()?;
+        Ok([own.or(known(at.contig, at.start)), known(mate.contig, mate.start)])
+    }
+
+    /// The number of the contig of a mapped `read`, whose CIGAR must be sound.
+    fn of_alignment(&self, read: &StoredRead) -> Result<usize> {
+        let (operations, bases) = (read.alignment.operations(), read.whole().bases() as u64);
+        let covered =
+            operations.clone().filter(|it| READ.contains(&it.1)).map(|it| u64::from(it.0));
+        ensure!(
+            (bases == 0 || covered.sum::<u64>() == bases)
+                && operations.clone().all(|it| it.1 != b'?'),
+            "the CIGAR of `{}` does not fit its bases",
+            read.name.escape_ascii()
+        );
+        let listed = self.listed.get(read.alignment.contig as usize);
+        match listed.context("a read is on a contig that the header does not list")? {
+            Ok(number) => Ok(*number),
+            Err(contig) => bail!("its contig {contig} is not in --reference. {REMEDY}"),
+        }
+    }
+
+    /// That of a primary record. The caller gets only the longest part of a spliced `read`, since an intron is no deletion.
     /// One of the `misfits` is taken for unmapped.
     pub fn verdict_on(&self, read: &mut StoredRead, misfits: &mut Misfits) -> Result<Verdict> {
         let is_duplicate = read.flags & flags::DUPLICATE != 0;
         let mut verdict = Verdict { is_duplicate, ..Verdict::default() };
-        let (at, name) = (read.alignment, read.name.escape_ascii());
-        let is_placed = at.contig >= 0 && at.operations().next().is_some() && read.bases() > 0;
-        if read.flags & (flags::UNMAPPED | flags::FAILED_QC) != 0 || !is_placed {
+        if !read.is_mapped() || read.flags & flags::FAILED_QC != 0 || read.bases() == 0 {
             return Ok(verdict);
         }
-        let listed = self.listed.get(at.contig as usize);
-        let number = match listed.context("a read is on a contig that the header does not list")? {
-            Ok(number) => *number,
-            Err(contig) => bail!("its contig {contig} is not in --reference. {REMEDY}"),
-        };
+        let (at, number, [before, _]) = (read.alignment, self.of_alignment(read)?, read.trimmed);
         let mut operations = SmallVec::<[_; 8]>::from_iter(at.operations());
-        let [before, after] = read.trimmed;
-        ensure!(
-            total(&operations, READ) == (before + read.bases() + after) as u64
-                && total(&operations, b"MIDNSHP=X") == total(&operations, b"MIDNSHP=X?"),
-            "the CIGAR of `{name}` does not fit its bases"
-        );
         let mut start = u64::from(at.start);
         let mut stored = before..before + read.bases();
         if operations.iter().any(|it| it.1 == b'N') {
@@ -168,30 +177,8 @@ impl<'a> Contigs<'a> {
             [stored.start as u32, (total(&operations, READ) as usize - stored.end) as u32];
         let primary = self.place((number, start), is_reverse, at.mapping_quality, &operations);
         verdict.primary = primary.and_then(|it| it.without_clipped(trimmed));
-        if verdict.primary.take_if(|it| misfits.takes(read, it, self.genome)).is_some() {
-            return Ok(verdict);
-        }
-
-        let is_whole = |it: &Placed| it.bases() == read.bases() as u64;
-        let others = at.splits.split(|&it| it == b';').filter_map(|it| self.parse_split(it));
-        verdict.supplementary = others.filter(is_whole).take(MOST_SUPPLEMENTARY).collect();
+        verdict.primary.take_if(|it| misfits.takes(read, it, self.genome));
         Ok(verdict)
-    }
-
-    /// One alignment of an `SA` tag. The calls do not depend on it, so one that makes no sense is left out.
-    fn parse_split(&self, text: &[u8]) -> Option<Placed> {
-        let mut fields = str::from_utf8(text).ok()?.split(',');
-        let number = *self.numbers.get(fields.next()?.as_bytes())?;
-        let start = fields.next()?.parse::<u32>().ok()?.checked_sub(1)?;
-        let is_reverse = fields.next()? == "-";
-        let operation = |text: &str| {
-            let (&letter, digits) = text.as_bytes().split_last()?;
-            let length: u16 = str::from_utf8(digits).ok()?.parse().ok()?;
-            (letter != b'N').then_some((length.into(), if letter == b'H' { b'S' } else { letter }))
-        };
-        let operations = fields.next()?.split_inclusive(|it: char| !it.is_ascii_digit());
-        let operations = operations.map(operation).collect::<Option<Vec<_>>>()?;
-        self.place((number, start.into()), is_reverse, fields.next()?.parse().ok()?, &operations)
     }
 
     /// Nothing if no base is aligned within the contig, or the alignment is too long. Gaps at its ends become clips.
@@ -257,7 +244,8 @@ impl Misfits {
     fn takes(&mut self, read: &StoredRead, placed: &Placed, genome: &Genome) -> bool {
         genome
             .fetch(placed.start..placed.outline().end.min(placed.contig.end), &mut self.reference);
-        let mut calls = read.calls().skip(placed.clipped[0] as usize);
+        let mut calls =
+            read.letters().iter().zip(read.qualities()).skip(placed.clipped[0] as usize);
         let mut reference = self.reference.iter();
         let (mut good, mut mismatches) = (0, 0);
         for &(length, letter) in &placed.steps {
@@ -266,7 +254,7 @@ impl Misfits {
             match letter {
                 b'I' => calls.for_each(drop),
                 b'D' => bases.for_each(drop),
-                _ => calls.zip(bases).for_each(|((call, quality), &base)| {
+                _ => calls.zip(bases).for_each(|((&call, &quality), &base)| {
                     let is_good = quality >= GOOD_QUALITY && call != b'N' && base != b'N';
                     good += usize::from(is_good);
                     mismatches += usize::from(is_good && !call.eq_ignore_ascii_case(&base));
@@ -282,10 +270,6 @@ impl Misfits {
 }
 
 impl Placed {
-    fn bases(&self) -> u64 {
-        total(&self.steps, READ) + u64::from(self.clipped[0]) + u64::from(self.clipped[1])
-    }
-
     /// The same, once so many clipped bases have gone from each end.
     fn without_clipped(self, [left, right]: [u32; 2]) -> Option<Self> {
         let clipped = [self.clipped[0].checked_sub(left)?, self.clipped[1].checked_sub(right)?];
@@ -315,7 +299,6 @@ impl Placed {
 impl Kept {
     pub fn clear(&mut self) {
         self.hits.clear();
-        self.splits.clear();
         self.duplicates.clear();
     }
 
@@ -330,10 +313,7 @@ impl Kept {
             _ => false,
         };
         let is_duplicate = verdicts.iter().any(|it| it.is_duplicate);
-        for Verdict { primary, supplementary, .. } in verdicts {
-            for other in supplementary {
-                other.add_to(proper, self.splits.add_part_of(self.duplicates.len()));
-            }
+        for Verdict { primary, .. } in verdicts {
             match primary {
                 Some(primary) => primary.add_to(proper, &mut self.hits),
                 None => self.hits.push(None),

@@ -69,7 +69,7 @@ impl<'a> Sender<'a> {
     }
 }
 
-/// Fails if the mark of a whole pair comes again among the `values` of one key, of the sample in a `slot`.
+/// Fails if a mark stands for over two reads among the `values` of one key, of the sample in a `slot`.
 pub fn check(slot: u32, values: &mut Values) -> Result<()> {
     let (mut paths, mut order, mut alike) = (Vec::new(), PATH, Vec::<([u8; 6], u8)>::new());
     while let Some(pair) = values.next_pair()? {
@@ -81,9 +81,10 @@ pub fn check(slot: u32, values: &mut Values) -> Result<()> {
         if std::mem::replace(&mut order, pair.order) != order {
             alike.clear();
         }
-        match alike.iter().find(|(other, _)| *other == rest) {
-            None => alike.push((rest, kind)),
-            Some(&(_, STRAY)) if kind == STRAY => {}
+        let reads = if kind == WHOLE { 2 } else { 1 };
+        match alike.iter_mut().find(|(other, _)| *other == rest) {
+            None => alike.push((rest, reads)),
+            Some((_, seen)) if *seen + reads <= 2 => *seen += reads,
             Some(_) => {
                 let own = paths.iter().filter_map(|it| it.strip_prefix(&rest[..size_of::<Tag>()]));
                 let cause = format!(

@@ -15,21 +15,12 @@ use std::{
 use anyhow::{Context, Result, bail};
 use logstep_api::parallel;
 use logstep_cram::{Limits, Reader, Reference, StoredGroup};
-use serde::{Deserialize, Serialize};
 
 use super::samples::OneSample;
 use crate::{
     fastq::source,
-    sheet::{Format, Lane, Library, ReadGroup, ReadOrigin},
+    sheet::{Format, Lane, Library, Numbering, ReadGroup, ReadOrigin},
 };
-
-/// Where a file's groups stand among its sample's. A file needs none if no other has extra groups.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Numbering {
-    takes_place_of_row: bool,
-    extras_before: u32,
-    extras_of_sample: u32,
-}
 
 /// The read groups of one file, as a task finds them.
 #[derive(Default)]

@@ -74,7 +74,7 @@ impl Sorter {
         let prefix = entry.first_chunk().copied().map_or(0, u64::from_be_bytes);
         index.push((prefix, bytes.len() as u32..(bytes.len() + entry.len()) as u32));
         bytes.extend_from_slice(entry);
-        if bytes.len() + size_of_val(&index[..]) < self.limit_bytes { Ok(()) } else { self.spill() }
+        if self.sorted.held_bytes() < self.limit_bytes { Ok(()) } else { self.spill() }
     }
 
     /// Entries are then either all in memory, or all in runs.
@@ -112,6 +112,11 @@ impl Sorter {
 }
 
 impl Sorted {
+    /// The memory that it takes.
+    pub fn held_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.index[..])
+    }
+
     pub fn merge(&self) -> Result<Merge<'_>> {
         Merge::new(&self.bytes, &self.index, &self.runs)
     }

@@ -10,13 +10,14 @@ use std::{
 };
 
 use anyhow::{Context as _, Result};
-use logstep_api::{Context, SequenceId, Unwritable};
+use logstep_api::{SequenceId, Unwritable};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     blocks::{self, Place},
     marks::Mark,
-    sorter::{Sorted, Sorter},
+    sorter::Sorter,
+    templates::Templates,
 };
 
 /// The files of one lane.
@@ -32,22 +33,21 @@ impl StrayFiles {
     }
 
     /// Writes a slice's file, all at once.
-    pub fn write(&self, slice: u64, strays: &Sorted) -> Result<()> {
+    pub fn write(&self, slice: u64, mut strays: Templates) -> Result<()> {
         let unwritable = || Unwritable(self.folder.clone());
         fs::create_dir_all(&self.folder).with_context(unwritable)?;
         let draft = crate::scratch::file_in(&self.folder).with_context(unwritable)?;
         let (file, mut offsets) = (draft.as_file(), vec![8 * self.shares]);
-        let (mut strays, mut entry) = (strays.merge()?, Vec::new());
-        let mut has_entry = strays.next(&mut entry)?;
+        let mut next = strays.next()?;
         for share in 0..self.shares {
             let mut writer =
                 blocks::Writer::new(self.place(file, slice, share, offsets[share as usize]), true);
-            while has_entry
+            while let Some([entry]) = next
                 && let Some(mark) = entry.first_chunk()
                 && self.share_of(mark) == share
             {
-                writer.push(&entry).with_context(unwritable)?;
-                has_entry = strays.next(&mut entry)?;
+                writer.push(entry).with_context(unwritable)?;
+                next = strays.next()?;
             }
             offsets.push(writer.finish().with_context(unwritable)?);
         }
@@ -66,7 +66,6 @@ impl StrayFiles {
         share: u64,
         copied: &mut u64,
         sorter: &mut Sorter,
-        cx: &Context,
     ) -> Result<Result<()>> {
         let (path, mut pushed) = (self.path(slice), Ok(()));
         let mut read = || {
@@ -82,7 +81,6 @@ impl StrayFiles {
                     (*copied, pushed) = (seen, sorter.push(entry));
                 }
             }
-            cx.count_read(reader.offset() - place.offset);
             anyhow::Ok(())
         };
         let read = read().with_context(|| format!("cannot read {}", path.display()));

@@ -184,7 +184,7 @@ impl<'a> Templates<'a> {
     }
 
     /// The entries of the next pair, first mate first, or of the next lone read.
-    fn next(&mut self) -> Result<Option<&[Vec<u8>]>> {
+    pub fn next(&mut self) -> Result<Option<&[Vec<u8>]>> {
         while !(self.next.is_empty() && self.namesakes.is_empty()) {
             match self.namesakes.pop_front() {
                 Some(namesake) => self.current[0] = namesake,

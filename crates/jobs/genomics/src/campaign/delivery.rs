@@ -15,12 +15,12 @@ use anyhow::{Context as _, anyhow, bail, ensure};
 use logstep_api::{Context, Delivered, Delivery, Result, checksums::List, parallel};
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{Campaign, finished, joint::SampleNote, plan, reuse::unless_trouble};
+use super::{Campaign, finished, joint::SampleNote, plan};
 use crate::{
     Options,
-    archive::{self, Candidate, Catalogue, Chunk, Manifest, Section},
-    cram, digests,
-    options::{GVCF_BANDS, TASK_SIZE},
+    archive::{self, Candidate, Catalogue, Chunk, Manifest, Section, TASK_SIZE, unless_trouble},
+    cram, digests, maker,
+    options::GVCF_BANDS,
     qc,
     sheet::RowSet,
     study::{self, Provenance, Sample, Study},
@@ -58,7 +58,11 @@ impl Delivery for Campaign {
         Ok(vec![
             (SETTINGS.into(), settings),
             ("qc.tsv".into(), qc::own_tsv(sample, &profile.made_by(&maker), study).into_bytes()),
-            Manifest::write(study, [(sample, (receipt, maker))])?,
+            Manifest::write(
+                &study.provenance,
+                study.extent.as_ref(),
+                [(sample, (receipt, maker))],
+            )?,
         ])
     }
 
@@ -106,7 +110,7 @@ impl Delivery for Campaign {
         let sample = study.in_slot(slot, cx)?;
         let compare = || {
             let old = evidence_that_fits(old, sample, study, self)?;
-            old.maker.check("it", options)?;
+            maker::check(&old.maker, "it", options)?;
             let new = evidence_in(new, sample, options)?;
             ensure!(has_same_reads([&old, &new], cx)?, "its reads are not the same");
             Ok(())
@@ -136,7 +140,7 @@ impl Campaign {
         };
         if is_from_saved_work {
             return Ok(None);
-        } else if let Some(difference) = in_words(evidence.maker.check("it", options))? {
+        } else if let Some(difference) = in_words(maker::check(&evidence.maker, "it", options))? {
             return Ok(Some(difference));
         }
         // Saved work is compared with the folder once it is ready.
@@ -256,7 +260,8 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
         anyhow::Ok((tally.reads, tally.pairs, windows.digest128()))
     };
     // Another caller version weighs the same reads otherwise.
-    Ok(old.maker.other_version() != new.maker.other_version() || read(old)? == read(new)?)
+    Ok(maker::other_version(&old.maker) != maker::other_version(&new.maker)
+        || read(old)? == read(new)?)
 }
 
 fn evidence_in(folder: &Path, sample: &Sample, options: &Options) -> Result<Candidate> {

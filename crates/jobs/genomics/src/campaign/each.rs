@@ -52,13 +52,14 @@ pub trait Shell: Send + Sync {
     /// The user's own programs that a `script` finds on `$PATH`.
     fn programs_of(&self, script: &str) -> Result<Vec<PathBuf>>;
 
-    /// Runs a `script` with more `variables`. The paths that the job has `provided` are not among its uses. An error
-    /// says nothing of the sample.
+    /// Runs a `script` with more `variables`. The paths that the job has `provided` are not among its uses. It fails
+    /// if it holds more than `most_bytes` of memory. An error says nothing of the sample.
     fn run(
         &self,
         script: &str,
         variables: &[(&str, OsString)],
         provided: &[PathBuf],
+        most_bytes: Option<u64>,
         cx: &Context,
     ) -> Result<Outcome>;
 }
@@ -281,13 +282,14 @@ impl Task<'_> {
             (placeholders::SAMPLE, sample.name.clone().into()),
         ];
         variables.extend(subject.sex.map(|it| (placeholders::SEX, it.to_string().into())));
+        variables.extend(cores::variables(command.cores, cx));
         let outcome = {
             let bytes = command.memory_bytes.unwrap_or(0);
             let _cores = commands.cores.take(command.cores, cx)?;
             let _memory = cx.borrower(1).borrow(bytes..=bytes, None, || {})?;
             cx.restart_timeout();
             let script = commands.filled(command)?;
-            commands.shell.run(&script, &variables, &inputs.provided, cx)
+            commands.shell.run(&script, &variables, &inputs.provided, command.memory_bytes, cx)
         };
         let named = || format!("--each {} on sample {}", command.name, sample.name);
         match outcome.with_context(named)? {

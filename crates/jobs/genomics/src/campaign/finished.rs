@@ -8,9 +8,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use logstep_api::{Changed, parallel};
 
-use super::{gone::Project, reuse::unless_trouble};
+use super::gone::Project;
 use crate::{
-    archive::{Candidate, Catalogue, Comparison, provenance::Recorded},
+    archive::{Candidate, Catalogue, Comparison, provenance::Recorded, unless_trouble},
+    maker,
     sheet::{RowSet, Sheet},
     study::{Sample, Study},
 };
@@ -35,7 +36,7 @@ pub fn check_samples(
         let Some(held) = catalogue.find_by_name(sample, options.cram).pop() else {
             return Ok(Some(format!("sample {} is new", sample.name)));
         };
-        match held.maker.check(&format!("sample {}", sample.name), options) {
+        match maker::check(&held.maker, &format!("sample {}", sample.name), options) {
             Err(why) if may_unmix => Ok(Some(why.to_string())),
             _ => difference(&held, sample, sets, project),
         }

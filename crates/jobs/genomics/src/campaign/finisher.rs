@@ -16,21 +16,20 @@ use self::{
 };
 use super::{
     artefact::{Counts, Origin, Piece},
-    in_place,
+    in_place::{self, Ending, Source},
     joint::{SampleNote, shared_lanes},
-    outline, reuse,
+    outline::{self, Outline},
+    reuse,
 };
 use crate::{
     Options,
-    archive::{
-        Archived, Chunk, Frames, Maker, Receipt, Section, Sorter, Stretches, provenance::Inputs,
-    },
+    archive::{Archived, Chunk, Maker, Receipt, Section, Sorter, Stretches, provenance::Inputs},
     cram::ArchivedCram,
     crew::Crew,
     given,
-    grid::{ArtefactKey, EvidenceKey, Kind},
+    grid::{ArtefactKey, Blocks, EvidenceKey, Kind},
     index::Dictionary,
-    pipeline,
+    maker, pipeline,
     qc::Profile,
     sheet::Inventory,
     study::Study,
@@ -110,11 +109,11 @@ impl Finisher<'_> {
         let Self { genome, study, options, cx, .. } = *self;
         let sample = &study.samples[column as usize];
         let Origin { maker, original } = match ArtefactKey::is_of_format_9(values.key()) {
-            true => Origin { maker: Maker::of_format_9(options), original: None },
+            true => Origin { maker: maker::of_format_9(options), original: None },
             false => postcard::from_bytes(values.next_value()?.context("a key has no value")?)?,
         };
         // The launch has checked this, but the one before may have saved more since.
-        maker.check(&format!("the saved work of sample {}", sample.name), options)?;
+        maker::check(&maker, &format!("the saved work of sample {}", sample.name), options)?;
         out.emit_ordered(
             &EvidenceKey::Header.encode(),
             column.into(),
@@ -142,19 +141,12 @@ impl Finisher<'_> {
                 };
                 self.pass_windows((column, &maker), linked, fetch, out)?
             }
-            Some(receipt) => match self.pass_outline((column, &maker), linked, out)? {
-                Some(passed) => passed,
-                None => {
-                    let path = in_place::sound_file(&receipt, copy.as_ref(), slot, cx)?;
-                    let mut frames = Frames::open(&path, &receipt, cx)?;
-                    let fetch = |chunk: &mut Chunk| {
-                        Ok(frames.next_chunk()?.map(|it| chunk.extend(it)).is_some())
-                    };
-                    let passed = self.pass_windows((column, &maker), linked, fetch, out)?;
-                    rest.stretches = Some(frames.finish()?.1);
-                    passed
-                }
-            },
+            Some(receipt) => {
+                let source = Source { receipt: &receipt, copy: copy.as_ref(), slot, cx };
+                let (passed, ending) = self.pass_file((column, &maker), &source, linked, out)?;
+                (rest.counts.tally, rest.stretches) = (ending.tally, Some(ending.stretches));
+                passed
+            }
         };
         let Passed { mut profile, file, outline } = passed;
         let Rest {
@@ -203,7 +195,8 @@ impl Finisher<'_> {
         self.tell(column, &note, out)
     }
 
-    /// Decodes the windows that `fetch` gives, for the sample in a `column`. Its file is a link to the `original`, if it can be.
+    /// Decodes the windows that `fetch` gives, for the sample in a `column`, and sends them on. Its file is a link to the
+    /// `original`, if it can be.
     fn pass_windows(
         &self,
         (column, maker): (u32, &Maker),
@@ -211,23 +204,87 @@ impl Finisher<'_> {
         fetch: impl FnMut(&mut Chunk) -> Result<bool> + Send,
         out: &mut dyn Emit,
     ) -> Result<Passed<'_>> {
+        self.decode((column, maker), (self.begin_file(column, original)?, true), fetch, out)
+    }
+
+    /// The same for windows that have been left [in place](in_place). They stay there, if they can.
+    fn pass_file(
+        &self,
+        (column, maker): (u32, &Maker),
+        source: &Source,
+        original: Option<&Archived>,
+        out: &mut dyn Emit,
+    ) -> Result<(Passed<'_>, Ending)> {
+        let Self { genome, study, options, cx, .. } = *self;
+        let sample = &study.samples[column as usize];
+        let may_stay = |it: &&Archived| in_place::is_possible((sample, maker), it, study, options);
+        let Some(original) = original.filter(may_stay) else {
+            return source.read(|fetch| self.pass_windows((column, maker), original, fetch, out));
+        };
+        let (mut passed, ending) = match self.pass_outline((column, maker), original, out)? {
+            Some(outlined) => outlined,
+            None => {
+                let file = EvidenceFile::Linked(original.receipt.clone());
+                source.read(|fetch| self.decode((column, maker), (file, false), fetch, out))?
+            }
+        };
+        if !in_place::link(original, &ending.stretches, column, study, cx)? {
+            passed.file = self.begin_file(column, Some(original))?;
+            let (blocks, mitochondrion) =
+                (Blocks::new(study.samples.len()), study.karyotype.mitochondrion());
+            source.read(|fetch| {
+                for batch in
+                    Segments::new(fetch, &mut passed.file, genome.size(), mitochondrion).batches(1)
+                {
+                    for Segment { windows, .. } in batch? {
+                        in_place::send_windows(windows.bytes(), blocks, column, out)?;
+                    }
+                }
+                Ok(())
+            })?;
+        }
+        Ok((passed, ending))
+    }
+
+    /// That of the sample in a `column`: a link to the `original`, if it can be.
+    fn begin_file(&self, column: u32, original: Option<&Archived>) -> Result<EvidenceFile> {
+        let name = &self.study.samples[column as usize].name;
+        Ok(match original {
+            Some(it) if reuse::link_evidence(it, self.cx)? => {
+                EvidenceFile::Linked(it.receipt.clone())
+            }
+            _ => EvidenceFile::Written(Section::create(name, self.cx)?.into()),
+        })
+    }
+
+    fn wants_gvcf(&self, maker: &Maker) -> bool {
+        // A sample that comes from a gVCF has one already, which says more than its evidence.
+        self.options.gvcf && maker.source().is_none()
+    }
+
+    /// Makes all that comes of the windows that `fetch` gives. They go to the `file`, and to their blocks if they `are_sent`.
+    fn decode(
+        &self,
+        (column, maker): (u32, &Maker),
+        (mut file, are_sent): (EvidenceFile, bool),
+        fetch: impl FnMut(&mut Chunk) -> Result<bool> + Send,
+        out: &mut dyn Emit,
+    ) -> Result<Passed<'_>> {
         let Self { genome, study, options, crew, cx, .. } = *self;
         let sample = &study.samples[column as usize];
-        let mut file = match original {
-            Some(it) if reuse::link_evidence(it, cx)? => EvidenceFile::Linked(it.receipt.clone()),
-            _ => EvidenceFile::Written(Section::create(&sample.name, cx)?.into()),
-        };
         let (is_diploid, bands) = (options.diploid_gvcf, options.gvcf_bands);
         let subject = Subject { sample, study, genome, is_diploid, bands };
-        // A sample that comes from a gVCF has one already, which says more than its evidence.
-        let wants_gvcf = options.gvcf && maker.source().is_none();
-        let gvcf = wants_gvcf.then(|| Gvcf::create(subject, maker, self.dictionary, cx));
+        let gvcf =
+            self.wants_gvcf(maker).then(|| Gvcf::create(subject, maker, self.dictionary, cx));
         let mut gvcf = gvcf.transpose()?;
         let mitochondrion = study.karyotype.mitochondrion();
         let segments = Segments::new(fetch, &mut file, genome.size(), mitochondrion);
         let mut windows = Windows::new(self, column, gvcf.as_mut());
         let mut outline = outline::Writer::new(&sample.name, options, cx);
         let mut take = |decoded: Decoded| {
+            if are_sent {
+                windows.send(&decoded, out)?;
+            }
             outline.add(&decoded.depths).and_then(|()| windows.take(decoded, out))
         };
         pipeline::run(
@@ -243,25 +300,19 @@ impl Finisher<'_> {
         Ok(Passed { profile, file, outline: Some(outline) })
     }
 
-    /// The same from the outline of the `original`, whose windows stay [in place](in_place). If that cannot be, it does nothing.
+    /// The same from the outline of the `original`. If that will not do, it does nothing.
     fn pass_outline(
         &self,
         (column, maker): (u32, &Maker),
-        original: Option<&Archived>,
+        original: &Archived,
         out: &mut dyn Emit,
-    ) -> Result<Option<Passed<'_>>> {
+    ) -> Result<Option<(Passed<'_>, Ending)>> {
         let Self { study, options, cx, .. } = *self;
-        let (Some(original), sample) = (original, &study.samples[column as usize]) else {
-            return Ok(None);
-        };
-        let Some(outline) = in_place::outline_for((sample, maker), original, study, options, cx)?
-        else {
-            return Ok(None);
-        };
-        let Some((mut frames, count)) = outline.load(cx)? else { return Ok(None) };
-        if !in_place::link(original, &outline.summary.stretches, column, study, cx)? {
+        if self.wants_gvcf(maker) {
             return Ok(None);
         }
+        let Some(outline) = Outline::open(original, study, options, cx)? else { return Ok(None) };
+        let Some((mut frames, count)) = outline.load(cx)? else { return Ok(None) };
         outline.keep(original, (&mut frames, count), cx)?;
         let mut windows = Windows::new(self, column, None);
         windows.profile = outline.summary.profile()?;
@@ -269,7 +320,8 @@ impl Finisher<'_> {
             windows.take_depths(postcard::from_bytes(frame)?, out)
         })?;
         let file = EvidenceFile::Linked(original.receipt.clone());
-        Ok(Some(Passed { profile: windows.finish(out)?, file, outline: None }))
+        let ending = Ending { tally: outline.summary.tally, stretches: outline.summary.stretches };
+        Ok(Some((Passed { profile: windows.finish(out)?, file, outline: None }, ending)))
     }
 
     fn tell(&self, column: u32, note: &SampleNote, out: &mut dyn Emit) -> Result<()> {

@@ -15,12 +15,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     kept,
-    reuse::unless_trouble,
     work::{Rows, Work},
 };
 use crate::{
     Options,
-    archive::{Candidate, Comparison, Manifest},
+    archive::{Candidate, Comparison, Manifest, unless_trouble},
     sheet::{self, EvidenceId, Files, Folders, Inventory, RowSet, is_absence},
     study::{Sample, Study},
 };
@@ -100,6 +99,27 @@ impl Project<'_> {
                 .with_context(|| self.sheet.display().to_string())?;
         }
         Ok(())
+    }
+
+    /// See [`Job::has_lost_just`](logstep_api::Job::has_lost_just).
+    pub fn has_lost_just(&self, old: &Listed) -> Result<bool> {
+        let Rows { sets, .. } = postcard::from_bytes(&old.source.data)?;
+        let Some(mut gone) = RowSet::names_if_all_are_gone(&sets, self.folders)? else {
+            return Ok(false);
+        };
+        let mut had = Vec::new();
+        for item in (old.items)() {
+            match Work::of_item(item?, 0)? {
+                Work::Lane(lane, _) => had.extend(lane.files.into_iter().map(|(path, _)| path)),
+                Work::Archived { archived, .. } => {
+                    let paths = unless_trouble(archived.paths_of_files(usize::MAX))?;
+                    had.extend(paths.into_iter().flatten().map(PathBuf::from));
+                }
+            }
+        }
+        gone.sort_unstable();
+        had.sort_unstable();
+        Ok(!gone.is_empty() && gone == had)
     }
 
     /// Refuses to take a sample for the one of its name in some `saved` work without its reads, if it is another

@@ -1,42 +1,55 @@
-//! Old evidence that stays *in place*: the last stage reads it from its file, and nothing else does.
+//! Old evidence that stays *in place*: the last stage reads it from its file, and nothing writes it again.
 //!
-//! The sample's artefact then has no windows, and its [outline](super::outline) answers for them in the second stage.
-//! See `journal/old-evidence.md`.
+//! The sample's artefact then has no windows. Its [outline](super::outline) answers for them in the second stage, which
+//! reads the file too only if that does not fit, or for a gVCF. See `journal/old-evidence.md`.
 
 use std::{
     fs::{self, File},
     io::ErrorKind,
-    path::PathBuf,
+    os::unix::fs::MetadataExt,
+    panic::{self, AssertUnwindSafe},
+    path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use logstep_api::{BadGroup, Context, Emit, LinkedPairs};
 
-use super::{outline::Outline, reuse};
 use crate::{
     Options,
-    archive::{self, Archived, Chunk, Maker, Receipt, Stretches},
+    archive::{self, Archived, Chunk, Frames, Maker, Receipt, Stretches, unless_trouble},
     grid::Blocks,
+    qc::Tally,
     study::{Sample, Study},
 };
 
-/// The outline of a sample's `archived` evidence, if the second stage needs nothing else.
-pub fn outline_for(
+/// The file of the sample in a `slot`, as the second stage finds it: the old output's `copy`, or the one that is [held](hold).
+pub struct Source<'a> {
+    pub receipt: &'a Receipt,
+    pub copy: Option<&'a Archived>,
+    pub slot: u32,
+    pub cx: &'a Context,
+}
+
+/// What is known of such a file once all of it has been seen.
+pub struct Ending {
+    pub tally: Tally,
+    pub stretches: Stretches,
+}
+
+/// Extends a chunk by the file's next, and says whether there was one.
+pub type Fetch<'a> = &'a mut (dyn FnMut(&mut Chunk) -> Result<bool> + Send);
+
+/// Whether the last stage can take a sample's windows from its `archived` evidence, just as they are.
+pub fn is_possible(
     (sample, maker): (&Sample, &Maker),
     archived: &Archived,
     study: &Study,
     options: &Options,
-    cx: &Context,
-) -> Result<Option<Outline>> {
-    // Under `--gvcf-from` the last stage must not read them.
-    let needs_windows = options.gvcf && maker.source().is_none()
-        || options.deliver.is_some()
-        || options.each.gvcf_from.is_some()
-        || study.is_of_one_sample();
-    if needs_windows || maker.has_format_1 || !archived.receipt.is_worth_a_link(&sample.name) {
-        return Ok(None);
-    }
-    Outline::open(archived, study, options, cx)
+) -> bool {
+    options.each.gvcf_from.is_none()
+        && !study.is_of_one_sample()
+        && !maker.has_format_1
+        && archived.receipt.is_worth_a_link(&sample.name)
 }
 
 /// Gives the file a name in the state folder, so that saved work outlives the old output. Says whether it could.
@@ -87,27 +100,58 @@ pub fn send_windows(chunk: &[u8], blocks: Blocks, column: u32, out: &mut dyn Emi
     })
 }
 
-/// The path of a sound file that has this `receipt`, for when the second stage needs the windows after all. It is the
-/// old output's `copy`, or else the one that is [held](hold).
-pub fn sound_file(
-    receipt: &Receipt,
-    copy: Option<&Archived>,
-    slot: u32,
-    cx: &Context,
-) -> Result<PathBuf> {
+/// Fails unless the file at `path` has this `receipt`.
+pub fn check(path: &Path, receipt: &Receipt, cx: &Context) -> Result<()> {
     let note_progress = |_: &[u8]| {
         cx.note_progress();
         Ok(())
     };
-    let mut first_flaw = None;
-    for path in copy.map(Archived::path).into_iter().chain([held_at(receipt, cx).1]) {
-        match reuse::unless_trouble(archive::read(&path, receipt, cx, note_progress))? {
-            Ok(_) => return Ok(path),
-            Err(flaw) => first_flaw = first_flaw.or(Some(flaw)),
+    archive::read(path, receipt, cx, note_progress).map(drop)
+}
+
+impl Source<'_> {
+    /// Has `take` fetch all chunks. They are known to be sound only at the end, so whatever goes wrong before is put
+    /// down to damage, if there is any.
+    pub fn read<T>(&self, take: impl FnOnce(Fetch) -> Result<T>) -> Result<(T, Ending)> {
+        let path = self.only_path().map_or_else(|| self.sound_path(), Ok)?;
+        let outcome = panic::catch_unwind(AssertUnwindSafe(|| {
+            let mut frames = Frames::open(&path, self.receipt, self.cx)?;
+            let taken = take(&mut |chunk: &mut Chunk| {
+                self.cx.note_progress();
+                Ok(frames.next_chunk()?.map(|it| chunk.extend(it)).is_some())
+            })?;
+            let (tally, stretches) = frames.finish()?;
+            Ok((taken, Ending { tally, stretches }))
+        }));
+        if !matches!(outcome, Ok(Ok(_))) && !self.cx.is_cancelled() {
+            self.sound_path()?;
         }
+        outcome.unwrap_or_else(|payload| panic::resume_unwind(payload))
     }
-    let cause = first_flaw.map(|it| format!("{it:#}")).unwrap_or_default();
-    Err(BadGroup { slot, cause }.into())
+
+    fn paths(&self) -> impl Iterator<Item = PathBuf> {
+        self.copy.map(Archived::path).into_iter().chain([held_at(self.receipt, self.cx).1])
+    }
+
+    /// There is none to choose from if both are names of one file.
+    fn only_path(&self) -> Option<PathBuf> {
+        let identity = |path: &Path| fs::metadata(path).ok().map(|it| (it.dev(), it.ino()));
+        let mut found = self.paths().filter_map(|path| Some((identity(&path)?, path)));
+        let (first, path) = found.next()?;
+        found.all(|(other, _)| other == first).then_some(path)
+    }
+
+    fn sound_path(&self) -> Result<PathBuf> {
+        let mut first_flaw = None;
+        for path in self.paths() {
+            match unless_trouble(check(&path, self.receipt, self.cx))? {
+                Ok(()) => return Ok(path),
+                Err(flaw) => first_flaw = first_flaw.or(Some(flaw)),
+            }
+        }
+        let cause = first_flaw.map(|it| format!("{it:#}")).unwrap_or_default();
+        Err(BadGroup { slot: self.slot, cause }.into())
+    }
 }
 
 /// The folder, and the file in it.

@@ -28,6 +28,7 @@ use crate::{
     genotype::{self, Bed, Genotyper, Model, Sink, Variant, Verdict},
     grid::EvidenceKey,
     index::Dictionary,
+    maker,
     pgen::Mask,
     qc::{Kinships, Profile, Summary},
     sheet::writer::{self, Basis, Entry, PINNED_SHEET},
@@ -167,7 +168,7 @@ impl Joint<'_> {
         let mut report = all.summary.report(self.study, &makers, self.genome);
         report.warnings.extend(all.shared_lanes.check(&self.study.samples)?);
         let samples = Vec::from_iter(self.study.samples.iter().zip(makers));
-        report.warnings.extend(Maker::warnings(samples.iter().copied()));
+        report.warnings.extend(maker::warnings(samples.iter().copied()));
         let mut finish = all.placement.finish(self, cx)?;
         finish.files.extend([
             ("qc_mqc.tsv".into(), report.for_multiqc().into_bytes()),
@@ -178,7 +179,9 @@ impl Joint<'_> {
                 all.unreliable.with_arrays(self.arrays(index)).text(self.genome).into_bytes(),
             ),
         ]);
-        finish.files.push(provenance::file(self.study, settings, &samples, all.inputs)?);
+        let made_with = &self.study.provenance;
+        let versions = samples.iter().map(|(it, maker)| (&*it.name, maker::description(maker)));
+        finish.files.push(provenance::file(made_with, settings, versions, all.inputs)?);
         finish.files.push(self.pinned_sheet(all.receipts.values().map(|(receipt, _)| receipt))?);
         let (reused, aligned) = (all.reused, samples.len() - all.reused - all.imported);
         let mut summary = format!("samples: {aligned} aligned, {reused} reused, {dropped} dropped");
@@ -186,7 +189,7 @@ impl Joint<'_> {
             summary += &format!(", {} read from gVCFs", all.imported);
         }
         let receipts = self.study.samples.iter().zip(all.receipts.into_values());
-        finish.files.push(Manifest::write(self.study, receipts)?);
+        finish.files.push(Manifest::write(made_with, self.study.extent.as_ref(), receipts)?);
         Ok(Finish {
             tables: report.tables,
             warnings: report.warnings,

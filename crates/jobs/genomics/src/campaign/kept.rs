@@ -15,10 +15,10 @@ use logstep_api::{Trust, parallel};
 use super::{
     gone::{Project, THREADS},
     lineage::Lineage,
-    reuse::{Candidates, compare_despite_damage, unless_trouble},
+    reuse::{Candidates, compare_despite_damage},
 };
 use crate::{
-    archive::{Candidate, Catalogue, Comparison, Manifest},
+    archive::{Candidate, Catalogue, Comparison, Manifest, unless_trouble},
     sheet::{Files, RowSet, Sheet},
     study::Sample,
 };

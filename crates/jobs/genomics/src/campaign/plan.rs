@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Options,
-    archive::{Catalogue, REFERENCE},
+    archive::{Catalogue, REFERENCE, unless_trouble},
     bam, bcftools, cram, digests,
     index::{self, Roles, Sharing, Unindexed},
     sheet::{EvidenceId, Folders, Format, Row, RowSet, Sheet},
@@ -129,7 +129,7 @@ fn check_top_ups(sheet: &Sheet, folders: &Folders) -> Result<()> {
     };
     let check = |sets: &&[RowSet]| {
         let lanes = sets.iter().map(|it| it.lanes(folders)).collect::<Result<Vec<_>>>();
-        let Ok(lanes) = reuse::unless_trouble(lanes)? else { return Ok(()) };
+        let Ok(lanes) = unless_trouble(lanes)? else { return Ok(()) };
         let lanes = Vec::from_iter(lanes.into_iter().flatten());
         bam::check_libraries(&sheet.samples[sets[0].sample() as usize], &lanes, folders.root())
     };
@@ -240,7 +240,8 @@ pub fn without_sources(
     if !options.is_quiet {
         say(&roles.summary(reference, &genome));
     }
-    let (mut study, warnings) = Study::new(&sheet, &genome, &roles, options)?;
+    let study = Study::new(&sheet, &genome, &roles, options);
+    let (mut study, warnings) = genome.check_fetches().and(study)?;
     let warnings = roles.warning(reference, &genome).into_iter().chain(warnings);
     warnings.for_each(|warning| say(&format!("warning: {warning}")));
 
@@ -313,7 +314,7 @@ impl Reference {
             let inputs = vec![reference_input(genome.size(), &digest)];
             return Ok(Self { genome, roles, inputs, sharing: Sharing::Fasta, manifest: None });
         }
-        let (manifest, genome) = (index::check(path)?, Genome::open(path)?);
+        let (manifest, genome) = (index::check(path)?, Genome::read(path)?);
         let roles = manifest.roles(path, &genome)?;
         let inputs = evidence_inputs(&manifest, &roles.listed, options.caller)?;
         // Saved work depends on what is shared, and a sheet of evidence may yet be given reads.

@@ -147,17 +147,17 @@ pub fn reload(
     emit_tally(sample, &tally, files, out)
 }
 
-/// The same for a sample whose windows stay [in place](super::in_place).
+/// The same for a sample whose windows stay [in place](super::in_place). The rest of its tally does so too.
 pub fn leave_in_place(
     sample: u32,
     archived: &Archived,
     maker: &Maker,
-    (tally, files): (&Tally, &Inventory),
+    files: &Inventory,
     out: &mut dyn Emit,
 ) -> Result<()> {
     out.emit_ordered(&ReadKey::Tally { sample }.encode(), IN_PLACE, &[])?;
     emit_origin(sample, archived, (maker, true), out)?;
-    emit_tally(sample, tally, files, out)
+    emit_tally(sample, &Tally { files: archived.receipt.reads, ..Tally::default() }, files, out)
 }
 
 fn emit_origin(

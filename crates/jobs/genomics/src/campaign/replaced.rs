@@ -6,8 +6,11 @@ use anyhow::{Context as _, Result};
 use logstep_api::Context;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{joint::SampleNote, plan, reuse::unless_trouble};
-use crate::{Options, archive::Manifest};
+use super::{joint::SampleNote, plan};
+use crate::{
+    Options,
+    archive::{Manifest, unless_trouble},
+};
 
 /// The samples whose files in the old output an earlier launch has failed on.
 ///
@@ -57,5 +60,5 @@ pub fn manifest_of_saved(plan_data: &[u8], notes: &[(u32, Vec<u8>)]) -> Result<(
             samples.push((sample, (receipt, maker)));
         }
     }
-    Manifest::write(&study, samples)
+    Manifest::write(&study.provenance, study.extent.as_ref(), samples)
 }

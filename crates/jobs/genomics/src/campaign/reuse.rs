@@ -7,7 +7,6 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashSet},
-    io,
     path::PathBuf,
 };
 
@@ -18,9 +17,13 @@ use serde::{Deserialize, Serialize};
 use super::{gone::Project, plan, replaced::Suspects, reused_folders, work::Rows};
 use crate::{
     Options,
-    archive::{Archived, Candidate, Catalogue, Comparison, Maker, Receipt, provenance::Recorded},
+    archive::{
+        Archived, Candidate, Catalogue, Comparison, Maker, Receipt, provenance::Recorded,
+        unless_trouble,
+    },
     cram::ArchivedCram,
-    sheet::{Digest, Files, Folders, Pin, RowSet, is_absence},
+    maker,
+    sheet::{Digest, Files, Folders, Pin, RowSet},
     study::{Sample, Study},
 };
 
@@ -97,7 +100,7 @@ impl<'a> Outputs<'a> {
             // Only a file that has the sample's name can be linked.
             let is_renamed = |it: &Candidate| sample.pin.is_some() && it.sample != sample.name;
             found.sort_by_cached_key(|it| {
-                (it.maker.other_version().map(Reverse), !it.is_own, is_renamed(it))
+                (maker::other_version(&it.maker).map(Reverse), !it.is_own, is_renamed(it))
             });
             all.push(Candidates {
                 all: found,
@@ -124,7 +127,11 @@ impl<'a> Outputs<'a> {
 
     fn check_maker(&self, sample: &Sample, candidate: &Candidate) -> Result<()> {
         let output = candidate.archived.output.display();
-        candidate.maker.check(&format!("the evidence of {} in {output}", sample.name), self.options)
+        maker::check(
+            &candidate.maker,
+            &format!("the evidence of {} in {output}", sample.name),
+            self.options,
+        )
     }
 }
 
@@ -309,15 +316,4 @@ pub fn link_evidence(archived: &Archived, cx: &Context) -> Result<bool> {
     let is_linked = cx.link_output(&archived.receipt.name(), &archived.output)?;
     // The link is as its output's list has it. Its end shows that the output has not been replaced.
     if is_linked { archived.check_names_its_files().map(|()| true) } else { Ok(false) }
-}
-
-/// Fails only if storage has, so that an error says nothing of the files. Otherwise it gives the result.
-pub fn unless_trouble<T>(result: Result<T>) -> Result<Result<T>> {
-    let is_trouble = |cause: &io::Error| !is_absence(cause);
-    match result {
-        Err(error) if error.chain().any(|it| it.downcast_ref().is_some_and(is_trouble)) => {
-            Err(error)
-        }
-        result => Ok(result),
-    }
 }

@@ -17,10 +17,10 @@ use super::{
 };
 
 /// Shorter events are left out. This leaves room for the error in the length of one of a kilobase.
-const SHORTEST: u64 = 750;
+pub const SHORTEST: u64 = 750;
 
 /// Two runs may be one event if the gap between them has at most so many fragments for each copy.
-const WIDEST_GAP: f64 = 100.0;
+pub const WIDEST_GAP: f64 = 100.0;
 
 /// A breakpoint lies within so many positions of the junction.
 const NEAR: u64 = 125;
@@ -29,12 +29,13 @@ const NEAR: u64 = 125;
 const CONFIDENCE: f64 = 5.0;
 
 impl Segmentation {
-    /// In order, with each before those within it.
-    pub fn events(&self) -> Vec<Event> {
+    /// In order, with each before those within it. The reference says whether one `is_between_repeats`.
+    pub fn events(mut self, is_between_repeats: impl Fn(&Event) -> bool) -> Vec<Event> {
         // Nobody lacks both copies of a chromosome. This is a decoy, or a virus.
         if self.ploidy == 2 && self.segments.iter().all(|it| it.state == 0 || it.bins() == 0) {
             return Vec::new();
         }
+        self.part_losses_from_dips(&is_between_repeats);
         let (stretches, mut events) = (self.stretches(), Vec::new());
         let mut around = Vec::<Event>::new();
         for (index, (run, event)) in stretches.iter().enumerate() {
@@ -48,7 +49,7 @@ impl Segmentation {
             }
             around.retain(|it| it.span.end >= event.span.end);
             let background = around.last().map_or(self.ploidy, |it| it.count.copies);
-            let worth = f64::from(bins) * self.dip_around(run).unwrap_or(1.0);
+            let worth = f64::from(bins) * self.share_of_usual_depth(run).unwrap_or(1.0);
             let (mean, weight) = (copies / worth, self.noise.weight * worth);
             let for_change = FOR_A_BORDER * f64::from(event.sharp_ends);
             let count = Count::of(mean, weight, background, for_change);
@@ -56,7 +57,10 @@ impl Segmentation {
                 let has_snps = (self.ploidy, background) == (2, 2);
                 let by_snps = match (has_snps, count.copies) {
                     (false, _) => 0.0,
-                    (true, 1) => run.for_bias(1) + self.for_bias_by_homozygosity(run),
+                    (true, 1) => {
+                        let doubt = self.against_its_junction(run, || is_between_repeats(event));
+                        run.for_bias(1) + (self.for_bias_by_homozygosity(run) + doubt).min(0.0)
+                    }
                     (true, copies) => run.for_bias(copies),
                 };
                 let signs = Signs { mean, weight, sharp_ends: event.sharp_ends, by_snps };
@@ -69,16 +73,53 @@ impl Segmentation {
         events
     }
 
-    /// The share of the usual depth on either side of a `run`, if it lies between breakpoints in a dip.
-    fn dip_around(&self, run: &Segment) -> Option<f64> {
+    /// The log odds against a loss of a `run` showing no more breakpoints than that has.
+    fn against_its_junction(&self, run: &Segment, is_between_repeats: impl Fn() -> bool) -> f64 {
+        // Beside a dip, only the heterozygotes have placed the other end, so they cannot confirm it.
+        let is_placed =
+            || self.believes_a_lone_breakpoint() && !self.beside(run).any(Segment::is_a_dip);
+        match run.ends.map(|it| it.is_sharp) {
+            [true, true] => 0.0,
+            _ if is_between_repeats() => 0.0,
+            [true, false] | [false, true] if is_placed() => FOR_A_BORDER,
+            _ => f64::INFINITY,
+        }
+    }
+
+    /// What the library has of its usual depth along a `run`, if that lies between breakpoints and beside a dip.
+    fn share_of_usual_depth(&self, run: &Segment) -> Option<f64> {
+        // Where no SNP refutes it, a dip is a loss that lacks the breakpoint.
+        let is_parted = run.ends.iter().all(|it| self.is_parted_at(it));
+        let dips = self
+            .beside(run)
+            .filter(|it| it.is_a_dip() || is_parted && it.state == 1 && it.bins() > 0);
+        let mean = |it: &Segment| it.copies() / f64::from(it.bins());
+        let shares = Vec::from_iter(dips.map(|it| (mean(it) / 2.0).clamp(NO_COPY, 1.0)));
+        let has_one_copy = self.segments[self.places_of(run)].iter().all(|it| it.state == 1);
+        match shares[..] {
+            _ if !run.ends.iter().all(|it| it.is_sharp) => None,
+            // A dip may go on over all of it, some of it, or none.
+            _ if has_one_copy => Some(mean(run).clamp(shares.into_iter().reduce(f64::min)?, 1.0)),
+            [before, after] => Some(before.midpoint(after)),
+            _ => None,
+        }
+    }
+
+    /// Those of the segments that a `run` consists of.
+    fn places_of(&self, run: &Segment) -> Range<usize> {
         let [first, next] =
             run.ends.map(|cut| self.segments.partition_point(|it| it.span().start < cut.position));
-        let sides = [self.segments[..first].last()?, self.segments.get(next)?];
-        let is_a_dip = |it: &&Segment| it.is_biased && it.copies() < 2.0 * f64::from(it.bins());
-        (run.ends.iter().all(|it| it.is_sharp) && sides.iter().all(is_a_dip)).then(|| {
-            let [before, after] = sides;
-            (before.copies() + after.copies()) / f64::from(2 * (before.bins() + after.bins()))
-        })
+        first..next
+    }
+
+    /// The segments before and after a `run`.
+    fn beside(&self, run: &Segment) -> impl Iterator<Item = &Segment> {
+        let Range { start, end } = self.places_of(run);
+        self.segments[..start].last().into_iter().chain(self.segments.get(end))
+    }
+
+    fn is_parted_at(&self, cut: &Cut) -> bool {
+        self.parted.binary_search(&cut.position).is_ok()
     }
 
     /// The runs of all levels in that order, each with its event, whose copies are yet to be counted.
@@ -100,7 +141,7 @@ impl Segmentation {
     }
 
     /// The stretches that are at least as far from the ploidy as this `level`, on its side.
-    fn runs(&self, level: u8) -> Vec<Segment> {
+    pub fn runs(&self, level: u8) -> Vec<Segment> {
         let is_gain = level > self.ploidy;
         let reaches = |it: &&Segment| it.state == level || (it.state > level) == is_gain;
         let mut runs = Vec::<Segment>::new();
@@ -113,7 +154,7 @@ impl Segmentation {
         runs
     }
 
-    fn outline(&self, run: &Segment) -> Event {
+    pub fn outline(&self, run: &Segment) -> Event {
         let bins = f64::from(run.bins());
         let mean = run.copies() / bins;
         let gain = log_likelihood(mean, mean) - log_likelihood(mean, self.ploidy.into());
@@ -168,13 +209,14 @@ impl Segmentation {
         gap.bins() <= run.bins().max(next.bins())
             && (is_faint && 2 * gap.bins() <= run.bins().min(next.bins()) || is_drift())
             && !within.any(|it| it.is_biased)
+            && !gap.ends.iter().any(|it| self.is_parted_at(it))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::copies::{Border, bias, calibration::Noise, segments::Segmenter};
+    use crate::copies::{Border, Hets, bias, calibration::Noise, segments::Segmenter};
 
     /// The events of 1,000 bins, each with its span, its copies and its sharp ends.
     fn events(
@@ -194,7 +236,7 @@ mod tests {
                 Vec::from_iter(borders.iter().copied().filter(|it| it.position / BIN == bin));
             segmenter.add(bin * BIN..(bin + 1) * BIN, copies(bin), None, &here);
         }
-        segmenter.finish().events()
+        segmenter.finish().events(|_| false)
     }
 
     #[test]
@@ -247,7 +289,7 @@ mod tests {
                 segmenter.add(bin * BIN..(bin + 1) * BIN, copies, None, &[]);
             }
             let hets = vec![2000 - flank, 4000 + flank];
-            let events = Segmentation { hets, ..segmenter.finish() }.events();
+            let events = Segmentation { hets, ..segmenter.finish() }.events(|_| true);
             bias::is_ruled_out(events.iter().map(|it| it.for_bias))
         };
         assert_eq!([30, 160].map(is_confirmed), [true, false]);
@@ -268,8 +310,44 @@ mod tests {
                 &borders,
             );
         }
-        let spans = Vec::from_iter(segmenter.finish().events().into_iter().map(|it| it.span));
+        let spans =
+            Vec::from_iter(segmenter.finish().events(|_| false).into_iter().map(|it| it.span));
         assert_eq!(spans, [200 * BIN..400 * BIN, 500 * BIN..560 * BIN]);
+    }
+
+    #[test]
+    fn a_loss_is_parted_from_dips_without_snps_but_other_variants_do_not_cut_a_whole_one() {
+        let events = |borders: &[(u64, bool)]| {
+            let borders = borders.iter().map(|&(bin, rises)| Border { position: bin * BIN, rises });
+            let copies = |bin| if (200..600).contains(&bin) { 1.0 } else { 2.0 };
+            let events = events(4.0, copies, &Vec::from_iter(borders)).into_iter();
+            Vec::from_iter(events.map(|(span, _, sharp)| (span.start / BIN..span.end / BIN, sharp)))
+        };
+        let (start, end) = ((300, false), (330, true));
+        assert_eq!(events(&[start, end]), [(200..300, 0), (300..330, 2), (330..600, 0)]);
+        assert_eq!(events(&[(200, false), end]), [(200..330, 2), (330..600, 0)]);
+        assert_eq!(events(&[(200, false), start, end, (600, true)]), [(200..600, 2)]);
+        let strays = [(700, true), (800, false), (900, true)];
+        assert_eq!(events(&[&[(200, false), end][..], &strays].concat()), [(200..600, 1)]);
+    }
+
+    #[test]
+    fn a_lone_breakpoint_does_not_confirm_a_loss_whose_other_end_is_lost_in_a_dip() {
+        let is_confirmed = |dip: Range<u64>| {
+            let noise = Noise { weight: 4.0, drift: 0.04, heterozygosity: 1.0 / 16.0 };
+            let mut segmenter = Segmenter::new(0, 2, noise);
+            for bin in 0..2000 {
+                let is_lost = (900..1100).contains(&bin);
+                let copies = if is_lost || dip.contains(&bin) { 1.0 } else { 2.0 };
+                let hets = (!is_lost && bin % 16 == 0).then_some(Hets::BALANCED);
+                let border = (bin == 1100).then_some(Border { position: bin * BIN, rises: true });
+                segmenter.add(bin * BIN..(bin + 1) * BIN, copies, hets, border.as_slice());
+            }
+            let events = segmenter.finish().events(|_| false);
+            assert_eq!(events.len(), 1);
+            bias::is_ruled_out(events.iter().map(|it| it.for_bias))
+        };
+        assert_eq!([0..0, 600..900].map(is_confirmed), [true, false]);
     }
 
     #[test]

@@ -42,6 +42,9 @@ const MOST_READS: f64 = 60.0;
 const MOST_ODDS: f64 = 5.0;
 
 impl Hets {
+    #[cfg(test)]
+    pub const BALANCED: Self = Self { against_one: 40, for_three: -16 };
+
     /// Those of a window, if it has any, and the offset of the first.
     pub fn of(evidence: &Evidence) -> Option<(u32, Self)> {
         let sure = evidence.sites.iter().filter_map(|it| Some((it.offset, sure_reads(it)?)));

@@ -1,7 +1,8 @@
 //! What a lack of heterozygotes says for a loss.
 //!
 //! By itself it says next to nothing, since a dip in depth may lie in a run of homozygosity of any length.
-//! What such a run seldom does is to begin and end where the depth changes.
+//! What such a run seldom does is to begin and end where the depth changes. Even that happens, so it counts only
+//! beside a breakpoint that is no [stray](super::junctions), or between [repeats](super::repeats) that explain why there is none.
 //!
 //! The gaps between a person's heterozygotes have a long tail. One is taken to be longer than `x` times their
 //! mean with a chance of `1 / (1 + x)²`. Two copies have one gap across the stretch. One copy has a gap that
@@ -9,10 +10,28 @@
 
 use std::{iter, ops::Range};
 
-use super::segments::{Segment, Segmentation};
+use super::{
+    calibration::Noise,
+    segments::{Segment, Segmentation},
+};
 
 /// From this weight on, which is about 20x, a dip to half the depth leaves most heterozygotes sure.
 const SHOWS_MOST: f64 = 2.5;
+
+/// A gap is long from so many times their mean on.
+const LONG_GAP: f64 = 4.0;
+
+impl Noise {
+    /// Whether a dip would seldom go on for so many `bins` without a sure heterozygote.
+    pub fn is_a_long_gap(self, bins: u32) -> bool {
+        self.visible() * f64::from(bins) * self.heterozygosity >= LONG_GAP
+    }
+
+    /// In a shallow sample's dip few heterozygotes are sure, so their absence says little.
+    fn visible(self) -> f64 {
+        (self.weight / SHOWS_MOST).powi(2).min(1.0)
+    }
+}
 
 impl Segmentation {
     /// The log odds, by where the heterozygotes in and beside a `run` are missing, that it has two copies and only
@@ -27,8 +46,7 @@ impl Segmentation {
         ];
         // One end of a run of homozygosity is near that of a dip too often, so both count as the further.
         let flank = f64::from(flanks[0].max(flanks[1]));
-        // In a shallow sample's dip few heterozygotes are sure, so their absence says little.
-        let visible = (self.noise.weight / SHOWS_MOST).powi(2).min(1.0);
+        let visible = self.noise.visible();
         let rarity = |bins: f64| libm::log1p(bins * self.noise.heterozygosity);
         // A flank of many mean gaps shows a run of homozygosity by itself, so flanks get no long tail.
         let of_flank =
@@ -55,7 +73,7 @@ impl Segmentation {
     }
 
     /// The places in `hets` of those in some usable `bins`.
-    fn hets_within(&self, bins: Range<u32>) -> Range<usize> {
+    pub fn hets_within(&self, bins: Range<u32>) -> Range<usize> {
         let place = |bin: u32| self.hets.partition_point(|&it| it < bin);
         place(bins.start)..place(bins.end)
     }

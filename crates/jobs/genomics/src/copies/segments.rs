@@ -4,7 +4,7 @@
 //! two copies. They are no events. A last state is a loss within such a dip, and needs a breakpoint at each end.
 //!
 //! Each state keeps its best path as a list of runs, and paths share what they have in common. So memory
-//! grows with the events, the heterozygotes and the gaps between usable bins, and not with the bins.
+//! grows with the events, the heterozygotes, the breakpoints and the gaps between usable bins, and not with the bins.
 
 use std::{ops::Range, rc::Rc};
 
@@ -37,6 +37,10 @@ pub struct Segmenter {
     passed: Totals,
     resumptions: Vec<(u32, u64)>,
     hets: Vec<u32>,
+    borders: Vec<(Border, Totals)>,
+    long_gaps: Vec<[Totals; 2]>,
+    /// The bins up to the last of the `hets`.
+    before_gap: Totals,
 }
 
 /// The best path through a stretch.
@@ -48,6 +52,14 @@ pub struct Segmentation {
     pub resumptions: Vec<(u32, u64)>,
     /// The numbers of the usable bins whose heterozygotes refute a loss.
     pub hets: Vec<u32>,
+    /// Each breakpoint, with the bins before it.
+    pub borders: Vec<(Border, Totals)>,
+    /// The bins before each end of each long gap between the `hets`.
+    pub long_gaps: Vec<[Totals; 2]>,
+    /// The ends of the losses that [breakpoints alone](super::junctions) have set apart, in order.
+    pub parted: Vec<u64>,
+    /// How many breakpoints of one direction a bin has [by chance](super::junctions).
+    pub strays_a_bin: f64,
 }
 
 #[derive(Clone)]
@@ -114,7 +126,8 @@ impl Segmenter {
         let states = (0..STATES as u8).map(|state| (state, state)).chain(biases);
         let loss_in_a_dip = Path { line: line(0.5), score: f64::NEG_INFINITY, ..path((1, 1)) };
         let paths = states.map(path).chain((ploidy == 2).then_some(loss_in_a_dip)).collect();
-        Self { ploidy, noise, paths, passed, resumptions: Vec::new(), hets: Vec::new() }
+        let (resumptions, hets, borders, long_gaps, before_gap) = Default::default();
+        Self { ploidy, noise, paths, passed, resumptions, hets, borders, long_gaps, before_gap }
     }
 
     /// Takes the next usable bin, and the `borders` between it and the last.
@@ -124,6 +137,7 @@ impl Segmenter {
         let best = all.clone().max_by(by_score).unwrap_or_default();
         self.branch(best, all.clone(), span.start, false);
         for border in borders {
+            self.borders.push((*border, Totals { end: border.position, ..self.passed }));
             for from in all.clone() {
                 let state = usize::from(self.paths[from].last.state);
                 let to = if border.rises { state + 1..STATES } else { 0..state };
@@ -145,10 +159,22 @@ impl Segmenter {
         if bins == 0 || end != span.start {
             self.resumptions.push((bins, span.start));
         }
-        self.hets.extend(hets.is_some_and(Hets::refute_a_loss).then_some(bins));
         let more = REFUTABLE.map(|copies| hets.map_or(0.0, |it| hets::for_bias(it, copies)));
         let for_bias = [0, 1].map(|it| for_bias[it] + more[it]);
-        self.passed = Totals { end: span.end, bins: bins + 1, copies: sum + copies, for_bias };
+        let passed = Totals { end: span.end, bins: bins + 1, copies: sum + copies, for_bias };
+        if hets.is_some_and(Hets::refute_a_loss) {
+            self.hets.push(bins);
+            self.end_gap(passed);
+        }
+        self.passed = passed;
+    }
+
+    /// Ends the gap between heterozygotes with the bins that have been passed. The `next` begins after some more.
+    fn end_gap(&mut self, next: Totals) {
+        let start = std::mem::replace(&mut self.before_gap, next);
+        if self.noise.is_a_long_gap(self.passed.bins - start.bins) {
+            self.long_gaps.push([start, self.passed]);
+        }
     }
 
     /// Lets the states `to` begin at `start`, after the path of the state `from`, where that beats their own.
@@ -164,7 +190,8 @@ impl Segmenter {
         }
     }
 
-    pub fn finish(self) -> Segmentation {
+    pub fn finish(mut self) -> Segmentation {
+        self.end_gap(self.passed);
         let score = |it: &Path| it.score - if it.level == self.ploidy { 0.0 } else { CHANGE };
         let best =
             self.paths.iter().take(LOSS_IN_A_DIP).max_by(|a, b| score(a).total_cmp(&score(b)));
@@ -176,8 +203,18 @@ impl Segmenter {
             Segment { state, is_biased, ends: [start, std::mem::replace(&mut end, start)] }
         }));
         segments.reverse();
-        let Self { ploidy, noise, resumptions, hets, .. } = self;
-        let mut segmentation = Segmentation { ploidy, noise, segments, resumptions, hets };
+        let Self { ploidy, noise, resumptions, hets, borders, long_gaps, .. } = self;
+        let mut segmentation = Segmentation {
+            ploidy,
+            noise,
+            segments,
+            resumptions,
+            hets,
+            borders,
+            long_gaps,
+            parted: Vec::new(),
+            strays_a_bin: 0.0,
+        };
         segmentation.level_steps();
         segmentation
     }
@@ -205,9 +242,24 @@ impl Segment {
         self.ends[1].before.bins - self.ends[0].before.bins
     }
 
+    /// Among the usable bins.
+    pub fn bin_numbers(&self) -> Range<u32> {
+        self.ends[0].before.bins..self.ends[1].before.bins
+    }
+
     /// The sum over its bins.
     pub fn copies(&self) -> f64 {
         self.ends[1].before.copies - self.ends[0].before.copies
+    }
+
+    /// Whether its depth is low, and its SNPs refute a loss.
+    pub fn is_a_dip(&self) -> bool {
+        self.is_biased && self.copies() < 2.0 * f64::from(self.bins())
+    }
+
+    /// Whether it has about the depth of one copy, in a diploid stretch.
+    pub fn is_low(&self) -> bool {
+        self.state == 1 || self.is_a_dip()
     }
 
     /// The log odds, by its SNPs, that it has two copies and only seems to have these.

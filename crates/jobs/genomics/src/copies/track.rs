@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     BIN, Border, Depths, Event, Hets, MARGIN, Message, TRACT,
     calibration::{DepthsOfACopy, GC_CLASSES, GcCurve, Noise, Scatter},
-    ploidy,
+    ploidy, repeats,
     segments::Segmenter,
 };
 use crate::{
@@ -245,8 +245,8 @@ impl Sender<'_> {
     }
 
     fn end_stretch(&mut self) -> Result<()> {
-        let events =
-            self.stretch.take().map_or(Vec::new(), |(_, segmenter)| segmenter.finish().events());
+        let Some((_, segmenter)) = self.stretch.take() else { return Ok(()) };
+        let events = segmenter.finish().events(|it| repeats::are_at_both_ends(self.genome, it));
         events.into_iter().try_for_each(|event| self.send_event(event))
     }
 

@@ -4,7 +4,7 @@ use anyhow::Result;
 use logstep_api::{Emit, Values};
 
 use super::{
-    Bin, Cram, files,
+    Bin, Cram, names,
     section::Section,
     tee::{Tee, Workspace},
 };
@@ -24,7 +24,7 @@ pub struct Appender<'a> {
 
 impl<'a> Appender<'a> {
     pub fn new(cram: Cram<'a>, crew: &'a Crew) -> Self {
-        let [name, _] = files::names(&cram.header.sample.name);
+        let [name, _] = names(&cram.header.sample.name);
         let section = Section::new(name, cram.cx);
         Self { space: Workspace::new(cram.header.genome), cram, crew, section, last: None }
     }
@@ -43,8 +43,8 @@ impl<'a> Appender<'a> {
         }
         match bin {
             Bin::Header => {
-                let groups = cram.header.read_groups(values)?;
-                let lines = || cram.header.lines(&groups);
+                let told = cram.header.hear(values)?;
+                let lines = || cram.header.lines(&told);
                 logstep_cram::write_start(cram.options.cram_version, lines, |it| section.push(it))
             }
             Bin::Region(region) => {

@@ -10,6 +10,7 @@ use super::{
     duplicates::{self, Candidate, Rivals},
     shelf::{Mate, Shelf},
     value::{DAMAGED, Records},
+    verbatim::Head,
 };
 use crate::read::Rank;
 
@@ -67,7 +68,7 @@ impl Backlog {
             self.unjudged.push_back((self.held.entries.len(), candidate));
             self.rivals.add(candidate, records.has_both());
         }
-        let entry = self.held.push(part, start, records.template.is_flagged);
+        let entry = self.held.push(part, start, false);
         for which in 0..1 + usize::from(records.has_both()) {
             let placement = &records.placements[which];
             self.held.slots.push(Slot::new(placement.start - self.held.origin, entry, which));
@@ -75,6 +76,17 @@ impl Backlog {
             self.added.records += 1;
             self.added.bases += placement.length;
         }
+        self.added.bytes += part.len();
+    }
+
+    /// Takes a `part` that is a copy with this `head`.
+    pub fn add_copy(&mut self, part: &[u8], start: u64, head: &Head) {
+        let (entry, offset) = (self.held.push(part, start, false), start - self.held.origin);
+        self.rivals.offset = offset as i32;
+        self.held.slots.push(Slot::new(offset, entry, 0));
+        self.held.longest_span = self.held.longest_span.max(head.span);
+        self.added.records += 1;
+        self.added.bases += head.length;
         self.added.bytes += part.len();
     }
 

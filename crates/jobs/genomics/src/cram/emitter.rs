@@ -17,6 +17,7 @@ use super::{
     bin::Bin,
     cigar,
     duplicates::End,
+    header::PROGRAMS,
     junctions::Junctions,
     outlet::Outlet,
     value::{
@@ -25,11 +26,13 @@ use super::{
         name::{self, Name},
         qualities::Code,
     },
+    verbatim::Copier,
 };
 use crate::{
     Options,
     align::Splits,
     fastq::{self, Batch},
+    grid::Regions,
     read::Rank,
 };
 
@@ -49,8 +52,9 @@ const AHEAD: usize = 8;
 pub struct Emitter<'a> {
     genome: &'a Genome,
     row: Row,
-    /// Whether an input's duplicates stay flagged.
-    keeps_flags: bool,
+    /// Whether the file has [copies](Copier) of the input's records. Only the caller's values are then emitted here.
+    has_copies: bool,
+    regions: Regions,
     coder: Coder<'a>,
     outlet: Outlet,
     /// Those of each read of the fragment.
@@ -76,17 +80,23 @@ impl<'a> Emitter<'a> {
     pub fn new(genome: &'a Genome, sample: u32, row: Row, options: &Options) -> Self {
         let (code, bodies, cigars, name) = Default::default();
         let coder = Coder { lister: Lister::new(genome), code };
-        let keeps_flags = !options.keep_duplicates;
         Self {
             genome,
             row,
-            keeps_flags,
+            has_copies: options.keep_alignments,
+            regions: options.caller.regions(),
             coder,
             outlet: Outlet::new(sample, options),
             bodies,
             cigars,
             name,
         }
+    }
+
+    /// One for the task's records, if they are copied.
+    pub fn copier(&self) -> Option<Copier<'a>> {
+        self.has_copies
+            .then(|| Copier::new(self.genome, self.outlet.sample, self.row, self.regions))
     }
 
     /// Starts on the fragment whose first read has this `index`.
@@ -98,7 +108,10 @@ impl<'a> Emitter<'a> {
         paired: bool,
         out: &mut dyn Emit,
     ) -> Result<()> {
-        let Self { genome, row, keeps_flags, coder, outlet, bodies, cigars, name } = self;
+        if self.has_copies {
+            return Ok(());
+        }
+        let Self { genome, row, coder, outlet, bodies, cigars, name, .. } = self;
         outlet.rank = rank;
         if index == 0 {
             let fastq::Read { name, bases, qualities, .. } = batch.get(0);
@@ -132,7 +145,6 @@ impl<'a> Emitter<'a> {
             read_group: row.place_of(reads[0].extra_group),
             library: reads[0].library,
             number: (index >> usize::from(paired)) as u8,
-            is_flagged: *keeps_flags && batch.kept.is_duplicate(index),
             junctions,
             code: coder.code,
         };
@@ -191,6 +203,12 @@ impl<'a> Emitter<'a> {
         })
     }
 
+    /// Tells the header of the `@PG` `lines` of a file whose records are copied.
+    pub fn name_programs(&self, lines: &[Box<[u8]>], out: &mut dyn Emit) -> Result<()> {
+        let key = Bin::Header.key(self.outlet.sample);
+        (PROGRAMS..).zip(lines).try_for_each(|(order, line)| out.emit_ordered(&key, order, line))
+    }
+
     /// Makes sure that the file is begun and ended, even if the sample has no reads.
     pub fn finish(&self, out: &mut dyn Emit) -> Result<()> {
         [Bin::Header, Bin::End].iter().try_for_each(|it| out.emit(&it.key(self.outlet.sample), &[]))
@@ -199,7 +217,7 @@ impl<'a> Emitter<'a> {
 
 impl Row {
     /// The place in the header of an [extra group](crate::sheet::ReadOrigin::extra_group).
-    fn place_of(self, extra_group: u32) -> u32 {
+    pub fn place_of(self, extra_group: u32) -> u32 {
         extra_group.checked_sub(1).map_or(self.place, |extra| self.count + extra)
     }
 }

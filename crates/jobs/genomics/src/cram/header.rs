@@ -1,6 +1,6 @@
 //! The SAM header of a sample's file.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Result, ensure};
 use logstep_align::{Contig, Genome};
@@ -15,12 +15,26 @@ pub struct Header<'a> {
     pub sample: &'a Sample,
 }
 
+/// The orders of the values that are `@PG` lines start here.
+pub const PROGRAMS: u64 = 1 << 40;
+
+/// What the tasks have told the header.
+pub struct Told {
+    /// The text of each [`ReadGroup`].
+    read_groups: Vec<String>,
+    /// The `@PG` lines of copied files, each after its order.
+    programs: BTreeSet<(u64, String)>,
+}
+
 impl Header<'_> {
-    /// The text of each [`ReadGroup`]: those of the sheet, and those that the `values` of the header's
-    /// key [describe](super::Emitter::describe).
-    pub fn read_groups(&self, values: &mut Values) -> Result<Vec<String>> {
-        let mut groups = self.sample.lanes.clone();
+    /// Adds to the sheet's read groups what the `values` of the header's key [describe](super::Emitter::describe).
+    pub fn hear(&self, values: &mut Values) -> Result<Told> {
+        let (mut groups, mut programs) = (self.sample.lanes.clone(), BTreeSet::new());
         while let Some(pair) = values.next_pair()? {
+            if pair.order >= PROGRAMS {
+                programs.insert((pair.order, String::from_utf8_lossy(pair.value).into_owned()));
+                continue;
+            }
             let Some(place) = (pair.order as usize).checked_sub(1) else { continue };
             let text = str::from_utf8(pair.value)?;
             if place < self.sample.lanes.len() {
@@ -34,21 +48,22 @@ impl Header<'_> {
                 self.sample.name
             );
         }
-        Ok(groups)
+        Ok(Told { read_groups: groups, programs })
     }
 
-    /// Names no path, date or command line, so that the file's bytes depend on the input alone.
-    pub fn lines(&self, read_groups: &[String]) -> impl Iterator<Item = String> {
+    /// Names no path, date or command line of ours, so that the file's bytes depend on the input alone.
+    pub fn lines(&self, told: &Told) -> impl Iterator<Item = String> {
         let contig = |(Contig { name, span, .. }, &md5): (Contig, &[u8; 16])| {
             let (name, length) = (String::from_utf8_lossy(name), span.end - span.start);
             format!("@SQ\tSN:{name}\tLN:{length}\tM5:{:032x}\n", u128::from_be_bytes(md5))
         };
-        let program = format!("@PG\tID:logstep\tPN:logstep\tVN:{}\n", digests::CRAM);
+        let own = format!("@PG\tID:logstep\tPN:logstep\tVN:{}", digests::CRAM);
+        let (programs, mut ids) = (told.programs.iter().map(|it| it.1.clone()), HashSet::new());
         let first = ["@HD\tVN:1.6\tSO:coordinate\n".to_owned()].into_iter();
         first
             .chain(self.genome.contigs().zip(&self.dictionary.checksums).map(contig))
-            .chain(self.lines_of(read_groups))
-            .chain([program])
+            .chain(self.lines_of(&told.read_groups))
+            .chain(programs.chain([own]).map(move |line| with_unique_id(&line, &mut ids)))
     }
 
     /// Picard and GATK insist on a library and a platform. The IDs and these defaults are sarek's.
@@ -67,6 +82,12 @@ impl Header<'_> {
             format!("@RG\tID:{id}\tSM:{sample}\tLB:{library}\tPU:{unit}\tPL:{platform}\n")
         })
     }
+}
+
+/// A whole line of the header, with an `ID` that is not `taken`.
+fn with_unique_id(line: &str, taken: &mut HashSet<String>) -> String {
+    let field = |it: &str| if it.starts_with("ID:") { unique(it, taken) } else { it.to_owned() };
+    Vec::from_iter(line.split('\t').map(field)).join("\t") + "\n"
 }
 
 /// Takes `name`, with a number after it if it is `taken` already.

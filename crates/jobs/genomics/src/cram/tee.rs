@@ -18,6 +18,7 @@ use super::{
     sorter::Sorter,
     stand_ins::{StandIns, Upcoming},
     value::{self, DAMAGED, ForCaller, Records},
+    verbatim::Copied,
     writer::Writer,
 };
 use crate::{
@@ -130,6 +131,13 @@ impl<'t, 's, 'p, 'a> Tee<'t, 's, 'p, 'a> {
             cutter.take_back_mates(space, start)?;
             if let Some(candidate) = value::candidate(part) {
                 space.backlog.add_candidate(candidate?);
+                continue;
+            }
+            if let Some(copy) = Copied::in_part(part) {
+                space.backlog.add_copy(part, start, &copy?.head);
+                if space.backlog.is_full() {
+                    cutter.cut(space, false)?;
+                }
                 continue;
             }
             let records = Records::read(part, start).context(DAMAGED)?;

@@ -2,7 +2,7 @@
 //! that the caller would get without `--cram`, and last that value's length. Either may be missing, and
 //! most pairs have only the first, from which the reducer [restores](super::stand_ins) the caller's values.
 //!
-//! The file's part is a [`Candidate`], or a [`Template`] with one or both of its reads. It is made of
+//! The file's part is a [`Candidate`], a [copy](super::verbatim), or a [`Template`] with one or both of its reads. It is made of
 //! whole bytes, in the terms of a CRAM record, so the reducer has little to do but copy.
 
 pub mod features;
@@ -29,8 +29,6 @@ pub struct Template<'a> {
     pub library: Library,
     /// The lowest byte of its number in its batch. It only breaks ties between duplicates of the same name.
     pub number: u8,
-    /// Whether its input has flagged it as a duplicate, under `--keep-alignments`.
-    pub is_flagged: bool,
     pub junctions: Junctions,
     pub code: qualities::Code,
 }
@@ -74,11 +72,13 @@ const IS_USUAL_PAIR: u8 = 8;
 const HAS_RARE_BITS: u8 = 16;
 const CODE_SHIFT: u32 = 5;
 
+/// The first byte of a [copy](super::verbatim), which no other part has.
+pub const IS_COPY: u8 = IS_CANDIDATE | IS_PAIRED;
+
 /// Those of a second byte, which most lack.
 const HAS_LIBRARY: u8 = 1;
 const IS_SPLIT: u8 = 2;
 const HAS_JUNCTIONS: u8 = 4;
-const IS_FLAGGED: u8 = 8;
 
 /// In place of the distance to the mate, this says that its start follows.
 const FAR: i16 = i16::MIN;
@@ -137,11 +137,9 @@ impl<'a> Records<'a> {
     /// Appends all but the first record's start, which is in its pair's order.
     #[inline(always)]
     pub fn write(&self, out: &mut Vec<u8>) -> postcard::Result<()> {
-        let Template { name, read_group, library, number, is_flagged, junctions, code } =
-            self.template;
+        let Template { name, read_group, library, number, junctions, code } = self.template;
         let is_split = !self.split.others.is_empty();
         let rare_bits = (HAS_LIBRARY * u8::from(library.is_named()))
-            | (IS_FLAGGED * u8::from(is_flagged))
             | (IS_SPLIT * u8::from(is_split))
             | (HAS_JUNCTIONS * u8::from(!junctions.is_empty()));
         let (usual, code_number) = (Placement::usual_pair(&self.placements), code.number());
@@ -200,10 +198,9 @@ impl<'a> Records<'a> {
             Some(code) => code,
             None => qualities::Code(take(rest)?),
         };
-        let (mut library, mut split, mut junctions, mut is_flagged) = Default::default();
+        let (mut library, mut split, mut junctions) = Default::default();
         if bits & HAS_RARE_BITS != 0 {
             let [rare_bits] = take(rest)?;
-            is_flagged = rare_bits & IS_FLAGGED != 0;
             if rare_bits & HAS_LIBRARY != 0 {
                 let [low, middle, high] = take(rest)?;
                 library = Library(u32::from_le_bytes([low, middle, high, 0]));
@@ -222,7 +219,7 @@ impl<'a> Records<'a> {
         };
         let name = Name::take(rest)?;
         let bodies = rest.split_at_checked(rest.len().checked_sub(second_bytes)?)?.into();
-        let template = Template { name, read_group, library, number, is_flagged, junctions, code };
+        let template = Template { name, read_group, library, number, junctions, code };
         Some(Self { template, split, placements, number: file, bodies })
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use logstep_align::{Genome, Simd, prefetch};
 use logstep_cram::{Containers, Encoder, Mate, Position, Record, Version, flags};
 
@@ -10,6 +10,7 @@ use super::{
     batch::{Batch, Slot},
     header::Header,
     value::{DAMAGED, Placement, Records, features, name},
+    verbatim::{self, Copied},
 };
 
 /// A value is asked for so many records before it is needed.
@@ -88,6 +89,17 @@ impl Writer {
 
     #[inline(always)]
     fn write_records(&mut self, batch: &Batch, slots: Range<usize>, home: &Home) -> Result<()> {
+        // A sample's records are all copies, or none is.
+        let copy = |slot: &Slot| {
+            let offset = batch.origin + slot.offset() - home.span.start;
+            Some(Copied::in_part(batch.part(slot.entry()))?.map(|it| (offset, it)))
+        };
+        let copies =
+            batch.slots[slots.clone()].iter().map_while(copy).collect::<Result<Vec<_>>>()?;
+        if !copies.is_empty() {
+            ensure!(copies.len() == slots.len(), DAMAGED);
+            return verbatim::write(&copies, home.number, &mut self.encoder);
+        }
         for place in slots.clone() {
             if let Some(later) = batch.slots.get(place + AHEAD).map(|it| batch.part(it.entry())) {
                 [0, later.len() / 2, later.len()].into_iter().for_each(|at| prefetch(later, at));

@@ -23,8 +23,15 @@ pub struct Census<'a> {
     rolls: Vec<Roll>,
     /// Nearly all samples have little but the reference at a locus. A number below [`NOT_PLAIN`] is such a
     /// sample's [depth](Evidence::plain_depths), and the next numbers stand for these summaries.
-    plains: Vec<Plain>,
+    plains: Plains,
+}
+
+#[derive(Default)]
+struct Plains {
+    all: Vec<Plain>,
     numbers: FxHashMap<Plain, u32>,
+    /// The numbers of the commonest at indels, or else 0: by the depth, and by how many of those reads do not cross.
+    of_indels: Vec<[u32; 16]>,
 }
 
 /// One sample's evidence for the window.
@@ -63,8 +70,7 @@ impl<'a> Census<'a> {
             marks: Vec::with_capacity(study.samples.len()),
             unusual: Vec::new(),
         };
-        let (plains, numbers) = Default::default();
-        Self { study, rolls: loci.into_iter().map(roll).collect(), plains, numbers }
+        Self { study, rolls: loci.into_iter().map(roll).collect(), plains: Plains::default() }
     }
 
     /// Counts some more samples, which come in order. Any that are skipped have no reads.
@@ -74,13 +80,15 @@ impl<'a> Census<'a> {
                 (roll.locus.position as usize % WINDOW, roll.locus.kind == Kind::Snp);
             for Reading { sample, sex, evidence, plain_depths } in readings {
                 roll.skip_to(*sample, self.study);
-                let number = if is_snp && plain_depths[offset] != NOT_PLAIN {
-                    plain_depths[offset].into()
+                let depth = Some(plain_depths[offset]).filter(|&it| it != NOT_PLAIN).map(u32::from);
+                let number = if let Some(depth) = depth.filter(|_| is_snp) {
+                    depth
+                } else if let Some(depth) = depth
+                    && let Some(crossing) = evidence.plain_crossing(offset as u32, &roll.locus)
+                {
+                    self.plains.number_at_an_indel(depth, crossing)
                 } else if let Some(plain) = evidence.plain(offset as u32, &roll.locus) {
-                    *self.numbers.entry(plain).or_insert_with(|| {
-                        self.plains.push(plain);
-                        u32::from(NOT_PLAIN) + self.plains.len() as u32 - 1
-                    })
+                    self.plains.number(plain)
                 } else {
                     roll.unusual.push(evidence.observe(offset as u32, &roll.locus));
                     UNUSUAL
@@ -93,8 +101,34 @@ impl<'a> Census<'a> {
     pub fn finish(self) -> impl Iterator<Item = Candidate> {
         self.rolls.into_iter().map(move |mut roll| {
             roll.skip_to(self.study.samples.len(), self.study);
-            roll.into_candidate(&self.plains)
+            roll.into_candidate(&self.plains.all)
         })
+    }
+}
+
+impl Plains {
+    fn number(&mut self, plain: Plain) -> u32 {
+        *self.numbers.entry(plain).or_insert_with(|| {
+            self.all.push(plain);
+            u32::from(NOT_PLAIN) + self.all.len() as u32 - 1
+        })
+    }
+
+    /// Among many samples, errors make an indel's locus of many positions, so those are spared the hashing.
+    #[inline(always)]
+    fn number_at_an_indel(&mut self, depth: u32, crossing: u32) -> u32 {
+        let (row, column) = (depth as usize, (depth - crossing) as usize);
+        if let Some(&known) =
+            self.of_indels.get(row).and_then(|it| it.get(column)).filter(|it| **it != 0)
+        {
+            return known;
+        }
+        let number = self.number(Plain::of_crossing(depth, crossing));
+        self.of_indels.resize(self.of_indels.len().max(row + 1), [0; _]);
+        if let Some(known) = self.of_indels[row].get_mut(column) {
+            *known = number;
+        }
+        number
     }
 }
 

@@ -33,6 +33,15 @@ pub fn price(locus: &Locus, allele: &Allele, chromosomes: u32) -> f64 {
     -10.0 * libm::log10((locus.prior(allele) * harmonic).min(1.0))
 }
 
+/// Whether a `call` has an alternate allele, and the reads of its `class` would prove a variant in a cohort of one.
+pub fn is_sure_alone(locus: &Locus, class: &Class, call: &Call) -> bool {
+    /// By how many decibels they must outweigh the prior.
+    const SURE: f64 = 20.0;
+    let lead = || Sample::new(class).map_or(0.0, |sample| sample.behind([0, 0]).into());
+    let mut alternates = call.copies().iter().filter(|&&number| number > 0);
+    alternates.any(|&number| lead() >= price(locus, &locus.alleles[number as usize], 2) + SURE)
+}
+
 /// A locus of lower quality is not written, even as filtered.
 const LEAST_QUALITY: f64 = 1.0;
 

@@ -15,8 +15,11 @@ use std::{collections::BTreeMap, ops::Range};
 use anyhow::Result;
 use logstep_align::Genome;
 
-pub use self::bed::{Bed, Reason};
 use self::witness::{Stretch, Witness};
+pub use self::{
+    bed::{Bed, Reason},
+    witness::surely_mixed_reads,
+};
 use super::Variant;
 use crate::{evidence::Evidence, study::Study};
 
@@ -95,7 +98,8 @@ impl<'a> Judge<'a> {
             let position = origin + u64::from(site.offset);
             let inheritance = self.study.karyotype.at(position);
             let ploidy = inheritance.ploidy(self.study.samples[sample].sex);
-            witness.add_site(position, site, inheritance, ploidy);
+            let recounted = evidence.statement.as_ref().and_then(|_| witness::recounted(site));
+            witness.add_site(position, recounted.as_ref().unwrap_or(site), inheritance, ploidy);
         }
     }
 
@@ -122,6 +126,7 @@ impl<'a> Judge<'a> {
             het_density: stretch.map(Stretch::het_density),
         };
         if let Some((_, reason)) = self.last.filter(|&(last, _)| last == position) {
+            let reason = reason.or(variant.contested.as_ref().map(|_| Reason::Copy));
             return Verdict { reason, ..verdict };
         }
 
@@ -132,7 +137,7 @@ impl<'a> Judge<'a> {
             _ if self.has_excess_heterozygotes(&verdict, &testimonies) => {
                 Some((position..position + 1, Reason::ExcessHet))
             }
-            _ => None,
+            _ => variant.contested.clone().map(|span| (span, Reason::Copy)),
         };
         self.regions.end_by(position, suspicion.as_ref().map(|&(_, reason)| reason));
         match suspicion {
@@ -172,7 +177,7 @@ impl<'a> Judge<'a> {
                 stretch: witness.stretch_near(position, PADDING),
                 is_carrier: call.is_carrier(),
                 is_doubled: witness.is_doubled_at(position),
-                is_deep: witness.is_deep(position, class.reads.depth, inheritance),
+                is_deep: witness.is_deep(position, &class.reads, inheritance),
                 reads: class.reads.reads(),
                 alternate_reads: class.reads.reads() - class.reads.support(0).reads,
             }
@@ -186,7 +191,7 @@ impl<'a> Judge<'a> {
         let (mut depth, mut usual) = (0.0, 0.0);
         for (&sample, witness) in &self.witnesses {
             if let Some(own) = witness.usual_depth(inheritance) {
-                depth += witness.before_thinning(position, variant.of_sample(sample).0.reads.depth);
+                depth += witness.full_depth(position, &variant.of_sample(sample).0.reads);
                 usual += own;
             }
         }

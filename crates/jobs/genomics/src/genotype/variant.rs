@@ -1,5 +1,7 @@
 //! A locus that somebody turned out to carry, or that `--sites` asks for.
 
+use std::ops::Range;
+
 use super::{Call, Candidate, Class, Genotypes};
 use crate::{
     allele::Kind,
@@ -22,6 +24,8 @@ pub struct Variant {
     pub minor: Vec<u32>,
     /// It is empty unless `--sites` has given one.
     pub id: Vec<u8>,
+    /// A stretch around it, if its carriers may well have it from a [copy](super::contest) of that.
+    pub contested: Option<Range<u64>>,
 }
 
 impl Variant {
@@ -29,7 +33,8 @@ impl Variant {
         let (Candidate { locus, classes, class_of }, Genotypes { quality, calls }) =
             (candidate, genotypes);
         let (classes, copies, id) = (classes.into_iter().zip(calls).collect(), vec![], vec![]);
-        let mut variant = Self { locus, quality, classes, class_of, copies, minor, id };
+        let mut variant =
+            Self { locus, quality, classes, class_of, copies, minor, id, contested: None };
         variant.count_copies();
         variant
     }
@@ -75,6 +80,29 @@ impl Variant {
             variant.quality = 0.0;
         }
         variant
+    }
+
+    /// Takes the quality and the genotypes of an `other` verdict on the same classes.
+    pub(super) fn take_genotypes(&mut self, other: Self) {
+        self.classes.iter_mut().zip(other.classes).for_each(|(own, other)| own.1 = other.1);
+        (self.quality, self.copies) = (other.quality, other.copies);
+    }
+
+    /// Gives each of these `samples` a class of its own, with no genotype.
+    pub(super) fn withhold(&mut self, samples: impl Iterator<Item = usize>) {
+        for sample in samples {
+            let (number, new) = (self.class_of[sample] as usize, self.classes.len() as u32);
+            let (class, call) = &mut self.classes[number];
+            if class.samples == 1 {
+                *call = Call::missing(call.ploidy);
+            } else {
+                class.samples -= 1;
+                let own = (Class { samples: 1, ..class.clone() }, Call::missing(call.ploidy));
+                self.classes.push(own);
+                self.class_of[sample] = new;
+            }
+        }
+        self.count_copies();
     }
 
     /// Leaves the alleles with these numbers, in this order. Any other in a genotype becomes the reference's.
@@ -150,7 +178,7 @@ fn is_out_of_reach(locus: &Locus) -> bool {
 
 /// Whether a class's reads fit other places as well, so that they may be those of any copy. The caller does not
 /// weigh such reads, even if many show another allele, and each counts for little.
-fn is_unplaced(Class { reads, .. }: &Class, locus: &Locus) -> bool {
+pub(super) fn is_unplaced(Class { reads, .. }: &Class, locus: &Locus) -> bool {
     /// A read that is surely placed has at least 10 decibels against the other homozygote, and any other has 2.
     const DECIBELS: u32 = 4;
     let is_passed_over =

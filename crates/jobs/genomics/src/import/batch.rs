@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use super::record::{Layout, Record};
-use crate::evidence::Band;
+use super::{
+    record::{Layout, Record},
+    windows::Cover,
+};
 
 pub struct Batch {
     text: Vec<u8>,
@@ -15,26 +17,28 @@ pub struct Batch {
 pub struct Block {
     /// Counted from its contig's 0.
     pub span: Range<u64>,
-    pub band: Band,
+    pub cover: Cover,
     pub is_only_in_a_gvcf: bool,
 }
 
 impl Block {
-    pub fn of(record: &Record) -> anyhow::Result<Self> {
+    /// The `record` `is_own` if logstep has written it.
+    pub fn of(record: &Record, is_own: bool) -> anyhow::Result<Self> {
         let (span, is_only_in_a_gvcf) = (record.span.clone(), record.is_only_in_a_gvcf());
-        Ok(Self { span, band: record.band()?, is_only_in_a_gvcf })
+        let cover = Cover { band: record.band()?, depth: is_own.then(|| record.depth()).flatten() };
+        Ok(Self { span, cover, is_only_in_a_gvcf })
     }
 }
 
 impl Batch {
-    pub fn parse(text: Vec<u8>) -> Self {
+    pub fn parse(text: Vec<u8>, is_own: bool) -> Self {
         let (mut layout, mut start) = (Layout::default(), 0);
         let unended = (!text.ends_with(b"\n")).then_some(text.len());
         let ends = memchr::memchr_iter(b'\n', &text).map(|it| it + 1).chain(unended);
         let parse = |end| {
             let line = text[std::mem::replace(&mut start, end)..end].trim_ascii_end();
             let record = Record::parse(line, &mut layout).ok().filter(Record::is_block);
-            (end, record.and_then(|it| Block::of(&it).ok()))
+            (end, record.and_then(|it| Block::of(&it, is_own).ok()))
         };
         Self { lines: ends.map(parse).collect(), text }
     }

@@ -40,7 +40,7 @@ impl Ending {
             header.skips_bare_positions() && self.depth.is_some_and(|it| it <= LAST_READS);
         let gap = if left > if have_reads_run_out { BARE_END } else { 0 } {
             format!("at {}:{}", name(&last), self.rest.start - last.span.start)
-        } else if let Some(next) = self.next_chromosome(&last, header, sex, genome, study) {
+        } else if let Some(next) = self.next_contig(&last, header, sex, genome, study) {
             format!("before {}", name(&next))
         } else {
             return Ok(());
@@ -51,9 +51,8 @@ impl Ending {
         )
     }
 
-    /// The first that is to be called, has no record, and comes after the `last` contig, unless the file is meant to have
-    /// that alone.
-    fn next_chromosome<'g>(
+    /// The first contig that is to be called, has no record, and may have come after the `last`.
+    fn next_contig<'g>(
         &self,
         last: &Contig,
         header: &Header,
@@ -61,24 +60,24 @@ impl Ending {
         genome: &'g Genome,
         study: &Study,
     ) -> Option<Contig<'g>> {
-        let is_expected = |position| match study.karyotype.chromosomes_at(position) {
-            Some(Chromosomes::Y) => sex == Sex::Male,
-            kind => kind.is_some() || study.targets.is_some(),
-        };
-        let present = HashSet::<_>::from_iter(&self.contigs);
-        let mut lacking = genome.contigs().filter(|contig| {
-            study.stretches(genome, contig.span.clone()).any(|it| is_expected(it.0.start))
-                && !present.contains(&contig.number)
-        });
-        let first = lacking.next()?;
-        // A file of the whole genome would have started with an earlier one.
-        let is_chosen = first.number < last.number
-            || header.regions.iter().any(|it| it.as_bytes() == last.name);
-        if self.contigs.len() == 1 && is_chosen {
-            return None;
-        }
-        // If the file has an order of its own, any may have been next.
+        let present = HashSet::from_iter(self.contigs.iter().copied());
+        let chosen = header.chosen_contigs.as_ref().filter(|it| present.is_subset(it));
         let is_in_order = self.contigs.is_sorted();
-        [first].into_iter().chain(lacking).find(|it| !is_in_order || it.number > last.number)
+        let is_expected = |contig: &Contig, position| {
+            // Callers often leave out a small contig or Y, but hardly anybody puts just those last.
+            let is_passed_over = is_in_order && contig.number < last.number;
+            match (study.karyotype.chromosomes_at(position), sex) {
+                (Some(Chromosomes::Y), Sex::Female) => false,
+                (Some(Chromosomes::Y), Sex::Unknown) | (None, _) => !is_passed_over,
+                _ => true,
+            }
+        };
+        genome.contigs().find(|contig| {
+            !present.contains(&contig.number)
+                && chosen.is_none_or(|it| it.contains(&contig.number))
+                && study.stretches(genome, contig.span.clone()).any(|(span, _)| {
+                    is_expected(contig, span.start) && genome.known_bases(span) > 0
+                })
+        })
     }
 }

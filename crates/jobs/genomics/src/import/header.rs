@@ -1,6 +1,9 @@
 //! A gVCF's header: whose file it is, of which reference, and from which caller.
 
-use std::{collections::HashMap, io::BufRead};
+use std::{
+    collections::{HashMap, HashSet},
+    io::BufRead,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use logstep_align::{Contig, Genome};
@@ -16,8 +19,8 @@ pub struct Header {
     pub sample: String,
     /// The caller, with its version if it gives one. It has only letters, digits, dots, hyphens and spaces.
     pub source: String,
-    /// The first few regions that the commands which made it were given.
-    pub(super) regions: Vec<String>,
+    /// The numbers of the contigs that the commands which made it were confined to, if they name them.
+    pub(super) chosen_contigs: Option<HashSet<usize>>,
 }
 
 /// Each caller, how one of its lines starts, and what comes before its version there. Other tools may have added lines
@@ -47,7 +50,6 @@ const JOINED: [&str; 3] = [
 /// The options by which GATK, bcftools and freebayes take a region.
 const REGION_OPTIONS: [&str; 8] =
     ["-L", "--intervals", "intervals", "-r", "--region", "--regions", "-t", "--targets"];
-const MOST_REGIONS: usize = 64;
 
 /// The columns before the samples'.
 const FIXED_COLUMNS: usize = 9;
@@ -68,7 +70,7 @@ impl Header {
         ensure!(start.starts_with(b"##"), "it is no gVCF: it does not start with ##fileformat=VCF");
 
         let contigs = HashMap::<_, _>::from_iter(genome.contigs().map(|it| (it.name, it)));
-        let (mut caller, mut is_reblocked, mut regions) = (None, false, Vec::new());
+        let (mut caller, mut is_reblocked, mut chosen) = (None, false, None);
         let mut is_joined = false;
         loop {
             let (number, line) = lines
@@ -78,8 +80,8 @@ impl Header {
             if line.starts_with("#CHROM") {
                 let name = caller.map_or("an unknown caller".into(), |(_, name)| name);
                 let source = name + if is_reblocked { " reblocked" } else { "" };
-                regions.retain(|_| !is_joined);
-                return Ok(Self { sample: only_sample(&line)?, source, regions });
+                let chosen_contigs = chosen.filter(|_| !is_joined);
+                return Ok(Self { sample: only_sample(&line)?, source, chosen_contigs });
             }
             ensure!(
                 number == 1 || line.starts_with('#') || line.is_empty(),
@@ -93,7 +95,8 @@ impl Header {
             is_reblocked |= REBLOCKED.iter().any(|it| line.starts_with(it));
             is_joined |= JOINED.iter().any(|it| line.starts_with(it));
             caller = caller.into_iter().chain(caller_in(&line)).min();
-            regions.extend(regions_in(&line).take(MOST_REGIONS - regions.len()));
+            let choices = chosen.into_iter().chain(contigs_chosen_by(&line, &contigs));
+            chosen = choices.reduce(|earlier, later| &earlier & &later);
         }
     }
 
@@ -114,10 +117,16 @@ fn caller_in(line: &str) -> Option<(usize, String)> {
     Some((place, format!("{name} {version}").trim_end().into()))
 }
 
-fn regions_in(line: &str) -> impl Iterator<Item = String> {
-    let words = line.split([' ', '=', '"', '[', ']', ';']).filter(|it| !it.is_empty());
-    let pairs = words.clone().zip(words.skip(1));
-    pairs.filter(|it| REGION_OPTIONS.contains(&it.0)).map(|it| format!("{:.256}", it.1))
+/// The numbers of the `contigs` in the regions of a `command`, unless it has none, or takes some from a file.
+fn contigs_chosen_by(command: &str, contigs: &HashMap<&[u8], Contig>) -> Option<HashSet<usize>> {
+    let words = command.split([' ', '=', '"', '[', ']', ';']).filter(|it| !it.is_empty());
+    let options = words.clone().zip(words.skip(1)).filter(|it| REGION_OPTIONS.contains(&it.0));
+    let number = |region: &str| {
+        let named = |name: &str| contigs.get(name.as_bytes());
+        Some(named(region).or_else(|| named(region.rsplit_once(':')?.0))?.number)
+    };
+    let numbers = options.flat_map(|it| it.1.split(',')).map(number);
+    numbers.collect::<Option<HashSet<_>>>().filter(|it| !it.is_empty())
 }
 
 fn only_sample(columns: &str) -> Result<String> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, bail, ensure};
 use smallvec::SmallVec;
 
-use super::WEAK;
+use super::{WEAK, windows::Depth};
 use crate::{
     evidence::{Band, DECIBELS_A_READ},
     lanes::{self, LANES},
@@ -138,6 +138,15 @@ impl<'a> Record<'a> {
     pub fn mean_mapq_square(&self) -> Option<u32> {
         let mut both = field_of(self.info, b"RAW_MQandDP=")?.split(|&it| it == b',').map(integer);
         both.next()??.checked_div(both.next()??)
+    }
+
+    /// What it is in logstep's own gVCF.
+    pub fn depth(&self) -> Option<Depth> {
+        let kept = self.number(Key::Depth)?;
+        Some(Depth {
+            kept,
+            full: field_of(self.info, b"FULL_DP=").and_then(integer).unwrap_or(kept),
+        })
     }
 
     /// DeepVariant has this FILTER for a site that it takes for the reference.

@@ -13,6 +13,7 @@ use super::{
     OTHER_REFERENCE, Windows,
     atoms::{self, Atom, Atoms},
     record::{Genotype, Key, Record, in_16_bits, quality_of_reads, stands_for_any_allele},
+    windows::Cover,
 };
 use crate::{
     allele::{self, Allele, Kind},
@@ -102,8 +103,10 @@ pub fn add<F: FnMut(u32, &[u8]) -> Result<()>>(
         quality: reading.called.map(|_| reading.quality),
         is_haploid: reading.is_haploid,
     };
-    windows.cover(span, band);
-    windows.cover(reading.deleted_throughout(), Band { quality: None, ..band });
+    let depth = record.depth().filter(|_| is_own);
+    windows.cover(span, Cover { band, depth });
+    windows
+        .cover(reading.deleted_throughout(), Cover { band: Band { quality: None, ..band }, depth });
     let mut places =
         Vec::from_iter(reading.meanings.iter().flat_map(Meaning::atoms).map(Atom::place));
     places.sort_unstable();

@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use super::{atoms::FARTHEST_SHIFT, sites};
 use crate::{
     allele::Kind,
-    evidence::{Band, Changes, Evidence, Site},
+    evidence::{Band, Changes, Evidence, PROBES, Site, Thinning},
     grid::{WINDOW, window_start},
 };
 
@@ -39,11 +39,27 @@ pub struct Windows<F> {
     bytes: Vec<u8>,
 }
 
+/// What a record says of all its positions.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Cover {
+    pub band: Band,
+    /// Only logstep's own records have it.
+    pub depth: Option<Depth>,
+}
+
+/// The mean reads of a record's positions.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Depth {
+    pub kept: u32,
+    /// Before thinning.
+    pub full: u32,
+}
+
 /// What has been said of some positions.
 #[derive(Default)]
 struct Pending {
     /// They ascend, and none overlaps another.
-    stretches: VecDeque<(Range<u64>, Band)>,
+    stretches: VecDeque<(Range<u64>, Cover)>,
     sites: BTreeMap<(u64, Kind), Site>,
     /// By the position of their record.
     changes: BTreeMap<u64, Changes>,
@@ -79,13 +95,13 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Windows<F> {
 
     /// Where records overlap, the less sure one counts.
     #[inline]
-    pub fn cover(&mut self, span: Range<u64>, band: Band) {
+    pub fn cover(&mut self, span: Range<u64>, cover: Cover) {
         let stretches = &mut self.open.stretches;
         match stretches.back_mut() {
             _ if span.is_empty() => {}
-            Some((last, own)) if last.end == span.start && *own == band => last.end = span.end,
-            Some((last, _)) if last.end > span.start => overlay(stretches, span, band),
-            _ => stretches.push_back((span, band)),
+            Some((last, own)) if last.end == span.start && *own == cover => last.end = span.end,
+            Some((last, _)) if last.end > span.start => overlay(stretches, span, cover),
+            _ => stretches.push_back((span, cover)),
         }
     }
 
@@ -142,7 +158,7 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Windows<F> {
     /// Gives the first open `window` up, unless it has no data.
     fn give(&mut self, window: u32) -> Result<()> {
         let (start, end) = (window_start(window), window_start(window + 1));
-        let Evidence { sites, statement, .. } = &mut self.evidence;
+        let Evidence { sites, statement, thinning, .. } = &mut self.evidence;
         let statement = statement.get_or_insert_default();
         sites.clear();
         sites.extend(self.open.sites.extract_if(..(end, Kind::Snp), |_, _| true).map(|it| it.1));
@@ -156,7 +172,14 @@ impl<F: FnMut(u32, &[u8]) -> Result<()>> Windows<F> {
                 bands.push(((position - start) as u32, band));
             }
         };
-        while let Some((span, band)) = self.open.stretch_before(end) {
+        (statement.probed_depths, *thinning) = (None, Thinning::default());
+        while let Some((span, Cover { band, depth })) = self.open.stretch_before(end) {
+            if let Some(Depth { kept, full }) = depth {
+                let [first, last] = [span.start, span.end]
+                    .map(|it| ((it - start) as usize).div_ceil(WINDOW / PROBES));
+                statement.probed_depths.get_or_insert_default()[first..last].fill(full);
+                thinning.note((span.start - start) as i32, full, kept);
+            }
             if span.start > covered {
                 begin(covered, Band::default());
             }
@@ -183,32 +206,35 @@ impl Pending {
 
     /// Takes out the first stretch, as far as it lies before `end`.
     #[inline]
-    fn stretch_before(&mut self, end: u64) -> Option<(Range<u64>, Band)> {
-        let (span, band) = self.stretches.front_mut().filter(|it| it.0.start < end)?;
+    fn stretch_before(&mut self, end: u64) -> Option<(Range<u64>, Cover)> {
+        let (span, cover) = self.stretches.front_mut().filter(|it| it.0.start < end)?;
         if span.end <= end {
             return self.stretches.pop_front();
         }
-        Some((std::mem::replace(&mut span.start, end)..end, *band))
+        Some((std::mem::replace(&mut span.start, end)..end, *cover))
     }
 }
 
-/// Lays a `band` over a `span` that starts before the last of the `stretches` ends.
+/// Lays a `cover` over a `span` that starts before the last of the `stretches` ends.
 #[cold]
-fn overlay(stretches: &mut VecDeque<(Range<u64>, Band)>, mut span: Range<u64>, band: Band) {
+fn overlay(stretches: &mut VecDeque<(Range<u64>, Cover)>, mut span: Range<u64>, cover: Cover) {
     let later = stretches.split_off(stretches.partition_point(|it| it.0.end <= span.start));
     let mut push =
-        |span: Range<u64>, band| stretches.extend((!span.is_empty()).then_some((span, band)));
+        |span: Range<u64>, cover| stretches.extend((!span.is_empty()).then_some((span, cover)));
     for (old, own) in later {
         let both = old.start.max(span.start).min(old.end)..old.end.min(span.end).max(old.start);
-        push(span.start..span.end.min(old.start), band);
+        push(span.start..span.end.min(old.start), cover);
         if span.is_empty() || both.is_empty() {
             push(old.clone(), own);
         } else {
             push(old.start..both.start, own);
-            push(both.clone(), std::cmp::min_by_key(own, band, |it| (it.quality, it.depth)));
+            push(
+                both.clone(),
+                std::cmp::min_by_key(own, cover, |it| (it.band.quality, it.band.depth)),
+            );
             push(both.end..old.end, own);
         }
         span.start = span.start.max(old.end);
     }
-    push(span, band);
+    push(span, cover);
 }

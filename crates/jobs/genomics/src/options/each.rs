@@ -20,7 +20,7 @@ pub struct Each {
     #[arg(long, value_name = "NAME=N", value_parser = parse_cores)]
     each_cores: Vec<(String, NonZeroU16)>,
 
-    /// How much memory that command needs. It then comes out of --memory, of which commands may have a quarter
+    /// How much memory that command may hold. It comes out of --memory, of which commands may have a quarter
     #[arg(long, value_name = "NAME=SIZE", value_parser = parse_memory)]
     each_memory: Vec<(String, u64)>,
 

@@ -1,6 +1,8 @@
 //! One sample's row of `qc.tsv`.
 
-use super::{Profile, depth::InferredSex, genotypes::GenotypeCounts, pairs::PairCounts};
+use logstep_samples::PairCounts;
+
+use super::{Profile, depth::InferredSex, genotypes::GenotypeCounts};
 use crate::{
     evidence::Changes,
     study::{Chromosomes, Study},

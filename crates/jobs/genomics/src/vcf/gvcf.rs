@@ -86,6 +86,7 @@ const FIELDS: &str = r#"##source=logstep call --gvcf
 ##ALT=<ID=NON_REF,Description="Any allele that is not listed">
 ##INFO=<ID=DP,Number=1,Type=Integer,Description="Reads, less duplicates, thinned to about 250">
 ##INFO=<ID=END,Number=1,Type=Integer,Description="The last position of the block">
+##INFO=<ID=FULL_DP,Number=1,Type=Integer,Description="What DP was before thinning, if that has dropped any reads">
 ##INFO=<ID=IMPRECISE,Number=0,Type=Flag,Description="No read spans one of the genotype's alleles, so its length is inferred">
 ##INFO=<ID=RAW_MQandDP,Number=2,Type=Integer,Description="The sum of the reads' squared mapping qualities, and their number">
 ##FORMAT=<ID=GT,Number=1,Type=String,Description="The likeliest genotype">

@@ -145,6 +145,23 @@ impl Cohort {
 
     /// Runs the campaign serially into `out`.
     pub fn try_call(&self, caller: Caller, options: &str) -> anyhow::Result<()> {
+        let sheet = format!("patient,sex,sample,lane,fastq_1,fastq_2\n{}", self.rows);
+        self.run(("samples.csv", &sheet), "out", &format!("--caller {caller} {options}"))
+    }
+
+    /// Joins the gVCFs of `out` into `joined`.
+    pub fn join_gvcfs(&self, options: &str) {
+        let row = |row: &str| {
+            let [name, sex] = [0, 1].map(|column| row.split(',').nth(column).unwrap());
+            format!("{name},{sex},{name},out/samples/{name}.g.vcf.gz\n")
+        };
+        let mut rows = Vec::from_iter(self.rows.lines().map(row));
+        rows.dedup();
+        let sheet = format!("patient,sex,sample,gvcf\n{}", rows.concat());
+        self.run(("gvcfs.csv", &sheet), "joined", options).unwrap();
+    }
+
+    fn run(&self, (sheet, rows): (&str, &str), output: &str, options: &str) -> anyhow::Result<()> {
         #[derive(Parser)]
         struct Command {
             #[command(flatten)]
@@ -152,17 +169,16 @@ impl Cohort {
             #[command(flatten)]
             cluster: ClusterOptions,
         }
-        let sheet = self.path("samples.csv");
-        fs::write(&sheet, format!("patient,sex,sample,lane,fastq_1,fastq_2\n{}", self.rows))
-            .unwrap();
-        let _ = fs::remove_dir_all(self.path("out"));
-        let words = format!("test --serial --caller {caller} {options}");
+        let sheet = self.path(sheet);
+        fs::write(&sheet, rows).unwrap();
+        let _ = fs::remove_dir_all(self.path(output));
+        let words = format!("test --serial {options}");
         let command = Command::parse_from(words.split_whitespace());
         serial::run(&JobSpec {
             begun: std::time::SystemTime::now(),
             job: Arc::new(Campaign::new(self.path("ref.fa"), sheet, command.campaign)),
-            output: self.path("out"),
-            state: self.path("out.state"),
+            output: self.path(output),
+            state: self.path(&format!("{output}.state")),
             options: command.cluster,
         })?;
         Ok(())

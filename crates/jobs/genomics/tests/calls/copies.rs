@@ -156,12 +156,20 @@ fn shear_unevenly(
     cohort.sequence(sample, &Vec::from_iter(fragments.iter().map(String::as_str)));
 }
 
+/// A genome of this `size` that has a repeat at both ends of each span, which would hide a deletion's junction.
+fn with_repeats(size: usize, spans: &[Range<usize>]) -> Cohort {
+    let mut rng = Rng::with_seed(7);
+    let repeat = random_bases(200, &mut rng);
+    let ends = spans.iter().flat_map(|it| [it.start, it.end]);
+    Cohort::new(&[size], &Vec::from_iter(ends.map(|it| (it - repeat.len() / 2, &*repeat))))
+}
+
 #[test]
 fn a_change_in_depth_is_an_event_only_if_the_snps_agree() {
     const SIZE: usize = 200_000;
     const LOW: Range<usize> = 40_000..58_000;
     const HIGH: Range<usize> = 120_000..150_000;
-    let mut cohort = Cohort::new(&[SIZE], &[]);
+    let mut cohort = with_repeats(SIZE, &[LOW]);
     let snps = Vec::from_iter((700..SIZE).step_by(1600).map(|it| cohort.snp(it)));
     let chromosomes = [&snps[..], &[]].map(|edits| cohort.chromosome(0..SIZE, edits));
     // All have the same depths, and none has a breakpoint. The factors are each chromosome's.
@@ -204,11 +212,69 @@ fn a_deletion_with_both_breakpoints_is_called_within_a_dip_that_the_snps_refute(
 }
 
 #[test]
-#[should_panic = "the deletion is lost"]
 fn a_short_deletion_is_called_between_two_dips_of_its_own_depth() {
     let share = |at: usize| if matches!(at / 1000, 80..100 | 103..120) { 0.5 } else { 1.0 };
     let loci = loci_with_dips(100_000..103_000, share);
     assert_eq!(loci, ["c0 100 103 <DEL> PASS 1"], "the deletion is lost");
+}
+
+#[test]
+fn a_deletion_is_called_where_a_dip_begins_or_ends_at_it_or_within_it() {
+    for dip in [70..100, 108..140, 70..104] {
+        let share = |at: usize| if dip.contains(&(at / 1000)) { 0.5 } else { 1.0 };
+        assert_eq!(loci_with_dips(100_000..108_000, share), ["c0 100 108 <DEL> PASS 1"], "{dip:?}");
+    }
+}
+
+/// An open bug: see `journal/copy-number.md`.
+#[test]
+#[should_panic(expected = "a false deletion passes")]
+fn stray_breakpoints_that_face_each_other_in_a_dip_are_no_deletion() {
+    const SIZE: usize = 500_000;
+    let mut cohort = Cohort::new(&[SIZE], &[]);
+    let snps = Vec::from_iter((700..SIZE).step_by(1600).map(|it| cohort.snp(it)));
+    let depth = |at| if (70_000..140_000).contains(&at) { 10.0 } else { 20.0 };
+    for (seed, bases) in (0..).zip([&snps[..], &[]].map(|it| cohort.chromosome(0..SIZE, it))) {
+        shear_unevenly(&mut cohort, "a", &bases, seed, depth);
+    }
+    // No two chimeras lead to the same place.
+    let (mut chimeras, part) = (Vec::new(), |from, to| cohort.chromosome(from..to, &[]));
+    for (far, length) in (200_000..).step_by(40_000).zip([90, 110, 130, 150, 170]) {
+        chimeras.push(part(100_000 - length, 100_000) + &part(far, far + 250));
+        chimeras.push(part(far + 20_000, far + 20_250) + &part(101_300, 101_300 + length));
+    }
+    cohort.sequence("a", &Vec::from_iter(chimeras.iter().map(String::as_str)));
+    let loci = loci(&cohort);
+    assert!(!loci.iter().any(|it| it.contains("PASS")), "a false deletion passes: {loci:?}");
+}
+
+/// An open bug: see `journal/copy-number.md`.
+#[test]
+#[should_panic(expected = "a deletion has no record")]
+fn a_deletion_within_a_dip_has_a_record_at_15x_though_no_read_shows_its_junction() {
+    const SIZE: usize = 500_000;
+    let mut cohort = Cohort::new(&[SIZE], &[]);
+    let snps = Vec::from_iter((700..SIZE).step_by(1300).map(|it| cohort.snp(it)));
+    // The second lies in ordinary depth.
+    let deletions = [(100_000, 4000, ""), (300_000, 8000, "")];
+    let [whole, short] = [&snps[..], &deletions].map(|it| cohort.chromosome(0..SIZE, it));
+    let depth = |at| if (85_000..125_000).contains(&at) { 4.0 } else { 7.5 };
+    shear_unevenly(&mut cohort, "a", &whole, 0, depth);
+    shear_unevenly(&mut cohort, "a", &short, 1, |at| match at {
+        ..99_600 => depth(at),
+        99_600..100_000 => 0.0,
+        _ => depth(at + 4000),
+    });
+    cohort.call(Builtin, "--cnv");
+    let spans = Vec::from_iter(cohort.records("out/cnv.vcf.gz").iter().map(|it| kilobases(it)));
+    assert!(spans.contains(&[300, 308]), "the sample is not called");
+    let has_a_record = spans.iter().any(|&[start, end]| start < 104 && end > 100);
+    assert!(has_a_record, "a deletion has no record: {spans:?}");
+}
+
+#[test]
+fn a_loss_beside_a_dip_has_a_filtered_record_if_no_read_shows_its_junction() {
+    assert_filters(Cohort::new(&[400_000], &[]), &[("a", 100..150, 0.5, 120..135, "DepthOnly")]);
 }
 
 #[test]
@@ -239,7 +305,6 @@ fn a_change_in_depth_that_nothing_confirms_does_not_pass() {
 #[test]
 fn a_lack_of_heterozygotes_confirms_a_loss_only_if_it_ends_where_that_does() {
     const SIZE: usize = 400_000;
-    // In kilobases: where the depth falls, to what share, where there are no SNPs, and the filter.
     let samples = [
         ("within", 100..130, 0.5, 60..180, "DepthOnly"),
         ("at_an_end", 140..170, 0.5, 140..210, "DepthOnly"),
@@ -247,11 +312,30 @@ fn a_lack_of_heterozygotes_confirms_a_loss_only_if_it_ends_where_that_does() {
         ("deep", 270..290, 0.15, 230..330, "DepthOnly"),
         ("carrier", 300..330, 0.5, 300..330, "PASS"),
     ];
-    let mut cohort = Cohort::new(&[SIZE], &[]);
-    for (seed, (sample, dip, share, run, _)) in (0..).step_by(2).zip(&samples) {
-        let sites = (700..SIZE).step_by(1600).filter(|it| !run.contains(&(it / 1000)));
+    let dips = samples.each_ref().map(|(_, dip, ..)| 1000 * dip.start..1000 * dip.end);
+    assert_filters(with_repeats(SIZE, &dips), &samples);
+}
+
+#[test]
+fn a_dip_that_ends_with_a_run_of_homozygosity_does_not_pass_where_no_repeat_could_hide_a_junction()
+{
+    let samples = [
+        ("exactly", 40..70, 0.5, 40..70, "DepthOnly"),
+        ("nearly", 100..140, 0.5, 99..141, "DepthOnly"),
+        ("roughly", 180..260, 0.55, 177..263, "DepthOnly"),
+    ];
+    assert_filters(Cohort::new(&[400_000], &[]), &samples);
+}
+
+/// A sample, the kilobases where its depth falls, to what share, those without SNPs, and the filter of its records.
+type Dip = (&'static str, Range<usize>, f64, Range<usize>, &'static str);
+
+fn assert_filters(mut cohort: Cohort, samples: &[Dip]) {
+    let size = cohort.genome.len();
+    for (seed, (sample, dip, share, run, _)) in (0..).step_by(2).zip(samples) {
+        let sites = (700..size).step_by(1600).filter(|it| !run.contains(&(it / 1000)));
         let snps = Vec::from_iter(sites.map(|it| cohort.snp(it)));
-        let chromosomes = [&snps[..], &[]].map(|edits| cohort.chromosome(0..SIZE, edits));
+        let chromosomes = [&snps[..], &[]].map(|edits| cohort.chromosome(0..size, edits));
         for (seed, bases) in (seed..).zip(&chromosomes) {
             let depth = |at: usize| 15.0 * if dip.contains(&(at / 1000)) { *share } else { 1.0 };
             shear_unevenly(&mut cohort, sample, bases, seed, depth);

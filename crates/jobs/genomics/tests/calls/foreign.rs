@@ -1,11 +1,11 @@
 //! Reads that share only a short stretch with the reference: a microbe's, or those of a spliced copy of a gene.
 
-use std::ops::Range;
+use std::{fs, ops::Range};
 
 use fastrand::Rng;
 use logstep_genomics::Caller::Builtin;
 
-use crate::cohort::{Cohort, Edit, random_bases, record_at};
+use crate::cohort::{Cohort, Edit, fragments, random_bases, record_at, value};
 
 const GENOME: usize = 40_000;
 
@@ -25,6 +25,24 @@ fn person(cohort: &mut Cohort, both: &[usize], one: &[Edit]) -> Vec<(usize, Stri
 /// The bases of `span` with a SNP at its middle.
 fn differing(cohort: &Cohort, span: Range<usize>) -> String {
     cohort.chromosome(span.clone(), &[cohort.snp(span.start.midpoint(span.end))])
+}
+
+/// Asserts that a `record` of the last call is filtered and in `unreliable.bed`, and that the gVCF claims nothing there.
+#[track_caller]
+fn assert_contested(cohort: &Cohort, record: &[String]) {
+    assert_eq!(record[6], "PossibleCopy");
+    let number = |text: &str| text.parse::<usize>().unwrap();
+    let (first, last) = (number(&record[1]), number(&record[1]) + record[3].len() - 1);
+    let bed = fs::read_to_string(cohort.path("out/unreliable.bed")).unwrap();
+    let mut regions = bed.lines().map(|it| Vec::from_iter(it.split('\t')));
+    let has_it =
+        |it: Vec<&str>| number(it[1]) < first && last <= number(it[2]) && it[3] == record[6];
+    assert!(regions.any(has_it), "{first}: {bed}");
+    let blocks = cohort.records("out/samples/a.g.vcf.gz");
+    let from = blocks.partition_point(|it| number(&it[1]) <= first) - 1;
+    for block in blocks[from..].iter().take_while(|it| number(&it[1]) <= last) {
+        assert_eq!([&*block[4], value(block, 0, "GQ")], ["<NON_REF>", "0"], "{block:?}");
+    }
 }
 
 #[test]
@@ -88,9 +106,7 @@ fn an_intron_between_long_exons_is_not_deleted_however_many_reads_skip_it() {
     }
 }
 
-/// An open bug: see `journal/reads-that-mislead.md`.
 #[test]
-#[should_panic(expected = "a spliced copy's intron passes")]
 fn nor_at_30x_where_no_read_shows_the_exons_other_ends() {
     for start in (5000..25_000).step_by(1000) {
         let mut cohort = Cohort::new(&[30_000], &[(start - 1, "AGT"), (start + 198, "AG")]);
@@ -113,18 +129,21 @@ fn a_deletion_with_an_introns_ends_is_called_in_one_of_a_librarys_long_deep_stre
     assert_eq!(cohort.passing(), expected);
 }
 
-/// An open bug: see `journal/reads-that-mislead.md`.
+/// Its reads are those of a spliced copy, but for chance.
 #[test]
-#[should_panic(expected = "a true deletion is taken for an intron")]
-fn and_in_its_only_one() {
+fn and_in_its_only_one_it_passes_or_is_listed_as_contested() {
     for start in (5000..25_000).step_by(1000) {
         let mut cohort = Cohort::new(&[30_000], &[(start - 1, "AGT"), (start + 198, "AG")]);
         for edits in [&[][..], &[(start, 200, "")]] {
             cohort.shear("a", &cohort.chromosome(0..30_000, edits), 15);
             cohort.shear("a", &cohort.chromosome(start - 2000..start + 2000, edits), 9);
         }
-        let expected = [(start - 1, "0/1".to_owned())];
-        assert_eq!(cohort.passing(), expected, "a true deletion is taken for an intron");
+        let records = cohort.call(Builtin, "--gvcf");
+        let record = record_at(&records, start - 1);
+        assert_eq!((records.len(), value(record, 0, "GT")), (1, "0/1"), "at {start}");
+        if record[6] != "PASS" {
+            assert_contested(&cohort, record);
+        }
     }
 }
 
@@ -163,7 +182,82 @@ fn a_spliced_copy_makes_no_variant_in_an_exon_of_over_a_kilobase() {
     cohort.shear("a", &copy.concat(), 30);
     assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
     // Nothing tells whose SNP it is, so it is listed.
-    assert!(record_at(&cohort.call(Builtin, ""), 9900)[6].starts_with("LowMQ"));
+    assert_contested(&cohort, record_at(&cohort.call(Builtin, "--gvcf"), 9900));
+}
+
+#[test]
+fn one_persons_copy_costs_the_others_no_variant() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(12));
+    let snps = [cohort.snp(9700), cohort.snp(9900)];
+    let exons = [cohort.chromosome(5000..5150, &[]), cohort.chromosome(9000..10_800, &snps)];
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)];
+    cohort.shear("a", &cohort.chromosome(0..20_000, &snps[..1]), 30);
+    cohort.shear("a", &copy.concat(), 15);
+    for edits in [&[][..], &[cohort.snp(9900)]] {
+        cohort.shear("b", &cohort.chromosome(0..20_000, edits), 15);
+    }
+    let records = cohort.call(Builtin, "");
+    let brief = |at| {
+        let record = record_at(&records, at);
+        [&*record[6], value(record, 0, "GT"), value(record, 1, "GT")]
+    };
+    assert_eq!([9700, 9900].map(brief), [["PASS", "1/1", "0/0"], ["PASS", "./.", "0/1"]]);
+    assert_eq!(fs::read_to_string(cohort.path("out/unreliable.bed")).unwrap(), "");
+}
+
+#[test]
+fn a_contested_sample_lends_the_others_neither_a_genotype_nor_quality() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(12));
+    let snps = [cohort.snp(9700), cohort.snp(9900)];
+    for edits in [&[][..], &snps[1..]] {
+        cohort.shear("a", &cohort.chromosome(0..20_000, edits), 8);
+    }
+    // These are too few to make a variant.
+    let strays = [9620..9920, 9650..9850].map(|span| cohort.chromosome(span, &snps[..1]));
+    cohort.sequence("a", &[&strays[0][..260], &strays[1]]);
+    assert_eq!(cohort.passing(), [(9900, "0/1".to_owned())]);
+    let quality = |records: &[Vec<String>]| record_at(records, 9900)[5].parse::<f64>().unwrap();
+    let alone = quality(&cohort.call(Builtin, ""));
+
+    let exons = [cohort.chromosome(5000..5150, &[]), cohort.chromosome(9000..10_800, &snps)];
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)];
+    cohort.shear("b", &cohort.chromosome(0..20_000, &[]), 30);
+    cohort.shear("b", &copy.concat(), 15);
+    let records = cohort.call(Builtin, "");
+    assert_eq!(record_at(&records, 9700)[6], "PossibleCopy");
+    assert_eq!(record_at(&records, 9900)[6], "PASS");
+    assert_eq!(quality(&records), alone);
+}
+
+#[test]
+fn a_copy_that_all_share_passes_no_variant_that_none_has_alone() {
+    for seed in 0..12 {
+        let (mut cohort, mut rng) = (Cohort::new(&[GENOME], &[]), Rng::with_seed(seed));
+        let exons = (1..10).map(|it| differing(&cohort, 4000 * it..4000 * it + 100 + 60 * it));
+        let exons = String::from_iter(exons);
+        let copy = [random_bases(600, &mut rng), exons, random_bases(600, &mut rng)].concat();
+        for sample in ["a", "b", "c", "d"] {
+            for (bases, depth) in [(&cohort.chromosome(0..GENOME, &[]), 16), (&copy, 8)] {
+                let own = fragments(bases, depth, rng.u64(..));
+                cohort.sequence(sample, &Vec::from_iter(own.iter().map(String::as_str)));
+            }
+        }
+        assert_eq!(cohort.passing(), [], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_variant_passes_if_others_who_have_the_copy_lack_it() {
+    let (mut cohort, mut rng) = (Cohort::new(&[20_000], &[]), Rng::with_seed(14));
+    let exons = [5000..5150, 9000..10_800].map(|exon| differing(&cohort, exon));
+    let copy = [random_bases(600, &mut rng), exons.concat(), random_bases(600, &mut rng)].concat();
+    for (sample, own) in [("a", &[cohort.snp(9700)][..]), ("b", &[]), ("c", &[])] {
+        for edits in [own, &[]] {
+            cohort.shear(sample, &cohort.chromosome(0..20_000, edits), 15);
+        }
+        cohort.shear(sample, &copy, 15);
+    }
+    assert_eq!(cohort.passing(), [(9700, "0/1".to_owned())]);
 }
 
 #[test]
@@ -205,9 +299,41 @@ fn no_exon_of_a_gene_of_either_strand_passes_its_copys_snps_at_15x() {
     }
 }
 
-/// An open bug: see `journal/reads-that-mislead.md`.
 #[test]
-#[should_panic(expected = "a spliced copy's SNP passes")]
+fn nor_in_an_exome_whose_baits_each_have_their_own_yield() {
+    for seed in 0..6 {
+        let mut rng = Rng::with_seed(seed);
+        let (mut exons, mut start) = (Vec::new(), 4000);
+        for longest in [3000, 300, 3000, 300, 3000] {
+            exons.push(start..start + rng.usize(longest / 2..longest));
+            start = exons[exons.len() - 1].end + (100 << rng.u8(..6));
+        }
+        let sites = exons.array_windows().map(|[a, b]| [(a.end, "GT"), (b.start - 2, "AG")]);
+        let mut cohort = Cohort::new(&[GENOME], Vec::from_iter(sites).as_flattened());
+        let with_snps = |exon: &Range<usize>| {
+            let snps = exon.clone().skip(40).step_by(250).map(|it| cohort.snp(it));
+            cohort.chromosome(exon.clone(), &Vec::from_iter(snps))
+        };
+        let spliced = exons.iter().map(with_snps).collect();
+        let copy = [random_bases(600, &mut rng), spliced, random_bases(600, &mut rng)].concat();
+        let (mut captured, mut in_copy) = (Vec::new(), 600);
+        for exon in exons {
+            for offset in (60..exon.len()).step_by(120) {
+                let depth = rng.usize(2..20);
+                let mut capture = |bases: &str, at: usize| {
+                    captured.extend(fragments(&bases[at - 280..at + 280], depth, rng.u64(..)));
+                };
+                (0..2).for_each(|_| capture(&cohort.genome, exon.start + offset));
+                capture(&copy, in_copy + offset);
+            }
+            in_copy += exon.len();
+        }
+        cohort.sequence("a", &Vec::from_iter(captured.iter().map(String::as_str)));
+        assert_eq!(cohort.passing(), [], "seed {seed}");
+    }
+}
+
+#[test]
 fn an_exon_is_known_in_a_region_where_no_read_shows_its_end() {
     let sites = [(66_800, "GT"), (68_998, "AG")];
     let (mut cohort, mut rng) = (Cohort::new(&[90_000], &sites), Rng::with_seed(11));
@@ -216,6 +342,23 @@ fn an_exon_is_known_in_a_region_where_no_read_shows_its_end() {
     let copy = [first, cohort.chromosome(69_000..69_200, &[]), random_bases(600, &mut rng)];
     cohort.shear("a", &copy.concat(), 15);
     assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
+}
+
+/// An open bug: see `journal/further-copies.md`.
+#[test]
+#[should_panic(expected = "a spliced copy's SNP passes")]
+fn and_where_it_reaches_into_a_region_that_is_mostly_deeper() {
+    for end in [66_300, 66_550, 66_800] {
+        let sites = [(61_150, "GT"), (63_598, "AG")];
+        let (mut cohort, mut rng) = (Cohort::new(&[100_000], &sites), Rng::with_seed(13));
+        cohort.shear("a", &cohort.chromosome(58_000..100_000, &[]), 30);
+        cohort.shear("a", &cohort.chromosome(70_000..100_000, &[]), 18);
+        let last = cohort.chromosome(63_600..end, &[cohort.snp(65_800)]);
+        let spliced = cohort.chromosome(61_000..61_150, &[]) + &last;
+        let copy = [random_bases(600, &mut rng), spliced, random_bases(600, &mut rng)];
+        cohort.shear("a", &copy.concat(), 15);
+        assert_eq!(cohort.passing(), [], "a spliced copy's SNP passes");
+    }
 }
 
 #[test]

@@ -168,8 +168,8 @@ fn the_reference_is_not_sure_where_an_eighth_of_a_deep_pile_shows_a_variant() {
     cohort.tile("a", 1000..2000, &[(1500, 1, "G")]);
     cohort.call(Builtin, "--gvcf --keep-duplicates");
     let records = cohort.records("out/samples/a.g.vcf.gz");
-    let block = records.iter().find(|record| record[1] == "1501").unwrap();
-    assert!(block[9].starts_with("0/0:160:10:"), "{block:?}");
+    let record = record_at(&records, 1500);
+    assert_eq!(["GT", "DP", "GQ"].map(|key| value(record, 0, key)), ["0/0", "160", "10"]);
 }
 
 #[test]
@@ -231,11 +231,13 @@ fn mixed_reads_do_not_prove_a_haploid_reference() {
 }
 
 #[test]
-fn nothing_is_sure_of_the_reference_where_dropped_reads_may_be_a_chromosomes() {
+fn nothing_is_sure_of_the_reference_where_skipping_reads_may_be_a_chromosomes() {
     let mut cohort = Cohort::new(&[30_000], &[(9_999, "AGT"), (10_198, "AG")]);
     cohort.shear("a", &cohort.chromosome(0..30_000, &[]), 100);
     cohort.shear("a", &cohort.chromosome(8000..12_000, &[(10_000, 200, "")]), 45);
-    assert!(cohort.call(Builtin, FINE_BANDS).is_empty());
+    let filters =
+        Vec::from_iter(cohort.call(Builtin, FINE_BANDS).into_iter().map(|it| it[6].clone()));
+    assert_eq!(filters, ["PossibleCopy"]);
     let qualities = [5000, 10_000, 10_100].map(|at| quality_at(&cohort, "a", at));
-    assert_eq!(qualities.map(|it| it.min(50)), [50, 10, 10]);
+    assert_eq!(qualities.map(|it| it.min(50)), [50, 0, 0]);
 }

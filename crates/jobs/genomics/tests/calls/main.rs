@@ -260,6 +260,22 @@ fn a_cohort_without_variants_has_a_vcf_without_records() {
     assert_calls(&cohort, &[]);
 }
 
+/// htslib warns of one that is, if a second has begun between the two.
+#[test]
+fn no_index_is_older_than_its_data() {
+    let mut cohort = Cohort::new(&[3000], &[]);
+    cohort.tile("a", 0..3000, &[(1500, 1, cohort.other_base(1500))]);
+    let date = |name: &str| std::fs::metadata(cohort.path(name)).unwrap().modified().unwrap();
+    // Dates move in steps of a few milliseconds, so one run may hide a wrong order.
+    for _ in 0..5 {
+        cohort.call(Builtin, "--cram --gvcf");
+        for index in ["cohort.vcf.gz.tbi", "samples/a.cram.crai", "samples/a.g.vcf.gz.tbi"] {
+            let data = index.rsplit_once('.').unwrap().0;
+            assert!(date(&format!("out/{data}")) <= date(&format!("out/{index}")), "{index}");
+        }
+    }
+}
+
 #[test]
 fn the_index_finds_a_deletion_from_the_far_side_of_a_bin() {
     let mut cohort = Cohort::new(&[BORDER + 2000], &[(BORDER - 3, "TGACCAG")]);

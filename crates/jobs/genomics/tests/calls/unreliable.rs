@@ -60,10 +60,23 @@ impl Lab {
         self.copy(sample, span, depth / 2, &[]);
     }
 
-    /// Also checks that the records in `unreliable.bed` are just those that fail its filters.
+    /// Also checks that the same records pass if the samples come in through their gVCFs.
     fn call(&self, caller: Caller, options: &str) -> Calls {
-        let records = self.cohort.call(caller, options);
-        let bed = fs::read_to_string(self.cohort.path("out/unreliable.bed")).unwrap();
+        if caller != Builtin || options.contains("--reuse") {
+            self.cohort.call(caller, options);
+            return self.calls_in("out");
+        }
+        self.cohort.call(caller, &format!("--gvcf {options}"));
+        self.cohort.join_gvcfs(options);
+        let [of_reads, of_gvcfs] = ["out", "joined"].map(|output| self.calls_in(output));
+        assert_eq!(of_gvcfs.passing, of_reads.passing, "other calls pass from the gVCFs");
+        of_reads
+    }
+
+    /// Also checks that the records in `unreliable.bed` are just those that fail its filters.
+    fn calls_in(&self, output: &str) -> Calls {
+        let records = self.cohort.records(&format!("{output}/cohort.vcf.gz"));
+        let bed = fs::read_to_string(self.cohort.path(output).join("unreliable.bed")).unwrap();
         let regions: Vec<Vec<_>> = bed.lines().map(|line| line.split('\t').collect()).collect();
         let (mut passing, mut unreliable) = (Vec::new(), Vec::new());
         for record in records {
@@ -372,6 +385,22 @@ fn a_mans_x_and_a_mitochondrion_have_their_own_depths() {
     let outside = on_x.iter().filter(|at| !ODD.contains(at)).count();
     assert_eq!(passing.len(), outside + on_1.len() + on_mt.len());
     assert!(bed.lines().count() == 1 && bed.starts_with("X\t20"), "{bed}");
+}
+
+#[test]
+fn a_gvcfs_relative_depth_is_that_of_its_reads() {
+    for depth in DEPTHS {
+        let (mut lab, own) = (Lab::new(&["c0"], &[16_000]), snps(0..16_000, 1300));
+        lab.heterozygote("a", 0..16_000, depth, &own);
+        lab.heterozygote("b", 0..16_000, depth, &[]);
+        lab.assert_all_pass("--keep-duplicates", &own);
+        let [of_reads, of_gvcfs] = ["out", "joined"].map(|output| {
+            let records = lab.cohort.records(&format!("{output}/cohort.vcf.gz"));
+            let figures = records.iter().map(|it| it[7].rsplit_once(";RD=").unwrap().1);
+            figures.map(|it| it.parse::<f64>().unwrap()).sum::<f64>()
+        });
+        assert!((of_gvcfs / of_reads - 1.0).abs() < 0.06, "{depth}x: {of_gvcfs}, {of_reads}");
+    }
 }
 
 #[test]

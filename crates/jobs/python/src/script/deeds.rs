@@ -28,6 +28,10 @@ pub enum Deed {
     Opens(Content),
     /// It empties, replaces, moves or removes it.
     Clears,
+    /// As a task's call ends, what it has last done there is to write something, and that is there.
+    Leaves { is_empty: bool },
+    /// As one ends, it has last removed or moved what was there, so no task counts on that.
+    TakesAway,
 }
 
 /// What a file holds, and must go on beginning with.
@@ -50,6 +54,8 @@ pub struct Doer {
     /// The paths at which it has found nothing.
     own: HashSet<PathBuf>,
     made: BTreeSet<(PathBuf, Change)>,
+    /// Each with whether the file that a call has left is empty, if it has left one.
+    ends: HashSet<(PathBuf, Option<bool>)>,
 }
 
 impl Doer {
@@ -79,6 +85,22 @@ impl Doer {
         self.made.insert(made);
         Ok(())
     }
+
+    /// The same after a task's call, for its `last` change to a real path.
+    pub fn after_call(
+        &mut self,
+        path: &Path,
+        last: Change,
+        note: impl FnOnce(Deed) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let found = if last == Change::Remove { None } else { entry_at(path)? };
+        let end = (path.to_owned(), found.as_ref().map(is_empty));
+        if !self.ends.contains(&end) {
+            note(end.1.map_or(Deed::TakesAway, |is_empty| Deed::Leaves { is_empty }))?;
+            self.ends.insert(end);
+        }
+        Ok(())
+    }
 }
 
 impl Deed {
@@ -104,6 +126,16 @@ impl Content {
         let (identity, log_bytes) = (identity_of(found), log_bytes_of(path)?);
         Ok(Self { identity, bytes, summed, sum, date, log_bytes })
     }
+}
+
+/// Whether what a task has left at a path is gone, or has been emptied.
+pub fn is_lost(path: &Path, was_empty: bool) -> io::Result<bool> {
+    logstep_io::fs::revalidate(path);
+    Ok(entry_at(path)?.is_none_or(|it| is_empty(&it) && !was_empty))
+}
+
+fn is_empty(found: &Metadata) -> bool {
+    found.is_file() && found.len() == 0
 }
 
 /// An NFS client asks its server as it opens a file.

@@ -1,8 +1,8 @@
 //! What each step's tasks have changed in host paths, where they have no fence.
 //!
 //! Such a step is no pure function: its saved work stands for those files too. So it holds only until the job itself
-//! clears one of them, by its script or by a later step. What others do there is not compared, since a host path may
-//! differ between hosts and launches. See `journal/python-host-paths.md`.
+//! clears one of them, by its script or by a later step, or until anybody has removed or emptied one. Others' edits are
+//! not compared. See `journal/python-host-paths.md`.
 //!
 //! The folder `step-N.host-files` has a list of each node's [`Deed`]s in that step. The folder `script` in it has those
 //! that scripts have then done to the same files.
@@ -15,10 +15,11 @@ use std::{
 };
 
 use anyhow::Result;
+use logstep_api::{Version, parallel};
 use logstep_io::{fs::if_present, process::random_bytes};
 
 use super::{
-    deeds::Deed,
+    deeds::{Deed, is_lost},
     job::real,
     records::{self, TermLines},
 };
@@ -90,6 +91,31 @@ impl HostFiles {
             }
         }
         Ok(cleared)
+    }
+
+    /// Those of the paths that a step's tasks have left, and that `count`, which are gone or emptied.
+    pub fn lost(&self, step: u64, counts: impl Fn(&Path) -> bool) -> Result<Vec<PathBuf>> {
+        let (mut left, mut taken) = (BTreeMap::new(), BTreeSet::new());
+        for (path, deed) in self.read(step, By::Tasks)? {
+            match deed {
+                Deed::Leaves { is_empty } => *left.entry(path).or_default() |= is_empty,
+                Deed::TakesAway => _ = taken.insert(path),
+                _ => {}
+            }
+        }
+        // The last to close a database removes its log.
+        left.retain(|path, _| {
+            !path.ancestors().any(|it| taken.contains(it))
+                && !Version::is_of_database_log(path)
+                && counts(path)
+        });
+        let left = Vec::from_iter(left);
+        let findings = parallel::map(&left, |(path, was_empty)| is_lost(path, *was_empty));
+        let mut lost = Vec::new();
+        for ((path, _), is_lost) in left.into_iter().zip(findings) {
+            lost.extend(is_lost?.then_some(path));
+        }
+        Ok(lost)
     }
 
     /// Once those deeds have been found harmless. The step's own tasks may then go on with its files.

@@ -252,19 +252,30 @@ impl Job {
         Ok(())
     }
 
-    /// The name of a file that a step's tasks have changed in a host path, and that the job has cleared since.
-    pub fn cleared_since(&self, step: u64) -> Result<Option<String>> {
+    /// The name of a file that a step's tasks have changed in a host path, and that has been cleared since. Tasks run
+    /// anywhere if the launch `has_others`, so nothing can count on what they leave on a host's own disk.
+    pub fn cleared_since(&self, step: u64, has_others: bool) -> Result<Option<String>> {
         let cleared = self.host_files.cleared(step)?;
         if cleared.is_empty() {
             self.host_files.forget_scripts_deeds(step);
         }
-        let is_assumed = |path: &Path| self.trust.assumed.iter().any(|it| path.starts_with(it));
-        Ok(cleared.iter().find(|it| !is_assumed(it)).map(|it| self.name_of(it)))
+        let counts = |path: &Path| !self.trust.assumed.iter().any(|it| path.starts_with(it));
+        if let Some(path) = cleared.iter().find(|it| counts(it)) {
+            return Ok(Some(self.name_of(path)));
+        }
+        for path in self.host_files.lost(step, counts)? {
+            if !has_others || self.is_on_shared_storage(&path)? {
+                return Ok(Some(self.name_of(&path)));
+            }
+        }
+        Ok(None)
     }
 
-    /// Whether other hosts see what is at a real path.
+    /// Whether other hosts see what is at a real path, or would.
     pub fn is_on_shared_storage(&self, path: &Path) -> Result<bool> {
-        let volume = logstep_io::fs::volume(path.parent().unwrap_or(path))?;
+        let is_there = |it: &&Path| !matches!(logstep_io::fs::try_is_dir(it), Ok(false));
+        let volume =
+            logstep_io::fs::volume(path.ancestors().skip(1).find(is_there).unwrap_or(path))?;
         Ok(!volume.is_local || volume.device == logstep_io::fs::volume(&self.state)?.device)
     }
 
@@ -312,6 +323,23 @@ impl Job {
         self.add_stretch_after(latest, stretch, imports)
     }
 
+    /// As a step ends, and before the script can point a link elsewhere. A follower leaves it to the next stretch.
+    pub fn end_step(&self, leads: bool) -> Result<()> {
+        self.held.renew(&self.state)?;
+        self.lead.iter().try_for_each(Lead::renew_folder)?;
+        if leads && self.followed.lock().is_empty() {
+            let (step, (versions, last)) = (self.progress().step, &mut *self.first_versions.lock());
+            self.add_step(versions, step)?;
+            *last = step;
+        }
+        Ok(())
+    }
+
+    fn add_step(&self, versions: &mut FirstVersions, step: u64) -> Result<()> {
+        let working = self.working_of(step)?;
+        versions.add_step(finished::uses(&self.state_of(step), &working)?, &working)
+    }
+
     /// As the script starts again from its first line.
     pub fn restart(&self) {
         *self.progress() = Progress::default();
@@ -334,10 +362,7 @@ impl Job {
             imports: imports.clone(),
             trusts_dates: self.trust.dates,
         });
-        for step in *last + 1..=latest {
-            let working = self.working_of(step)?;
-            versions.add_step(finished::uses(&self.state_of(step), &working)?, &working)?;
-        }
+        (*last + 1..=latest).try_for_each(|step| self.add_step(versions, step))?;
         versions.add_stretch(stretch)?;
         *last = latest;
         Ok(versions.store(&self.held.join(first_versions::FILE))?)

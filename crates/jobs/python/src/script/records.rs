@@ -17,24 +17,42 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use logstep_io::fs::if_present;
-use rustix::fs::{Mode, OFlags};
+use logstep_io::{fs::if_present, sync::Mutex};
+use rustix::{
+    fs::{Mode, OFlags},
+    io::DupFlags,
+};
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A state folder as the script has claimed it. Whoever can write in the folder above may put another in
 /// its place, and that one must get nothing.
-pub struct HeldFolder(OwnedFd);
+pub struct HeldFolder {
+    folder: Mutex<OwnedFd>,
+    owner: u32,
+}
 
 impl HeldFolder {
     pub fn open(path: &Path) -> io::Result<Self> {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        Ok(Self(rustix::fs::open(path, flags, Mode::empty())?))
+        let folder = rustix::fs::open(path, flags, Mode::empty())?;
+        Ok(Self { owner: rustix::fs::fstat(&folder)?.st_uid, folder: Mutex::new(folder) })
     }
 
     pub fn join(&self, name: &str) -> PathBuf {
-        format!("/proc/self/fd/{}/{name}", self.0.as_raw_fd()).into()
+        format!("/proc/self/fd/{}/{name}", self.folder.lock().as_raw_fd()).into()
+    }
+
+    /// Opens it again by its `path`, if its mount has died. What has been [joined](Self::join) then leads there.
+    pub fn renew(&self, path: &Path) -> io::Result<()> {
+        if File::open(self.join(".")).is_err_and(|it| it.kind() == ErrorKind::NotConnected) {
+            let new = Self::open(path)?;
+            if new.owner == self.owner {
+                rustix::io::dup3(&*new.folder.lock(), &mut self.folder.lock(), DupFlags::CLOEXEC)?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -135,6 +135,8 @@ enum Action {
     BeginStep {
         step: u64,
     },
+    /// See [`Job::end_step`].
+    EndStep,
     NoteWorking {
         step: u64,
         working: PathBuf,
@@ -287,11 +289,16 @@ fn act(action: Action, job: &Job, script: &Script) -> Result<Value> {
             job.progress().step = step;
             json!(script.enter_step())
         }
+        Action::EndStep => json!(job.end_step(script.is_watched() && script.term().is_some())?),
         Action::NoteWorking { step, working } => json!(job.note_working(step, &working)?),
         Action::Compare { step, working, places } => {
             json!(job.changed_since(step, &working, &places)?)
         }
-        Action::ClearedSince { step } => json!(job.cleared_since(step)?),
+        Action::ClearedSince { step } => {
+            let has_others =
+                script.led_job().is_some_and(|it| it.lead.as_ref().is_some_and(Lead::has_others));
+            json!(job.cleared_since(step, has_others)?)
+        }
         Action::ForgetHostFiles { first } => json!(job.host_files.forget_from(first)?),
         Action::NotWritten { mut paths } => {
             let written = job.written.read(|_| true)?;

@@ -2,6 +2,7 @@
 
 mod files;
 mod host_paths;
+mod linked_files;
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -99,6 +100,7 @@ impl Script {
         let script = Arc::clone(self);
         watcher.observe(Box::new(move |touch| {
             script.guard.admit(&touch, &script)?;
+            script.spare_saved_steps(&touch)?;
             let change = touch.act.change().filter(|_| !script.guard.is_log(&touch.path));
             change.map_or(Ok(()), |it| script.note_change(&touch.path, it))
         }));
@@ -321,6 +323,10 @@ impl Script {
 
     fn latest_jobs(&self) -> Vec<Arc<Job>> {
         self.state.lock().jobs.iter().rev().take(JOBS_TOLD).cloned().collect()
+    }
+
+    pub fn is_watched(&self) -> bool {
+        self.watcher.get().is_some()
     }
 
     pub fn is_paused(&self) -> bool {

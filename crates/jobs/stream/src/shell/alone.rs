@@ -2,25 +2,44 @@
 //!
 //! Its call is a reducer's, and the engine would end a whole wave for a stall or a timeout of that. So it is timed here.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use logstep_api::{CpuWatch, Use};
 use logstep_timing::OVERDUE;
 
 use super::Shell;
+use crate::memory::held_beyond;
 
 /// A tool may wait so long, as for a container or a licence, before it is taken for stalled.
 const LONGEST_IDLE: Duration = Duration::from_secs(600);
 
+/// Between two looks at its memory.
+const MEMORY_PERIOD: Duration = Duration::from_millis(250);
+
 impl Shell<'_> {
-    /// Gives what it has used. It fails if it outlasts a `limit`.
-    pub fn run(self, limit: Option<Duration>) -> Result<Vec<Use>> {
+    /// Gives what it has used. It fails if it outlasts a `limit`, or is found to hold more than `most_bytes`.
+    pub fn run(self, limit: Option<Duration>, most_bytes: Option<u64>) -> Result<Vec<Use>> {
         let sink = &mut |_: &[u8]| Ok(());
         let mut running = self.start(sink)?;
         running.uses = Some(Vec::new());
         let (mut cpu, mut idle) = (CpuWatch::new(running.pid), Duration::ZERO);
+        let (mut weighed, mut was_over) = (Instant::now(), false);
         running.finish_with(|running| {
+            if let Some(most) =
+                most_bytes.filter(|_| !running.exited && weighed.elapsed() > MEMORY_PERIOD)
+            {
+                // Its processes are not all weighed at one moment, so what one passes to another may count twice.
+                let held = held_beyond(most, running.pid);
+                if let Some(held) = held.filter(|_| was_over) {
+                    let (held, option) = (held.div_ceil(1 << 20), self.option);
+                    let how = format!(
+                        "it holds {held} MiB: raise its {option}-memory, or have it use less"
+                    );
+                    return running.fail(&how, None);
+                }
+                (weighed, was_over) = (Instant::now(), held.is_some());
+            }
             match cpu.are_at_work(|| vec![running.pid]) {
                 Some(true) => idle = Duration::ZERO,
                 Some(false) => idle += OVERDUE,

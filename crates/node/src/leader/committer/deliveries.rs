@@ -51,15 +51,16 @@ impl Dispatch {
         ledger: &Ledger,
     ) -> Result<Option<Self>> {
         let (launch, epoch) = (&writer.opening.launch, writer.opening.view.epoch);
-        // An earlier launch may have delivered, though this one does not.
-        let unrecorded = match runtime.plan.shape.has_named_groups() {
-            true => close_outboxes_before(epoch, ledger, writer, runtime)?,
-            false => Departures::new(),
-        };
         if runtime.job().delivery().is_none() {
+            // An earlier launch may have delivered.
+            if runtime.plan.shape.has_named_groups() {
+                close_outboxes_before(epoch, &RangeSet::default(), writer, runtime)?;
+            }
             return Ok(None);
         }
         let slots = plans::read_dependencies(&runtime.node_state.spec.state, launch.id)?.slots;
+        let due = slots.taken().minus(ledger.delivered());
+        let unrecorded = close_outboxes_before(epoch, &due, writer, runtime)?;
         let depot = runtime.depot();
         let (outbox, wanted_outbox, staging, groups, outbox_path) = Default::default();
         Ok(Some(Self {
@@ -107,7 +108,8 @@ impl Dispatch {
         writer: &EpochWriter,
         runtime: &JobRuntime,
     ) -> Result<()> {
-        close_outboxes_before(self.epoch.next(), ledger, writer, runtime)?;
+        let due = self.slots.taken().minus(ledger.delivered());
+        close_outboxes_before(self.epoch.next(), &due, writer, runtime)?;
         self.clear_up();
         // Even if it has no copies, a host that was lost as it planned may have left it.
         if let Some(delivery) = runtime.job().delivery() {
@@ -171,9 +173,13 @@ impl Committer {
             self.dispatch.as_mut().filter(|it| it.outbox != Some(it.wanted_outbox))
         {
             if dispatch.outbox.is_some() {
-                let (next, ledger) = (dispatch.epoch.next(), self.phases.ledger());
-                dispatch.unrecorded =
-                    close_outboxes_before(next, ledger, &self.writer, &self.runtime)?;
+                let due = dispatch.slots.taken().minus(self.phases.ledger().delivered());
+                dispatch.unrecorded = close_outboxes_before(
+                    dispatch.epoch.next(),
+                    &due,
+                    &self.writer,
+                    &self.runtime,
+                )?;
             }
             let launch = &self.writer.opening.launch;
             let name = outbox::name(launch.log, launch.id, dispatch.epoch, dispatch.wanted_outbox);
@@ -186,7 +192,7 @@ impl Committer {
             batch
                 .parcels
                 .iter_mut()
-                .for_each(|it| it.arrived = dispatch.unrecorded.get(&it.slot).copied());
+                .for_each(|it| it.departed = dispatch.unrecorded.get(&it.slot).copied());
         }
         Ok(Outcome::Output(OutputOutcome::Packed(batch.parcels)))
     }
@@ -194,21 +200,18 @@ impl Committer {
 
 fn close_outboxes_before(
     epoch: Epoch,
-    ledger: &Ledger,
+    due: &RangeSet,
     writer: &EpochWriter,
     runtime: &JobRuntime,
 ) -> Result<Departures> {
     let (launch, mut departures) = (&writer.opening.launch, Departures::new());
     let destination = runtime.job().delivery().map(|it| it.destination());
+    // `--overwrite` asks again for every folder that an earlier launch has delivered, and that is gone.
+    let only_launch = runtime.node_state.spec.options.overwrite.then_some(launch.id);
     for depot in [runtime.folders.out.path()].into_iter().chain(runtime.plan.copies.as_deref()) {
         let check_log = || writer.log().check_id(1);
-        let names = (launch.log, launch.id, epoch);
-        departures.extend(outbox::close_before(
-            names,
-            (depot, destination),
-            ledger.delivered(),
-            check_log,
-        )?);
+        let names = (launch.log, only_launch, epoch);
+        departures.extend(outbox::close_before(names, (depot, destination), due, check_log)?);
     }
     Ok(departures)
 }

@@ -286,9 +286,10 @@ impl FailedSteps {
         }
         let are_few = files.len() < MAX_UNREADABLE;
         files.retain(|_, stalls| {
+            let witnesses = stalls.iter().copied().filter(|it| is_witness(it, members));
             are_few
                 && views_of(stalls.iter().copied()) >= ERRORS
-                && hosts_of(stalls.iter().copied()).len() >= members.hosts().len().min(2)
+                && hosts_of(witnesses).len() >= members.hosts().len().min(2)
         });
         files.into_keys().cloned().collect()
     }
@@ -368,7 +369,8 @@ impl FailedSteps {
     pub fn keeps_stalling(&self, milestone: Milestone, members: &Members) -> Option<String> {
         let stalls = self
             .open(milestone)
-            .filter(|it| it.cause == Cause::Stall && !it.attempt.work.is_call());
+            .filter(|it| it.cause == Cause::Stall && !it.attempt.work.is_call())
+            .filter(|it| is_witness(it, members));
         let last = stalls.clone().rfind(|it| it.view_id == members.view_id())?;
         let times = views_of(stalls.filter(|it| it.attempt.work == last.attempt.work));
         (times > ERRORS).then(|| {
@@ -397,6 +399,13 @@ impl FailedSteps {
     fn open(&self, milestone: Milestone) -> impl DoubleEndedIterator<Item = &Failure> + Clone {
         self.failures.iter().filter(move |failure| failure.is_open(milestone))
     }
+}
+
+/// A wait for a file says nothing of that file once its host has left the job, as it does if all its reads hang.
+fn is_witness(stall: &Failure, members: &Members) -> bool {
+    stall.attempt.input.is_none()
+        || stall.attempt.work == Work::Commit
+        || members.host(stall.node.host).is_some()
 }
 
 /// The failure of some work that has stalled. `place` tells it from the view's other stalls.

@@ -718,6 +718,8 @@ fn a_file_is_given_up_once_two_hosts_have_waited_for_it_three_times_unless_many_
     };
     assert!(is_given_up(&[1, 2, 1], 1));
     assert!(!is_given_up(&[1, 2], 1) && !is_given_up(&[1, 1, 1], 1) && !is_given_up(&[1, 2, 3], 8));
+    // A host that has left the job is no witness.
+    assert!(!is_given_up(&[HOSTS, 2, HOSTS], 1) && is_given_up(&[HOSTS, 2, HOSTS, 1], 1));
 }
 
 #[test]

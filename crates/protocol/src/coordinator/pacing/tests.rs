@@ -86,9 +86,10 @@ fn the_next_epoch_sizes_its_waves_by_those_that_ended_or_were_cut_off() {
     let load = Load { stage: STAGE, bytes: 1000, is_limited: false, threads: 1 };
     let mut pacing = after_two_losses(Timings::default());
     pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
-    let pacing = after_two_losses(pacing.retire(None, seconds(2)));
+    let mut pacing = after_two_losses(pacing.retire(seconds(2)));
     assert_eq!(pacing.limit(STAGE, &ledger(), 0, Duration::ZERO), Some(Limit::Bytes(3750)));
-    let pacing = after_two_losses(pacing.retire(Some(load), seconds(15)));
+    pacing.handle_wave_cut_off(load, seconds(15));
+    let pacing = after_two_losses(pacing.retire(seconds(15)));
     assert_eq!(pacing.limit(STAGE, &ledger(), 0, Duration::ZERO), Some(Limit::Bytes(250)));
 }
 
@@ -112,17 +113,6 @@ fn pairs_are_saved_sooner_the_shorter_the_life_of_a_host() {
 }
 
 #[test]
-fn a_thread_gets_what_it_can_reduce_before_the_next_wave_or_the_end_of_the_map() {
-    let mut pacing = Pacing::new(seconds(60).into(), None, Timings::default());
-    let bytes = |pacing: &Pacing, left| pacing.bytes_a_thread(STAGE, seconds(left), seconds(2));
-    assert_eq!(bytes(&pacing, 100), None);
-    let load = Load { stage: STAGE, bytes: 8000, is_limited: false, threads: 4 };
-    pacing.handle_wave_end(load, Duration::ZERO, seconds(2));
-    assert_eq!([100, 4, 0].map(|left| bytes(&pacing, left)), [7500, 2000, 0].map(Some));
-    assert_eq!(bytes(&after_two_losses(pacing.retire(None, seconds(2))), 100), None);
-}
-
-#[test]
 fn waves_come_sooner_as_a_long_map_ends() {
     let mut pacing = Pacing::new(seconds(60).into(), None, Timings::default());
     for (last_wave, is_due) in [(2, false), (30, true)] {
@@ -137,8 +127,8 @@ fn the_next_epoch_sizes_its_slices_likewise() {
     let mut pacing = after_two_losses(Timings::default());
     assert_eq!(pacing.start_slice(false, 20_000, Duration::ZERO), 100);
     pacing.handle_slice_end(100, true, seconds(1));
-    let mut pacing = after_two_losses(pacing.retire(None, seconds(1)));
+    let mut pacing = after_two_losses(pacing.retire(seconds(1)));
     assert_eq!(pacing.start_slice(false, 20_000, Duration::ZERO), 300);
-    let mut pacing = after_two_losses(pacing.retire(None, seconds(6)));
+    let mut pacing = after_two_losses(pacing.retire(seconds(6)));
     assert_eq!(pacing.start_slice(false, 20_000, Duration::ZERO), 75);
 }

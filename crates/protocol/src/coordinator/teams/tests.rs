@@ -134,18 +134,23 @@ impl Cluster {
     }
 
     fn obey(&mut self, command: Command) {
-        match command {
-            Command::Step(step) => {
-                assert!(self.coordinator.teams.is_empty(), "all nodes take a step beside a team");
-                self.next.step = answer(&step).map(|sum| Answers { nodes: self.nodes, sum });
-            }
-            Command::Teams(orders) => orders.into_iter().for_each(|it| self.obey_in_team(it)),
-            _ => {}
+        if let Command::Teams(orders) = command {
+            orders.into_iter().for_each(|it| self.obey_in_team(it))
         }
     }
 
-    fn obey_in_team(&mut self, TeamOrder { team, ranks, step }: TeamOrder) {
+    fn obey_in_team(&mut self, TeamOrder { team, ranks, company, step }: TeamOrder) {
         let Some(TeamStep { serial, step }) = step else { return };
+        if company == Company::Alone {
+            let teams = &self.coordinator.teams;
+            let is_alone = teams.at_work.len() == 1 && teams.ready.is_empty();
+            assert!(
+                is_alone && teams.committing.1.is_empty(),
+                "all nodes take a step beside a team"
+            );
+            let answers = answer(&step).map(|sum| Answers { nodes: self.nodes, sum });
+            return self.next.teams.answers.extend(answers.map(|it| ((team, serial), it)));
+        }
         if let Step::Survey { unsaved, .. } = &step {
             let is_within = |task| ranks.contains(self.holders[&task].0.into());
             assert!(unsaved.iter().all(is_within), "a team has reduced it without that task");

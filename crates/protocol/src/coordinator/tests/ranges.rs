@@ -1,14 +1,11 @@
-//! The last stage of a job of two, on three hosts.
+//! The last stage, on three hosts. It is the second, unless a test says otherwise.
 
 use logstep_store::run::{KeyRange, KeySet};
 use logstep_timing::FALTERING;
 
 use super::*;
 use crate::{
-    message::{
-        errand::{ErrandReport, Pairs, RangeErrand},
-        orders::Step,
-    },
+    message::errand::{ErrandReport, Pairs, RangeErrand},
     saved::{files::SavedPart, ledger::fixtures},
 };
 
@@ -35,8 +32,7 @@ fn shuffled() -> (Bench, Vec<Attempt>) {
     let survey = Survey { pieces: 1, sketch: sketch(1), room: 1000, ..Survey::default() };
     let sample = Answer::Sampled(sketch(1), Resolution { stride: 1, max_bytes: 1000 });
     let answers = [Answer::Surveyed(survey), sample, Answer::Shuffled(<_>::default())];
-    let [.., orders] = answers
-        .map(|sum| bench.tick(Report { step: Some(Answers { nodes: 3, sum }), ..<_>::default() }));
+    let [.., orders] = answers.map(|sum| bench.answer_step(sum));
     (bench, ranges_in(orders))
 }
 
@@ -177,7 +173,7 @@ fn a_stage_without_pairs_has_its_reducer_called_once() {
 fn surveyed_from_storage(bench: &mut Bench, bytes_a_key: u64, reduced: KeySet) -> Vec<Attempt> {
     bench.coordinator.ranges.has_lost_a_shuffle = true;
     let orders = bench.tick(Report::default());
-    assert!(!orders.commands.iter().any(|it| matches!(it, Command::Step(Step::Survey { .. }))));
+    assert!(!orders.commands.iter().any(|it| matches!(it, Command::Teams(_))));
     let (mut sketch, mut reduced) = (sketch(bytes_a_key), reduced);
     let survey = |(_, Dealt { ticket, errand, .. })| {
         let Errand::Survey { scans, .. } = errand else { panic!("{errand:?}") };
@@ -208,4 +204,80 @@ fn keys_that_an_earlier_leader_has_saved_are_left_out() {
     let due = attempts.iter().flat_map(|(_, it)| it.reduced.gaps_in(&it.keys));
     let all = due.chain([keys(10..20), keys(70..110)]);
     assert_each_key_is_in_one(&Vec::from_iter(all));
+}
+
+/// Takes a job of one stage through its shuffle, while none of its tasks is saved. One node then reports a part.
+fn reducing_unsaved_tasks() -> (Bench, Vec<Attempt>) {
+    let mut bench = Bench::with_hosts(1, 3);
+    bench.finish(0..30);
+    let sample = Answer::Sampled(sketch(1), Resolution { stride: 1, max_bytes: 1000 });
+    let answers = [surveyed(sketch(1)), sample, Answer::Shuffled(<_>::default())];
+    let [.., orders] = answers.map(|sum| bench.answer_step(sum));
+    let attempts = ranges_in(orders);
+    let parts = vec![(attempts[1].0, vec![part(&keys(40..50))])];
+    bench.tick(Report { errands: ErrandReport { parts, ..at_work(&attempts) }, ..<_>::default() });
+    (bench, attempts)
+}
+
+fn at_work(attempts: &[Attempt]) -> ErrandReport {
+    let at_work = attempts.iter().map(|&(ticket, _)| ticket..ticket + 1).collect();
+    ErrandReport { at_work, ..ErrandReport::default() }
+}
+
+/// Has the save that is under way take all tasks, while these `attempts` go on. Gives the orders that follow its record.
+fn save_all(bench: &mut Bench, attempts: &[Attempt]) -> Orders {
+    let save = saved(bench.last_save, saved_runs("pack", 0..30), 0..30);
+    let save = save.map(|it| SaveAnswers { nodes: bench.coordinator.members.nodes(), ..it });
+    bench.tick(Report { save, errands: at_work(attempts), ..Report::default() });
+    assert!(matches!(bench.commit(), Some(Change::Mapped { .. })), "a part precedes its tasks");
+    bench.tick(Report { errands: at_work(attempts), ..Report::default() })
+}
+
+fn revise(bench: &mut Bench, hosts: u8) {
+    let view = View { revisions: 1, is_revision: true, ..view_of(hosts) };
+    let memory = &mut Memory::default();
+    bench.coordinator.handle_revision((&view, None), (memory, bench.now), bench.now);
+}
+
+#[test]
+fn a_range_of_the_only_stage_is_read_from_storage_only_once_its_tasks_are_saved() {
+    let (mut bench, mut attempts) = reducing_unsaved_tasks();
+    attempts.remove(1);
+    let orders = bench.tick(Report { errands: at_work(&attempts), ..Report::default() });
+    assert!(orders_a_save(&orders) && ranges_in(orders).is_empty(), "it would lack its pairs");
+    let orders = save_all(&mut bench, &attempts);
+    let has_pairs = |it: &Command| matches!(it, Command::Errands(it) if it.manifests.len() == 1);
+    assert!(orders.commands.iter().any(has_pairs));
+    attempts.extend(ranges_in(orders));
+    assert_each_key_is_in_one(&finish(&mut bench, attempts));
+}
+
+#[test]
+fn its_parts_outlive_a_newcomer_unless_another_attempt_at_a_task_turns_up() {
+    for (doubled, is_late) in [(None, false), (Some(7), false), (Some(7), true)] {
+        let (mut bench, attempts) = reducing_unsaved_tasks();
+        revise(&mut bench, 4);
+        let second = RangeSet::from_iter(doubled.map(|task| task..task + 1));
+        let (now, later) =
+            if is_late { (<_>::default(), second) } else { (second, <_>::default()) };
+        let claims = Claims { finished: (0..30).into(), doubled: now, ..Claims::default() };
+        bench.now += SAVE_EVERY;
+        let report = |claims| Report { claims, errands: at_work(&attempts), ..Report::default() };
+        bench.tick(Report { unheard: 2.into(), ..report(claims) });
+        bench.tick(Report { saving: 4, ..report(Claims { finished: later, ..Claims::default() }) });
+        bench.tick(Report { saving: 4, ..report(Claims { waited: SAVE_EVERY, ..<_>::default() }) });
+        if doubled.is_some() {
+            assert!(bench.coordinator.ranges.reducers().is_none(), "it may mix two attempts");
+        } else {
+            save_all(&mut bench, &attempts);
+            assert!(matches!(bench.commit(), Some(Change::Parts { .. })));
+        }
+    }
+}
+
+#[test]
+fn they_are_given_up_with_a_node_that_may_have_held_some_of_those_tasks() {
+    let (mut bench, _) = reducing_unsaved_tasks();
+    revise(&mut bench, 2);
+    assert!(bench.coordinator.ranges.reducers().is_none(), "it may mix two attempts");
 }

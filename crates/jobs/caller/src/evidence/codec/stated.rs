@@ -4,21 +4,32 @@
 
 use anyhow::{Result, ensure};
 
-use super::{Layout, read_list, read_site, read_tail, write_list, write_site, write_tail};
+use super::{
+    Layout, read_levels, read_list, read_site, read_tail, write_levels, write_list, write_site,
+    write_tail,
+};
 use crate::{
     bits::{Reader, Writer},
-    evidence::{Band, Changes, Evidence, Site, Stated, Statement},
+    evidence::{Band, Changes, Evidence, PROBES, Stated, Statement},
     grid::WINDOW,
 };
 
 /// No window has so many levels of thinning.
 pub const MARK: u32 = 8 * WINDOW as u32;
 
+/// After this one, its levels and its probed depths come first.
+pub const MARK_WITH_DEPTHS: u32 = MARK + 1;
+
 /// What stands for a site without a stated genotype. No genotype has so high a quality.
 const UNSTATED: Stated = Stated { alleles: None, is_haploid: false, quality: 127 };
 
-pub fn write(out: &mut Writer, sites: &[Site], Statement { bands, changes }: &Statement) {
-    out.number(MARK, 1);
+pub fn write(out: &mut Writer, Evidence { sites, thinning, .. }: &Evidence, statement: &Statement) {
+    let Statement { bands, changes, probed_depths } = statement;
+    out.number(if probed_depths.is_some() { MARK_WITH_DEPTHS } else { MARK }, 1);
+    if let Some(depths) = probed_depths {
+        write_levels(out, &thinning.0);
+        depths.iter().for_each(|&depth| out.number(depth, 5));
+    }
     write_list(
         out,
         sites,
@@ -46,8 +57,17 @@ pub fn write(out: &mut Writer, sites: &[Site], Statement { bands, changes }: &St
     );
 }
 
-/// Reads what follows the mark, up to the bands.
-pub fn read_head(bits: &mut Reader, evidence: &mut Evidence) -> Result<()> {
+/// Reads what follows the `mark`, up to the bands.
+pub fn read_head(bits: &mut Reader, mark: u32, evidence: &mut Evidence) -> Result<()> {
+    let statement = evidence.statement.get_or_insert_default();
+    statement.probed_depths = None;
+    evidence.thinning.0.clear();
+    if mark == MARK_WITH_DEPTHS {
+        read_levels(bits, &mut evidence.thinning.0)?;
+        for depth in statement.probed_depths.insert([0; PROBES]) {
+            *depth = bits.number(5)?;
+        }
+    }
     read_list(bits, &mut evidence.sites, |bits, offset| {
         let mut site = read_site(bits, offset, Layout::Current)?;
         read_tail(bits, &mut site)?;
@@ -60,8 +80,7 @@ pub fn read_head(bits: &mut Reader, evidence: &mut Evidence) -> Result<()> {
         Ok(site)
     })?;
     let (split, spanned, unnamed) = (bits.number(0)?, bits.number(0)?, bits.number(0)?);
-    evidence.statement.get_or_insert_default().changes = Changes { split, spanned, unnamed };
-    evidence.thinning.0.clear();
+    statement.changes = Changes { split, spanned, unnamed };
     Ok(())
 }
 

@@ -69,6 +69,7 @@ fn arbitrary(rng: &mut Rng) -> Evidence {
             .into_iter()
             .map(|offset| Breakpoint { offset, rises: rng.bool() })
             .collect(),
+        contested: offsets(rng).chunks_exact(2).map(|it| it[0]..it[1]).collect(),
         is_in_array: false,
         statement: None,
     }

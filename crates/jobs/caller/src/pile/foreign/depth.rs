@@ -38,43 +38,15 @@ const STEP: usize = 40;
 /// An absence that has no end in sight is measured for so many positions.
 const SAMPLED: i32 = 240;
 
-/// The standard deviations of a depth's logarithm, beyond chance: from that of its flanks, from that of
-/// the other allele, and from the usual.
+/// The standard deviations of a depth's logarithm, beyond chance: from that of its flanks, and from the usual.
 const LOCAL_SPREAD: f64 = 0.06;
-const ALLELES_SPREAD: f64 = 0.1;
 const GENERAL_SPREAD: f64 = 0.12;
 
 /// The same where a stretch has too few reads. A shorter allele may amplify much better than the other.
 const SHORTFALL_SPREAD: f64 = 0.25;
 
-/// The share of the reads across a skip that have enough bases beyond it to show that.
-const SEEN_TO_SKIP: f32 = 0.93;
-
 /// No depth is rarer than by these decibels, given baits, amplicons and biases of GC.
 const UNEVEN: f64 = 12.0;
-
-/// A bait, an amplicon or an island of GC seldom raises the depth further from a place than the first. Beyond
-/// that, it is measured for so many positions.
-const BAITS_REACH: i32 = 1000;
-const PROBE: i32 = 500;
-
-/// Few exons are longer.
-pub const LONG_EXON: i32 = 2500;
-
-/// A library is too even to have raised a depth if none of the batch's other stretches of this length comes near it.
-const STRETCH: i32 = 1500;
-
-/// The share of the usual depth that a stretch has with one further copy.
-const WITH_COPY: f32 = 1.5;
-
-/// The decibels against its having more.
-const SEVERAL_COPIES: f64 = 6.0;
-
-/// The depths on both sides of an exon's end are compared for so many positions.
-pub const NEAR: i32 = 1200;
-
-/// About the length of a read.
-const READ: i32 = 150;
 
 /// Past this depth, a library's unevenness matters more than chance.
 pub const TELLING_DEPTH: f32 = 40.0;
@@ -99,103 +71,18 @@ impl Pile {
         // An exome has few reads beyond its exons, and the edges are then all that there is to go by.
         let is_bare = flanks.is_none() && beyond.mean < 0.6 * across.mean;
         let inside = if is_bare { across } else { beyond };
-        odds(inside, usual, || match flanks {
+        if inside.mean < LEAST_SHARE * usual {
+            return f64::NEG_INFINITY;
+        }
+        let against_one = match flanks {
             None => inside.unevenness(usual / 2.0),
             Some(flanks) => {
                 // A flank that is shallower than usual may lack a chromosome too.
                 let flanks = Measure { mean: flanks.mean.max(usual), ..flanks };
-                inside.misfit(flanks, 0.5, LOCAL_SPREAD) + flanks.unevenness(usual)
+                inside.misfit_to_half(flanks) + flanks.unevenness(usual)
             }
-        })
-    }
-
-    /// The same for a `span` that some reads skip. If those are a chromosome's, they are as many as the others.
-    pub(super) fn odds_of_intron(&self, span: Range<i32>, usual: f32) -> f64 {
-        let length = Some(span.len() as i32);
-        let inside = self
-            .ordinary_depth(Absence { side: Side::Right, edge: span.start, length }.positions());
-        let skips = |read: &Read| {
-            self.leaves(read, Side::Right, span.start) || self.leaves(read, Side::Left, span.end)
         };
-        let reads = self.over(span.start - 1..span.end + 1).map(|(_, read)| read);
-        let reads = Vec::from_iter(reads.filter(|it| skips(it)));
-        let mean = reads.iter().map(|it| it.stands_for).sum::<f32>() / SEEN_TO_SKIP;
-        let skipping = Measure { mean, fragments: reads.len() };
-        let both = inside.with(skipping);
-        odds(inside, usual, || {
-            inside.misfit(skipping, 1.0, ALLELES_SPREAD)
-                + both.unevenness(usual / 2.0)
-                + self.odds_of_long_exons(&span, usual)
-        })
-    }
-
-    /// The decibels against a library's own unevenness, if the depth is still raised far from both ends of an
-    /// `intron`. Short exons are known by their other ends, so this is what the copy of a lone one looks like.
-    fn odds_of_long_exons(&self, intron: &Range<i32>, usual: f32) -> f64 {
-        let depth =
-            |start: i32, length| self.whole_depth((start..start + length).step_by(3 * STEP));
-        let sides = [intron.start - BAITS_REACH - PROBE, intron.end + BAITS_REACH];
-        let sides = sides.into_iter().map(|it| depth(it, PROBE)).filter(|it| it.fragments > 0);
-        let lower = sides.min_by(|a, b| a.mean.total_cmp(&b.mean));
-        let Some(lower) = lower.filter(|it| it.mean > usual) else { return 0.0 };
-        let Range { start, end } = self.in_sight();
-        let exons = intron.start - LONG_EXON - STRETCH..intron.end + LONG_EXON;
-        let others = (start..end - STRETCH).step_by(STRETCH as usize);
-        let others = others.filter(|it| !exons.contains(it)).map(|it| depth(it, STRETCH));
-        let deepest = others.filter(|it| it.fragments > 0).map(|it| it.mean).reduce(f32::max);
-        let is_even = deepest.is_some_and(|it| it < lower.mean.midpoint(usual));
-        if is_even { lower.unevenness(usual) } else { 0.0 }
-    }
-
-    /// The decibels that the depths in an exon's `span` and `beyond` its `ends` give for its having a further copy.
-    /// The first are against a chromosome's being missing beyond, and the second against there being nothing amiss.
-    pub(super) fn odds_of_copy(
-        &self,
-        span: &Range<i32>,
-        ends: &[i32],
-        beyond: impl IntoIterator<Item = i32>,
-        usual: f32,
-    ) -> [f64; 2] {
-        // Further in, the library's depth may be another.
-        let is_near = |position: &i32| ends.iter().any(|it| (it - position).abs() <= NEAR);
-        let inside =
-            self.whole_depth(span.clone().step_by(STEP.min(span.len() / 4 + 1)).filter(is_near));
-        let (across, beyond) =
-            (self.ordinary_depth(ends.iter().copied()), self.ordinary_depth(beyond));
-        // An exome has few reads beyond its exons.
-        let outside = if beyond.mean < 0.6 * across.mean { across } else { beyond };
-        if outside.mean < LEAST_SHARE / 2.0 * usual || inside.fragments == 0 {
-            return [f64::NEG_INFINITY; 2];
-        }
-        // The decibels against a place whose two depths are these shares of its own, and that depth.
-        let against = |inside_share: f32, outside_share: f32| {
-            let (inside, outside) = (inside.over(inside_share), outside.over(outside_share));
-            let variance = inside.variance() + outside.variance() + LOCAL_SPREAD * LOCAL_SPREAD;
-            (misfit(outside.mean / inside.mean, variance), inside.pooled(outside))
-        };
-        // A copy's reads raise the depth, so a shallow place gets no benefit of the doubt.
-        let against_copy = |share: f32| {
-            let (misfit, level) = against(share, 1.0);
-            misfit
-                + if level.mean < usual { level.surprise(usual) } else { level.unevenness(usual) }
-        };
-        let several = (inside.mean / outside.mean).max(2.0);
-        let against_copy = against_copy(WITH_COPY).min(against_copy(several) + SEVERAL_COPIES);
-        [0.5, 1.0].map(|share| {
-            let (misfit, level) = against(1.0, share);
-            misfit + level.unevenness(usual) - against_copy
-        })
-    }
-
-    /// The decibels that each base of `span` adds for its having a further copy, summed. It allows for chance alone.
-    pub(super) fn odds_of_extent(&self, span: Range<i32>, usual: f32) -> f64 {
-        let index = |position| self.reads.partition_point(|it| it.span.start < position);
-        // A read that starts so much sooner has its middle there.
-        let reads = &self.reads[index(span.start - READ / 2)..index(span.end - READ / 2)];
-        let bases: f32 = reads.iter().map(|it| it.stands_for * it.span.len() as f32).sum();
-        let fragments = usual.min(TELLING_DEPTH) * span.len() as f32 / (2 * READ) as f32;
-        let share = (bases / (usual * span.len() as f32)).min(WITH_COPY + 0.25);
-        nats(f64::from(fragments * (share * libm::logf(WITH_COPY) - (WITH_COPY - 1.0))))
+        against_one - inside.unevenness(usual)
     }
 
     /// That of the reads that go straight on at some `positions`, and never leave the reference.
@@ -272,15 +159,6 @@ impl Pile {
     }
 }
 
-/// The decibels by which the depth `inside` a stretch is likelier that of both chromosomes, given those
-/// `against_one`.
-fn odds(inside: Measure, usual: f32, against_one: impl FnOnce() -> f64) -> f64 {
-    match inside.mean < LEAST_SHARE * usual {
-        true => f64::NEG_INFINITY,
-        false => against_one() - inside.unevenness(usual),
-    }
-}
-
 /// The decibels against a `ratio` whose logarithm should be 0, with this `variance`.
 fn misfit(ratio: f32, variance: f64) -> f64 {
     let distance = libm::log(ratio.into());
@@ -314,31 +192,14 @@ impl Measure {
 
     /// The decibels against its being `expected`, in a library whose depth varies.
     fn unevenness(self, expected: f32) -> f64 {
-        self.surprise(expected).min(UNEVEN)
+        misfit(self.mean / expected, self.variance() + GENERAL_SPREAD * GENERAL_SPREAD).min(UNEVEN)
     }
 
-    /// The same in one that has no baits or amplicons.
-    fn surprise(self, expected: f32) -> f64 {
-        misfit(self.mean / expected, self.variance() + GENERAL_SPREAD * GENERAL_SPREAD)
-    }
-
-    /// The decibels against its being this `share` of an `other` nearby, give or take a `spread`.
-    fn misfit(self, other: Self, share: f32, spread: f64) -> f64 {
-        let ratio = self.mean / (share * other.mean);
-        let spread = if ratio < 1.0 { SHORTFALL_SPREAD } else { spread };
+    /// The decibels against its being half of an `other` nearby.
+    fn misfit_to_half(self, other: Self) -> f64 {
+        let ratio = self.mean / (0.5 * other.mean);
+        let spread = if ratio < 1.0 { SHORTFALL_SPREAD } else { LOCAL_SPREAD };
         misfit(ratio, self.variance() + other.variance() + spread * spread)
-    }
-
-    /// The depth of which it is this `share`.
-    fn over(self, share: f32) -> Self {
-        Self { mean: self.mean / share, ..self }
-    }
-
-    /// The mean of both, each by its fragments.
-    fn pooled(self, other: Self) -> Self {
-        let fragments = self.fragments + other.fragments;
-        let sum = self.mean * self.fragments as f32 + other.mean * other.fragments as f32;
-        Self { mean: sum / fragments as f32, fragments }
     }
 
     /// The mean of both.

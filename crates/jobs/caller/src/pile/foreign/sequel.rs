@@ -43,6 +43,12 @@ impl Pile {
         *edge.sequel.get_or_init(|| self.sequel_of(edge.exits[0]))
     }
 
+    /// Whether its clips are long enough to show that they have no sequel.
+    pub(super) fn goes_on_nearby(&self, edge: &Edge) -> bool {
+        let longest = self.reads[edge.exits[0].read].clips[edge.side as usize];
+        usize::from(longest) >= TELLING && self.sequel(edge).is_none()
+    }
+
     fn sequel_of(&self, Exit { side, position, read, deleted, .. }: Exit) -> Option<Sequel> {
         if deleted > 0 {
             return Some(Sequel::Skip(deleted));

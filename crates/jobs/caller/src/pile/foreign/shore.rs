@@ -53,11 +53,14 @@ const MATE_REACH: i32 = 400;
 /// The last of such reads ends about so far short of the place, at worst.
 const MARGIN: i32 = 120;
 
-/// The signs at the end of one copy for each unit of the usual depth, at least on average.
+/// The signs at the end of one copy for each unit of depth, at least on average.
 const SIGNS_PER_DEPTH: f32 = 0.25;
 
 /// The signs that chance puts at a place, in the cleanest of libraries.
 const FEWEST_BY_CHANCE: f32 = 0.03;
+
+/// No place counts with more towards a batch's rate, or a gene's own ends would hide each other.
+const MOST_BY_CHANCE: f32 = 2.0;
 
 /// A shore of so many decibels is no accident.
 pub const STRONG: f64 = 15.0;
@@ -92,9 +95,14 @@ impl Pile {
             let covered =
                 self.reads.iter().step_by(64).map(|it| it.stands_for * it.span.len() as f32);
             let covered = 64.0 * covered.sum::<f32>() / usual;
-            let by_chance = (count(&signs) * MATE_REACH as f32 / covered).max(FEWEST_BY_CHANCE);
-            let expected = SIGNS_PER_DEPTH * usual * scale;
-            for (anchor, signs) in clusters(&signs) {
+            let clusters = clusters(&signs);
+            let scattered: f32 = clusters.iter().map(|it| count(&it.1).min(MOST_BY_CHANCE)).sum();
+            let by_chance = (scattered * MATE_REACH as f32 / covered).max(FEWEST_BY_CHANCE);
+            for (anchor, signs) in clusters {
+                // An exome's baits fade out towards an exon's ends.
+                let inside = side.outwards() * (anchor.outwards - OVERHANG);
+                let depth = usual.min(anchor.read.stands_for * self.depth(inside) as f32);
+                let expected = SIGNS_PER_DEPTH * depth * scale;
                 let odds = count(&signs) * libm::log1pf(expected / by_chance) - expected;
                 shores.push(self.shore(side, anchor, &signs, &followed, edges, nats(odds.into())));
             }
@@ -174,9 +182,9 @@ impl Shore<'_> {
         })
     }
 
-    /// How far beyond it the nearest shore lies at which as many fragments come back, if that is near.
-    pub fn distance_of_return(&self, all: &[Self]) -> Option<i32> {
-        self.facing(all).map(|it| it.1).filter(|&it| it > 0).min()
+    /// Whether as many fragments come back a little beyond it.
+    pub fn has_return(&self, all: &[Self]) -> bool {
+        self.facing(all).any(|it| it.1 > 0)
     }
 
     /// Whether its mates show a long skip. A library has a few long fragments of its own.
@@ -188,7 +196,7 @@ impl Shore<'_> {
     }
 
     /// How far beyond it the mates lie that leap from it, unless that is outside the pile.
-    pub fn distance_of_mates(&self, all: &[Self]) -> Option<i32> {
+    fn distance_of_mates(&self, all: &[Self]) -> Option<i32> {
         let is_shared = |it: &u32| self.fragments.contains(it);
         let others = all.iter().filter(|it| it.side != self.side && it.leaps > 0);
         let others = others.filter(|it| it.fragments.iter().any(is_shared));

@@ -10,12 +10,13 @@ use super::{
     SliceHead,
     encoding::Streams,
     genome::{Genome, Letters},
+    mates::{self, Link, Outline},
     scheme::Scheme,
 };
 use crate::{
     flags,
     reader::{
-        CORRUPT, OPERATIONS, StoredAlignment, StoredRead, Take,
+        CORRUPT, OPERATIONS, StoredAlignment, StoredMate, StoredRead, Take,
         allowance::Allowance,
         pair_at,
         primers::{Alignment, Clips},
@@ -61,7 +62,11 @@ struct Read<'a> {
     /// As BAM has it, and the bases of the read that it covers so far.
     cigar: Vec<[u8; 4]>,
     covered: usize,
-    splits: Cow<'a, [u8]>,
+    /// What it says of its mate, or else the place of that in the slice if it comes later.
+    mate: StoredMate,
+    later_mate: Option<u32>,
+    /// As BAM has them, if they are wanted.
+    tags: Option<Vec<u8>>,
     name: Cow<'a, [u8]>,
     read_group: Cow<'a, [u8]>,
     bases: Vec<u8>,
@@ -75,15 +80,30 @@ struct Progress {
 }
 
 impl<'a> Records<'a> {
-    pub fn decode(mut self, allowance: &mut Allowance, take: &mut Take) -> Result<()> {
-        allowance.draw(self.head.records * size_of::<u32>())?;
-        let mut first_mates: Vec<_> = (0..self.head.records as u32).collect();
-        let mut read = Read { position: self.head.span.start as i64, ..Read::default() };
-        for index in 0..self.head.records {
-            self.decode_place(&mut read, allowance)?;
-            self.decode_name_and_mate(&mut read, index, &mut first_mates)?;
-            self.decode_tags(&mut read)?;
-            self.decode_bases(&mut read)?;
+    /// Finds the mates that records leave unsaid. A mate may come later, so that takes a pass of its own.
+    pub fn link(mut self, allowance: &mut Allowance) -> Result<Vec<Option<Link>>> {
+        allowance.draw(self.head.records * size_of::<(Outline, Option<Link>, usize)>())?;
+        let mut outlines = Vec::with_capacity(self.head.records);
+        self.each(false, allowance, |_, read| {
+            let &mut Read { flags, contig, position, end, later_mate: next, .. } = read;
+            outlines.push(Outline { flags, contig, start: position - 1, end: end as i64, next });
+            Ok(())
+        })?;
+        Ok(mates::link(&outlines))
+    }
+
+    /// Gives `take` each read, with its mate and its tags if there are `links`.
+    pub fn decode(
+        mut self,
+        links: Option<&[Option<Link>]>,
+        allowance: &mut Allowance,
+        take: &mut Take,
+    ) -> Result<()> {
+        let Self { clips, genome, .. } = self;
+        self.each(links.is_some(), allowance, |index, read| {
+            if let Some((mate, flags)) = links.and_then(|it| it[index]) {
+                (read.mate, read.flags) = (mate, read.flags | flags);
+            }
             let stored = StoredRead {
                 name: text(&read.name),
                 read_group: text(&read.read_group),
@@ -94,16 +114,37 @@ impl<'a> Records<'a> {
                     contig: read.contig,
                     start: (read.position - 1) as u32,
                     mapping_quality: read.mapping_quality,
-                    splits: text(&read.splits),
                     cigar: read.cigar.as_flattened(),
                 },
+                mate: read.mate,
+                tags: read.tags.as_deref().unwrap_or_default(),
                 trimmed: [0; 2],
                 letters: &read.bases,
                 qualities: &read.qualities,
             };
             let span = (read.position - 1).max(0) as u64..read.end;
             let alignment = Alignment { contig: read.contig, span, clipped: read.clipped };
-            take(self.clips.trim(stored, &alignment, self.genome))?;
+            take(clips.trim(stored, &alignment, genome)).map(drop)
+        })
+    }
+
+    /// Gives `take` each read, after its index.
+    fn each(
+        &mut self,
+        with_tags: bool,
+        allowance: &mut Allowance,
+        mut take: impl FnMut(usize, &mut Read) -> Result<()>,
+    ) -> Result<()> {
+        allowance.draw(self.head.records * size_of::<u32>())?;
+        let mut first_mates: Vec<_> = (0..self.head.records as u32).collect();
+        let (position, tags) = (self.head.span.start as i64, with_tags.then(Vec::new));
+        let mut read = Read { position, tags, ..Read::default() };
+        for index in 0..self.head.records {
+            self.decode_place(&mut read, allowance)?;
+            self.decode_name_and_mate(&mut read, index, &mut first_mates)?;
+            self.decode_tags(&mut read, allowance)?;
+            self.decode_bases(&mut read)?;
+            take(index, &mut read)?;
         }
         Ok(())
     }
@@ -150,20 +191,25 @@ impl<'a> Records<'a> {
         let first_mate = first_mates[index];
         let mut is_paired = first_mate as usize != index;
         read.pair = [self.head.offset, first_mate.into()];
+        (read.mate, read.later_mate) = (StoredMate { contig: -1, ..StoredMate::default() }, None);
         if read.cram_flags & IS_DETACHED != 0 {
-            let is_mate_reversed = streams.integer(&fields.mate_flags)? & 1 != 0;
-            is_paired |= is_mate_reversed;
+            let mate_flags = streams.integer(&fields.mate_flags)?;
+            let flag = |bit, flag| if mate_flags & bit == 0 { 0 } else { flag };
+            read.flags |=
+                flag(1, flags::PAIRED | flags::MATE_REVERSE) | flag(2, flags::MATE_UNMAPPED);
             if !self.scheme.has_names {
                 read.name = streams.bytes(&fields.name)?;
             }
             let mate_contig = streams.integer(&fields.mate_contig)?;
             let mate = (mate_contig, streams.integer(&fields.mate_position)? as u32);
-            streams.integer(&fields.template_length)?;
+            let template_length = streams.integer(&fields.template_length)?;
+            read.mate =
+                StoredMate { contig: mate.0, start: mate.1.wrapping_sub(1), template_length };
             read.pair = pair_at([(read.contig, read.position as u32), mate]);
         } else if read.cram_flags & HAS_LATER_MATE != 0 {
             let mate = index + 1 + streams.size(&fields.mate_distance)?;
             *first_mates.get_mut(mate).context(CORRUPT)? = first_mate;
-            is_paired = true;
+            (is_paired, read.later_mate) = (true, Some(mate as u32));
         }
         if is_paired {
             read.flags |= flags::PAIRED;
@@ -176,16 +222,25 @@ impl<'a> Records<'a> {
         Ok(())
     }
 
-    fn decode_tags(&mut self, read: &mut Read<'a>) -> Result<()> {
+    fn decode_tags(&mut self, read: &mut Read<'a>, allowance: &mut Allowance) -> Result<()> {
         let set = self.streams.size(&self.scheme.fields.tag_set)?;
-        read.splits = Cow::default();
+        read.tags.iter_mut().for_each(Vec::clear);
         for (tag, place) in self.scheme.tag_sets.get(set).context(CORRUPT)? {
             let value = self.streams.bytes(&self.scheme.tags[place.context(CORRUPT)?])?;
             // A read group that the header does not list is an ordinary tag.
             if tag == b"RGZ" {
                 read.read_group = value;
-            } else if tag == b"SAZ" {
-                read.splits = value;
+            } else if let Some(tags) = &mut read.tags {
+                let (value, end): (_, &[u8]) = match tag[2] {
+                    b'Z' | b'H' => (text(&value), &[0]),
+                    _ => (&value, &[]),
+                };
+                let bytes = tags.len() + tag.len() + value.len() + end.len();
+                if bytes > tags.capacity() {
+                    allowance.draw(2 * bytes - tags.capacity())?;
+                    tags.reserve_exact(2 * bytes - tags.len());
+                }
+                [tag, value, end].iter().for_each(|it| tags.extend_from_slice(it));
             }
         }
         Ok(())
@@ -279,8 +334,8 @@ impl<'a> Records<'a> {
                 read.note_gap(done.read, kind, length);
                 done.contig += length as u64;
             }
-            b'H' => drop(streams.integer(&fields.hard_clip)?),
-            b'P' => drop(streams.integer(&fields.padding)?),
+            b'H' => read.note_gap(done.read, kind, streams.size(&fields.hard_clip)?),
+            b'P' => read.note_gap(done.read, kind, streams.size(&fields.padding)?),
             _ => bail!(CORRUPT),
         }
         Ok(())

@@ -1,13 +1,30 @@
 //! Keeps the commands that a node runs at once within its threads.
 
-use std::sync::{Condvar, Mutex, PoisonError};
-use std::time::Duration;
+use std::{
+    ffi::OsString,
+    sync::{Condvar, Mutex, PoisonError},
+    time::Duration,
+};
 
 use anyhow::Result;
 use logstep_api::Context;
 
 /// How late a cancellation may be noticed.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
+
+/// Libraries would otherwise start a thread for each of the host's cores. `nproc` goes by the first too.
+const THREAD_COUNTS: [&str; 5] = [
+    "OMP_NUM_THREADS",
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "NUMEXPR_NUM_THREADS",
+    "RAYON_NUM_THREADS",
+];
+
+/// Those that hold a command's libraries to the `count` that it [takes](Cores::take).
+pub fn variables(count: usize, cx: &Context) -> [(&'static str, OsString); THREAD_COUNTS.len()] {
+    THREAD_COUNTS.map(|name| (name, count.min(cx.threads()).to_string().into()))
+}
 
 #[derive(Default)]
 pub struct Cores {

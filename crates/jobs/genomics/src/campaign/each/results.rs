@@ -25,11 +25,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::Shell;
-use crate::{
-    archive,
-    campaign::{delivery::name_in_parcel, unless_trouble},
-    sheet::Sex,
-};
+use crate::{archive, archive::unless_trouble, campaign::delivery::name_in_parcel, sheet::Sex};
 
 /// Within the job's scratch folder.
 const SHELF: &str = "commands";

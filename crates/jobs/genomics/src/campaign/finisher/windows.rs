@@ -53,11 +53,16 @@ impl<'a> Windows<'a> {
         Self { column, blocks, profile: Profile::default(), depths, track, gvcf, are_genotyped }
     }
 
-    pub fn take(&mut self, decoded: Decoded, out: &mut dyn Emit) -> Result<()> {
-        let Decoded { windows, profile, depths, records } = decoded;
+    /// Emits the windows themselves.
+    pub fn send(&self, decoded: &Decoded, out: &mut dyn Emit) -> Result<()> {
         if self.are_genotyped {
-            in_place::send_windows(windows.bytes(), self.blocks, self.column, out)?;
+            in_place::send_windows(decoded.windows.bytes(), self.blocks, self.column, out)?;
         }
+        Ok(())
+    }
+
+    pub fn take(&mut self, decoded: Decoded, out: &mut dyn Emit) -> Result<()> {
+        let Decoded { profile, depths, records, .. } = decoded;
         if let Some((gvcf, records)) = self.gvcf.as_mut().zip(records) {
             gvcf.append(records)?;
         }
@@ -108,13 +113,13 @@ impl Segment {
                 decoded.windows.push(window, &sites)?;
             }
             decoded.profile.add_window(window, &evidence, study, genome);
+            decoded.depths.levels.extend(Level::of(&evidence).map(|level| (window, level)));
             // A block's depth is the least of many positions, which says little of copies.
             if evidence.statement.is_some() {
                 records = None;
                 continue;
             }
             decoded.depths.binned.extend(options.cnv.then(|| Track::bin(window, &evidence)));
-            decoded.depths.levels.push((window, Level::of(&evidence)));
             if let Some(records) = &mut records {
                 evidence.ignore_deleted_unknown_bases(genome, window);
                 records.add(window, &evidence)?;

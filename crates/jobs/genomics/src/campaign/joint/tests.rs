@@ -61,7 +61,8 @@ fn share_of(node: u32) -> Result<Note> {
             "inventory_bytes": 9000, "inventory_xxh64": u64::MAX,
             "contents_bytes": 9000, "contents_xxh64": u64::MAX,
         });
-        note.receipts.insert(sample, (from_value(receipt)?, Maker::this(&Options::default())));
+        note.receipts
+            .insert(sample, (from_value(receipt)?, crate::maker::this(&Options::default())));
     }
     Ok(note)
 }

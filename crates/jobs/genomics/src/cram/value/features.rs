@@ -3,7 +3,9 @@
 //! Each is two bytes for its kind and the index of its first base, which takes two more if it is large. A gap or a clip then has two
 //! for its length, and half a byte for each of its bases. All of an unmapped read is one clip.
 
-use anyhow::{Context, Result, ensure};
+use std::ops::Range;
+
+use anyhow::{Context, Result, bail, ensure};
 use logstep_align::{Genome, Hit, Operation};
 use logstep_cram::Feature;
 
@@ -21,6 +23,10 @@ const END: u8 = 0;
 const CLIP: u8 = 16;
 const INSERTION: u8 = 17;
 const DELETION: u8 = 18;
+
+/// From this one on, each kind stands for one of these operations of a copied record, and has four bytes for its length.
+const LONG: u8 = 19;
+const LONG_OPERATIONS: [u8; 4] = *b"DNHP";
 
 const KIND_BITS: u32 = 5;
 
@@ -84,6 +90,42 @@ impl<'g> Lister<'g> {
         out.push(END);
     }
 
+    /// The same for a copied record, whose `bases` are as the genome runs, and are made up if it `lacks_bases`.
+    /// It starts where `room` does, and its contig ends there.
+    pub fn write_stored(
+        &mut self,
+        (bases, lacks_bases): (&[u8], bool),
+        operations: impl Iterator<Item = (u32, u8)>,
+        room: Range<u64>,
+        out: &mut Vec<u8>,
+    ) {
+        let (strand, mut index, mut position) =
+            (Strand { bases, is_reverse: false }, 0, room.start);
+        for (length, letter) in operations.filter(|it| it.0 > 0) {
+            let count = length as usize;
+            if let Some(long) = LONG_OPERATIONS.iter().position(|&it| it == letter) {
+                write_head(LONG + long as u8, index, out);
+                out.extend(length.to_le_bytes());
+                position += if b"DN".contains(&letter) { length.into() } else { 0 };
+                continue;
+            }
+            match letter {
+                b'S' => strand.write_stretch(CLIP, index, count, out),
+                b'I' => strand.write_stretch(INSERTION, index, count, out),
+                _ if lacks_bases => {}
+                _ => {
+                    let [start, end] = [position, position + u64::from(length)];
+                    self.genome.fetch(start.min(room.end)..end.min(room.end), &mut self.reference);
+                    self.reference.resize(count, b'N');
+                    strand.write_mismatches(index, &bases[index..][..count], &self.reference, out);
+                    position = end;
+                }
+            }
+            index += count;
+        }
+        out.push(END);
+    }
+
     /// Mismatches, and bases in gaps.
     pub fn edit_distance(&mut self, bases: &[u8], hit: &Hit) -> Result<usize> {
         let (mut list, mut edits) = (Vec::new(), 0);
@@ -93,7 +135,7 @@ impl<'g> Lister<'g> {
                 Feature::Base(_) => 1,
                 Feature::Insertion(bases) => bases.len(),
                 Feature::Deletion(length) => length as usize,
-                Feature::Clip(_) => 0,
+                _ => 0,
             };
             Ok(())
         })?;
@@ -117,13 +159,7 @@ impl<'g> Lister<'g> {
                 Operation::Match(length) => {
                     let ours = &self.letters[index..][..length as usize];
                     let theirs = &self.reference[offset..][..length as usize];
-                    for at in (0..ours.len()).step_by(LANES) {
-                        let (ours, first, valid) = lanes::load(ours, at);
-                        let (theirs, ..) = lanes::load(theirs, at);
-                        // The genome's `N` may stand for another letter, which the reducer knows.
-                        let listed = mask(|i| ours[i] != theirs[i]) | mask(|i| theirs[i] == b'N');
-                        strand.write_bases(index + first, valid & listed, out);
-                    }
+                    strand.write_mismatches(index, ours, theirs, out);
                     (index, offset) = (index + ours.len(), offset + ours.len());
                 }
                 Operation::Insertion(length) => {
@@ -194,6 +230,7 @@ impl<'g> Restorer<'g> {
                 Feature::Base(base) => (std::slice::from_ref(base), 1),
                 Feature::Clip(own) | Feature::Insertion(own) => (*own, 0),
                 Feature::Deletion(length) => (&[][..], *length as usize),
+                _ => bail!(DAMAGED),
             };
             bases.extend(own.iter().map(listed));
             reference.split_off(..passed).map(drop).context(DAMAGED)
@@ -227,6 +264,18 @@ impl Strand<'_> {
     fn code(self, index: usize) -> u8 {
         let index = if self.is_reverse { self.bases.len() - 1 - index } else { index };
         CODES[usize::from(self.is_reverse)][usize::from(self.bases[index])]
+    }
+
+    /// Lists those of `ours`, which start at this `index`, that may not be the genome's.
+    #[inline(always)]
+    fn write_mismatches(self, index: usize, ours: &[u8], theirs: &[u8], out: &mut Vec<u8>) {
+        for at in (0..ours.len()).step_by(LANES) {
+            let (ours, first, valid) = lanes::load(ours, at);
+            let (theirs, ..) = lanes::load(theirs, at);
+            // The genome's `N` may stand for another letter, which the reducer knows.
+            let listed = mask(|i| ours[i] != theirs[i]) | mask(|i| theirs[i] == b'N');
+            self.write_bases(index + first, valid & listed, out);
+        }
     }
 
     /// Lists the base of each of these `lanes`, which count from the index `first`.
@@ -276,6 +325,15 @@ pub fn read<'a>(
         let feature = match kind {
             ..CLIP => Feature::Base(LETTERS[usize::from(kind)]),
             DELETION => Feature::Deletion(number(&mut bytes)?.into()),
+            LONG.. => {
+                let length = u32::from_le_bytes(take(&mut bytes).context(DAMAGED)?);
+                match LONG_OPERATIONS.get(usize::from(kind - LONG)).context(DAMAGED)? {
+                    b'D' => Feature::Deletion(length),
+                    b'N' => Feature::Skip(length),
+                    b'H' => Feature::HardClip(length),
+                    _ => Feature::Padding(length),
+                }
+            }
             _ => {
                 let length = usize::from(number(&mut bytes)?);
                 let codes = bytes.split_off(..length.div_ceil(2)).context(DAMAGED)?;

@@ -16,6 +16,8 @@ pub enum Reason {
     Imbalance,
     /// It is an array of satellite, and so has no records and no filter.
     Satellite,
+    /// Its carriers may have a [copy](crate::genotype::contest) of it elsewhere.
+    Copy,
 }
 
 impl Bed {
@@ -85,13 +87,14 @@ impl Bed {
 
 impl Reason {
     /// Those that filter records.
-    pub const ALL: [Self; 2] = [Self::ExcessHet, Self::Imbalance];
+    pub const ALL: [Self; 3] = [Self::ExcessHet, Self::Imbalance, Self::Copy];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::ExcessHet => "DeepExcessHet",
             Self::Imbalance => "DeepImbalance",
             Self::Satellite => "Satellite",
+            Self::Copy => "PossibleCopy",
         }
     }
 
@@ -104,6 +107,9 @@ impl Reason {
                 "In unreliable.bed: deeper than usual (RD), with alleles out of balance (AB)"
             }
             Self::Satellite => "In unreliable.bed: an array of satellite",
+            Self::Copy => {
+                "In unreliable.bed: most carriers may have it from a further copy of this stretch, such as a spliced one"
+            }
         }
     }
 }

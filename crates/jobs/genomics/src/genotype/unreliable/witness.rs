@@ -12,7 +12,7 @@ use super::Reason;
 use crate::{
     allele::Kind,
     baseline::{Histogram, Report, STEP},
-    evidence::{Site, Thinning, genotype_index},
+    evidence::{Observation, Site, Thinning, Weight, genotype_index},
     grid::{WINDOW, window_start},
     haplotype::duplication,
     study::{Inheritance, Karyotype, Ploidy},
@@ -23,6 +23,8 @@ use crate::{
 pub struct Witness {
     /// There is none where depth is too uneven to tell anything.
     baselines: BTreeMap<Inheritance, Baseline>,
+    /// In order, where each step starts, and its mean depth.
+    steps: Vec<(u64, f64)>,
     /// In order, the stretches that surely have more reads than usual, whatever those show.
     raised: Vec<Range<u64>>,
     /// By their first positions, the windows that were thinned.
@@ -107,10 +109,11 @@ impl Witness {
         let steps = levels.iter().flat_map(|&(window, level)| {
             (window_start(window)..).step_by(STEP as usize).zip(level.depths())
         });
-        let score = |(start, depth)| {
+        self.steps = steps.collect();
+        let score = |&(start, depth): &(u64, f64)| {
             Some((start, self.baselines.get(&karyotype.at(start))?.score_of_step(depth)))
         };
-        let scores = Vec::from_iter(steps.filter_map(score));
+        let scores = Vec::from_iter(self.steps.iter().filter_map(score));
         let raised = runs(&scores, |&(_, score), _| score, SURELY_RAISED);
         self.raised = raised.iter().map(|run| run[0].0..run[run.len() - 1].0 + STEP).collect();
     }
@@ -122,8 +125,22 @@ impl Witness {
         }
     }
 
+    /// Its depth before thinning at `position`, where it has these `reads`.
+    pub fn full_depth(&self, position: u64, reads: &Observation) -> f64 {
+        match is_in_a_block(reads) {
+            true => self.step_depths(position, 0).next().unwrap_or(0.0),
+            false => self.before_thinning(position, reads.depth),
+        }
+    }
+
+    /// Those of the steps that come within `distance` of `position`.
+    fn step_depths(&self, position: u64, distance: u64) -> impl Iterator<Item = f64> {
+        let passed = self.steps.partition_point(|it| it.0 + STEP + distance <= position);
+        self.steps[passed..].iter().take_while(move |it| it.0 <= position + distance).map(|it| it.1)
+    }
+
     /// What so many `reads` at `position` stand for.
-    pub fn before_thinning(&self, position: u64, reads: u32) -> f64 {
+    fn before_thinning(&self, position: u64, reads: u32) -> f64 {
         let offset = position % WINDOW as u64;
         let thinning = self.thinned.get(&(position - offset));
         thinning.map_or(reads.into(), |thinning| thinning.undo(offset as u32, reads))
@@ -172,12 +189,10 @@ impl Witness {
         let doubled = Vec::from_iter(doubled.map(|het| het.position));
         let clusters = doubled.windows(CLUSTER).map(|it| it[0]..it[CLUSTER - 1] + 1);
         let clusters = Vec::from_iter(clusters.filter(|it| it.end - it.start <= FRAGMENT as u64));
-        let is_near = |spans: &[Range<u64>], het: &Het| {
-            let passed = spans.partition_point(|it| it.end + SLOPE <= het.position);
-            spans.get(passed).is_some_and(|it| it.start <= het.position + SLOPE)
-        };
-        let raised = self.hets.split(|het| !is_near(&self.raised, het) && !is_near(&clusters, het));
-        let needed = |hets: &[Het]| match hets.iter().any(|het| is_near(&clusters, het)) {
+        let raised = self
+            .hets
+            .split(|het| !is_near(&self.raised, het.position) && !is_near(&clusters, het.position));
+        let needed = |hets: &[Het]| match hets.iter().any(|het| is_near(&clusters, het.position)) {
             true => MOST_FOR_A_SITE,
             false => SURELY_DEEP,
         };
@@ -191,9 +206,14 @@ impl Witness {
         self.baselines.get(&inheritance).map(|baseline| baseline.usual)
     }
 
-    /// Whether so many `reads` at `position` are much likelier with twice the usual copies.
-    pub fn is_deep(&self, position: u64, reads: u32, inheritance: Inheritance) -> bool {
-        let reads = self.before_thinning(position, reads);
+    /// Whether its `reads` at `position` are much likelier with twice the usual copies.
+    pub fn is_deep(&self, position: u64, reads: &Observation, inheritance: Inheritance) -> bool {
+        let reads = match is_in_a_block(reads) {
+            true if is_near(&self.raised, position) => return true,
+            // The block may reach far into ordinary depth, so its mean may hide an edge.
+            true => self.step_depths(position, SLOPE).fold(0.0, f64::max),
+            false => self.before_thinning(position, reads.depth),
+        };
         let baseline = self.baselines.get(&inheritance);
         baseline.is_some_and(|it| it.scale() * doubled(reads, it.lenient) > 2.0)
     }
@@ -259,7 +279,6 @@ impl Het {
         self.minor_reads >= (self.reads / 5).max(6)
     }
 
-    /// Indels are left out, since slips and the aligner's bias put true ones out of balance.
     fn new(
         position: u64,
         site: &Site,
@@ -267,15 +286,7 @@ impl Het {
         baseline: Baseline,
         ploidy: Ploidy,
     ) -> Option<Self> {
-        let [major_reads, minor_reads] = site.mixed_reads()?;
-        if site.kind != Kind::Snp || minor_reads < 2 {
-            return None;
-        }
-        let homozygotes =
-            (0..site.alleles.len()).map(|it| site.likelihoods[genotype_index([it; 2])]);
-        if !site.is_lopsided && homozygotes.min()? < MIXED {
-            return None;
-        }
+        let [major_reads, minor_reads] = surely_mixed_reads(site)?;
         let [major, minor] = [major_reads, minor_reads].map(|it| stands_for * f64::from(it));
         let is_piled_up = major + minor > 3.0 * baseline.usual;
         // So small a share is a whole chromosome's only among many copies. Elsewhere it is a few strays.
@@ -312,6 +323,42 @@ impl Het {
                 && raised(major + minor, baseline.lenient) > 0.0,
         })
     }
+}
+
+/// Whether `position` is within a [`SLOPE`] of any of some `spans`, which ascend.
+fn is_near(spans: &[Range<u64>], position: u64) -> bool {
+    let passed = spans.partition_point(|it| it.end + SLOPE <= position);
+    spans.get(passed).is_some_and(|it| it.start <= position + SLOPE)
+}
+
+/// Whether some `reads` are those of a gVCF's block, which gives the least depth of many positions.
+fn is_in_a_block(reads: &Observation) -> bool {
+    reads.stated.is_some() && reads.alleles.len() == 1
+}
+
+/// The reads of a SNP's commoner allele and of its rarer, if it surely has two. Only such sites tell of a paralogue.
+///
+/// Indels are left out, since slips and the aligner's bias put true ones out of balance.
+pub fn surely_mixed_reads(site: &Site) -> Option<[u32; 2]> {
+    let reads = site.mixed_reads().filter(|&[_, minor]| site.kind == Kind::Snp && minor >= 2)?;
+    let homozygotes = (0..site.alleles.len()).map(|it| site.likelihoods[genotype_index([it; 2])]);
+    (site.is_lopsided || homozygotes.min()? >= MIXED).then_some(reads)
+}
+
+/// A gVCF's homozygous or haploid SNP, weighed again by the counts of its reads. Its `PL` hides that they are mixed.
+pub fn recounted(site: &Site) -> Option<Site> {
+    if site.kind != Kind::Snp || site.mixed_reads().is_some() {
+        return None;
+    }
+    // The least likely genotype fits no read, so it shows what one is worth against one wrong allele.
+    let most_reads = site.alleles.iter().map(|(_, support)| support.reads).max()?;
+    let decibels = u32::from(*site.likelihoods.iter().max()?).checked_div(most_reads)?;
+    let weighed = site.alleles.iter().map(|(allele, support)| {
+        (allele.clone(), *support, Weight::of_slips(support.reads, decibels.min(99) as u8))
+    });
+    let mut site = Site::from_weights(site.offset, site.kind, weighed);
+    site.allow_for_imbalance();
+    Some(site)
 }
 
 /// The score of so many `reads`, if they come at random at twice the `usual` rate.

@@ -14,6 +14,8 @@ pub struct Block {
     /// The least of each figure.
     pub least: Confidence,
     pub bases: u64,
+    /// Those that thinning has taken besides.
+    pub dropped_bases: u64,
 }
 
 /// Writes the lines of blocks, in the genome's order.
@@ -58,6 +60,7 @@ impl Block {
             self.span.end = next.span.end;
             self.least = self.least.min(next.least);
             self.bases += next.bases;
+            self.dropped_bases += next.dropped_bases;
         }
         fits
     }
@@ -70,13 +73,14 @@ impl<'a> Lines<'a> {
 
     #[inline(always)]
     pub fn write(&mut self, block: &Block, out: &mut Writer<Vec<u8>>) -> io::Result<()> {
-        let Block { span: Range { start, end }, ploidy, least, bases } = *block;
+        let Block { span: Range { start, end }, ploidy, least, bases, dropped_bases } = *block;
         if start >= self.first + self.letters.len() as u64 {
             self.move_to(start);
         }
         let letter = self.letters[(start - self.first) as usize];
         let span = start - self.contig.span.start..end - self.contig.span.start;
-        let depth = (bases + (end - start) / 2) / (end - start);
+        let mean = |bases| (bases + (end - start) / 2) / (end - start);
+        let depth = mean(bases);
         let [one, two] = least.against.map(u64::from);
 
         let mut line = Text { bytes: &mut self.line, end: self.contig.name.len() };
@@ -87,6 +91,9 @@ impl<'a> Lines<'a> {
             .text(b"\t<NON_REF>\t.\t.\tEND=")
             .number(span.end)
             .end;
+        if dropped_bases > 0 {
+            line.text(b";FULL_DP=").number(mean(bases + dropped_bases));
+        }
         line.text(b"\tGT:DP:GQ:MIN_DP:PL\t0");
         if ploidy == Ploidy::Diploid {
             line.text(b"/0");

@@ -90,6 +90,11 @@ impl Confidences {
         self.set(offset, confidence.allowing_for_mixture(is_mitochondrial));
     }
 
+    /// Claims nothing about these offsets.
+    pub fn disown(&mut self, Range { start, end }: &Range<u32>) {
+        self.against.iter_mut().for_each(|it| it[*start as usize..*end as usize].fill(0));
+    }
+
     #[inline(always)]
     pub fn get(&self, offset: usize) -> Confidence {
         Confidence {

@@ -9,7 +9,7 @@ use crate::{
     allele::{Allele, Kind},
     annotation::{Annotations, Filter},
     evidence::{Locus, Observation, Phase, Site, Support, genotype_index, genotypes},
-    genotype::{Call, Candidate, Class, Genotypes, Variant, Verdict},
+    genotype::{Call, Candidate, Class, Genotypes, Variant, Verdict, surely_mixed_reads},
     import::WEAK,
     study::Ploidy,
 };
@@ -43,13 +43,18 @@ const SURE_QUALITY: u16 = 70;
 const SURE_LEAD: u16 = 20;
 
 impl<'a> Record<'a> {
-    /// That of a site whose likeliest genotype has an alternate allele, or that is heteroplasmic.
+    /// That of a site whose likeliest genotype has an alternate allele, that is heteroplasmic, or whose reads are so
+    /// mixed that a cohort needs them to find a paralogue.
     pub fn of(site: &'a Site, ploidy: Ploidy, is_mitochondrial: bool) -> Option<Self> {
         let all = possible(&site.likelihoods, site.alleles.len(), ploidy);
         let seen = all.filter(|([_, high], _)| *high < site.alleles.len());
         let (genotype, best) = seen.min_by_key(|&(_, likelihood)| likelihood)?;
         let notable = || site.notable_alleles().filter(|_| is_mitochondrial);
-        if site.likelihoods[0] - best < LEAST_HINT && notable().next().is_none() {
+        let is_mixed = || match is_mitochondrial {
+            true => notable().next().is_some(),
+            false => surely_mixed_reads(site).is_some(),
+        };
+        if site.likelihoods[0] - best < LEAST_HINT && !is_mixed() {
             return None;
         }
         let mut likelihoods: Vec<_> =
@@ -58,6 +63,13 @@ impl<'a> Record<'a> {
         for minor in notable().filter(|_| genotype == [0, 0]) {
             likelihoods[genotype_index([0, minor])] = 0;
             likelihoods[genotype_index([minor, minor])] = 0;
+        }
+        // Mixed reads make a haploid reference no surer than a diploid one.
+        if ploidy == Ploidy::Haploid && !is_mitochondrial && genotype == [0, 0] {
+            for allele in 1..site.alleles.len() {
+                let [one, two] = [0, allele].map(|other| genotype_index([other, allele]));
+                likelihoods[two] = likelihoods[two].min(likelihoods[one]);
+            }
         }
         let alleles = site.alleles.iter().map(|(allele, support)| match site.kind {
             Kind::Snp => ([allele, &Allele::Reference], *support),
@@ -85,11 +97,12 @@ impl<'a> Record<'a> {
         Locus::in_genome(genome, position, Kind::Indel, indels.collect())
     }
 
-    /// Returns the position after the record's last.
+    /// Returns the position after the record's last. Its `full_depth` is that before thinning.
     pub fn write(
         &self,
         position: u64,
         ploidy: Ploidy,
+        full_depth: u32,
         genome: &Genome,
         out: &mut Writer<impl Write>,
     ) -> io::Result<u64> {
@@ -109,6 +122,9 @@ impl<'a> Record<'a> {
 
         let sides = [alleles[0].1, alternates];
         fields.text("\t").text(if *is_weak { WEAK } else { "." }).text("\tDP=").number(*depth);
+        if full_depth > *depth {
+            fields.text(";FULL_DP=").number(full_depth);
+        }
         if genotype.iter().any(|&index| alleles[index].1.is_imprecise) {
             fields.text(";IMPRECISE");
         }

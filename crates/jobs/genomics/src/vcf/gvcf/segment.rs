@@ -13,7 +13,7 @@ use super::{
     record::Record,
 };
 use crate::{
-    evidence::{Depth, Evidence, Site, Stray},
+    evidence::{Depth, Evidence, Site, Stray, Thinning, are_unanimous},
     grid::{self, WINDOW},
     lanes::{self, LANES},
     study::{Inheritance, Ploidy},
@@ -32,6 +32,7 @@ pub struct Records<'a> {
     lines: Lines<'a>,
     /// Of the last window.
     confidences: Box<Confidences>,
+    thinning: Thinning,
     /// By the depth and the stray's quality. Those are few, and such positions are many.
     with_one_stray: FxHashMap<(Depth, u8), Confidence>,
 }
@@ -46,7 +47,7 @@ impl<'a> Records<'a> {
         let stretches: Box<dyn Iterator<Item = _>> =
             Box::new(stretches.filter(|&(_, ploidy)| ploidy != Ploidy::Absent));
         let (out, stretches) = (Writer::new(Vec::new()), stretches.peekable());
-        let (block, with_one_stray) = Default::default();
+        let (block, thinning, with_one_stray) = Default::default();
         let (lines, confidences) = (Lines::new(genome), Confidences::new());
         Self {
             subject,
@@ -57,6 +58,7 @@ impl<'a> Records<'a> {
             block,
             lines,
             confidences,
+            thinning,
             with_one_stray,
         }
     }
@@ -69,11 +71,13 @@ impl<'a> Records<'a> {
             #[inline(always)]
             || self.confidences.load(evidence),
         );
+        self.thinning.clone_from(&evidence.thinning);
         self.allow_for_doubts(origin, evidence);
         self.allow_for_strays(origin, evidence);
         if evidence.is_in_array {
             self.confidences.against = [[0; WINDOW]; 2];
         }
+        evidence.contested.iter().for_each(|span| self.confidences.disown(span));
         for sites in evidence.sites.chunk_by(|a, b| a.offset == b.offset) {
             self.add_sites(origin, sites, evidence)?;
         }
@@ -132,19 +136,25 @@ impl<'a> Records<'a> {
         let inheritance = study.karyotype.at(position);
         let ploidy = inheritance.ploidy(sample.sex);
         let is_mitochondrial = inheritance == Inheritance::Mitochondrial;
+        let is_contested = evidence.is_contested(sites[0].offset);
         let present = sites.iter().filter(|_| ploidy != Ploidy::Absent);
+        let present = present.filter(|site| !is_contested || are_unanimous(&site.alleles));
         let records = present.filter_map(|site| Record::of(site, ploidy, is_mitochondrial));
         let is_targeted = |record: &Record| {
             study.targeted(position..position + 1) > 0
                 || study.targeted(record.locus(genome, position).extent()) > 0
         };
         let Some(record) = records.reduce(Record::merge).filter(is_targeted) else {
-            self.weigh_anew(origin, sites[0].offset, evidence);
+            if !is_contested {
+                self.weigh_anew(origin, sites[0].offset, evidence);
+            }
             return Ok(());
         };
         self.add_blocks(origin, position)?;
         self.end_block()?;
-        let end = record.write(position, self.subject.written(ploidy), genome, &mut self.out)?;
+        let full_depth = self.thinning.undo(sites[0].offset, record.depth).round() as u32;
+        let ploidy = self.subject.written(ploidy);
+        let end = record.write(position, ploidy, full_depth, genome, &mut self.out)?;
         // As in GATK, no block starts within a deletion.
         self.done = self.done.max(end);
         Ok(())
@@ -153,7 +163,8 @@ impl<'a> Records<'a> {
     /// Puts the positions that are not done, up to `end`, into blocks. They have no reads.
     fn add_bare(&mut self, end: u64) -> Result<()> {
         while let Some((span, ploidy)) = self.next_span(end)? {
-            self.add_block(Block { span, ploidy, least: Confidence::default(), bases: 0 })?;
+            let (least, bases, dropped_bases) = Default::default();
+            self.add_block(Block { span, ploidy, least, bases, dropped_bases })?;
         }
         Ok(())
     }
@@ -194,7 +205,9 @@ impl<'a> Records<'a> {
                 let to = first + lane + 1;
                 let (least, bases) = self.confidences.summarise(from..to);
                 let span = origin + from as u64..origin + to as u64;
-                let block = Block { span, ploidy, least, bases: bases.into() };
+                let dropped_bases =
+                    if self.thinning.is_empty() { 0 } else { self.dropped_bases(from..to) };
+                let block = Block { span, ploidy, least, bases: bases.into(), dropped_bases };
                 // Only the outer blocks may run on beyond these offsets.
                 if from > offsets.start && to < end {
                     self.lines.write(&block, &mut self.out)?;
@@ -208,6 +221,17 @@ impl<'a> Records<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Those that thinning has taken from some offsets of the last window.
+    #[cold]
+    fn dropped_bases(&self, offsets: Range<usize>) -> u64 {
+        let runs = self.thinning.runs(offsets.start as u32..offsets.end as u32);
+        let dropped = runs.map(|(run, factor)| {
+            let (_, kept) = self.confidences.summarise(run.start as usize..run.end as usize);
+            (f64::from(kept) * (factor - 1.0)).round() as u64
+        });
+        dropped.sum()
     }
 
     /// Takes the next positions before `end` that lie in one stretch and fit in a block. They count as done.

@@ -54,6 +54,11 @@ impl Lead {
         Ok(Some(lead))
     }
 
+    /// See [`HeldFolder::renew`].
+    pub fn renew_folder(&self) -> std::io::Result<()> {
+        self.held.renew(&self.state)
+    }
+
     /// Without it, this script seems dead to another launch while it is paused between steps.
     fn open_door(&self) {
         static DOOR: OnceLock<Option<Door>> = OnceLock::new();

@@ -37,7 +37,7 @@ impl Script {
         }
         since_step.before(path, change, |deed| {
             let is_to_be_noted = match deed {
-                Deed::Adds => return Ok(()),
+                Deed::Adds | Deed::Leaves { .. } | Deed::TakesAway => return Ok(()),
                 Deed::Opens(_) => true,
                 // A follower gets to clear only what is on its own disk.
                 Deed::Clears => self.term().is_some(),

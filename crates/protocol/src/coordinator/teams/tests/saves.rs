@@ -71,6 +71,6 @@ fn no_wave_of_all_starts_while_a_save_of_an_earlier_view_is_under_way() {
     report.claims.finished = (0..4).into();
     cluster.coordinator.handle_report(report, cluster.now);
     let commands = cluster.coordinator.poll_orders(cluster.now).commands;
-    let is_step = |it: &Command| matches!(it, Command::Step(_));
+    let is_step = |it: &Command| matches!(it, Command::Teams(_));
     assert!(!commands.iter().any(is_step), "a wave may mix two attempts");
 }

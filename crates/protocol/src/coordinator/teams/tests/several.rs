@@ -80,20 +80,22 @@ fn a_loss_outside_a_team_costs_it_no_step() {
     assert_eq!((teams.count(), cluster.by_teams.contains(0)), (1, true));
 }
 
+/// After a lone loss, idle nodes help with the lost tasks until the home is so large that the team of all takes over.
 #[test]
 fn a_loss_inside_costs_its_wave_and_that_members_tasks() {
-    let memory = &mut Memory::default();
-    let mut cluster = stuck_in_the_first(memory);
-    cluster.gaps = Some(Gaps { count: 3, since: Duration::from_secs(15), a_team: 4 });
-    cluster.revise([0, 1, 2, 3, 4, 5, 6, 8], memory);
-    let kept = Vec::from_iter(cluster.holders.range(0..20).map(|(&task, _)| task));
-    assert_eq!(kept.len(), 10);
-    claim_again(&mut cluster);
-    cluster.stuck = None;
-    let cluster = cluster.run();
-    assert!(kept.iter().all(|task| cluster.holders[task] == Rank(6)), "a task has run again");
-    assert_eq!(cluster.by_teams.plus(&cluster.by_all), (0..8).into());
-    assert!(cluster.by_teams.contains(0));
+    for gaps in [None, Some(Gaps { count: 3, since: Duration::from_secs(15), a_team: 4 })] {
+        let memory = &mut Memory::default();
+        let mut cluster = Cluster { gaps, ..stuck_in_the_first(memory) };
+        cluster.revise([0, 1, 2, 3, 4, 5, 6, 8], memory);
+        let kept = Vec::from_iter(cluster.holders.range(0..20).map(|(&task, _)| task));
+        assert_eq!(kept.len(), 10);
+        claim_again(&mut cluster);
+        cluster.stuck = None;
+        let cluster = cluster.run();
+        assert!(kept.iter().all(|task| cluster.holders[task] == Rank(6)), "a task has run again");
+        assert_eq!(cluster.by_teams.plus(&cluster.by_all), (0..8).into());
+        assert_eq!(cluster.by_teams.contains(0), gaps.is_some());
+    }
 }
 
 #[test]

@@ -1,0 +1,126 @@
+//! The state folders, outputs and delivered folders of d638dbd3 and 0.3.0, whose states have formats 11 and 12.
+
+use super::{AS_BEFORE, CALL, Project, STREAM};
+
+/// Runs each function as a test of each release.
+macro_rules! of_each_release {
+    ($($test:ident),* $(,)?) => {
+        mod from_d638dbd3 {
+            $(#[test] fn $test() { super::$test("d638dbd3") })*
+        }
+        mod from_0_3_0 {
+            $(#[test] fn $test() { super::$test("0.3.0") })*
+        }
+    };
+}
+
+of_each_release!(
+    a_finished_stream_job_is_still_finished_and_an_unfinished_one_resumes,
+    a_finished_python_job_is_still_finished_and_an_unfinished_one_resumes,
+    a_finished_campaign_is_still_finished_with_its_delivered_folders,
+    an_unfinished_campaign_keeps_its_finished_samples,
+    an_output_and_delivered_folders_are_pinned_and_reused_without_their_reads,
+    an_unfinished_campaign_resumes_without_the_reads_of_a_saved_sample,
+    a_saved_sample_that_is_dropped_can_be_pinned_from_its_kept_folder,
+    the_samples_that_an_unfinished_campaign_has_reused_count_as_reused,
+);
+
+fn a_finished_stream_job_is_still_finished_and_an_unfinished_one_resumes(release: &str) {
+    let Some(project) = Project::unpack_with_todays_build(release, "stream") else { return };
+    project.assert_finished(&format!("{AS_BEFORE} {STREAM} --output done"));
+    let said = project.sh(&format!("{AS_BEFORE} {STREAM} --output half 2>&1"));
+    assert_eq!(project.sh("cat half/part-*"), project.sh("cat done/part-*"));
+    assert_eq!(project.tasks_run("half.state"), 4, "{said}");
+}
+
+fn a_finished_python_job_is_still_finished_and_an_unfinished_one_resumes(release: &str) {
+    let Some(project) = Project::unpack_with_todays_build(release, "python") else { return };
+    project.assert_finished(&format!("{AS_BEFORE} python3 job.py done | cmp - expected"));
+    project.sh(&format!("{AS_BEFORE} python3 job.py half | cmp - expected"));
+    assert_eq!(project.tasks_run("half.state/step-2.state"), 3);
+}
+
+fn a_finished_campaign_is_still_finished_with_its_delivered_folders(release: &str) {
+    let Some(project) = Project::unpack_with_todays_build(release, "call") else { return };
+    project.assert_finished(&format!("{CALL} --cram --gvcf --output done"));
+    project.sh(&format!(
+        "cp -a all before && logstep verify all &&
+         {CALL} --cram --gvcf --output delivered --deliver all && diff -r all before"
+    ));
+}
+
+fn an_unfinished_campaign_keeps_its_finished_samples(release: &str) {
+    let Some(project) = Project::unpack_with_todays_build(release, "call") else { return };
+    let call = format!("{CALL} --cram --gvcf --mix-callers");
+    for (output, delivery) in [("half", ""), ("delivering", "--deliver some")] {
+        let said = project.sh(&format!("{call} --output {output} {delivery} 2>&1"));
+        assert!(project.tasks_run(&format!("{output}.state")) <= 2, "{said}");
+        assert_eq!(project.genotypes(output), project.genotypes("done"));
+    }
+    project.sh("logstep verify half && cmp half/samples/P0001.cram done/samples/P0001.cram");
+    project.sh("logstep verify some && cmp some/P0001/P0001.cram all/P0001/P0001.cram");
+    project.sh("test -s some/P0003/P0003.cram");
+}
+
+fn an_output_and_delivered_folders_are_pinned_and_reused_without_their_reads(release: &str) {
+    let Some(project) = Project::unpack_with_todays_build(release, "call") else { return };
+    project.sh("rm -r reads; cp samples.csv reads.csv");
+    for old in ["done", "all"] {
+        project.sh("cp reads.csv samples.csv");
+        project.pin(&format!("--reuse {old}"));
+        project.assert_finished(&format!("{CALL} --cram --gvcf --output done"));
+        project.sh(&format!("{CALL} --cram --gvcf --mix-callers --reuse {old} --output of-{old}"));
+        assert_eq!(project.genotypes(&format!("of-{old}")), project.genotypes("done"));
+        project.sh(&format!("cmp of-{old}/samples/P0003.cram done/samples/P0003.cram"));
+    }
+}
+
+fn an_unfinished_campaign_resumes_without_the_reads_of_a_saved_sample(release: &str) {
+    let Some(project) = Project::unpack_with_todays_build(release, "call") else { return };
+    project.sh(&format!("rm -r reads/P0001 && {CALL} --cram --gvcf --mix-callers --output half"));
+    assert_eq!(project.genotypes("half"), project.genotypes("done"));
+}
+
+fn a_saved_sample_that_is_dropped_can_be_pinned_from_its_kept_folder(release: &str) {
+    let Some(project) = Project::unpack_with_todays_build(release, "call") else { return };
+    let call = format!("{CALL} --cram --gvcf --mix-callers --output half --overwrite");
+    project.sh(&format!(
+        "rm -r reads/P0001 && cp samples.csv all.csv && sed -i /P0001/d samples.csv && {call} && mv all.csv samples.csv"
+    ));
+    project.pin("--reuse half --reuse half.replaced-*");
+    project.sh(&format!("{call} --reuse half.replaced-*"));
+    assert_eq!(project.genotypes("half"), project.genotypes("done"));
+}
+
+fn the_samples_that_an_unfinished_campaign_has_reused_count_as_reused(release: &str) {
+    let Some(project) = Project::unpack_with_todays_build(release, "call") else { return };
+    let call = CALL.replace("samples.", "four.");
+    let said = project.sh(&format!(
+        "cp reads/P0001/00000_R2.fq.gz fourth_R2.fq.gz &&
+         {call} --cram --gvcf --reuse done --mix-callers --output reusing 2>&1"
+    ));
+    assert_eq!(project.tasks_run("reusing.state"), 1);
+    assert!(said.contains("1 aligned, 3 reused"), "{said}");
+}
+
+#[test]
+fn the_evidence_of_gvcfs_and_the_results_of_commands_that_0_3_0_has_stored_are_reused() {
+    let Some(project) = Project::unpack_with_todays_build("0.3.0", "call") else { return };
+    let call = CALL.replace("samples.csv", "joined/samples.csv");
+    project.sh(&format!("{call} --reuse joined --mix-callers --output again"));
+    assert_eq!(project.genotypes("again"), project.genotypes("joined"));
+    let each = "--each 'when=date +%N >{out}/nanoseconds'";
+    project.sh(&format!(
+        "{AS_BEFORE} {CALL} {each} --reuse tools --mix-callers --output more &&
+         diff -r more/samples/P0001/when tools/samples/P0001/when"
+    ));
+}
+
+#[test]
+fn so_is_the_evidence_of_a_large_sample_with_its_outline() {
+    let Some(project) = Project::unpack_with_todays_build("0.3.0", "large") else { return };
+    project.sh("logstep verify done && ls done/evidence/*/*.outline && logstep index ref.fa");
+    let call = CALL.replace("samples.csv", "done/samples.csv");
+    project.sh(&format!("{call} --reuse done --mix-callers --output again"));
+    assert_eq!(project.genotypes("again"), project.genotypes("done"));
+}

@@ -9,12 +9,12 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 
-Array = Any
-Rng = np.random.Generator
+Array: TypeAlias = Any
+Rng: TypeAlias = np.random.Generator
 Span = tuple[int, int]
 
 BASES = np.frombuffer(b"ACGT", np.uint8)

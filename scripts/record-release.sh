@@ -22,10 +22,11 @@ ip link set lo up
 # A state folder keeps its host's table of mounts, and this machine's are of no use there.
 exec 3>"$4"
 cd /
-findmnt --raw --noheadings --output TARGET | grep -vE '^/($|mnt|proc|dev|sys)' | sort -r | xargs -r umount --lazy
+findmnt --raw --noheadings --output TARGET | sed -E '/^\/($|mnt|proc|dev|sys)/d' | sort -r | xargs -r umount --lazy
 run() { env -i LC_ALL=C PYTHONDONTWRITEBYTECODE=1 PATH=/mnt/release:/usr/bin:/bin PYTHONPATH=/mnt/release/python "$@"; }
 fails() { if run "$@"; then echo "this was to fail: $*" >&2; exit 1; fi; }
 few=(--nodes 2 --threads 1)
+run logstep --version >/mnt/project/version
 
 # The later tasks of `stream` and Python fail on a host of this name.
 hostname unlucky
@@ -65,7 +66,11 @@ mkdir ../large && cd ../large
 run logstep simulate --output . --patients 1 --genome-size 3M
 run logstep index ref.fa
 run logstep call --reference ref.fa --samples samples.csv --output done "${few[@]}"
-find . -mindepth 1 -maxdepth 1 ! -name ref.fa ! -name done -exec rm -r {} +
+# `linking.state` has left that evidence in place, and failed on a second sample.
+sed '1s/$/,lane,fastq_1,fastq_2/; 2,$s/$/,,,/' done/samples.csv >linking.csv
+echo z,NA,z,,,1,z.fq, >>linking.csv && printf '@a\nACGT\n+\nII\n' >z.fq
+fails logstep call --reference ref.fa --samples linking.csv --reuse done --output linking --keep-going "${few[@]}"
+find . -mindepth 1 -maxdepth 1 ! -name ref.fa ! -name done ! -name 'linking.*' -exec rm -r {} +
 
 # An unfinished campaign whose reference has an ALT contig, as Ensembl names them.
 mkdir ../alt && cd ../alt
@@ -85,6 +90,8 @@ sed 's/^/key/'
 END
 stream=(logstep stream --input input --task-lines 100 --map 'sh map.sh' --reduce 'cut -f1 | uniq -c' "${few[@]}")
 fails "${stream[@]}" --output half --keep-going
+# The tasks of `listing.state` have looked for a pattern in /tmp.
+fails "${stream[@]/sh map.sh/ls /tmp/*.staged >/dev/null 2>\&1; sh map.sh}" --output listing --keep-going
 
 cd ../python
 cat >job.py <<'END'

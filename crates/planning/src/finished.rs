@@ -353,6 +353,11 @@ pub fn finish(
     let purpose =
         if has_taken_part { Purpose::Publish(launch.id) } else { check_of_inputs(spec, launch) };
     share_check(spec, launch, purpose, check_and_publish)?;
+    if spec.options.overwrite
+        && let Err(why) = spec.job.check_maker(&launch.settings)
+    {
+        warn(&[format!("--overwrite leaves the finished output as it is, since {why}")]);
+    }
     // If another host did the check, publish here too. It has little left to do, but every host
     // must see the output before it exits.
     let fate = fate.unwrap_or_else(publish).map_err(|error| match output::locate(anchor, sealed) {

@@ -102,3 +102,4 @@
 - [Three small faults around `--overwrite` and `undo`](undo-small-faults.md)
 - [`undo` in a copy put back a folder that the original had replaced](undo-takes-another-historys-shelf.md)
 - [`verify` passed two delivered folders whose names were swapped](verify-passes-swapped-folders.md)
+- [A later build stored other things under 4d26361e's numbers](upgrade-numbers-of-4d26361e.md)

@@ -40,6 +40,8 @@ pub enum Question {
     ModeAndOwner,
     /// Whether anything is there. That is all that counts of a look in a host's own folder.
     Presence,
+    /// Which names fit this pattern in `/tmp` or its like. Only 4d26361e has stored this, as a former version.
+    Names(String),
 }
 
 impl Question {
@@ -94,6 +96,7 @@ impl Question {
                 _ => "no file".into(),
             }),
             Self::Presence => std::fs::exists(path).map(Self::presence),
+            Self::Names(_) => Err(io::ErrorKind::Unsupported.into()),
             Self::AttributeNames => {
                 let list = attribute_bytes(|buffer| listxattr(path, buffer))?.unwrap_or_default();
                 let list = String::from_utf8_lossy(&list);

@@ -45,9 +45,17 @@ fn checksum_of_evidence(job: &Job) -> String {
         for options in '' --keep-duplicates '--targets targets.bed'; do
             logstep call --reference ref.fa --samples sim/samples.csv --serial --overwrite --output out $options
             grep '"xxh128"' out/evidence/manifest.json >>sums
-        done"#,
+        done
+        call='logstep call --reference ref.fa --serial'
+        $call --samples sim/samples.csv --cram --gvcf --output own
+        printf 'patient,sample,gvcf\nP0001,P0001,own/samples/P0001.g.vcf.gz\n' >gvcf.csv
+        printf 'patient,sample,lane,cram\nP0001,P0001,1,own/samples/P0001.cram\n' >cram.csv
+        touch -d 2000-01-01T00:00:00Z own/samples/*
+        $call --samples gvcf.csv --output imported
+        $call --samples cram.csv --keep-alignments --output kept
+        grep -h '"xxh128"' imported/evidence/manifest.json kept/evidence/manifest.json >>sums"#,
     );
-    assert_eq!(job.sh("sort -u sums | wc -l").trim(), "9");
+    assert_eq!(job.sh("sort -u sums | wc -l").trim(), "11");
     job.sh("sha256sum sums | cut -c -16").trim().to_owned()
 }
 

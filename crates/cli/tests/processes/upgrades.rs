@@ -1,6 +1,7 @@
 //! What earlier releases have stored opens in this one. `scripts/record-release.sh` made the archives.
 
 mod from_0_2_0;
+mod numbers;
 mod recent;
 mod steps;
 mod unfenced;

@@ -4,14 +4,14 @@
 //! it lacks as with a variable that differs: they refuse one that tasks plainly want, and warn of others.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     ffi::OsString,
     path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use logstep_api::{
-    EntryKind, Place, Use, Version, portable, shell_word,
+    EntryKind, Place, Question, Use, Version, portable, shell_word,
     temporary_folders::{self, Names},
 };
 use logstep_io::fs;
@@ -36,6 +36,8 @@ pub struct Saved {
     pub listings: FirstListings,
     /// The names there at or below which its tasks have read a file.
     used: HashSet<OsString>,
+    /// The folders of which 4d26361e has recorded only what some patterns found, by rules of its own.
+    unknown: BTreeSet<PathBuf>,
 }
 
 /// The files that have come since, and that tasks would not see.
@@ -95,12 +97,26 @@ impl Saved {
     /// Takes in any use.
     pub fn add(&mut self, used: &Use) {
         let is_such = |path: &Path| temporary_folders::ALL.values().any(|it| it == path);
-        if matches!(used.version, Version::Former(_)) && is_such(&used.path) {
+        if matches!(used.version.as_found(), Version::Answer(Question::Names(_), _)) {
+            self.unknown.insert(portable::path_of(&used.path).to_path_buf());
+        } else if matches!(used.version, Version::Former(_)) && is_such(&used.path) {
             self.listings.add(used);
         } else if used.version.is_read() {
             let top = used.path.ancestors().find(|it| it.parent().is_some_and(is_such));
             self.used.extend(top.and_then(Path::file_name).map(Into::into));
         }
+    }
+
+    /// Why no task can be added to the saved ones, each in a clause.
+    pub fn unknown(&self, comparer: &Comparer) -> impl Iterator<Item = String> {
+        self.unknown.iter().filter(|it| !comparer.may_differ(it)).map(|folder| {
+            format!(
+                "an earlier release has listed {} for the saved tasks, and has not kept the names (if \
+                 those that tasks look for are the same, give --assume-unchanged {})",
+                folder.display(),
+                shell_word(folder)
+            )
+        })
     }
 
     pub fn news(&self, state: &Path, comparer: &Comparer) -> Result<News> {

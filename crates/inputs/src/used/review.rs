@@ -287,6 +287,7 @@ impl Review {
         self.differences.extend(news.wanted.into_iter().take(MOST_DIFFERENCES));
         self.unlisted = news.others;
         if !is_finished {
+            self.differences.extend(self.temporary_folders.unknown(&comparer));
             let (anchor, host) =
                 (Anchor::new(&spec.state), logstep_launcher::host_number(&spec.options));
             self.differences.extend(dissent::find(&anchor, &work, &comparer, None)?);

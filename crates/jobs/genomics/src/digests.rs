@@ -4,12 +4,9 @@
 use derive_more::Display;
 use logstep_api::Setting;
 
-use crate::{
-    Options,
-    archive::{OF_GVCF, OF_KEPT},
-};
+use crate::Options;
 
-/// Of the code that aligns reads and weighs them.
+/// Of the code that aligns reads and weighs them, and that which reads gVCFs.
 pub const EVIDENCE: &str = env!("EVIDENCE_DIGEST");
 
 /// Of that, and the code that makes the VCFs and `qc.tsv` from the evidence.
@@ -21,7 +18,7 @@ pub const CRAM: &str = env!("CRAM_DIGEST");
 /// A row for each digest that has been released: its caller version, the digest, and more.
 const VERSIONS: &str = include_str!("../caller-versions.tsv");
 
-/// Builds of one version make the same evidence from the same reads.
+/// Builds of one version make the same evidence from the same reads or gVCF.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Display)]
 pub enum CallerVersion {
     /// One that `caller-versions.tsv` lists.
@@ -29,9 +26,6 @@ pub enum CallerVersion {
     /// Any other digest is a version of its own.
     #[display("unlisted-{_0}")]
     Unlisted(String),
-    /// The evidence is what this caller has said in a gVCF.
-    #[display("gVCF of {_0}")]
-    Gvcf(String),
 }
 
 impl CallerVersion {
@@ -42,10 +36,6 @@ impl CallerVersion {
 
     /// That of the code with this [`EVIDENCE`] digest.
     pub fn of_digest(digest: &str) -> Self {
-        if let Some(source) = digest.strip_prefix(OF_GVCF) {
-            return Self::Gvcf(source.to_owned());
-        }
-        let digest = digest.strip_prefix(OF_KEPT).unwrap_or(digest);
         let version_in = |row: &str| {
             let mut fields = row.split('\t');
             fields.next()?.parse().ok().filter(|_| fields.next() == Some(digest))

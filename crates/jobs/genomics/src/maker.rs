@@ -23,38 +23,48 @@ pub fn this(options: &Options) -> Maker {
     new(&format!("{kept}{}", digests::EVIDENCE), digests::CRAM, options)
 }
 
+/// This build, as the reader of a gVCF that the caller `source` has written.
+pub fn of_gvcf(source: &str) -> Maker {
+    Maker::of_gvcf(source, digests::EVIDENCE)
+}
+
 /// The release that wrote state format 9, whose saved samples do not name their maker.
 pub fn of_format_9(options: &Options) -> Maker {
     new("d30769cc8a73df30", "057b6da0e10e91b7", options)
 }
 
-/// A `maker`'s caller version, and whose alignments it has taken if they were not its own.
+/// A `maker`'s caller version, and whose alignments or genotypes it has taken if they were not its own.
 pub fn description(maker: &Maker) -> String {
-    let kept = if maker.has_kept_alignments() { " on kept alignments" } else { "" };
-    format!("{}{kept}", CallerVersion::of_digest(&maker.evidence))
+    let version = CallerVersion::of_digest(maker.digest());
+    match (maker.source(), other_version(maker)) {
+        (Some(source), None) => format!("gVCF of {source}"),
+        (Some(source), Some(_)) => format!("gVCF of {source} as version {version} has read it"),
+        (None, _) if maker.has_kept_alignments() => format!("{version} on kept alignments"),
+        (None, _) => version.to_string(),
+    }
 }
 
 /// A `maker`'s caller version, unless that is this build's.
 pub fn other_version(maker: &Maker) -> Option<CallerVersion> {
-    Some(CallerVersion::of_digest(&maker.evidence)).filter(|it| *it != CallerVersion::this())
+    Some(CallerVersion::of_digest(maker.digest())).filter(|it| *it != CallerVersion::this())
 }
 
 /// Fails unless `what` a `maker` has made is as this build would make it, or the user accepts that it is not.
 pub fn check(maker: &Maker, what: &str, options: &Options) -> Result<()> {
-    if options.mix_callers || maker.source().is_some() {
+    if options.mix_callers {
         return Ok(());
     }
     if let Some(version) = other_version(maker) {
         anyhow::bail!(
             "{what} was made by caller version {version}, and this build has version {}. Give \
              --mix-callers to accept that: the VCF's header then records each sample's version. To \
-             have one version for all, call the samples afresh from their reads, for which the \
-             sheet may name their CRAM files",
-            CallerVersion::this()
+             have one version for all, {}",
+            CallerVersion::this(),
+            remedy(maker.source().is_some())
         );
     }
     // The CRAM's digest covers the evidence's code too, so it tells nothing once that has changed.
-    let cram = maker.cram.as_deref().filter(|_| maker.evidence.ends_with(digests::EVIDENCE));
+    let cram = maker.cram.as_deref().filter(|_| maker.digest() == digests::EVIDENCE);
     ensure!(
         cram.is_none_or(|cram| cram == digests::CRAM),
         "{what} comes with CRAM files that this build would write otherwise: the build's cram \
@@ -69,11 +79,23 @@ pub fn check(maker: &Maker, what: &str, options: &Options) -> Result<()> {
 pub fn warnings<'a>(samples: impl Iterator<Item = (&'a Sample, &'a Maker)>) -> Vec<String> {
     let mut names = BTreeMap::<_, Vec<&str>>::new();
     for (sample, maker) in samples {
-        if let Some(version) = other_version(maker).filter(|_| maker.source().is_none()) {
-            names.entry(version).or_default().push(&sample.name);
+        if let Some(version) = other_version(maker) {
+            names.entry((version, maker.source().is_some())).or_default().push(&sample.name);
         }
     }
-    names.iter().map(|(version, names)| warning(version, names)).collect()
+    names
+        .iter()
+        .map(|((version, is_of_gvcfs), names)| warning(version, *is_of_gvcfs, names))
+        .collect()
+}
+
+fn remedy(is_of_gvcfs: bool) -> &'static str {
+    match is_of_gvcfs {
+        true => "name the samples' gVCFs in the sheet, without --reuse of that evidence",
+        false => {
+            "call the samples afresh from their reads, for which the sheet may name their CRAM files"
+        }
+    }
 }
 
 fn new(evidence: &str, cram: &str, options: &Options) -> Maker {
@@ -84,7 +106,7 @@ fn new(evidence: &str, cram: &str, options: &Options) -> Maker {
     }
 }
 
-fn warning(version: &CallerVersion, names: &[&str]) -> String {
+fn warning(version: &CallerVersion, is_of_gvcfs: bool, names: &[&str]) -> String {
     let mut listed = names[..names.len().min(NAMED)].join(", ");
     if names.len() > NAMED {
         listed += &format!(" and {} more", names.len() - NAMED);
@@ -98,8 +120,8 @@ fn warning(version: &CallerVersion, names: &[&str]) -> String {
     };
     format!(
         "the evidence of {listed} is from caller version {version}, and this build has version {}, \
-         which may show as a batch effect.{lacks} To be rid of that, call them from their reads or \
-         their CRAM files",
-        CallerVersion::this()
+         which may show as a batch effect.{lacks} To be rid of that, {}",
+        CallerVersion::this(),
+        remedy(is_of_gvcfs)
     )
 }

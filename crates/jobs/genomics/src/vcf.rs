@@ -49,10 +49,8 @@ impl<W: Write> Writer<W> {
         writeln!(self.out, "##fileformat=VCFv4.2\n{definitions}")?;
         writeln!(self.out, "##logstepEvidenceDigest={}", digests::EVIDENCE)?;
         writeln!(self.out, "##logstepJointDigest={}", digests::JOINT)?;
-        if samples
-            .iter()
-            .any(|(_, maker)| maker::other_version(maker).is_some() || maker.has_kept_alignments())
-        {
+        let plain = digests::CallerVersion::this().to_string();
+        if samples.iter().any(|(_, maker)| maker::description(maker) != plain) {
             for (Sample { name, .. }, maker) in samples {
                 let version = maker::description(maker);
                 writeln!(self.out, "##logstepCallerVersion={version} for {name}")?;

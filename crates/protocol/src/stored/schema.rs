@@ -13,7 +13,7 @@ pub(super) struct Schema {
     pub types: Registry,
 }
 
-/// The schemas of the released formats, by number: those of 0.1.0, 0.2.0, d638dbd3 and 0.3.0. The types of the table
+/// The schemas of the released formats, by number: those of 0.1.0, 0.2.0, d638dbd3 and 4d26361e. The types of the table
 /// of used paths have `used::` before their names.
 const RELEASED: [(u32, &str); 4] = [
     (9, include_str!("format-9.json")),

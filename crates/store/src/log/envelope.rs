@@ -8,9 +8,9 @@ use super::LogId;
 const MAGIC: &str = "logstep record ";
 
 /// The version of the state folder's format: of the records, and of the plans, manifests and runs,
-/// which are reached only through records. Raise it when any of them first changes its layout or
-/// meaning after a release. A record of the new format keeps earlier builds out of the log.
-pub const FORMAT: u32 = 12;
+/// which are reached only through records. Each release has a number of its own, since what a job
+/// saves can change its meaning with any line of that job's code. A record of the new format keeps earlier builds out of the log.
+pub const FORMAT: u32 = 13;
 
 /// The first format that was released.
 const OLDEST_FORMAT: u32 = 9;

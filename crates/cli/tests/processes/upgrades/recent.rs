@@ -1,4 +1,4 @@
-//! The state folders, outputs and delivered folders of d638dbd3 and 0.3.0, whose states have formats 11 and 12.
+//! The state folders, outputs and delivered folders of d638dbd3 and 4d26361e, whose states have formats 11 and 12.
 
 use super::{AS_BEFORE, CALL, Project, STREAM};
 
@@ -8,8 +8,8 @@ macro_rules! of_each_release {
         mod from_d638dbd3 {
             $(#[test] fn $test() { super::$test("d638dbd3") })*
         }
-        mod from_0_3_0 {
-            $(#[test] fn $test() { super::$test("0.3.0") })*
+        mod from_4d26361e {
+            $(#[test] fn $test() { super::$test("4d26361e") })*
         }
     };
 }
@@ -104,8 +104,8 @@ fn the_samples_that_an_unfinished_campaign_has_reused_count_as_reused(release: &
 }
 
 #[test]
-fn the_evidence_of_gvcfs_and_the_results_of_commands_that_0_3_0_has_stored_are_reused() {
-    let Some(project) = Project::unpack_with_todays_build("0.3.0", "call") else { return };
+fn the_evidence_of_gvcfs_and_the_results_of_commands_that_4d26361e_has_stored_are_reused() {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e", "call") else { return };
     let call = CALL.replace("samples.csv", "joined/samples.csv");
     project.sh(&format!("{call} --reuse joined --mix-callers --output again"));
     assert_eq!(project.genotypes("again"), project.genotypes("joined"));
@@ -118,9 +118,49 @@ fn the_evidence_of_gvcfs_and_the_results_of_commands_that_0_3_0_has_stored_are_r
 
 #[test]
 fn so_is_the_evidence_of_a_large_sample_with_its_outline() {
-    let Some(project) = Project::unpack_with_todays_build("0.3.0", "large") else { return };
+    let Some(project) = Project::unpack_with_todays_build("4d26361e", "large") else { return };
     project.sh("logstep verify done && ls done/evidence/*/*.outline && logstep index ref.fa");
     let call = CALL.replace("samples.csv", "done/samples.csv");
     project.sh(&format!("{call} --reuse done --mix-callers --output again"));
     assert_eq!(project.genotypes("again"), project.genotypes("done"));
+}
+
+#[test]
+fn a_release_that_4d26361e_has_begun_on_linked_evidence_counts_its_reads() {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e", "large") else { return };
+    let call = CALL.replace("samples.csv", "linking.csv");
+    project.sh(&format!(
+        "logstep index ref.fa && sed -i /^z,/d linking.csv && {call} --reuse done --mix-callers --output linking"
+    ));
+    assert_eq!(project.tasks_run("linking.state"), 0);
+    assert_eq!(project.sh("cut -f2 linking/qc.tsv"), project.sh("cut -f2 done/qc.tsv"));
+}
+
+#[test]
+fn gvcfs_that_4d26361e_has_read_are_of_its_caller_version() {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e", "call") else { return };
+    let call = format!("{} --pgen", CALL.replace("samples.csv", "gvcfs.csv"));
+    let said = project.sh(&format!("! {call} --reuse joined --output again 2>&1"));
+    assert!(said.contains("caller version 8") && said.contains("samples' gVCFs"), "{said}");
+
+    project.sh(&format!("{call} --output joined --overwrite && {call} --output fresh"));
+    project.sh("cmp joined/cohort.vcf.gz fresh/cohort.vcf.gz");
+}
+
+#[test]
+fn overwrite_says_why_it_leaves_a_campaign_of_another_caller_version() {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e", "call") else { return };
+    let call = format!("{CALL} --cram --gvcf --output done --overwrite");
+    project.assert_finished(&format!("{call} 2>&1 | grep 'as it is.*version 8.*--mix-callers'"));
+}
+
+#[test]
+fn tasks_that_have_listed_tmp_under_4d26361e_get_no_others_beside_them_without_the_users_word() {
+    let Some(project) = Project::unpack_with_todays_build("4d26361e", "stream") else { return };
+    let stream = STREAM.replace("sh map.sh", "ls /tmp/*.staged >/dev/null 2>&1; sh map.sh");
+    let said = project.sh(&format!("! {AS_BEFORE} {stream} --output listing 2>&1"));
+    assert!(said.contains("--assume-unchanged /tmp"), "{said}");
+    project.sh(&format!("{AS_BEFORE} {stream} --output listing --assume-unchanged /tmp"));
+    assert_eq!(project.tasks_run("listing.state"), 4);
+    assert_eq!(project.sh("cat listing/part-*"), project.sh("cat done/part-*"));
 }

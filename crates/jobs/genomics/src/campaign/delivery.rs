@@ -261,6 +261,7 @@ fn has_same_reads([old, new]: [&Candidate; 2], cx: &Context) -> Result<bool> {
     };
     // Another caller version weighs the same reads otherwise.
     Ok(maker::other_version(&old.maker) != maker::other_version(&new.maker)
+        || old.maker.source() != new.maker.source()
         || read(old)? == read(new)?)
 }
 

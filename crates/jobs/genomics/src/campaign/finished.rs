@@ -28,7 +28,7 @@ pub fn check_samples(
     let catalogue = unless_trouble(Catalogue::open(&[output.to_owned()], Some(study)))?;
     let catalogue = catalogue.map_err(|why| Changed(vec![why.root_cause().to_string()]))?;
     let options = project.options;
-    // An upgrade alone is no change.
+    // An upgrade alone is no change, unless no more is at stake than reading a gVCF again.
     let may_unmix = options.replaces.is_some()
         && !options.mix_callers
         && Recorded::read(output)?.has_mixed_callers();
@@ -36,8 +36,10 @@ pub fn check_samples(
         let Some(held) = catalogue.find_by_name(sample, options.cram).pop() else {
             return Ok(Some(format!("sample {} is new", sample.name)));
         };
+        let may_read_again =
+            options.replaces.is_some() && sample.pin.is_none() && held.maker.source().is_some();
         match maker::check(&held.maker, &format!("sample {}", sample.name), options) {
-            Err(why) if may_unmix => Ok(Some(why.to_string())),
+            Err(why) if may_unmix || may_read_again => Ok(Some(why.to_string())),
             _ => difference(&held, sample, sets, project),
         }
     };

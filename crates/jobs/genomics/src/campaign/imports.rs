@@ -10,12 +10,13 @@ use logstep_compressed::{Format, Reader};
 use super::{relay, reuse::Candidates};
 use crate::{
     Caller, Options,
-    archive::{Chunk, Contents, Maker},
+    archive::{Chunk, Contents},
     crew::Crew,
     fastq,
     grid::window_start,
     import,
     index::Dictionary,
+    maker,
     sheet::{Lane, Row, Sex, Sheet},
     study::{Sample, Study},
 };
@@ -124,7 +125,7 @@ pub fn map(
             header.sample
         ));
     }
-    relay::note_import(lane.sample, &Maker::of_gvcf(&header.source), out)
+    relay::note_import(lane.sample, &maker::of_gvcf(&header.source), out)
 }
 
 /// Gives `take` each window that the `study` needs of a gVCF `file` of so many `bytes`, whose sample has this `sex`.

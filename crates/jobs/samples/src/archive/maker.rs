@@ -3,8 +3,14 @@
 use logstep_api::Setting;
 use serde::{Deserialize, Serialize};
 
-/// Evidence that comes from a gVCF has this and its caller's name in the place of a digest.
+/// Evidence that comes from a gVCF has this, its caller's name and [`READ_BY`] before its digest.
 pub const OF_GVCF: &str = "gvcf:";
+
+/// No caller's name has this in it.
+const READ_BY: &str = " read by ";
+
+/// The digest of 4d26361e, the one release that has read gVCFs without recording that.
+const FIRST_IMPORTER: &str = "45945bcef3cf59c9";
 
 /// Evidence that was made under `--keep-alignments` has this before its digest.
 pub const OF_KEPT: &str = "kept:";
@@ -21,14 +27,26 @@ pub struct Maker {
 }
 
 impl Maker {
-    /// The caller that has written a gVCF. Any build may go on from its genotypes.
-    pub fn of_gvcf(source: &str) -> Self {
-        Self { evidence: format!("{}{source}", OF_GVCF), cram: None, has_format_1: false }
+    /// The build with this `digest`, as the reader of a gVCF that the caller `source` has written.
+    pub fn of_gvcf(source: &str, digest: &str) -> Self {
+        let evidence = format!("{OF_GVCF}{source}{READ_BY}{digest}");
+        Self { evidence, cram: None, has_format_1: false }
     }
 
-    /// That caller, if it is one.
+    /// That caller, if the evidence comes from a gVCF.
     pub fn source(&self) -> Option<&str> {
-        self.evidence.strip_prefix(OF_GVCF)
+        self.import().map(|(source, _)| source)
+    }
+
+    /// That of the code that has made the evidence, whether of reads, of alignments or of a gVCF.
+    pub fn digest(&self) -> &str {
+        let of_reads = self.evidence.strip_prefix(OF_KEPT).unwrap_or(&self.evidence);
+        self.import().map_or(of_reads, |(_, digest)| digest)
+    }
+
+    fn import(&self) -> Option<(&str, &str)> {
+        let text = self.evidence.strip_prefix(OF_GVCF)?;
+        Some(text.rsplit_once(READ_BY).unwrap_or((text, FIRST_IMPORTER)))
     }
 
     /// Whether it has called from a file's own alignments.

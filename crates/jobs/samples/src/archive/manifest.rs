@@ -86,9 +86,12 @@ pub const INDEX_DIGEST: &str = "the index's digest";
 /// That under which it has the size and the digest of the reference itself.
 pub const REFERENCE: &str = "the reference";
 
-/// The version of the folder's layout: of this file, and of the frames in the others. What the
-/// frames hold is covered by the evidence's digest.
-pub(super) const FORMAT: u32 = 4;
+/// The version of the folder: of this file, of the frames in the others, and of the windows in those. Each release
+/// has a number of its own, so that none meets a kind of window that it does not know.
+pub(super) const FORMAT: u32 = 5;
+
+/// The formats from this one on have only been added to.
+const FIRST_OF_TODAYS_LAYOUT: u32 = 4;
 
 /// The name under which the provenance has the digest of the code that makes evidence.
 pub fn name_of_build() -> String {
@@ -176,12 +179,12 @@ impl Manifest {
         let damaged = || format!("{} is damaged", path.display());
         let Head { format } = serde_json::from_slice(&text).with_context(damaged)?;
         ensure!(
-            [format_1::FORMAT, FORMAT].contains(&format),
+            format == format_1::FORMAT || (FIRST_OF_TODAYS_LAYOUT..=FORMAT).contains(&format),
             "another build of logstep made it. Its evidence has format {format}, and this build \
-             reads formats 1 and {FORMAT}. Use the build that made it, or call these \
+             reads formats 1 and {FIRST_OF_TODAYS_LAYOUT} to {FORMAT}. Use the build that made it, or call these \
              samples from their reads"
         );
-        let mut manifest: Self = if format == FORMAT {
+        let mut manifest: Self = if format >= FIRST_OF_TODAYS_LAYOUT {
             serde_json::from_slice(&text).with_context(damaged)?
         } else {
             let mut old = serde_json::from_slice(&text).with_context(damaged)?;

@@ -27,9 +27,9 @@ impl AppendSink for Sink {
 
 #[test]
 fn the_layout_changes_only_with_the_formats_version() {
-    assert_eq!(FORMAT, 4, "the format has a new version, so bring this test up to date");
+    assert_eq!(FORMAT, 5, "the format has a new version, so bring this test up to date");
     let pinned = json!({
-        "format": 4,
+        "format": 5,
         "made_with": { "name": "value" },
         "samples": [{
             "sample": "a",

@@ -9,7 +9,7 @@ use logstep_api::Emit;
 use logstep_io::fs::unreadable;
 
 use super::{Task, results::Held};
-use crate::{archive::Maker, campaign::imports, crew::Crew, grid::Blocks};
+use crate::{archive::Maker, campaign::imports, crew::Crew, grid::Blocks, maker};
 
 /// How its name may end, without `.gz`. A caller may write its plain VCF too.
 const ENDINGS: [&[&str]; 2] = [&[".g.vcf", ".gvcf"], &[".vcf"]];
@@ -41,7 +41,7 @@ impl Task<'_> {
         // The engine's own errors are not the file's.
         emitted?;
         let header = header.with_context(|| format!("--gvcf-from cannot take its {file_name}"));
-        Ok(Maker::of_gvcf(&self.unless_the_systems(name, header)?.source))
+        Ok(maker::of_gvcf(&self.unless_the_systems(name, header)?.source))
     }
 }
 

@@ -153,6 +153,18 @@ def copy_access(source: Path, target: Path) -> None:
     _ask("python-folder", "copy-access", source, target)
 
 
+@contextmanager
+def umask_of(step: str, place: Place) -> Iterator[None]:
+    """Also denies new files what a step's hosts did. This one may have a login's umask."""
+    shared = 0 if place.is_alone else int(_ask("python-folder", "umask", f"{step}.state"))
+    own = os.umask(0o077)
+    os.umask(own | shared)
+    try:
+        yield
+    finally:
+        os.umask(own)
+
+
 def clear_up_after(step: str) -> None:
     """A launch may have been killed between finishing it and deleting its work."""
     with suppress(OSError, JobFailed):

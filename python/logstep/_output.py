@@ -97,7 +97,8 @@ class Output:
                         raise JobFailed(f"the job of {self._path} has been run again meanwhile")
                     self._runs.note_output(run, _digest(last._list), launch)
                     try:
-                        self._put_in_place(last, run, place)
+                        with _engine.umask_of(last._folder, place):
+                            self._put_in_place(last, run, place)
                     except (OSError, JobFailed):
                         # Unless another host has been quicker.
                         if self._is_due(last):

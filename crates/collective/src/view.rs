@@ -73,6 +73,9 @@ pub struct Host {
     pub build: Build,
     /// What it had mounted as it started.
     pub mounts: Mounts,
+    /// The one that it was started with.
+    #[serde(default)]
+    pub umask: Umask,
     /// Worker threads of each node.
     pub threads: u16,
     /// The memory budget of each node.
@@ -88,6 +91,26 @@ pub struct Build(pub u64);
 /// Equal for hosts that have the same file systems mounted in the same places.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mounts(pub u32);
+
+/// The rights that new files are denied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Umask {
+    /// As in a mode.
+    pub bits: u16,
+    /// Whether it is known to be that of the user's own shell, and not of a login on another machine.
+    pub is_users: bool,
+}
+
+impl Umask {
+    /// The one that hosts with these two share: the user's if that is known, or else one that denies what either does.
+    pub fn and(self, other: Self) -> Self {
+        match (self.is_users, other.is_users) {
+            (true, false) => self,
+            (false, true) => other,
+            _ => Self { bits: self.bits | other.bits, ..self },
+        }
+    }
+}
 
 /// One node process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -582,6 +582,7 @@ impl EventLoop {
 
     fn follow(&mut self, opened: &LoggedEpoch) -> Result<()> {
         self.workload.check_command(&opened.opening.launch)?;
+        opened.opening.launch.umask.inspect(|it| process::set_umask(it.bits));
         self.files.follow(&opened.opening)?;
         self.offer_files();
         Ok(())

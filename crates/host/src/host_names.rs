@@ -93,6 +93,7 @@ mod tests {
             address: address(host),
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: (0..8).map(|serial| Node { serial, port: 0 }).collect(),

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, io::ErrorKind, net::SocketAddr, path::Path, pin
 use anyhow::{Context, Error, Result, bail, ensure};
 use logstep_collective::{
     membership::{Config, LogStatus, Roster, Seat},
-    view::{Host, HostId, Mounts, NodeId},
+    view::{Host, HostId, Mounts, NodeId, Umask},
 };
 use logstep_inputs::names::tables::Table;
 use logstep_io::{
@@ -48,6 +48,8 @@ use crate::status::{self, State, Status};
 /// Descriptors that a host needs beside one for each node: its own, and those that strangers may hold.
 const SPARE_DESCRIPTORS: u64 = 256 + MAX_UNPROVEN as u64;
 
+const NO_OTHER_WRITERS: u16 = 0o022;
+
 /// What a host must read from storage before it can start.
 struct Findings {
     log_client: LogClient,
@@ -61,6 +63,14 @@ struct Findings {
 pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
     let mut signals = StopSignals::catch()?;
     let id = HostId(u64::from_le_bytes(process::random_bytes()?));
+    let umask = Umask {
+        bits: process::umask(),
+        is_users: logstep_launcher::is_users_own_host(workload.options()),
+    };
+    if workload.options().series.is_some() {
+        // The launch's may be stricter than this one, and the state folder is then opened to readers.
+        process::set_umask(umask.bits | NO_OTHER_WRITERS);
+    }
     let log_client = LogClient::new(Arc::clone(&workload), id);
     let mut consulting = pin!(detached(move || consult_storage(log_client)));
     let findings = tokio::select! {
@@ -83,12 +93,12 @@ pub(super) async fn run(workload: Arc<dyn Workload>) -> Result<Ending> {
         }
         return Ok(Ending::Complete);
     };
-    take_part(&*workload, id, findings, signals).await
+    take_part(&*workload, (id, umask), findings, signals).await
 }
 
 async fn take_part(
     workload: &dyn Workload,
-    id: HostId,
+    (id, umask): (HostId, Umask),
     findings: Findings,
     signals: StopSignals,
 ) -> Result<Ending> {
@@ -97,7 +107,7 @@ async fn take_part(
     let secret = secret.found_at(workload.meeting_place());
     let origin = xxh3_64(workload.meeting_place().as_os_str().as_encoded_bytes());
     let endpoint = listen(placement.address(), id.0, secret, Some(origin)).await?;
-    let config = configure(workload, &placement, absent, mounts, id, endpoint.port());
+    let config = configure(workload, &placement, absent, mounts, (id, umask), endpoint.port());
     let node_config = NodeConfig {
         id: NodeId { host: id, serial: 0 },
         address: placement.address(),
@@ -181,15 +191,16 @@ fn consult_storage(mut log_client: LogClient) -> Result<Option<Findings>> {
         secret => Some(secret?),
     };
     let Some(mut secret) = secret else { return Ok(None) };
-    let set_mode = match workload.options().series {
-        Some(_) => ownership::leave_closing_to_outer,
-        None => ownership::keep_others_from_writing,
-    };
-    await_others(has_company, || match set_mode(workload.state()) {
-        // What it has met is not the job's folder. The other hosts see to that one.
-        Err(_) if has_company && wrong_mount_over(&log_client.anchor).is_some() => Ok(()),
-        closed => closed,
-    })?;
+    // In a series that is for the planner, which has the launch's umask.
+    if workload.options().series.is_none() {
+        await_others(has_company, || {
+            match ownership::keep_others_from_writing(workload.state()) {
+                // What it has met is not the job's folder. The other hosts see to that one.
+                Err(_) if has_company && wrong_mount_over(&log_client.anchor).is_some() => Ok(()),
+                closed => closed,
+            }
+        })?;
+    }
     if has_company && workload.meeting_place() != workload.state() {
         secret = await_others(has_company, || {
             ownership::claim(workload.meeting_place())?;
@@ -381,7 +392,7 @@ fn configure(
     placement: &Placement,
     absent: BTreeSet<Seat>,
     mounts: Mounts,
-    id: HostId,
+    (id, umask): (HostId, Umask),
     port: u16,
 ) -> Config {
     let options = workload.options();
@@ -392,6 +403,7 @@ fn configure(
         address: addresses[placement.index],
         build: builds::of(workload),
         mounts,
+        umask,
         threads: placement.threads,
         memory_bytes: placement.memory_bytes,
         nodes: Vec::new(),

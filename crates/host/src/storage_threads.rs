@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use logstep_collective::{
     membership::{LogStatus, Reply},
-    view::{Epoch, Exclusion, HostId, Trial, View, ViewId},
+    view::{Epoch, Exclusion, HostId, Trial, Umask, View, ViewId},
 };
 use logstep_io::{
     fs, process,
@@ -406,7 +406,10 @@ impl LogClient {
         if revisable.is_some() && self.leaves_publishing_to_its_leader(&view) {
             return Ok(Reply::Looked(Some(self.look()?)));
         }
+        let umask = self.umask_for(&view, &next);
         if let Next::Launch = next {
+            // Planning makes folders.
+            process::set_umask(umask.bits);
             let last =
                 self.epoch_log.opened().map(|it| builds::named_in(&it.opening.launch.settings));
             if builds::is_outvoted(builds::of(&*self.workload), &view, last) {
@@ -461,12 +464,27 @@ impl LogClient {
         if let Some(launch) = launch {
             let unix_ms = unix_ms();
             let losses = self.epoch_log.losses_at(&view, unix_ms);
+            let launch = Launch { umask: Some(umask), ..launch };
             let opening = EpochRecord { view, launch, missing, excluded, unix_ms, losses };
             // The log itself repeats a call after any other error that may pass.
             let lacks_room = |error: &Error| system_errors(error).any(is_full);
             Outlast::Outage.errors(lacks_room, || self.epoch_log.open(opening.clone(), &next))?;
         }
         Ok(Reply::Looked(Some(self.log_status(heartbeat.as_ref())?)))
+    }
+
+    /// The umask that holds from a `view` on.
+    fn umask_for(&self, view: &View, next: &Next) -> Umask {
+        let named = self.placement.as_ref().map_or(1, |it| it.roster.len());
+        let last = self.epoch_log.opened().and_then(|it| it.opening.launch.umask);
+        let earlier = match next {
+            Next::Continue(_) => last,
+            // The host that has brought it may be among those that are missing.
+            _ => {
+                last.filter(|_| view.hosts.len() < named).map(|it| Umask { is_users: false, ..it })
+            }
+        };
+        view.hosts.iter().map(|it| it.umask).fold(earlier.unwrap_or_default(), Umask::and)
     }
 
     /// Whether the log is sealed, so that no `view` can follow, and this host's own leader would go on in that. Its

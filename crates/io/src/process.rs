@@ -75,6 +75,16 @@ pub fn machine_name() -> String {
     machine::current().processes.machine_name()
 }
 
+/// The bits that this process's new files and folders lack.
+pub fn umask() -> u16 {
+    machine::current().processes.umask()
+}
+
+/// Sets those, for all threads and for the processes that are started from now on.
+pub fn set_umask(bits: u16) {
+    machine::current().processes.set_umask(bits)
+}
+
 /// Whether a process's in-memory files can still be opened. Nodes use it to tell that their host
 /// has been killed, which shows here before the host has finished exiting.
 pub fn shows_its_files(pid: u32) -> bool {

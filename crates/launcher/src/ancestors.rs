@@ -24,6 +24,11 @@ pub(super) fn command_line(process: Pid) -> Option<String> {
     String::from_utf8(read(process, "cmdline")?).ok()
 }
 
+/// The start of its program's name.
+pub(super) fn program(process: Pid) -> Option<String> {
+    String::from_utf8(read(process, "comm")?).ok()
+}
+
 pub(super) fn parent(process: Pid) -> Option<Pid> {
     let status = read(process, "status")?;
     let status = String::from_utf8_lossy(&status);

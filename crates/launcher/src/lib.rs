@@ -111,6 +111,11 @@ pub fn host_number(options: &ClusterOptions) -> Option<u64> {
     }
 }
 
+/// Whether this host is known to have the umask and the variables of the user's shell, where others may have a login's.
+pub fn is_users_own_host(options: &ClusterOptions) -> bool {
+    launched(options).is_some_and(|task| local_ranks::is_beside_mpirun(&task, options))
+}
+
 /// How many of the processes that were given the command are on this host, and how many there are.
 pub struct Share {
     /// On this host.

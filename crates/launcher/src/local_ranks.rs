@@ -218,6 +218,19 @@ pub(super) fn number_of(status: ExitCode) -> u8 {
     (0..=u8::MAX).find(|&code| ExitCode::from(code) == status).unwrap_or(1)
 }
 
+/// Whether the `mpirun` that the user has typed runs on this host. It reaches the others by a login.
+pub(super) fn is_beside_mpirun(task: &LauncherRank, options: &ClusterOptions) -> bool {
+    let is_named = |process, names: &[&str]| {
+        ancestors::program(process).is_some_and(|it| names.iter().any(|name| it.starts_with(name)))
+    };
+    let starter = launcher_of(task, options).and_then(|it| match is_named(it, &["hydra_"]) {
+        // MPICH has a proxy on every host.
+        true => ancestors::parent(it),
+        false => Some(it),
+    });
+    starter.is_some_and(|it| is_named(it, &["mpirun", "mpiexec", "orterun", "prterun"]))
+}
+
 /// The launcher's own process on this host, unless a container hides it.
 fn launcher_of(task: &LauncherRank, options: &ClusterOptions) -> Option<Pid> {
     ancestors::launcher_of(script(options).unwrap_or_else(getpid), task.rank_variable)

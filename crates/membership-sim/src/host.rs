@@ -286,6 +286,7 @@ impl World {
                 address,
                 build: Default::default(),
                 mounts: Default::default(),
+                umask: Default::default(),
                 threads: 1,
                 memory_bytes: 1 << 30,
                 nodes: vec![],

@@ -103,6 +103,7 @@ pub async fn run(spec: JobSpec, bootstrap: Bootstrap) {
         match message {
             Some(ToNode::Epoch { opening, position }) => {
                 endpoint.retire_before(opening.view.id());
+                opening.launch.umask.inspect(|it| logstep_io::process::set_umask(it.bits));
 
                 // No copy of the state folder that was made before this epoch has its record.
                 node_state

@@ -15,7 +15,10 @@ use logstep_io::{
     access::{Access, Legacy},
     fs::{self, DirEntry, File, unless_absent},
 };
-use logstep_state::{files, panics, warn};
+use logstep_state::{
+    commit_log::{CommitLog, first_epoch},
+    files, panics, warn,
+};
 use logstep_store::storage::{ensure_dir, patiently, sync_dir};
 
 use crate::whereabouts::parent;
@@ -193,6 +196,13 @@ impl Destination {
 pub(super) fn copy(from: &Path, to: &Path) -> io::Result<()> {
     let Some((old, new)) = access_of(&from.join("."))?.zip(access_of(to)?) else { return Ok(()) };
     fs::set_access(to, &new.replacing(&old))
+}
+
+/// The umask that the hosts of the last launch in a `state` folder have shared.
+pub fn last_umask(state: &Path) -> Result<Option<u16>> {
+    let log = CommitLog::open(state, "reader");
+    let opening = first_epoch(log.backwards(log.count()?))?;
+    Ok(opening.and_then(|it| it.launch.umask).map(|it| it.bits))
 }
 
 /// What a folder that is published at `place` will pass on.

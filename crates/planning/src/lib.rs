@@ -43,6 +43,7 @@ use logstep_state::{
     date::unix_ms,
     files::{self, Folders},
     machine::Machine,
+    ownership,
     plans::{self, NodePlan},
     warn,
 };
@@ -119,6 +120,9 @@ pub fn prepare(
         spec.state.display()
     );
     let folders = Folders::new(anchor, &out, Arc::default());
+    if spec.options.series.is_some() {
+        ownership::leave_closing_to_outer(anchor.home())?;
+    }
     work_access::make_private(&spec.output, anchor.home(), &folders)?;
     folders.create_after(sealed)?;
     work_access::close(anchor.home(), &folders)?;
@@ -213,6 +217,7 @@ pub fn prepare(
         log: <_>::default(),
         unix_ms,
         machine: Machine::own().description(),
+        umask: None,
         settings: settings(spec),
         input_options: spec.job.input_options(),
         sight,

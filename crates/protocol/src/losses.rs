@@ -87,10 +87,10 @@ mod tests {
 
     /// A view of one machine, whose command has been started so often.
     fn view(start: u64) -> View {
-        let (build, mounts, threads, memory_bytes) = Default::default();
+        let (build, mounts, umask, threads, memory_bytes) = Default::default();
         let nodes = vec![Node { serial: 0, port: 1 }];
         let (id, address) = (HostId(start), ([10, 0, 0, 1], 1).into());
-        let host = Host { id, address, build, mounts, threads, memory_bytes, nodes };
+        let host = Host { id, address, build, mounts, umask, threads, memory_bytes, nodes };
         View::new(Epoch(1), vec![host])
     }
 

@@ -162,6 +162,7 @@ impl Members {
             address: ([10, 0, 0, id as u8], id as u16).into(),
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: (0..nodes).map(|serial| Node { serial, port: 2 }).collect(),

@@ -22,3 +22,4 @@
 - [An index or evidence whose checksums were forged crashed the job](security-14-forged-checksums.md)
 - [A file's name could command the user's terminal](security-15-terminal-escapes.md)
 - [A swap of two names opens a file that the user had closed](swap-of-names-opens-a-closed-file.md)
+- [Other hosts' umask opened patients' files](other-hosts-umask.md)

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use logstep_engine::{
-    access::{Links, take_over_access},
+    access::{Links, last_umask, take_over_access},
     job::print_line,
     ownership,
 };
@@ -34,6 +34,8 @@ enum Action {
     ClearUp { state: PathBuf },
     /// Delete the plain files that stdin names, one a line, and the folders that this empties
     Remove { folder: PathBuf },
+    /// Print the umask that the hosts of a step have shared, in decimal
+    Umask { state: PathBuf },
     /// Fail unless a copy of a step's result is as its list says
     VerifyCopy { copy: PathBuf, step: PathBuf },
 }
@@ -51,6 +53,7 @@ impl Args {
                 ownership::check(&state)?;
                 logstep_engine::remove_work_if_published(&any_step, &state)?;
             }
+            Action::Umask { state } => println!("{}", last_umask(&state)?.unwrap_or(0)),
             Action::VerifyCopy { copy, step } => {
                 let problems = logstep_engine::verify_copy(&copy, &step)?.problems;
                 ensure!(problems.is_empty(), "{}", problems.join("\n"));

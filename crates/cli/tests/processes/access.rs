@@ -406,3 +406,44 @@ fn the_empty_folder_that_is_left_for_a_closed_one_closes_its_reads_after_a_swap_
         assert_eq!(modes, format!("710\n{open}"), "pinned: {is_pinned} {how}");
     }
 }
+
+/// Starts three hosts, of which only the second has a strict umask.
+fn on_hosts_of_three_umasks(site: &Site, command: &str) {
+    let hosts = Job::loopback_hosts(3);
+    site.sh(&format!(
+        "index=0; for mask in 000 027 022; do
+           (umask $mask; cluster='{hosts} --host-index '$index; {command}) & all=\"$all $!\"
+           index=$((index + 1))
+         done; for it in $all; do wait $it; done"
+    ));
+}
+
+#[test]
+fn hosts_that_were_started_one_by_one_deny_what_any_of_their_umasks_does() {
+    if !machine::have_root() {
+        return;
+    }
+    let site = Site::new();
+    site.sh(&format!(
+        r#"mkdir module; cp -r {MODULE} module; chmod -R a+rX module
+        echo 'import logstep, sys
+_, _, hosts, _, port, _, index = sys.argv
+with logstep.Job("python", hosts=hosts, port=port, host_index=int(index), threads=1) as job:
+    job.run(range(3), map=lambda task: [(task, 1)])' >job.py"#
+    ));
+    on_hosts_of_three_umasks(
+        &site,
+        &format!(
+            "PATH=/usr/bin:/bin {ANALYST} ./logstep call --reference c/ref.fa --samples c/samples.csv --gvcf --pgen --threads 1 \
+             --memory 256MiB --each 'mask=umask >{{out}}/mask' --output out --deliver given $cluster"
+        ),
+    );
+    on_hosts_of_three_umasks(
+        &site,
+        &format!(
+            "PATH=$PWD:/usr/bin:/bin PYTHONPATH=module {ANALYST} /usr/bin/python3 job.py $cluster </dev/null"
+        ),
+    );
+    assert_eq!(site.sh("find out given python -printf '%m\\n' | sort -u | xargs"), "640 750\n");
+    assert_eq!(site.sh("cat out/samples/P0001/mask/mask"), "0027\n");
+}

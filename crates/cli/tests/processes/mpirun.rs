@@ -11,17 +11,24 @@ use crate::{
 
 /// Starts a task on each of three hosts, whose daemons all run here. It returns once they work.
 fn on_three_hosts(job: &Job, flags: &str) -> Host {
+    start_on(job, "10.88.0.2,10.88.0.3,10.88.0.4", ["022"; 2], flags)
+}
+
+/// The same on these three `hosts`, with the umasks of the user and of a login.
+fn start_on(job: &Job, hosts: &str, [users, logins]: [&str; 2], flags: &str) -> Host {
+    job.write("logins", logins);
     // Open MPI's daemons do not talk over loopback.
     job.sh(r#"ip link add eth0 type veth peer name eth1; ip address add 10.88.0.1/24 dev eth0
         ip link set eth0 up; ip link set eth1 up
-        printf '#!/bin/sh\nwhile [ "${1#-}" != "$1" ]; do shift; done; shift; exec sh -c "$*"\n' >here
+        printf '#!/bin/sh\nwhile [ "${1#-}" != "$1" ]; do shift; done; shift; umask %s; exec sh -c "$*"\n' $(cat logins) >here
         printf '#!/bin/sh\necho $$ >pid$OMPI_COMM_WORLD_RANK; exec "$@"\n' >task; chmod +x here task"#);
     let flags = format!(
         "--mca plm_rsh_agent {} --mca plm_rsh_no_tree_spawn 1 --mca rtc ^hwloc --bind-to none \
-         --host 10.88.0.2,10.88.0.3,10.88.0.4 --map-by ppr:1:node {flags} ./task",
+         --host {hosts} --map-by ppr:1:node {flags} ./task",
         job.path("here").display()
     );
-    let mpirun = Vec::from_iter(MPIRUN.into_iter().chain(flags.split_whitespace()));
+    let shell = ["sh", "-c", r#"umask $0 && exec "$@""#, users];
+    let mpirun = Vec::from_iter(shell.into_iter().chain(MPIRUN).chain(flags.split_whitespace()));
     // On a crowded machine, mpirun itself now and then hangs before it has started anything. With `echo`
     // as its program, it did so once in 300 starts.
     let start = |_| {
@@ -64,6 +71,21 @@ fn a_schedulers_warning_to_mpirun_saves_the_work() {
     mpirun.signal(Signal::USR2);
     mpirun.wait().assert_code(75);
     assert!(job.count("saved_tasks") > 0 && job.status()["state"] == "stopped");
+}
+
+#[test]
+fn the_umask_of_mpiruns_own_host_holds_on_those_that_it_logs_in_to() {
+    if !machine::have_root() {
+        return;
+    }
+    for (users, logins, modes) in [("077", "022", "600 700\n"), ("002", "077", "664 775\n")] {
+        let job = Job::paced(&data::skewed(MIB), 10);
+        job.allow(0);
+        let mpirun = start_on(&job, "10.88.0.2,localhost,10.88.0.3", [users, logins], "");
+        job.allow_all();
+        job.finish([mpirun]);
+        assert_eq!(job.sh("find out -printf '%m\\n' | sort -u | xargs"), modes);
+    }
 }
 
 /// Runs a task with each set of variables, expects so many nodes, and gives what the tasks have said.

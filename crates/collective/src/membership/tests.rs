@@ -57,6 +57,7 @@ fn config_among(hosts: u16, seat: Seat) -> Config {
             address: addresses[seat.index()],
             build: Build::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 1,
             memory_bytes: 1 << 30,
             nodes: Vec::new(),

@@ -279,6 +279,7 @@ fn host(id: u64) -> Host {
         address: ([127, 0, 0, 1], 0).into(),
         build: Default::default(),
         mounts: Default::default(),
+        umask: Default::default(),
         threads: 1,
         memory_bytes: MEMORY_BYTES,
         nodes: vec![Node { serial: 0, port: 1 }],

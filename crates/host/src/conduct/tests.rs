@@ -14,6 +14,7 @@ fn host(seat: u16) -> Host {
         address: SocketAddr::from(([10, 0, 0, 1], 7000 + seat)),
         build: Default::default(),
         mounts: Default::default(),
+        umask: Default::default(),
         threads: 1,
         memory_bytes: 0,
         nodes: vec![Node { serial: 0, port: 0 }],

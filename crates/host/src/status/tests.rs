@@ -40,6 +40,7 @@ fn epoch(epoch: u32, port: u16) -> Record {
         address: (Ipv4Addr::LOCALHOST, port).into(),
         build: Default::default(),
         mounts: Default::default(),
+        umask: Default::default(),
         threads: 1,
         memory_bytes: 0,
         nodes: vec![Node { serial: 0, port: 0 }, Node { serial: 1, port: 0 }],

@@ -31,6 +31,7 @@ fn start(dir: &TempDir, hosts: u64, shared: Vec<SharedFile>) -> Vec<SharedFiles>
             address,
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: Vec::new(),

@@ -5,7 +5,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
-    sync::LazyLock,
+    sync::{LazyLock, Mutex},
 };
 
 use rustix::{
@@ -144,10 +144,15 @@ pub fn group() -> u32 {
     rustix::process::getegid().as_raw()
 }
 
-/// This process's, or the strictest if the kernel is too old to tell. The system call would change it for a
-/// moment, for all threads.
+/// This process's. The system call closes all threads' new files for a moment, so it is only for a kernel that is too old to tell.
 pub fn umask() -> u32 {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let told = status.lines().find_map(|line| line.strip_prefix("Umask:"));
-    told.and_then(|it| u32::from_str_radix(it.trim(), 8).ok()).unwrap_or(0o077)
+    told.and_then(|it| u32::from_str_radix(it.trim(), 8).ok()).unwrap_or_else(|| {
+        static ASKING: Mutex<()> = Mutex::new(());
+        let _alone = ASKING.lock();
+        let own = rustix::process::umask(Mode::RWXG | Mode::RWXO);
+        rustix::process::umask(own);
+        own.as_raw_mode()
+    })
 }

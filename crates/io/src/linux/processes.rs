@@ -10,11 +10,14 @@ use std::{
 };
 
 use nix::sys::signal;
-use rustix::rand::{GetRandomFlags, getrandom};
+use rustix::{
+    fs::Mode,
+    rand::{GetRandomFlags, getrandom},
+};
 use tokio::signal::unix::{self, SignalKind};
 
 use super::{
-    Linux,
+    Linux, access,
     children::{self, Family},
     orphans::OrphanKiller,
     procfs, stop_signals,
@@ -76,6 +79,14 @@ impl Processes for Linux {
 
     fn machine_name(&self) -> String {
         rustix::system::uname().nodename().to_string_lossy().into_owned()
+    }
+
+    fn umask(&self) -> u16 {
+        access::umask() as u16
+    }
+
+    fn set_umask(&self, bits: u16) {
+        rustix::process::umask(Mode::from_raw_mode(bits.into()));
     }
 
     fn shows_its_files(&self, pid: u32) -> bool {

@@ -57,6 +57,14 @@ pub trait Processes: Sync {
     /// What this machine calls itself.
     fn machine_name(&self) -> String;
 
+    /// The bits that this process's new files and folders lack. A simulated machine has no other accounts.
+    fn umask(&self) -> u16 {
+        0
+    }
+
+    /// Sets those, for all threads and for the processes that are started from now on.
+    fn set_umask(&self, _bits: u16) {}
+
     /// Whether a process of this program has been killed, but has yet to close its ports.
     fn has_dying_namesake(&self) -> bool;
 

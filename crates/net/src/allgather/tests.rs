@@ -65,6 +65,7 @@ impl Cluster {
             address: (Ipv4Addr::LOCALHOST, self.endpoints[index].port()).into(),
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: Vec::new(),

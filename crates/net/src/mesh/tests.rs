@@ -19,6 +19,7 @@ fn meshes(hosts: &[u32], radix: &str, buffer_bytes: usize, patience: Duration) -
             address,
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 1,
             memory_bytes: 0,
             nodes: nodes.collect(),

@@ -95,6 +95,7 @@ fn one_host_brokers_a_whole_shard_on_all_its_nodes() {
         address: ([10, 0, 0, 1], id as u16).into(),
         build: Default::default(),
         mounts: Default::default(),
+        umask: Default::default(),
         threads: 1,
         memory_bytes: 1 << 30,
         nodes: (0..3).map(|serial| Node { serial, port: 0 }).collect(),

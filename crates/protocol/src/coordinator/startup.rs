@@ -141,6 +141,7 @@ mod tests {
             address: ([127, 0, 0, number], 1).into(),
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],

@@ -3,7 +3,7 @@
 use std::{ffi::OsString, net::SocketAddr, path::PathBuf, time::SystemTime};
 
 use logstep_api::{Checksum, FileStamp, Setting, Table};
-use logstep_collective::view::{Epoch, Mounts, View};
+use logstep_collective::view::{Epoch, Mounts, Umask, View};
 use logstep_store::{log::LogId, ranges::RangeSet, sum::Sum};
 use serde::{Deserialize, Serialize};
 
@@ -80,6 +80,9 @@ pub struct Launch {
     /// What its planner's machine calls itself.
     #[serde(default)]
     pub machine: String,
+    /// That of all its hosts and nodes. A host that joins later may change it. Earlier releases had none.
+    #[serde(default)]
+    pub umask: Option<Umask>,
     /// Every host compares these with its own before it does anything else.
     pub settings: Vec<Setting>,
     /// The same goes for these, which name the inputs. They may change from one launch to the next.

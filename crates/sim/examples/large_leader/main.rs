@@ -96,6 +96,7 @@ impl Options {
             address: (std::net::Ipv4Addr::from(0x0a00_0000 + number), 7000).into(),
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: THREADS,
             memory_bytes: MEMORY_BYTES,
             nodes: vec![Node { serial: 0, port: 7001 }],

@@ -52,6 +52,7 @@ impl Sample {
             address,
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 2,
             memory_bytes: 1 << 19,
             nodes,

@@ -36,6 +36,7 @@ impl Bench {
             address: ([127, 0, 0, id as u8], 1).into(),
             build: Default::default(),
             mounts: Default::default(),
+            umask: Default::default(),
             threads: 1,
             memory_bytes: 1 << 20,
             nodes: vec![Node { serial: 0, port: 2 }],

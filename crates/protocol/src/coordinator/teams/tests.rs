@@ -227,6 +227,7 @@ fn host(id: u64) -> Host {
         address: ([10, 0, 0, id as u8], 1).into(),
         build: Default::default(),
         mounts: Default::default(),
+        umask: Default::default(),
         threads: 1,
         memory_bytes: 1 << 20,
         nodes: vec![Node { serial: 0, port: 2 }],

@@ -49,7 +49,8 @@ pub fn keep_files(
     }
     let groups =
         saved.shape().groups_fed_by(Stage::FIRST, &tasks.within(&saved.consumed(Stage::FIRST)));
-    let manifests = Vec::from_iter(saved.appended().filter(|it| it.units.meets(&groups)));
+    let mut manifests = saved.best_files();
+    manifests.retain(|it| it.units.meets(&groups));
     let lists = parallel::map(&manifests, |it| manifests::appended_in(it, &groups, folders));
     let (mut files, mut lost) = (Vec::new(), Vec::new());
     for (manifest, list) in manifests.iter().zip(lists) {

@@ -143,16 +143,19 @@ fn settle(
 
 /// Deletes the work behind an output that is in place, and deletes or keeps any output that this has replaced.
 /// Even if that has been done before, a node that woke later may have written there since.
-pub fn remove_work(job: &dyn Job, commit_log: &CommitLog, sealed: &Sealed) {
+///
+/// It fails only if an old output that must be kept is still among the work, which users may delete after status 0.
+pub fn remove_work(job: &dyn Job, commit_log: &CommitLog, sealed: &Sealed) -> Result<()> {
     let receipt = whereabouts::leave_receipt(commit_log.anchor(), sealed);
+    replacement::empty_trash_folders(job, commit_log, sealed)?;
     if let Err(error) = receipt {
-        return tracing::info!(%error, "the work is left for a rerun to delete");
+        tracing::info!(%error, "the work is left for a rerun to delete");
+    } else if let Some(pinned) = pin(commit_log, sealed) {
+        let _ = fs::remove_dir(files::probe_beside(&sealed.output, commit_log.anchor().home()));
+        cleanup::remove_scratch(&pinned);
+        cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
     }
-    let Some(pinned) = pin(commit_log, sealed) else { return };
-    replacement::empty_trash_folders(job, sealed);
-    let _ = fs::remove_dir(files::probe_beside(&sealed.output, commit_log.anchor().home()));
-    cleanup::remove_scratch(&pinned);
-    cleanup::remove_all(&pinned, cleanup::epoch_of_seal(sealed));
+    Ok(())
 }
 
 /// Deletes the work in a `state` folder, if its log ends with a seal whose output lies whole beside it.
@@ -163,7 +166,7 @@ pub fn remove_work_if_published(job: &dyn Job, state: &Path) -> Result<()> {
         && whereabouts::locate(commit_log.anchor(), &sealed)? == Whereabouts::InPlace
     {
         whereabouts::check_is_whole(commit_log.anchor(), &sealed)?;
-        remove_work(job, &commit_log, &sealed);
+        remove_work(job, &commit_log, &sealed)?;
     }
     Ok(())
 }
@@ -177,7 +180,7 @@ pub fn publish_and_clear_up(
 ) -> Result<Fate> {
     let fate = publish(job, commit_log, sealed, traffic)?;
     if fate == Fate::Published {
-        remove_work(job, commit_log, sealed);
+        remove_work(job, commit_log, sealed)?;
     }
     Ok(fate)
 }

@@ -42,6 +42,9 @@ pub const UNDONE: &str = "undone";
 /// The extension of a tag for what was saved by records that a restore or a purge of the state folder has lost.
 pub const FORGOTTEN: &str = "forgotten";
 
+/// The extension of a tag for an output that an earlier command has replaced. Only the user knows which is wanted.
+const NEWER: &str = "newer";
+
 /// The name that a folder's list gets before any of its files is deleted. What a kill leaves of it is
 /// then not judged again.
 const DOOMED_LIST: &str = ".doomed";
@@ -188,7 +191,14 @@ fn review_folders(job: &dyn Job, output: &Path, staging: &Path, term: Term) -> R
             )]);
             continue;
         }
-        if name_of(&folder).strip_prefix(&prefix).is_some_and(|tag| term.covers(tag)) {
+        let name = name_of(&folder);
+        let tag = name.strip_prefix(&prefix).unwrap_or_default();
+        if tag.contains(NEWER) {
+            tell(
+                &folder,
+                "the command that has replaced it had run before, so this may be the later one's output",
+            );
+        } else if term.covers(tag) {
             reason_to_keep(job, &folder, output)
                 .map_or_else(|| delete(&folder), |it| tell(&folder, &it));
         } else {
@@ -216,36 +226,38 @@ fn remove_if_empty(folder: &Path) -> Result<()> {
     patiently(remove).with_context(|| format!("cannot remove {}", folder.display()))
 }
 
-/// Empties the `trash` in which an old output lies, and which must itself stay where it is. Unless the new
-/// `output` makes them needless, its files move to a folder whose name starts as `kept`.
-pub(super) fn empty_trash(job: &dyn Job, trash: &Path, kept: &Path, output: &Path) {
-    let empty = || {
-        if !is_there(&trash.join(LIST))? {
-            delete(trash);
-            return Ok(());
-        }
-        let kept = &place_for(trash, kept)?;
-        // A move that was cut short has left too little to judge by.
-        match is_there(kept)? || reason_to_keep(job, trash, output).is_some() {
-            true => move_contents(trash, kept)?,
-            false => delete(trash),
-        }
-        anyhow::Ok(())
+/// Empties the `trash` in which the old output of some `tag` lies, and which must itself stay where it is. Its files move
+/// to a folder beside the new `output`, unless that makes them needless. It never does if the old one `is_newer`.
+pub(super) fn empty_trash(
+    job: &dyn Job,
+    (trash, tag): (&Path, Tag),
+    output: &Path,
+    is_newer: impl FnOnce() -> Result<bool>,
+) -> Result<()> {
+    let list = trash.join(LIST);
+    let Some(list) =
+        fs::if_present(patiently(|| fs::read(&list))).with_context(|| unreadable(&list))?
+    else {
+        delete(trash);
+        return Ok(());
     };
-    if let Err(error) = empty() {
-        tell(trash, &format!("it could not be moved to {}: {error:#}", kept.display()));
+    // Tags come again once a state folder has been restored, so the name has the list's checksum too.
+    let mut kept =
+        tag.beside(output).with_added_extension(format!("{:08x}", xxh3_64(&list) as u32));
+    let is_newer = is_newer()?;
+    if is_newer {
+        kept.add_extension(NEWER);
     }
-}
-
-/// Where the files in `trash` go, or have begun to. Tags come again once a state folder has been restored,
-/// so the name has their list's checksum too, and is not that of a folder which is whole.
-fn place_for(trash: &Path, kept: &Path) -> Result<PathBuf> {
-    let list = fs::unless_absent(patiently(|| fs::read(trash.join(LIST))))?.unwrap_or_default();
-    let mut place = kept.with_added_extension(format!("{:08x}", xxh3_64(&list) as u32));
-    while is_there(&place.join(LIST))? {
-        place.add_extension("again");
+    while is_there(&kept.join(LIST))? {
+        kept.add_extension("again");
     }
-    Ok(place)
+    // A move that was cut short has left too little to judge by.
+    if is_newer || is_there(&kept)? || reason_to_keep(job, trash, output).is_some() {
+        return move_contents(trash, &kept)
+            .with_context(|| format!("cannot move it to {}", kept.display()));
+    }
+    delete(trash);
+    Ok(())
 }
 
 /// Why an `old` folder may not be deleted, if it may not. A failure to find out is such a reason.
@@ -304,7 +316,9 @@ fn move_contents(from: &Path, to: &Path) -> Result<()> {
         }
         patiently(|| files::rename(&entry, &to.join(entry.file_name().unwrap_or_default())))?;
     }
-    Ok(sync_dir(to)?)
+    Ok([to, from]
+        .into_iter()
+        .try_for_each(|it| patiently(|| fs::if_present(sync_dir(it))).map(drop))?)
 }
 
 /// Deletes those files of a folder that its list names, and then the folder. It leaves anything else, and says so.

@@ -15,10 +15,14 @@ use anyhow::{Context, Result, bail, ensure};
 use logstep_api::{Job, parallel};
 use logstep_collective::view::Epoch;
 use logstep_io::fs::{self, FileKind, Metadata, unreadable};
-use logstep_protocol::message::record::{OldOutput, Sealed};
-use logstep_state::files;
+use logstep_protocol::message::record::{EpochRecord, Launch, OldOutput, Record, Sealed};
+use logstep_state::{
+    cleanup::epoch_of_seal, commit_log::CommitLog, errors::is_trouble, files,
+    resume::changed_settings,
+};
 use logstep_store::{
     anchor::{Anchor, WrongMount},
+    log::{LogError, LogId},
     run::{Error, Folder},
     storage::{ensure_dir, is_listed, patiently, refresh, sync_dir},
     sum::Sum,
@@ -198,22 +202,75 @@ fn put_back_if_another(trash: &Path, old: OldOutput, output: &Path) -> Result<()
 
 /// Once the new output is in place, takes the older ones out of their trash folders. There may be several,
 /// since a run can be killed before it gets here and then be replaced itself.
-pub(super) fn empty_trash_folders(job: &dyn Job, sealed: &Sealed) {
-    let Some(old) = sealed.replaces else { return };
+pub(super) fn empty_trash_folders(
+    job: &dyn Job,
+    commit_log: &CommitLog,
+    sealed: &Sealed,
+) -> Result<()> {
+    let Some(old) = sealed.replaces else { return Ok(()) };
     let tag_of = |trash: &Path| {
         let name = trash.file_name()?.to_str()?.strip_suffix(".replaced")?;
         let (epoch, log) = name.split_once('-')?;
-        let log = logstep_store::log::LogId(u64::from_str_radix(log, 16).ok()?);
+        let log = LogId(u64::from_str_radix(log, 16).ok()?);
         let epoch = Epoch(epoch.parse().ok()?);
         // An output whose log was deleted has the epoch 0, and an id of its own.
         (epoch == Epoch(0) || log == old.log && epoch <= old.epoch).then_some(Tag { log, epoch })
     };
-    for trash in files::leftovers(parent(&sealed.staging), |name| name.ends_with(".replaced")) {
-        if let (Some(tag), Ok(Some(_))) = (tag_of(&trash), describe(&trash.join(MARKER))) {
-            let kept = tag.beside(&sealed.output);
-            replaced::empty_trash(job, &trash, &kept, &sealed.output);
+    let out = parent(&sealed.staging);
+    let all =
+        files::list(out, |name| name.ends_with(".replaced")).with_context(|| unreadable(out))?;
+    // They are listed first, so none is a later job's.
+    match (!all.is_empty()).then(|| commit_log.check_id(1)) {
+        Some(Err(error)) if !matches!(error.downcast_ref(), Some(LogError::Io { .. })) => {
+            return Ok(());
+        }
+        checked => checked.transpose()?,
+    };
+    for trash in all {
+        let Some(tag) = tag_of(&trash) else { continue };
+        if describe(&trash.join(MARKER))?.is_some() {
+            let is_newer = || has_gone_back(commit_log, epoch_of_seal(sealed), tag);
+            replaced::empty_trash(job, (&trash, tag), &sealed.output, is_newer).with_context(|| {
+                format!(
+                    "{} is complete, but the output that it has replaced must be kept, and is still in {}. Run the \
+                     same command again before you delete any folder",
+                    sealed.output.display(),
+                    trash.display()
+                )
+            })?;
         }
     }
+    Ok(())
+}
+
+/// Whether the command that has made an output in the epoch `new` had run before that of the `old` output, which was
+/// another. It may then be a copy that was queued before a mistake was corrected.
+fn has_gone_back(commit_log: &CommitLog, new: Epoch, old: Tag) -> Result<bool> {
+    let (mut own, mut has_passed_old) = (None, false);
+    for (_, record) in commit_log.read_back(commit_log.count()?, 64) {
+        let EpochRecord { view, launch, .. } = match record {
+            Ok(Record::Epoch(opening)) => opening,
+            Ok(_) => continue,
+            Err(error) if is_trouble(&error) => return Err(error),
+            // Nothing shows that it has not.
+            Err(_) => return Ok(true),
+        };
+        if launch.log != old.log {
+            break;
+        } else if view.epoch > new {
+            continue;
+        }
+        let own: &Launch = own.get_or_insert_with(|| launch.clone());
+        let is_same_command = own.input_options == launch.input_options
+            && changed_settings(&own.settings, &launch.settings, |it| !it.is_build).is_empty();
+        if view.epoch <= old.epoch {
+            if is_same_command {
+                return Ok(has_passed_old);
+            }
+            has_passed_old = true;
+        }
+    }
+    Ok(false)
 }
 
 /// The trash folder of a published output, for as long as the old output is still in it, and may be a last copy.

@@ -4,9 +4,11 @@
 //! the inputs that it was launched with. Nothing else rests on files that are gone, and what is left of them is never
 //! taken for the whole.
 
-use anyhow::{Context, Result, ensure};
-use logstep_api::{Job, Listed, NoFiles, Plan, Setting, Source, parallel};
-use logstep_inputs::listing::changes::{first_new, items_left};
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Context, Result, bail, ensure};
+use logstep_api::{Job, Listed, NoFiles, Plan, Setting, Source, Stage, parallel};
+use logstep_inputs::listing::changes::{first_gone, first_new, items_left};
 use logstep_io::fs;
 use logstep_protocol::saved::{ledger::Ledger, listing::Listing};
 use logstep_state::{
@@ -47,6 +49,55 @@ pub fn check(
         Some(Listed { source: old_sources.get(listing.source as usize)?, items: Box::new(items) })
     }));
     panics::catch("check_none_is_lost", || job.check_none_is_lost(&plan.sources, &old, state))
+}
+
+/// Refuses to drop a group of the `saved` work that is all there is of some inputs, and has no file yet that could be
+/// [kept](logstep_output::discarded). One with `failed` tasks may never get so far.
+pub fn check_none_is_only_pairs(
+    JobSpec { job, state, .. }: &JobSpec,
+    plan: &Plan,
+    saved: &Ledger,
+    (discarded, failed): (&RangeSet, &RangeSet),
+) -> Result<()> {
+    let shape = saved.shape();
+    if discarded.is_empty() || !shape.has_named_groups() {
+        return Ok(());
+    }
+    let (slots, saved_tasks) =
+        (plans::read_dependencies(state, saved.launch())?.slots, saved.saved_tasks());
+    let with_files = saved.appended().map(|it| &it.units).collect::<RangeSet>();
+    let with_files =
+        with_files.within(&saved.reduced(Stage::FIRST)).plus(&saved.groups_once_finished());
+    let mut dropped = BTreeMap::from_iter(slots.names());
+    let staying = HashSet::<&str>::from_iter(plan.group_names.iter().map(String::as_str));
+    dropped.retain(|&slot, name| !staying.contains(name) && !with_files.contains(slot));
+    let mut listings = BTreeMap::<_, Vec<_>>::new();
+    for listing in saved.listings() {
+        let slot = shape.group_of(listing.task_range().start);
+        if let Some(&name) = dropped.get(&slot) {
+            listings.entry(name).or_default().push(listing);
+        }
+    }
+    let is_whole = |listing: &&Listing| {
+        let tasks = listing.task_range().into();
+        saved_tasks.covers(&tasks) && !failed.meets(&tasks)
+    };
+    listings.retain(|_, own| own.iter().all(is_whole));
+    let check = |(name, own): &(&str, Vec<&Listing>)| {
+        for listing in own {
+            if let Some(gone) = first_gone(&**job, listing, state)? {
+                bail!(
+                    "--overwrite would delete all that is left of {name}: {} is gone, and its saved work has no file yet \
+                     that could be kept. Restore its inputs, or first run the job as it was until `logstep status {}` \
+                     shows it as done",
+                    gone.display(),
+                    logstep_api::shell_word(state)
+                );
+            }
+        }
+        Ok(())
+    };
+    parallel::map_on(THREADS, &Vec::from_iter(listings), check).into_iter().collect()
 }
 
 /// Fails if one of some `sources` has no files.

@@ -127,6 +127,7 @@ fn assess_unfinished(
     tasks.add(&edits.stale);
     reasons.extend(edits.differences);
     lost_inputs::check(spec, plan, &saved, &tasks, false)?;
+    lost_inputs::check_none_is_only_pairs(spec, plan, &saved, (&tasks, &bad.all))?;
     let count = |ledger: &Ledger| ledger.progress(Progress::default()).saved_tasks;
     let (all, left) = (count(&saved), count(&without(&tasks)?));
     let account = format!(

@@ -135,7 +135,10 @@ fn launch_with_saved_files(
         return Ok(None);
     }
     let logged = history.commit_log.ledger(history.records)?;
-    Ok(logged.filter(|it| has_appended(it) && it.shape().has_named_groups()).map(|it| it.launch()))
+    let has_files_to_keep = |it: &Ledger| {
+        it.shape().has_named_groups() && it.best_files().iter().any(|it| it.loose_files > 0)
+    };
+    Ok(logged.filter(has_files_to_keep).map(|it| it.launch()))
 }
 
 /// The tasks whose work a launch would replace, so that a slip in their inputs must refuse it. An old output has nothing
@@ -165,9 +168,14 @@ pub(super) fn survey(
     let mut history = History::read(&commit_log, records, output)?;
     history.adopt_output(spec)?;
     let withdraws = if may_overwrite { None } else { history.reopen(spec)? };
-    // Settle the fate of a sealed folder first, or a process that wakes later could still publish it.
+    // Settle the fate of a sealed folder first, or a process that wakes later could still publish it. The same goes for
+    // the output that it has replaced, since this command may find nothing else to do.
     if let Some((_, sealed)) = &history.finished
-        && matches!(output::locate(anchor, sealed)?, Whereabouts::Staged | Whereabouts::Lost)
+        && match output::locate(anchor, sealed)? {
+            Whereabouts::Staged | Whereabouts::Lost => true,
+            Whereabouts::InPlace => output::unjudged_output(sealed)?.is_some(),
+            _ => false,
+        }
     {
         output::check_is_no_copy(&commit_log, sealed, output)?;
         output::publish_and_clear_up(&*spec.job, &commit_log, sealed, Arc::default())?;

@@ -32,7 +32,7 @@ use super::{
         ATTEMPTS, CURSORS, Folders, REGISTER, REPORTS, SCRATCH, SWEPT, WITHDRAWN, delete_all,
         delete_output_files, epoch_of, is_host, is_second_name, leftovers, turn_of_staging,
     },
-    manifests::{SavedOutput, loose_files, saved_output},
+    manifests::{SavedOutput, appended_in, loose_files, saved_output},
     ownership::DRAFT,
     pinned::Pinned,
 };
@@ -113,7 +113,8 @@ pub fn sweep(
     let listings = ledgers.iter().flat_map(Ledger::listings);
     let listings = listings.map(|listing| folders.path_of(&listing.batch.file()));
     let listings = listings.flat_map(|path| [spare::path_of(&path), path]);
-    let manifests = Vec::from_iter(ledgers.iter().flat_map(Ledger::all_manifests));
+    let manifests =
+        Vec::from_iter(ledgers.iter().flat_map(|it| it.all_manifests().chain(it.outdated())));
     let live: BTreeSet<_> = manifests.iter().copied().flat_map(paths_of).chain(listings).collect();
     phases.retain(|path| !live.contains(path));
     delete_all(&phases);
@@ -219,10 +220,16 @@ pub fn files_for_undo(
 ) -> Result<HashSet<PathBuf>> {
     let files_after = |records| {
         let Some(ledger) = commit_log.ledger(records)? else { return Ok(HashSet::new()) };
-        let SavedOutput { parts, appended } = match saved_output(&ledger, folders) {
+        let SavedOutput { parts, mut appended } = match saved_output(&ledger, folders) {
             Err(Error::Damaged { .. }) => return Ok(HashSet::new()),
             saved => saved?,
         };
+        for manifest in ledger.outdated() {
+            match appended_in(manifest, &manifest.units, folders) {
+                Err(Error::Damaged { .. }) => {}
+                files => appended.extend(files?),
+            }
+        }
         let appended = appended.iter().map(|it| &it.content.file);
         let files = parts.iter().flat_map(|it| it.files()).chain(appended);
         anyhow::Ok(files.map(|it| folders.path_of(it)).collect())

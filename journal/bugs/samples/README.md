@@ -56,3 +56,4 @@
 - [An upgrade discarded a campaign of 0.2.0 whose reference has Ensembl's ALT contigs](upgrade-discards-campaign-with-alt.md)
 - [An upgrade discarded a campaign, and `--trust-dates` did not keep it](upgrade-discards-campaign.md)
 - [Sound work was done again behind a cached listing](withdrawn-folder-behind-a-cached-listing.md)
+- [`--overwrite` deleted the only evidence of samples that were being finished again](overwrite-deletes-samples-between-stages.md)

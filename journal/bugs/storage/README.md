@@ -103,3 +103,5 @@
 - [`undo` in a copy put back a folder that the original had replaced](undo-takes-another-historys-shelf.md)
 - [`verify` passed two delivered folders whose names were swapped](verify-passes-swapped-folders.md)
 - [A later build stored other things under 4d26361e's numbers](upgrade-numbers-of-4d26361e.md)
+- [Status 0 left a last copy in the state folder](last-copy-left-in-the-state-folder.md)
+- [One failed call delivered a folder twice](failed-sync-delivers-a-folder-twice.md)

@@ -126,6 +126,18 @@ fn nor_does_it_come_again_after_the_loss_of_all_hosts_unless_it_is_asked_for() {
 }
 
 #[test]
+fn nor_does_it_if_a_call_fails_by_which_the_resume_finds_that_it_has_left() {
+    for (name, path) in [("fsync", "*/dir"), ("fsync", "*.closed"), ("*", "*.closed/*.stub")] {
+        let job = campaign();
+        take_folders_as_they_appear(&job).kill();
+        job.sh("rm hold");
+        let calls = Calls { name, path, numbers: 1..=2 };
+        job.start_faulty(calls, Fault::Error(Errno::IO), "").wait().assert_success();
+        assert_eq!(job.sh("(ls -A taken; ls -A dir) | sort"), "P0001\nP0002\nP0003\n", "{path}");
+    }
+}
+
+#[test]
 fn a_folder_that_is_taken_away_as_it_appears_is_still_the_jobs_once_it_is_put_back() {
     let job = campaign();
     let host = take_folders_as_they_appear(&job);

@@ -250,6 +250,61 @@ fn a_saved_sample_of_an_unfinished_job_is_kept_when_its_row_is_dropped() {
 }
 
 #[test]
+fn a_finished_sample_is_kept_though_a_later_launch_has_begun_to_finish_it_again() {
+    let job = project().args(["--keep-going"]);
+    call(&job, "--serial --output fresh");
+    job.sh(SPOIL_C);
+    job.run("").assert_refused(&["truncated"]);
+    job.sh(&format!("{MEND_C}; rm -r reads/A reads/B"));
+    // Each launch saves work, and the second sweeps up after the first.
+    for options in ["--gvcf", "--gvcf --diploid-gvcf"] {
+        stop_before_the_second_stage(&job, options);
+    }
+    job.sh("sh sheet C");
+    assert_says(&call(&job, "--output out --overwrite"), &["the evidence of A, B"]);
+    job.sh("logstep verify out.replaced-* && sh sheet A B C");
+    pin(&job, "--reuse out.replaced-*");
+    call(&job, "--output again --reuse out.replaced-*");
+    job.sh("cmp fresh/cohort.vcf.gz again/cohort.vcf.gz");
+}
+
+/// Runs a launch that cannot write a file for the output, as each sample's second stage does.
+fn stop_before_the_second_stage(job: &Job, options: &str) {
+    let files = Calls::all("open64", "*.part");
+    assert!(!job.start_faulty(files, Fault::Kill, options).wait().status.success());
+}
+
+#[test]
+fn a_sample_that_has_no_file_yet_is_not_dropped_once_its_reads_are_gone() {
+    let job = project();
+    job.sh("sh sheet A");
+    stop_before_the_second_stage(&job, "");
+    job.sh("mv reads/A archived; sh sheet B");
+    job.run("--overwrite").assert_refused(&["all that is left of A", "Restore its inputs"]);
+    job.sh("mv archived reads/A");
+    job.run("--overwrite").assert_success();
+}
+
+#[test]
+fn an_output_is_kept_if_an_earlier_command_replaces_it() {
+    let job = Job::new();
+    job.write("in", "1\n");
+    let run = |word: &str| {
+        job.sh(&format!(
+            "logstep stream --input in --output out --threads 1 --overwrite --map \"sed 's/$/ {word}/'\" 2>&1"
+        ))
+    };
+    for word in ["first", "mistaken", "corrected", "corrected"] {
+        run(word);
+        assert_eq!(kept(&job), "", "after {word}");
+    }
+    assert_says(&run("mistaken"), &["is kept from an --overwrite", "had run before"]);
+    assert_eq!(job.sh("cat out/part* out.replaced-*/part*"), "1 mistaken\n1 corrected\n");
+    assert_says(&run("another"), &["had run before"]);
+    assert_eq!(job.sh("cat out.replaced-*/part*"), "1 corrected\n");
+}
+
+#[test]
 fn a_discarded_cram_of_several_waves_is_kept_in_pieces() {
     let job =
         Job::new().args(CALL.split(' ')).args(["--cram", "--keep-going", "--memory", "16MiB"]);

@@ -178,7 +178,11 @@ fn a_job_is_not_complete_while_a_last_copy_lies_in_its_state_folder() {
     job.run("").assert_success();
     job.sh("cp out/samples/A.cram .; rm -r reads/A; sh sheet B");
     let moves = Calls::all("rename", "*.replaced/*");
-    let _ = job.start_faulty(moves, Fault::Error(Errno::ACCESS), "").wait();
+    // The second finds the job finished.
+    for _ in 0..2 {
+        let exit = job.start_faulty(moves.clone(), Fault::Error(Errno::ACCESS), "").wait();
+        exit.assert_refused(&["must be kept, and is still in", "out.state"]);
+    }
     assert!(job.path("out/samples/B.cram").exists() && !job.path("out/samples/A.cram").exists());
     assert_eq!(job.status()["state"], "stopped");
     job.run("").assert_success();

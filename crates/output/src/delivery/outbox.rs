@@ -93,16 +93,20 @@ fn parse_stub(name: &str) -> Option<(&str, u32, u64)> {
 /// Those from a closed `outbox`.
 fn departures_from(outbox: &Path, destination: &Path) -> io::Result<Departures> {
     // A rename that a crash of the server undoes must not count.
-    [destination, outbox].into_iter().try_for_each(sync_dir)?;
+    for folder in [destination, outbox] {
+        fs::if_present(patiently(|| sync_dir(folder)))?;
+    }
     let entries = files::list(outbox, |_| true)?;
     let names = BTreeSet::from_iter(entries.iter().filter_map(|it| it.file_name()?.to_str()));
     let departure = |name: &&str| {
-        let (parcel, slot, label) = parse_stub(name)?;
+        let lone_stub = parse_stub(name).filter(|(parcel, ..)| !names.contains(parcel));
+        let Some((_, slot, label)) = lone_stub else { return Ok(None) };
         // A later leader may be deleting both.
-        let has_left = !names.contains(parcel) && fs::fresh_metadata(outbox.join(name)).is_ok();
-        has_left.then_some((slot, label))
+        let stub = fs::if_present(patiently(|| fs::fresh_metadata(outbox.join(name))))?;
+        Ok(stub.map(|_| (slot, label)))
     };
-    Ok(parallel::map(&Vec::from_iter(names.clone()), departure).into_iter().flatten().collect())
+    let found = parallel::map(&Vec::from_iter(names.clone()), departure);
+    found.into_iter().filter_map(Result::transpose).collect()
 }
 
 /// Closes and deletes the outboxes of all epochs before this `epoch`, and any that a job with an earlier log has
@@ -138,9 +142,12 @@ pub fn close_before(
         let counts = epoch_of(&closed).is_some()
             && only_launch.is_none_or(|launch| name.contains(&format!("-{launch:016x}-")));
         if !is_spent && counts {
-            // Without them, a folder may only come twice.
-            let left = destination.and_then(|it| departures_from(&closed, it).ok());
-            let mut left = left.unwrap_or_default();
+            let left = destination.map(|it| departures_from(&closed, it)).transpose();
+            let mut left = left
+                .with_context(|| {
+                    format!("cannot tell which folders have left {}", closed.display())
+                })?
+                .unwrap_or_default();
             left.retain(|&slot, _| due.contains(slot.into()));
             if !left.is_empty() {
                 departures.append(&mut left);

@@ -59,7 +59,11 @@ pub(super) fn since(
     for root in [&folders.out, &folders.runs] {
         names.extend(written_in(root.path(), |it| it >= epoch)?);
     }
-    without_those_of(saved.into_iter().flat_map(Ledger::all_manifests), names, folders)
+    without_those_of(
+        saved.into_iter().flat_map(|it| it.all_manifests().chain(it.outdated())),
+        names,
+        folders,
+    )
 }
 
 fn without_those_of<'a>(

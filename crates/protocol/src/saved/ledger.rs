@@ -51,6 +51,10 @@ pub struct Ledger {
     /// The bytes and the time of this launch's last wave of all nodes in each stage.
     #[serde(default)]
     last_waves: BTreeMap<Stage, (u64, Duration)>,
+    /// The manifests with the files of groups that were finished, and are to be finished again. No wave reads them. They
+    /// are held until then because a finished group's inputs may be gone, and no user can do anything with its pairs.
+    #[serde(default)]
+    outdated: Vec<Manifest>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +82,7 @@ impl Ledger {
             phases: 0,
             delivered: RangeSet::default(),
             last_waves: BTreeMap::new(),
+            outdated: Vec::new(),
         }
     }
 
@@ -219,6 +224,26 @@ impl Ledger {
         self.stages.iter().flat_map(|stage| &stage.manifests).filter(|it| it.has_appended)
     }
 
+    /// The manifests with the files of groups that were finished, and have yet to be finished again.
+    pub fn outdated(&self) -> &[Manifest] {
+        &self.outdated
+    }
+
+    /// The groups that are finished, or have been and still have the files of that time.
+    pub fn groups_once_finished(&self) -> RangeSet {
+        self.finished_groups().plus(&self.outdated.iter().map(|it| &it.units).collect())
+    }
+
+    /// The manifests that list the best files which each group has: as [`Self::appended`], but with its
+    /// [outdated](Self::outdated) files in the place of any that are half made again.
+    pub fn best_files(&self) -> Vec<Manifest> {
+        let mut ledger = self.clone();
+        if let Some(last) = ledger.stages.last_mut() {
+            last.remove(&self.outdated.iter().map(|it| &it.units).collect());
+        }
+        ledger.appended().chain(&self.outdated).cloned().collect()
+    }
+
     /// Every manifest that saved work lies in.
     pub fn all_manifests(&self) -> impl Iterator<Item = &Manifest> {
         self.stages.iter().flat_map(|stage| &stage.manifests).chain(&self.parts)
@@ -335,6 +360,14 @@ impl Ledger {
     /// the [last settings](logstep_api::Setting::for_last_reduce), or on which groups there are.
     pub fn restart_from_kept_pairs(&mut self) {
         let kept = self.shape.stages().find(|&stage| self.shape.keeps_pairs_of(stage));
+        if let Some(last) =
+            self.stages.last().filter(|_| self.is_finishing(kept.unwrap_or_default()))
+        {
+            let with_files = last.manifests.iter().filter(|it| it.has_appended);
+            let of_finished = with_files
+                .map(|it| Manifest { units: it.units.within(&last.stored), ..it.clone() });
+            self.outdated.extend(of_finished.filter(|it| !it.units.is_empty()));
+        }
         let mut stages = self.stages.iter_mut().skip(kept.unwrap_or_default().0.into());
         stages.next().into_iter().for_each(|kept| kept.open = None);
         stages.for_each(|later| *later = StageLedger::default());
@@ -375,8 +408,18 @@ impl Ledger {
             if whole {
                 next.stored.add(&groups);
             }
+            if whole && self.is_finishing(stage) {
+                remove_units(&mut self.outdated, &groups);
+            }
         }
         self.release(stage)
+    }
+
+    /// Whether it is the stage that finishes each named group by itself.
+    fn is_finishing(&self, stage: Stage) -> bool {
+        self.shape.has_named_groups()
+            && self.shape.has_groups(stage)
+            && self.shape.stages().nth_back(1) == Some(stage)
     }
 
     /// Lets go of the pairs of reduced groups, unless their stage may have to be reduced again.
@@ -417,6 +460,9 @@ impl Ledger {
             }
         }
         self.stage_mut(stage).remove(units);
+        if self.is_finishing(stage) {
+            remove_units(&mut self.outdated, &self.shape.groups_fed_by(stage, units));
+        }
         if let Some(previous) = stage.previous() {
             self.stage_mut(previous).open.take_if(|(group, _)| units.contains(*group));
         }
@@ -443,10 +489,15 @@ impl StageLedger {
     /// Leaves out the pairs of some units, and gives the manifests that have no others.
     fn remove(&mut self, units: &RangeSet) -> Vec<Manifest> {
         self.stored.remove(units);
-        let is_emptied = |manifest: &mut Manifest| {
-            manifest.units.remove(units);
-            manifest.units.is_empty()
-        };
-        self.manifests.extract_if(.., is_emptied).collect()
+        remove_units(&mut self.manifests, units)
     }
+}
+
+/// Takes some `units` out of each of the `manifests`, and gives those that have no others.
+fn remove_units(manifests: &mut Vec<Manifest>, units: &RangeSet) -> Vec<Manifest> {
+    let is_emptied = |manifest: &mut Manifest| {
+        manifest.units.remove(units);
+        manifest.units.is_empty()
+    };
+    manifests.extract_if(.., is_emptied).collect()
 }

@@ -21,7 +21,7 @@ impl Committer {
         let groups: RangeSet = loss.units.iter().skip(1).collect();
         let groups = groups.within(&ledger.reduced(Stage::FIRST));
         let tasks = ledger.shape().units_of(Stage::FIRST, &groups);
-        let done = groups.within(&ledger.finished_groups());
+        let done = groups.within(&ledger.groups_once_finished());
         let mut at_stake = ledger.shape().units_of(Stage::FIRST, &done);
         let tasks = tasks.minus(&at_stake);
         let listings =

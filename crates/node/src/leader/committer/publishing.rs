@@ -125,8 +125,10 @@ impl Committer {
 
     /// Deletes whatever the nodes have left of the work, so that nothing depends on them.
     pub(super) fn conclude(&self, sealed: &Sealed) -> Stop {
-        output::remove_work(self.runtime.job(), &self.writer.log(), sealed);
-        output::review_replaced(self.runtime.job(), self.writer.opening.launch.log, sealed);
-        Stop::Sealed(Ok(()))
+        let job = self.runtime.job();
+        let removed = self.writer.outlast(|| output::remove_work(job, &self.writer.log(), sealed));
+        Stop::Sealed(
+            removed.map(|()| output::review_replaced(job, self.writer.opening.launch.log, sealed)),
+        )
     }
 }

@@ -54,12 +54,6 @@ pub trait Delivery: Sync {
         Ok(Vec::new())
     }
 
-    /// What a group's `file` was called in an output that had the second of those `names`. It is then open to
-    /// nobody who is shut out of that.
-    fn former_file(&self, file: &str, _names: &[String; 2]) -> String {
-        file.to_owned()
-    }
-
     /// Says, before [`Job::plan`](crate::Job::plan), which groups' folders have come or will come of the
     /// saved work. If the job took those for inputs, it would change by running, and could not resume.
     fn note_own(&self, _groups: BTreeSet<String>) {}

@@ -87,6 +87,17 @@ pub use used::{Aspect, Change, EntryKind, Place, Question, Use, Version, Watchin
 #[doc(hidden)]
 pub use used::{UseTable, portable, temporary_folders};
 
+/// See [`Job::succession`].
+#[derive(Default)]
+pub struct Succession {
+    /// The groups of the old output.
+    pub old: Vec<String>,
+    /// Those of the new one.
+    pub new: Vec<String>,
+    /// Each of the latter whose data the old one has under another name, with that name.
+    pub former_names: Vec<[String; 2]>,
+}
+
 /// The file that marks an output with evidence, which may be all that is left of its inputs.
 pub const EVIDENCE_MANIFEST: &str = "evidence/manifest.json";
 
@@ -175,10 +186,16 @@ pub trait Job: Send + Sync + 'static {
         Ok(Vec::new())
     }
 
-    /// For such a job: the files of a `new` output whose data the `old` one has under another name, each with that
-    /// name. They are then open to nobody who is shut out of that. Another process may have taken either folder away.
-    fn former_files(&self, _old: &Path, _new: &Path) -> Result<Vec<[String; 2]>> {
-        Ok(Vec::new())
+    /// For such a job: the files and folders that an output may have of this group's data alone, in the same order for
+    /// every group. What replaces them is open to nobody who is shut out of them.
+    fn places_of_group(&self, _name: &str) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// For such a job: whose data an `old` output has, and the `new` one that replaces it. Another process may have taken
+    /// either folder away.
+    fn succession(&self, _old: &Path, _new: &Path) -> Result<Succession> {
+        Ok(Succession::default())
     }
 
     /// Fails unless a resume may keep groups whose first stage was the work of a build with these

@@ -152,7 +152,7 @@ fn commit(spec: &JobSpec, staging: &Path, trash: &Path) -> Result<()> {
     Destination::open(&last_version(output)?)?.admit(
         staging,
         Links::MayBePublished,
-        Some(&*spec.job),
+        Some((&*spec.job, &staging.with_file_name("attempts"))),
     )?;
     let swap = || {
         sync_dir(staging)?;

@@ -1,16 +1,19 @@
 //! Giving a folder that is about to be published, and all in it, the access that is due in its new place.
 //!
-//! [`logstep_io::access`] says what that is.
+//! [`logstep_io::access`] says what that is, and `heritage` which old files a new one is held against.
+
+mod heritage;
+mod links;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     io::{self, ErrorKind},
     mem,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
-use logstep_api::{Job, parallel, shell_word};
+use logstep_api::{Delivery, Job, parallel, shell_word};
 use logstep_io::{
     access::{Access, Legacy},
     fs::{self, DirEntry, File, unless_absent},
@@ -21,6 +24,10 @@ use logstep_state::{
 };
 use logstep_store::storage::{ensure_dir, patiently, sync_dir};
 
+use self::{
+    heritage::Heritage,
+    links::{OwnLinks, replace_by_copy},
+};
 use crate::whereabouts::parent;
 
 /// What a second name of a file in the new folder may be.
@@ -46,13 +53,16 @@ struct Entry<'a> {
     old: Option<PathBuf>,
     from: &'a Legacy,
     to: &'a Legacy,
-    /// Those of the old files and folders whose names are gone. A file of a new name may hold their data.
-    orphans: &'a [Access],
-    /// Those of the old files that are known to hold the data of a new one, by that one's path.
-    formers: &'a BTreeMap<PathBuf, Vec<Access>>,
-    /// How many names the job itself gives a file: one, and another if it delivers.
-    own_links: u64,
+    whole: &'a Move<'a>,
+}
+
+/// What holds for all entries of the folder that is moved.
+struct Move<'a> {
+    folder: &'a Path,
+    /// Unless it replaces none.
+    heritage: Option<Heritage>,
     links: Links,
+    own_links: OwnLinks,
 }
 
 /// Readies the folder `new` for its rename to `place`.
@@ -103,14 +113,57 @@ pub fn check_can_be_kept(old: &Path, workplace: Option<&Path>) -> Result<()> {
 
 /// Fails if storage refuses to give a new file or folder in a `workplace` the access that it takes from an `old` one.
 fn try_to_give(old: &Access, workplace: &Path) -> io::Result<()> {
-    // It is named as an old epoch's file, so a sweep deletes it too.
-    let probe = workplace.join(format!("0-{:016x}.probe", fastrand::u64(..)));
+    let probe = scrap_in(workplace);
     let given = patiently(|| {
         if old.is_folder() { ensure_dir(&probe) } else { fs::write(&probe, "") }?;
         fs::access(&probe)?.map_or(Ok(()), |it| fs::set_access(&probe, &it.replacing(old)))
     });
     files::delete_all(&[probe]);
     unless_absent(given).map(drop)
+}
+
+/// A new name in a `workplace`. It is that of an old epoch's file, so a sweep deletes it too.
+fn scrap_in(workplace: &Path) -> PathBuf {
+    workplace.join(format!("0-{:016x}.probe", fastrand::u64(..)))
+}
+
+/// Closes the `files` of a `group` as its data is in an `old` output, under some `names`. Each comes with its name in an output.
+/// A `workplace` takes copies.
+pub(crate) fn close_as_output(
+    (old, job): (&Path, &dyn Job),
+    (group, names): (&str, &[&str]),
+    files: &[(&str, PathBuf)],
+    workplace: &Path,
+) -> Result<()> {
+    let heritage =
+        Heritage::of_group(old, job, group, names).with_context(|| fs::unreadable(old))?;
+    let places = job.places_of_group(group);
+    for (name, path) in files {
+        // No other output has a link to a file that would be closed as its predecessor is. See `linked`.
+        for former in names.iter().map(|it| job.places_of_group(it)) {
+            let renamed = |(place, former)| Some(format!("{former}{}", name.strip_prefix(place)?));
+            let predecessor = places.iter().zip(&former).find_map(renamed);
+            predecessor.iter().try_for_each(|it| close_as(&old.join(it), path))?;
+        }
+        let close = || {
+            let Some(present) = fs::access(path)? else { return Ok(()) };
+            match heritage.narrow(name.as_ref(), present.clone()) {
+                due if due == present => Ok(()),
+                due if fs::fresh_metadata(path)?.links > 1 => {
+                    replace_by_copy(path, &due, workplace)
+                }
+                due => fs::set_access(path, &due).and_then(|()| File::open(path)?.sync_all()),
+            }
+        };
+        unless_absent(patiently(close)).with_context(|| {
+            format!(
+                "cannot give {} the permissions that it has in {}",
+                path.display(),
+                old.display()
+            )
+        })?;
+    }
+    Ok(())
 }
 
 /// Takes from the file or folder `new`, and from all in it, the rights that are denied in an `old` one with the same data.
@@ -157,8 +210,8 @@ impl Destination {
     }
 
     /// Readies the folder `new` for its rename. Several processes may do so at once, or again. If it is the
-    /// output of a `job`, that says which files have had other names.
-    pub fn admit(&self, new: &Path, links: Links, job: Option<&dyn Job>) -> Result<()> {
+    /// output of a `job`, that says whose data each file holds. It comes with its scratch folder.
+    pub fn admit(&self, new: &Path, links: Links, job: Option<(&dyn Job, &Path)>) -> Result<()> {
         let old = self.old.as_ref().map(|it| it.lasting_path().unwrap_or(self.path.clone()));
         let old = old.map(|link| link.join("."));
         let settle = || {
@@ -176,15 +229,25 @@ impl Destination {
                     self.path.display()
                 )]);
             }
-            let mut orphans = Vec::new();
-            old.iter().try_for_each(|old| find_orphans(old, new, &mut orphans))?;
-            let formers = old.as_ref().zip(job).map(|(old, job)| find_formers(job, old, new));
-            let formers = &formers.transpose()?.unwrap_or_default();
-            let own_links = 1 + u64::from(job.is_some_and(|it| it.delivery().is_some()));
-            let orphans = &orphans;
-            anyhow::Ok(
-                Entry { path: new, old, from, to, orphans, formers, own_links, links }.settle()?,
-            )
+            let (mut heritage, mut own_folders) = (None, Vec::new());
+            if let Some(old) = &old {
+                let mut groups = None;
+                if let Some((job, scratch)) = job {
+                    let succession = panics::catch("succession", || job.succession(old, new))?;
+                    let places = |it: &dyn Delivery| {
+                        Vec::from_iter(
+                            succession.new.iter().map(|name| it.destination().join(name)),
+                        )
+                    };
+                    own_folders = job.delivery().map(places).unwrap_or_default();
+                    own_folders.push(scratch.to_owned());
+                    groups = Some((job, succession));
+                }
+                heritage = Some(Heritage::of_output(old, groups)?);
+            }
+            let whole =
+                &Move { folder: new, heritage, links, own_links: OwnLinks::below(own_folders) };
+            anyhow::Ok(Entry { path: new, old, from, to, whole }.settle()?)
         };
         settle().with_context(|| {
             format!("cannot give {} the permissions of {}", new.display(), self.path.display())
@@ -225,26 +288,13 @@ impl Entry<'_> {
         let old = self.old.as_deref().map(access_of).transpose()?.flatten();
         let Some(present) = access_of(self.path)? else { return Ok(()) };
         let fresh = present.as_if_made_under(self.from, self.to);
-        let has_more_links_than = |count| {
-            let found = || unless_absent(patiently(|| fs::fresh_metadata(self.path)));
-            io::Result::Ok(
-                self.links == Links::MayBePublished && found()?.is_some_and(|it| it.links > count),
-            )
-        };
-        let is_shared = || has_more_links_than(1);
-        let mut due = match &old {
+        let by_name = match &old {
             Some(old) => fresh.replacing(old),
             None => fresh,
         };
-        // A file that is published elsewhere is not this output's to close for another name's sake.
-        if let Some(formers) = self.formers.get(self.path)
-            && !has_more_links_than(self.own_links)?
-        {
-            due = formers.iter().fold(due, |due, former| due.narrowed_to(former));
-        }
-        if old.is_none() && !present.is_folder() && !self.orphans.is_empty() && !is_shared()? {
-            due = self.orphans.iter().fold(due, |due, orphan| due.narrowed_to(orphan));
-        }
+        let Move { folder, heritage, links, own_links } = self.whole;
+        let name = self.path.strip_prefix(folder).unwrap_or(self.path);
+        let due = heritage.iter().fold(by_name.clone(), |due, it| it.narrow(name, due));
         if present.is_folder() {
             let old = self.old.as_deref().filter(|_| old.is_some_and(|it| it.is_folder()));
             // The folder comes last, since it tells what those in it were made with.
@@ -257,15 +307,23 @@ impl Entry<'_> {
             if present.is_folder() {
                 return fs::set_access(self.path, &due).and_then(|()| sync_dir(self.path));
             }
-            let due = if is_shared()? { &present.narrowed_to(&due) } else { &due };
-            fs::set_access(self.path, due).and_then(|()| File::open(self.path)?.sync_all())
+            let found = fs::fresh_metadata(self.path)?;
+            let is_shared = *links == Links::MayBePublished && found.links > 1;
+            let left = if is_shared { &present.narrowed_to(&due) } else { &due };
+            // A file that is published elsewhere is not this output's to close for another name's sake.
+            if is_shared
+                && *left != present.narrowed_to(&by_name)
+                && !own_links.are_all_of(&found)?
+            {
+                return replace_by_copy(self.path, &due, parent(folder));
+            }
+            fs::set_access(self.path, left).and_then(|()| File::open(self.path)?.sync_all())
         };
         unless_absent(patiently(change)).map(drop)
     }
 
     fn settle_contents(&self, old: Option<&Path>, from: &Legacy, to: &Legacy) -> io::Result<()> {
-        let has_no_model = old.is_none() && self.orphans.is_empty() && self.formers.is_empty();
-        if has_no_model && [from, to] == [&Legacy::default(); 2] {
+        if self.whole.heritage.is_none() && [from, to] == [&Legacy::default(); 2] {
             return Ok(());
         }
         let settled = parallel::map(&entries_in(self.path)?, |entry| {
@@ -274,17 +332,6 @@ impl Entry<'_> {
         });
         settled.into_iter().collect()
     }
-}
-
-/// See [`Entry::formers`].
-fn find_formers(job: &dyn Job, old: &Path, new: &Path) -> Result<BTreeMap<PathBuf, Vec<Access>>> {
-    let files = panics::catch("former_files", || job.former_files(old, new))?;
-    let found = parallel::map(&files, |[_, former]| access_of(&old.join(former)));
-    let mut formers = BTreeMap::<_, Vec<_>>::new();
-    for ([name, _], access) in files.iter().zip(found) {
-        formers.entry(new.join(name)).or_default().extend(access?);
-    }
-    Ok(formers)
 }
 
 /// Adds each different access that anything has in an `old` folder, if the `new` one lacks its name.

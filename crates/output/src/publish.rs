@@ -262,7 +262,7 @@ fn put_in_place(
     let bookmarks = Bookmarks::new(state);
     inspection::inspect_sealed((&list, &folder), (sealed.checked, age), bookmarks, first_pass)?;
     tracing::info!("the last check is passed");
-    replacement::take_over_access(job, sealed)?;
+    replacement::take_over_access(job, state, sealed)?;
     replacement::make_room(folder.anchor(), sealed)?;
     whereabouts::announce_rename(sealed)?;
     // This replaces an empty folder, and fails on anything else.

@@ -111,12 +111,16 @@ pub fn check_has_only_its_own(output: &Path) -> Result<()> {
 }
 
 /// Gives a sealed folder the access that is due to the output.
-pub(super) fn take_over_access(job: &dyn Job, sealed: &Sealed) -> Result<()> {
+pub(super) fn take_over_access(job: &dyn Job, state: &Path, sealed: &Sealed) -> Result<()> {
     let destination = Destination::open(&sealed.output)?;
     // Whoever has renamed the old output aside has done this first, and knew more. So this look comes second.
     match sealed.replaces.map(|old| describe(&trash(sealed, old))).transpose()?.flatten() {
         Some(_) if destination.is_vacant() => Ok(()),
-        _ => destination.admit(&sealed.staging, Links::MayBePublished, Some(job)),
+        _ => destination.admit(
+            &sealed.staging,
+            Links::MayBePublished,
+            Some((job, &state.join(logstep_state::files::SCRATCH))),
+        ),
     }
 }
 

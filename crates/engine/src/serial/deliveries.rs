@@ -34,8 +34,17 @@ pub fn deliver<'a>(
     };
     let (staging, old_output) =
         (outbox.path_of("staging"), spec.options.overwrite.then_some(&*spec.output));
-    let courier =
-        Courier { delivery, cx, depot, staging, outbox, batch: 0, old_output, former_names };
+    let courier = Courier {
+        job: &*spec.job,
+        delivery,
+        cx,
+        depot,
+        staging,
+        outbox,
+        batch: 0,
+        old_output,
+        former_names,
+    };
     let delivered = parcels.try_for_each(|parcel| {
         for name in parcel.files.keys() {
             let path = courier.staging.join(name);

@@ -477,8 +477,12 @@ impl Job for Campaign {
         Ok(vec![replaced::manifest_of_saved(plan_data, notes).unwrap_or_else(empty)])
     }
 
-    fn former_files(&self, old: &Path, new: &Path) -> Result<Vec<[String; 2]>> {
-        Ok(unless_trouble(crate::archive::former_files(old, new))?.unwrap_or_default())
+    fn places_of_group(&self, name: &str) -> Vec<String> {
+        crate::archive::places_of(name)
+    }
+
+    fn succession(&self, old: &Path, new: &Path) -> Result<logstep_api::Succession> {
+        Ok(unless_trouble(crate::archive::succession(old, new))?.unwrap_or_default())
     }
 
     fn check_maker(&self, makers: &[Setting]) -> Result<()> {

@@ -38,7 +38,7 @@ pub use self::{
         TASK_SIZE, name_of_build,
     },
     pack::{LEAST_LINKED_BYTES, Receipt, Section},
-    renamed::{ENDINGS, former_files},
+    renamed::{ENDINGS, places_of, succession},
 };
 use crate::sheet::is_absence;
 

@@ -123,6 +123,7 @@ impl Runner<'_> {
         let courier = Courier {
             delivery: runtime.job().delivery().context("this host was not given --deliver")?,
             cx,
+            job: &*spec.job,
             depot,
             staging: depot.folder.path().join(self.staging_name(write_id)),
             outbox: depot.folder.child(&outbox::name(launch.log, launch.id, view.epoch, outbox)),

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail};
-use logstep_api::{Context, Delivery};
+use logstep_api::{Context, Delivery, Job};
 use logstep_io::fs::{self, unreadable};
 use logstep_protocol::message::{answer::Arrival, orders::Parcel};
 use logstep_state::{errors::is_trouble, files, panics, warn};
@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Depot, outbox};
 use crate::{
-    access::{Links, close_as, take_over_access},
+    access::{Links, close_as, close_as_output, take_over_access},
     check_sizes,
     checksums::{LIST, List},
     inspection, make_folder, named, sync_rename,
@@ -32,6 +32,7 @@ use crate::{
 
 /// Delivers the parcels of one batch.
 pub struct Courier<'a> {
+    pub job: &'a dyn Job,
     pub delivery: &'a dyn Delivery,
     pub cx: &'a Context,
     pub depot: &'a Depot,
@@ -197,22 +198,15 @@ impl Courier<'_> {
         let takes_copies = self.depot.takes_copies;
         let links = if takes_copies { Links::ArePrivate } else { Links::MayBePublished };
         take_over_access(place, new, links)?;
-        let close_as_old_output = |name_there: &dyn Fn(&str) -> String| {
-            let Some(output) = self.old_output else { return Ok(()) };
-            parcel.files.keys().try_for_each(|file| {
-                close_as(&output.join(name_there(file)), &new.join(self.delivery.rename(file)))
-            })
-        };
+        let formers = self.former_names.iter().filter(|[name, _]| *name == parcel.name);
+        let mut names = Vec::from_iter(formers.map(|[_, former]| former.as_str()));
+        names.iter().try_for_each(|it| close_as(&self.delivery.destination().join(it), new))?;
         // Copies may be meant for other people than the output is.
-        if !takes_copies {
-            close_as_old_output(&str::to_owned)?;
-        }
-        for names @ [_, former] in self.former_names.iter().filter(|[name, _]| *name == parcel.name)
-        {
-            close_as(&self.delivery.destination().join(former), new)?;
-            close_as_old_output(&|file| self.delivery.former_file(file, names))?;
-        }
-        Ok(())
+        names.extend((!takes_copies).then_some(&*parcel.name));
+        let Some(output) = self.old_output else { return Ok(()) };
+        let files = parcel.files.keys().map(|it| (&**it, new.join(self.delivery.rename(it))));
+        let (files, workplace) = (Vec::from_iter(files), self.depot.folder.path());
+        close_as_output((output, self.job), (&parcel.name, &names), &files, workplace)
     }
 
     /// Fails unless what is in the `place` of the `new` folder will do instead. Gives its mark.

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::{Campaign, finished, joint::SampleNote, plan};
 use crate::{
     Options,
-    archive::{self, Candidate, Catalogue, Chunk, Manifest, Section, TASK_SIZE, unless_trouble},
+    archive::{self, Candidate, Catalogue, Chunk, Manifest, TASK_SIZE, unless_trouble},
     cram, digests, maker,
     options::GVCF_BANDS,
     qc,
@@ -94,15 +94,6 @@ impl Delivery for Campaign {
             plan::without_sources(&self.reference, &self.sheet, &self.options, |_| {})?;
         let renamed = renamed_in(folders, &study)?.into_iter();
         Ok(renamed.map(|(sample, old)| [sample.name.clone(), old.sample]).collect())
-    }
-
-    fn former_file(&self, file: &str, [name, former]: &[String; 2]) -> String {
-        let [evidence, former_evidence] =
-            [name, former].map(|it| Section::file_of(it).replace(".evidence", "."));
-        match file.strip_prefix(&format!("samples/{name}")) {
-            Some(suffix) => format!("samples/{former}{suffix}"),
-            None => file.replace(&evidence, &former_evidence),
-        }
     }
 
     fn compare(&self, slot: u32, old: &Path, new: &Path, cx: &Context) -> Result<Option<String>> {

@@ -1,15 +1,15 @@
-//! The files whose reads had another sample's name in the output that is replaced.
+//! Which files of an output are a sample's, and what its reads were called in the output that is replaced.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeSet, HashMap},
     path::Path,
 };
 
 use anyhow::Result;
-use logstep_api::parallel;
+use logstep_api::{Succession, parallel};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Manifest, manifest::Entry, pack, unless_trouble};
+use super::{FOLDER, Manifest, Section, manifest::Entry, pack, unless_trouble};
 
 /// A rehearsal may have one genome under all its names.
 const MOST_FORMERS: usize = 16;
@@ -17,8 +17,19 @@ const MOST_FORMERS: usize = 16;
 /// What may follow a sample's name in the folder `samples`.
 pub const ENDINGS: [&str; 5] = ["cram", "cram.crai", "g.vcf.gz", "g.vcf.gz.tbi", "g.vcf.gz.csi"];
 
-/// See [`Job::former_files`](logstep_api::Job::former_files).
-pub fn former_files(old: &Path, new: &Path) -> Result<Vec<[String; 2]>> {
+/// See [`Job::places_of_group`](logstep_api::Job::places_of_group).
+pub fn places_of(sample: &str) -> Vec<String> {
+    let others = [
+        format!("samples/{sample}"),
+        format!("{FOLDER}/commands/{sample}"),
+        format!("{FOLDER}/{}", Section::file_of(sample)),
+        Section::outline_of(sample),
+    ];
+    ENDINGS.map(|end| format!("samples/{sample}.{end}")).into_iter().chain(others).collect()
+}
+
+/// See [`Job::succession`](logstep_api::Job::succession).
+pub fn succession(old: &Path, new: &Path) -> Result<Succession> {
     let (before, after) = (Manifest::read(old)?, Manifest::read(new)?);
     let (gone, come) = (changed(&before, &after), changed(&after, &before));
     let mut holders = HashMap::<_, Vec<&Entry>>::new();
@@ -28,21 +39,19 @@ pub fn former_files(old: &Path, new: &Path) -> Result<Vec<[String; 2]>> {
             all.extend((all.len() < MOST_FORMERS).then_some(entry));
         }
     }
-    let files_of = |&entry: &&Entry| {
-        let (digests, mut files) = (digests_of(entry, new, usize::MAX)?, Vec::new());
+    let names_of = |&entry: &&Entry| {
+        let digests = digests_of(entry, new, usize::MAX)?;
         let formers = digests.iter().filter_map(|it| holders.get(it));
         let formers =
             formers.filter(|all| all.iter().all(|it| it.sample != entry.sample)).flatten();
-        for former in BTreeMap::from_iter(formers.map(|it| (&it.sample, *it))).into_values() {
-            let both = [entry, former];
-            files.push(both.map(|it| it.receipt.name()));
-            files.push(both.map(|it| it.receipt.name_of_outline()));
-            files.extend(ENDINGS.map(|end| both.map(|it| format!("samples/{}.{end}", it.sample))));
-        }
-        Ok(files)
+        let names = BTreeSet::from_iter(formers.map(|it| [&entry.sample, &it.sample]));
+        Ok(Vec::from_iter(names.into_iter().map(|it| it.map(String::clone))))
     };
     let come = if gone.is_empty() { &[] } else { &come[..] };
-    Ok(parallel::map(come, files_of).into_iter().collect::<Result<Vec<_>>>()?.concat())
+    let former_names = parallel::map(come, names_of).into_iter().collect::<Result<Vec<_>>>()?;
+    let [old, new] =
+        [&before, &after].map(|it| it.samples().iter().map(|it| it.sample.clone()).collect());
+    Ok(Succession { old, new, former_names: former_names.concat() })
 }
 
 /// The samples of one manifest that the `other` lacks, or has from other files.
